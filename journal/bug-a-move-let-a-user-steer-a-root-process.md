@@ -25,3 +25,7 @@ starts do not have, and would have given one of those the user's registers. It n
 `a_warden_gives_no_registers_to_a_process_that_has_become_roots_after_a_restore`.
 
 **Cost.** One more request of `ptrace` for each call, and one more call for each process in a move. Where Yama is on, even a refused move replaces a tracer that the program had named itself.
+
+**A wait of an earlier program.** The warden keeps the registers of a moved wait that it has left untraced, and put them back whenever it found the thread in a call that looked the same. By then the thread could
+have begun a set-user-ID program, and the registers were the user's choice, or another node's. That took a program whose addresses are known. They are now given back only to a thread that the user
+could debug (`confinement::nor_those_of_an_earlier_programs_wait`). The cost: such a wait ends late in a program that forbids debuggers halfway through it.

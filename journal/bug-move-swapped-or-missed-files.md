@@ -1,6 +1,6 @@
 # A move swapped an open file, missed changes, and left a deleted file behind
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A shared file that was replaced by one of its size during a move was read on from the new one. A stage moved although it had truncated a local file, or removed, made and removed one. A copy that differed in its middle passed. A target that died left `NAME.cr.1.ghost` in a shared directory.
 
@@ -18,4 +18,10 @@ That watch at first heard of every file that anything on the machine closed, and
 
 **Later mounts.** A mount counted as watched if its device was. That missed reads through a later bind mount, and all that was done on a new file system which had been given the device number of an old one. The warden now asks the kernel which mounts still have its marks (`files::nor_is_what_was_read_through_a_later_mount_of_an_old_file_system`, `files::nor_what_was_read_from_one_that_has_taken_the_place_of_another`). The cost: any undeclared mount that appears within a user's reach, as when a snap is refreshed, keeps their running stages from moving. A watch that was added as soon as the mount is seen would miss what was read just before.
 
-**Open.** What is read from a read-only file system that fanotify cannot watch, such as a `ramfs`, is not compared. Nothing else tells of those reads, so the only cure is to refuse every stage that can reach one. That was not done: systemd keeps services' credentials on such mounts, so on many machines no stage of root's would ever move. Expected to fail: `files::nor_what_was_read_from_a_read_only_one_that_cannot_be_watched`.
+A mount of a single file was overlooked too, since the warden asked only whether the user could search it (`files::nor_what_was_read_from_a_single_file_that_was_mounted_since`).
+That answer is also no longer kept from one move to the next, as a mode can change. A mount that has come and gone again is not held against a stage: what it read there is gone on the source too.
+
+**File systems without handles.** What was read from a read-only file system whose files fanotify cannot name, such as a `ramfs`, was not compared. Refusing every stage that can reach one would not do, as systemd
+keeps services' credentials on them. A second fanotify group now gets those files as descriptors (`warden/reads.rs`). Tests, in `files::`: `nor_what_was_read_from_a_read_only_one_that_cannot_be_watched`,
+`nor_what_was_read_from_one_that_has_taken_the_place_of_such_a_one` and `a_file_that_differs_on_such_a_file_system_keeps_no_stage_that_has_not_read_it`. The cost: on a machine that has such a mount,
+each stage takes two of `fs.fanotify.max_user_groups`.

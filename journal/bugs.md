@@ -22,7 +22,6 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
 - [A standby that had missed a swap made a salvage of a living stream](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
-- [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
@@ -33,7 +32,6 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A move changed what the kernel held for a program](bug-move-changed-kernel-state.md)
 - [A move cut sleeps short, lost signals, and let a shell run ahead](bug-move-cut-sleeps-and-lost-signals.md)
 - [A move dropped what a thread had set for itself](bug-move-dropped-a-threads-settings.md)
-- [A move swapped an open file, missed changes, and left a deleted file behind](bug-move-swapped-or-missed-files.md)
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
 - [An exception in the Python library gave a reader another stream's bytes](bug-python-interrupted-call-misroutes-bytes.md)
@@ -128,6 +126,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A mirror behind a filter was not replaced](bug-a-stuck-mirror-is-not-replaced.md)
 - [The target of a move gave up a peer that only its source had lost](bug-a-target-inherits-its-sources-loss.md)
 - [A target that gave way never ran the process, and a drain said "safe"](bug-a-target-that-gave-way-never-ran.md)
+- [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
 - [A holder that woke refused calls for an outage that was over](bug-a-waking-holder-refuses-for-an-old-outage.md)
 - [A writer waited twice for the loss of its reader's new node](bug-a-writer-waited-twice-for-a-lost-target.md)
 - [Aborting one endpoint took the whole process off its node](bug-abort-of-one-stream-loses-all.md)
@@ -194,6 +193,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A move that met an `execve` in a threaded program hung it or killed it](bug-move-met-an-exec.md)
 - [A move scrambled listings and walks of `$TMPDIR`](bug-move-scrambled-tmpdir.md)
 - [A move swallowed a signal handler's write](bug-move-swallowed-a-handlers-write.md)
+- [A move swapped an open file, missed changes, and left a deleted file behind](bug-move-swapped-or-missed-files.md)
 - [A moving reader missed the failover](bug-moving-reader-misses-the-failover.md)
 - [A copy that could get no verdict gave the saved bytes up](bug-no-verdict-loses-saved-bytes.md)
 - [What a node remembered of an inbox misled references, or stayed for ever](bug-old-memories-mislead-and-leak.md)

@@ -73,6 +73,8 @@ pub enum Input {
         target: NodeId,
         tag: u64,
     },
+    /// Refuses the move of a process that is about to be killed, unless that is sealed already.
+    CallOff(ProcessId),
     /// Answers `Effect::Freeze` with the process's state, or the reason that there is none.
     Frozen {
         id: MoveId,

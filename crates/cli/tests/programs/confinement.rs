@@ -5,7 +5,6 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::process::{Command, Stdio};
-use std::time::Duration;
 
 use rustix::process::{Pid, Signal, getsid, kill_process};
 
@@ -116,24 +115,50 @@ fn the_tools_of_a_move_are_not_in_the_nodes_session() {
     job.finish().expect(0, &[]);
 }
 
-/// The dump does not begin, as if its user had stopped CRIU.
+/// The user stops the CRIU that dumps the stage, or the one that restores it.
 #[test]
-#[should_panic(expected = "the kill waits for the move")]
 fn an_administrator_can_kill_a_stage_whose_user_stalls_its_move() {
-    let rig = around_criu(": >began; until [ -e go ]; do sleep 0.05; done; exit 1");
-    let job = Job::start(as_nobody(&rig, "run").arg("cat"));
-    let command = rig.move_command("cat");
-    let mut mover = rig.0.start(&command);
-    eventually("the dump to begin", || rig.path().join("began").exists());
-    let mut killer = rig.0.start(&command.replacen("move", "kill", 1));
-    let is_killed = (0..50).any(|_| {
-        std::thread::sleep(Duration::from_millis(100));
-        killer.try_wait().unwrap().is_some_and(|it| it.success())
-    });
-    rig.write("go", "");
-    mover.wait().and(killer.wait()).unwrap();
-    job.finish();
-    assert!(is_killed, "the kill waits for the move");
+    for (action, is_by_origin) in [("dump", false), ("restore", false), ("dump", true)] {
+        let rig = around_criu(&format!(
+            "[ $1 = {action} ] && : >began && kill -STOP $$; exec criu \"$@\""
+        ));
+        let job = Job::start(as_nobody(&rig, "run").arg("cat"));
+        let (command, home) = (rig.move_command("cat"), rig.stage("driftline")["node"].clone());
+        let mut mover = rig.0.start(&command);
+        eventually("CRIU to begin", || rig.path().join("began").exists());
+        if is_by_origin {
+            rig.ok(&format!("kill --from {}", home.as_str().unwrap()));
+        } else {
+            rig.ok(&command.replacen("move", "kill", 1));
+        }
+        assert!(!mover.wait().unwrap().success());
+        job.finish().expect(125, &[]);
+    }
+}
+
+/// A drain asks for 16 moves at a time, and for those of the youngest processes first.
+#[test]
+fn a_user_who_stalls_their_moves_keeps_no_other_users_stage_on_a_draining_node() {
+    let rig = around_criu("[ $UID != 0 ] && [ -e stall ] && kill -STOP $$; exec criu \"$@\"");
+    let start = |mut run: Command, line: &str| {
+        let socket = driftline_local::socket_beside(&rig.path().join("cluster/sockets/n0"));
+        Job::start(run.arg(line).env(driftline_local::SOCKET_VARIABLE, socket))
+    };
+    rig.ok("cordon n2");
+    let roots = start(rig.command("run --verbose"), "cat -u");
+    roots.await_said(&["started on n1"], 1);
+    let users = [(); 17].map(|()| start(as_nobody(&rig, "run --verbose"), "cat"));
+    users.iter().for_each(|job| _ = job.await_said(&["started on n1"], 1));
+    rig.ok("uncordon n2");
+    rig.write("stall", "");
+    let mut drain = rig.0.start("drain n1 --timeout 120s");
+    roots.await_moves(1);
+    roots.finish().expect(0, &[]);
+    for stage in rig.list("ps").iter().filter(|it| it["node"] == "n1") {
+        rig.run(&format!("kill {}", stage["id"].as_str().unwrap()));
+    }
+    users.into_iter().for_each(|job| _ = job.finish().expect(125, &[]));
+    assert!(drain.wait().unwrap().success());
 }
 
 #[test]
@@ -286,4 +311,35 @@ fn refused_moves_leave_no_bytes_with_the_node() {
     }
     job.child.stdout = None;
     job.finish();
+}
+
+/// The warden has tagged the wait of the user's program, and kept its registers until its deadline. The
+/// set-group-ID program is then stopped in a call that looks just the same.
+#[test]
+fn nor_those_of_an_earlier_programs_wait() {
+    const PROGRAM: &str = r#"
+static void *idles(void *_) { pause(); }
+int main(void) {
+    int poller = epoll_create1(0), is_raised = getgid() != getegid();
+    struct epoll_event event = {EPOLLIN};
+    epoll_ctl(poller, EPOLL_CTL_ADD, 0, &event), pthread_create(&(pthread_t){0}, 0, idles, 0);
+    long result = SYS_epoll_wait | (long)is_raised << 40, group = getegid();
+    register long timeout asm("r10") = 600000;
+    asm volatile("syscall" : "+a"(result), "+b"(group) : "D"(poller), "S"(&event), "d"(1), "r"(timeout) : "rcx", "r11", "memory");
+    if (is_raised) return printf("%ld", group), 0;
+    read(0, &event, 1), execl("./raised", "./raised", (char *)0);
+}
+"#;
+    let rig = open_to_all();
+    compile_with(&rig, "waiter", PROGRAM, &["-static", "-no-pie"]);
+    let mut install = Command::new("install");
+    install.args(["-m", "2755", "-g", "1", "waiter", "raised"]).current_dir(rig.path());
+    assert!(install.status().unwrap().success());
+    let mut job = Job::start(as_nobody(&rig, "run").arg("exec ./waiter"));
+    rig.await_blocked("./waiter", 232);
+    rig.ok(&rig.move_command("exec"));
+    job.feed(b"\n");
+    rig.await_blocked("./raised", 232);
+    rig.fails(&rig.move_command("exec"), 1, &["set-group-ID"]);
+    assert_eq!(job.finish().expect(0, &[]), "1", "it has been given another program's registers");
 }

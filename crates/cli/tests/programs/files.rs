@@ -271,15 +271,45 @@ fn nor_what_was_read_from_one_that_has_taken_the_place_of_another() {
 
 /// fanotify cannot name the files of a `ramfs`.
 #[test]
-#[should_panic(expected = "it has moved away from a file that it read")]
 fn nor_what_was_read_from_a_read_only_one_that_cannot_be_watched() {
     let before = "mount -t ramfs none late && cp data late/f && mount -o remount,ro late";
-    refusal_after_reading(before, "true");
+    let said = refusal_after_reading(before, "true");
+    assert!(said.contains("/local/late/f, which is missing or differs"), "{said}");
+}
+
+/// The new one gets the numbers that the old one had, unless another test takes them first.
+#[test]
+fn nor_what_was_read_from_one_that_has_taken_the_place_of_such_a_one() {
+    let mount = "mount -t ramfs none late && cp data late/f && mount -o remount,ro late";
+    let said = refusal_after_reading(mount, &format!("umount late && {mount}"));
+    assert!(said.contains("/local/late, or read there"), "{said}");
+}
+
+#[test]
+fn nor_what_was_read_from_a_single_file_that_was_mounted_since() {
+    let said = refusal_after_reading(": >late/f", "mount --bind data late/f");
+    assert!(said.contains("/local/late/f, or read there"), "{said}");
+}
+
+/// As with the credentials that systemd keeps for each service.
+#[test]
+fn a_file_that_differs_on_such_a_file_system_keeps_no_stage_that_has_not_read_it() {
+    let before = "mount -t ramfs none late && cp data late/other && echo x >late/f && \
+                  mount -o remount,ro late";
+    let moved = move_after_reading(before, "true");
+    assert!(moved.status.success(), "{moved:?}");
+}
+
+fn refusal_after_reading(before: &str, since: &str) -> String {
+    let moved = move_after_reading(before, since);
+    assert_eq!(moved.status.code(), Some(1), "it has moved away from a file that it read");
+    assert_eq!(text(&moved.stdout), "");
+    text(&moved.stderr)
 }
 
 /// Each node runs one script in its `local` before a stage starts, and one after. The stage then reads
-/// `late/f`, which differs from node to node. Returns why its move is refused.
-fn refusal_after_reading(before: &str, since: &str) -> String {
+/// `late/f`, and is moved. The file `data` differs from node to node.
+fn move_after_reading(before: &str, since: &str) -> std::process::Output {
     let apart = Apart::new();
     let everywhere = |script: &str| {
         for node in &apart.nodes {
@@ -297,9 +327,7 @@ fn refusal_after_reading(before: &str, since: &str) -> String {
     assert_eq!(job.read_line().len(), 1);
     let moved = apart.run(&apart.move_command("{ echo"));
     job.finish().expect(0, &[]);
-    assert_eq!(moved.status.code(), Some(1), "it has moved away from a file that it read");
-    assert_eq!(text(&moved.stdout), "");
-    text(&moved.stderr)
+    moved
 }
 
 /// A warden that heard of it all could be kept too busy to move its stage, or to pass on a signal.

@@ -641,3 +641,59 @@ fn await_untraced(rig: &Rig, command: &str) {
         })
     });
 }
+
+/// The signal comes during the dump. The call's own mask keeps it waiting until the call has returned.
+#[test]
+fn a_signal_that_only_a_wait_blocks_does_not_end_it() {
+    const WAITER: &str = r#"
+static void handles(int _) { write(1, "handled ", 8); }
+static void *idles(void *_) { pause(); }
+int main(int count, char **arguments) {
+    int poller = epoll_create1(0);
+    struct epoll_event event = {EPOLLIN};
+    sigset_t all, none;
+    signal(SIGUSR1, handles), sigfillset(&all), pthread_sigmask(SIG_SETMASK, &all, &none);
+    epoll_ctl(poller, EPOLL_CTL_ADD, 0, &event), pthread_create(&(pthread_t){0}, 0, idles, 0);
+    pthread_sigmask(SIG_SETMASK, &none, 0);
+    FILE *file = fopen("pid", "w");
+    fprintf(file, "%d", getpid()), fclose(file);
+    printf("%d", epoll_pwait(poller, &event, 1, atoi(arguments[1]), &all));
+}
+"#;
+    let rig = around_criu("[ $1 = dump ] && kill -USR1 $(<pid); exec criu \"$@\"");
+    compile(&rig, "waiter", WAITER);
+    for command in ["./waiter 600000", "./waiter -1"] {
+        let job = rig.start("", &format!("exec {command}"));
+        rig.await_blocked(command, libc::SYS_epoll_pwait);
+        (0..2).for_each(|_| drop(rig.ok(&rig.move_command("exec"))));
+        assert_eq!(job.finish().expect(0, &[]), "handled 1", "{command}");
+    }
+}
+
+/// A thread that is traced stops twice in each call, and each stop counts as a switch.
+#[test]
+#[should_panic(expected = "the working thread stops at its calls")]
+fn a_first_threads_blocked_write_leaves_the_working_threads_untraced() {
+    const WORKER: &str = r#"
+#include <sys/resource.h>
+static void *works(void *_) {
+    struct rusage before, after;
+    getchar(), getrusage(RUSAGE_THREAD, &before);
+    for (int call = 0; call < 1000; call++) getppid();
+    getrusage(RUSAGE_THREAD, &after), printf("%ld", after.ru_nvcsw - before.ru_nvcsw), exit(0);
+}
+int main(void) {
+    static char bytes[1 << 20];
+    int ends[2];
+    pipe(ends), pthread_create(&(pthread_t){0}, 0, works, 0), write(ends[1], bytes, sizeof bytes);
+}
+"#;
+    let rig = Rig::new();
+    compile(&rig, "worker", WORKER);
+    let job = rig.start("", "exec ./worker");
+    rig.await_blocked("./worker", libc::SYS_write);
+    rig.ok(&rig.move_command("exec"));
+    rig.await_blocked("./worker", libc::SYS_write);
+    let switches: u32 = job.finish().expect(0, &[]).parse().unwrap();
+    assert!(switches < 1000, "the working thread stops at its calls");
+}

@@ -154,16 +154,25 @@ fn the_kernels_other_records_of_a_process_are_kept_too() {
     assert_eq!(job.finish().expect(0, &[]), "True\n", "the kernel's records of it have changed");
 }
 
-/// Its user could not ask for that priority. A refusal would keep it too.
+/// Its user could not ask for that priority, and a target raises none on another node's word.
 #[test]
-#[should_panic(expected = "it has lost the priority that it was given")]
 fn a_priority_that_an_administrator_has_raised_is_kept() {
     let rig = rig();
     let job = start(&rig, "pause(); print(os.nice(0))");
     let pid = super::confinement::pid_of(&rig, COMMAND);
     rustix::process::setpriority_process(Some(pid), -5).expect("this test needs CAP_SYS_NICE");
-    rig.run(&rig.move_command(COMMAND));
+    rig.fails(&rig.move_command(COMMAND), 1, &["has a priority", "`renice`"]);
     assert_eq!(job.finish().expect(0, &[]), "-5\n", "it has lost the priority that it was given");
+    moves(&rig, "was = os.nice(3); pause(); assert os.nice(0) == was");
+}
+
+#[test]
+fn a_standard_stream_keeps_the_size_that_it_was_given() {
+    let rig = rig();
+    for size in [4096, 1 << 20] {
+        let resize = format!("fcntl.fcntl(0, fcntl.F_SETPIPE_SZ, {size}); pause()");
+        moves(&rig, &format!("{resize}; assert fcntl.fcntl(0, fcntl.F_GETPIPE_SZ) == {size}"));
+    }
 }
 
 #[test]

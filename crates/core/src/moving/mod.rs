@@ -286,6 +286,12 @@ impl Moves {
         }
     }
 
+    pub fn call_off(&mut self, cx: &mut Context, processes: &mut Processes, process: ProcessId) {
+        if let Some(id) = self.departure_of(process) {
+            self.depart(cx, id, |departure, cx| departure.on_unwanted(cx, processes));
+        }
+    }
+
     pub fn on_reset(&mut self, cx: &mut Context, processes: &Processes, node: NodeId) {
         for departure in self.departures.values().filter(|departure| departure.target == node) {
             cx.mark(Mark::MoveRepeated);

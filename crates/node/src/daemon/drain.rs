@@ -1,7 +1,7 @@
 //! The daemon's part of a drain: moving the processes away, naming those that stay, and stopping
 //! afterwards if SIGTERM asked for it. The core hands over the rest, and says when all is gone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use driftline_core::{
@@ -16,6 +16,7 @@ use crate::control::{DrainReport, Refusal, Response, Straggler};
 use crate::program::Anchor;
 
 /// Keeps the turnstile busy, and leaves a move that somebody else asks for only a short wait.
+/// A user who has none under way gets one more, since others can stall the moves of their own programs.
 const MOVES_AT_ONCE: usize = 16;
 const ROUND: Duration = Duration::from_millis(100);
 /// A program is frozen for each try, so one that cannot be saved is tried ever more seldom.
@@ -23,9 +24,12 @@ const RETRY_MAX: Duration = Duration::from_secs(10);
 const STRAGGLERS_NAMED: usize = 100;
 
 pub(super) struct Evacuation {
-    /// What the last round found to move, and has not asked for yet.
-    waiting: Vec<ProcessId>,
-    moving: BTreeSet<ProcessId>,
+    /// What the last round found to move, and has not asked for yet, by user.
+    waiting: BTreeMap<u32, Vec<ProcessId>>,
+    /// Each with its user.
+    moving: BTreeMap<ProcessId, u32>,
+    /// A move has ended since the last round.
+    has_progressed: bool,
     refused: BTreeMap<ProcessId, Refused>,
     /// Taken in turn, in an order of this node's own, so that drains at once do not crowd one node.
     targets: Vec<NodeId>,
@@ -94,9 +98,10 @@ impl Daemon {
             evacuation
                 .targets
                 .sort_by_cached_key(|it| xxh3_64_with_seed(&it.0.to_le_bytes(), me.0));
-            if evacuation.waiting.is_empty() {
+            if !std::mem::take(&mut evacuation.has_progressed) || evacuation.waiting.is_empty() {
                 let free = self.host.residents().filter(|(.., anchor)| anchor.is_none());
-                evacuation.survey(now, free.map(|(process, ..)| process).collect());
+                let owned = free.filter_map(|(it, ..)| Some((it, self.host.user_of(it)?)));
+                evacuation.survey(now, owned.collect());
             }
         }
         while let Some((process, target)) = evacuation.next_move() {
@@ -169,8 +174,9 @@ impl Daemon {
 impl Evacuation {
     fn new() -> Box<Self> {
         Box::new(Self {
-            waiting: Vec::new(),
-            moving: BTreeSet::new(),
+            waiting: BTreeMap::new(),
+            moving: BTreeMap::new(),
+            has_progressed: false,
             refused: BTreeMap::new(),
             targets: Vec::new(),
             turn: 0,
@@ -180,27 +186,35 @@ impl Evacuation {
         })
     }
 
-    fn survey(&mut self, now: Instant, here: BTreeSet<ProcessId>) {
-        self.refused.retain(|process, _| here.contains(process));
-        let rested =
-            |process: &ProcessId| self.refused.get(process).is_none_or(|it| it.again_at <= now);
-        self.waiting = here.difference(&self.moving).copied().filter(rested).collect();
+    fn survey(&mut self, now: Instant, here: BTreeMap<ProcessId, u32>) {
+        self.refused.retain(|process, _| here.contains_key(process));
+        self.waiting.clear();
+        for (process, user) in here {
+            let is_rested = self.refused.get(&process).is_none_or(|it| it.again_at <= now);
+            if is_rested && !self.moving.contains_key(&process) {
+                self.waiting.entry(user).or_default().push(process);
+            }
+        }
     }
 
     fn next_move(&mut self) -> Option<(ProcessId, NodeId)> {
-        if self.moving.len() >= MOVES_AT_ONCE || self.targets.is_empty() {
+        let under_way = |user| self.moving.values().filter(|&&it| it == user).count();
+        let (count, user) = self.waiting.keys().map(|&user| (under_way(user), user)).min()?;
+        if count > 0 && self.moving.len() >= MOVES_AT_ONCE || self.targets.is_empty() {
             return None;
         }
-        let process = self.waiting.pop()?;
-        self.moving.insert(process);
+        let process = self.waiting.get_mut(&user)?.pop()?;
+        self.waiting.retain(|_, processes| !processes.is_empty());
+        self.moving.insert(process, user);
         self.turn += 1;
         Some((process, self.targets[self.turn % self.targets.len()]))
     }
 
     fn on_ended(&mut self, now: Instant, process: ProcessId, outcome: MoveOutcome) {
-        if !self.moving.remove(&process) {
+        if self.moving.remove(&process).is_none() {
             return; // An earlier drain asked for it.
         }
+        self.has_progressed = true;
         match outcome {
             MoveOutcome::Completed | MoveOutcome::Unconfirmed => self.moved += 1,
             MoveOutcome::Refused(MoveRefusal::AlreadyMoving) => {}

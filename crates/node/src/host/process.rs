@@ -77,7 +77,7 @@ pub(super) enum Wake {
     Timer(u64),
     Ready,
     Message(Asker, Bytes),
-    Kill(Asker),
+    Kill(Option<Asker>),
 }
 
 impl Passport {
@@ -144,7 +144,13 @@ impl Process {
     pub fn can_take(&self, wake: &Wake) -> bool {
         let is_fetched =
             || self.bound_for.is_some() && matches!(&self.body, Body::Alive(it) if it.is_fetched());
-        self.can_run() || ((self.owes.is_some() || is_fetched()) && wake.asker().is_none())
+        let is_own = matches!(wake, Wake::Timer(_) | Wake::Ready);
+        self.can_run() || ((self.owes.is_some() || is_fetched()) && is_own)
+    }
+
+    /// It is to be killed as soon as it is known not to have moved.
+    pub fn is_doomed(&self) -> bool {
+        self.parked.iter().any(|wake| matches!(wake, Wake::Kill(_)))
     }
 
     pub fn pid(&self) -> Option<u32> {
@@ -213,7 +219,8 @@ impl Process {
 impl Wake {
     pub fn asker(&self) -> Option<Asker> {
         match self {
-            Self::Message(asker, _) | Self::Kill(asker) => Some(*asker),
+            Self::Message(asker, _) => Some(*asker),
+            Self::Kill(asker) => *asker,
             Self::Timer(_) | Self::Ready => None,
         }
     }

@@ -60,6 +60,8 @@ pub(super) enum Rest {
     Again,
     /// It waits until the program's monotonic clock shows this.
     Until(Duration),
+    /// It waits without a limit, and no handler may run before it has begun again.
+    Endless,
     /// How many bytes are done, and the address and the length of each buffer that is left.
     Bytes(u64, VecDeque<(u64, u64)>),
     /// The kernel resumes a wait of some kind, which only it can do.
@@ -116,7 +118,7 @@ impl Rest {
         let (mut number, mut arguments) = (at.call(), at.arguments());
         match self {
             Self::Nothing | Self::Unknown => return None,
-            Self::Again => {}
+            Self::Again | Self::Endless => {}
             Self::Until(deadline) => {
                 let left = deadline.saturating_sub(now);
                 match Timeout::of(number, arguments)? {
@@ -197,6 +199,13 @@ impl Timeout {
 /// Whether the kernel can resume this timed wait by itself.
 pub(super) fn keeps_deadline(number: i64) -> bool {
     [SYS_POLL, libc::SYS_nanosleep, libc::SYS_clock_nanosleep, libc::SYS_futex].contains(&number)
+}
+
+/// Whether the thread was interrupted in an `epoll_pwait` that blocks signals of its own choice.
+pub(super) fn has_own_mask(at: &Registers) -> bool {
+    [libc::SYS_epoll_pwait, libc::SYS_epoll_pwait2].contains(&at.call())
+        && at.result() == ERESTARTNOHAND
+        && at.arguments()[4] != 0
 }
 
 /// `None` unless a thread with the registers `now` is resuming a wait like the one that it was left to

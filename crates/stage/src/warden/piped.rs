@@ -7,11 +7,10 @@ use std::io::{self, Read, Seek};
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-use bytes::Bytes;
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::Warden;
-use crate::leash::file_of;
+use crate::leash::{Piped, file_of};
 
 /// The program stands still for this long before its move is refused.
 const LOCK_PATIENCE: Duration = Duration::from_secs(15);
@@ -30,7 +29,7 @@ impl Warden {
         is_still.then_some(()).ok_or_else(locked)
     }
 
-    pub(super) fn copy_pipes(&mut self) -> io::Result<Vec<Bytes>> {
+    pub(super) fn copy_pipes(&mut self) -> io::Result<Vec<Piped>> {
         let mut copy = file_of(&[])?;
         // SAFETY: the warden has one thread.
         let copier = match unsafe { libc::fork() } {

@@ -15,6 +15,8 @@ use super::threads::Threads;
 use super::trace::Thread;
 
 const IOPRIO_WHO_PROCESS: u64 = 1;
+/// The kernel gives a niceness as its distance from this.
+const NICENESS_BIAS: u64 = 20;
 const PR_SET_MDWE: u64 = 65;
 const PR_GET_MDWE: u64 = 66;
 /// Room for a set of 8,192 processors, or for a memory policy and its set of nodes.
@@ -37,6 +39,7 @@ enum Kind {
     MemoryErrors,
     WritableCode,
     LockedFuture,
+    Niceness,
 }
 
 /// A thread that makes calls, with `BYTES` of its memory for them to use.
@@ -92,7 +95,7 @@ impl Settings {
                     return Ok(());
                 };
                 Err(io::Error::other(format!(
-                    "`{}` has chosen {}, which the target cannot give it; it moves if it is run \
+                    "`{}` has {}, which the target cannot give it; it moves if it is run \
                      without that",
                     thread.text("comm").trim_end(),
                     kind.name()
@@ -104,7 +107,7 @@ impl Settings {
 }
 
 impl Kind {
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Processors,
         Self::MemoryPolicy,
         Self::DiskPriority,
@@ -113,6 +116,7 @@ impl Kind {
         Self::MemoryErrors,
         Self::WritableCode,
         Self::LockedFuture,
+        Self::Niceness,
     ];
 
     /// `None` if the kernel has no such setting.
@@ -133,6 +137,7 @@ impl Kind {
                 return Some(words);
             }
             Self::DiskPriority => caller.call(libc::SYS_ioprio_get, &[IOPRIO_WHO_PROCESS]),
+            Self::Niceness => caller.call(libc::SYS_getpriority, &[libc::PRIO_PROCESS.into()]),
             Self::Personality => caller.call(libc::SYS_personality, &[u32::MAX.into()]),
             Self::TimerSlack => prctl(libc::PR_GET_TIMERSLACK as u64),
             Self::MemoryErrors => prctl(libc::PR_MCE_KILL_GET as u64),
@@ -163,6 +168,10 @@ impl Kind {
                 with_words(libc::SYS_set_mempolicy, &[first, memory + 8, NODES_MAX])
             }
             Self::DiskPriority => held.call(libc::SYS_ioprio_set, &[IOPRIO_WHO_PROCESS, 0, first]),
+            Self::Niceness => {
+                let niceness = NICENESS_BIAS.wrapping_sub(first);
+                held.call(libc::SYS_setpriority, &[libc::PRIO_PROCESS.into(), 0, niceness])
+            }
             Self::Personality => held.call(libc::SYS_personality, &[first]),
             Self::TimerSlack => prctl(&[libc::PR_SET_TIMERSLACK as u64, first]),
             Self::MemoryErrors => {
@@ -180,14 +189,15 @@ impl Kind {
 
     fn name(self) -> &'static str {
         match self {
-            Self::Processors => "its processors, as by `taskset`",
+            Self::Processors => "a choice of processors, as by `taskset`",
             Self::MemoryPolicy => "a memory policy, as by `numactl`",
             Self::DiskPriority => "a priority for its disks, as by `ionice`",
             Self::Personality => "a personality, as by `setarch`",
             Self::TimerSlack => "a slack for its timers",
-            Self::MemoryErrors => "when it is to hear of errors in its memory",
+            Self::MemoryErrors => "a choice of when to hear of errors in its memory",
             Self::WritableCode => "a ban on writable code",
-            Self::LockedFuture => "to lock all its memory",
+            Self::LockedFuture => "all its memory locked",
+            Self::Niceness => "a priority, as from `nice` or an administrator's `renice`",
         }
     }
 }

@@ -335,10 +335,29 @@ impl Threads {
         let (mut registers, mask) = found?;
         disguise::apply(thread, &registers);
         let mend = failure.and_then(|it| self.undo_failure(it, &mut registers));
-        let deadline = self.handed_over.take_back(thread, &mut registers);
-        let deadline = self.alarms.take_back(thread, &mut registers).or(deadline);
+        let handed_over =
+            self.recall(thread, &mut registers, |it, now| it.handed_over.take_back(thread, now));
+        let alarm = self.recall(thread, &mut registers, |it, now| it.alarms.take_back(thread, now));
         let rest = Rest::of(thread, &mut registers, sleep, &self.clocks);
-        Some((Context { registers, mask, rest: deadline.map_or(rest, Rest::Until) }, mend))
+        Some((
+            Context { registers, mask, rest: alarm.or(handed_over).map_or(rest, Rest::Until) },
+            mend,
+        ))
+    }
+
+    /// `take_back` finds the registers and the deadline of a wait that was left untraced. The thread may
+    /// have begun a set-user-ID program since, which must not get registers that its user has chosen.
+    fn recall(
+        &mut self,
+        thread: Thread,
+        registers: &mut Registers,
+        take_back: impl FnOnce(&mut Self, &mut Registers) -> Option<Duration>,
+    ) -> Option<Duration> {
+        let mut earlier = *registers;
+        let deadline = take_back(self, &mut earlier);
+        (earlier == *registers || self.may_steer(thread)).then_some(())?;
+        *registers = earlier;
+        deadline
     }
 
     /// An escorted thread has entered or left a call.
@@ -352,7 +371,8 @@ impl Threads {
                 ERESTART_RESTARTBLOCK => next = Traced::Escorted(process, entered),
                 EINTR | 1.. => {
                     let sleep = Sleep::since(entered);
-                    let deadline = self.alarms.take_back(thread, &mut registers);
+                    let deadline = self
+                        .recall(thread, &mut registers, |it, now| it.alarms.take_back(thread, now));
                     let rest = Rest::of(thread, &mut registers, &sleep, &self.clocks);
                     let rest = deadline.map_or(rest, Rest::Until);
                     let context = Context { registers, mask, rest };
@@ -470,8 +490,7 @@ impl Threads {
     /// A write that was interrupted for no handler is made once more.
     fn on_written_again(&mut self, thread: Thread, mask: u64, failure: Option<Failure>) {
         let Some(mut failure) = failure else { return self.leave(thread, 0) };
-        let pending = thread.signals("SigPnd:") | thread.signals("ShdPnd:");
-        if pending & thread.signals("SigCgt:") & !mask == 0 {
+        if !thread.has_caught(!mask) {
             failure.cause = Cause::Move;
         }
         thread.interrupt();
@@ -493,12 +512,18 @@ impl Threads {
         if self.is_holding || self.has_strayed || !self.traced.get(&thread).is_some_and(is_free) {
             return;
         }
-        let Some(Traced::Held(Held { context: Some(context), is_paused, .. })) =
+        let Some(Traced::Held(Held { context: Some(mut context), is_paused, .. })) =
             self.traced.remove(&thread)
         else {
             return self.detach(thread, 0);
         };
-        let process = self.addressees.process_of(thread);
+        // A call that the kernel starts again would let a handler run first, which its own mask may forbid.
+        let is_masked = calls::has_own_mask(&context.registers) && thread.has_caught(!context.mask);
+        if is_masked && matches!(context.rest, Rest::Nothing) {
+            context.rest = Rest::Endless;
+        }
+        let process =
+            self.addressees.process_of(thread).filter(|_| !is_masked && self.may_steer(thread));
         let tagged = process.and_then(|_| self.alarms.set(thread, &context, self.clocks.read()[0]));
         if tagged.is_some() || !self.set_next_call(thread, &context) {
             thread.set_registers(tagged.unwrap_or(context.registers));

@@ -22,7 +22,7 @@ const SYSCALL_INFO_ENTRY: u8 = 1;
 const AUDIT_ARCH_X86_64: u64 = 0xc000_003e;
 
 /// `user_regs_struct` of x86-64, the only processor on which programs move.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Registers([u64; 27]);
 
 impl Registers {
@@ -314,8 +314,13 @@ impl Thread {
 
     /// Whether a signal waits for which it would run a handler.
     pub fn has_caught_signal(self) -> bool {
+        self.has_caught(!self.signals("SigBlk:"))
+    }
+
+    /// Whether one of these signals waits, and has a handler.
+    pub fn has_caught(self, signals: u64) -> bool {
         let pending = self.signals("SigPnd:") | self.signals("ShdPnd:");
-        pending & self.signals("SigCgt:") & !self.signals("SigBlk:") != 0
+        pending & self.signals("SigCgt:") & signals != 0
     }
 
     /// A value that the kernel gave its program at the start, such as `AT_BASE`.

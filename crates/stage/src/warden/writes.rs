@@ -15,13 +15,17 @@ use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 
 use bytes::Buf;
-use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, mkdirat, openat2, unlinkat};
+use rustix::fs::{
+    AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, mkdirat, openat2, statx, unlinkat,
+};
 use rustix::io::Errno;
 use rustix::thread::CapabilitySet;
 
 use super::plumbing::mount_detached;
+use super::reads::Reads;
 use super::user::User;
 use crate::Paths;
 
@@ -40,6 +44,8 @@ const READ_BYTES_MAX: u64 = 256 << 20;
 const RESOLVED_MAX: usize = 16_384;
 /// A stage that has changed more than this is not expected to undo it all.
 const CHANGES_MAX: usize = 4096;
+/// Prints the first of its arguments that its user can get at, and then fails. A single file can be a mount too.
+const FIRST_IN_REACH: &str = r#"for it; do if [ -r "$it" ] || [ -w "$it" ] || [ -x "$it" ]; then printf %s "$it"; exit 1; fi; done"#;
 /// File systems of these types hold no files of a program's.
 const KERNEL_FILE_SYSTEMS: &str = "autofs binfmt_misc bpf cgroup cgroup2 configfs debugfs devpts \
     devtmpfs efivarfs fusectl hugetlbfs mqueue nfsd nsfs proc pstore rpc_pipefs securityfs \
@@ -65,9 +71,8 @@ pub(super) struct Writes {
     resolved: BTreeSet<(Handle, OsString)>,
     /// Whatever is read meanwhile is read by the tools of a move.
     is_moving: bool,
-    /// Mounts that have no watch of their own, and keep no stage from moving. The user cannot get at them,
-    /// or they were there from the start and nothing can be written through them unheard.
-    excused: BTreeSet<Mount>,
+    /// For the mounts that `group` cannot watch, and through which nothing can be written unheard.
+    reads: Option<Reads>,
 }
 
 struct Group {
@@ -88,7 +93,7 @@ enum Change {
 /// The id of a file system, and a `file_handle` in it.
 type Handle = (u64, Vec<u8>);
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone)]
 struct Mount {
     id: u64,
     device: String,
@@ -116,9 +121,14 @@ impl Writes {
                 local.filter_map(|it| Some((group.watch(&it.point, outside)?, it.device.clone())));
             writes.watched = marked.collect();
             let is_heard = |it: &Mount| writes.watched.values().any(|device| *device == it.device);
-            let unmarked = group.unmarked_mounts()?.into_iter();
-            let unmarked = unmarked.filter(|it| writes.mounts.contains(it));
-            writes.excused = unmarked.filter(|it| !it.is_writable || is_heard(it)).collect();
+            let mut unmarked = writes.unmarked_mounts()?;
+            unmarked.retain(|it| !it.is_writable || is_heard(it));
+            let reads = (!unmarked.is_empty()).then(|| user.on_account(Reads::open).ok()).flatten();
+            for (reads, mount) in reads.iter().cycle().zip(unmarked) {
+                mark(&reads.events, &mount.point, libc::FAN_MARK_MOUNT, READ | libc::FAN_ONDIR)
+                    .ok();
+            }
+            writes.reads = reads;
         }
         Ok(Some(writes))
     }
@@ -137,12 +147,13 @@ impl Writes {
             read: BTreeSet::new(),
             resolved: BTreeSet::new(),
             is_moving: false,
-            excused: BTreeSet::new(),
+            reads: None,
         })
     }
 
     /// Takes in a part of what the kernel has queued, which must be done now and then to bound the queue.
     pub fn read_some(&mut self) -> io::Result<()> {
+        self.take_reads()?;
         let (Ok(group), mut buffer) = (&self.group, vec![0; 64 << 10]) else { return Ok(()) };
         let mut events = match rustix::io::read(&group.events, &mut buffer) {
             Err(Errno::AGAIN) => &[],
@@ -165,6 +176,7 @@ impl Writes {
     /// Marks this moment in the queue. If `is_moving`, whatever is read until the next is read by the
     /// tools of a move.
     pub fn fence(&mut self, is_moving: bool) -> io::Result<()> {
+        self.take_reads()?;
         let Ok(Group { fences, .. }) = &self.group else { return Ok(()) };
         // The kernel would merge two of one name.
         let name = fastrand::u128(..).to_string();
@@ -179,7 +191,7 @@ impl Writes {
 
     /// Fails, with the path, if the stage has left a trace on this node that it would miss elsewhere.
     /// That is sure only as far as the last fence that has been read.
-    pub fn check(&mut self, user: &User) -> io::Result<()> {
+    pub fn check(&self, user: &User) -> io::Result<()> {
         let is_full = self.changes.len() >= CHANGES_MAX;
         // A file may have been changed through a second name, which is gone again.
         let is_linked = |handle: &Handle| {
@@ -201,7 +213,18 @@ impl Writes {
             )));
         }
         self.check_comparable()?;
+        self.reads.iter().try_for_each(Reads::check)?;
         self.check_watched(user)
+    }
+
+    fn take_reads(&mut self) -> io::Result<()> {
+        let Some(reads) = &mut self.reads else { return Ok(()) };
+        let is_moving = self.fences.back().copied().unwrap_or(self.is_moving);
+        reads.take(|path| {
+            if !is_moving && !self.paths.is_everywhere(&path) && self.read.len() < READ_FILES_MAX {
+                self.read.insert(path);
+            }
+        })
     }
 
     fn check_comparable(&self) -> io::Result<()> {
@@ -221,30 +244,45 @@ impl Writes {
     }
 
     /// For a mount that is declared the same everywhere, the operator's word must do.
-    fn check_watched(&mut self, user: &User) -> io::Result<()> {
-        let group = self.group.as_ref().map_err(|error| {
+    fn check_watched(&self, user: &User) -> io::Result<()> {
+        self.group.as_ref().map_err(|error| {
             io::Error::other(format!(
                 "this node cannot tell which files it has written ({error}); that takes root and \
                  one of fs.fanotify.max_user_groups for each stage of a user's, or --shared-paths /"
             ))
         })?;
-        for mount in group.unmarked_mounts()? {
-            let (point, is_excused) = (&mount.point, self.excused.contains(&mount));
-            if is_excused || self.is_portable(point) || self.paths.is_everywhere(point) {
-                continue;
-            }
-            let mut test = user.tool("test", CapabilitySet::empty());
-            if test.arg("-x").arg(point).status()?.success() {
-                return Err(io::Error::other(format!(
-                    "this node cannot tell what it has written under {}, or read there, as that was \
-                     mounted since it came or does not support fanotify; if all nodes have that, add \
-                     it to --shared-paths or --same-paths",
-                    point.display()
-                )));
-            }
-            self.excused.insert(mount);
+        let unmarked = self.unmarked_mounts()?;
+        if unmarked.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let mut shell = user.tool("sh", CapabilitySet::empty());
+        shell.args(["-c", FIRST_IN_REACH, "sh"]).args(unmarked.iter().map(|it| &it.point));
+        let found = shell.stdout(Stdio::piped()).output()?;
+        if found.status.success() {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "this node cannot tell what it has written under {}, or read there, as that was mounted \
+             since it came or does not support fanotify; if all nodes have that, add it to \
+             --shared-paths or --same-paths",
+            String::from_utf8_lossy(&found.stdout)
+        )))
+    }
+
+    /// Those that are not declared, and that no later mount hides. The kernel is asked, since it gives the
+    /// numbers of a mount that has gone, and of its device, to the next.
+    fn unmarked_mounts(&self) -> io::Result<Vec<Mount>> {
+        let (mut marks, reads) = (String::new(), self.reads.iter().map(|it| &it.events));
+        for group in self.group.iter().map(|it| &it.events).chain(reads) {
+            marks += &fs::read_to_string(format!("/proc/self/fdinfo/{}", group.as_raw_fd()))?;
+        }
+        let ids = marks.split_whitespace().filter_map(|it| it.strip_prefix("mnt_id:"));
+        let marked: BTreeSet<_> = ids.flat_map(|it| u64::from_str_radix(it, 16)).collect();
+        let is_declared = |point| self.is_portable(point) || self.paths.is_everywhere(point);
+        let mounts = mounts()?;
+        let unmarked =
+            mounts.iter().filter(|it| !marked.contains(&it.id) && !is_declared(&it.point));
+        Ok(unmarked.filter(|it| !it.is_hidden()).cloned().collect())
     }
 
     /// The layout is `fanotify_event_metadata`, and then records: a `fanotify_event_info_fid` and a
@@ -352,22 +390,26 @@ impl Group {
         Some(rustix::fs::statvfs(point).ok()?.f_fsid)
     }
 
-    /// The kernel is asked, since it gives the numbers of a mount that has gone, and of its device, to the next.
-    fn unmarked_mounts(&self) -> io::Result<Vec<Mount>> {
-        let marks = fs::read_to_string(format!("/proc/self/fdinfo/{}", self.events.as_raw_fd()))?;
-        let ids = marks.split_whitespace().filter_map(|it| it.strip_prefix("mnt_id:"));
-        let marked: BTreeSet<_> = ids.flat_map(|it| u64::from_str_radix(it, 16)).collect();
-        Ok(mounts()?.into_iter().filter(|it| !marked.contains(&it.id)).collect())
-    }
-
     fn mark(&self, path: &Path, flags: u32, events: u64) -> io::Result<()> {
-        let (group, flags) = (self.events.as_raw_fd(), libc::FAN_MARK_ADD | flags);
-        let path = CString::new(path.as_os_str().as_bytes())?;
-        // SAFETY: the path ends in a zero, and outlives the call.
-        match unsafe { libc::fanotify_mark(group, flags, events, libc::AT_FDCWD, path.as_ptr()) } {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
+        mark(&self.events, path, flags, events)
+    }
+}
+
+impl Mount {
+    /// Whether its path leads to another, as after a later mount on a directory above it.
+    fn is_hidden(&self) -> bool {
+        let flags = AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
+        statx(CWD, &self.point, flags, StatxFlags::MNT_ID).is_ok_and(|it| it.stx_mnt_id != self.id)
+    }
+}
+
+fn mark(group: &OwnedFd, path: &Path, flags: u32, events: u64) -> io::Result<()> {
+    let (group, flags) = (group.as_raw_fd(), libc::FAN_MARK_ADD | flags);
+    let path = CString::new(path.as_os_str().as_bytes())?;
+    // SAFETY: the path ends in a zero, and outlives the call.
+    match unsafe { libc::fanotify_mark(group, flags, events, libc::AT_FDCWD, path.as_ptr()) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 
