@@ -21,7 +21,13 @@ wait lasted. Signals are addressed only to a process's first thread and to those
 
 Tracing the others without those stops would not do, as it misses an `EINTR` for a signal that a third thread has taken.
 
-**Open.** A thread that wakes and is just entering its next wait as it is interrupted has the old wait's length counted against the new one. That seems to have happened once in about 700 moves of a program that sleeps thousands of times a second. The warden now looks again just before it interrupts each thread, which leaves a gap of microseconds. No test can choose that moment. The kernel counts the same switches whether the interruption woke the thread or found it awake, and a tracer can be told of a thread's calls only after it has stopped it once, so nothing tells the two apart. The only safe answer would be to begin every such wait anew, and then a wait that is moved often enough would never end.
+A thread that woke and was just entering its next wait as it was interrupted had the old wait's length counted against the new one. That seems to have happened once in about 700 moves of a program
+that sleeps thousands of times a second. Looking again just before the interruption left a gap of microseconds, since the kernel counts the same switches whether the interruption woke the thread or found it awake.
+So the warden first sets a hardware breakpoint, which only counts, where the wait returns to. A wait that has returned lends its length to no other (in the crate `stage`,
+`a_wait_that_ends_after_the_last_look_lends_its_length_to_no_other`). That takes one `perf_event_open` for each waiting thread in a move.
+
+**Open.** That gap remains on a machine without such breakpoints, on a node that may not set them, and for the threads beyond half of the warden's limit on descriptors. The only safe answer there would be to
+begin every wait anew, and then a wait that is moved often enough would never end.
 
 The ignored signal keeps a gap of microseconds too. Threads can be attached to only one by one. A move takes the first thread last, which is enough unless another has children, for then each of the two can
 wake the other. The gap is also there when the warden stops a single thread to correct a call on a FUSE file. A program that ignores a thousand signals a second, with children and with waits of each kind,

@@ -196,6 +196,12 @@ impl Timeout {
     }
 }
 
+/// Whether such a call can wait for a time that counts from its start.
+pub(super) fn may_be_timed(number: i64) -> bool {
+    number == libc::SYS_restart_syscall
+        || Timeout::of(number, [0; 6]).is_some_and(|it| !matches!(it, Timeout::Absent))
+}
+
 /// Whether the kernel can resume this timed wait by itself.
 pub(super) fn keeps_deadline(number: i64) -> bool {
     [SYS_POLL, libc::SYS_nanosleep, libc::SYS_clock_nanosleep, libc::SYS_futex].contains(&number)
@@ -244,7 +250,7 @@ fn time_left(thread: Thread, at: &Registers, timeout: &Timeout, sleep: &Sleep) -
         }
         Timeout::Absent => return None,
     };
-    Some(whole.saturating_sub(sleep.length(thread)))
+    Some(whole.saturating_sub(sleep.length(thread, [at.stack(), at.instruction()])))
 }
 
 /// A wait that was stopped and continued has lost its number, but not its arguments. `place` is the
