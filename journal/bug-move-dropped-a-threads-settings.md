@@ -12,9 +12,19 @@ its timers, `mlockall` for later memory, its choice about memory errors, its ban
 A niceness below zero that an administrator had given a user's program was 0 after a move. It is now one of those settings, so the target refuses the move. To let its warden raise the priority would give
 that to every node's key. A standard stream that is a kernel pipe had its usual size again. The size now moves with its contents, within the target's `fs.pipe-max-size`.
 
-**Open.** Some of the kernel's own records start afresh on the target, and an edge-triggered `epoll` reports once more a descriptor that is still ready.
+A process's peak memory, its counts of faults, blocks and switches, and the inode numbers of its pipes and pairs of sockets started afresh. The preloaded library now shows them as they were, as it does
+[the processor time](bug-move-changed-kernel-state.md).
 
-**Test.** In `state::`: `what_each_thread_has_asked_of_the_kernel_for_itself_is_kept`, `keys_and_seals_keep_a_program_where_it_is`, `a_priority_that_an_administrator_has_raised_is_kept`
-and `a_standard_stream_keeps_the_size_that_it_was_given`. Expected to fail: `the_kernels_other_records_of_a_process_are_kept_too`.
+An edge-triggered `epoll` reported once more each descriptor that was still ready, since CRIU adds every entry anew. The source now notes which of them have been reported, and the target takes those events
+away before the program runs (`warden/edges.rs`). An event that is lost would hang a program, so one that is in doubt is repeated.
 
-**Cost.** Those refusals, and about a dozen more calls by each thread in a move. The stage's state has a new field. After a move, `mlockall` locks new pages at their first use, and not before.
+**Open.** Whatever asks the kernel itself sees those records start afresh, and a new start time. Nobody can set them, and every process has them, so refusing is no cure.
+The warden cannot tell whether a `signalfd`, another `epoll` or a file of `/proc` is ready for the program, so their events are repeated. If their `epoll` has other events to take away, a refused move repeats them too.
+An `epoll` that has an exclusive entry, or one whose descriptor is closed, repeats all its events: such an entry cannot be given its event back once that has been taken.
+
+**Test.** In `state::`: `what_each_thread_has_asked_of_the_kernel_for_itself_is_kept`, `keys_and_seals_keep_a_program_where_it_is`, `a_priority_that_an_administrator_has_raised_is_kept`,
+`a_standard_stream_keeps_the_size_that_it_was_given`, `the_kernels_other_records_of_a_process_are_kept_too`, `faults_switches_and_peaks_of_children_go_on_too_and_are_counted_once`,
+`an_edge_triggered_epoll_reports_each_event_once` and `nor_does_it_lose_one_to_a_move_that_is_refused`.
+Expected to fail: `the_start_time_that_the_kernel_itself_reports_is_kept_too` and `nor_does_it_repeat_the_event_of_a_signalfd`.
+
+**Cost.** Those refusals, and about a dozen more calls by each thread in a move. A process makes up to one more for each entry of an edge-triggered `epoll`. The stage's state has new fields. The inode numbers that `fstat` shows for pipes that have moved are not those in `/proc`. After a move, `mlockall` locks new pages at their first use, and not before.

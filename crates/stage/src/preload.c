@@ -30,6 +30,8 @@ enum { MARK_NANOSECONDS = 271828183, EXCHANGES_MAX = 32, NOTE_NUMBERS = 3 };
 static const long SECOND = 1000000000;
 /* A bit of the minor number that no machine has enough file systems to need. */
 static const unsigned long ASIDE = 1ul << 31;
+/* The kernel's own numbers for pipes are below this. */
+static const unsigned long INODE_ASIDE = 1ul << 32;
 
 /* Each node writes this into its own copy of the file, and finds the place by the mark. A program never
  * writes to the page, so CRIU does not carry it, and after a move it has the target's contents. */
@@ -85,6 +87,15 @@ static void recall_file(unsigned long inode, long *changed, long *born) {
     *born = note[2];
 }
 
+/* Returns the device to show, and may change the inode. A new pipe must not look like one that has moved. */
+static unsigned long recall_numbers(unsigned mode, unsigned long device, unsigned long *inode) {
+    long note[NOTE_NUMBERS];
+    if (!S_ISFIFO(mode) && !S_ISSOCK(mode)) return shown(device);
+    if (read_note('i', *inode, note) && note[0] == device) return *inode = note[2], note[1];
+    while (read_note('j', *inode, note) && note[0] == device) *inode += INODE_ASIDE;
+    return shown(device);
+}
+
 static int is_stream(unsigned mode, unsigned long inode, long seconds, unsigned long nanoseconds) {
     return S_ISREG(mode) && inode == 1 && seconds == 0 && nanoseconds == MARK_NANOSECONDS;
 }
@@ -103,7 +114,7 @@ static int look(int descriptor, const char *path, struct stat *it, int flags, in
             recall_file(it->st_ino, &changed, &born);
             it->st_ctime = changed / SECOND, it->st_ctime_nsec = changed % SECOND;
         }
-        it->st_dev = shown(it->st_dev);
+        it->st_dev = recall_numbers(it->st_mode, it->st_dev, &it->st_ino);
     } while (edition != exchanges.edition);
     if (is_stream(it->st_mode, it->st_ino, it->st_mtime, it->st_mtime_nsec)) {
         it->st_mode = S_IFIFO | 0600;
@@ -125,7 +136,9 @@ int statx(int directory, const char *path, int flags, unsigned mask, struct stat
             it->stx_ctime.tv_sec = changed / SECOND, it->stx_ctime.tv_nsec = changed % SECOND;
             it->stx_btime.tv_sec = born / SECOND, it->stx_btime.tv_nsec = born % SECOND;
         }
-        device = shown(device);
+        unsigned long inode = it->stx_ino;
+        device = recall_numbers(it->stx_mode, device, &inode);
+        it->stx_ino = inode;
     } while (edition != exchanges.edition);
     it->stx_dev_major = device >> 8 & 0xfff;
     it->stx_dev_minor = (device & 0xff) | (device >> 12 & 0xfff00);
@@ -197,15 +210,30 @@ static int is_reaped(long child) {
     return is_gone;
 }
 
-/* How much user and system time the kernel has forgotten in moves. An id of zero is the caller's. */
-static void forgotten(int whose, long id, long time[2]) {
+/* Adds what a note has besides times to a `struct rusage`, if there is one. The first of these words is a peak. */
+static void add_counts(char kind, long id, long *usage) {
+    static const unsigned char COUNTS[] = {4, 8, 9, 11, 12, 16, 17};
+    long note[NOTE_NUMBERS];
+    for (unsigned long i = 0; usage && i < sizeof COUNTS; i++) {
+        if (i % NOTE_NUMBERS == 0 && !read_note(kind, (1 + i / NOTE_NUMBERS) << 32 | id, note)) return;
+        long *count = usage + COUNTS[i], earlier = note[i % NOTE_NUMBERS];
+        if (i == 0) *count = *count > earlier ? *count : earlier;
+        else if (*count + earlier >= 0) *count += earlier;
+    }
+}
+
+/* How much user and system time the kernel has forgotten in moves. The rest is added to `usage`. An id of
+ * zero is the caller's. */
+static void forgotten(int whose, long id, long time[2], long *usage) {
+    char kind = whose == THREAD ? 't' : whose == SELF ? 'p' : 'r';
     long note[NOTE_NUMBERS];
     time[0] = time[1] = 0;
     if (!notes.count) return;
-    if (!read_note(whose == THREAD ? 't' : whose == SELF ? 'p' : 'r', id ? id : own_id(whose), note)) return;
-    time[0] = note[0], time[1] = note[1];
+    if (!id) id = own_id(whose);
+    if (!read_note(kind, id, note)) return;
+    time[0] = note[0], time[1] = note[1], add_counts(kind, id, usage);
     for (long child = note[2]; child && read_note('c', child, note); child = note[2])
-        if (is_reaped(child)) time[0] += note[0], time[1] += note[1];
+        if (is_reaped(child)) time[0] += note[0], time[1] += note[1], add_counts('c', child, usage);
 }
 
 /* `time` has seconds, and then parts of so many nanoseconds. */
@@ -221,7 +249,7 @@ static int read_processor_clock(int clock, long *time) {
     do {
         edition = exchanges.edition;
         if (read_clock(clock, time)) return -1;
-        forgotten(is_threads ? THREAD : SELF, clock < 0 ? ~(clock >> 3) : 0, more);
+        forgotten(is_threads ? THREAD : SELF, clock < 0 ? ~(clock >> 3) : 0, more, 0);
     } while (edition != exchanges.edition);
     advance(time, 1, clock < 0 && (clock & KIND) == USER_ONLY ? more[0] : more[0] + more[1]);
     return 0;
@@ -234,7 +262,7 @@ static int read_usage(int whose, long *usage) {
     do {
         edition = exchanges.edition;
         if (syscall(__NR_getrusage, (long)whose, usage)) return -1;
-        forgotten(whose, 0, more);
+        forgotten(whose, 0, more, usage);
     } while (edition != exchanges.edition);
     advance(usage, 1000, more[0]), advance(usage + 2, 1000, more[1]);
     return 0;
@@ -263,6 +291,7 @@ static int await_child(int pid, int *status, int options, long *usage) {
     if (!usage) return waitpid(pid, status, options);
     pid = syscall(__NR_wait4, (long)pid, status, (long)options, usage);
     if (pid > 0 && read_note('c', pid, note)) advance(usage, 1000, note[0]), advance(usage + 2, 1000, note[1]);
+    if (pid > 0) add_counts('c', pid, usage);
     return pid;
 }
 
@@ -281,7 +310,7 @@ long times(long ticks[4]) {
         edition = exchanges.edition;
         now = syscall(__NR_times, ticks);
         if (!ticks || now == -1) return now;
-        forgotten(SELF, 0, more), forgotten(CHILDREN, 0, more + 2);
+        forgotten(SELF, 0, more, 0), forgotten(CHILDREN, 0, more + 2, 0);
     } while (edition != exchanges.edition);
     for (int i = 0; i < 4; i++) {
         ticks[i] += more[i] / TICK;

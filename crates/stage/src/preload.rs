@@ -7,7 +7,7 @@
 //! `warden/disguise.rs` for the `stat` of an input.
 //!
 //! It also keeps device numbers as they were before a move (`warden/devices.rs`), and so the times of
-//! files and of the processor (`warden/past.rs`).
+//! files, the inode numbers of pipes and the use of resources (`warden/past.rs`).
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};

@@ -143,7 +143,6 @@ assert looks[0] == looks[1] != was == look(), (looks, was, look())";
 }
 
 #[test]
-#[should_panic(expected = "the kernel's records of it have changed")]
 fn the_kernels_other_records_of_a_process_are_kept_too() {
     let rig = rig();
     let code = "import resource; len(b'x' * (100 << 20)); pipe = os.pipe()[0]\n\
@@ -152,6 +151,85 @@ fn the_kernels_other_records_of_a_process_are_kept_too() {
     let job = start(&rig, code);
     rig.ok(&rig.move_command(COMMAND));
     assert_eq!(job.finish().expect(0, &[]), "True\n", "the kernel's records of it have changed");
+}
+
+#[test]
+fn faults_switches_and_peaks_of_children_go_on_too_and_are_counted_once() {
+    let code = "
+import resource
+big = [sys.executable, '-c', 'import sys; len(b\"x\" * (60 << 20)); print(flush=True); sys.stdin.read()']
+subprocess.run(big, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+child = subprocess.Popen(big, stdin=-1, stdout=-1); child.stdout.readline()
+one, other = socket.socketpair(); numbers = lambda: [os.fstat(it)[1:3] for it in (0, one.fileno())]
+for _ in range(20_000): page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE); page[0] = 1
+for _ in range(2_000): time.sleep(1e-4)
+was, own, reaped = numbers(), resource.getrusage(0), resource.getrusage(-1); pause()
+now = resource.getrusage(0); assert numbers() == was and resource.getrusage(-1)[2:] == reaped[2:]
+assert 0 <= now.ru_minflt - own.ru_minflt < 10_000 and 0 <= now.ru_nvcsw - own.ru_nvcsw < 1_900, (own, now)
+child.stdin.close(); its = os.wait4(child.pid, 0)[2]; assert its.ru_maxrss > 60_000
+assert 0 <= resource.getrusage(-1).ru_minflt - reaped.ru_minflt - its.ru_minflt < 100";
+    moves(&rig(), code);
+}
+
+#[test]
+#[should_panic(expected = "it has a new start time")]
+fn the_start_time_that_the_kernel_itself_reports_is_kept_too() {
+    let rig = rig();
+    let code = "look = lambda: int(open('/proc/self/stat').read().split()[21])\n\
+                was = look(); time.sleep(0.5); pause(); print(abs(look() - was) < 5)";
+    let job = start(&rig, code);
+    rig.ok(&rig.move_command(COMMAND));
+    assert_eq!(job.finish().expect(0, &[]), "True\n", "it has a new start time");
+}
+
+/// Some events have been reported before the pause, some wait through it, and one comes meanwhile.
+const EDGES: &str = "
+import signal
+poller, EDGE = select.epoll(), select.EPOLLET | select.EPOLLIN
+def watch(number, events=EDGE): poller.register(number, events); return number
+def filled(): reader, writer = os.pipe(); os.write(writer, b'x'); return reader, writer
+take = lambda: sorted(number for number, _ in poller.poll(0))
+(spent, writer), pair = filled(), socket.socketpair()
+told = [watch(spent), watch(os.eventfd(1)), watch(pair[0].fileno(), EDGE | select.EPOLLOUT),
+        watch(1, EDGE | select.EPOLLOUT), watch(filled()[0], EDGE | select.EPOLLONESHOT)]
+assert take() == sorted(told)
+signal.pthread_sigmask(signal.SIG_BLOCK, [1]); os.kill(os.getpid(), 1)
+level, timer = watch(filled()[0], select.EPOLLIN), watch(libc.timerfd_create(1, 0))
+due = [level, timer, watch(filled()[0]), watch(filled()[0], EDGE | select.EPOLLONESHOT),
+       watch(libc.signalfd(-1, struct.pack('Q120x', 1), 0))]
+libc.timerfd_settime(timer, 0, struct.pack('4q', 0, 0, 0, 100_000_000), None)
+pause(); select.select([timer], [], [])
+got = take(); assert got == sorted(due), (got, told, due)
+assert take() == [level]; os.write(writer, b'y'); assert take() == sorted([spent, level])";
+
+#[test]
+fn an_edge_triggered_epoll_reports_each_event_once() {
+    moves(&rig(), EDGES);
+}
+
+/// The source has taken all the events by the time that the target refuses.
+#[test]
+fn nor_does_it_lose_one_to_a_move_that_is_refused() {
+    let rig = rig();
+    let job = start(&rig, EDGES);
+    let pid = super::confinement::pid_of(&rig, COMMAND);
+    rustix::process::setpriority_process(Some(pid), -5).expect("this test needs CAP_SYS_NICE");
+    (0..2).for_each(|_| _ = rig.fails(&rig.move_command(COMMAND), 1, &["has a priority"]));
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+#[should_panic(expected = "it has had the event twice")]
+fn nor_does_it_repeat_the_event_of_a_signalfd() {
+    let rig = rig();
+    let code = "
+import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [1]); os.kill(os.getpid(), 1); poller = select.epoll()
+poller.register(libc.signalfd(-1, struct.pack('Q120x', 1), 0), select.EPOLLET | select.EPOLLIN)
+assert poller.poll(0); pause(); print(poller.poll(0))";
+    let job = start(&rig, code);
+    rig.ok(&rig.move_command(COMMAND));
+    assert_eq!(job.finish().expect(0, &[]), "[]\n", "it has had the event twice");
 }
 
 /// Its user could not ask for that priority, and a target raises none on another node's word.

@@ -1,5 +1,6 @@
-//! The times that the kernel lets nobody set: a program's processor time, and when each file in its
-//! `TMPDIR` was made and last changed. The preloaded library shows them as they were before a move.
+//! The records that the kernel lets nobody set: a program's processor time and its other use of resources,
+//! the inode numbers of its pipes, and when each file in its `TMPDIR` was made and last changed. The
+//! preloaded library shows them as they were before a move.
 //!
 //! The target's warden writes *notes* into the library's file, which every program has mapped. Each has
 //! a letter, an id and three numbers.
@@ -11,8 +12,13 @@
 //! | `r`, a process | The same for its reaped children, and then its first child. |
 //! | `c`, a child | What its parent is to add once it has been reaped, and then the next child. |
 //! | `f`, an inode | The `ctime` that the move gave it, the one to show for that, and its birth. |
+//! | `i`, the inode of a pipe or a socket | Its device, and the device and the inode to show. |
+//! | `j`, an inode that is shown so | The device on which a new one with that number must get another. |
+//!
+//! Each of the first four has three more notes, with 1 to 3 in the upper half of the id. Those have the
+//! counts that follow the times in a `Usage`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -36,8 +42,16 @@ use crate::leash::Tree;
 /// The unit of times in `/proc`. No kernel's clock ticks more slowly.
 const TICK: Duration = Duration::from_millis(10);
 
-/// User and system time, in nanoseconds.
-type Usage = [i64; 2];
+/// The words of a `struct rusage` that have its peak memory, its faults, its blocks and its switches.
+/// `preload.c` has the same list.
+const COUNTS: [usize; 7] = [4, 8, 9, 11, 12, 16, 17];
+/// The place of the peak in a `Usage`. Of two peaks the greater holds, where all else adds up.
+const PEAK: usize = 2;
+/// The kernel's own numbers for pipes are below this.
+const INODE_ASIDE: u64 = 1 << 32;
+
+/// User and system time, in nanoseconds, and then the `COUNTS`.
+type Usage = [i64; 2 + COUNTS.len()];
 
 /// As a held program would be shown it, or else how far that is ahead of the kernel's count.
 #[derive(Default, Serialize, Deserialize)]
@@ -57,11 +71,17 @@ struct Process {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct FileTimes(Vec<(OsString, [i64; 2])>);
 
+/// The device and the inode that are shown for each pipe and socket, by process and descriptor.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PipeNumbers(Vec<([i32; 2], [u64; 2])>);
+
 /// What the notes on this node say.
 #[derive(Default)]
 pub(super) struct Past {
     ahead: ProcessorTime,
     files: BTreeMap<u64, [i64; 3]>,
+    /// What is shown for a device and an inode.
+    pipes: BTreeMap<[u64; 2], [u64; 2]>,
 }
 
 impl Past {
@@ -83,6 +103,23 @@ impl Past {
             process.children = add(process.children, children);
         }
         Ok(shown)
+    }
+
+    /// The processes must be held.
+    pub fn pipe_numbers(&self, processes: impl Iterator<Item = i32>) -> PipeNumbers {
+        let taken: BTreeSet<_> =
+            self.pipes.iter().map(|(real, shown)| [real[0], shown[1]]).collect();
+        let shown = |real @ [device, mut inode]: [u64; 2]| {
+            while taken.contains(&[device, inode]) {
+                inode = inode.wrapping_add(INODE_ASIDE);
+            }
+            self.pipes.get(&real).copied().unwrap_or([device, inode])
+        };
+        let descriptors = processes.flat_map(|pid| {
+            let files = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+            files.filter_map(move |it| Some([pid, it.file_name().to_str()?.parse().ok()?]))
+        });
+        PipeNumbers(descriptors.filter_map(|it| Some((it, shown(look_at_pipe(it)?)))).collect())
     }
 
     /// Those of `paths` that are in the scratch file system, and the files there that have no name.
@@ -125,7 +162,13 @@ impl Past {
         };
         // The paths are another node's word.
         let files = user.with_file_rights(|| times.0.iter().filter_map(note).collect());
+        let pipes = tree.pipe_numbers.0.iter();
+        // This forgets the memory that each process took while it was a copy of CRIU.
+        for thread in threads.all_held() {
+            fs::write(format!("/proc/{}/clear_refs", thread.0), "5").ok();
+        }
         let past = Self {
+            pipes: pipes.filter_map(|&(it, shown)| Some((look_at_pipe(it)?, shown))).collect(),
             ahead: ProcessorTime::measure(threads, &tree.guards)?.lag_behind(&tree.processor_time),
             files,
         };
@@ -140,8 +183,16 @@ impl Past {
     pub fn notes(&self) -> BTreeMap<(u8, u64), [i64; 3]> {
         let files = self.files.iter().map(|(&inode, &times)| ((b'f', inode), times));
         let mut notes: BTreeMap<_, _> = files.collect();
-        let mut note = |kind, id: i32, [user, system]: Usage, next: i32| {
+        for (&[device, inode], &[shown_device, shown]) in &self.pipes {
+            notes.insert((b'i', inode), [device, shown_device, shown].map(u64::cast_signed));
+            notes.insert((b'j', shown), [device.cast_signed(), 0, 0]);
+        }
+        let mut note = |kind, id: i32, [user, system, counts @ ..]: Usage, next: i32| {
             notes.insert((kind, id as u64), [user, system, next.into()]);
+            for (three, part) in counts.chunks(3).zip(1..) {
+                let numbers = std::array::from_fn(|at| three.get(at).copied().unwrap_or(0));
+                notes.insert((kind, part << 32 | id as u64), numbers);
+            }
         };
         for (&thread, &usage) in &self.ahead.threads {
             note(b't', thread, usage, 0);
@@ -160,13 +211,27 @@ impl Past {
 }
 
 impl Process {
-    /// One that has ended can be asked nothing, so its time is rounded to ticks.
+    /// One that has ended can be asked nothing, so its time is rounded to ticks, and only its faults are counted.
     fn ended(process: Thread) -> Option<Self> {
         let stat = process.text("../../stat");
         let fields: Vec<_> = stat.rsplit(')').next()?.split_whitespace().collect();
         (*fields.first()? == "Z").then_some(())?;
-        let time = |at: usize| Some(fields.get(at)?.parse::<i64>().ok()? * TICK.as_nanos() as i64);
-        let (own, children) = ([time(11)?, time(12)?], [time(13)?, time(14)?]);
+        let count = |at: usize| fields.get(at)?.parse::<i64>().ok();
+        let time = |at| Some(count(at)? * TICK.as_nanos() as i64);
+        let usage = |times, faults| {
+            Some([
+                time(times)?,
+                time(times + 1)?,
+                0,
+                count(faults)?,
+                count(faults + 2)?,
+                0,
+                0,
+                0,
+                0,
+            ])
+        };
+        let (own, children) = (usage(11, 7)?, usage(13, 8)?);
         Some(Self { parent: fields[1].parse().ok()?, own, children })
     }
 }
@@ -198,7 +263,11 @@ impl ProcessorTime {
     }
 
     fn lag_behind(mut self, shown: &Self) -> Self {
-        let lag = |real: Usage, shown: Usage| [0, 1].map(|it| shown[it].saturating_sub(real[it]));
+        let lag = |real: Usage, shown: Usage| {
+            std::array::from_fn(|at| {
+                shown[at].saturating_sub(if at == PEAK { 0 } else { real[at] })
+            })
+        };
         for (thread, real) in &mut self.threads {
             *real = lag(*real, shown.threads.get(thread).copied().unwrap_or(*real));
         }
@@ -228,14 +297,29 @@ impl ProcessorTime {
 
 fn usage(injector: &Injector, whose: i32, answer: u64) -> io::Result<Usage> {
     injector.call(libc::SYS_getrusage, &[i64::from(whose) as u64, answer])?;
-    let words: [u64; 4] = injector.thread.words(answer).ok_or(Errno::SRCH)?;
+    let words: [u64; 18] = injector.thread.words(answer).ok_or(Errno::SRCH)?;
     // Another process can change the memory meanwhile, so this may be anything.
     let time = |at: usize| words[at].wrapping_mul(1_000_000).wrapping_add(words[at + 1]);
-    Ok([0, 2].map(|at| time(at).wrapping_mul(1_000) as i64))
+    Ok(std::array::from_fn(|at| match at {
+        0 | 1 => time(2 * at).wrapping_mul(1_000) as i64,
+        _ => words[COUNTS[at - 2]] as i64,
+    }))
 }
 
 fn add(one: Usage, other: Usage) -> Usage {
-    [0, 1].map(|it| one[it].saturating_add(other[it]))
+    std::array::from_fn(|at| match at {
+        PEAK => one[at].max(other[at]),
+        _ => one[at].saturating_add(other[at]),
+    })
+}
+
+/// The device and the inode behind a descriptor, if that is a pipe or a socket.
+fn look_at_pipe([pid, number]: [i32; 2]) -> Option<[u64; 2]> {
+    let link = format!("/proc/{pid}/fd/{number}");
+    let name = fs::read_link(&link).ok()?.into_os_string().into_string().ok()?;
+    (name.starts_with("pipe:") || name.starts_with("socket:")).then_some(())?;
+    let file = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+    Some([makedev(file.stx_dev_major, file.stx_dev_minor), file.stx_ino])
 }
 
 /// `None` unless the file is on this device. It is from the cache, as a FUSE file would ask its server.
