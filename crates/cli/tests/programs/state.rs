@@ -214,7 +214,7 @@ fn nor_does_it_lose_one_to_a_move_that_is_refused() {
     let job = start(&rig, EDGES);
     let pid = super::confinement::pid_of(&rig, COMMAND);
     rustix::process::setpriority_process(Some(pid), -5).expect("this test needs CAP_SYS_NICE");
-    (0..2).for_each(|_| _ = rig.fails(&rig.move_command(COMMAND), 1, &["has a priority"]));
+    (0..2).for_each(|_| rig.fails(&rig.move_command(COMMAND), 1, &["has a priority"]));
     job.finish().expect(0, &[]);
 }
 
