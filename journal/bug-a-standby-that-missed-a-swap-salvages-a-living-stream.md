@@ -1,6 +1,6 @@
 # A standby that had missed a swap made a salvage of a living stream
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** In 48 of 2,500 runs that struck cuts and restarts of the arbiter just as a holder with two standbys swapped. After the cut, one sharer recovered bytes that another read,
 or every copy made a salvage of its own: the reads got `Lost`, and each sharer recovered the same bytes.
@@ -9,12 +9,12 @@ or every copy made a salvage of its own: the reads got `Lost`, and each sharer r
 have moved on or the new holder is lost. Then it said that it knew nothing, though it had a copy. With no verdict to be had, the standby took the stream for dead.
 
 **Fix.** While a handover has had no answer, its sender repeats it and tells the standbys that it names nothing. Afterwards, while it has a copy and does not miss that copy's holder,
-it says that the inbox is held, so that the standby makes no salvage. Six of the 2,500 runs still fail.
+it says that the inbox is held, so that the standby makes no salvage.
 
-**Left.** The old holder may have given its copy up by then, and remembers nothing. The new holder knows, but is not asked. The bytes are still read, once and in order; `recover` gives them too,
-as maybe delivered. No fix has been tried, for lack of time: the new holder would have to tell each standby that it has gone on without, when that is back and before it has asked.
+The old holder may have given its copy up by then. So its node remembers which standbys it had at the swap, until they have been back for ten minutes, and sends one that asks on to the new holder.
+And a standby repeats its unanswered handover before it asks whether it is wanted, since its successor would say that it knows of no holder.
 
-**Tests.** In `found::losses::`: `a_standby_that_missed_a_swap_makes_no_salvage_of_a_living_stream` and `a_handover_that_a_long_cut_has_held_up_goes_before_any_salvage`.
-`a_standby_that_missed_a_swap_makes_no_salvage_though_the_old_holder_has_no_copy` is expected to fail.
+**Tests.** In `found::losses::`: `a_standby_that_missed_a_swap_makes_no_salvage_of_a_living_stream`, `a_handover_that_a_long_cut_has_held_up_goes_before_any_salvage` and
+`a_standby_that_missed_a_swap_makes_no_salvage_though_the_old_holder_has_no_copy`. In `salvaging::`: `a_handover_that_was_lost_with_its_node_is_sent_again`.
 
-**Cost.** None in format or speed.
+**Cost.** The protocol has changed. A node keeps up to 65,536 such notes.

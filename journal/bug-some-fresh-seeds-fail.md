@@ -101,8 +101,8 @@ The following have no scenario, and any change to the core gives their seeds oth
 | | 2077002978 | A socket is opened across a one-way wrong MTU that is 2.8 s old, and is lost 1.4 s later. |
 | | 3071503922, 3071504223 | Not traced. |
 | A call that is not told of the wait for a verdict | 5061000774 | It follows a cut of ten minutes. Not traced further. |
-| Bytes that were read are recovered too | 5071500479 | A holder wakes after eleven minutes, when the verdict against it is forgotten. |
-| | 5071500219 | A borrower seems to have given them back in a call that its exit cancelled, so that the record lacks it. |
+| Bytes that were read are recovered too | 5071500479 | A holder wakes after eleven minutes, when the verdict against it is forgotten. [Fixed](bug-a-holder-that-is-back-salvages-a-living-stream.md). |
+| | 5071500219 | A borrower gave them back in a call that its exit cancelled, and the record lacked that. It is mended. |
 
 With those fixes none of 10,000 seeds from 71,600,000 failed, none of 2,000 from 5,071,600,000, and 3 of 3,000 from 3,071,600,000.
 Those were 3071600618, 3071601927 and 3071602898.

@@ -20,7 +20,6 @@ What is left of those that are open or partly fixed is in the [README](../README
 
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
-- [A standby that had missed a swap made a salvage of a living stream](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
@@ -70,6 +69,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A full quota held back the end that could empty it](bug-a-full-quota-held-back-the-end-that-could-empty-it.md)
 - [A holder with no verdict left its saved bytes to a standby that was dead](bug-a-holder-leaves-its-bytes-to-a-dead-standby.md)
 - [A holder outbid the node that its reader was moving to](bug-a-holder-outbids-the-target-of-its-reader.md)
+- [A holder that was back made a salvage of a living stream](bug-a-holder-that-is-back-salvages-a-living-stream.md)
 - [A holder waited for ever for a reader that had not been sent](bug-a-holder-waits-for-an-unsent-reader.md)
 - [A holder's question went unanswered, and its inbox was never freed](bug-a-holders-question-goes-unanswered.md)
 - [A holder's question went unanswered, and its reader waited for ever](bug-a-holders-question-went-unanswered.md)
@@ -114,6 +114,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A stale address puts an error off](bug-a-stale-address-puts-an-error-off.md)
 - [A standby freed the name of a FIFO that lived on](bug-a-standby-frees-the-name-of-a-living-fifo.md)
 - [A second standby that lost an election during a renewal dropped its copy](bug-a-standby-that-loses-during-a-renewal-goes.md)
+- [A standby that had missed a swap made a salvage of a living stream](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md)
 - [A starved node loses an end that has moved](bug-a-starved-node-loses-a-moved-end.md)
 - [A step of the clock ended a node's heartbeats for good](bug-a-step-of-the-clock-ended-heartbeats.md)
 - [A storm of probes fed itself](bug-a-storm-of-probes-feeds-itself.md)

@@ -65,29 +65,3 @@ fn the_record_names_the_bytes_of_a_read_that_ends_after_a_spawn() {
     let summary = sweep(50_044_693..50_044_694, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
 }
-
-/// Open defects that have not been traced, asserted to fail: one seed of each kind.
-///
-/// A change to the core gives a seed another run. So when one of these stops failing, sweep again
-/// before calling its defect cured.
-mod still_failing {
-    use super::*;
-
-    fn assert_passes(seed: u64) {
-        if let Some(failure) = run_seed(seed, Trace::default()).failure {
-            panic!("seed {seed}: {failure}");
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "set-aside bytes were misreported")]
-    fn bytes_that_were_read_are_not_recovered_too() {
-        assert_passes(5_071_500_479);
-    }
-
-    #[test]
-    #[should_panic(expected = "set-aside bytes were misreported")]
-    fn nor_where_a_borrower_exits() {
-        assert_passes(5_071_500_219);
-    }
-}

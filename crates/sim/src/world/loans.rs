@@ -97,7 +97,13 @@ fn split(pieces: &[Piece], mut at: u32) -> (Vec<Piece>, Vec<Piece>) {
 }
 
 fn brings_any(event: &Event, sought: &[Piece]) -> bool {
-    let What::Return { result: Ok(Told::Data { pieces, .. }), .. } = &event.what else {
+    // A loan that is set aside with its borrower is offered as maybe delivered, and proves nothing.
+    let What::Return {
+        result:
+            Ok(Told::Data { pieces, .. } | Told::SetAside { pieces, maybe_delivered: false, .. }),
+        ..
+    } = &event.what
+    else {
         return false;
     };
     let overlap = |a: &Piece, b: &Piece| {

@@ -214,3 +214,26 @@ fn a_read_does_not_wait_for_each_of_several_stalled_borrowers() {
     s.run(PROMISED);
     assert!(s.poll(read).is_some(), "the read waits for one borrower after another");
 }
+
+/// The borrower exits before it hears that its bytes have gone back. So does the reader that they are
+/// granted to next, once a third has read on. Nobody has had them, and the history must show that.
+#[test]
+fn bytes_that_went_back_unanswered_are_recovered_as_never_delivered() {
+    let mut s = Scenario::new(5);
+    let pipe = lent(&mut s);
+    for unanswered in [pipe.elsewhere, pipe.at_standby] {
+        s.lose(frames("granted").to(s.machine_of(unanswered.process)));
+    }
+    give_back(&mut s, pipe.elsewhere, 24);
+    s.run(PROMPT);
+    s.start_read(pipe.at_standby, 24);
+    s.run(PROMPT);
+    assert_eq!(s.read(pipe.at_holder, 64), Ok(16));
+    for unanswered in [pipe.elsewhere, pipe.at_standby] {
+        s.call(unanswered.process, Request::Exit).unwrap();
+    }
+    s.release_and_reset();
+    let recovered = s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor));
+    assert!(matches!(recovered, Ok(Reply::SetAside { maybe_delivered: false, .. })));
+    s.finish();
+}

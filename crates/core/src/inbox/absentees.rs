@@ -1,6 +1,6 @@
-//! The copies elsewhere that an inbox is known to have gone on without.
+//! Copies elsewhere that may have missed where their inbox went on, and will ask this node.
 //!
-//! Such a copy may be back only when the arbiter has forgotten the verdict. Unless it is told, it
+//! Such a copy may be back only when the arbiter has forgotten its question. Unless it is told, it
 //! takes the inbox for lost, and offers bytes to `Recover` that have long been read.
 
 use std::collections::BTreeMap;
@@ -13,11 +13,11 @@ use crate::timing::YIELD_LIFE;
 use crate::wire::{Message, Ticket, ToHolder};
 
 /// Beyond so many the oldest are forgotten, and new ones are not remembered meanwhile.
-const OUTLIVED_MAX: usize = 1 << 16;
+const ABSENTEES_MAX: usize = 1 << 16;
 
 /// With `Ticket::NONE`, an entry stands for any copy of an earlier term on that node.
 #[derive(Default)]
-pub(super) struct Outlived(BTreeMap<(InboxId, NodeId, Ticket), Entry>);
+pub(super) struct Absentees(BTreeMap<(InboxId, NodeId, Ticket), Entry>);
 
 struct Entry {
     /// Where the inbox went on.
@@ -27,9 +27,9 @@ struct Entry {
     back: Option<Time>,
 }
 
-impl Outlived {
+impl Absentees {
     pub fn insert(&mut self, now: Time, copy: (InboxId, NodeId, Ticket), address: Address) {
-        if self.0.len() < OUTLIVED_MAX {
+        if self.0.len() < ABSENTEES_MAX {
             self.0.insert(copy, Entry { address, since: now, back: None });
         }
     }
@@ -39,9 +39,20 @@ impl Outlived {
         self.0.get(&(inbox, node, ticket)).map(|entry| entry.address)
     }
 
-    /// Tells `node` of the later term, if it may have a copy of an earlier one.
+    /// The nodes of the copies that were left at an earlier term than that of `later`.
+    pub fn before(&self, inbox: InboxId, later: Address) -> impl Iterator<Item = NodeId> {
+        self.of(inbox).filter(move |(_, _, at)| at.term < later.term).map(|(node, ..)| node)
+    }
+
+    /// The latest term that is known to have begun for good.
+    pub fn latest_term(&self, inbox: InboxId) -> Option<Address> {
+        let terms = self.of(inbox).filter(|&(_, ticket, _)| ticket == Ticket::NONE);
+        terms.map(|(.., address)| address).max_by_key(|address| address.rank())
+    }
+
+    /// Tells `node` of that term, since it may have a copy of an earlier one.
     pub fn tell(&self, cx: &mut Context, inbox: InboxId, node: NodeId) {
-        if let Some(address) = self.address(inbox, node, Ticket::NONE) {
+        if let Some(address) = self.latest_term(inbox) {
             let body = ToHolder::WentOn(address);
             cx.send(node, Message::ToHolder { inbox, ticket: Ticket::NONE, body });
         }
@@ -52,7 +63,7 @@ impl Outlived {
     }
 
     pub fn sweep(&mut self, cx: &Context) {
-        let is_full = self.0.len() >= OUTLIVED_MAX;
+        let is_full = self.0.len() >= ABSENTEES_MAX;
         self.0.retain(|&(_, node, _), entry| {
             if cx.peers.is_answering(node) {
                 entry.back.get_or_insert(cx.now);
@@ -62,5 +73,10 @@ impl Outlived {
             let since = if is_full { Some(entry.since) } else { entry.back };
             since.is_none_or(|since| cx.now.since(since) < YIELD_LIFE)
         });
+    }
+
+    fn of(&self, inbox: InboxId) -> impl Iterator<Item = (NodeId, Ticket, Address)> {
+        let all = (inbox, NodeId(0), Ticket::NONE)..=(inbox, NodeId(u64::MAX), Ticket(u64::MAX));
+        self.0.range(all).map(|(&(_, node, ticket), entry)| (node, ticket, entry.address))
     }
 }

@@ -1,0 +1,118 @@
+//! A forgotten verdict costs a stream nothing while all of its copies live.
+
+use crate::support::*;
+use crate::surviving_copy::{holds_for_every_seed, with_seed};
+
+/// Requires that `reader` gets all 24 saved bytes, and that none of the `others` can recover any.
+fn delivers_once(mut s: Scenario, reader: End, others: &[End]) -> Result<(), String> {
+    s.run(2 * PROMISED);
+    let read = s.read(reader, 64);
+    if read != Ok(24) {
+        return Err(format!("the read got {read:?}"));
+    }
+    for other in others {
+        match s.call(other.process, Request::Recover(other.descriptor)) {
+            Err(CallError::Lost | CallError::WouldBlock) => {}
+            recovered => return Err(format!("a sharer's recovery got {recovered:?}")),
+        }
+    }
+    s.finish();
+    Ok(())
+}
+
+/// The standby that won has swapped the inbox on, and is its standby again when the old holder asks.
+#[test]
+fn a_holder_that_wakes_makes_no_salvage_of_a_stream_that_has_moved_on() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        s.close(pipe.at_standby).unwrap();
+        let pause = s.strike(Fault::Pause(0));
+        s.run(LONG);
+        assert_eq!(s.holder().0, s.machine_of(pipe.elsewhere.process));
+        s.strike(Fault::ArbiterForgets);
+        s.heal(pause);
+        delivers_once(s, pipe.elsewhere, &[pipe.at_holder])
+    });
+}
+
+/// The winner lacks its second verdict, and asks the old holder to yield only after they have met again.
+#[test]
+fn a_holder_makes_no_salvage_beside_a_standby_that_has_won_one_round() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        let cut = s.strike(Fault::Partition(vec![0]));
+        s.stop_on(Mark::StandbyWon);
+        s.strike(Fault::ArbiterForgets);
+        s.run(LONG);
+        s.lose(frames("succeeded"));
+        s.heal(cut);
+        s.run(2 * SECOND);
+        s.release_all();
+        delivers_once(s, pipe.at_standby, &[pipe.at_holder, pipe.elsewhere])
+    });
+}
+
+/// Each of the two takes the other for the holder, and asks it after the inbox.
+#[test]
+fn a_handover_that_was_lost_with_its_node_is_sent_again() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        s.start_close(pipe.at_holder);
+        s.stop_on(Mark::Swapped);
+        let cut = s.strike(Fault::Partition(vec![0]));
+        s.strike(Fault::ArbiterForgets);
+        s.run(LONG);
+        s.heal(cut);
+        delivers_once(s, pipe.at_standby, &[pipe.elsewhere])
+    });
+}
+
+/// The holder's side of the cut has a new standby, which is still cut off when the holder hears its verdicts.
+#[test]
+fn a_holder_that_has_lost_both_rounds_remembers_so_for_its_heir() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        let heir = s.machine_of(pipe.elsewhere.process);
+        let first = s.strike(Fault::Partition(vec![0, heir]));
+        let division = s.strike(division(&[0, heir], 5));
+        s.until("the heir has a copy", |s| s.node(heir).usage().buffered_bytes > 0);
+        let second = s.strike(Fault::Partition(vec![heir]));
+        s.run(LONG);
+        s.heal(first);
+        s.run(LONG);
+        s.strike(Fault::ArbiterForgets);
+        s.heal(second);
+        s.run(LONG);
+        s.heal(division);
+        delivers_once(s, pipe.at_standby, &[pipe.at_holder, pipe.elsewhere])
+    });
+}
+
+/// Both copies know the only reader as a straggler. It is back at the standby while the holder is paused.
+#[test]
+fn copies_that_meet_again_serve_a_straggler_that_has_waited_at_the_standby() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        s.close(pipe.at_standby).unwrap();
+        let away = s.strike(Fault::Pause(s.machine_of(pipe.elsewhere.process)));
+        s.close(pipe.at_holder).unwrap();
+        s.run(LONG);
+        let pause = s.strike(Fault::Pause(0));
+        s.strike(Fault::ArbiterForgets);
+        s.run(LONG);
+        s.heal(away);
+        s.run(LONG);
+        s.heal(pause);
+        delivers_once(s, pipe.elsewhere, &[])
+    });
+}
