@@ -31,3 +31,5 @@ At first a straggler was refused for ever if one copy's node stayed dead, even b
 If the move is refused, or the sender keeps its own end, a copy has been sent in vain.
 Programs see a new error. If both copies have died and their machines stay off, a sharer gets `CutOff` at every read, and never `Lost`. So it does if one stays off and the stream has ended on the other
 before the sharer is back, since that node no longer knows whether the queue had gone to the silent one.
+The first has no cure: a machine that is off looks like one that is cut off, and `Lost` would cost the bytes of that one. For the second a node would have to remember every stream that has ended on it.
+`stragglers::a_straggler_is_lost_for_good_once_its_stream_has_ended` is expected to fail.

@@ -21,6 +21,8 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
+- [A sharer that moved during a long cut lost its saved bytes](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md)
+- [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
@@ -63,6 +65,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A Python finalizer writes after its stream has ended](bug-a-finalizer-writes-after-the-end.md)
 - [A connection that its client's kernel had forgotten looked like a loss](bug-a-forgotten-connection-looks-like-a-loss.md)
 - [A forgotten question was replaced slowly](bug-a-forgotten-question-was-replaced-slowly.md)
+- [A forgotten verdict lost a stream though no node had died](bug-a-forgotten-verdict-loses-a-stream-whose-copies-live.md)
 - [A forked child of a Rust program closed its parent's streams](bug-a-forked-child-closes-its-parents-streams.md)
 - [A frozen process counted as a late error](bug-a-frozen-process-counted-as-a-late-error.md)
 - [A full machine gave living nodes up](bug-a-full-machine-gave-living-nodes-up.md)

@@ -3,16 +3,28 @@
 //! A seat names this node until its inbox learns better, and only this node can say where to ask
 //! next. So a forward stays until the inbox has recorded the new place, or the reference is known
 //! to have attached from there.
+//!
+//! A reader keeps its seat however long its inbox is out of reach. So its forward leaves a *trail*,
+//! which holds up no drain and watches no node, for a copy that never heard of the move.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
+use crate::call::Direction;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::stream::{Address, Epoch, Party, Successor};
 use crate::wire::{Message, ToInbox, ToReference};
 
+/// Beyond so many the oldest is forgotten. No time would do, since a cut can last for any.
+const TRAILS_MAX: usize = 1 << 14;
+
 #[derive(Default)]
-pub(super) struct Forwards(BTreeMap<ReferenceId, Forward>);
+pub(super) struct Forwards {
+    forwards: BTreeMap<ReferenceId, Forward>,
+    /// The last epoch that each reader used on this node, and where it went.
+    trails: BTreeMap<ReferenceId, (Epoch, Successor)>,
+    order: VecDeque<ReferenceId>,
+}
 
 pub(super) struct Forward {
     pub inbox: InboxId,
@@ -20,6 +32,7 @@ pub(super) struct Forward {
     /// The last that the reference used on this node.
     pub epoch: Epoch,
     pub successor: Successor,
+    pub direction: Direction,
     /// The inbox has been told, and its answer is awaited. Most moves settle before that is needed.
     pub told: bool,
     /// The rank of the last address that it was redirected to. An older one would lead round in a circle.
@@ -28,31 +41,34 @@ pub(super) struct Forward {
 
 impl Forwards {
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.forwards.len()
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.0.values().map(|forward| forward.hint.node)
+        self.forwards.values().map(|forward| forward.hint.node)
     }
 
     /// An earlier keeper can pass through this node after a later one. The later one's word stands.
     pub fn insert(&mut self, id: ReferenceId, forward: Forward) {
-        if self.0.get(&id).is_none_or(|known| known.epoch <= forward.epoch) {
-            self.0.insert(id, forward);
+        if self.forwards.get(&id).is_none_or(|known| known.epoch <= forward.epoch) {
+            self.forwards.insert(id, forward);
         }
     }
 
     /// The reference has come here in this epoch. Returns the address that its forward knew for
     /// `inbox`. It knew none if the reference has turned to a salvage since it left.
     pub fn on_return(&mut self, inbox: InboxId, party: Party) -> Option<Address> {
-        self.0.get(&party.reference).filter(|forward| forward.epoch <= party.epoch)?;
-        self.0.remove(&party.reference).filter(|it| it.inbox == inbox).map(|forward| forward.hint)
+        self.forwards.get(&party.reference).filter(|forward| forward.epoch <= party.epoch)?;
+        self.forwards
+            .remove(&party.reference)
+            .filter(|it| it.inbox == inbox)
+            .map(|forward| forward.hint)
     }
 
     /// The reference that left in this epoch has attached from its new node.
     pub fn drop_settled(&mut self, party: Party) {
         if self.of(party).is_some() {
-            self.0.remove(&party.reference);
+            self.forwards.remove(&party.reference);
         }
     }
 
@@ -71,9 +87,12 @@ impl Forwards {
         party: Party,
         address: Address,
     ) -> bool {
-        let forward = self.0.get_mut(&party.reference);
+        let forward = self.forwards.get_mut(&party.reference);
         let Some(forward) = forward.filter(|forward| forward.epoch >= party.epoch) else {
-            return false;
+            let Some((from, to)) = self.whereabouts(party) else { return false };
+            let body = ToInbox::Left { to, rank: 0 };
+            cx.send(address.node, Message::ToInbox { inbox, from, body });
+            return true;
         };
         if inbox != forward.inbox || address.term < forward.hint.term {
             // A salvage asks, or a holder whose standby may never have won. The one that the reference
@@ -88,11 +107,19 @@ impl Forwards {
         true
     }
 
+    /// The reference as it last was on this node, and where it went, if that was not before this epoch.
+    pub fn whereabouts(&self, party: Party) -> Option<(Party, Successor)> {
+        let forward = self.forwards.get(&party.reference).map(|it| (it.epoch, it.successor));
+        let (epoch, successor) = forward.or(self.trails.get(&party.reference).copied())?;
+        (epoch >= party.epoch).then_some((Party { epoch, ..party }, successor))
+    }
+
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, to: Party, body: &ToReference) {
-        let Some(forward) = self.0.get_mut(&to.reference) else { return };
+        let Some(forward) = self.forwards.get_mut(&to.reference) else { return };
         let answers = forward.told && forward.hint.node == from && forward.epoch == to.epoch;
         match *body {
-            ToReference::Gone | ToReference::Lost if answers => drop(self.0.remove(&to.reference)),
+            // A node that no longer has the inbox says the same as one that has recorded the new place.
+            ToReference::Gone | ToReference::Lost if answers => self.retire(to.reference),
             ToReference::Redirect { address } if answers => {
                 forward.redirected = address.rank();
                 forward.follow(cx, to, address)
@@ -109,17 +136,29 @@ impl Forwards {
 
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
         let unanswered = |forward: &Forward| forward.told && forward.hint.node == node;
-        for (&id, forward) in self.0.iter_mut().filter(|(_, forward)| unanswered(forward)) {
+        for (&id, forward) in self.forwards.iter_mut().filter(|(_, forward)| unanswered(forward)) {
             forward.tell(cx, id);
         }
     }
 
     pub fn on_lost(&mut self, node: NodeId) {
-        self.0.retain(|_, forward| !forward.told || forward.hint.node != node);
+        let unheard = self.forwards.iter().filter(|(_, it)| it.told && it.hint.node == node);
+        Vec::from_iter(unheard.map(|(&id, _)| id)).into_iter().for_each(|id| self.retire(id));
+    }
+
+    fn retire(&mut self, id: ReferenceId) {
+        let forward = self.forwards.remove(&id).filter(|it| it.direction == Direction::Read);
+        let Some(Forward { epoch, successor, .. }) = forward else { return };
+        if self.trails.insert(id, (epoch, successor)).is_none() {
+            self.order.push_back(id);
+        }
+        if self.order.len() > TRAILS_MAX {
+            self.order.pop_front().inspect(|oldest| _ = self.trails.remove(oldest));
+        }
     }
 
     fn of(&mut self, party: Party) -> Option<&mut Forward> {
-        self.0.get_mut(&party.reference).filter(|forward| forward.epoch == party.epoch)
+        self.forwards.get_mut(&party.reference).filter(|forward| forward.epoch == party.epoch)
     }
 }
 

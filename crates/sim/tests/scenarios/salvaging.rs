@@ -116,3 +116,64 @@ fn copies_that_meet_again_serve_a_straggler_that_has_waited_at_the_standby() {
         delivers_once(s, pipe.elsewhere, &[])
     });
 }
+
+/// The swap is cut short, and then one of its two nodes wins a round against the other.
+#[test]
+fn the_winner_of_an_unanswered_swap_needs_no_second_verdict_once_the_two_meet() {
+    for successor_wins in [false, true] {
+        holds_for_every_seed(|seed| {
+            let mut s = with_seed(seed, 5);
+            let pipe = s.shared_pipe();
+            s.write(pipe.writer, 24).unwrap();
+            s.start_close(pipe.at_holder);
+            s.stop_on(Mark::Swapped);
+            let loser = if successor_wins { 0 } else { pipe.standby };
+            let cut = s.strike(Fault::Partition(vec![loser]));
+            s.stop_on(Mark::StandbyWon);
+            s.strike(Fault::ArbiterForgets);
+            s.run(LONG);
+            s.heal(cut);
+            delivers_once(s, pipe.elsewhere, &[pipe.at_standby])
+        });
+    }
+}
+
+/// The winner's heir is cut off with the last reader, and refuses to be seeded when it is back.
+#[test]
+fn a_winner_that_has_lost_its_readers_waits_for_the_old_holder_to_yield() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        s.close(pipe.at_holder).unwrap();
+        s.run(LONG);
+        let (holder, heir) = (s.holder().0, s.machine_of(pipe.elsewhere.process));
+        let pause = s.strike(Fault::Pause(holder));
+        s.stop_on(Mark::StandbyWon);
+        s.strike(Fault::ArbiterForgets);
+        s.run(2 * SECOND);
+        s.endure(isolation(heir, 5), LONG);
+        s.run(LONG);
+        s.heal(pause);
+        delivers_once(s, pipe.elsewhere, &[pipe.at_standby])
+    });
+}
+
+/// The winner waits for its second verdict with one reader, and has given up the other.
+#[test]
+fn a_holder_whose_last_reader_closes_keeps_its_copy_for_a_straggler() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        s.close(pipe.elsewhere).unwrap();
+        let pause = s.strike(Fault::Pause(0));
+        s.stop_on(Mark::StandbyWon);
+        s.strike(Fault::ArbiterForgets);
+        s.run(LONG);
+        s.start_close(pipe.at_standby);
+        s.run(LONG);
+        s.heal(pause);
+        delivers_once(s, pipe.at_holder, &[])
+    });
+}
