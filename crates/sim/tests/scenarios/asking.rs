@@ -159,6 +159,18 @@ fn a_holder_that_has_lost_its_standby_and_has_no_verdict_refuses() {
     s.finish();
 }
 
+/// Its ends give the stream up by themselves, so only its own node shows whether it has.
+#[test]
+fn a_holder_with_no_verdict_and_nothing_to_keep_gives_its_inbox_up() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.strike(Fault::ArbiterDown);
+    s.strike(Fault::PowerLoss(pipe.standby));
+    s.run(2 * PROMISED);
+    assert!(s.node(0).inboxes().is_empty(), "the holder still waits for a verdict");
+    s.finish();
+}
+
 #[test]
 fn a_source_says_where_a_writer_went_only_if_the_move_is_slow_to_settle() {
     let mut s = Scenario::new(4);

@@ -608,6 +608,21 @@ fn a_node_that_was_taken_for_superseded_and_has_answered_is_told_of_a_loss() {
 }
 
 #[test]
+fn a_node_that_was_taken_for_superseded_and_has_answered_is_not_suspected_anew() {
+    let mut m = cluster(4);
+    link(&mut m, 1, 0);
+    m.supersede(0, 1);
+    run(&mut m, 5 * SECOND);
+    assert_eq!(told(&m, 0, 1), [Suspected, Cleared]);
+    m.release(0, 1).unwrap();
+    run(&mut m, SECOND);
+    m.events.clear();
+    m.watch(0, 1).unwrap();
+    run(&mut m, SECOND);
+    assert_eq!(told(&m, 0, 1), []);
+}
+
+#[test]
 fn a_node_that_only_its_watchers_roster_still_has_is_not_taken_for_silent() {
     let mut m = cluster(8);
     let (watcher, peer) = (others(&m)[0], others(&m)[1]);
@@ -722,4 +737,25 @@ fn a_loss_of_long_ago_does_not_end_a_new_watch() {
     run(&mut m, 10 * SECOND);
     link(&mut m, 1, 0);
     assert!(!has_lost(&m, 0, 1));
+}
+
+/// A hub is never forgotten, so these two are none.
+#[test]
+fn a_loss_of_long_ago_does_not_end_a_new_watch_of_a_peer_that_was_forgotten() {
+    let mut m = cluster(8);
+    let [.., a, b] = others(&m)[..] else { panic!("too few machines") };
+    link(&mut m, a, b);
+    let cut = m.strike(confine(&m, b, &[], Traffic::All));
+    run(&mut m, 6 * SECOND);
+    m.heal(cut);
+    run(&mut m, 16 * 60 * SECOND);
+    for is_listed in [false, false, true] {
+        m.set_roster(a, &m.roster(|it| it != b || is_listed, |_| false));
+    }
+    run(&mut m, 3 * SECOND);
+    m.events.clear();
+    m.watch(a, b).unwrap();
+    run(&mut m, 10 * SECOND);
+    link(&mut m, b, a);
+    assert!(!has_lost(&m, a, b));
 }

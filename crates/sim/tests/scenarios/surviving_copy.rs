@@ -530,6 +530,29 @@ fn a_holder_is_replaced_when_its_users_large_packets_are_stuck() {
     }
 }
 
+/// The standby tries the holder as soon as a writer misses an answer. The mesh would find the fault
+/// too, but only just before the writer gives the stream up.
+#[test]
+fn a_holder_is_replaced_well_before_the_deadline_when_a_large_write_is_stuck() {
+    for seed in 0..4 {
+        let mut s = with_seed(seed, 9);
+        let (writer, reader) = s.pipe(7, 0);
+        let sharer = s.share(reader, 0);
+        let [standby] = s.mirrors()[..] else { panic!("not one standby") };
+        assert_eq!(s.move_to(sharer.process, standby), MoveOutcome::Completed);
+        let elsewhere = s.other_than(&[0, standby, 7]);
+        s.share(reader, elsewhere);
+        s.run(2 * SECOND);
+        s.write(writer, LARGE).unwrap();
+        s.run(SECOND);
+        let (from, to) = (vec![0], others(&s, 0));
+        s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Large });
+        let write = s.start_write(writer, LARGE);
+        s.within(2_500 * MS, write).unwrap();
+        s.finish();
+    }
+}
+
 /// Its pinned standby does not take over, so the name's last keeper is the dead node.
 #[test]
 fn a_fifos_name_is_free_once_the_node_of_all_its_readers_is_lost() {
@@ -562,6 +585,22 @@ fn a_last_reader_gets_its_bytes_though_the_node_that_it_has_just_moved_to_is_cut
             reads(&mut s, reader, 24)
         });
     }
+}
+
+/// Without a copy on the target, the reader would get `CutOff`, and its bytes only after the healing.
+#[test]
+fn a_last_reader_gets_its_bytes_while_the_node_that_it_has_just_moved_to_is_still_cut_off() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+        s.write(writer, 24).unwrap();
+        let target = s.other_than(&[0, standby, s.machine_of(writer.process)]);
+        s.start_move(reader.process, target);
+        s.stop_after(frames("commit"));
+        (0..seed).for_each(|_| _ = s.step(Micros::MAX));
+        s.strike(isolation(target, 5));
+        reads(&mut s, reader, 24)
+    });
 }
 
 /// The standby notices the fault seconds after the writer. The holder evicts the writer, in a feed

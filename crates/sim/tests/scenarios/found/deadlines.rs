@@ -74,6 +74,27 @@ fn a_move_behind_the_same_filter_does_not_put_an_error_off() {
     s.finish();
 }
 
+/// The target has a clock of its own for the peer's silence, which may run out later than the source's.
+#[test]
+fn a_writer_that_moves_during_a_cut_is_told_as_soon_as_one_that_stays() {
+    for shift in 0..8 {
+        let mut setup = Setup::plain(3);
+        setup.conditions.checkpoint = 300 * MS..=300 * MS;
+        let mut s = Scenario::with(setup);
+        let [(mover, _), (stayer, _)] = [(); 2].map(|()| s.pipe(0, 1));
+        s.run(4 * SECOND + shift * 100 * MS);
+        s.start_move(mover.process, 2);
+        s.stop_before(frames("ticket"));
+        s.strike(isolation(1, 3));
+        let [moved, stayed] = [mover, stayer].map(|writer| s.start_write(writer, 24));
+        s.release_all();
+        s.stop_at(MoveStep::Committed);
+        assert_eq!(s.within(PROMISED, stayed), Err(CallError::Unknown));
+        assert_eq!(s.within(PROMPT, moved), Err(CallError::Unknown));
+        s.finish();
+    }
+}
+
 /// A heartbeat gets through and starts the mesh's deadline anew, but no frame does.
 #[test]
 #[should_panic(expected = "did not end within")]
