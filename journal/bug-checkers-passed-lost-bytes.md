@@ -26,9 +26,8 @@ of a stream that needed none. The known loss after a move had covered a gap, and
 
 **Tests.** `crates/history/tests/checker/strictness.rs` and `audit/strictness.py`.
 
-**What the checkers still let through.** An end that lies in a message may be lost to any crash near it. After a forgotten verdict, only a further crash excuses a `recover` that fails, but any on a node that the stream depends on does. A run with a small budget counts as overloaded throughout, so it checks no wait.
+**What the checkers still let through.** After a forgotten verdict, only a further crash excuses a `recover` that fails, but any on a node that the stream depends on does. A run with a small budget counts as overloaded throughout, so it checks no wait.
 A crashed keeper's name may be stale for 11 s. The audit does not know which inbox is which stream's, so it counts the copies of all that were held beside a reader.
-The checker of histories also passed [a run](bug-a-salvage-beside-an-unanswered-swap.md) in which a reader got `Lost` for saved bytes after a pause and a forgotten verdict, with no node dead. That has no test.
 
 `check/stalls.rs` used to excuse more than limit C does: the wait of a stream with no saved bytes, or with no reader. It no longer does, and it requires a stream that waits to refuse new calls.
 Three planted histories show that. In one run in 300 the narrower rule then found a holder that refused calls with `ArbiterUnavailable` a moment before it gave an empty stream up. And one whose
@@ -43,3 +42,14 @@ The audit's readers used to stop at `CutOff`, so the bytes that are kept for the
 **Loans.** Only another reader's loan now excuses a poll that finds nothing, and a borrower explains skipped bytes only once it may have been lost. One rule was too strict: a read long after the last close had a second,
 though it may rightly wait two for another reader's loan. It now has three in just that case. The simulator's count of copies still passes over lent writes: a loan that was made before its stream was shared has one copy
 if it goes back before the standby is seeded, and to count it failed 6 of 2,000 sound runs.
+
+**A second reading** of the checkers, by someone who had not written them, found these. Each now has a history in `strictness.rs`, `excuses.rs` or `audit/strictness.py`, sound and broken.
+
+- An end in a message could be lost to any crash near it. Its sender now counts only until the message is saved, and a sharer only if it may have had the message (`check/adrift.rs`).
+- Two readers that both got `Lost` excused each other, since the bytes might have stayed with the other. So [a run](bug-a-salvage-beside-an-unanswered-swap.md) passed in which saved bytes went with no node dead.
+- Any fault of another sharer's node, however brief, let a reader count as its heir. Now that sharer must have been out of touch for long.
+- Any wrong MTU was taken to pass a bid. It must leave 1,000 bytes.
+- The audit let a move be refused for the verdict of a stream that its process had closed.
+
+One rule was too strict, and accused seed 3071002714: a reader that is cut off from the standby of a dead holder rightly gets `CutOff`, as the bytes are kept for it. `Lost` is still a violation there.
+The narrower rules fail no seed that passed before, in 110,000 plain runs and 9,000 of the other kinds.

@@ -35,7 +35,6 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A move dropped what a thread had set for itself](bug-move-dropped-a-threads-settings.md)
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
-- [An exception in the Python library gave a reader another stream's bytes](bug-python-interrupted-call-misroutes-bytes.md)
 - [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
 - [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
@@ -211,6 +210,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Users' programs shared the node's keyring](bug-programs-shared-the-nodes-keyring.md)
 - [The Python library hung in a signal handler, in the collector and after a fork](bug-python-deadlocks-when-re-entered.md)
 - [Python dropped buffered output at an exit or a move](bug-python-drops-buffered-output.md)
+- [An exception in the Python library gave a reader another stream's bytes](bug-python-interrupted-call-misroutes-bytes.md)
 - [Bytes that one sharer took and never used did not reach the others](bug-read-ahead-bytes-miss-the-other-sharers.md)
 - [Redirections went round in a circle](bug-redirections-go-round-in-a-circle.md)
 - [A refused move left a cut-off reader waiting for a verdict](bug-refused-move-leaves-a-reader-waiting.md)
@@ -222,6 +222,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [The side that could not serve won the election](bug-side-that-cannot-serve-wins.md)
 - [A `SIGCONT` made a moving program act twice, and gave its user root's file](bug-sigcont-woke-a-moving-program.md)
 - [A signal that comes as a Python read returns loses its bytes](bug-signal-as-a-read-returns-loses-its-bytes.md)
+- [Six planted bugs escaped their scenarios](bug-six-planted-bugs-escaped.md)
 - [A stage's buffers took 16 MiB that no quota counted](bug-stage-buffers-passed-the-quota.md)
 - [A stage could trace a tool that had the node's terminal, and CRIU could trace root's init](bug-stage-could-trace-the-nodes-helpers.md)
 - [A standby with no reader won, and dropped the saved bytes](bug-standby-without-a-reader-wins.md)

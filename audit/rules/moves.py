@@ -64,14 +64,18 @@ def _is_leaving(drain, move):
     return drain.began < move.ended and (move.target in drain.nodes or gone)
 
 
+def _streams_of(played, move, since):
+    """Those that the process had open at any time from `since` until the move ended."""
+    ended = min(move.ended, played.over)
+    holds = (it for it in played.holds.values() if it.actor == move.actor and it.t < ended)
+    closed = lambda hold: (last := hold.first("close") or hold.first("abort")) and last.ended < since
+    return {it.stream for it in holds if not closed(it)}
+
+
 def _depended_on(played, harm, move):
     """Its two nodes, and those of the process's streams."""
     ended = min(move.ended, played.over)
-    holds = (it for it in played.holds.values() if it.actor == move.actor and it.t < ended)
-    closed = lambda hold: (
-        (last := hold.first("close") or hold.first("abort")) and last.ended < move.began - DEADLINE
-    )
-    streams = {it.stream for it in holds if not closed(it)}
+    streams = _streams_of(played, move, move.began - DEADLINE)
     names = {it.name for it in played.actors[move.actor].calls if it.op in ("open", "accept")}
     return {move.source, move.target}.union(
         *(harm.depended_on(it, move.began, ended) for it in streams),
@@ -93,7 +97,7 @@ def _may_be_refused(played, harm, move):
         return played.timeline.keeps_from_arbiter(move.target, move.began - DEADLINE, move.ended)
     # Limit C: a stream that waits for a verdict refuses a move, as it does a call.
     if move.why == "NoVerdict":
-        streams = {it.stream for it in played.holds.values() if it.actor == move.actor and it.t < move.ended}
+        streams = _streams_of(played, move, move.began)
         if any(harm.verdict_due(it, move.actor, move.began, move.ended) > move.began for it in streams):
             return True
     strains = played.strains_at(move.began, move.ended)

@@ -4,23 +4,22 @@
 //! for 1.5 s. The faults of other nodes do not count, nor those of a node that a process has left,
 //! nor those that the hold was seen to outlive.
 
-use super::dependencies::Dependencies;
+use super::adrift::hit_adrift;
 use super::hindrances::{alone, before_running, pauses};
 use super::limits::{Case, Limit};
 use super::reach::{lasts, maybe_apart};
 use super::stalls::awaiting_verdict;
 use super::verdicts::in_doubt;
 use super::{PROMISED, copies};
-use crate::call::{Direction, Request};
+use crate::call::Direction;
 use crate::id::Nanos;
-use crate::model::{Hold, Model, Process, Stream};
-use crate::span::{NEVER, SECOND, Span, Spans, span};
+use crate::model::{Got, Hold, Model, Process, Read, Stream};
+use crate::record::RecordId;
+use crate::span::{NEVER, Span, Spans, span};
 
 /// A fault that was over for this long while the hold still seemed sound has done it no harm. One
 /// side may give up just at the healing, and the other a deadline later.
 const HARM_SHOWS: Nanos = 2 * PROMISED;
-/// An end that has come out of a message has told its holder so within this.
-const LANDING: Nanos = 2 * SECOND;
 
 /// Whether `hold` may have been lost by `at`.
 pub fn may_be_lost(case: &Case, hold: &Hold, at: Nanos) -> bool {
@@ -57,9 +56,7 @@ pub fn may_be_detached(case: &Case, hold: &Hold, at: Nanos) -> bool {
         let while_open = |reader| apart(reader).within(exposure(reader));
         return hold.direction == Direction::Write && readers.map(while_open).any(|s| lasts(&s));
     }
-    let off_holder = copies::maybe_off_holder(case, stream, owner, window);
-    let off_holder = off_holder.or(&pauses(case, owner, window).within(window));
-    let off_holder = off_holder.or(&alone(case, owner, window)).or(&in_doubt(case, owner, window));
+    let off_holder = out_of_touch(case, stream, owner, window);
     // From one reader at least, and from all those that were there.
     let off_all = || {
         let (mut some, mut all) = (Spans::NONE, Spans::of(window));
@@ -84,15 +81,7 @@ pub fn may_be_detached(case: &Case, hold: &Hold, at: Nanos) -> bool {
 pub fn may_harm(model: &Model, hold: &Hold, at: Nanos, stalls: &Spans) -> Span {
     // A write that was saved proves that the faults well before it did no harm.
     let saved = hold.last_saved.min(at).saturating_sub(PROMISED);
-    // A sharer that gets bytes was sound when they were written, if no longer.
-    let served = hold.last_served.map_or(0, |(read, record)| {
-        let is_shared = model.streams[hold.stream].is_shared();
-        match is_shared.then(|| model.first_write_of(record)).flatten() {
-            Some((written, _)) if may_have_inherited(model, hold, span(written, read.to)) => 0,
-            Some((written, _)) => written,
-            None => read.from,
-        }
-    });
+    let served = last_sound_by_its_bytes(model, hold);
     let shown = |until: Nanos, stalls| {
         before_running(model, model.owner(hold), stalls, until.min(at), HARM_SHOWS)
     };
@@ -103,21 +92,51 @@ pub fn may_harm(model: &Model, hold: &Hold, at: Nanos, stalls: &Spans) -> Span {
     exposure(hold).within(span(saved.max(sound), at))
 }
 
+/// The last time at which the bytes that a reader got show it to have been sound. A sharer was sound
+/// when they were written, if no longer, unless it has inherited them.
+fn last_sound_by_its_bytes(model: &Model, hold: &Hold) -> Nanos {
+    let stream = &model.streams[hold.stream];
+    let Some(last) = hold.last_served else { return 0 };
+    if !stream.is_shared() {
+        return last.0.from;
+    }
+    let is_earlier =
+        |it: &&Read| std::ptr::eq(&model.holds[it.hold], hold) && it.during.to < last.0.to;
+    let earlier = stream.reads.iter().rev().filter(is_earlier).filter_map(|read| match read.got {
+        Got::Data(chunk) => Some((read.during, stream.pieces_of(chunk).last()?.record)),
+        _ => None,
+    });
+    let shows = |(read, record): (Span, RecordId)| match model.first_write_of(record) {
+        Some((written, _)) if may_have_inherited(model, hold, span(written, read.to)) => None,
+        Some((written, _)) => Some(written),
+        None => Some(read.from),
+    };
+    [last].into_iter().chain(earlier).find_map(shows).unwrap_or(0)
+}
+
 /// Whether other readers were there for bytes that lay `unread` for this time, and may all have gone
 /// during it. A sharer that has been given up then gets even what was written since.
 fn may_have_inherited(model: &Model, heir: &Hold, unread: Span) -> bool {
-    let readers = model.holds_of(&model.streams[heir.stream].readers);
+    let stream = &model.streams[heir.stream];
     // A reader's loss takes some seconds to be noticed.
     let lately = unread.widened(PROMISED, 0);
     let was_there = |it: &&Hold| exposure(it).meets(unread) && model.owner(it).dying >= lately.from;
-    let mut others = readers.filter(|it| !std::ptr::eq(*it, heir)).filter(was_there).peekable();
+    let others = model.holds_of(&stream.readers).filter(|it| !std::ptr::eq(*it, heir));
+    let mut others = others.filter(was_there).peekable();
     let may_have_gone = |other: &Hold| {
         let owner = model.owner(other);
         other.may_have_closed(unread.to)
-            || owner.dying <= unread.to
-            || owner.nodes_in(lately).any(|node| model.faults.of(node, lately).next().is_some())
+            || owner.dying.min(other.told_lost) <= unread.to
+            || lasts(&out_of_touch(&Case::new(model), stream, owner, lately))
     };
     others.peek().is_some() && others.all(may_have_gone)
+}
+
+/// When a user of a shared stream may have been out of touch with a holder that could go on without it.
+fn out_of_touch(case: &Case, stream: &Stream, user: &Process, window: Span) -> Spans {
+    let off_holder = copies::maybe_off_holder(case, stream, user, window);
+    let off_holder = off_holder.or(&pauses(case, user, window).within(window));
+    off_holder.or(&alone(case, user, window)).or(&in_doubt(case, user, window))
 }
 
 /// Whether every hold in `end` may be gone by `at`, in order or not.
@@ -150,99 +169,4 @@ pub fn exposure(hold: &Hold) -> Span {
     let saved = hold.direction == Direction::Write && awaited;
     let end = if hold.outside { NEVER } else { hold.closed };
     span(hold.lineage, if saved { end } else { end + PROMISED })
-}
-
-/// While a hold is adrift, the history shows only on which nodes it can be. Whatever can part two
-/// of those, or one of them from the hold's own stream, may have hit it.
-pub fn hit_adrift(case: &Case, hold: &Hold, window: Span) -> bool {
-    let dropped = hold.claimant.map_or(NEVER, |row| case.processes.all[row].died).min(hold.closed);
-    let landed = (hold.opened + LANDING).min(dropped + PROMISED);
-    let adrift = span(hold.asked, landed).widened(PROMISED, 0);
-    let during = adrift.within(window.widened(PROMISED, 0));
-    hold.adrift
-        && !during.is_empty()
-        && case.remembered(hold, during, |case| was_near_a_fault(case, hold, during))
-}
-
-fn was_near_a_fault(case: &Case, hold: &Hold, during: Span) -> bool {
-    let streams = surroundings(case, hold);
-    // A message is with its sender, and then with the readers of its stream.
-    let senders =
-        streams.iter().flat_map(|stream| case.ends(stream)).filter(|end| end.carrier.is_some());
-    let senders = senders.filter_map(|end| end.original).map(|row| &case.holds[row]);
-    let readers = streams.iter().flat_map(|stream| case.holds_of(&stream.readers));
-    let known = case.ends(&case.streams[hold.stream]).filter(|_| hold.carrier.is_none());
-    let near = readers.chain(known).filter(|end| exposure(end).widened(0, PROMISED).meets(during));
-    let near = near.chain(senders).chain([hold]).flat_map(|end| [case.owner(end), case.place(end)]);
-    let mut processes: Vec<&Process> = near.chain(claimants(case, hold)).collect();
-    // One process may stand behind thousands of these ends, and each is searched at length.
-    processes.sort_unstable_by_key(|&process| std::ptr::from_ref(process));
-    processes.dedup_by_key(|process| std::ptr::from_ref(*process));
-    let places = processes.iter().fold(Dependencies::new(case, during), |all, it| all.process(it));
-    let troubles = places.troubles();
-    let troubles = troubles.iter().filter(|trouble| trouble.during.meets(during));
-    let shared = streams.iter().filter(|stream| stream.is_shared());
-    let users = || shared.clone().flat_map(|&it| processes.iter().map(move |&user| (it, user)));
-    troubles.clone().any(|trouble| trouble.strike.is_crash())
-        || lasts(&troubles.map(|trouble| trouble.during).collect())
-        || processes.iter().any(|process| {
-            [process.killed, process.gave_up_opening].iter().any(|&at| during.meets(Span::at(at)))
-                || lasts(&alone(case, process, during))
-                || lasts(&in_doubt(case, process, during))
-        })
-        || users().any(|(it, user)| lasts(&copies::maybe_off_holder(case, it, user, during)))
-        || users().any(|(it, user)| copies::may_have_failed(case, it, user, during))
-            && case.allows(Limit::CopiesFailed)
-}
-
-/// The hold's own stream, that in whose message it lies, and those in whose messages their ends lie.
-fn surroundings<'a>(model: &'a Model, hold: &Hold) -> Vec<&'a Stream> {
-    let mut rows = vec![hold.stream];
-    let mut next = 0;
-    while let Some(&row) = rows.get(next) {
-        for carrier in model.ends(&model.streams[row]).filter_map(|end| end.carrier) {
-            if !rows.contains(&carrier) {
-                rows.push(carrier);
-            }
-        }
-        next += 1;
-    }
-    rows.into_iter().map(|row| &model.streams[row]).collect()
-}
-
-/// The processes whose unanswered call the hold may stand for. The missing end of a connection is
-/// that of a caller who was told nothing good, or of a sharer who was accepting.
-fn claimants<'a>(model: &'a Model, hold: &Hold) -> Vec<&'a Process> {
-    if hold.carrier.is_some() || hold.claimant.is_some() {
-        return hold.claimant.iter().map(|&row| &model.processes.all[row]).collect();
-    }
-    let stream = &model.streams[hold.stream];
-    let Some(known) = model.ends(stream).find(|end| !end.adrift) else { return Vec::new() };
-    let both =
-        [stream].into_iter().chain(known.sibling.map(|it| &model.streams[model.holds[it].stream]));
-    let (mut claimants, opening) = (Vec::new(), span(known.asked, known.opened));
-    for stream in both {
-        let accepted_by = stream.accepted_from.and_then(|it| model.streams[it].name.as_deref());
-        for call in accepted_by
-            .into_iter()
-            .flat_map(|name| model.calls_on(name, opening.widened(PROMISED, 0)))
-        {
-            match call.request {
-                Request::Dial { .. } => {
-                    claimants.extend(model.holds_of(&call.holds).map(|it| model.owner(it)))
-                }
-                _ if call.holds.is_empty() => claimants.push(&model.processes.all[call.process]),
-                _ => {}
-            }
-        }
-        let sharers = stream
-            .name
-            .iter()
-            .filter(|_| accepted_by.is_none())
-            .flat_map(|name| model.sharers(name));
-        let open = sharers
-            .filter(|sharer| span(sharer.asked, sharer.closed).meets(opening.widened(0, PROMISED)));
-        claimants.extend(open.map(|sharer| model.owner(sharer)));
-    }
-    claimants
 }

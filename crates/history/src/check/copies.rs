@@ -52,6 +52,23 @@ pub fn maybe_off_holder(model: &Model, stream: &Stream, user: &Process, window: 
     apart
 }
 
+/// When the stream had no holder, and every standby may have been paused or cut off from `user`.
+pub fn maybe_off_heirs(model: &Model, stream: &Stream, user: &Process, window: Span) -> Spans {
+    let faults = &model.faults;
+    let mut apart: Spans = stream.tenures_as(Duty::Standby).map(|it| it.during).collect();
+    let held: Spans = stream.tenures_as(Duty::Holder).map(|it| it.during).collect();
+    apart = apart.within(window).without(&held);
+    for standby in stream.tenures_as(Duty::Standby) {
+        if apart.meets(standby.during) {
+            let during = standby.during.within(window);
+            let pauses = faults.pauses(standby.node, during).map(|pause| pause.maybe).collect();
+            let silent = maybe_cut_from(faults, user, standby.node, during).or(&pauses);
+            apart = apart.without(&silent.gaps(during));
+        }
+    }
+    apart
+}
+
 /// When the holder of the moment had crashed, or was paused or cut from the others. It has not
 /// failed just because `user` or its standby is cut off.
 pub fn holder_faults(model: &Model, stream: &Stream, user: &Process, window: Span) -> Vec<Span> {

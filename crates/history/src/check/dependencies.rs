@@ -10,7 +10,7 @@ use crate::call::Request;
 use crate::event::Fault;
 use crate::id::{Nanos, Node};
 use crate::model::{Call, Duty, Kind, Model, Process, REROUTING, Stream, Strike, Tenure};
-use crate::span::{Span, Spans, span};
+use crate::span::{NEVER, Span, Spans, span};
 
 /// A node still counts for this long after it has given a duty or a process up: others may not have
 /// heard yet, and it may have been the one to tell them.
@@ -58,12 +58,18 @@ impl<'a> Dependencies<'a> {
 
     /// Where the process was, and where it was about to go.
     pub fn process(self, process: &Process) -> Self {
+        self.process_until(process, NEVER)
+    }
+
+    /// The same, for a process that was needed only until then.
+    pub fn process_until(self, process: &Process, until: Nanos) -> Self {
         let (model, lately) = (self.model, self.window.widened(LINGER, 0));
         let stays = process.stays_in(lately).iter();
         let stays = stays.flat_map(|stay| stay.nodes().map(|node| (node, stay.during)));
         let attempts = model.processes.attempts_in(process, lately);
         let targets = attempts.map(|it| (it.target, span(it.begun, it.stopped().to.min(it.ended))));
-        stays.chain(targets).fold(self, |all, (node, during)| all.node(node, during))
+        let places = stays.chain(targets).filter(|(_, during)| during.from <= until);
+        places.fold(self, |all, (node, during)| all.node(node, during.within(span(0, until))))
     }
 
     /// The nodes that had its queue or a copy, or that matched a listener's callers.

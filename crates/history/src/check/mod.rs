@@ -1,5 +1,6 @@
 //! Holds a history against the promises. Each module below owns some of them.
 
+mod adrift;
 mod causes;
 mod copies;
 mod deadlines;

@@ -5,7 +5,8 @@
 
 use rustc_hash::FxHashSet;
 
-use super::causes::{exposure, hit_adrift, may_harm};
+use super::adrift::hit_adrift;
+use super::causes::{exposure, may_harm};
 use super::delivery::Delivery;
 use super::dependencies::Dependencies;
 use super::hindrances::{alone, pauses};
@@ -109,7 +110,7 @@ fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write)
             && fault.to.saturating_add(PROMISED) >= loss.during.from
     };
     let mut readers = case.holds_of(&stream.readers);
-    readers.clone().any(|other| is_rival(case, reader, other, window))
+    readers.clone().any(|other| is_rival(case, loss, other, write, window))
         || line.skip(1).any(|it| exposure(it).meets(window) && case.owner(it).dying <= at)
         || faults_while_away(case, reader, window).any(is_in_the_way)
             && readers.clone().any(was_sharer)
@@ -124,16 +125,27 @@ fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write)
         ) && case.allows(Limit::CopiesFailed)
 }
 
-/// Whether the queue may have stayed with `other`, on the far side of a fault.
-fn is_rival(case: &Case, reader: &Hold, other: &Hold, window: Span) -> bool {
-    let (mine, its) = (case.owner(reader), case.place(other));
-    let both = window.within(attracting(case, other));
+/// Whether the write may have been left to `other`, on the far side of a fault.
+fn is_rival(case: &Case, loss: &Read, other: &Hold, write: &Write, window: Span) -> bool {
+    let reader = &case.holds[loss.hold];
+    let (mine, its, there) = (case.owner(reader), case.place(other), attracting(case, other));
+    // What a sharer leaves behind goes to those that were still sound when it was saved.
+    let until = if there.to < loss.during.from { write.during.to + PROMISED } else { there.to };
+    let both = window.within(there).within(span(0, until));
     if both.is_empty() || reader.process == other.process {
         return false;
     }
     let apart = maybe_apart(case, mine, its, both);
     let differ = |during| mine.nodes_in(during).any(|a| its.nodes_in(during).any(|b| a != b));
-    lasts(&apart) && apart.iter().any(differ)
+    // Or two readers that are both refused would excuse each other.
+    let was_refused = |read: &Read| {
+        std::ptr::eq(&case.holds[read.hold], other)
+            && matches!((read.asks, read.got), (Asks::Bytes(_), Got::Failed(Failure::Lost)))
+            && read.during.to < loss.during.to
+    };
+    lasts(&apart)
+        && apart.iter().any(differ)
+        && !case.streams[reader.stream].reads.iter().any(was_refused)
 }
 
 /// When the queue may have been with this reader.
@@ -148,6 +160,7 @@ fn faults_while_away(model: &Model, reader: &Hold, window: Span) -> impl Iterato
     let faults = copies::maybe_off_holder(model, stream, owner, window);
     let faults =
         faults.or(&pauses(model, owner, window).within(window)).or(&alone(model, owner, window));
+    let faults = faults.or(&copies::maybe_off_heirs(model, stream, owner, window));
     let has_copy = |node, at| {
         let mut copies = stream.tenures_as(Duty::Holder).chain(stream.tenures_as(Duty::Standby));
         copies.any(|it| it.node == node && it.during.meets(Span::at(at)))

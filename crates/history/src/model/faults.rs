@@ -23,6 +23,9 @@ const ELECTION: Nanos = 3_000 * MILLISECOND;
 /// A silence of the arbiter or of a member that is shorter than this starts no election.
 const BLINK: Nanos = 100 * MILLISECOND;
 
+/// The least size that a path has been seen to need in order to pass a bid, with all that wraps it.
+const BID_ROOM: u32 = 1_000;
+
 /// How long a change of the roster takes to get round.
 const ROSTER_NEWS: Nanos = 1_000 * MILLISECOND;
 
@@ -253,9 +256,9 @@ impl Faults {
         self.cached(node, |it| &it.arbiter_out, |_| self.without_majority(node, |_| true))
     }
 
-    /// The same, but for wrong MTUs. A bid for a verdict is small, and may well pass one.
+    /// The same, but for the wrong MTUs that leave room for a bid for a verdict.
     pub fn arbiter_out_for_bids(&self, node: Node) -> Spans {
-        self.without_majority(node, |cut| !matches!(cut, Fault::DataCut { passes: 1.., .. }))
+        self.without_majority(node, |cut| !matches!(cut, Fault::DataCut { passes: BID_ROOM.., .. }))
     }
 
     fn without_majority(&self, node: Node, counts: impl Fn(&Fault) -> bool) -> Spans {

@@ -129,6 +129,8 @@ pub struct Hold {
     pub failed: Nanos,
     /// When the write that carried it ended with its outcome unknown.
     pub stranded: Nanos,
+    /// When the write that carried it was saved.
+    pub sent: Nanos,
     /// When the latest write that was saved began.
     pub last_saved: Nanos,
     /// The last time that its process had reason to think it sound: a call on it went on waiting, or
@@ -330,6 +332,7 @@ impl Hold {
             told_lost: NEVER,
             failed: NEVER,
             stranded: NEVER,
+            sent: NEVER,
             last_saved: 0,
             last_sound: 0,
             last_served: None,

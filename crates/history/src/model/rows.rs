@@ -115,6 +115,10 @@ pub fn complete(
             note_soundness(&mut model.holds[write.hold], write.during, denies_loss);
             if failure.is_none() {
                 model.holds[write.hold].last_saved = write.during.from;
+                if write.passed > 0 {
+                    let carried = descriptors.carried_by(stream, write.record.id);
+                    carried.for_each(|hold| model.holds[hold].sent = at);
+                }
             } else if failure == Some(Failure::Unknown) {
                 for hold in descriptors.carried_by(stream, write.record.id) {
                     model.holds[hold].stranded = at;

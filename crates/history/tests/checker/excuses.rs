@@ -321,30 +321,72 @@ fn overload_excuses_a_wait_or_a_refusal_only_on_a_node_involved_and_never_a_loss
     }
 }
 
-/// An open gap, asserted to fail: the sender has had nothing to do with the end for a minute.
+/// The writer's process sends it in a message to a process on n3, and closes it. Returns the receiver.
+fn send(s: &mut Script, writer: End, prepare: impl FnOnce(&mut Script, End)) -> (End, Record) {
+    let [near, far] = s.socket();
+    let (ours, theirs) = (s.new_end(writer.process, near), s.new_end(writer.process, far));
+    let pair = Reply::Pair(ours.opened(), theirs.opened());
+    s.call(writer.process, Request::SocketPair { messages: true }, Ok(pair));
+    let receiver = s.hand_to(theirs, 3);
+    prepare(s, receiver);
+    let record = s.record();
+    let sending = s.begin_write(ours, record, &[writer]);
+    s.end(sending, Ok(Reply::Saved { redirects: 0 }));
+    s.close(writer);
+    (receiver, record)
+}
+
+fn receive_lost(s: &mut Script, writer: End, (receiver, record): (End, Record)) {
+    s.wait(1_000);
+    let passed = s.new_end(receiver.process, writer.endpoint);
+    let (len, pieces) = (record.len, vec![record.whole()]);
+    s.gets(receiver, Ok(Reply::Data { len, pieces, passed: vec![passed.opened()] }));
+    s.try_write(passed, Some(Failure::Lost));
+}
+
 #[test]
-#[should_panic(expected = "the checker lets the end be lost")]
 fn the_crash_of_a_sender_long_ago_does_not_excuse_the_loss_of_a_passed_end() {
-    let (report, _) = run(|s| {
+    planted(ErrorWithoutCause, |s, bug| {
         let (writer, _reader) = s.pipe(0, 1);
-        let [near, far] = s.socket();
-        let (ours, theirs) = (s.new_end(writer.process, near), s.new_end(writer.process, far));
-        let pair = Reply::Pair(ours.opened(), theirs.opened());
-        s.call(writer.process, Request::SocketPair { messages: true }, Ok(pair));
-        let receiver = s.hand_to(theirs, 3);
-        let record = s.record();
-        let sending = s.begin_write(ours, record, &[writer]);
-        s.end(sending, Ok(Reply::Saved { redirects: 0 }));
-        s.close(writer);
-        s.wait(60_000);
+        let message = send(s, writer, |_, _| ());
+        s.wait(if bug { 60_000 } else { 1_000 });
         s.crash(0);
-        s.wait(1_000);
-        let passed = s.new_end(receiver.process, writer.endpoint);
-        let (len, pieces) = (record.len, vec![record.whole()]);
-        s.gets(receiver, Ok(Reply::Data { len, pieces, passed: vec![passed.opened()] }));
-        s.try_write(passed, Some(Failure::Lost));
+        receive_lost(s, writer, message);
     });
-    assert!(!report.violations.is_empty(), "the checker lets the end be lost");
+}
+
+#[test]
+fn the_crash_of_one_sharer_of_its_stream_does_not_excuse_the_loss_of_a_passed_end() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        if bug {
+            s.copies(reader, 2, 4);
+            s.share(reader, 2);
+        }
+        let message = send(s, writer, |_, _| ());
+        s.wait(60_000);
+        s.crash(1);
+        receive_lost(s, writer, message);
+    });
+}
+
+/// One that dies in a read may have been granted the message.
+#[test]
+fn the_crash_of_an_idle_sharer_does_not_excuse_the_loss_of_an_end_in_a_message_for_it() {
+    planted(ErrorWithoutCause, |s, bug| {
+        let (writer, reader) = s.pipe(0, 1);
+        send(s, writer, |s, receiver| {
+            s.copies(receiver, 3, 4);
+            let sharer = s.share(receiver, 2);
+            if !bug {
+                s.begin_read(sharer);
+            }
+        });
+        s.wait(if bug { 60_000 } else { 1 });
+        s.crash(2);
+        s.wait(4_400);
+        s.gets(reader, Err(Failure::WriterLost));
+    });
 }
 
 /// A listener comes out of a message lost only if a reader of that message was given up.

@@ -213,7 +213,9 @@ fn a_holder_may_win_across_a_wrong_mtu_but_not_across_a_filter() {
         s.end(read, Err(Failure::CutOff));
     };
     passes(|s| history(s, 1_000));
-    fails(ErrorWithoutCause, |s| history(s, 0));
+    for too_small in [0, 1, 999] {
+        fails(ErrorWithoutCause, |s| history(s, too_small));
+    }
 }
 
 #[test]
