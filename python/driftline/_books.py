@@ -206,14 +206,14 @@ class Lane:
             return job.finish(slot.reply or DONE)
         slot.reply = None
         slot.waiters.append((job, numbers))
-        if slot.call is not None and not self.proxy and slot.first_waiter()[0] is job:
+        if slot.call is not None and not self._is_proxied(slot) and slot.first_waiter()[0] is job:
             slot.is_displaced = True
             self.books.cancel(slot.call)
         self.ask(slot)
 
     def ask(self, slot):
         job, numbers = slot.first_waiter()
-        if self.proxy and slot.kind != Kind.RECOVER:
+        if self._is_proxied(slot):
             self.proxy.stir()
         elif job and slot.call is None:
             then = functools.partial(self._on_taken, slot, job)
@@ -288,9 +288,12 @@ class Lane:
         # A connection that was accepted for nobody is reset, so that its maker does not take it as served.
         self.books.lane(reply.numbers[0]).abort(Job(None, ()))
 
+    def _is_proxied(self, slot):
+        return bool(self.proxy) and self.proxy.serves(slot)
+
     def _on_taken(self, slot, job, reply):
         was_displaced, slot.call, slot.is_displaced = slot.is_displaced, None, False
-        if self.proxy and slot.kind != Kind.RECOVER:
+        if self._is_proxied(slot):
             self.proxy.adopt(reply)
         elif reply.cause in EXPIRED:
             if not was_displaced or reply.cause != Cause.CANCELLED:

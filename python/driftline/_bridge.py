@@ -17,7 +17,7 @@ import time
 from . import _wire
 from ._books import Job, Output
 from ._children import Children
-from ._errors import EXPIRED, Cause
+from ._errors import EXPIRED, REFUSED, Cause
 from ._wire import DONE, Kind, Reply, failed
 
 _CHUNK_BYTES = 64 << 10
@@ -27,6 +27,8 @@ _OFFER_SECONDS = 0.01
 #: How long the other sharers have the stream to themselves after bytes have gone back. It doubles while
 #: the program reads nothing, so that an idle one seldom holds them up.
 _PAUSE_SECONDS_MIN, _PAUSE_SECONDS_MAX = 0.005, 0.32
+#: Before a read that the node has refused is made again.
+_RETRY_SECONDS = 0.05
 _RECALLED = 3
 #: Between looks at a child that has closed the descriptor, and not yet ended.
 _CHILD_SECONDS = 0.02
@@ -38,6 +40,7 @@ class Proxy:
 
     def __init__(self, pump, flush, lane, kind, count):
         self._pump, self._flush, self._lane, self._kind = pump, flush, lane, kind
+        self._is_serving = True
         self.outer, self._inner = socket.socketpair()
         self.outer.settimeout(None)
         self._inner.setblocking(False)
@@ -58,6 +61,10 @@ class Proxy:
     def stir(self):
         self._pump.soon(self._on_stirred)
 
+    def serves(self, slot):
+        """Whether the slot's replies come from here, and not straight from the node."""
+        return self._is_serving and slot.kind == self._kind
+
     def save_all(self):
         """Hands the lane all that has been written to `outer`."""
 
@@ -67,9 +74,7 @@ class Proxy:
 
     def _serve(self):
         now, deadlines = time.monotonic(), {}
-        for slot in self._lane.slots.values():
-            if slot.kind != self._kind:
-                continue
+        for slot in list(filter(self.serves, self._lane.slots.values())):
             job, numbers = slot.first_waiter()
             if job and (reply := self._take(*numbers[1:])):
                 slot.fill(reply)
@@ -131,6 +136,8 @@ class Bridge(Proxy):
         #: While the node has yet to say whether it takes back so many bytes, they are nobody's to read.
         self._is_giving_back, self._given_back = False, 0
         self._pause = self._paused_until = 0
+        #: Why the node has just refused a read, until it is time for another.
+        self._refusal = None
 
     def adopt(self, reply):
         self._call = None
@@ -142,6 +149,10 @@ class Bridge(Proxy):
                 self._pump.set_timer(self._await_recall, time.monotonic() + _OFFER_SECONDS)
             self._unfed = bytes(self._unfed) + reply.data
             self._incoming.append((self._fed + len(self._unfed), list(reply.numbers)))
+        elif reply.cause in REFUSED:
+            # A descriptor cannot say "try later", so to its reader the stream is only slow.
+            self._refusal = reply
+            self._pump.set_timer(self._retry, time.monotonic() + _RETRY_SECONDS)
         elif reply.cause not in EXPIRED:
             # The latter says that it has no reading end.
             self._ending = Reply(Kind.END) if reply.cause == Cause.BAD_DESCRIPTOR else reply
@@ -240,7 +251,7 @@ class Bridge(Proxy):
             # Only once, since each time wakes the pump again.
             self._is_feeding = False
             self._inner.shutdown(socket.SHUT_WR)
-        elif self._ending or self._call is not None:
+        elif self._ending or self._refusal or self._call is not None:
             return
         elif not self._is_shared and self._is_reading:
             self._forget_what_was_read()
@@ -250,6 +261,10 @@ class Bridge(Proxy):
             self._stop_awaiting_recall()
             self._pause = 0 if self._lane.borrowed else self._pause
             self._call = self._lane.ask_ahead(Kind.BORROW, (_wire.NO_TIMEOUT, _LOAN_BYTES))
+
+    def _retry(self):
+        self._refusal = None
+        self.stir()
 
     def _may_borrow(self):
         """The next read tells the node that the last has been used."""
@@ -348,7 +363,10 @@ class Bridge(Proxy):
         if ending and ending.cause == Cause.WRITER_LOST:
             self._reset()
             self._ending = Reply(Kind.END)
-        return ending
+        elif ending and ending.cause == Cause.CUT_OFF:
+            # That is the end of the descriptor, but the stream's own reads may yet get the saved bytes.
+            self._is_serving = False
+        return ending or self._refusal
 
     def _forget_what_was_read(self):
         """Returns how many bytes the program has read."""

@@ -41,6 +41,8 @@ class Cause(enum.IntEnum):
 
 #: The call ended before it had done anything.
 EXPIRED = (Cause.CANCELLED, Cause.TIMED_OUT, Cause.WOULD_BLOCK)
+#: The node has turned a read away for now, and the stream goes on.
+REFUSED = (Cause.OVERLOADED, Cause.ARBITER_UNAVAILABLE, Cause.TOO_MANY_DESCRIPTORS)
 #: The node had no room for the write, or for the one before it.
 NO_ROOM = (Cause.OVERLOADED, Cause.EARLIER_REFUSED)
 

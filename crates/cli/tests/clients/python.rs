@@ -1,15 +1,15 @@
 //! The Python package, as pip installs it from the checkout.
 
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::LazyLock;
 
-use driftline_client::Framing;
+use driftline_client::{Direction, Framing, Interest};
 use driftline_local::{Cause, Kind};
 
-use crate::rig::{Rig, eventually};
+use crate::rig::{Rig, Running, eventually};
 use crate::{examples, moves};
 
 crate::tests! {
@@ -26,6 +26,8 @@ crate::tests! {
     a_failed_save_or_restore_leaves_it_on_its_source,
     an_original_that_cannot_say_why_it_stops_runs_no_handler,
     what_steps_wrote_to_a_file_outlives_a_move,
+    a_fileno_gives_the_saved_bytes_after_a_wait_for_a_verdict,
+    a_stream_with_a_fileno_gets_its_saved_bytes_after_it_was_cut_off,
 }
 
 static INSTALLED: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -110,7 +112,41 @@ fn what_steps_wrote_to_a_file_outlives_a_move() {
     }
     ours.send(b"end\n").unwrap();
     ours.read_exact(&mut [0; 4]).unwrap();
-    ours.half_close(driftline_client::Direction::Write).unwrap();
+    ours.half_close(Direction::Write).unwrap();
     let copied = || fs::read_to_string(&copy).ok().filter(|it| it.ends_with("end\n"));
     assert_eq!(eventually("its last line", copied), "one\ntwo\nend\n");
+}
+
+/// Waits until `stalled_reader.py` has taken a step, and lets it take the next after `meanwhile`.
+fn between_steps(reader: &mut Running, meanwhile: impl FnOnce()) {
+    reader.0.stdout.as_mut().unwrap().read_exact(&mut [0]).expect("it has taken its step");
+    meanwhile();
+    reader.0.stdin.as_mut().unwrap().write_all(b"!").unwrap();
+}
+
+fn stalled_reader(rig: &Rig, node: usize, fault: &str) -> Running {
+    rig.run(node, python("tests/stalled_reader.py").arg(fault).stdin(Stdio::piped()))
+}
+
+fn a_fileno_gives_the_saved_bytes_after_a_wait_for_a_verdict() {
+    let rig = Rig::on_etcd("");
+    let fifo = rig.shared_fifo("kept");
+    let mut reader = stalled_reader(&rig, fifo.standby, "stalled");
+    between_steps(&mut reader, || rig.stall(&fifo));
+    between_steps(&mut reader, || rig.0.resume(fifo.holder));
+    assert_eq!(reader.finish(), "saved\n");
+}
+
+fn a_stream_with_a_fileno_gets_its_saved_bytes_after_it_was_cut_off() {
+    let rig = Rig::start();
+    let fifo = rig.shared_fifo("kept");
+    let (mut reader, copies) =
+        (stalled_reader(&rig, fifo.third, "cut off"), [fifo.holder, fifo.standby]);
+    between_steps(&mut reader, || {
+        copies.into_iter().for_each(|node| rig.0.pause(node));
+        let beside_it = fifo.readers[fifo.third].as_ref();
+        fifo.nodes[fifo.third].wait(&[(beside_it, Interest::Loss)], None).unwrap();
+    });
+    between_steps(&mut reader, || copies.into_iter().for_each(|node| rig.0.resume(node)));
+    assert_eq!(reader.finish(), "saved\n");
 }

@@ -8,10 +8,11 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use driftline_client::{Cause, Error, Framing, Node, Stream};
+use driftline_client::{Cause, Direction, Error, Framing, Node, Stream};
 use driftline_cluster::{ArbiterKind, Cluster, ClusterDir, Plan};
 use driftline_core::{MoveOutcome, MoveRefusal, ProcessId};
 use driftline_node::control::{Client, ProcessInfo, Request, Response};
+use rustix::process::{Pid, Signal, kill_process};
 
 pub const ROLE: &str = "DRIFTLINE_TEST_ROLE";
 pub const NODES: usize = 3;
@@ -19,6 +20,16 @@ pub const NODES: usize = 3;
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Rig(pub Cluster);
+
+pub struct SharedFifo {
+    pub nodes: Vec<Node>,
+    pub readers: Vec<Stream>,
+    _writer: Stream,
+    pub holder: usize,
+    pub standby: usize,
+    /// The node that has no copy.
+    pub third: usize,
+}
 
 /// Killed when dropped.
 pub struct Running(pub Child);
@@ -103,6 +114,45 @@ impl Rig {
     pub fn refuses(&self, process: impl ToString, phrase: &str) {
         let refusal = self.try_move(process).unwrap_err().to_string();
         assert!(refusal.contains(phrase), "{refusal}");
+    }
+
+    /// A FIFO with a reader on every node, and the bytes "saved" in it.
+    pub fn shared_fifo(&self, name: &str) -> SharedFifo {
+        let nodes: Vec<_> = (0..NODES).map(|node| self.node(node)).collect();
+        let open = |node: &Node| node.open_fifo(name, Direction::Read).unwrap();
+        let readers = nodes.iter().map(open).collect();
+        let writer = nodes[0].open_fifo(name, Direction::Write).unwrap();
+        writer.send(b"saved").unwrap();
+        let mut clients = Vec::from_iter(
+            (0..NODES).map(|node| Client::connect(&self.0.node(node).socket).unwrap()),
+        );
+        let ids =
+            Vec::from_iter(clients.iter_mut().map(|it| it.info(PATIENCE).unwrap().identity.id));
+        let [holder, standby] = eventually("the FIFO has two copies", || {
+            (0..NODES).find_map(|holder| {
+                let inbox = clients[holder].inboxes(PATIENCE).unwrap().pop()?;
+                let [standby] = inbox.mirrors[..] else { return None };
+                Some([holder, ids.iter().position(|&it| it == standby)?])
+            })
+        });
+        let third = (0..NODES).find(|it| ![holder, standby].contains(it)).unwrap();
+        SharedFifo { nodes, readers, _writer: writer, holder, standby, third }
+    }
+
+    /// Has it wait for a verdict until its holder or the arbiter, which must be etcd, is continued.
+    pub fn stall(&self, fifo: &SharedFifo) {
+        self.signal_arbiter(Signal::STOP);
+        self.0.pause(fifo.holder);
+        eventually("the stream waits for a verdict", || {
+            let log = fs::read_to_string(self.0.node(fifo.standby).log).unwrap();
+            log.contains("waits for the arbiter's verdict").then_some(())
+        });
+    }
+
+    pub fn signal_arbiter(&self, signal: Signal) {
+        for pid in self.0.arbiter_pids() {
+            kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+        }
     }
 
     /// The most memory that the node has ever had.
