@@ -18,6 +18,7 @@ from typing import NamedTuple
 from . import _children, _endings, _wire
 from ._errors import EXPIRED, NO_ROOM, Cause, cause_of, failure
 from ._socketlike import SocketLike, StreamLike, check_flags
+from ._text import Text
 from ._wire import Kind
 
 _READ_BYTES = 64 << 10
@@ -370,7 +371,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     def makefile(self, mode="r", buffering=None, *, encoding=None, errors=None, newline=None):
         """As a socket's. What it returns cannot be part of a movable program's state."""
         view = _View(self, mode)
-        return view if "b" in mode else io.TextIOWrapper(view, encoding, errors, newline)
+        return view if "b" in mode else Text(view, encoding, errors, newline)
 
     # As a file.
 
@@ -389,6 +390,12 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def readline(self, size=-1):
         return self._read(_limit(size), until="line")
+
+    def readlines(self, hint=-1):
+        """After an error, the lines that came before it are there for the next read."""
+        if hint is None or hint <= 0:
+            return self._read(math.inf, until="full", shape=_lines)
+        return self._read(math.inf, until="line", shape=_lines, skipped=hint)
 
     def write(self, data):
         """Over 4 MiB, this is several writes. An error after the first has `characters_written`."""
@@ -472,8 +479,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         _wire.check_size(numbers, b"")
         return numbers
 
-    def _read(self, limit, until="any", shape=bytes):
-        """Up to `limit` bytes, once there are any, a line, or all that were asked for."""
+    def _read(self, limit, until="any", shape=bytes, skipped=0):
+        """Up to `limit` bytes, once there are any, a line's end after the first `skipped`, or all that were asked for."""
         searched, filled, is_over = 0, None, False
         while True:
             unread = self._unread
@@ -482,7 +489,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
             count = min(unread.size, limit)
             is_enough = is_over or count == limit or (until == "any" and count)
             if until == "line":
-                end = unread.buffer.find(b"\n", unread.start + searched, unread.start + count) + 1
+                end = unread.buffer.find(b"\n", unread.start + max(searched, skipped), unread.start + count) + 1
                 count, is_enough = (end - unread.start, True) if end else (count, is_enough)
             if is_enough:
                 result, rest = shape(unread.first(count)), unread.without(count)
@@ -517,7 +524,7 @@ class _View(io.BufferedIOBase):
     def __init__(self, stream, mode):
         self.raw, self._mode, self._token = stream, mode, object()
         self.read, self.read1, self.readline = stream.read, stream.read1, stream.readline
-        self.readable, self.writable = stream.readable, stream.writable
+        self.readlines, self.readable, self.writable = stream.readlines, stream.readable, stream.writable
         self._dealloc_warn = stream._dealloc_warn
         stream._views.add(self._token)
 
@@ -549,6 +556,10 @@ class _View(io.BufferedIOBase):
 
 def _message(reply, passed):
     return None if reply.kind == Kind.END else (reply.data, passed)
+
+
+def _lines(data):
+    return io.BytesIO(data).readlines()
 
 
 def _limit(size):

@@ -199,6 +199,18 @@ class Interruptions(unittest.TestCase):
                 at_every_line(interrupt, lambda: got.append(read(source)))
                 self.assertTrue(b"".join(got) + source.read() == data)
 
+    def test_an_exception_at_any_line_of_a_read_of_text_loses_no_character(self):
+        text = "".join(f"{number} €\n" for number in range(3_000))
+        for way, read in {"readline": lambda it: it.readline(), "read": lambda it: it.read(11), "next": next}.items():
+            with self.subTest(way):
+                (source, sink), got = self.node.socketpair(), []
+                with sink:
+                    sink.write(text.encode())
+                file = source.makefile(encoding="utf-8")
+                file._CHUNK_SIZE = 4
+                at_every_line(interrupt, lambda: got.append(read(file)))
+                self.assertTrue("".join(got) + file.read() == text)
+
     @unittest.expectedFailure
     def test_an_exception_just_as_a_read_returns_loses_no_byte(self):
         def returning(stream):

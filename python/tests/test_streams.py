@@ -4,7 +4,9 @@ import errno
 import gzip
 import http.client
 import io
+import itertools
 import os
+import random
 import signal
 import socket
 import subprocess
@@ -139,6 +141,61 @@ os.wait()
             if crashes:
                 self.assertRaises(driftline.WriterLost, source.read)
             self.assertEqual(source.read(), b"saved")
+
+    def test_a_file_keeps_what_it_has_taken_when_a_read_fails(self):
+        ways = {
+            "readline": lambda it: it.readline(),
+            "next": next,
+            "read": lambda it: it.read(),
+            "read with a size": lambda it: it.read(9),
+            "readlines": lambda it: it.readlines(),
+            "readlines with a hint": lambda it: it.readlines(2),
+        }
+        first, rest = "abö".encode()[:-1], "ö and more\nlast".encode()[1:]
+        for (way, read), mode in itertools.product(ways.items(), ("r", "rb")):
+            with self.subTest(way, mode=mode):
+                source, sink = self.near.pipe()
+                file = source.makefile(mode, encoding="utf-8")
+                sink.write(b"some\n" + first)
+                file.readline()
+                source.settimeout(0)
+                self.assertRaises(BlockingIOError, read, file)
+                with sink:
+                    sink.write(rest)
+                source.settimeout(None)
+                self.assertEqual(os.fsencode(file.read()), first + rest)
+
+    def test_the_lines_before_a_loss_can_be_read_after_it(self):
+        for mode in "r", "rb":
+            source, sink = self.near.pipe()
+            sink.write(b"one\ntw")
+            sink.abort()
+            file = source.makefile(mode)
+            self.assertRaises(driftline.WriterLost, file.readlines)
+            self.assertEqual(list(map(os.fsencode, file.readlines())), [b"one\n", b"tw"])
+
+    def test_a_write_to_a_text_file_drops_nothing_that_it_has_read_ahead(self):
+        near, far = self.near.socketpair()
+        far.write(b"one\ntwo\n")
+        far.shutdown(socket.SHUT_WR)
+        file = near.makefile("rw")
+        file.write(file.readline())
+        self.assertEqual((file.read(), far.readline()), ("two\n", b"one\n"))
+
+    def test_a_file_splits_and_decodes_as_the_standard_librarys_does(self):
+        draw = random.Random(1)
+        for newline, encoding in itertools.product((None, "", "\n", "\r", "\r\n"), ("utf-8", "utf-16", None)):
+            for _ in range(8):
+                data = "".join(draw.choices("aö€\r\n\n", k=40)).encode(encoding or "utf-8")
+                source, sink = self.near.socketpair(messages=True)
+                with sink:
+                    for start in range(0, len(data), size := draw.choice((3, 7, 200))):
+                        sink.write_ahead(data[start : start + size])
+                ours, theirs = source.makefile("r" if encoding else "rb", encoding=encoding, newline=newline), io.BytesIO(data)
+                theirs = io.TextIOWrapper(theirs, encoding, newline=newline) if encoding else io.BufferedReader(theirs)
+                calls = [(draw.choice(("read", "readline", "readlines")), draw.choice((1, 2, 3, 9))) for _ in range(8)]
+                for name, size in *calls, ("readline", -1), (draw.choice(("read", "readlines")), -1), ("read", 1):
+                    self.assertEqual(getattr(ours, name)(size), getattr(theirs, name)(size), (data, newline, name, size))
 
     def test_a_write_in_flight_when_the_node_goes_is_unknown(self):
         unread = self.near.open("unread", "w")
