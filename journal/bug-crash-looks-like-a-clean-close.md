@@ -43,9 +43,12 @@ Those signs at first lost three kinds of good stream. An explicit `close` after 
 That went too far at first: it also accepted a shell's report of a signal, and the end of a wrapper's `with` passed for an explicit `close`.
 An assignment of a constant just after a handler was taken for the end of `except ... as name`. And a finalizer that failed at the exit on some unrelated path lost every wrapped stream.
 
+**Under a debugger** that sign was at first not looked for, since the debugger has the trace function. The library now borrows that for its one event, passes the event on, and puts it back.
+It does so only if the tracer is a function, a method, or the frame's own: a tool in C may have left an object that means something else when it is called. This was tried with `pdb`, `coverage` and `line_profiler`.
+
 **Still open.** An exception that the program stores and lets go later drops its frames' streams at a place like any other, and so does one in a cycle. To keep the writer's frame and
 look how it ended would keep all its other objects alive too. A marker on that frame cannot tell a failure from a frame that some handled exception still refers to, and would lose
-good streams. To lose every dropped stream would break programs that rely on the drop. Under a debugger or a coverage tool, which has the trace function, an exception in flight is not seen.
+good streams. To lose every dropped stream would break programs that rely on the drop. An exception in flight is not seen under a tool such as `line_profiler`, whose tracer only C can set.
 Nor is it on Python 3.10, where tracing a frame keeps its variables alive and can undo another thread's assignment.
 `test_endings.py` has an expected failure for each.
 

@@ -17,6 +17,7 @@ import traceback
 import typing
 import weakref
 from sys import _getframe, exc_info
+from types import FunctionType, MethodType
 
 from . import _pump
 
@@ -150,35 +151,49 @@ def watch_unwinding(on_failure):
     """Calls `on_failure` if an exception is on its way out of the instruction that has run this finalizer.
 
     Python hides that from a finalizer, but shows it to a trace function right afterwards. So one is set
-    for a single event, unless a debugger or the like has its own.
+    for a single event. A debugger or the like then gets its own back, and is told of that event.
     """
     # Python 3.10 copies a traced frame's variables, keeps the copy, and writes it back over other threads' changes.
     if sys.version_info < (3, 11):
         return
     frame, unwinding = _program_frame(), sys.gettrace()
-    if not frame or _is_collecting() or not isinstance(unwinding, (_Unwinding, type(None))):
+    if not frame or _is_collecting() or not _may_be_replaced(unwinding, frame):
         return
-    if not unwinding or not unwinding.is_at(frame):
+    if not isinstance(unwinding, _Unwinding) or not unwinding.is_at(frame):
         unwinding = _Unwinding(frame)
     unwinding.on_failure.append(on_failure)
+
+
+def _may_be_replaced(tracer, frame):
+    """A tool in C can leave any object as the tracer. Only one that Python could call can be put back."""
+    return tracer is None or isinstance(tracer, (_Unwinding, FunctionType, MethodType)) or tracer is frame.f_trace
 
 
 class _Unwinding:
     def __init__(self, frame):
         self._frame, self._instruction, self._during = frame, frame.f_lasti, handled()
         self.on_failure = []
-        if earlier := sys.gettrace():
+        if isinstance(earlier := sys.gettrace(), _Unwinding):
             earlier._stop()
+        #: The program's own trace functions, for the thread and for this frame.
+        self._for_thread, self._for_frame = sys.gettrace(), frame.f_trace
         frame.f_trace = self._on_event
         _set_trace(self)
 
     def is_at(self, frame):
         return frame is self._frame and frame.f_lasti == self._instruction
 
-    def __call__(self, _frame, _event, _argument):
+    def __call__(self, frame, event, argument):
         # Other finalizers may run before the exception shows.
         if _program_frame(2) is not self._frame:
             self._stop()
+        if not self._for_thread:
+            return None
+        is_watching, for_frame = self._frame, self._for_thread(frame, event, argument)
+        # A tracer that is written in C sets itself again at each call.
+        if is_watching and sys.gettrace() is self._for_thread:
+            _set_trace(self)
+        return for_frame
 
     def _on_event(self, frame, event, argument):
         self._stop()
@@ -193,11 +208,13 @@ class _Unwinding:
             has_failed = is_from_here and _identify(error) != self._during
         for on_failure in self.on_failure if has_failed else ():
             on_failure()
+        return self._for_frame(frame, event, argument) if self._for_thread and self._for_frame else None
 
     def _stop(self):
-        _set_trace(None)
+        if sys.gettrace() is self:
+            _set_trace(self._for_thread)
         if self._frame:
-            self._frame.f_trace, self._frame = None, None
+            self._frame.f_trace, self._frame = self._for_frame, None
 
 
 def _set_trace(function):

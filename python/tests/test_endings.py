@@ -3,6 +3,7 @@
 It needs what test_streams.py does.
 """
 
+import contextlib
 import faulthandler
 import gzip
 import os
@@ -56,6 +57,8 @@ def linger():
     os._exit(0)
 """
 DEBUGGER = "sys.settrace(lambda *_: None); threading.settrace(sys.gettrace())\n"
+#: As a tool in C leaves it: an object that is no function.
+PROFILER = "import functools; sys.settrace(functools.partial(lambda *_: None))\n"
 
 #: Each writes "all", and must then be seen to close.
 CLEAN = {
@@ -213,6 +216,14 @@ CLEAN = {
             node.sleep(0); linger()
         main()""",
     "a drop between collections": "sys.setprofile(lambda *_: gc.collect(0)); out().write(b'all'); node.sleep(0); linger()",
+    "a drop that cuts into a thread's first use of the library": """
+        def collect(frame, *_):
+            if frame.f_globals.get('__name__') == 'driftline._endings': gc.collect()
+        def work():
+            kept.clear(); sys.setprofile(collect); node.pipe(); sys.setprofile(None); node.sleep(0)
+        gc.disable(); cycle = [out()]; cycle[0].write(b'all'); cycle.append(cycle)
+        kept = [cycle]; del cycle
+        in_a_thread(work); linger()""",
     "a movable program's drop": """
         class Program(driftline.Movable):
             def __init__(self, node): node.open(name, 'w').write(b'all')
@@ -358,10 +369,40 @@ class Endings(unittest.TestCase):
         program = "with contextlib.suppress(Exception): out().writelines(failing(b'half'))\nnode.sleep(0); linger()"
         self.assert_all({self.id(): program, **DROPPED_IN_FLIGHT}, (b"half", driftline.WriterLost))
 
-    @unittest.expectedFailure
+    @(unittest.expectedFailure if sys.version_info < (3, 11) else lambda test: test)
     def test_a_stream_that_a_caught_exception_has_dropped_under_a_debugger_is_lost(self):
         traced = {f"{name}, under a debugger": DEBUGGER + textwrap.dedent(it) for name, it in DROPPED_IN_FLIGHT.items()}
         self.assert_all(traced, (b"half", driftline.WriterLost))
+
+    @unittest.expectedFailure
+    def test_so_it_is_under_a_tracer_that_cannot_be_put_back(self):
+        traced = {f"{name}, profiled": PROFILER + textwrap.dedent(it) for name, it in DROPPED_IN_FLIGHT.items()}
+        self.assert_all(traced, (b"half", driftline.WriterLost))
+
+    def test_a_debugger_is_told_of_the_same_events_whether_or_not_a_stream_is_dropped(self):
+        def events(make):
+            def work():
+                with contextlib.suppress(ZeroDivisionError):
+                    print(make(), 1 / 0)
+                make()
+                inner(make())
+
+            def inner(_):
+                pass
+
+            def trace(frame, event, _):
+                if frame.f_code in (work.__code__, inner.__code__):
+                    seen.append((event, frame.f_lineno))
+                return trace
+
+            seen, earlier = [], sys.gettrace()
+            sys.settrace(trace)
+            work()
+            seen.append(sys.gettrace() is trace)
+            sys.settrace(earlier)
+            return seen
+
+        self.assertEqual(events(self.node.pipe), events(object))
 
     @unittest.expectedFailure
     def test_a_stream_that_a_stored_exception_drops_later_is_lost(self):
