@@ -20,6 +20,8 @@ pub struct Endpoint {
     pub(crate) session: Arc<Session>,
     pub(crate) descriptor: u64,
     owned: bool,
+    /// The program has handed it to a call after which a clean end would be false.
+    is_doomed: bool,
 }
 
 thread_local! {
@@ -46,7 +48,7 @@ impl Endpoint {
         if let Mode::Tokio(_) = session.mode {
             session.with(|books| books.held.insert(descriptor));
         }
-        Self { session: session.clone(), descriptor, owned: true }
+        Self { session: session.clone(), descriptor, owned: true, is_doomed: false }
     }
 
     /// The descriptors that a call has opened.
@@ -82,6 +84,11 @@ impl Endpoint {
     pub(crate) async fn abort(mut self) {
         self.owned = false;
         self.session.abandon(self.descriptor).await;
+    }
+
+    /// From now on a drop loses it, as when the future that it was given to is dropped.
+    pub(crate) fn doom(&mut self) {
+        self.is_doomed = true;
     }
 
     /// Closes one that the library has no use for, whatever the program's own drops do.
@@ -123,7 +130,8 @@ impl Drop for Endpoint {
             && !self.session.is_forked()
             && (thread::panicking() || RESTORING.with_borrow(Option::is_none))
         {
-            self.end(if self.session.is_drop_a_loss() { Fate::Lost } else { Fate::Closed });
+            let is_lost = self.is_doomed || self.session.is_drop_a_loss();
+            self.end(if is_lost { Fate::Lost } else { Fate::Closed });
         }
     }
 }

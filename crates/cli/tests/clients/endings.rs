@@ -7,18 +7,19 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::Command;
 use std::task::Poll;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use driftline_client::asynchronous::Node;
 use driftline_client::{Direction, Framing, Stream};
 use driftline_local::{Cause, Decoder, Kind, VERSION};
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::Builder;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::rig::{Rig, eventually, role};
+use crate::rig::{PATIENCE, Rig, cause, eventually, role};
 
 crate::tests! {
     a_panic_in_main_loses_the_streams_of_other_tasks,
@@ -31,6 +32,10 @@ crate::tests! {
     a_connection_that_was_never_taken_is_reset_at_the_exit,
     an_error_is_a_loss_once_closes_are_required,
     what_was_given_to_a_refused_spawn_is_lost,
+    an_abort_or_a_spawn_that_is_cut_short_is_no_clean_close,
+    a_spawn_that_was_sent_gives_its_child_the_stream_though_it_is_dropped,
+    a_send_that_was_refused_can_be_made_again,
+    a_send_that_was_saved_does_not_fail_with_a_later_write,
     bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end,
     a_write_ahead_that_was_refused_makes_every_end_a_loss,
     what_a_forked_child_drops_stays_open_in_its_parent,
@@ -303,4 +308,87 @@ fn what_a_forked_child_drops_stays_open_in_its_parent() {
     let from = rig.node(1).open_fifo("forked", Direction::Read).unwrap();
     rig.run(0, &mut role("forker")).finish();
     assert_eq!(read_all(from), (b"before, after".len(), Ending::Clean));
+}
+
+fn an_abort_or_a_spawn_that_is_cut_short_is_no_clean_close() {
+    for way in ["abort", "spawn", "spawn of an impossible command", "spawn that waits"] {
+        peer_sees((4, Ending::Loss), |rig, name| {
+            assert!(run(rig, async |node| {
+                let out = node.connect_to(name, None).await.unwrap();
+                out.send("half").await.unwrap();
+                let command = Command::new("true");
+                match way {
+                    "abort" => drop(out.abort()),
+                    "spawn" => drop(node.spawn(&command, vec![out.into()], None)),
+                    "spawn that waits" => {
+                        let unread = node.open_fifo("unread", Direction::Write).await.unwrap();
+                        unread.write_ahead("in flight").await.unwrap();
+                        let spawn = node.spawn(&command, vec![unread.into(), out.into()], None);
+                        assert!(timeout(Duration::ZERO, spawn).await.is_err());
+                    }
+                    _ => {
+                        let mut command = Command::new("true");
+                        command.arg("x".repeat(1 << 20));
+                        node.spawn(&command, vec![out.into()], None).await.unwrap_err();
+                    }
+                }
+            }));
+        });
+    }
+}
+
+fn a_spawn_that_was_sent_gives_its_child_the_stream_though_it_is_dropped() {
+    let rig = Rig::start();
+    assert!(run(&rig, async |node| {
+        let (mut ours, theirs) = node.socket_pair(Framing::Bytes).await.unwrap();
+        let command = role("greeter");
+        rig.0.pause(0);
+        let spawn = node.spawn(&command, vec![theirs.into()], None);
+        assert!(timeout(Duration::ZERO, spawn).await.is_err());
+        rig.0.resume(0);
+        let mut heard = String::new();
+        ours.read_to_string(&mut heard).await.unwrap();
+        assert_eq!(heard, "hello");
+    }));
+}
+
+fn a_send_that_was_refused_can_be_made_again() {
+    let rig = Rig::on_etcd("");
+    let mut fifo = rig.shared_fifo("kept");
+    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let node = Node::connect_at(rig.socket(fifo.standby)).await.unwrap();
+        let to = node.open_fifo("kept", Direction::Write).await.unwrap();
+        to.send(", early").await.unwrap();
+        rig.stall(&fifo);
+        assert_eq!(cause(to.send(", refused").await), Cause::ArbiterUnavailable);
+        rig.signal_arbiter(Signal::CONT);
+        let began = Instant::now();
+        while let Err(error) = to.send(", late").await {
+            assert_eq!(error.cause(), Cause::ArbiterUnavailable);
+            assert!(began.elapsed() < PATIENCE / 4, "it is refused for good");
+            node.wait(&[], Some(Duration::from_millis(10))).await.unwrap();
+        }
+        to.close().await.unwrap();
+    });
+    let mut read = [0; 18];
+    fifo.readers[fifo.standby].read_exact(&mut read).unwrap();
+    assert_eq!(&read, b"saved, early, late");
+}
+
+fn a_send_that_was_saved_does_not_fail_with_a_later_write() {
+    let rig = Rig::on_etcd("");
+    let fifo = rig.shared_fifo("kept");
+    let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let node = Node::connect_at(rig.socket(fifo.standby)).await.unwrap();
+        let to = node.open_fifo("kept", Direction::Write).await.unwrap();
+        let mut first = Box::pin(to.send(", early"));
+        assert!(poll_fn(|cx| Poll::Ready(first.as_mut().poll(cx))).await.is_pending());
+        to.saved().await.unwrap();
+        rig.stall(&fifo);
+        to.write_ahead(", refused").await.unwrap();
+        assert_eq!(cause(to.saved().await), Cause::ArbiterUnavailable);
+        first.await.expect("it was saved");
+    });
 }

@@ -22,6 +22,7 @@ pub fn run(role: &str) -> io::Result<()> {
             Ok(())
         }
         "forker" => forker(),
+        "greeter" => Ok(Stream::from(Node::connect()?.inherited().remove(0)).send(b"hello")?),
         "lingerer" => {
             let words = Node::connect()?.open_fifo("last words", Direction::Write)?;
             words.send(b"saved")?;

@@ -119,34 +119,37 @@ impl Node {
     ///
     /// It starts on the node named `on`, or here if that node cannot take it. If it cannot be
     /// started, its endpoints are lost and the node's log says why. Its output goes to that log.
-    pub async fn spawn(
+    /// They are lost too if this fails, or if the future is dropped before the node has taken them.
+    pub fn spawn(
         &self,
         command: &Command,
         give: Vec<Endpoint>,
         on: Option<&str>,
-    ) -> Result<ProcessId> {
+    ) -> impl Future<Output = Result<ProcessId>> {
         let command = describe(command);
         let mut data = [on.unwrap_or("").replace('\0', " ").as_bytes(), &[0]].concat();
-        command.encode(&mut data).map_err(|error| Error::new(Cause::Invalid, error.to_string()))?;
-        self.bear(Kind::Spawn, command.arguments.len() as u64, give, &data).await
+        let data = match command.encode(&mut data) {
+            Ok(()) => Ok(data),
+            Err(error) => Err(Error::new(Cause::Invalid, error.to_string())),
+        };
+        self.bear(Kind::Spawn, command.arguments.len() as u64, give, data)
     }
 
     /// As `spawn`, for a `kind` of program that runs inside the nodes, such as the stages of
     /// `driftline run`. `title` is what `ps` shows, and `on` is one of `nodes`.
-    pub async fn launch(
+    pub fn launch(
         &self,
         kind: &str,
         title: &str,
         arguments: &[u8],
         give: Vec<Endpoint>,
         on: u64,
-    ) -> Result<ProcessId> {
+    ) -> impl Future<Output = Result<ProcessId>> {
         let [kind, title] = [kind, title].map(|text| text.replace('\0', " "));
         let data = [kind.as_bytes(), title.as_bytes(), arguments].join(&0);
-        if data.len() > driftline_local::DATA_BYTES_MAX {
-            return Err(Error::new(Cause::TooLarge, "the arguments are too long"));
-        }
-        self.bear(Kind::Launch, on, give, &data).await
+        let data = Some(data).filter(|it| it.len() <= driftline_local::DATA_BYTES_MAX);
+        let too_long = || Error::new(Cause::TooLarge, "the arguments are too long");
+        self.bear(Kind::Launch, on, give, data.ok_or_else(too_long))
     }
 
     /// The identifier of each node of the cluster, this program's own first.
@@ -154,23 +157,20 @@ impl Node {
         Ok(self.0.call(Kind::Nodes, &[], &[]).await?.values)
     }
 
-    async fn bear(
+    fn bear(
         &self,
         kind: Kind,
         first: u64,
         mut give: Vec<Endpoint>,
-        data: &[u8],
-    ) -> Result<ProcessId> {
-        let child = self.start_child(kind, first, &give, data).await;
-        if child.is_ok() {
+        data: Result<Vec<u8>>,
+    ) -> impl Future<Output = Result<ProcessId>> {
+        // To close them would pass for a child that had run, and had nothing to say.
+        give.iter_mut().for_each(Endpoint::doom);
+        async move {
+            let child = self.start_child(kind, first, &give, &data?).await?;
             give.iter_mut().for_each(Endpoint::disown);
-        } else {
-            // To close them would pass for a child that had run, and had nothing to say.
-            for endpoint in give.into_iter().filter(|it| it.number_in(&self.0).is_ok()) {
-                endpoint.abort().await;
-            }
+            Ok(child)
         }
-        child
     }
 
     async fn start_child(

@@ -46,8 +46,8 @@ impl Stream {
         if self.write_timeout.is_some() {
             return self.send_with(&data.into(), &[]).await;
         }
-        self.write_ahead(data).await?;
-        self.saved().await
+        let Endpoint { session, descriptor, .. } = &self.endpoint;
+        session.send(*descriptor, data.into()).await
     }
 
     /// As `send`, and the reader gets duplicates of `pass` with the first byte. If this future is
@@ -130,9 +130,11 @@ impl Stream {
         self.endpoint.close().await
     }
 
-    /// Gives the endpoint up as if this process had died, so that its peer sees a loss.
-    pub async fn abort(self) {
-        self.endpoint.abort().await;
+    /// Gives the endpoint up as if this process had died, so that its peer sees a loss. It does so
+    /// even if the future is dropped.
+    pub fn abort(mut self) -> impl Future<Output = ()> {
+        self.endpoint.doom();
+        self.endpoint.abort()
     }
 
     /// Asks for `max` bytes and takes `take` at most. The rest of a message waits for the next read.

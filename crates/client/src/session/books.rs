@@ -110,6 +110,9 @@ struct Lane {
     unsent: usize,
     retrying: bool,
     failure: Option<Error>,
+    /// How many writes ahead there have been, and how many of those have been saved.
+    written: u64,
+    saved: u64,
     fate: Option<Fate>,
     /// The call that carries out its fate has been made.
     parting: bool,
@@ -268,8 +271,40 @@ impl Books {
         let call = self.write(descriptor, &data, chained);
         let lane = self.lane(descriptor);
         lane.ahead_bytes += data.len();
+        lane.written += 1;
         lane.ahead.push_back((data, Some(call)));
         Poll::Ready(Ok(()))
+    }
+
+    /// The number of the descriptor's latest write ahead.
+    pub fn last_write(&mut self, descriptor: u64) -> u64 {
+        self.lane(descriptor).written
+    }
+
+    /// How the write with this number has ended, whatever becomes of later ones. If it was refused
+    /// and is the only one that was, its maker now knows of the gap, so the stream may go on.
+    pub fn poll_sent(
+        &mut self,
+        descriptor: u64,
+        write: u64,
+        waker: Option<&Waker>,
+    ) -> Poll<Result<()>> {
+        let Some(lane) = self.lanes.get_mut(&descriptor) else {
+            let message = "the process has exited; the write may have been delivered";
+            return Poll::Ready(Err(Error::new(Cause::Unknown, message)));
+        };
+        // Writes are chained, so those that are saved are always the first ones.
+        if lane.saved >= write {
+            return Poll::Ready(Ok(()));
+        }
+        if !lane.ahead.is_empty() {
+            return lane.wait(waker);
+        }
+        let refusal = lane.check();
+        if lane.is_cut_short() && (lane.written, lane.saved + 1) == (write, write) {
+            (lane.failure, lane.written) = (None, lane.saved);
+        }
+        Poll::Ready(refusal)
     }
 
     pub fn poll_flush(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<Result<()>> {
@@ -596,6 +631,7 @@ impl Lane {
             return true;
         }
         self.ahead_bytes -= self.ahead.remove(at).map_or(0, |write| write.0.len());
+        self.saved += u64::from(error.is_none());
         if error.as_ref().is_some_and(Error::is_unknown) || self.failure.is_none() {
             self.failure = error;
         }

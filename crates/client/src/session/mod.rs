@@ -149,6 +149,17 @@ impl Session {
         self.recorded((descriptor, &data), write).await.map(drop)
     }
 
+    /// A write ahead that is awaited. If it is refused, the stream is as it was.
+    pub async fn send(&self, descriptor: u64, data: Bytes) -> Result<()> {
+        check_size(&[], &data)?;
+        let write = self.until(|books, waker| {
+            let written = books.poll_write_ahead(descriptor, || data.clone(), waker);
+            written.map_ok(|()| books.last_write(descriptor))
+        });
+        let write = write.await?;
+        self.until(|books, waker| books.poll_sent(descriptor, write, waker)).await
+    }
+
     pub async fn flush(&self, descriptor: u64) -> Result<()> {
         let flush = self.until(|books, waker| {
             books.poll_flush(descriptor, waker).map_ok(|()| Reply::default())
