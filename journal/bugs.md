@@ -55,6 +55,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A cut that had a way round refused every move of an unmodified program](bug-a-cut-with-a-way-round-refused-moves.md)
 - [A dead caller held up an accept](bug-a-dead-caller-holds-up-an-accept.md)
 - [A door dropped saved bytes](bug-a-door-drops-saved-bytes.md)
+- [A drain of the node of `run` dropped saved writes from its output](bug-a-drain-dropped-lines-of-runs-output.md)
 - [A drain dropped the last copy of a paused reader's bytes](bug-a-drain-drops-a-dormant-copy.md)
 - [A drain left both copies of a shared stream in one zone](bug-a-drain-left-both-copies-in-one-zone.md)
 - [A standby that drained took the saved bytes from a holder with readers](bug-a-draining-standby-outbids-a-living-holder.md)

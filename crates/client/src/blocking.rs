@@ -158,6 +158,12 @@ impl Stream {
         self.session().block_on(self.inner.receive(max))
     }
 
+    /// Has another thread's read return soon, with what it has taken or else as `Cancelled`, and later
+    /// ones too. A close or an exit would throw those bytes away, so first wait for that thread.
+    pub fn refuse_reads(&self) {
+        self.session().with(|books| books.refuse_reads(self.inner.endpoint.descriptor));
+    }
+
     pub fn send(&self, data: &[u8]) -> Result<()> {
         self.send_with(data, &[])
     }

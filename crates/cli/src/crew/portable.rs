@@ -29,6 +29,8 @@ pub struct Streams {
     returned: Condvar,
     /// Shared by each write in progress, whose outcome would be unknown if the process left under it.
     writing: RwLock<()>,
+    /// Shared by each read in progress, whose bytes the exit would throw away.
+    reading: RwLock<()>,
 }
 
 #[derive(Default)]
@@ -114,7 +116,9 @@ impl Streams {
         let stand_in = node.launch(stand_in::KIND, &title, &count, give, target)?;
         (table.handovers, table.is_away) = (table.handovers + 1, true);
         let keys = table.streams.keys().copied().collect();
+        table.streams.values().for_each(|stream| stream.refuse_reads());
         drop(table);
+        drop(self.reading.write());
         // A stream whose close is in doubt shows that as a loss when it comes back.
         node.exit().ok();
         Ok(Receipt { stand_in, name, keys })
@@ -163,7 +167,9 @@ impl Portable {
     pub fn receive(&self, max: usize) -> Result<Option<Message>> {
         loop {
             let Some((stream, handovers)) = self.current() else { return Ok(None) };
+            let reading = self.streams.reading.read();
             let result = stream.receive(max);
+            drop(reading);
             let mut table = self.streams.lock();
             let is_same = |it: &Arc<Stream>| Arc::ptr_eq(it, &stream);
             let is_current =

@@ -1,8 +1,10 @@
 //! The node of `run` itself is drained in the middle of a pipeline.
 
 use rustix::process::Signal;
+use serde_json::Value;
 
 use super::{Job, MODES, Rig, numbers};
+use crate::sandbox::eventually;
 
 /// As on a machine that has only this node.
 fn start_on_n0(rig: &Rig, pipeline: &str) -> Job {
@@ -68,4 +70,32 @@ fn the_loss_of_the_stand_in_is_reported_and_ends_the_stages() {
     rig.signal_node(rig.stage("stand-in")["node"].as_str().unwrap(), Signal::KILL);
     rig.ok("uncordon n0");
     job.finish().expect(125, &["lost after the drain of n0"]);
+}
+
+/// A line is at risk only if it comes just as `run` leaves, while a read is waiting for it.
+#[test]
+fn no_line_of_a_sparse_output_is_lost_while_run_leaves_its_node() {
+    const COUNT: &str = r#"perl -e 'until (-e "stop") {
+        syswrite(STDOUT, ++$n . "\n") or die; select(undef, undef, undef, rand(0.02)) }'"#;
+    let rig = Rig::new();
+    let mut jobs = Vec::from_iter((0..24).map(|_| start_on_n0(&rig, COUNT)));
+    for job in &mut jobs {
+        job.collect();
+        job.await_said(&["started on"], 1);
+    }
+    for _ in 0..12 {
+        rig.ok("drain n0 --timeout 60s");
+        rig.ok("uncordon n0");
+        eventually("all are back", || {
+            let is_home = |it: &&Value| it["command"].as_str().unwrap().starts_with("driftline");
+            let processes = rig.list("ps");
+            processes.iter().filter(is_home).count() == jobs.len()
+                && !processes.iter().any(|it| it["command"].to_string().contains("stand-in"))
+        });
+    }
+    std::fs::write(rig.path().join("stop"), "").unwrap();
+    for job in jobs {
+        let output = job.finish().expect(0, &[]);
+        assert!(output == numbers(output.lines().count()), "a line is missing");
+    }
 }

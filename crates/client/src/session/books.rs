@@ -238,6 +238,12 @@ impl Books {
         Poll::Ready(matches!(asked, Some(Asked::Answered(Ok(reply))) if !reply.data.is_empty()))
     }
 
+    /// As `poll_last_read`, for a read whose caller is there to take the reply.
+    pub fn refuse_reads(&mut self, descriptor: u64) {
+        self.lane(descriptor).is_stopping = true;
+        self.cancel_slot(descriptor, Slot::Read);
+    }
+
     pub fn allow_reads(&mut self, descriptor: u64) {
         self.lanes.entry(descriptor).and_modify(|lane| lane.is_stopping = false);
     }
