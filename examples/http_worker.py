@@ -32,5 +32,5 @@ def serve():
 
 try:
     serve()
-except BrokenPipeError:
+except ConnectionError:
     sys.stdout = None  # The client has left, and there is nobody to flush to.

@@ -23,6 +23,10 @@ not even that of new workers. Those that are started together now get a pipe of 
 
 **An error at the exit.** After `SIGTERM`, `serve` sometimes reported that its own exit had cut the workers' standard error short, or failed because a worker had just been lost. Neither counts any more.
 
+**Still open.** The workers outlive a long pause of that node, but when it is back, `serve` finds its own ends of their lines lost, takes that for their loss, and drops the deputy's ends.
+A fix must have the deputy give those ends back, and tell which of the two was given up, while a thread replaces any deputy that it cannot reach. It has not been tried.
+`serve::a_connection_that_does_not_use_the_node_of_serve_outlives_a_long_pause_of_that` is expected to fail.
+
 **Tests.** In `crates/cli/tests/programs`, `serve::serve_goes_on_through_another_node_when_its_own_dies` and the tests of the deputy after it, `serve::standard_error_is_shown_again_after_the_node_of_serve_was_given_up`, and `serve::serve_reports_no_error_of_its_own_exit`.
 
 **Cost.** With doors on several nodes, `ps` shows `serve` twice, it sends its deputy a byte a second, and the workers' standard error is a shared stream, whose writes take two round trips and wait for the arbiter after either node has died.

@@ -136,6 +136,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
 - [On tokio, a refused `send` could never be made again, and a saved one could fail](bug-a-tokio-send-shared-the-fate-of-other-writes.md)
 - [A holder that woke refused calls for an outage that was over](bug-a-waking-holder-refuses-for-an-old-outage.md)
+- [A worker of `serve` took half an upload for the whole](bug-a-worker-took-a-cut-upload-for-whole.md)
 - [A writer waited twice for the loss of its reader's new node](bug-a-writer-waited-twice-for-a-lost-target.md)
 - [Aborting one endpoint took the whole process off its node](bug-abort-of-one-stream-loses-all.md)
 - [An administrator of one node had no quota on the others](bug-administrator-elsewhere-had-no-quota.md)

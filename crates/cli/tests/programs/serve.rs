@@ -304,3 +304,74 @@ print('held'); sys.stdin.read()
     assert!(began.elapsed().as_secs() < 30);
     holder.finish().expect(0, &[]);
 }
+
+/// Expected to fail: `serve` takes the loss of its own end of a worker's line for that of the worker.
+#[test]
+#[should_panic(expected = "the connection goes on")]
+fn a_connection_that_does_not_use_the_node_of_serve_outlives_a_long_pause_of_that() {
+    let rig = Rig::new();
+    let (mut server, _) = serve(&rig, "--listen 127.0.0.2:0 --workers 1", &["cat"]);
+    let mut socket = TcpStream::connect(server.read_line()).unwrap();
+    let mut echo = || socket.write_all(b"x").and_then(|()| socket.read_exact(&mut [0]));
+    echo().unwrap();
+    let home = rig.list("nodes").into_iter().find(|node| node["name"] == "n0").unwrap();
+    let home = Pid::from_raw(home["pid"].as_i64().unwrap() as i32).unwrap();
+    kill_process(home, Signal::STOP).unwrap();
+    thread::sleep(Duration::from_secs(8));
+    echo().unwrap();
+    kill_process(home, Signal::CONT).unwrap();
+    for _ in 0..300 {
+        echo().expect("the connection goes on");
+        thread::sleep(Duration::from_millis(100));
+    }
+    stop(server);
+}
+
+#[test]
+fn an_upload_that_is_cut_short_has_no_clean_end() {
+    const WORKER: &str = "
+import os, select, sys
+def say(*words): print(*words, file=sys.stderr, flush=True)
+say('first', os.read(0, 4))
+os.read(0, 1) == b'p' and select.select([0], [], [])
+try: say('then', os.read(0, 9))
+except OSError as error: say('then', type(error).__name__, 'and', os.read(0, 9))
+";
+    let rig = Rig::new();
+    let (mut server, _) =
+        serve(&rig, "--listen 127.0.0.2:0 --workers 1", &["python3", "-c", WORKER]);
+    let door = server.read_line();
+    for (count, way) in (1..).zip(["read", "poll", "the door dies"]) {
+        let mut socket = TcpStream::connect(&door).unwrap();
+        socket.write_all(format!("half{}", &way[..1]).as_bytes()).unwrap();
+        server.await_said(&["first b'half'"], count);
+        if way == "the door dies" {
+            if rig.stage("python3")["node"] == "n1" {
+                rig.ok(&format!("{} --to n2", rig.move_command("python3")));
+            }
+            rig.signal_node("n1", Signal::KILL);
+        } else {
+            reset(socket);
+        }
+        server.await_said(&["then "], count);
+        assert_eq!(server.said(&["then ConnectionResetError and b''"]).len(), count, "{way}");
+    }
+    stop(server);
+}
+
+/// A kernel pipe can only end.
+#[test]
+fn with_buffered_writes_serve_reports_an_upload_that_is_cut_short() {
+    let rig = Rig::new();
+    let (server, address) = serve(&rig, "--buffered-writes --workers 1", &["cat"]);
+    let mut socket = TcpStream::connect(&address).unwrap();
+    socket.write_all(b"x").and_then(|()| socket.read_exact(&mut [0])).unwrap();
+    reset(socket);
+    server.await_said(&["worker 1", "its input failed"], 1);
+    assert_eq!(exchange(&address, "again"), "again");
+    stop(server);
+}
+
+fn reset(socket: TcpStream) {
+    rustix::net::sockopt::set_socket_linger(&socket, Some(Duration::ZERO)).unwrap();
+}
