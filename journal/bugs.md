@@ -95,6 +95,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A reader that moved while it waited at a standby forgot its holder](bug-a-moved-reader-forgets-its-holder.md)
 - [A listener's name was free while its process was prepared on a target](bug-a-moving-listener-has-no-keeper.md)
 - [A name had two owners, and nobody was told](bug-a-name-had-two-owners.md)
+- [A name was taken from a node that had just woken](bug-a-name-is-taken-from-a-node-that-has-just-woken.md)
 - [A program that started as its node was paused stayed stopped](bug-a-new-program-stayed-stopped.md)
 - [A node could plant a key for heartbeats in another's name](bug-a-node-could-plant-a-heartbeat-key.md)
 - [A node that was out of descriptors kept its callers waiting](bug-a-node-without-descriptors-kept-callers-waiting.md)

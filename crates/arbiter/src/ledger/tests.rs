@@ -86,6 +86,16 @@ fn a_keeper_is_evicted_only_once_it_has_missed_a_renewal() {
 }
 
 #[test]
+fn a_node_that_has_just_been_given_a_name_is_not_evicted_for_an_earlier_silence() {
+    let mut ledger = Ledger::new(7);
+    [1, 2].into_iter().for_each(|node| register(&mut ledger, node, 1, false));
+    pass(&mut ledger, EVICTION_TICKS);
+    let bound = ask(&mut ledger, 1, 2, keep());
+    ask(&mut ledger, 2, 2, Query::Evict(NodeId(1)));
+    assert_eq!(ask(&mut ledger, 2, 3, resolve()), bound);
+}
+
+#[test]
 fn a_node_outside_the_roster_keeps_nothing() {
     let mut ledger = Ledger::new(7);
     assert_eq!(ask(&mut ledger, 1, 1, keep()), Answer::Unavailable);
