@@ -119,6 +119,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A slow connection trusted a closed listener](bug-a-slow-connection-trusted-a-closed-listener.md)
 - [A stage that had lost its `run` took its loan along](bug-a-stage-that-lost-its-run-took-its-loan-along.md)
 - [A stale address puts an error off](bug-a-stale-address-puts-an-error-off.md)
+- [A standby waited for ever for the consent of a dead node](bug-a-standby-awaits-the-consent-of-a-dead-node.md)
 - [A standby freed the name of a FIFO that lived on](bug-a-standby-frees-the-name-of-a-living-fifo.md)
 - [A second standby that lost an election during a renewal dropped its copy](bug-a-standby-that-loses-during-a-renewal-goes.md)
 - [A standby that had missed a swap made a salvage of a living stream](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md)

@@ -73,13 +73,17 @@ impl Estates {
     /// missing, its standbys still take this node for the holder.
     pub fn open_for(
         &mut self,
-        now: Time,
+        cx: &Context,
         inbox: InboxId,
         address: Address,
         standbys: Vec<(NodeId, Ticket)>,
     ) {
-        let standby =
-            |(node, ticket)| Standby { node, ticket, is_past_asking: false, was_lost: true };
+        let standby = |(node, ticket)| Standby {
+            node,
+            ticket,
+            is_past_asking: cx.peers.is_dead(node),
+            was_lost: true,
+        };
         if self.0.len() < ESTATES_MAX {
             let standbys = standbys.into_iter().map(standby).collect();
             self.0.insert(
@@ -90,7 +94,7 @@ impl Estates {
                     is_unclaimed: true,
                     heir: None,
                     chosen: None,
-                    since: now,
+                    since: cx.now,
                 },
             );
         }
@@ -229,4 +233,25 @@ fn consent_of<'a>(rivals: impl Iterator<Item = &'a Standby>) -> Consent {
             Consent::Pending
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::arbiter::Era;
+    use crate::limits::Limits;
+
+    /// The node that the holder swapped to has restarted before the holder gives its copy up.
+    #[test]
+    fn no_standby_is_left_to_await_the_consent_of_a_node_that_is_known_to_be_dead() {
+        let (here, dead, other) = (NodeId(1), NodeId(2), NodeId(3));
+        let era = Era { generation: 1, number: 1 };
+        let mut cx = Context::new(Time::LONG_AGO, here, Limits::default(), era);
+        cx.peers.on_superseded(dead);
+        let (inbox, mut estates) = (cx.mint.inbox(), Estates::default());
+        let standbys = vec![(other, Ticket(1)), (dead, Ticket(2))];
+        estates.open_for(&cx, inbox, Address::first(here).next_epoch(dead), standbys);
+        let word = estates.last_word(inbox, other, Ticket(1));
+        assert!(matches!(word, ToMirror::Vacant(Vacancy::Unknown)), "{word:?}");
+    }
 }
