@@ -126,6 +126,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A starved node loses an end that has moved](bug-a-starved-node-loses-a-moved-end.md)
 - [A step of the clock ended a node's heartbeats for good](bug-a-step-of-the-clock-ended-heartbeats.md)
 - [A storm of probes fed itself](bug-a-storm-of-probes-feeds-itself.md)
+- [A sharer that had waited at its own standby missed a holder that was back](bug-a-straggler-at-its-own-standby-misses-the-holder.md)
 - [A last reader that had been given up could not recover the bytes whose verdict was forgotten](bug-a-straggler-could-not-recover.md)
 - [A straggler was dismissed while its last grant was in doubt](bug-a-straggler-is-dismissed-without-its-grant.md)
 - [A straggler kept a move from ending](bug-a-straggler-keeps-a-move-from-ending.md)

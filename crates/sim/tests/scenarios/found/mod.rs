@@ -10,6 +10,7 @@ mod losses;
 mod moves;
 mod openings;
 mod parcels;
+mod returns;
 mod slowness;
 mod traced;
 mod waits;
