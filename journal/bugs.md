@@ -18,6 +18,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 
 ## Partly fixed
 
+- [A clean end hid the bytes of a read that was cut off](bug-a-clean-end-hid-a-refused-reads-bytes.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)

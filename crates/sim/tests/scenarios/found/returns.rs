@@ -21,3 +21,34 @@ fn a_straggler_that_has_waited_at_its_own_standby_goes_back_to_the_holder() {
         s.finish();
     }
 }
+
+/// Its node says that they never came, but later bytes have been read, so they cannot rejoin the queue.
+#[test]
+fn no_clean_end_hides_the_bytes_of_a_read_that_was_cut_off() {
+    for (closes, recovers) in [(false, false), (true, false), (false, true)] {
+        let mut s = Scenario::new(5);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        s.lose(frames("granted"));
+        let read = s.start_read(pipe.elsewhere, 8);
+        s.run(PROMPT);
+        let cut = s.strike(isolation(s.machine_of(pipe.elsewhere.process), 5));
+        assert_eq!(s.result(read), Err(CallError::CutOff));
+        if closes {
+            s.close(pipe.elsewhere).unwrap();
+        }
+        s.run(SECOND);
+        s.release_and_reset();
+        assert_eq!(s.read(pipe.at_holder, 64), Ok(16));
+        s.heal(cut);
+        s.run(PROMISED);
+        if recovers {
+            let got = s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor));
+            assert!(matches!(got, Ok(Reply::SetAside { maybe_delivered: false, .. })), "{got:?}");
+        }
+        s.close(pipe.writer).unwrap();
+        let end = if recovers { "0 bytes, end" } else { "0 bytes, Skipped, end" };
+        assert_eq!(s.drain(pipe.at_holder), end);
+        s.finish();
+    }
+}
