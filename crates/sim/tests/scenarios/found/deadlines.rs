@@ -147,3 +147,38 @@ fn a_loss_is_in_time_though_the_writers_new_address_was_lost() {
     s.strike(Fault::Partition(vec![0]));
     assert_eq!(s.within(due - s.now(), read), Err(CallError::WriterLost));
 }
+
+/// The peer is lost while the writer is sealed, and the mesh then starts a new session with it.
+#[test]
+fn a_writer_that_resumes_does_not_wait_anew_for_a_peer_that_was_lost_meanwhile() {
+    let mut s = Scenario::new(3);
+    let (writer, _reader) = s.pipe(0, 1);
+    s.run(2 * SECOND);
+    s.start_move(writer.process, 2);
+    s.stop_before(frames("seal"));
+    let (from, to) = (vec![0], vec![1, 2]);
+    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Large });
+    s.endure(Fault::ArbiterDown, PROMISED);
+    s.until("the writer resumes", |s| s.can_act(writer.process));
+    let write = s.start_write(writer, 4_000);
+    s.within(500 * MS, write).unwrap_err();
+}
+
+/// No node would be the heir of a holder whose only reader is its own, so it must not wait for one.
+#[test]
+fn a_reader_that_wakes_beside_a_deposed_holder_is_told_at_once() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.close(pipe.elsewhere).unwrap();
+    let read = s.start_read(pipe.at_holder, 8);
+    s.run(PROMPT);
+    let pause = s.strike(Fault::Pause(0));
+    s.run(LONG);
+    s.close(pipe.at_standby).unwrap();
+    s.run(LONG);
+    s.heal(pause);
+    s.run(200 * MS);
+    assert!(s.node(0).inboxes().is_empty(), "it has waited for an heir");
+    s.within(300 * MS, read).unwrap_err();
+    s.finish();
+}

@@ -12,6 +12,7 @@ mod openings;
 mod parcels;
 mod returns;
 mod slowness;
+mod swaps;
 mod traced;
 mod waits;
 
