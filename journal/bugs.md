@@ -100,6 +100,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A name was taken from a node that had just woken](bug-a-name-is-taken-from-a-node-that-has-just-woken.md)
 - [A program that started as its node was paused stayed stopped](bug-a-new-program-stayed-stopped.md)
 - [A node could plant a key for heartbeats in another's name](bug-a-node-could-plant-a-heartbeat-key.md)
+- [A node with two copies of a stream took it over twice](bug-a-node-with-two-copies-takes-over-twice.md)
 - [A node that was out of descriptors kept its callers waiting](bug-a-node-without-descriptors-kept-callers-waiting.md)
 - [A passed end was sought on the wrong node, and lost with no fault](bug-a-passed-end-is-sought-on-the-wrong-node.md)
 - [A passed end waited for a verdict beside its holder](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md)

@@ -165,3 +165,33 @@ fn a_node_whose_roster_lists_only_the_dead_puts_its_mirror_on_a_node_that_it_hea
     assert_eq!(s.move_to(writer.process, 0), MoveOutcome::Completed);
     s.finish();
 }
+
+/// The loser keeps its copy for the second round, and the winner gives it another. Both have the same
+/// questions, and a verdict names only their node.
+#[test]
+fn a_node_with_two_copies_does_not_take_over_twice() {
+    let mut s = Scenario::new(6);
+    let pipe = s.shared_pipe();
+    let (reader, second) = (pipe.elsewhere, s.machine_of(pipe.elsewhere.process));
+    s.write(pipe.writer, 24).unwrap();
+    s.close(pipe.at_standby).unwrap();
+    // The holder's reader leaves, so the holder seeds a second standby on another reader's node.
+    s.start_close(pipe.at_holder);
+    s.stop_after(frames("seed").to(second));
+    s.strike(Fault::PowerLoss(0));
+    let cut = s.strike(Fault::ArbiterCut(second));
+    s.stop_on(Mark::StandbyWon);
+    s.strike(Fault::ArbiterCut(pipe.standby));
+    s.hold(frames("seed").to(second));
+    s.heal(cut);
+    s.stop_on(Mark::StandbyLost);
+    s.release_all();
+    s.stop_after(frames("seed").to(second));
+    s.strike(Fault::PowerLoss(pipe.standby));
+    assert_eq!(s.read(reader, 64), Ok(24));
+    assert_eq!(s.move_to(reader.process, 1), MoveOutcome::Completed);
+    s.run(LONG);
+    s.close(pipe.writer).unwrap();
+    assert_eq!(s.drain(reader), "0 bytes, end");
+    s.finish();
+}
