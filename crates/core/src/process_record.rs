@@ -117,9 +117,9 @@ pub(crate) struct Opening {
     pub request: Request,
     pub stage: Stage,
     pub started: Time,
-    /// When it last asked a node for a seat.
+    /// When it last asked the arbiter, or a node for a seat.
     pub asked: Option<Time>,
-    /// The arbiter has failed to answer it, so the names there may be out of date.
+    /// The arbiter has failed to answer it in time, so the names there may be out of date.
     pub unanswered: bool,
     /// A fault has held it up, so it has no time left to wait for the loss of a keeper.
     pub has_met_fault: bool,

@@ -99,6 +99,7 @@ pub(super) fn on_answer(
     };
     let (request, text) = (opening.request.clone(), name_of(&opening.request).to_owned());
     let unanswered = opening.unanswered;
+    let asked = opening.asked;
     opening.is_remembered = false;
     let (binding, keeper) = match answer {
         Answer::Bound { binding, keeper } => (binding, keeper),
@@ -157,10 +158,12 @@ pub(super) fn on_answer(
         }
         (Request::BindDatagram { .. } | Request::Listen { .. }, ..) => {
             // A name is released in the background, so one that was just closed may seem in use.
-            // What kept an answer from this call may have held up the name's release too.
+            // What kept or held back this call's answer may have held up the name's release too.
             // A keeper that has crashed is found lost soon after it is first watched.
             calls.cx.watch(keeper);
-            let patience = match (unanswered, calls.cx.suspects(keeper)) {
+            let was_slow = asked.is_some_and(|it| calls.cx.now.since(it) >= RETRY / 2);
+            self::opening(calls, call).into_iter().for_each(|it| it.unanswered |= was_slow);
+            let patience = match (unanswered || was_slow, calls.cx.suspects(keeper)) {
                 (true, _) => OPENING_PATIENCE,
                 (false, true) => SWEEP,
                 (false, false) => RETRY,
@@ -298,6 +301,8 @@ fn query(calls: &mut Calls, call: CallId, text: String, binding: Option<Binding>
         None => Query::Resolve { name: text },
     };
     let query = calls.cx.ask(Asker::Opening(calls.caller(call), proposed), query);
+    let now = calls.cx.now;
+    opening(calls, call).into_iter().for_each(|opening| opening.asked = Some(now));
     advance(calls, call, Stage::Asking(query));
 }
 

@@ -480,3 +480,23 @@ fn a_move_is_not_refused_because_an_opening_has_been_sent_to_a_dead_node() {
     assert_eq!(s.machine_of(process), 1);
     s.finish();
 }
+
+/// As in an election at the arbiter, which holds up both the release and the next claim.
+#[test]
+fn a_name_that_was_closed_is_free_though_the_first_answer_is_slow() {
+    let listen = Request::Listen { name: "web".into(), framing: Framing::Bytes, backlog: 8 };
+    for request in [listen, Request::BindDatagram { name: "web".into() }] {
+        let mut s = Scenario::new(3);
+        let (first, successor) = (s.listen(0, 8), s.spawn(1));
+        let cut = s.strike(Fault::ArbiterCut(0));
+        s.close(first).unwrap();
+        let call = s.start(successor, request);
+        let pause = s.strike(Fault::Pause(1));
+        s.run(400 * MS);
+        s.heal(pause);
+        s.run(50 * MS);
+        s.heal(cut);
+        s.result(call).unwrap();
+        s.finish();
+    }
+}
