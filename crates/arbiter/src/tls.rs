@@ -144,6 +144,7 @@ impl Listener {
 }
 
 pub fn require_name(credentials: &Credentials, name: &str) -> Result<(), Error> {
+    credentials.check()?;
     credentials.is_for(name)?.then_some(()).ok_or_else(|| Error::WrongCertificate(name.to_owned()))
 }
 

@@ -50,7 +50,7 @@ impl Config {
         } else if !self.credentials.is_for(&self.name)? {
             Err(Error::WrongName(self.name.clone()))
         } else {
-            Ok(())
+            Ok(self.credentials.check()?)
         }
     }
 

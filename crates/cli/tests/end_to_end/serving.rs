@@ -112,6 +112,7 @@ fn flags_override_variables_which_override_the_file() {
         ("name = 'extra'", "name = 'other'", "not issued for `other`"),
         ("32MiB", "1KiB", "too small"),
         ("extra.key", "missing.key", "missing.key"),
+        ("extra.key", "ca.key", "KeyMismatch"),
     ] {
         sandbox.write("wrong.toml", &service.settings.replace(right, wrong));
         sandbox.fails("config check wrong.toml", 1, &["wrong.toml", said]);
