@@ -163,6 +163,10 @@ class Output:
         self.is_ahead = is_ahead
         #: It may be in flight beside others.
         self.chains = is_ahead
+        #: Its own call, and the one that ends when its time is up, if it has had to wait for its turn.
+        self.call = self.alarm = None
+        #: What it is to be told if that has cancelled it.
+        self.overdue = None
 
     @property
     def is_awaited_write(self):
@@ -324,6 +328,22 @@ class Lane:
             return output.job.finish(_CLOSED)
         self._waiting.append(output)
         self._advance()
+        is_held_up = output.is_awaited_write and output.call is None and output.job.reply is None
+        if is_held_up and output.numbers[0] != _wire.NO_TIMEOUT:
+            then = functools.partial(self._on_alarm, output)
+            output.alarm = self.books.make(Kind.WAIT, output.numbers[:1], then=then)
+
+    def _on_alarm(self, output, reply):
+        if output.job.reply is not None:
+            return
+        if reply.cause in (None, *EXPIRED):
+            reply = failed(Cause.TIMED_OUT if output.numbers[0] else Cause.WOULD_BLOCK, "earlier writes were not saved in time")
+        if output.call is not None:
+            output.overdue = reply
+            return self.books.cancel(output.call)
+        (self._waiting if output in self._waiting else self._queue).remove(output)
+        output.job.finish(reply)
+        self._advance()
 
     def close(self, job):
         if self._mourners is not None:
@@ -359,6 +379,7 @@ class Lane:
         if self.proxy:
             self.proxy.abort()
         for output in (*self._refused, *self._queue, *self._waiting):
+            self.books.cancel(output.alarm)
             output.job.finish(_CANCELLED)
         for outputs in self._refused, self._queue, self._waiting:
             outputs.clear()
@@ -477,7 +498,8 @@ class Lane:
         self._advance()
 
     def _conclude(self, output, reply):
-        output.job.finish(reply)
+        self.books.cancel(output.alarm)
+        output.job.finish(output.overdue if output.overdue and reply.cause == Cause.CANCELLED else reply)
         if output.is_ahead:
             self._count(output, -1)
             if reply.cause == Cause.UNKNOWN or (reply.cause and not self.failure):

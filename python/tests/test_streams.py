@@ -45,6 +45,20 @@ class Streams(unittest.TestCase):
         self.assertEqual(list(io.TextIOWrapper(gzip.GzipFile(fileobj=far, mode="rb"))), lines)
         written.result()
 
+    def test_a_write_runs_out_of_time_behind_writes_ahead(self):
+        near, far = self.connected()
+        ahead = os.urandom(2 << 20)
+        near.write_ahead(ahead[: 1 << 20])
+        near.write_ahead(ahead[1 << 20 :])
+        for timeout, error in (0.05, TimeoutError), (0, BlockingIOError):
+            near.settimeout(timeout)
+            self.assertIsInstance(self.pool.submit(near.send, b"late").exception(30), error)
+        read = self.pool.submit(far.read)
+        near.settimeout(60)
+        near.send(b"in time")
+        near.close()
+        self.assertTrue(read.result() == ahead + b"in time")
+
     def test_a_stream_is_a_socket_to_the_standard_library(self):
         client = http.client.HTTPConnection("anywhere")
         client.sock, server = self.connected()

@@ -19,6 +19,7 @@ crate::tests! {
     endpoints_can_be_passed_and_duplicated,
     each_byte_of_a_fifo_goes_to_one_reader,
     calls_that_run_out_of_time_have_no_effect,
+    a_write_runs_out_of_time_behind_writes_ahead,
     one_wait_covers_many_endpoints,
     mistakes_get_the_errors_of_posix,
     a_door_leads_to_a_tcp_server,
@@ -163,6 +164,23 @@ fn calls_that_run_out_of_time_have_no_effect() {
     assert_eq!(cause(listener.accept()), Cause::TimedOut);
     assert_eq!(cause(node.connect_to("idle", MOMENT)), Cause::TimedOut);
     assert_eq!(cause(listener.accept()), Cause::TimedOut);
+}
+
+fn a_write_runs_out_of_time_behind_writes_ahead() {
+    let rig = Rig::start();
+    let [(_node, mut near), (_, far)] = rig.connected(0, 1, Framing::Bytes);
+    let all = pattern(3 << 20);
+    all.chunks(1 << 20).for_each(|chunk| near.write_ahead(chunk.to_vec()).unwrap());
+    near.set_write_timeout(MOMENT);
+    assert_eq!(cause(near.send(b"late")), Cause::TimedOut);
+    near.set_write_timeout(Some(Duration::ZERO));
+    assert_eq!(cause(near.send(b"late")), Cause::WouldBlock);
+
+    let reader = thread::spawn(move || rest(&far));
+    near.set_write_timeout(Some(Duration::from_secs(60)));
+    near.send(b"in time").unwrap();
+    drop(near);
+    assert!(reader.join().unwrap() == [&all[..], b"in time"].concat());
 }
 
 fn one_wait_covers_many_endpoints() {

@@ -59,7 +59,13 @@ impl Stream {
             numbers.push(endpoint.number_in(session)?);
         }
         loop {
-            self.saved().await?;
+            match self.write_timeout {
+                Some(timeout) => {
+                    let left = session.flush_within(*descriptor, timeout).await?;
+                    numbers[1] = encode_timeout(Some(left));
+                }
+                None => self.saved().await?,
+            }
             match session.call(Kind::Write, &numbers, data).await {
                 Err(error) if error.is_for_lack_of_room() && self.write_timeout.is_none() => {
                     session.wait(&[RETRY_MICROS]).await.ok();

@@ -52,6 +52,12 @@ pub(crate) struct Reply {
     pub is_end: bool,
 }
 
+impl Reply {
+    pub fn of(value: u64) -> Self {
+        Self { values: vec![value], ..Self::default() }
+    }
+}
+
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Exit {
     #[default]

@@ -14,13 +14,15 @@ mod pump;
 use std::future::poll_fn;
 use std::hash::{Hash, Hasher};
 use std::net::Shutdown;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::thread;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftline_local::{Cause, DATA_BYTES_MAX, Frame, Kind};
+use driftline_local::{Cause, DATA_BYTES_MAX, Frame, Kind, encode_timeout};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use self::books::Books;
@@ -167,6 +169,33 @@ impl Session {
         self.recorded(descriptor, flush).await.map(drop)
     }
 
+    /// As `flush`, for a write that has only so long. Returns what is left of that time.
+    pub async fn flush_within(&self, descriptor: u64, timeout: Duration) -> Result<Duration> {
+        let flush = async {
+            let mut waited = Duration::ZERO;
+            if self.with(|books| books.has_writes_ahead(descriptor)) {
+                // The node keeps the time, so that this too moves with the process.
+                let (began, numbers) = (Instant::now(), [encode_timeout(Some(timeout))]);
+                let mut alarm = pin!(self.unrecorded_call(Kind::Wait, &numbers, &[]));
+                poll_fn(|cx| {
+                    let rung = alarm.as_mut().poll(cx);
+                    match self.poll(cx, |books, waker| books.poll_flush(descriptor, waker)) {
+                        Poll::Pending => rung.map(|rung| Err(overdue(timeout, rung))),
+                        flushed => flushed,
+                    }
+                })
+                .await?;
+                waited = began.elapsed();
+            }
+            self.until(|books, waker| books.poll_flush(descriptor, waker)).await?;
+            Ok(Reply::of(waited.as_micros() as u64))
+        };
+        let waited = self.recorded(descriptor, flush).await?.values[0];
+        // Zero would turn it into a write that does not block.
+        let least = timeout.min(Duration::from_micros(1));
+        Ok(timeout.saturating_sub(Duration::from_micros(waited)).max(least))
+    }
+
     /// Closes once the writes ahead have ended, and does not wait for the node's answer.
     pub async fn release(&self, descriptor: u64) {
         self.flush(descriptor).await.ok();
@@ -308,6 +337,13 @@ impl<F: FnOnce()> Drop for Unless<F> {
     fn drop(&mut self) {
         self.0.take().into_iter().for_each(|clean_up| clean_up());
     }
+}
+
+/// The error of a write whose time ran out behind earlier ones, as the node's `alarm` has told.
+fn overdue(timeout: Duration, alarm: Result<Reply>) -> Error {
+    let cause = if timeout.is_zero() { Cause::WouldBlock } else { Cause::TimedOut };
+    let refusal = alarm.err().filter(|error| !error.is_expiry());
+    refusal.unwrap_or_else(|| Error::new(cause, "earlier writes are not saved yet"))
 }
 
 fn check_size(numbers: &[u64], data: &[u8]) -> Result<()> {
