@@ -32,6 +32,8 @@ _RETRY_SECONDS = 0.05
 _RECALLED = 3
 #: Between looks at a child that has closed the descriptor, and not yet ended.
 _CHILD_SECONDS = 0.02
+#: For a thread that was blocked in a write to wake, before there is an error that it could take.
+_WAKING_SECONDS = 0.1
 _SO_PEEK_OFF = 42
 
 
@@ -127,6 +129,8 @@ class Bridge(Proxy):
         self._ending = None
         self._is_reading = self._is_feeding = self._is_saving = True
         self._is_leaving = self._is_over = False
+        #: When a loss may be shown to the descriptor's reader, once its writers have been stopped.
+        self._resets_at = None
         self._outer_stat = os.fstat(self.outer.fileno())
         self._is_shared = is_shared
         #: The jobs that would pass the stream on, and wait for its last read that was no loan.
@@ -229,7 +233,7 @@ class Bridge(Proxy):
             self._inner.shutdown(socket.SHUT_RD)
         if self._is_saving and not self._lane.has_output():
             self._save()
-        if self._inner.fileno() >= 0 and self._is_lost():
+        if self._inner.fileno() >= 0 and self._is_lost() and self._may_reset():
             self._reset()
         if not self.sharers and not self._is_over and not self._is_leaving and self._may_end():
             self._finish(Job(None, ()))
@@ -404,14 +408,34 @@ class Bridge(Proxy):
     def _is_lost(self):
         return bool(self._ending and self._ending.cause and not self._unfed)
 
+    def _may_reset(self):
+        """The kernel gives the error to one call only, and that must be a read.
+
+        Some event loops take a hang-up beside a short read for the end, so the bytes must have been read first.
+        A write that is asleep would take the error and return a count, so it must have been woken.
+        """
+        if self._resets_at is None:
+            self._stop_writers()
+            self._resets_at = time.monotonic() + _WAKING_SECONDS * (self._taken > self._sent)
+        is_early = time.monotonic() < self._resets_at
+        self._pump.set_timer(self._reset_again, self._resets_at if is_early else None)
+        return not is_early and not _has_unread(self._inner)
+
+    def _reset_again(self):
+        self.stir()
+
     def _reset(self):
+        self._stop_writers()
+        self._close_inner()
+
+    def _stop_writers(self):
         if self._is_saving:
             was_finished = self._inner.fileno() < 0 or _polled(self._inner, select.POLLRDHUP)
             self._inner.shutdown(socket.SHUT_RD)
             self.save_all()
             # Whoever writes to the descriptor is cut short.
             self._lane.is_spoiled |= not was_finished and self._taken > self._sent
-        self._close_inner()
+            self._is_saving = False
 
     def _finish(self, job):
         self._is_over = True

@@ -305,6 +305,11 @@ def is_ending_a_with():
     return frame.f_code is contextlib.closing.__exit__.__code__ or frame.f_code.co_code[frame.f_lasti + 1] >= 2
 
 
+def is_closing_a_transport():
+    """Whether a `close` comes from asyncio, which also makes one by itself when a server's handler has failed."""
+    return any(_place(frame) == ("asyncio.selector_events", "_call_connection_lost") for frame in _frames())
+
+
 def is_finalizing():
     """Whether the caller is a finalizer, which runs just as well when an exception unwinds a stack."""
     return this_thread.is_finalizing or any(frame.f_code.co_name == "__del__" for frame in _frames())

@@ -121,7 +121,8 @@ class Endpoint:
         """Returns once all that was written, and the close, are saved."""
         if self.closed or self._session.is_leaving:
             return
-        if _endings.is_leaving_a_with(self._born_in):
+        has_failed = self._work and self._work.has_failed
+        if _endings.is_leaving_a_with(self._born_in) or (has_failed and _endings.is_closing_a_transport()):
             self.abort()
         elif _endings.is_finalizing():
             self._drop()

@@ -53,6 +53,43 @@ class Fileno(unittest.TestCase):
         self.assertTrue(is_readable(near))
         self.assertEqual(near.recv(1), b"")
 
+    def test_a_loss_is_no_hang_up_until_the_bytes_before_it_have_been_read(self):
+        near, far = self.connected()
+        far.write(b"half")
+        far.abort()
+        hang_ups = select.poll()
+        hang_ups.register(near, 0)
+        self.assertEqual(hang_ups.poll(500), [])
+        self.assertEqual(os.read(near.fileno(), 9), b"half")
+        self.assertRaises(ConnectionResetError, os.read, near.fileno(), 9)
+
+    def test_a_blocked_write_does_not_take_the_loss_from_the_reader(self):
+        def write(descriptor):
+            while True:
+                os.write(descriptor, DATA)
+
+        for _ in range(20):
+            near, far = self.connected()
+            written = self.pool.submit(write, near.fileno())
+            time.sleep(0.1)
+            far.abort()
+            self.assertIsInstance(written.exception(), OSError)
+            self.assertRaises(ConnectionResetError, os.read, near.fileno(), 9)
+
+    def test_a_connection_is_lost_if_the_task_that_wrote_to_it_fails_and_asyncio_closes_it(self):
+        async def answer(_, writer):
+            writer.write(b"half")
+            # Later versions of asyncio do just this by themselves.
+            asyncio.current_task().add_done_callback(lambda _: writer.close())
+            raise ValueError("a bug")
+
+        async def serve():
+            asyncio.get_running_loop().set_exception_handler(lambda *_: None)
+            async with await asyncio.start_server(answer, sock=self.far.listen(self.id())):
+                await asyncio.to_thread(lambda: self.near.connect(self.id()).read())
+
+        self.assertRaises(ConnectionResetError, asyncio.run, serve())
+
     def test_a_stream_that_has_ended_costs_no_time(self):
         near, far = self.connected()
         far.shutdown(socket.SHUT_WR)

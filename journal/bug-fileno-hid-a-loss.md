@@ -1,0 +1,20 @@
+# A loss could look like a clean end through Python's `fileno()`
+
+Status: partly fixed
+
+**How it showed.** A tester of the clients found three ways, on real nodes. Node.js, as a child, got a clean end after its writer had aborted, in 6 runs of 6. So did a reader while another
+thread was blocked in a write to the same descriptor, in 9 of 40. And when a handler of `asyncio.start_server` raised after half an answer, its peer got a clean end.
+
+**Cause.** A Unix socket has one `ECONNRESET` to give. The library raised it while bytes were still unread, and Node.js takes a hang-up beside a short read for the end, without reading again.
+A write that is asleep takes the error when it wakes, and returns its count instead. Asyncio closes a failed handler's socket itself, and a `close` was taken at its word.
+
+**Fix.** Writers are stopped at once, as before. The reset comes only when the program has read every byte, and 0.1 s later if it has written through the descriptor.
+A `close` that comes from asyncio, after the task that last wrote has failed, is a loss.
+
+**Tests.** In `test_fileno.py`: `test_a_loss_is_no_hang_up_until_the_bytes_before_it_have_been_read`, `test_a_blocked_write_does_not_take_the_loss_from_the_reader` and
+`test_a_connection_is_lost_if_the_task_that_wrote_to_it_fails_and_asyncio_closes_it`.
+
+**What is left.** A blocked writer that gets no core for those 0.1 s can still take the error, as it can on a socket of the kernel. Its next write fails, but a reader beside it sees an end.
+The kernel does not say when a writer has woken, and a test cannot keep just one woken thread from running, so this has none.
+
+**Cost.** That 0.1 s. A program that only waits for a hang-up, and reads nothing, no longer gets one while bytes are unread.
