@@ -24,11 +24,11 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
 - [A sharer that moved during a long cut lost its saved bytes](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md)
-- [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
 - [A library program's crash looked like a clean close](bug-crash-looks-like-a-clean-close.md)
+- [A loss could look like a clean end through Python's `fileno()`](bug-fileno-hid-a-loss.md)
 - [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A path that passes only heartbeats went unnoticed while it was idle](bug-idle-path-goes-unnoticed.md)
 - [A shared stream's last reader lost its saved bytes just after a move](bug-last-reader-away-from-both-copies.md)
@@ -47,6 +47,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A write to a closed pipe waited for as long as a filter lasted](bug-a-broken-pipe-waits-for-a-mirror.md)
 - [A write got `BrokenPipe`, and a straggler read it](bug-a-broken-write-is-read-by-a-straggler.md)
 - [A cancelled accept took a connection](bug-a-cancelled-accept-took-a-connection.md)
+- [A name that had been closed was still in use after an election at the arbiter](bug-a-closed-name-was-in-use-after-an-election.md)
 - [A program that had closed its output could not move](bug-a-closed-output-kept-a-stage-from-moving.md)
 - [A garbage collection made a Python call fail, and lost good streams](bug-a-collection-broke-a-python-call.md)
 - [`move` and `kill` waited for a paused node that they did not need](bug-a-command-waited-for-a-bystander.md)
@@ -140,10 +141,11 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A mirror behind a filter was not replaced](bug-a-stuck-mirror-is-not-replaced.md)
 - [The target of a move gave up a peer that only its source had lost](bug-a-target-inherits-its-sources-loss.md)
 - [A target that gave way never ran the process, and a drain said "safe"](bug-a-target-that-gave-way-never-ran.md)
-- [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
 - [On tokio, a refused `send` could never be made again, and a saved one could fail](bug-a-tokio-send-shared-the-fate-of-other-writes.md)
+- [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
 - [A holder that woke refused calls for an outage that was over](bug-a-waking-holder-refuses-for-an-old-outage.md)
 - [A worker of `serve` took half an upload for the whole](bug-a-worker-took-a-cut-upload-for-whole.md)
+- [A write that waited behind others ignored its timeout](bug-a-write-behind-others-ignored-its-timeout.md)
 - [A writer was lost with a holder that had only just got its queue](bug-a-writer-forgets-the-node-that-swapped.md)
 - [A writer waited twice for the loss of its reader's new node](bug-a-writer-waited-twice-for-a-lost-target.md)
 - [Aborting one endpoint took the whole process off its node](bug-abort-of-one-stream-loses-all.md)
@@ -177,6 +179,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [The checker accused sound runs in which a machine lost its records](bug-checker-accused-runs-that-lost-records.md)
 - [The checker took any reader that had ever moved for one that was away](bug-checker-took-any-moved-reader-for-away.md)
 - [Commands and the guide said what was not so](bug-commands-say-what-is-not-so.md)
+- [`config check` passed a key that was not its certificate's](bug-config-check-passed-a-wrong-key.md)
 - [Copies were offered to earlier runs of nodes that had restarted](bug-copies-were-offered-to-dead-nodes.md)
 - [A deposed holder reported a living writer as lost](bug-deposed-holder-reports-a-living-writer.md)
 - [Dismissed mirrors kept each other for ever](bug-dismissed-mirrors-keep-each-other.md)
