@@ -266,3 +266,47 @@ fn a_pipe_that_stays_locked_refuses_the_move_and_the_program_goes_on() {
     crate::sandbox::eventually("a move", || rig.run(&rig.move_command(COMMAND)).status.success());
     job.finish().expect(0, &[]);
 }
+
+/// Each call is another thread's, so none is taken for a repeat of the one that a move has met. The timer's
+/// signal comes while the program is frozen.
+#[test]
+fn a_sendfile_is_told_of_every_byte_that_it_has_sent() {
+    const COPIER: &str = r#"
+#include <errno.h>
+#include <fcntl.h>
+#include <sys/sendfile.h>
+#include <sys/time.h>
+static long size, part, result;
+static int file;
+static sigset_t all, none;
+static void handles(int _) {}
+static void *sends(void *_) {
+    pthread_sigmask(SIG_SETMASK, &none, 0), result = sendfile(1, file, 0, part);
+    if (result < 0 && errno != EINTR) exit(1);
+    return 0;
+}
+int main(int count, char **arguments) {
+    struct timeval every = {0, atoi(arguments[2])};
+    sigfillset(&all), pthread_sigmask(SIG_SETMASK, &all, &none);
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = handles}, 0);
+    setitimer(ITIMER_REAL, &(struct itimerval){every, every}, 0);
+    file = open("numbers", O_RDONLY), part = atoi(arguments[1]);
+    for (pthread_t thread; pthread_create(&thread, 0, sends, 0), pthread_join(thread, 0), result;) {}
+}
+"#;
+    let (rig, all) = (Rig::new(), super::numbers(1_500_000));
+    super::signals::compile(&rig, "copier", COPIER);
+    rig.write("numbers", &all);
+    for arguments in ["9999999 0", "9999999 20000", "60000 20000"] {
+        let mut job = rig.start("", &format!("exec ./copier {arguments}"));
+        let mut got = Vec::new();
+        for _ in 0..4 {
+            let mut part = vec![0; 1 << 20];
+            std::io::Read::read_exact(job.child.stdout.as_mut().unwrap(), &mut part).unwrap();
+            got.extend(part);
+            (0..2).for_each(|_| drop(rig.ok(&rig.move_command("exec"))));
+        }
+        got.extend(job.finish().expect(0, &[]).bytes());
+        assert!(got == all.as_bytes(), "{arguments}: {} bytes for {}", got.len(), all.len());
+    }
+}

@@ -64,6 +64,9 @@ pub(super) enum Rest {
     Endless,
     /// How many bytes are done, and the address and the length of each buffer that is left.
     Bytes(u64, VecDeque<(u64, u64)>),
+    /// A `sendfile` or the like has copied `done` bytes, and the node has taken the next `kept` as well. The
+    /// call is made again for just those, so that the program is told of them.
+    Copy { done: u64, kept: u64 },
     /// The kernel resumes a wait of some kind, which only it can do.
     Unknown,
 }
@@ -113,6 +116,12 @@ impl Rest {
         }
     }
 
+    /// `None` unless the thread has just been stopped in a copy, of which the node has kept so many bytes.
+    pub fn of_copy(at: &Registers, kept: usize) -> Option<Self> {
+        let done = at.result().max(0) as u64;
+        (kept > 0 && is_copy(at.call())).then_some(Self::Copy { done, kept: kept as u64 })
+    }
+
     /// The registers with which the thread makes its next call, or `None` if it is to make none.
     pub fn next_call(&self, thread: Thread, at: Registers, now: Duration) -> Option<Registers> {
         let (mut number, mut arguments) = (at.call(), at.arguments());
@@ -133,6 +142,9 @@ impl Rest {
                     }
                     Timeout::Absent => {}
                 }
+            }
+            Self::Copy { kept, .. } => {
+                arguments[if number == libc::SYS_sendfile { 3 } else { 4 }] = *kept;
             }
             Self::Bytes(_, buffers) => {
                 let ([descriptor, _, flags, ..], &(address, length)) =
@@ -168,7 +180,12 @@ impl Rest {
 
     /// What the program is told. A call that has moved bytes returns their count, whatever ended it.
     pub fn result(&self, last: i64) -> i64 {
-        if let Self::Bytes(done, _) = self { *done as i64 } else { last }
+        match *self {
+            Self::Bytes(done, _) => done as i64,
+            Self::Copy { done: 0, .. } if last == EINTR => ERESTARTSYS,
+            Self::Copy { done: done @ 1.., .. } => (done as i64).saturating_add(last.max(0)),
+            _ => last,
+        }
     }
 }
 
@@ -194,6 +211,11 @@ impl Timeout {
             _ => return None,
         })
     }
+}
+
+/// These use up what they write, so they cannot begin anew. Their callers expect a short count.
+pub(super) fn is_copy(number: i64) -> bool {
+    [libc::SYS_splice, libc::SYS_sendfile, libc::SYS_copy_file_range].contains(&number)
 }
 
 /// Whether such a call can wait for a time that counts from its start.

@@ -31,8 +31,6 @@ use super::sleep::Sleep;
 use super::trace::{CALL_STOP, Registers, Thread};
 use crate::leash::{Cause, Failure, Mend};
 
-/// These have used up what they wrote, and their callers expect a short count.
-const COPIES: [i64; 3] = [libc::SYS_splice, libc::SYS_sendfile, libc::SYS_copy_file_range];
 const WRITES: [i64; 3] = [libc::SYS_write, libc::SYS_writev, libc::SYS_pwritev2];
 
 #[derive(Default)]
@@ -334,6 +332,9 @@ impl Threads {
         }
         let (mut registers, mask) = found?;
         disguise::apply(thread, &registers);
+        if let Some(rest) = failure.and_then(|it| Rest::of_copy(&registers, it.kept_bytes)) {
+            return Some((Context { registers, mask, rest }, None));
+        }
         let mend = failure.and_then(|it| self.undo_failure(it, &mut registers));
         let handed_over =
             self.recall(thread, &mut registers, |it, now| it.handed_over.take_back(thread, now));
@@ -399,7 +400,7 @@ impl Threads {
             registers.set_result(if is_again { ERESTARTNOINTR } else { ERESTARTSYS });
         }
         let is_ours = self.is_holding || cause == Cause::Move;
-        if result <= 0 || is_read || !is_ours || COPIES.contains(&registers.call()) {
+        if result <= 0 || is_read || !is_ours || calls::is_copy(registers.call()) {
             return None;
         }
         registers.set_result(ERESTARTNOINTR);
@@ -414,6 +415,7 @@ impl Threads {
             thread.set_registers(context.registers);
         };
         let is_again = matches!(context.rest, Rest::Again);
+        let is_copy = matches!(context.rest, Rest::Copy { .. });
         if signal != CALL_STOP {
             if thread.signals("SigCgt:") >> (signal - 1) & 1 == 1 {
                 let result = if is_again { context.registers.result() } else { EINTR };
@@ -425,7 +427,10 @@ impl Threads {
                 return self.leave(thread, signal);
             }
         } else if !is_in_call {
-            thread.set_mask(context.mask);
+            // A copy that finds a signal waiting would return before it has reached the node.
+            if !(is_copy && thread.has_caught(!context.mask)) {
+                thread.set_mask(context.mask);
+            }
             // Detaching wakes a thread as a signal does, which would cut a long write short.
             if is_again && !WRITES.contains(&context.registers.call()) {
                 return self.leave(thread, 0);
@@ -445,7 +450,13 @@ impl Threads {
                 self.handed_over.insert(thread, &context);
                 return self.leave(thread, 0);
             }
-            if !(context.rest.goes_on(result) && self.set_next_call(thread, &context)) {
+            let goes_on = context.rest.goes_on(result) && self.set_next_call(thread, &context);
+            if is_copy {
+                // Unless the node has taken its bytes back for a signal, no handler may end the call yet.
+                let is_owed = goes_on && failure.is_none_or(|it| it.cause == Cause::Move);
+                thread.set_mask(context.mask | if is_owed { thread.signals("SigCgt:") } else { 0 });
+            }
+            if !goes_on {
                 end(&mut context, result);
                 return self.leave(thread, 0);
             }
