@@ -67,6 +67,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A duplicate or a passed end could not recover the bytes of a salvage](bug-a-duplicate-cannot-recover-a-salvage.md)
 - [A failover undid an attach whose tombstone had gone](bug-a-failover-undoes-an-attach-whose-tombstone-has-gone.md)
 - [A Python stream with a `fileno()` never got its saved bytes after one refusal](bug-a-fileno-ended-at-a-refusal.md)
+- [A FIFO ended cleanly after the loss of an earlier stage, or a killed program](bug-a-fifo-ended-cleanly-after-a-lost-stage.md)
 - [A Python finalizer writes after its stream has ended](bug-a-finalizer-writes-after-the-end.md)
 - [A connection that its client's kernel had forgotten looked like a loss](bug-a-forgotten-connection-looks-like-a-loss.md)
 - [A forgotten question was replaced slowly](bug-a-forgotten-question-was-replaced-slowly.md)

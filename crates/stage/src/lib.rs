@@ -18,7 +18,7 @@ use std::rc::Rc;
 
 use driftline_node::program::Programs;
 pub use paths::Paths;
-pub use plan::{Inherited, Input, Order, Plan, Report};
+pub use plan::{Inherited, Input, Order, Plan, Report, fatal_signal};
 pub use warden::attend;
 
 /// The kind of program that a client launches, with a [`Plan`].

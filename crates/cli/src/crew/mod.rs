@@ -219,6 +219,7 @@ impl Crew {
             umask: umask.bits(),
             input,
             buffered: self.options.buffered_writes,
+            feeds_a_fifo: false,
             inherited: Vec::new(),
             preload: Default::default(),
         })

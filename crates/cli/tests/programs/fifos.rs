@@ -144,6 +144,40 @@ fn a_reader_fails_if_a_writer_of_its_fifo_is_lost() {
     }
 }
 
+#[test]
+fn so_it_does_if_an_earlier_stage_of_that_writer_is_lost() {
+    let rig = Rig::new();
+    for (index, flags) in MODES.into_iter().enumerate() {
+        let mut reader = rig.start(&format!("--stdin-fifo {index}"), "cat");
+        let line = "{ echo half; sleep 600; } | cat -u | cat -u";
+        let writer = rig.start(&format!("{flags} --stdout-fifo {index}"), line);
+        assert_eq!(reader.read_line(), "half");
+        rig.ok(&rig.move_command("{ echo").replacen("move", "kill", 1));
+        writer.finish().expect(125, &["was lost"]);
+        reader.finish().expect(125, &["a writer was lost"]);
+    }
+}
+
+#[test]
+fn or_if_one_of_its_programs_is_killed_but_not_if_that_only_fails() {
+    let rig = Rig::new();
+    let cases = [
+        ("echo half; kill -9 $$", 137, 125),
+        ("{ echo half; kill -9 $$; } | cat | cat", 137, 125),
+        ("echo half; exit 3", 3, 0),
+        ("yes half | head -1", 141, 0),
+    ];
+    for (mode, flags) in MODES.into_iter().enumerate() {
+        for (index, (line, status, readers)) in cases.into_iter().enumerate() {
+            let reader = rig.start(&format!("--stdin-fifo {mode}{index}"), "cat");
+            reader.await_said(&["started on"], 1);
+            let writer = rig.start(&format!("{flags} --stdout-fifo {mode}{index}"), line);
+            writer.finish().expect(status, &[]);
+            assert_eq!(reader.finish().expect(readers, &[]), "half\n", "{flags} {line}");
+        }
+    }
+}
+
 /// Makes one read once it is told to, and passes on what it gets.
 const SIP: &str = "
 import ctypes, os, signal, time
