@@ -40,6 +40,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
 - [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
+- [Stages tore the records of a FIFO](bug-stages-tore-the-records-of-a-fifo.md)
 
 ## Fixed
 

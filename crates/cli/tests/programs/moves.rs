@@ -272,11 +272,8 @@ fn a_pipe_that_stays_locked_refuses_the_move_and_the_program_goes_on() {
 #[test]
 fn a_sendfile_is_told_of_every_byte_that_it_has_sent() {
     const COPIER: &str = r#"
-#include <errno.h>
-#include <fcntl.h>
 #include <sys/sendfile.h>
-#include <sys/time.h>
-static long size, part, result;
+static long part, result;
 static int file;
 static sigset_t all, none;
 static void handles(int _) {}

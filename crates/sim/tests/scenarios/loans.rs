@@ -237,3 +237,15 @@ fn bytes_that_went_back_unanswered_are_recovered_as_never_delivered() {
     assert!(matches!(recovered, Ok(Reply::SetAside { maybe_delivered: false, .. })));
     s.finish();
 }
+
+#[test]
+fn a_loan_ends_where_a_write_ends_unless_its_first_does_not_fit() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    for size in [24, 24, 24, 80] {
+        s.write(pipe.writer, size).unwrap();
+    }
+    let borrow = Request::Borrow { from: pipe.elsewhere.descriptor, max: 64 };
+    let loans = [(); 4].map(|()| bytes(s.call(pipe.elsewhere.process, borrow.clone())));
+    assert_eq!(loans, [48, 24, 64, 16]);
+}
