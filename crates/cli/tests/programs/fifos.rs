@@ -161,9 +161,10 @@ fn so_it_does_if_an_earlier_stage_of_that_writer_is_lost() {
 #[test]
 fn or_if_one_of_its_programs_is_killed_but_not_if_that_only_fails() {
     let rig = Rig::new();
+    rig.write("dies", "echo half; kill -9 $$");
     let cases = [
         ("echo half; kill -9 $$", 137, 125),
-        ("{ echo half; kill -9 $$; } | cat | cat", 137, 125),
+        ("sh dies | cat | cat", 137, 125),
         ("echo half; exit 3", 3, 0),
         ("yes half | head -1", 141, 0),
     ];
@@ -172,6 +173,7 @@ fn or_if_one_of_its_programs_is_killed_but_not_if_that_only_fails() {
             let reader = rig.start(&format!("--stdin-fifo {mode}{index}"), "cat");
             reader.await_said(&["started on"], 1);
             let writer = rig.start(&format!("{flags} --stdout-fifo {mode}{index}"), line);
+            writer.await_said(&["started on"], line.split('|').count());
             writer.finish().expect(status, &[]);
             assert_eq!(reader.finish().expect(readers, &[]), "half\n", "{flags} {line}");
         }
