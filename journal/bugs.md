@@ -206,6 +206,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A socket that lingers aborted a node on kernels before Linux 6.16](bug-lingering-socket-aborted-a-node.md)
 - [Ten minutes of doubt killed a process](bug-long-doubt-killed-a-process.md)
 - [An unread log, a slow reload or a slow `/proc` aborted a node](bug-loop-waited-for-log-reload-and-proc.md)
+- [Make kept the half-made target of a recipe that was killed or lost](bug-make-kept-the-half-made-target-of-a-lost-recipe.md)
 - [A peer's malformed stage could panic a node](bug-malformed-stage-panicked-a-node.md)
 - [One user's many ends of one stream aborted the node that held it](bug-many-ends-of-one-stream-aborted-a-node.md)
 - [Thousands of FIFOs were lost with their standbys' node](bug-many-fifos-lost-with-their-standby.md)

@@ -153,3 +153,19 @@ fn a_stage_cannot_add_tokens_to_the_jobserver() {
         dd iflag=nonblock status=none <&8 2>/dev/null; true";
     assert_eq!(bash(&rig, script).finish().expect(0, &[]), "3\na");
 }
+
+#[test]
+fn make_deletes_the_half_made_target_of_a_recipe_that_is_killed_or_lost() {
+    let rig = Rig::new();
+    let make = |ending: &str| {
+        rig.write("Makefile", &format!("result:\n\t@echo half >$@; {ending}"));
+        bash(&rig, "rm -f result; make SHELL=driftline")
+    };
+    make("kill -SEGV $$$$").finish().expect(2, &["Segmentation fault", "Deleting file"]);
+    let job = make("sleep 600");
+    eventually("the recipe runs", || rig.calls("sleep 600").len() == 1);
+    rig.ok(&rig.move_command("echo half").replacen("move", "kill", 1));
+    job.finish().expect(2, &["was lost", "Deleting file"]);
+    make("exit 125").finish().expect(2, &["Error 125"]);
+    assert!(rig.path().join("result").exists());
+}

@@ -49,7 +49,7 @@ impl Args {
         pipeline::exit(self.run_pipeline(dir))
     }
 
-    fn run_pipeline(self, dir: &ClusterDir) -> Result<u8> {
+    fn run_pipeline(self, dir: &ClusterDir) -> Result<Option<u8>> {
         let Self { pipeline, stdin_fifo, stdout_fifo, options } = self;
         let shell = Shell::find();
         let stages = match shell
@@ -59,7 +59,7 @@ impl Args {
             Parsed::Stages(stages) => stages,
             Parsed::Refused(message) => {
                 output::note(message);
-                return Ok(SYNTAX_ERROR);
+                return Ok(Some(SYNTAX_ERROR));
             }
         };
         let stage = |script: OsString| Stage {

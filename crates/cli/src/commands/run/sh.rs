@@ -7,6 +7,8 @@ use std::path::Path;
 use std::{env, process};
 
 use anyhow::{Error, Result};
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+use signal_hook::consts::{SIGKILL, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU};
 
 use super::pipeline::{self, Pipeline, Stage, Stdin};
 use super::shell::Shell;
@@ -35,10 +37,17 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, cluster: &WhichCluster) -> ! {
-        pipeline::exit(self.run_command(cluster))
+        let status = self.run_command(cluster);
+        // Make deletes a half-made target only if the recipe's shell has died of a signal.
+        match status {
+            Ok(None) => die_of(SIGKILL),
+            Ok(Some(status)) => driftline_stage::fatal_signal(status).into_iter().for_each(die_of),
+            Err(_) => {}
+        }
+        pipeline::exit(status)
     }
 
-    fn run_command(self, cluster: &WhichCluster) -> Result<u8> {
+    fn run_command(self, cluster: &WhichCluster) -> Result<Option<u8>> {
         let Self { options, arguments } = self;
         let program = Shell::find().program;
         // A connection to a node would keep the stage that holds it from moving.
@@ -57,6 +66,15 @@ impl Args {
             options,
         };
         pipeline.run(&cluster.running()?)
+    }
+}
+
+/// Returns if the signal is one that kills nobody.
+fn die_of(signal: i32) {
+    if ![SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU].contains(&signal) {
+        // A core of this command's would be taken for the recipe's.
+        set_dumpable_behavior(DumpableBehavior::NotDumpable).ok();
+        signal_hook::low_level::emulate_default_handler(signal).ok();
     }
 }
 
