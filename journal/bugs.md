@@ -32,6 +32,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A path that passes only heartbeats went unnoticed while it was idle](bug-idle-path-goes-unnoticed.md)
 - [A shared stream's last reader lost its saved bytes just after a move](bug-last-reader-away-from-both-copies.md)
+- [A move changed an `eventfd`, an `epoll` and pairs of sockets](bug-move-changed-counters-and-sockets.md)
 - [A move changed what the kernel held for a program](bug-move-changed-kernel-state.md)
 - [A move cut sleeps short, lost signals, and let a shell run ahead](bug-move-cut-sleeps-and-lost-signals.md)
 - [A move dropped what a thread had set for itself](bug-move-dropped-a-threads-settings.md)

@@ -102,6 +102,70 @@ fn what_criu_would_drop_keeps_a_program_where_it_is() {
 }
 
 #[test]
+fn so_does_what_it_would_change_in_an_eventfd_an_epoll_or_a_pair_of_sockets() {
+    let rig = rig();
+    let pair = "one, other = socket.socketpair()\n";
+    let fired = "poller = select.epoll(); poller.register(one, select.EPOLLOUT | select.EPOLLONESHOT)\n\
+                 assert poller.poll(0)";
+    for (code, said) in [
+        ("os.eventfd_write(os.eventfd(0), 1 << 32)", "over 32 bits"),
+        (fired, "one-shot entry"),
+        ("other.send(b'x'); one.close()", "an error or an urgent byte"),
+        ("one.send(b'x', socket.MSG_OOB)", "an error or an urgent byte"),
+        ("one.setsockopt(socket.SOL_SOCKET, 42, 0)", "SO_PEEK_OFF"),
+    ] {
+        stays(&rig, &format!("{pair}{code}"), &[said]);
+    }
+    moves(
+        &rig,
+        "it = os.eventfd(0); os.eventfd_write(it, 2**32 - 1); pause(); assert os.eventfd_read(it) == 2**32 - 1",
+    );
+}
+
+#[test]
+fn shared_memory_without_a_file_moves_more_than_once_and_stays_shared() {
+    let code = "
+memory, (reader, writer) = mmap.mmap(-1, 1 << 20), os.pipe(); memory[500_000] = 7
+if not os.fork(): os.read(reader, 1); memory[0] = memory[500_000] + memory[1]; os._exit(0)
+pause(); memory[1] = 2; os.write(writer, b'x'); os.wait(); assert memory[0] == 9";
+    let rig = rig();
+    moves(&rig, code);
+    stays(
+        &rig,
+        "it = os.memfd_create(''); os.ftruncate(it, 9); page = mmap.mmap(it, 9)",
+        &["memfd"],
+    );
+}
+
+#[test]
+#[should_panic(expected = "it has heard of the stop twice")]
+fn a_stop_that_a_parent_has_collected_is_not_reported_again() {
+    let code = "
+if not (child := os.fork()): os.kill(os.getpid(), 19); os._exit(0)
+os.waitpid(child, os.WUNTRACED); pause()
+print(os.waitpid(child, os.WUNTRACED | os.WNOHANG)[0]); os.kill(child, 9)";
+    assert_eq!(output_after_a_move(code), "0\n", "it has heard of the stop twice");
+}
+
+#[test]
+#[should_panic(expected = "these have changed: [0, 1, 2]")]
+fn tmpdir_keeps_access_times_reserved_blocks_and_the_inodes_of_links() {
+    let code = "
+os.chdir(tmp); os.posix_fallocate(os.open('f', os.O_CREAT | os.O_RDWR), 0, 1 << 20); os.symlink('f', 'l')
+os.utime('f', (1, 1)); look = lambda: [os.stat('f').st_atime, os.stat('f').st_blocks, os.lstat('l').st_ino]
+was = look(); pause(); print([at for at, it in enumerate(look()) if it != was[at]])";
+    let changed = output_after_a_move(code);
+    assert!(changed == "[]\n", "these have changed: {changed}");
+}
+
+fn output_after_a_move(code: &str) -> String {
+    let rig = rig();
+    let job = start(&rig, code);
+    rig.ok(&rig.move_command(COMMAND));
+    job.finish().expect(0, &[])
+}
+
+#[test]
 fn keys_and_seals_keep_a_program_where_it_is() {
     let rig = rig();
     let key = |ring| {
@@ -191,7 +255,7 @@ def filled(): reader, writer = os.pipe(); os.write(writer, b'x'); return reader,
 take = lambda: sorted(number for number, _ in poller.poll(0))
 (spent, writer), pair = filled(), socket.socketpair()
 told = [watch(spent), watch(os.eventfd(1)), watch(pair[0].fileno(), EDGE | select.EPOLLOUT),
-        watch(1, EDGE | select.EPOLLOUT), watch(filled()[0], EDGE | select.EPOLLONESHOT)]
+        watch(1, EDGE | select.EPOLLOUT), watch(os.eventfd(1), EDGE | select.EPOLLONESHOT)]
 assert take() == sorted(told)
 signal.pthread_sigmask(signal.SIG_BLOCK, [1]); os.kill(os.getpid(), 1)
 level, timer = watch(filled()[0], select.EPOLLIN), watch(libc.timerfd_create(1, 0))

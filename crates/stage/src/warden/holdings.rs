@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -24,6 +24,8 @@ use super::user::User;
 use crate::Paths;
 
 const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
+/// What CRIU makes of shared memory that had no file. It is no more than that while nobody has it open.
+const RESTORED_MEMORY: &str = "/memfd:";
 /// Descriptors that refer to nothing outside their processes.
 const SELF_CONTAINED: [&str; 5] =
     ["[eventfd]", "[eventpoll]", "[signalfd]", "[timerfd]", "[pidfd]"];
@@ -202,6 +204,18 @@ impl Rules<'_> {
             return judge_socket(&duplicate(pid, number)?, &info);
         } else if field(&info, "eventfd-semaphore:") == Some("1") {
             return Ok(Some("uses an eventfd as a semaphore, which cannot move".to_owned()));
+        } else if field(&info, "eventfd-count:").is_some_and(|digits| digits.len() > 8) {
+            let why =
+                "has an eventfd whose count is over 32 bits; it can move once it has read that";
+            return Ok(Some(why.to_owned()));
+        } else if has_spent_entry(process, &info) {
+            let why = "has a one-shot entry in an epoll, which has fired and could fire again after a \
+                       move; it can move once it has armed or removed that";
+            return Ok(Some(why.to_owned()));
+        } else if name == format!("{RESTORED_MEMORY} (deleted)") && !self.user.is_root() {
+            return Ok(Some(
+                "has a memfd without a name open, with which only root's programs move".into(),
+            ));
         } else if let Some(kind) = name.strip_prefix("anon_inode:") {
             let objection = || format!("uses {}, which cannot move", kind.trim_matches(['[', ']']));
             return Ok((!SELF_CONTAINED.contains(&kind)).then(objection));
@@ -302,7 +316,7 @@ impl Rules<'_> {
                 .filter(|_| path != "/dev/zero");
         }
         let name = path.to_string_lossy();
-        if self.user.is_root() || name == "/dev/zero" && offset == 0 {
+        if self.user.is_root() || ["/dev/zero", RESTORED_MEMORY].contains(&&*name) && offset == 0 {
             return None;
         }
         // Without root's rights, CRIU takes these for whole pieces of memory that no file has.
@@ -371,10 +385,46 @@ fn judge_socket(socket: &OwnedFd, info: &str) -> io::Result<Objection> {
     Ok(Some(format!("{tie}, and a program's own sockets cannot move")))
 }
 
+/// CRIU adds such an entry anew, and every new entry waits for a hang-up. Files that are no more than a
+/// counter or a timer have none.
+fn has_spent_entry(process: &Path, info: &str) -> bool {
+    info.lines().any(|line| {
+        let ["tfd:", number, "events:", events, ..] =
+            line.split_whitespace().collect::<Vec<_>>()[..]
+        else {
+            return false;
+        };
+        let is_quiet = |name: PathBuf| {
+            ["[eventfd]", "[timerfd]", "[signalfd]"]
+                .iter()
+                .any(|it| name.as_os_str() == &*format!("anon_inode:{it}"))
+        };
+        events.ends_with("0000")
+            && !fs::read_link(process.join("fd").join(number)).is_ok_and(is_quiet)
+    })
+}
+
+/// CRIU peeks at a socket's queue, which takes its error away and moves its place for peeking, and it
+/// restores an urgent byte as an ordinary one.
+fn has_unusual_state(socket: &OwnedFd, readiness: PollFlags) -> bool {
+    let (mut offset, mut size) = (-1_i32, size_of::<i32>() as libc::socklen_t);
+    // SAFETY: the kernel writes at most `size` bytes to `offset`.
+    unsafe {
+        let (socket, offset) = (socket.as_raw_fd(), (&raw mut offset).cast());
+        libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEEK_OFF, offset, &raw mut size)
+    };
+    offset >= 0 || readiness.intersects(PollFlags::ERR | PollFlags::PRI)
+}
+
 /// Descriptors on their way escape every other check, and CRIU drops all that follows an empty message.
 fn judge_queue(socket: &OwnedFd, info: &str) -> io::Result<Objection> {
-    let mut watched = [PollFd::new(socket, PollFlags::IN | PollFlags::RDHUP)];
+    let mut watched = [PollFd::new(socket, PollFlags::IN | PollFlags::PRI | PollFlags::RDHUP)];
     rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Timespec::default())))?;
+    if has_unusual_state(socket, watched[0].revents()) {
+        let why = "has an error or an urgent byte waiting in a pair of sockets, or has set SO_PEEK_OFF on \
+                   one; it can move once it has read that, or closed the socket";
+        return Ok(Some(why.to_owned()));
+    }
     let has_any = watched[0].revents() == PollFlags::IN || rustix::io::ioctl_fionread(socket)? > 0;
     let has_messages = has_any && socket_type(socket)? != SocketType::STREAM;
     let has_descriptors = field(info, "scm_fds:").is_some_and(|count| count != "0");
