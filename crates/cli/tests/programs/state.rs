@@ -151,7 +151,8 @@ print(os.waitpid(child, os.WUNTRACED | os.WNOHANG)[0]); os.kill(child, 9)";
 #[should_panic(expected = "these have changed: [0, 1, 2]")]
 fn tmpdir_keeps_access_times_reserved_blocks_and_the_inodes_of_links() {
     let code = "
-os.chdir(tmp); os.posix_fallocate(os.open('f', os.O_CREAT | os.O_RDWR), 0, 1 << 20); os.symlink('f', 'l')
+os.chdir(tmp); os.symlink('f', 'l')
+libc.fallocate(os.open('f', os.O_CREAT | os.O_RDWR), 1, ctypes.c_long(0), ctypes.c_long(1 << 20))
 os.utime('f', (1, 1)); look = lambda: [os.stat('f').st_atime, os.stat('f').st_blocks, os.lstat('l').st_ino]
 was = look(); pause(); print([at for at, it in enumerate(look()) if it != was[at]])";
     let changed = output_after_a_move(code);
