@@ -45,6 +45,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 
 ## Fixed
 
+- [A borrower that waited to be readable was never woken for the end](bug-a-borrower-never-saw-the-end-as-readable.md)
 - [A brief pause has a slow opening refused](bug-a-brief-pause-refuses-a-slow-opening.md)
 - [A write to a closed pipe waited for as long as a filter lasted](bug-a-broken-pipe-waits-for-a-mirror.md)
 - [A write got `BrokenPipe`, and a straggler read it](bug-a-broken-write-is-read-by-a-straggler.md)

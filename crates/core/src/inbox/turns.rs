@@ -59,6 +59,12 @@ impl Turns {
         Some(reference)
     }
 
+    /// Removes the first of those that wait and are `wanted`.
+    pub fn pick(&mut self, wanted: impl Fn(ReferenceId) -> bool) -> Option<ReferenceId> {
+        let at = self.waiting.iter().position(|&(waiter, _)| wanted(waiter))?;
+        self.waiting.remove(at).map(|(waiter, _)| waiter)
+    }
+
     pub fn remove(&mut self, reference: ReferenceId) {
         self.waiting.retain(|&(waiter, _)| waiter != reference);
         self.has_come(reference);

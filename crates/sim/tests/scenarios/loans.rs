@@ -249,3 +249,18 @@ fn a_loan_ends_where_a_write_ends_unless_its_first_does_not_fit() {
     let loans = [(); 4].map(|()| bytes(s.call(pipe.elsewhere.process, borrow.clone())));
     assert_eq!(loans, [48, 24, 64, 16]);
 }
+
+#[test]
+fn a_borrower_that_waits_to_read_is_woken_for_the_end() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(0, 1);
+    s.write(writer, 24).unwrap();
+    let borrow = Request::Borrow { from: reader.descriptor, max: 64 };
+    assert_eq!(bytes(s.call(reader.process, borrow)), 24);
+    let wait = Request::Wait(vec![(reader.descriptor, Interest::Readable)]);
+    let readable = s.start(reader.process, wait);
+    s.assert_waits(PROMPT, readable);
+    s.close(writer).unwrap();
+    s.within(PROMPT, readable).unwrap();
+    assert_eq!(s.drain(reader), "0 bytes, end");
+}
