@@ -20,6 +20,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 ## Partly fixed
 
 - [A clean end hid the bytes of a read that was cut off](bug-a-clean-end-hid-a-refused-reads-bytes.md)
+- [A Python text file, and `readlines`, forgot what they had taken when a read failed](bug-a-python-file-forgot-what-it-had-read.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
@@ -112,7 +113,6 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A passed end waited for a verdict beside its holder](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md)
 - [A worker that polled `accept` starved, and a connection was never refused](bug-a-polling-worker-starved.md)
 - [A program that used up the memory had its node killed](bug-a-program-had-its-node-killed-for-memory.md)
-- [A Python text file, and `readlines`, forgot what they had taken when a read failed](bug-a-python-file-forgot-what-it-had-read.md)
 - [A read that was closed during a long cut left its bytes to `recover`](bug-a-read-closed-during-a-cut-keeps-its-grant.md)
 - [A reader waited for ever at a deposed holder](bug-a-reader-waits-at-a-deposed-holder.md)
 - [A recipe saw a false end of its input](bug-a-recipe-sees-a-false-end-of-input.md)

@@ -1,5 +1,6 @@
 """Needs a cluster of at least two nodes in $DRIFTLINE_DIR. `cargo test` starts one and runs this."""
 
+import contextlib
 import errno
 import gzip
 import http.client
@@ -178,6 +179,17 @@ os.wait()
                     sink.write(rest)
                 source.settimeout(None)
                 self.assertEqual(os.fsencode(file.read()), first + rest)
+
+    @unittest.expectedFailure
+    def test_so_does_a_text_wrapper_of_the_programs_own(self):
+        source, sink = self.near.pipe()
+        file = io.TextIOWrapper(source)
+        sink.write(b"first ")
+        source.settimeout(0)
+        with contextlib.suppress(BlockingIOError):
+            file.readline()
+        sink.write(b"half\n")
+        self.assertEqual(file.readline(), "first half\n")
 
     def test_the_lines_before_a_loss_can_be_read_after_it(self):
         for mode in "r", "rb":
