@@ -11,6 +11,9 @@ A write that is asleep takes the error when it wakes, and returns its count inst
 **Fix.** Writers are stopped at once, as before. The reset comes only when the program has read every byte, and 0.1 s later if it has written through the descriptor.
 A `close` that comes from asyncio, after the task that last wrote has failed, is a loss.
 
+That at first left a writer that polls waiting for ever, if the program had a byte unread, as a client of TLS always has: a full socket whose peer has shut reading down shows no event. A tester of the fix found that, on real nodes.
+What can no longer be saved is now taken out of the socket, so that the writer wakes and its write fails. `test_a_writer_that_polls_hears_of_a_loss_though_it_has_bytes_to_read` shows it.
+
 **Tests.** In `test_fileno.py`: `test_a_loss_is_no_hang_up_until_the_bytes_before_it_have_been_read`, `test_a_blocked_write_does_not_take_the_loss_from_the_reader` and
 `test_a_connection_is_lost_if_the_task_that_wrote_to_it_fails_and_asyncio_closes_it`.
 

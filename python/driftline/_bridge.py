@@ -231,6 +231,8 @@ class Bridge(Proxy):
         if self._is_saving and self._lane.failure:
             self._is_saving = False
             self._inner.shutdown(socket.SHUT_RD)
+            # A writer that polls wakes only for room. The last byte stays, for a reset.
+            self._inner.recv(max(_queued(self._inner) - 1, 0))
         if self._is_saving and not self._lane.has_output():
             self._save()
         if self._inner.fileno() >= 0 and self._is_lost() and self._may_reset():

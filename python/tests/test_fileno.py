@@ -76,6 +76,18 @@ class Fileno(unittest.TestCase):
             self.assertIsInstance(written.exception(), OSError)
             self.assertRaises(ConnectionResetError, os.read, near.fileno(), 9)
 
+    def test_a_writer_that_polls_hears_of_a_loss_though_it_has_bytes_to_read(self):
+        for unread in b"hi", bytes(300_000):
+            near, far = self.connected()
+            far.write_ahead(unread)
+            os.set_blocking(near.fileno(), False)
+            while select.select([], [near], [], 0.5)[1]:
+                os.write(near.fileno(), DATA)
+            far.abort()
+            with self.assertRaises(ConnectionError):
+                while select.select([], [near], [], 30)[1]:
+                    os.write(near.fileno(), DATA)
+
     def test_a_connection_is_lost_if_the_task_that_wrote_to_it_fails_and_asyncio_closes_it(self):
         async def answer(_, writer):
             writer.write(b"half")
