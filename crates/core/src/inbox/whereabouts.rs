@@ -182,7 +182,8 @@ impl Holder {
 
     /// Dismisses the stragglers that have nothing left to come back for, or whose nodes are dead.
     pub(super) fn dismiss_stragglers(&mut self, cx: &mut Context) {
-        let is_dead = |seat: &Seat| seat.presence == Presence::Lost && cx.peers.is_dead(seat.node);
+        self.follow_stragglers(cx);
+        let is_dead = |seat: &Seat| is_on_dead_node(cx, seat);
         // Only it can say whether its last grant arrived. One that has crashed would be awaited in vain.
         let may_lack_grant =
             |id, seat: &Seat| self.ledger.may_reclaim(id) && !cx.peers.has_crashed(seat.node);
@@ -190,6 +191,22 @@ impl Holder {
         let done = self.ledger.stragglers().filter(|&(id, it)| !is_owed(id, it) || is_dead(it));
         for id in done.map(|(id, _)| id).collect::<Vec<_>>() {
             self.dismiss_straggler(cx, id);
+        }
+    }
+
+    /// One whose node is dead may have left it in time, so it is for its destination to say.
+    fn follow_stragglers(&mut self, cx: &mut Context) {
+        let orphans = self.ledger.stragglers().filter(|(_, seat)| is_on_dead_node(cx, seat));
+        let moved = orphans.filter_map(|(reference, seat)| {
+            Some((
+                Party { reference, epoch: seat.epoch },
+                seat.destination.filter(|&it| it != seat.node)?,
+            ))
+        });
+        for (party, node) in moved.collect::<Vec<_>>() {
+            self.apply(cx, Command::Attach { party, node, knows: 0 });
+            self.detach(party.reference);
+            self.ask_seats(cx);
         }
     }
 
@@ -300,4 +317,8 @@ impl Holder {
             .map(|(id, _)| id)
             .collect()
     }
+}
+
+fn is_on_dead_node(cx: &Context, seat: &Seat) -> bool {
+    seat.presence == Presence::Lost && cx.peers.is_dead(seat.node)
 }

@@ -4,6 +4,7 @@ mod bystanders;
 mod calls;
 mod copies;
 mod deadlines;
+mod destinations;
 mod holders;
 mod leftovers;
 mod losses;
