@@ -166,7 +166,6 @@ fn a_writer_that_resumes_does_not_wait_anew_for_a_peer_that_was_lost_meanwhile()
 
 /// No node would be the heir of a holder whose only reader is its own, so it must not wait for one.
 #[test]
-#[should_panic(expected = "it has waited for an heir")]
 fn a_reader_that_wakes_beside_a_deposed_holder_is_told_at_once() {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
