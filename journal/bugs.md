@@ -153,6 +153,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A worker of `serve` took half an upload for the whole](bug-a-worker-took-a-cut-upload-for-whole.md)
 - [A write that waited behind others ignored its timeout](bug-a-write-behind-others-ignored-its-timeout.md)
 - [A writer was lost with a holder that had only just got its queue](bug-a-writer-forgets-the-node-that-swapped.md)
+- [A writer behind a wrong MTU was told late if its reader moved](bug-a-writer-is-not-told-of-its-eviction.md)
 - [A writer waited twice for the loss of its reader's new node](bug-a-writer-waited-twice-for-a-lost-target.md)
 - [Aborting one endpoint took the whole process off its node](bug-abort-of-one-stream-loses-all.md)
 - [An administrator of one node had no quota on the others](bug-administrator-elsewhere-had-no-quota.md)

@@ -58,6 +58,20 @@ impl Holder {
         self.evict_with(cx, lost, node);
     }
 
+    /// The same if another node has lost `node`. This one's session with it goes on, so the writers there
+    /// would wait for a deadline of their own unless they were told.
+    pub(super) fn evict_on_hearsay(&mut self, cx: &mut Context, node: NodeId) {
+        let writers =
+            self.ledger.seats.iter().filter(|(_, it)| it.node == node && it.writing().is_some());
+        let writers =
+            Vec::from_iter(writers.map(|(reference, it)| Party { reference, epoch: it.epoch }));
+        self.evict_all_on(cx, node);
+        for writer in writers.into_iter().filter(|it| self.ledger.seats.get(it.reference).is_none())
+        {
+            self.replication.answer(cx, self.id, node, writer, ToReference::Evicted);
+        }
+    }
+
     /// The target that was asked in place of a lost source does not run the process. A reader may
     /// have resumed on that source, so it must become a straggler.
     pub(super) fn on_not_arrived(&mut self, cx: &mut Context, id: ReferenceId) {

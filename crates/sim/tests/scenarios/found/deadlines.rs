@@ -182,3 +182,22 @@ fn a_reader_that_wakes_beside_a_deposed_holder_is_told_at_once() {
     s.within(300 * MS, read).unwrap_err();
     s.finish();
 }
+
+/// The writer's attach to the target is stuck behind its write, and that link's clock has only just started.
+#[test]
+fn a_writer_behind_a_wrong_mtu_is_told_in_time_though_its_reader_moves() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(0, 1);
+    s.run(2 * SECOND);
+    s.start_move(reader.process, 2);
+    s.stop_before(frames("seal"));
+    let due = s.now() + PROMISED;
+    s.strike(Fault::Cut { from: vec![0], to: vec![1, 2], one_way: true, traffic: Traffic::Large });
+    s.hold(frames("attach").from(0));
+    let write = s.start_write(writer, 4_000);
+    let starvation = s.strike(Fault::Starve(2, 60 * SECOND));
+    s.release(frames("seal"));
+    s.run(2_500 * MS);
+    s.heal(starvation);
+    assert_eq!(s.within(due - s.now(), write), Err(CallError::Unknown));
+}
