@@ -42,7 +42,7 @@ fn read_patiently(s: &mut Scenario, reader: End) -> Result<usize, CallError> {
 /// `choose` gives the reader that is to move, and its target. Any other reader on a living node closes.
 fn outlives_its_source(choose: fn(&mut Scenario, &Fifo) -> (End, Machine)) {
     let steps = [MoveStep::Prepared, MoveStep::Committed];
-    let cases = steps.into_iter().flat_map(|step| DELAYS.map(|delay| (step.clone(), delay)));
+    let cases = steps.into_iter().flat_map(|step| DELAYS.map(|delay| (step, delay)));
     for (step, delay) in cases {
         for (seed, restarts) in [(0, false), (1, true), (6, false), (0, true)] {
             let mut s = with_seed(seed, 6);
@@ -51,7 +51,7 @@ fn outlives_its_source(choose: fn(&mut Scenario, &Fifo) -> (End, Machine)) {
             s.run(2 * SECOND);
             let source = s.machine_of(mover.process);
             s.start_move(mover.process, target);
-            s.stop_at(step.clone());
+            s.stop_at(step);
             let (crash, delayed) = (s.strike(Fault::Crash(source)), s.strike(delay(target)));
             s.run(SECOND);
             if source != 0 {
