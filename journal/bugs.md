@@ -24,6 +24,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
 - [A sharer that moved during a long cut lost its saved bytes](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md)
+- [The winner of an election dies with the only copy](bug-a-winner-dies-with-the-only-copy.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)

@@ -177,3 +177,75 @@ fn a_holder_whose_last_reader_closes_keeps_its_copy_for_a_straggler() {
         delivers_once(s, pipe.at_holder, &[])
     });
 }
+
+/// Limit C. The old holder is dead and cannot yield, so the winner must not wait for that.
+#[test]
+fn a_winner_that_has_lost_its_readers_leaves_a_salvage_if_the_old_holder_is_dead() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        let death = s.strike(Fault::Crash(0));
+        s.stop_on(Mark::StandbyWon);
+        s.strike(Fault::ArbiterForgets);
+        s.run(3 * MS);
+        s.start_close(pipe.at_standby);
+        s.run(20 * MS);
+        s.endure(division(&[pipe.standby, 4], 5), 2 * LONG);
+        s.heal(death);
+        s.run(2 * PROMISED);
+        match s.call(pipe.elsewhere.process, Request::Recover(pipe.elsewhere.descriptor)) {
+            Ok(Reply::SetAside { maybe_delivered: true, .. }) => Ok(()),
+            recovered => Err(format!("the recovery got {recovered:?}")),
+        }
+    });
+}
+
+/// The holder hears of the verdict only when it has given its last reader up.
+#[test]
+fn an_outbid_holder_keeps_its_copy_for_a_straggler() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        s.close(pipe.at_standby).unwrap();
+        let cut = s.strike(isolation(0, 5));
+        s.start_close(pipe.at_holder);
+        s.stop_on(Mark::StandbyWon);
+        s.strike(Fault::PowerLoss(s.holder().0));
+        s.run(LONG);
+        s.heal(cut);
+        delivers_once(s, pipe.elsewhere, &[])
+    });
+}
+
+/// Limit C. The holder reaches the arbiter and no node, so it wins with no heir.
+#[test]
+#[should_panic(expected = "the read got Err(Lost)")]
+fn saved_bytes_outlive_a_holder_that_has_gone_on_alone() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    let pause = s.strike(Fault::Pause(pipe.standby));
+    s.strike(isolation(0, 5));
+    s.stop_on(Mark::HolderWon);
+    s.endure(Fault::PowerLoss(0), LONG);
+    s.heal(pause);
+    delivers_once(s, pipe.at_standby, &[]).unwrap();
+}
+
+/// Limit C. The loser takes the winner for the holder, which would have needed no second round.
+#[test]
+#[should_panic(expected = "the read got Err(Lost)")]
+fn saved_bytes_outlive_the_winner_of_an_unanswered_swap() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.start_close(pipe.at_holder);
+    s.stop_on(Mark::Swapped);
+    let cut = s.strike(Fault::Partition(vec![0]));
+    s.stop_on(Mark::StandbyWon);
+    s.endure(Fault::PowerLoss(pipe.standby), LONG);
+    s.heal(cut);
+    delivers_once(s, pipe.elsewhere, &[]).unwrap();
+}

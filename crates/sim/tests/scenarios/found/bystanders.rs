@@ -1,6 +1,7 @@
 //! A fault must not harm a stream whose ends have left that node, or never needed it.
 
 use super::*;
+use crate::surviving_copy::{holds_for_every_seed, with_seed};
 
 fn cut_from_all(s: &Scenario, machine: Machine, one_way: bool, traffic: Traffic) -> Fault {
     let to = (0..s.machines()).filter(|&other| other != machine).collect();
@@ -505,4 +506,27 @@ fn a_standby_that_has_just_won_outlasts_a_brief_cut_from_the_arbiter_too() {
         let fault = if is_cut { "a brief cut" } else { "the filter" };
         assert!(!s.status(reader).shows_loss(), "{fault} lost the stream");
     }
+}
+
+/// The same, if the win has come late. The time for the error counts from the filter, which has healed.
+#[test]
+#[should_panic(expected = "a brief cut lost the stream")]
+fn a_standby_that_has_won_late_outlasts_a_brief_cut() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 3);
+        let (writer, reader) = s.pipe(2, 0);
+        s.share(reader, 2);
+        s.run(2 * SECOND);
+        let (from, to) = (vec![0], vec![1, 2]);
+        let filter = s.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::Links });
+        s.endure(Fault::ArbiterCut(2), 2_500 * MS);
+        s.stop_on(Mark::StandbyWon);
+        s.heal(filter);
+        s.endure(Fault::Partition(vec![2]), BRIEF);
+        s.run(PROMISED);
+        match s.status(writer).shows_loss() {
+            true => Err("a brief cut lost the stream".into()),
+            false => Ok(()),
+        }
+    });
 }
