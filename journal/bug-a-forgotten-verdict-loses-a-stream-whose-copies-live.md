@@ -16,5 +16,6 @@ or one recovered what another read. Limit C allows that only if a copy is dead.
 
 **Tests.** In `salvaging::`: `the_winner_of_an_unanswered_swap_needs_no_second_verdict_once_the_two_meet`, `a_holder_whose_last_reader_closes_keeps_its_copy_for_a_straggler`,
 `a_winner_that_has_lost_its_readers_waits_for_the_old_holder_to_yield` and `a_winner_that_has_lost_its_readers_leaves_a_salvage_if_the_old_holder_is_dead`.
+On real nodes, in the clients' `salvaging::`: `saved_bytes_are_read_if_the_other_copy_was_only_paused` and `saved_bytes_are_recovered_once_if_the_other_copy_is_dead` hold limit C from both sides.
 
 **Cost.** Such copies stay until the silent node is back or has restarted, and hold up a drain meanwhile.

@@ -25,6 +25,7 @@ mod programs;
 mod python;
 mod rig;
 mod rolling;
+mod salvaging;
 mod security;
 
 use libtest_mimic::{Arguments, Trial};
@@ -61,6 +62,7 @@ fn main() -> std::io::Result<()> {
         examples::TESTS,
         hostile::TESTS,
         losses::TESTS,
+        salvaging::TESTS,
         moves::TESTS,
         python::TESTS,
         security::certificates::TESTS,

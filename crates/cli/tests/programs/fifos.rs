@@ -337,3 +337,34 @@ fn sharers_that_read_through_kernel_pipes_get_whole_records() {
     writer.finish().expect(0, &[]);
     assert_eq!(readers.map(|it| it.finish().expect(0, &[])).concat().len(), 1000);
 }
+
+/// Two nodes that are paused look like two that are dead, and then the program is due its end.
+#[test]
+#[should_panic(expected = "its input ended before the saved bytes")]
+fn a_sharer_that_is_cut_off_from_both_copies_gets_its_bytes_afterwards() {
+    let rig = Rig::new();
+    let idle = rig.start("--stdin-fifo jobs", "exec sleep 600");
+    idle.await_said(&["started on"], 1);
+    rig.start("--stdout-fifo jobs", "printf saved").finish().expect(0, &[]);
+    let has_copy = |node: &Value| {
+        let stream = rig.list("streams jobs").remove(0);
+        stream["holder"] == node["name"]
+            || stream["mirrors"].as_array().unwrap().contains(&node["name"])
+    };
+    let (copies, others): (Vec<_>, Vec<_>) = rig.list("nodes").into_iter().partition(has_copy);
+    let away = others[0]["name"].as_str().unwrap();
+    let mut command = rig.command("run --verbose --stdin-fifo jobs");
+    command.env("DRIFTLINE_NODE", away).arg("until [ -e go ]; do sleep 0.1; done; cat");
+    let reader = Job::start(&mut command);
+    if rig.stage("until")["node"] != away {
+        rig.ok(&format!("{} --to {away}", rig.move_command("until")));
+    }
+    assert!(!has_copy(&others[0]));
+
+    let pids = copies.iter().map(|it| Pid::from_raw(it["pid"].as_i64().unwrap() as i32).unwrap());
+    pids.clone().for_each(|pid| kill_process(pid, Signal::STOP).unwrap());
+    rig.write("go", "");
+    reader.await_said(&["out of reach"], 1);
+    pids.for_each(|pid| kill_process(pid, Signal::CONT).unwrap());
+    assert_eq!(reader.finish().expect(125, &[]), "saved", "its input ended before the saved bytes");
+}
