@@ -9,10 +9,13 @@ thread was blocked in a write to the same descriptor, in 9 of 40. And when a han
 A write that is asleep takes the error when it wakes, and returns its count instead. Asyncio closes a failed handler's socket itself, and a `close` was taken at its word.
 
 **Fix.** Writers are stopped at once, as before. The reset comes only when the program has read every byte, and 0.1 s later if it has written through the descriptor.
-A `close` that comes from asyncio, after the task that last wrote has failed, is a loss.
+A `close` that comes from asyncio, after a server's handler that last wrote has failed, is a loss.
 
 That at first left a writer that polls waiting for ever, if the program had a byte unread, as a client of TLS always has: a full socket whose peer has shut reading down shows no event. A tester of the fix found that, on real nodes.
 What can no longer be saved is now taken out of the socket, so that the writer wakes and its write fails. `test_a_writer_that_polls_hears_of_a_loss_though_it_has_bytes_to_read` shows it.
+
+That tester also found two faults in the rule for asyncio. The loop sends the rest of a large answer by itself, which made the loop the last writer, so that the end was clean again; such a write no longer counts.
+And the rule held for any task, so a program's own `writer.close()` after a request that had timed out was a loss: `test_the_programs_own_close_of_a_transport_is_clean_though_a_task_has_failed`.
 
 **Tests.** In `test_fileno.py`: `test_a_loss_is_no_hang_up_until_the_bytes_before_it_have_been_read`, `test_a_blocked_write_does_not_take_the_loss_from_the_reader` and
 `test_a_connection_is_lost_if_the_task_that_wrote_to_it_fails_and_asyncio_closes_it`.
@@ -21,3 +24,4 @@ What can no longer be saved is now taken out of the socket, so that the writer w
 The kernel does not say when a writer has woken, and a test cannot keep just one woken thread from running, so this has none.
 
 **Cost.** That 0.1 s. A program that only waits for a hang-up, and reads nothing, no longer gets one while bytes are unread.
+A handler that closes its writer and then fails, while asyncio is still sending its answer, ends in a loss.

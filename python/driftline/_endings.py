@@ -42,6 +42,8 @@ class _Fate:
     #: An exception has ended it.
     has_failed = False
     was_cancelled = False
+    #: It is a handler of `asyncio.start_server`, whose connection asyncio closes if it fails.
+    is_handler = False
 
     def on_done(self, future):
         self.was_cancelled = future.cancelled()
@@ -143,6 +145,8 @@ def work_in_hand():
             names.clear()  # It is a copy, which would keep the job's exception in a cycle.
     if future is not None and future not in _fates:
         _fates[future] = _Fate()
+        callbacks = getattr(future, "_callbacks", None) or ()
+        _fates[future].is_handler = any(getattr(it, "__module__", None) == "asyncio.streams" for it, _ in callbacks)
         future.add_done_callback(_fates[future].on_done)
     return this_thread.fate if future is None else _fates[future]
 
@@ -308,6 +312,12 @@ def is_ending_a_with():
 def is_closing_a_transport():
     """Whether a `close` comes from asyncio, which also makes one by itself when a server's handler has failed."""
     return any(_place(frame) == ("asyncio.selector_events", "_call_connection_lost") for frame in _frames())
+
+
+def is_sending_a_rest():
+    """Whether a write comes from asyncio's loop, with what did not fit at once when a task wrote it."""
+    module, function = _place(frame) if (frame := _program_frame()) else ("", "")
+    return module == "asyncio.selector_events" and function.startswith(("_write_", "_sock_sendall"))
 
 
 def is_finalizing():

@@ -121,7 +121,7 @@ class Endpoint:
         """Returns once all that was written, and the close, are saved."""
         if self.closed or self._session.is_leaving:
             return
-        has_failed = self._work and self._work.has_failed
+        has_failed = self._work and self._work.has_failed and self._work.is_handler
         if _endings.is_leaving_a_with(self._born_in) or (has_failed and _endings.is_closing_a_transport()):
             self.abort()
         elif _endings.is_finalizing():
@@ -350,7 +350,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         check_flags(flags)
         data = memoryview(data).cast("B")
         if self._is_bridged() and self._timeout == 0 and not passing:
-            self._note_work()
+            if not _endings.is_sending_a_rest():
+                self._note_work()
             return self._session.run("write_now", self._number(), _copied(data[: 1 << 20])).numbers[0]
         passed = [endpoint._to_pass(self._session) for endpoint in passing]
         self._write((_wire.timeout(self._timeout), *passed), False, data)

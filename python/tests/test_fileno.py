@@ -1,6 +1,7 @@
 """Streams in the hands of select, asyncio, ssl and subprocess. It needs what test_streams.py does."""
 
 import asyncio
+import inspect
 import os
 import select
 import signal
@@ -88,19 +89,36 @@ class Fileno(unittest.TestCase):
                 while select.select([], [near], [], 30)[1]:
                     os.write(near.fileno(), DATA)
 
+    @unittest.skipUnless("transport.close()" in inspect.getsource(asyncio.StreamReaderProtocol.connection_made), "it closes none")
     def test_a_connection_is_lost_if_the_task_that_wrote_to_it_fails_and_asyncio_closes_it(self):
-        async def answer(_, writer):
-            writer.write(b"half")
-            # Later versions of asyncio do just this by themselves.
-            asyncio.current_task().add_done_callback(lambda _: writer.close())
-            raise ValueError("a bug")
+        async def serve(name, half):
+            async def answer(_, writer):
+                writer.write(half)
+                await writer.drain()
+                raise ValueError("a bug")
 
-        async def serve():
             asyncio.get_running_loop().set_exception_handler(lambda *_: None)
-            async with await asyncio.start_server(answer, sock=self.far.listen(self.id())):
-                await asyncio.to_thread(lambda: self.near.connect(self.id()).read())
+            async with await asyncio.start_server(answer, sock=self.far.listen(name)):
+                await asyncio.to_thread(lambda: self.near.connect(name).read())
 
-        self.assertRaises(ConnectionResetError, asyncio.run, serve())
+        for size in 4, 4 << 20:
+            self.assertRaises(ConnectionResetError, asyncio.run, serve(f"{self.id()} {size}", bytes(size)))
+
+    def test_the_programs_own_close_of_a_transport_is_clean_though_a_task_has_failed(self):
+        async def ask():
+            _, writer = await asyncio.open_connection(sock=near)
+
+            async def request():
+                writer.write(b"all")
+                raise TimeoutError
+
+            await asyncio.gather(request(), return_exceptions=True)
+            writer.close()
+            await writer.wait_closed()
+
+        near, far = self.connected()
+        asyncio.run(ask())
+        self.assertEqual(far.read(), b"all")
 
     def test_a_stream_that_has_ended_costs_no_time(self):
         near, far = self.connected()
