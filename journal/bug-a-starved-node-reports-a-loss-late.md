@@ -19,5 +19,22 @@ waits in a socket or the bytes in the core. To end the call is right in the firs
 What is left is to give the main loop time, which a node cannot do for itself where it may not raise its priority.
 
 Where heartbeat threads are short of a core too, a node gives a silent peer 10 s to answer, since [it used to lose the living](bug-a-storm-of-probes-feeds-itself.md).
+It does so even if it is the only one to wait. On real nodes, one of six at the lowest priority beside eight busy loops logged a stopped peer's loss after 11.5 to 15.7 s, and the others after 4 s.
 
-**Tests.** `a_starved_node_reports_a_loss_in_time` and `a_node_that_stays_short_of_a_core_loses_the_dead_in_time` are expected to fail.
+An overloaded node also asks for its 2 s if the watch begins when the evidence is already old, as when an end moves to it. Found by reading the code.
+
+**What was tried,** for the node that is the only one to wait. Both attempts were taken out again.
+
+1. To hold probes back only once a witness had said that it was short of a core too, and some evidence was stale. In the simulator a hundred nodes on one core then did not calm down.
+2. To hold back as before, unless no witness had said so for 30 s, the node kept up with its evidence, and, among 32 nodes or more, a witness had just said the opposite.
+   All scenarios passed, and the real node above took 6 to 8 s, for which its main loop's stalls may account. Among 40 nodes it still took 14 s. But the load of `rebalance.toml` on 400 nodes then gave up far more living nodes:
+
+| losses that were logged | `21df2413` | the second attempt |
+| --- | --: | --: |
+| on two cores, in 190 s | 28 | 22,122 |
+| on one core, in 190 s | 0, and 2 by 240 s | 996 |
+
+Each was run once, on cores that builds shared, so chance may have had a part, and the cause was not traced. A late error is the smaller harm. The table also shows that a full machine can still give up a living node.
+
+**Tests,** expected to fail: `a_starved_node_reports_a_loss_in_time`, and in `mesh::`, `a_node_that_stays_short_of_a_core_loses_the_dead_in_time`, `the_only_node_that_is_short_of_a_core_loses_the_dead_in_time`
+and `an_overloaded_node_that_begins_to_watch_a_dead_one_loses_it_in_time`.

@@ -15,3 +15,4 @@ used to end with the lease or after ten minutes, which [lost processes](bug-a-ta
 
 **Tests,** expected to fail: `draining::a_node_without_names_is_drained_while_the_arbiter_is_down`,
 `draining::a_source_is_drained_though_its_target_died_in_the_move_and_stays_off`, `stragglers::a_dormant_standby_is_drained_though_its_verdict_is_forgotten`.
+On real nodes, `drains::a_target_is_drained_though_its_source_died_in_the_move_and_is_back_at_another_address`, which also shows that the drain ends once any node is started at the old address.

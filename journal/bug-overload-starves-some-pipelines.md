@@ -26,7 +26,9 @@ Every run is below. Each had two cores of a machine on which other tests and bui
 
 The stalls of `tessel-tenth-half` were then traced to [a sharer that moved to a door's node](bug-a-sharer-beside-a-door-swamped-its-node.md). It had 78 in the run before that fix, and none in the one run after.
 
-**Still open.** `rebalance-quarter` gave up living nodes in its one run with that fix, and had 25 stalls. It has not been run since [the storm of probes](bug-a-storm-of-probes-feeds-itself.md) was cured.
+**Still open.** `rebalance-quarter` gave up living nodes in its one run with that fix, and had 25 stalls. At `21df2413`, with [the storm of probes](bug-a-storm-of-probes-feeds-itself.md) cured,
+`tessel-tenth-half` passed, and `rebalance-quarter` was cut off after 500 s with no verdict.
+In two shorter runs of its load, on cores that builds shared, nodes logged [28 and 2 losses of living peers](bug-a-starved-node-reports-a-loss-late.md). Those were not traced.
 
 **Tests.** The unit tests of the three files show each rule. The stalls that are left need hundreds of real daemons that are short of CPU, and come by chance, so only the campaigns show them.
 

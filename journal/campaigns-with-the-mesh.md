@@ -19,6 +19,11 @@ Under overload, waits reach minutes. The harness offers its load regardless, and
 The full peak, once, on 32 cores at `8d023c7`: no violation, and all 11,486,220 writes saved. It took 31.1 cores, and writes that met a move waited 5.6 s at the median and **112 s** at
 the 99th percentile. With countdowns, the same workload lost streams. So overload now delays, and the peak still does not fit.
 
+## Later runs
+
+At `21df2413` these passed: both of `cuts/`, `calm/brief-faults`, `overload/starved-nodes` and `overload/tessel-tenth-half`.
+`overload/rebalance-quarter` was cut off by a timeout after 500 s, and has no verdict.
+
 ## One dead end stalls a shared pipe
 
 A holder saves nothing while it has no reader on its node. When its last one moves away, it changes places with a standby. But `may_swap` refused while any end's node is suspected, so that

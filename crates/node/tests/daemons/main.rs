@@ -4,6 +4,7 @@ mod cluster;
 mod control;
 mod crowds;
 mod doors;
+mod drains;
 mod heap;
 mod links;
 mod overload;

@@ -1,5 +1,6 @@
 //! The programs that the tests run: a puppet that makes any call, and others that load it.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -7,9 +8,14 @@ use driftline_core::{CallError, CallId, Descriptor, NodeId, Reply, Request};
 use driftline_node::program::{Context, Launch, Program, Programs};
 use serde::{Deserialize, Serialize};
 
+use crate::cluster::eventually;
+
 const STREAM: Descriptor = Descriptor(0);
 const SLUGGARD_BYTES: usize = 64 << 10;
 const PERIOD: usize = 251;
+
+/// A `Role::Latecomer` sets this when it is restored, and holds its node up until it is cleared.
+pub static IS_ARRIVING: AtomicBool = AtomicBool::new(false);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Role {
@@ -31,6 +37,8 @@ pub enum Role {
     Hang,
     /// Has a state of 64 KiB, which takes 10 ms to restore.
     Sluggard,
+    /// See `IS_ARRIVING`.
+    Latecomer,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +75,10 @@ pub fn all() -> Programs {
         if state.len() >= SLUGGARD_BYTES {
             std::thread::sleep(Duration::from_millis(10));
         }
+        if let Ok(Actor { role: Role::Latecomer, .. }) = postcard::from_bytes(&state) {
+            IS_ARRIVING.store(true, Ordering::SeqCst);
+            eventually("leave to arrive", || (!IS_ARRIVING.load(Ordering::SeqCst)).then_some(()));
+        }
         make(state)
     };
     let mut programs = Programs::default();
@@ -96,7 +108,7 @@ impl Actor {
         match self.role {
             Role::Source { .. } if self.finishing => self.end(cx, Ok(self.carried)),
             Role::Source { size } => write(cx, pattern(self.carried, size)),
-            Role::Puppet | Role::Sluggard | Role::Sink { stalled: true } => {}
+            Role::Puppet | Role::Sluggard | Role::Latecomer | Role::Sink { stalled: true } => {}
             Role::Hang => std::thread::sleep(Duration::MAX),
             Role::Hog | Role::Glutton => {
                 let millis = if matches!(self.role, Role::Hog) { 5 } else { 200 };

@@ -226,6 +226,36 @@ fn loses_in_time_while_busy(machines: usize, traffic: Traffic) -> bool {
     has_lost(&m, 0, 1)
 }
 
+/// An open defect, asserted to fail: it takes the other nodes to be short of a core too.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn the_only_node_that_is_short_of_a_core_loses_the_dead_in_time() {
+    let mut m = cluster(12);
+    link(&mut m, 0, 1);
+    m.strike(Fault::Slow(0, Impairment { delay: 200 * MS, ..Impairment::default() }));
+    run_busy(&mut m, &[0], 8);
+    m.strike(Fault::PowerLoss(1));
+    run_busy(&mut m, &[0], 5);
+    assert!(has_lost(&m, 0, 1), "the loss came late");
+}
+
+/// An open defect, asserted to fail: a node whose main loop lags asks for 2 s, however old the silence is.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn an_overloaded_node_that_begins_to_watch_a_dead_one_loses_it_in_time() {
+    let is_in_time = |seed| {
+        let mut m = Meshes::new(&Setup { seed, ..Setup::plain(8) }, Trace::default());
+        run(&mut m, 3 * SECOND);
+        m.strike(Fault::Starve(0, 500 * MS));
+        m.strike(Fault::PowerLoss(1));
+        run(&mut m, 3_500 * MS);
+        m.watch(0, 1).unwrap();
+        run(&mut m, 1_500 * MS);
+        has_lost(&m, 0, 1)
+    };
+    assert!((0..20).all(is_in_time), "the loss came late");
+}
+
 #[test]
 fn witnesses_that_are_short_of_a_core_put_off_no_loss_on_other_machines() {
     let mut m = cluster(25);
