@@ -18,6 +18,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 
 ## Partly fixed
 
+- [A brief pause started an endless storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md)
 - [A clean end hid the bytes of a read that was cut off](bug-a-clean-end-hid-a-refused-reads-bytes.md)
 - [A Python text file, and `readlines`, forgot what they had taken when a read failed](bug-a-python-file-forgot-what-it-had-read.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)

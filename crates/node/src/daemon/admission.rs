@@ -23,12 +23,16 @@ const WRITES_PER_FREE_TURN: usize = 4;
 /// While links are behind, this many are let in each time that all of them have been served.
 const WRITES_PER_ROUND: usize = 32;
 const SOCKETS_PER_ROUND: usize = 32;
+/// Links that have work get so many times as long as a tick took before the next, and this at most.
+const TICK_REST: u32 = 2;
+const TICK_REST_MAX: Duration = Duration::from_millis(500);
 
 pub(super) struct Admission {
     strained_at: Option<Instant>,
     moves_at: Instant,
     input_at: [Instant; 2],
     writes_at: Instant,
+    rested_at: Instant,
 }
 
 /// Since when the oldest of each kind has waited.
@@ -54,11 +58,28 @@ pub(super) struct Allowance {
 
 impl Admission {
     pub fn new(now: Instant) -> Self {
-        Self { strained_at: None, moves_at: now, input_at: [now; 2], writes_at: now }
+        Self {
+            strained_at: None,
+            moves_at: now,
+            input_at: [now; 2],
+            writes_at: now,
+            rested_at: now,
+        }
     }
 
     pub fn note_strain(&mut self, now: Instant) {
         self.strained_at = Some(now);
+    }
+
+    pub fn note_tick(&mut self, began: Instant, ended: Instant) {
+        self.rested_at = ended + TICK_REST_MAX.min(TICK_REST * (ended - began));
+    }
+
+    /// A tick looks at every shared stream, so with thousands the next is due as soon as one ends. A turn
+    /// carries only a little of each link. With a tick in every turn, the answers that would end a
+    /// failover would wait behind ever more of the ticks' own questions.
+    pub fn may_tick(&self, now: Instant, has_link_work: bool) -> bool {
+        !has_link_work || now >= self.rested_at
     }
 
     pub fn has_been_calm_for(&self, now: Instant, span: Duration) -> bool {
@@ -127,5 +148,18 @@ mod tests {
         assert_eq!(allowed(20, 5, 0), (true, WRITES_PER_ROUND, false));
         assert_eq!(allowed(30, 5, 5), (false, 0, true));
         assert_eq!(allowed(40, 35, 5), (true, WRITES_PER_ROUND, false));
+    }
+
+    #[test]
+    fn long_ticks_leave_busy_links_most_of_the_time_and_are_put_off_for_nothing_else() {
+        let start = Instant::now();
+        let at = |millis| start + Duration::from_millis(millis);
+        let mut admission = Admission::new(start);
+        admission.note_tick(at(0), at(100));
+        assert!(admission.may_tick(at(100), false));
+        assert_eq!([299, 300].map(|now| admission.may_tick(at(now), true)), [false, true]);
+        // The node was paused in the middle of this one.
+        admission.note_tick(at(300), at(9_000));
+        assert!(admission.may_tick(at(9_500), true));
     }
 }

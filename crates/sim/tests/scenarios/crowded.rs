@@ -216,3 +216,27 @@ fn messages_that_wait_for_a_crowded_inbox_are_bounded_and_nothing_is_missed() {
     assert_eq!(writers_lost(&mut s, reader), 1_103);
     s.finish();
 }
+
+/// The paused reader's node stands for one that is still reading the questions of other standbys.
+#[test]
+fn a_standby_asks_after_a_reader_again_only_once_its_node_has_read_the_last_question() {
+    let mut s = Scenario::with(Setup { zones: vec![0, 1, 0], lossless: true, ..Setup::plain(3) });
+    let (writer, reader) = s.pipe(0, 0);
+    let far = s.share(reader, 2);
+    s.write(writer, 8).unwrap();
+    s.run(2 * SECOND);
+    assert_eq!(s.mirrors(), [1]);
+    // The standby would otherwise win at the first answer.
+    let outage = s.strike(Fault::ArbiterDown);
+    let [holder, busy] = [0, 2].map(|machine| s.strike(Fault::Pause(machine)));
+    s.run(1_200 * MS);
+    s.heal(busy);
+    s.run(20 * MS);
+    assert_eq!(s.delivered(frames("canvass")), 1, "questions piled up");
+    s.run(250 * MS);
+    assert!(s.delivered(frames("canvass")) > 1, "it has stopped asking");
+    s.heal(holder);
+    s.heal(outage);
+    assert_eq!(s.read(far, 8), Ok(8));
+    s.finish();
+}
