@@ -7,7 +7,8 @@ Status: fixed
 **Cause.** The check looked only at the certificate's name. The daemons find the mismatch when they set up TLS.
 
 **Fix.** The check sets TLS up as they do (`Credentials::check`), for nodes and for members of the arbiter.
+A tester of that fix found that a certificate from another authority still passed. That is refused too now, as is one that is revoked or expired.
 
-**Test.** The case with `ca.key` in `serving.rs`'s test of `config check`.
+**Test.** The cases with `ca.key` and `foreign/ca.pem` in `serving.rs`'s test of `config check`.
 
 **Cost.** None.

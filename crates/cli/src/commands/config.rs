@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{CommandFactory, FromArgMatches, Subcommand};
+use driftline_pki::Credentials;
 
 use super::Command;
 use crate::settings::{File, Section, gist};
@@ -49,9 +50,23 @@ fn check(section: &Section) -> Result<()> {
     let Cli { cluster, command, .. } = matches
         .and_then(|matches| Cli::from_arg_matches(&matches))
         .map_err(|error| anyhow!(gist(&error)))?;
-    match command {
-        Some(Command::Node(args)) => Ok(args.config(&cluster.dir())?.check()?),
-        Some(Command::Arbiter(args)) => Ok(args.config()?.check()?),
+    let credentials = match command {
+        Some(Command::Node(args)) => {
+            let config = args.config(&cluster.dir())?;
+            config.check()?;
+            config.credentials
+        }
+        Some(Command::Arbiter(args)) => {
+            let config = args.config()?;
+            config.check()?;
+            Credentials::load(&config.credentials)?
+        }
         _ => unreachable!("no other command has a section"),
-    }
+    };
+    // A daemon would start with it, and then be turned away by every other.
+    ensure!(
+        credentials.is_trusted()?,
+        "the certificate is from another authority than `cacert`, or is revoked or expired"
+    );
+    Ok(())
 }

@@ -106,6 +106,7 @@ fn flags_override_variables_which_override_the_file() {
 
     let sandbox = &service.sandbox;
     assert!(sandbox.ok("config check node.toml").contains("[node] is fine"));
+    sandbox.ok("certs --out foreign extra");
     for (right, wrong, said) in [
         ("zone", "zoen", "[node] zoen: there is no such key"),
         ("name = 'extra'", "", "--name"),
@@ -113,6 +114,7 @@ fn flags_override_variables_which_override_the_file() {
         ("32MiB", "1KiB", "too small"),
         ("extra.key", "missing.key", "missing.key"),
         ("extra.key", "ca.key", "KeyMismatch"),
+        ("cluster/pki/ca.pem", "foreign/ca.pem", "another authority"),
     ] {
         sandbox.write("wrong.toml", &service.settings.replace(right, wrong));
         sandbox.fails("config check wrong.toml", 1, &["wrong.toml", said]);
