@@ -13,4 +13,5 @@ To kill the program instead was rejected: a pipe does not show whether it waits 
 
 **Tests.** `serve::an_upload_that_is_cut_short_has_no_clean_end` and the one after it, in `crates/cli/tests/programs`.
 
-**Cost.** Each read of a worker's is a call to its node, and nothing is read ahead. With a debug build, `wrk` made 4,000 to 5,000 small requests a second before, and 4,300 to 4,400 after. With `--buffered-writes`, `serve` prints a line for each connection that is reset.
+**Cost.** Each read of a worker's is a call to its node, and nothing is read ahead. As on a FIFO, `FIONREAD` says 0, bash's `read -t 0` finds nothing, and `splice` from stdin fails; a tester of the fix found that all three had worked.
+ With a debug build, `wrk` made 4,000 to 5,000 small requests a second before, and 4,300 to 4,400 after. With `--buffered-writes`, `serve` prints a line for each connection that is reset.

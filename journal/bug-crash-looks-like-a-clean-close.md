@@ -49,6 +49,7 @@ It does so only if the tracer is a function, a method, or the frame's own: a too
 **Still open.** An exception that the program stores and lets go later drops its frames' streams at a place like any other, and so does one in a cycle. To keep the writer's frame and
 look how it ended would keep all its other objects alive too. A marker on that frame cannot tell a failure from a frame that some handled exception still refers to, and would lose
 good streams. To lose every dropped stream would break programs that rely on the drop. An exception in flight is not seen under a tool such as `line_profiler`, whose tracer only C can set.
+A tester also got clean ends under `pdb` on 3.13.0 after `breakpoint()`, which has not been traced and has no test, and in the very frame that starts `coverage`.
 Nor is it on Python 3.10, where tracing a frame keeps its variables alive and can undo another thread's assignment.
 `test_endings.py` has an expected failure for each.
 
