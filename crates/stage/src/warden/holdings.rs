@@ -24,8 +24,6 @@ use super::user::User;
 use crate::Paths;
 
 const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
-/// What CRIU makes of shared memory that had no file. It is no more than that while nobody has it open.
-const RESTORED_MEMORY: &str = "/memfd:";
 /// Descriptors that refer to nothing outside their processes.
 const SELF_CONTAINED: [&str; 5] =
     ["[eventfd]", "[eventpoll]", "[signalfd]", "[timerfd]", "[pidfd]"];
@@ -212,10 +210,6 @@ impl Rules<'_> {
             let why = "has a one-shot entry in an epoll, which has fired and could fire again after a \
                        move; it can move once it has armed or removed that";
             return Ok(Some(why.to_owned()));
-        } else if name == format!("{RESTORED_MEMORY} (deleted)") && !self.user.is_root() {
-            return Ok(Some(
-                "has a memfd without a name open, with which only root's programs move".into(),
-            ));
         } else if let Some(kind) = name.strip_prefix("anon_inode:") {
             let objection = || format!("uses {}, which cannot move", kind.trim_matches(['[', ']']));
             return Ok((!SELF_CONTAINED.contains(&kind)).then(objection));
@@ -316,7 +310,7 @@ impl Rules<'_> {
                 .filter(|_| path != "/dev/zero");
         }
         let name = path.to_string_lossy();
-        if self.user.is_root() || ["/dev/zero", RESTORED_MEMORY].contains(&&*name) && offset == 0 {
+        if self.user.is_root() || name == "/dev/zero" && offset == 0 {
             return None;
         }
         // Without root's rights, CRIU takes these for whole pieces of memory that no file has.
