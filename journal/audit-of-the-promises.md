@@ -53,7 +53,7 @@ The verdicts are those of the runs at `8d2ce46d`, and of the known issues at `c8
 | 40 | `run` gives a shell's bytes and status. | held | But see 21. |
 | 41 | A lost stage gives status 125. | held | |
 | 42 | A stage's stream acts as a pipe. | not checked | Its one stated exception, `cmp -s`, is left for static programs. |
-| 43 | A moved program keeps its state. | **broken** | The kernel's own count of its processor time, its start time and other records; a repeated event of a `signalfd`; an ignored signal that a move meets within microseconds. No recorder checks these. |
+| 43 | A moved program keeps its state. | **broken** | The kernel's own count of its processor time, its start time and other records; a repeated event of an `epoll`; an ignored signal that a move meets within microseconds. No recorder checks these. |
 | 44 | The jobserver's tokens. | not checked | |
 | 45 | `serve` serves each connection once. | held | The workers now outlive the death of the node of `serve`. They are [still replaced](bug-serve-dies-with-its-first-node.md), and their connections reset, if it is paused or cut off for over 4.4 s, or dies while the arbiter is down. |
 | 46 | A drained node can be switched off. | held | |

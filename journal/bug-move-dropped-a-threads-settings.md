@@ -15,16 +15,15 @@ that to every node's key. A standard stream that is a kernel pipe had its usual 
 A process's peak memory, its counts of faults, blocks and switches, and the inode numbers of its pipes and pairs of sockets started afresh. The preloaded library now shows them as they were, as it does
 [the processor time](bug-move-changed-kernel-state.md).
 
-An edge-triggered `epoll` reported once more each descriptor that was still ready, since CRIU adds every entry anew. The source now notes which of them have been reported, and the target takes those events
-away before the program runs (`warden/edges.rs`). An event that is lost would hang a program, so one that is in doubt is repeated.
-
 **Open.** Whatever asks the kernel itself sees those records start afresh, and a new start time. Nobody can set them, and every process has them, so refusing is no cure.
-The warden cannot tell whether a `signalfd`, another `epoll` or a file of `/proc` is ready for the program, so their events are repeated. If their `epoll` has other events to take away, a refused move repeats them too.
-An `epoll` that has an exclusive entry, or one whose descriptor is closed, repeats all its events: such an entry cannot be given its event back once that has been taken.
+
+An edge-triggered `epoll` reports once more each descriptor that is still ready, since CRIU adds every entry anew. A fix was tried and undone: both wardens took all the events, and had the program arm again those
+that it had yet to get. A tester showed on real nodes that this lost the event of a `signalfd`, whose readiness depends on who asks, and so hung the program. It also made a move with 8,000 entries up to six times
+as slow. A repeated event does a correct program no harm.
 
 **Test.** In `state::`: `what_each_thread_has_asked_of_the_kernel_for_itself_is_kept`, `keys_and_seals_keep_a_program_where_it_is`, `a_priority_that_an_administrator_has_raised_is_kept`,
 `a_standard_stream_keeps_the_size_that_it_was_given`, `the_kernels_other_records_of_a_process_are_kept_too`, `faults_switches_and_peaks_of_children_go_on_too_and_are_counted_once`,
-`an_edge_triggered_epoll_reports_each_event_once` and `nor_does_it_lose_one_to_a_move_that_is_refused`.
-Expected to fail: `the_start_time_that_the_kernel_itself_reports_is_kept_too` and `nor_does_it_repeat_the_event_of_a_signalfd`.
+`nor_does_it_lose_one_to_a_move_that_is_refused` and `nor_that_of_a_signalfd_in_an_epoll_that_a_child_has_inherited`.
+Expected to fail: `the_start_time_that_the_kernel_itself_reports_is_kept_too` and `an_edge_triggered_epoll_reports_each_event_once`.
 
-**Cost.** Those refusals, and about a dozen more calls by each thread in a move. A process makes up to one more for each entry of an edge-triggered `epoll`. The stage's state has new fields. The inode numbers that `fstat` shows for pipes that have moved are not those in `/proc`. After a move, `mlockall` locks new pages at their first use, and not before.
+**Cost.** Those refusals, and about a dozen more calls by each thread in a move. The stage's state has new fields. The inode numbers that `fstat` shows for pipes that have moved are not those in `/proc`. After a move, `mlockall` locks new pages at their first use, and not before.

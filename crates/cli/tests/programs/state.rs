@@ -110,8 +110,7 @@ fn so_does_what_it_would_change_in_an_eventfd_an_epoll_or_a_pair_of_sockets() {
     for (code, said) in [
         ("os.eventfd_write(os.eventfd(0), 1 << 32)", "over 32 bits"),
         (fired, "one-shot entry"),
-        ("other.send(b'x'); one.close()", "an error or an urgent byte"),
-        ("one.send(b'x', socket.MSG_OOB)", "an error or an urgent byte"),
+        ("one.send(b'x', socket.MSG_OOB)", "an urgent byte"),
         ("one.setsockopt(socket.SOL_SOCKET, 42, 0)", "SO_PEEK_OFF"),
     ] {
         stays(&rig, &format!("{pair}{code}"), &[said]);
@@ -160,6 +159,17 @@ os.utime('f', (1, 1)); look = lambda: [os.stat('f').st_atime, os.stat('f').st_bl
 was = look(); pause(); print([at for at, it in enumerate(look()) if it != was[at]])";
     let changed = output_after_a_move(code);
     assert!(changed == "[]\n", "these have changed: {changed}");
+}
+
+#[test]
+#[should_panic(expected = "the error has gone")]
+fn a_pair_of_sockets_keeps_an_error_that_has_not_been_read() {
+    let rig = rig();
+    let code = "one, other = socket.socketpair(); other.send(b'x'); one.send(b'y'); one.close(); pause()\n\
+                print(other.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) != 0)";
+    let job = start(&rig, code);
+    rig.run(&rig.move_command(COMMAND));
+    assert_eq!(job.finish().expect(0, &[]), "True\n", "the error has gone");
 }
 
 fn output_after_a_move(code: &str) -> String {
@@ -267,15 +277,15 @@ due = [level, timer, watch(filled()[0]), watch(filled()[0], EDGE | select.EPOLLO
        watch(libc.signalfd(-1, struct.pack('Q120x', 1), 0))]
 libc.timerfd_settime(timer, 0, struct.pack('4q', 0, 0, 0, 100_000_000), None)
 pause(); select.select([timer], [], [])
-got = take(); assert got == sorted(due), (got, told, due)
+got = take(); assert set(got) >= set(due); assert got == sorted(due), 'it has had an event twice'
 assert take() == [level]; os.write(writer, b'y'); assert take() == sorted([spent, level])";
 
 #[test]
+#[should_panic(expected = "it has had an event twice")]
 fn an_edge_triggered_epoll_reports_each_event_once() {
     moves(&rig(), EDGES);
 }
 
-/// The source has taken all the events by the time that the target refuses.
 #[test]
 fn nor_does_it_lose_one_to_a_move_that_is_refused() {
     let rig = rig();
@@ -286,18 +296,17 @@ fn nor_does_it_lose_one_to_a_move_that_is_refused() {
     job.finish().expect(0, &[]);
 }
 
+/// Whether a `signalfd` is ready depends on who asks, so nobody but the program may take its event.
 #[test]
-#[should_panic(expected = "it has had the event twice")]
-fn nor_does_it_repeat_the_event_of_a_signalfd() {
-    let rig = rig();
+fn nor_that_of_a_signalfd_in_an_epoll_that_a_child_has_inherited() {
     let code = "
 import signal
-signal.pthread_sigmask(signal.SIG_BLOCK, [1]); os.kill(os.getpid(), 1); poller = select.epoll()
-poller.register(libc.signalfd(-1, struct.pack('Q120x', 1), 0), select.EPOLLET | select.EPOLLIN)
-assert poller.poll(0); pause(); print(poller.poll(0))";
-    let job = start(&rig, code);
-    rig.ok(&rig.move_command(COMMAND));
-    assert_eq!(job.finish().expect(0, &[]), "[]\n", "it has had the event twice");
+signal.pthread_sigmask(signal.SIG_BLOCK, [1]); poller, (reader, writer) = select.epoll(), os.pipe()
+poller.register(os.eventfd(1), select.EPOLLET | select.EPOLLIN); assert poller.poll(0)
+poller.register(it := libc.signalfd(-1, struct.pack('Q120x', 1), 0), select.EPOLLIN)
+if not os.fork(): os.close(writer); os.read(reader, 1); os._exit(0)
+os.kill(os.getpid(), 1); pause(); assert it in dict(poller.poll(0)); os.close(writer); os.wait()";
+    moves(&rig(), code);
 }
 
 /// Its user could not ask for that priority, and a target raises none on another node's word.

@@ -94,7 +94,6 @@ impl Warden {
             library.write_notes(&self.past.notes())?;
         }
         tree.settings.restore(&mut self.threads, &tree.guards)?;
-        tree.edges.restore(&mut self.threads, &tree.guards)?;
         tree.guards.clone().remove(&mut self.threads)?;
         self.cell.set_last_pid(tree.last_pid);
         self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, group, exited: false });

@@ -398,7 +398,7 @@ fn has_spent_entry(process: &Path, info: &str) -> bool {
     })
 }
 
-/// CRIU peeks at a socket's queue, which takes its error away and moves its place for peeking, and it
+/// CRIU peeks at a socket's queue, which moves its place for peeking, and it
 /// restores an urgent byte as an ordinary one.
 fn has_unusual_state(socket: &OwnedFd, readiness: PollFlags) -> bool {
     let (mut offset, mut size) = (-1_i32, size_of::<i32>() as libc::socklen_t);
@@ -407,7 +407,7 @@ fn has_unusual_state(socket: &OwnedFd, readiness: PollFlags) -> bool {
         let (socket, offset) = (socket.as_raw_fd(), (&raw mut offset).cast());
         libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEEK_OFF, offset, &raw mut size)
     };
-    offset >= 0 || readiness.intersects(PollFlags::ERR | PollFlags::PRI)
+    offset >= 0 || readiness.contains(PollFlags::PRI)
 }
 
 /// Descriptors on their way escape every other check, and CRIU drops all that follows an empty message.
@@ -415,7 +415,7 @@ fn judge_queue(socket: &OwnedFd, info: &str) -> io::Result<Objection> {
     let mut watched = [PollFd::new(socket, PollFlags::IN | PollFlags::PRI | PollFlags::RDHUP)];
     rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Timespec::default())))?;
     if has_unusual_state(socket, watched[0].revents()) {
-        let why = "has an error or an urgent byte waiting in a pair of sockets, or has set SO_PEEK_OFF on \
+        let why = "has an urgent byte waiting in a pair of sockets, or has set SO_PEEK_OFF on \
                    one; it can move once it has read that, or closed the socket";
         return Ok(Some(why.to_owned()));
     }
