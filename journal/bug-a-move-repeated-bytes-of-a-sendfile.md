@@ -1,6 +1,6 @@
 # A move repeated bytes of a `sendfile`
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** A program that copied a file to its output with `sendfile`, from a pool of threads or with counts of several sizes, delivered 64 KiB twice for each move, with status 0.
 After 33 such moves its stage was killed. Found by a tester of the clients, on real nodes.
@@ -11,6 +11,9 @@ That part was delivered all the same, and only a next call by the same thread, a
 **Fix.** The node tells the warden how many bytes it has kept. The thread makes its call again for just those, and the program gets the sum (`Rest::Copy` in `warden/calls.rs`).
 Such a call returns at once if a signal waits, so handlers are blocked for it in that case.
 
-**Test.** `moves::a_sendfile_is_told_of_every_byte_that_it_has_sent`.
+**Open.** All of that thread's handlers then stay blocked until the part is saved, which a stalled reader puts off. A tester found that of the fix. A tracer can change the mask only by stopping the thread,
+which ends the call. The fix stays, as repeated bytes are the worse bug.
 
-**Cost.** The handler of a signal that came during the move runs only once that part is saved, which a stalled reader puts off. The stage's state has a new case.
+**Test.** `moves::a_sendfile_is_told_of_every_byte_that_it_has_sent`. Expected to fail: `signals::a_moved_sendfile_lets_handlers_run_while_its_reader_stalls`.
+
+**Cost.** Those late handlers. The stage's state has a new case.

@@ -18,6 +18,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 
 ## Partly fixed
 
+- [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
 - [A brief pause started an endless storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md)
 - [A clean end hid the bytes of a read that was cut off](bug-a-clean-end-hid-a-refused-reads-bytes.md)
 - [A Python text file, and `readlines`, forgot what they had taken when a read failed](bug-a-python-file-forgot-what-it-had-read.md)
@@ -100,7 +101,6 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A move let a user steer a process of root's](bug-a-move-let-a-user-steer-a-root-process.md)
 - [A move put off the refusal of a connection](bug-a-move-put-off-a-refusal.md)
 - [A move put off the error of a write that could not cross](bug-a-move-put-off-the-error-of-a-stuck-write.md)
-- [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
 - [A move took a stream to a node that was about to lose one of its ends](bug-a-move-takes-a-stream-out-of-reach.md)
 - [A move waited for as long as a stream of its process waited for a verdict](bug-a-move-waited-for-a-verdict.md)
 - [A reader that moved while it waited at a standby forgot its holder](bug-a-moved-reader-forgets-its-holder.md)

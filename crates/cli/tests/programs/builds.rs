@@ -169,3 +169,16 @@ fn make_deletes_the_half_made_target_of_a_recipe_that_is_killed_or_lost() {
     make("exit 125").finish().expect(2, &["Error 125"]);
     assert!(rig.path().join("result").exists());
 }
+
+#[test]
+fn so_it_does_if_the_node_of_the_recipes_caller_dies() {
+    let rig = Rig::new();
+    rig.write("Makefile", "result:\n\t@while :; do echo line >>$@; sleep 0.05; done");
+    let job = bash(&rig, "DRIFTLINE_SOCKET=cluster/sockets/n0.clients make SHELL=driftline");
+    eventually("the recipe runs", || rig.path().join("result").exists());
+    assert_ne!(rig.stage("while")["node"], "n0");
+    rig.signal_node("n0", Signal::KILL);
+    job.finish().expect(2, &["Deleting file"]);
+    rig.await_idle();
+    assert!(!rig.path().join("result").exists());
+}

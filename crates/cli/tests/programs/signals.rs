@@ -697,3 +697,36 @@ int main(void) {
     let switches: u32 = job.finish().expect(0, &[]).parse().unwrap();
     assert!(switches < 1000, "the working thread stops at its calls");
 }
+
+/// One signal comes during the dump, and the other while the call still waits for its reader.
+#[test]
+#[should_panic(expected = "the handlers are blocked")]
+fn a_moved_sendfile_lets_handlers_run_while_its_reader_stalls() {
+    const SENDER: &str = r#"
+#include <sys/sendfile.h>
+static void handles(int signal) { if (signal == SIGUSR2) creat("handled", 0600); }
+int main(void) {
+    signal(SIGUSR1, handles), signal(SIGUSR2, handles);
+    FILE *file = fopen("pid", "w");
+    fprintf(file, "%d", getpid()), fclose(file);
+    for (int numbers = open("numbers", O_RDONLY); sendfile(1, numbers, 0, 1 << 30) > 0;) {}
+}
+"#;
+    let rig = around_criu("[ $1 = dump ] && kill -USR1 $(<pid); exec criu \"$@\"");
+    compile(&rig, "sender", SENDER);
+    rig.write("numbers", &super::numbers(2_000_000));
+    let job = rig.start("", "exec ./sender");
+    rig.await_blocked("./sender", libc::SYS_sendfile);
+    let is_handled = (0..3).all(|_| {
+        std::fs::remove_file(rig.path().join("handled")).ok();
+        rig.ok(&rig.move_command("exec"));
+        rig.await_blocked("./sender", libc::SYS_sendfile);
+        job.signal(rustix::process::Signal::USR2);
+        (0..30).any(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+            rig.path().join("handled").exists()
+        })
+    });
+    job.finish().expect(0, &[]);
+    assert!(is_handled, "the handlers are blocked");
+}

@@ -4,9 +4,10 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::{env, process};
+use std::{env, process, thread};
 
 use anyhow::{Error, Result};
+use driftline_mesh::DEADLINE;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use signal_hook::consts::{SIGKILL, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU};
 
@@ -40,7 +41,11 @@ impl Args {
         let status = self.run_command(cluster);
         // Make deletes a half-made target only if the recipe's shell has died of a signal.
         match status {
-            Ok(None) => die_of(SIGKILL),
+            Ok(None) => {
+                // The recipe may live on until its node has heard of the loss, and make its target again.
+                thread::sleep(DEADLINE);
+                die_of(SIGKILL);
+            }
             Ok(Some(status)) => driftline_stage::fatal_signal(status).into_iter().for_each(die_of),
             Err(_) => {}
         }
