@@ -277,7 +277,8 @@ due = [level, timer, watch(filled()[0]), watch(filled()[0], EDGE | select.EPOLLO
        watch(libc.signalfd(-1, struct.pack('Q120x', 1), 0))]
 libc.timerfd_settime(timer, 0, struct.pack('4q', 0, 0, 0, 100_000_000), None)
 pause(); select.select([timer], [], [])
-got = take(); assert set(got) >= set(due); assert got == sorted(due), 'it has had an event twice'
+got = take(); assert set(got) >= set(due), got
+assert got == sorted(due), 'it has had an event twice'
 assert take() == [level]; os.write(writer, b'y'); assert take() == sorted([spent, level])";
 
 #[test]

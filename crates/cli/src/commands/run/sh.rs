@@ -4,10 +4,10 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
+use std::time::Duration;
 use std::{env, process, thread};
 
 use anyhow::{Error, Result};
-use driftline_mesh::DEADLINE;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use signal_hook::consts::{SIGKILL, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU};
 
@@ -18,6 +18,8 @@ use crate::options::WhichCluster;
 
 /// Set for a command that `sh` has sent to a node, and so for all that it starts.
 const INSIDE_VARIABLE: &str = "DRIFTLINE_IN_RECIPE";
+/// The guarantees allow a node this long to learn that a peer is lost.
+const LOSS_KNOWN_WITHIN: Duration = Duration::from_secs(5);
 
 /// Be make's SHELL: run each recipe on some node, where it can move
 ///
@@ -43,7 +45,7 @@ impl Args {
         match status {
             Ok(None) => {
                 // The recipe may live on until its node has heard of the loss, and make its target again.
-                thread::sleep(DEADLINE);
+                thread::sleep(LOSS_KNOWN_WITHIN);
                 die_of(SIGKILL);
             }
             Ok(Some(status)) => driftline_stage::fatal_signal(status).into_iter().for_each(die_of),
