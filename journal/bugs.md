@@ -26,6 +26,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
 - [A sharer that moved during a long cut lost its saved bytes](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md)
+- [A `run` that waits after a drain heeds neither signals nor losses](bug-a-waiting-run-heeds-nothing.md)
 - [The winner of an election dies with the only copy](bug-a-winner-dies-with-the-only-copy.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
@@ -83,6 +84,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A frozen process counted as a late error](bug-a-frozen-process-counted-as-a-late-error.md)
 - [A full machine gave living nodes up](bug-a-full-machine-gave-living-nodes-up.md)
 - [A full quota held back the end that could empty it](bug-a-full-quota-held-back-the-end-that-could-empty-it.md)
+- [A full stderr kept `run` from coming back after a drain](bug-a-full-stderr-stranded-run.md)
 - [A holder with no verdict left its saved bytes to a standby that was dead](bug-a-holder-leaves-its-bytes-to-a-dead-standby.md)
 - [A holder outbid the node that its reader was moving to](bug-a-holder-outbids-the-target-of-its-reader.md)
 - [A holder that was back made a salvage of a living stream](bug-a-holder-that-is-back-salvages-a-living-stream.md)
@@ -207,6 +209,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A question that the arbiter has forgotten costs a shared stream its saved bytes](bug-forgotten-question-loses-saved-bytes.md)
 - [A sharer that was given up missed the bytes that the last other sharer left](bug-given-up-sharer-misses-the-last-bytes.md)
 - [A holder waited for the arbiter, though its standby had heard the verdict](bug-holder-waits-though-its-standby-has-lost.md)
+- [`driftline kill` missed a process that moved](bug-kill-missed-a-moving-process.md)
 - [A library program ran its error handlers while its copy might be running](bug-library-program-acts-in-two-places.md)
 - [The libraries tore some writes, and cut others short](bug-library-writes-torn-or-cut-short.md)
 - [A socket that lingers aborted a node on kernels before Linux 6.16](bug-lingering-socket-aborted-a-node.md)
@@ -246,6 +249,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Renewing certificates silenced heartbeats](bug-renewed-certificates-silenced-heartbeats.md)
 - [A restarted node was taken for dead for good](bug-restarted-node-taken-for-dead.md)
 - [`run` changed the meaning of a line](bug-run-changes-the-meaning-of-a-line.md)
+- [`run` gave up a stand-in whose name had lapsed](bug-run-gave-up-a-stand-in-whose-name-had-lapsed.md)
 - [The side that could not serve won the election](bug-side-that-cannot-serve-wins.md)
 - [A `SIGCONT` made a moving program act twice, and gave its user root's file](bug-sigcont-woke-a-moving-program.md)
 - [A signal that comes as a Python read returns loses its bytes](bug-signal-as-a-read-returns-loses-its-bytes.md)
@@ -258,6 +262,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Five tests failed with no defect behind them](bug-tests-failed-by-chance.md)
 - [The arbiter's tests of partitions failed on a crowded machine](bug-tests-in-namespaces-were-starved.md)
 - [The audit took a mailbox's slow poll for a late error](bug-the-audit-took-a-slow-poll-for-a-late-error.md)
+- [The stand-in of `run` was put beside a writer](bug-the-stand-in-was-put-beside-a-writer.md)
 - [A program on tokio that awaited a call outside its `select!` stood still for 10 s in a move](bug-tokio-call-deadlocks-with-a-move.md)
 - [Two tombstones led to each other, and stayed for ever](bug-tombstones-that-lead-to-each-other.md)
 - [A child that asked to be traced aborted its node](bug-traced-child-aborted-the-node.md)

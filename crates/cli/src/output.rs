@@ -2,6 +2,10 @@
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
+use std::sync::OnceLock;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
@@ -12,6 +16,10 @@ use crate::options::{Format, Listing};
 
 const ROWS_ON_A_TERMINAL: usize = 100;
 const NAMES_SHOWN: usize = 8;
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// See `queue_notes`. The sender beside a text is dropped once that has been written.
+static NOTES: OnceLock<Sender<(String, Option<Sender<()>>)>> = OnceLock::new();
 
 /// One object of a listing.
 pub trait Row: Serialize {
@@ -73,8 +81,33 @@ pub fn line_if_read(text: impl Display) -> Result<bool> {
 }
 
 pub fn note(text: impl Display) {
-    // In one write, so that commands which share a stderr do not tear each other's lines.
-    let _ = io::stderr().write_all(format!("{text}\n").as_bytes());
+    let line = format!("{text}\n");
+    match NOTES.get() {
+        Some(queue) => drop(queue.send((line, None))),
+        None => write_note(&line),
+    }
+}
+
+/// From now on a thread of their own writes notes, warnings and errors, so that a full stderr holds
+/// nobody else up. The command must `await_notes` before it exits.
+pub fn queue_notes() {
+    let (queue, notes) = mpsc::channel();
+    if NOTES.set(queue).is_ok() {
+        thread::spawn(move || notes.into_iter().for_each(|(line, _written)| write_note(&line)));
+    }
+}
+
+/// Until all that are queued have been written, or stderr is slow and `gives_up` says so.
+pub fn await_notes(gives_up: impl Fn() -> bool) {
+    let Some(queue) = NOTES.get() else { return };
+    let (written, wait) = mpsc::channel();
+    queue.send((String::new(), Some(written))).ok();
+    while wait.recv_timeout(ASK_EVERY) == Err(RecvTimeoutError::Timeout) && !gives_up() {}
+}
+
+/// In one write, so that commands which share a stderr do not tear each other's lines.
+fn write_note(line: &str) {
+    let _ = io::stderr().write_all(line.as_bytes());
 }
 
 pub fn warning(text: impl Display) {

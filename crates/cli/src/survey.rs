@@ -2,13 +2,13 @@
 
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use driftline_cluster::{Asked, ClusterDir, Member};
 use driftline_core::Duty;
 use driftline_node::Identity;
-use driftline_node::control::{ProcessInfo, Request, Response};
+use driftline_node::control::{ClientError, ProcessInfo, Refusal, Request, Response};
 
 use crate::output;
 use crate::shown_id::ShownId;
@@ -84,6 +84,27 @@ pub fn find(dir: &ClusterDir, id: &str) -> Result<Located> {
         many => {
             bail!("`{id}` could be any of {many} processes; give the id as `driftline ps` shows it")
         }
+    }
+}
+
+/// Kills the one process that answers to `id`, and follows it if it moves meanwhile.
+pub fn kill(dir: &ClusterDir, id: &str, timeout: Duration) -> Result<()> {
+    // One look misses a process whose new node was asked before the move, and its old node after.
+    let look = |id: &str| find(dir, id).or_else(|_| find(dir, id));
+    let (began, Located { mut node, process }) = (Instant::now(), look(id)?);
+    loop {
+        let went_to = match dir.client(&node)?.call(Request::Kill(process.id), timeout) {
+            Err(ClientError::Refused(Refusal::NoSuchProcess { went_to, .. }))
+                if began.elapsed() < timeout =>
+            {
+                went_to
+            }
+            answer => return Ok(answer.map(drop)?),
+        };
+        node = match roster(dir, &node)?.into_iter().find(|it| Some(it.id) == went_to) {
+            Some(target) => target.name,
+            None => look(&ShownId(process.id.0).to_string())?.node,
+        };
     }
 }
 

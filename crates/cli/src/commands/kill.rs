@@ -9,8 +9,7 @@ use driftline_node::control::{Request, Response};
 
 use super::r#move::TIMEOUT;
 use crate::maintenance::POLL;
-use crate::output;
-use crate::survey::{self, Located, find};
+use crate::{output, survey};
 
 /// Kill a process, so that the other ends of its streams see a loss
 #[derive(clap::Args)]
@@ -32,9 +31,7 @@ impl Args {
         if let Some(node) = &self.from {
             return kill_from(dir, node);
         }
-        let Located { node, process } = find(dir, &self.id.unwrap_or_default())?;
-        dir.client(&node)?.call(Request::Kill(process.id), TIMEOUT)?;
-        Ok(())
+        survey::kill(dir, &self.id.unwrap_or_default(), TIMEOUT)
     }
 }
 

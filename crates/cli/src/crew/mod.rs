@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, Result};
-use driftline_client::{Endpoint, Framing, Listener, Node, Stream};
+use driftline_client::{Endpoint, Framing, Listener, Node, ProcessId, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
 use driftline_stage::{Input, Order, Plan, Report};
@@ -38,6 +38,13 @@ use crate::output;
 
 /// The signals by which a user ends a command.
 pub const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
+
+static WAS_TOLD_TO_END: AtomicBool = AtomicBool::new(false);
+
+/// Whether one of those has been caught.
+pub fn was_told_to_end() -> bool {
+    WAS_TOLD_TO_END.load(Ordering::SeqCst)
+}
 
 /// One of those came while this command had no node, so the members were killed and not told.
 #[derive(Debug, thiserror::Error)]
@@ -86,6 +93,7 @@ pub struct Crew {
 
 struct Member {
     title: String,
+    process: ProcessId,
     /// None once it has ended.
     line: Option<Arc<Portable>>,
     node: NodeId,
@@ -235,7 +243,7 @@ impl Crew {
     ) -> Result<()> {
         let (ours, theirs) = self.home.node.socket_pair(Framing::Messages)?;
         let give = [theirs.into()].into_iter().chain(streams).collect();
-        self.home.node.launch(
+        let process = self.home.node.launch(
             driftline_stage::KIND,
             title,
             &postcard::to_stdvec(plan)?,
@@ -246,6 +254,7 @@ impl Crew {
             (Arc::new(self.home.streams.add(ours)), self.members.len(), self.post.clone());
         let member = Member {
             title: title.into(),
+            process,
             line: Some(line.clone()),
             node,
             name: None,
@@ -294,7 +303,10 @@ impl Crew {
         let mut caught = Signals::new(signals.iter().filter(|&it| ignored >> (it - 1) & 1 == 0))?;
         let post = self.post.clone();
         thread::spawn(move || {
-            caught.forever().try_for_each(|it| post.send(Event::News(News::Signal(it))).ok())
+            for signal in caught.forever() {
+                WAS_TOLD_TO_END.fetch_or(ENDING.contains(&signal), Ordering::SeqCst);
+                post.send(Event::News(News::Signal(signal))).ok();
+            }
         });
         Ok(())
     }
@@ -315,8 +327,8 @@ impl Crew {
     /// As `next`, for a command that holds nothing but [`Portable`]s, and so can leave a drained node.
     pub fn next_through_drains(&mut self) -> Result<News> {
         loop {
-            let Self { home, events, backlog, .. } = self;
-            home.leave_if_drained(|| {
+            let Self { home, members, events, backlog, .. } = self;
+            home.leave_if_drained(members, || {
                 backlog.extend(events.try_iter());
                 backlog.iter().try_for_each(|event| match *event {
                     Event::News(News::Signal(signal)) if ENDING.contains(&signal) => {

@@ -14,8 +14,8 @@ use anyhow::{Context, ensure};
 use driftline_client::{
     Cause, Direction, Endpoint, Framing, Message, Node, ProcessId, Result, Stream,
 };
+use driftline_core::NodeId;
 use driftline_stage::stand_in;
-use rand::seq::IndexedRandom;
 
 use super::deputy::Unawaited;
 
@@ -47,7 +47,8 @@ struct Table {
 /// What it takes to fetch the streams from their stand-in.
 pub struct Receipt {
     pub stand_in: ProcessId,
-    name: String,
+    /// Of its listener.
+    pub name: String,
     keys: Vec<u64>,
 }
 
@@ -101,8 +102,7 @@ impl Streams {
     }
 
     /// Exits from `node`, unless this fails, and then nothing has changed.
-    pub fn hand_over(&self, node: &Node) -> anyhow::Result<Receipt> {
-        let target = *node.nodes()?[1..].choose(&mut rand::rng()).context("no node is open")?;
+    pub fn hand_over(&self, node: &Node, target: NodeId) -> anyhow::Result<Receipt> {
         let _no_writes = self.writing.write().unwrap_or_else(PoisonError::into_inner);
         let mut table = self.lock();
         let name = format!("stand-in {}", node.process());
@@ -113,7 +113,7 @@ impl Streams {
         }
         let count = postcard::to_stdvec(&(table.streams.len() as u64))?;
         let title = format!("stand-in for `driftline run` on {}", node.name());
-        let stand_in = node.launch(stand_in::KIND, &title, &count, give, target)?;
+        let stand_in = node.launch(stand_in::KIND, &title, &count, give, target.0)?;
         (table.handovers, table.is_away) = (table.handovers + 1, true);
         let keys = table.streams.keys().copied().collect();
         table.streams.values().for_each(|stream| stream.refuse_reads());
@@ -124,15 +124,8 @@ impl Streams {
         Ok(Receipt { stand_in, name, keys })
     }
 
-    pub fn fetch(&self, node: &Node, receipt: &Receipt) -> anyhow::Result<()> {
-        let stand_in = loop {
-            match node.connect_to(&receipt.name, None) {
-                Err(error) if matches!(error.cause(), Cause::Overloaded | Cause::BacklogFull) => {}
-                Err(error) if error.cause() == Cause::ArbiterUnavailable => {}
-                connected => break connected?,
-            }
-            thread::sleep(RETRY);
-        };
+    /// Over a connection to the stand-in.
+    pub fn fetch(&self, stand_in: Stream, receipt: &Receipt) -> anyhow::Result<()> {
         let mut passed = Vec::new();
         while passed.len() < receipt.keys.len() {
             passed.extend(stand_in.receive(1)?.context("it has ended too soon")?.passed);

@@ -1,16 +1,59 @@
 //! The node of `run` itself is drained in the middle of a pipeline.
 
-use rustix::process::Signal;
+use std::io::{Read, Write};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+use std::{fs, io, thread};
+
+use rustix::process::{Pid, Signal};
 use serde_json::Value;
 
 use super::{Job, MODES, Rig, numbers};
 use crate::sandbox::eventually;
 
 /// As on a machine that has only this node.
-fn start_on_n0(rig: &Rig, pipeline: &str) -> Job {
+fn run_on_n0(rig: &Rig, pipeline: &str) -> Command {
     let mut command = rig.command("run --verbose");
     let socket = driftline_local::socket_beside(&rig.path().join("cluster/sockets/n0"));
-    Job::start(command.arg(pipeline).env(driftline_local::SOCKET_VARIABLE, socket))
+    command.arg(pipeline).env(driftline_local::SOCKET_VARIABLE, socket);
+    command
+}
+
+fn start_on_n0(rig: &Rig, pipeline: &str) -> Job {
+    Job::start(&mut run_on_n0(rig, pipeline))
+}
+
+fn node_of(rig: &Rig, command: &str) -> String {
+    rig.stage(command)["node"].as_str().unwrap().to_owned()
+}
+
+fn await_no_stand_in(rig: &Rig) {
+    eventually("the streams are fetched", || {
+        !rig.list("ps").iter().any(|it| it["command"].to_string().contains("stand-in"))
+    });
+}
+
+/// In the rig's own network.
+fn nft(rules: &str) {
+    assert!(Command::new("nft").arg(rules).status().unwrap().success());
+}
+
+fn cut_from_arbiter(rig: &Rig, name: &str) {
+    let ip = |it: &Value| it["address"].as_str().unwrap().split(':').next().unwrap().to_owned();
+    let node = ip(rig.list("nodes").iter().find(|it| it["name"] == name).unwrap());
+    let arbiter = ip(&rig.json("status")["arbiter"][0]);
+    nft(&format!(
+        "add table ip cut; add chain ip cut out {{ type filter hook output priority 0; }}; \
+         add rule ip cut out ip saddr {node} ip daddr {arbiter} drop"
+    ));
+}
+
+/// It takes no more, however little.
+fn full_pipe() -> (io::PipeReader, io::PipeWriter, usize) {
+    let (reader, mut writer) = io::pipe().unwrap();
+    let size = rustix::pipe::fcntl_getpipe_size(&writer).unwrap();
+    writer.write_all(&vec![b'.'; size]).unwrap();
+    (reader, writer, size)
 }
 
 #[test]
@@ -19,7 +62,7 @@ fn run_changes_to_another_node_of_its_machine_with_its_pipes_full() {
         let rig = Rig::new();
         let (mut job, input) = (rig.start(flags, "cat -u | cat"), numbers(2_000_000));
         let (mut stdin, data) = (job.child.stdin.take().unwrap(), input.clone());
-        std::thread::spawn(move || std::io::Write::write_all(&mut stdin, data.as_bytes()));
+        thread::spawn(move || stdin.write_all(data.as_bytes()));
         rig.await_blocked("cat -u", libc::SYS_write);
         for round in 0..2 {
             let home = rig.stage("driftline")["node"].as_str().unwrap().to_owned();
@@ -30,7 +73,7 @@ fn run_changes_to_another_node_of_its_machine_with_its_pipes_full() {
         let ended = job.finish();
         assert!(ended.expect(0, &[]) == input[4..] && ended.stderr.is_empty(), "{}", ended.stderr);
     };
-    std::thread::scope(|scope| MODES.map(|flags| _ = scope.spawn(move || each(flags))));
+    thread::scope(|scope| MODES.map(|flags| _ = scope.spawn(move || each(flags))));
 }
 
 #[test]
@@ -93,9 +136,108 @@ fn no_line_of_a_sparse_output_is_lost_while_run_leaves_its_node() {
                 && !processes.iter().any(|it| it["command"].to_string().contains("stand-in"))
         });
     }
-    std::fs::write(rig.path().join("stop"), "").unwrap();
+    fs::write(rig.path().join("stop"), "").unwrap();
     for job in jobs {
         let output = job.finish().expect(0, &[]);
         assert!(output == numbers(output.lines().count()), "a line is missing");
     }
+}
+
+#[test]
+fn run_leaves_its_node_and_comes_back_though_nobody_reads_its_stderr() {
+    let rig = Rig::new();
+    let (mut reader, writer, size) = full_pipe();
+    let mut run =
+        run_on_n0(&rig, "head -n 1").stdin(Stdio::piped()).stderr(writer).spawn().unwrap();
+    rig.stage("head");
+    rig.ok("drain n0 --timeout 60s");
+    rig.stage("stand-in");
+    rig.ok("uncordon n0");
+    await_no_stand_in(&rig);
+    run.stdin = None;
+    // What it has to say outlasts the stages.
+    eventually("the stage ends", || rig.list("ps").is_empty());
+    let mut said = String::new();
+    reader.read_to_string(&mut said).unwrap();
+    assert!(said[size..].contains("started on"), "{}", &said[size..]);
+    assert!(run.wait().unwrap().success());
+}
+
+#[test]
+fn an_interrupt_ends_run_though_nobody_reads_its_stderr() {
+    let rig = Rig::new();
+    let (_reader, writer, _) = full_pipe();
+    let mut run = run_on_n0(&rig, "sleep 600").stdin(Stdio::null()).stderr(writer).spawn().unwrap();
+    rig.stage("sleep");
+    rig.ok("drain n0 --timeout 60s");
+    rustix::process::kill_process(Pid::from_child(&run), Signal::INT).unwrap();
+    eventually("it ends", || run.try_wait().unwrap().is_some());
+    assert_eq!(run.wait().unwrap().code(), Some(130));
+}
+
+/// Four stages leave one node free.
+#[test]
+fn saved_writes_outlive_their_writers_node_while_run_waits_for_its_own() {
+    const LAST: &str = "until [ -e go ]; do sleep 0.1; done; seq 100; touch saved; sleep 600";
+    let rig = Rig::new();
+    let job = start_on_n0(&rig, &format!("cat | cat | cat | {{ {LAST}; }}"));
+    job.await_said(&["started on"], 4);
+    for round in 0..5 {
+        if round > 0 {
+            rig.ok("uncordon n0");
+            await_no_stand_in(&rig);
+        }
+        rig.ok("drain n0 --timeout 60s");
+        let node = node_of(&rig, "stand-in");
+        let there = rig.list("ps").into_iter().filter(|it| it["node"] == *node);
+        assert_eq!(there.count(), 1, "the stand-in is beside a stage");
+    }
+    rig.write("go", "");
+    eventually("the writes return", || rig.path().join("saved").exists());
+    rig.signal_node(&node_of(&rig, "{ until"), Signal::KILL);
+    rig.ok("uncordon n0");
+    assert_eq!(job.finish().expect(125, &["stage 4", "was lost"]), numbers(100));
+}
+
+#[test]
+fn run_waits_for_a_stand_in_whose_name_has_lapsed() {
+    let rig = Rig::new();
+    let mut job = start_on_n0(&rig, "cat");
+    job.await_said(&["started on"], 1);
+    rig.ok("drain n0 --timeout 60s");
+    cut_from_arbiter(&rig, &node_of(&rig, "stand-in"));
+    eventually("its lease ends", || rig.list("nodes").iter().any(|it| it["state"] == "adrift"));
+    job.feed(b"one\n");
+    rig.ok("uncordon n0");
+    job.await_said(&["still trying"], 1);
+    // For longer than it waits when it finds no stage.
+    thread::sleep(Duration::from_secs(32));
+    nft("delete table ip cut");
+    assert_eq!(job.finish().expect(0, &[]), "one\n");
+}
+
+#[test]
+fn an_interrupt_ends_the_stages_while_run_waits_for_the_arbiter() {
+    let rig = Rig::new();
+    let job = start_on_n0(&rig, "sleep 600");
+    job.await_said(&["started on"], 1);
+    rig.ok("drain n0 --timeout 60s");
+    cut_from_arbiter(&rig, "n0");
+    rig.ok("uncordon n0");
+    job.await_said(&["still trying", "arbiter"], 1);
+    job.signal(Signal::INT);
+    job.finish().expect(130, &[]);
+}
+
+/// Expected to fail: the stand-in has the stage's line, and only a process could ask for it.
+#[test]
+#[should_panic(expected = "the loss is reported")]
+fn a_lost_stage_is_reported_while_run_waits_for_its_node() {
+    let rig = Rig::new();
+    let job = start_on_n0(&rig, "sleep 600");
+    job.await_said(&["started on"], 1);
+    rig.ok("drain n0 --timeout 60s");
+    rig.signal_node(&node_of(&rig, "sleep"), Signal::KILL);
+    thread::sleep(Duration::from_secs(6));
+    assert!(!job.said(&["was lost"]).is_empty(), "the loss is reported");
 }

@@ -1,8 +1,12 @@
 //! Moves of programs that are blocked, and moves that cannot be made.
 
-use std::fs;
 use std::io::Read;
 use std::os::unix::net::UnixListener;
+use std::time::Duration;
+use std::{fs, thread};
+
+use rustix::process::{Pid, Signal};
+use serde_json::Value;
 
 use super::{Job, MODES, Rig, as_nobody, numbers};
 use crate::sandbox::eventually;
@@ -306,4 +310,25 @@ int main(int count, char **arguments) {
         got.extend(job.finish().expect(0, &[]).bytes());
         assert!(got == all.as_bytes(), "{arguments}: {} bytes for {}", got.len(), all.len());
     }
+}
+
+/// Given a short id, `kill` waits for every node, so a paused one holds it between its look and its blow.
+#[test]
+fn kill_follows_a_stage_that_moves() {
+    let rig = Rig::new();
+    let job = rig.start("", "sleep 600");
+    job.await_said(&["started on"], 1);
+    let (id, all) = (rig.stage("sleep")["id"].as_str().unwrap().to_owned(), rig.list("ps"));
+    let is_empty = |node: &Value| all.iter().all(|it| it["node"] != node["name"]);
+    let empty: Vec<_> = rig.list("nodes").into_iter().rev().filter(is_empty).collect();
+    let paused = Pid::from_raw(empty[0]["pid"].as_i64().unwrap() as i32).unwrap();
+    rustix::process::kill_process(paused, Signal::STOP).unwrap();
+    let short = format!("{}-{}", &id[..7], id.split_once('-').unwrap().1);
+    let mut kill = rig.command(&format!("kill {short}")).spawn().unwrap();
+    thread::sleep(Duration::from_millis(500));
+    // On a busy machine the kill can come first.
+    rig.run(&format!("move {id} --to {}", empty[1]["name"].as_str().unwrap()));
+    rustix::process::kill_process(paused, Signal::CONT).unwrap();
+    assert!(kill.wait().unwrap().success());
+    job.finish().expect(125, &["was lost"]);
 }

@@ -1,0 +1,14 @@
+# The stand-in of `run` was put beside a writer
+
+Status: fixed
+
+**How it showed.** While `run` waited for its drained node, the node of its stage was killed. Only 69 of 189 saved lines were delivered, with status 125. Found by a tester of operations, on real nodes.
+
+**Cause.** The stand-in's node was drawn from all open ones. It is the only reader, so a crash of a node with both took the saved bytes too.
+
+**Fix.** It goes to a node without a stage, as `run` keeps its own free. If there is none, it avoids the last stage. The death of the stand-in's node still ends the pipeline, as that of `run`'s own does.
+Two stand-ins were considered and not built: the death of either would be a lost writer of the stages' input, and each would have to be reached before that input could end.
+
+**Test.** In `crates/cli/tests/programs`: `drains::saved_writes_outlive_their_writers_node_while_run_waits_for_its_own`.
+
+**Cost.** None.
