@@ -14,6 +14,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [Errors beside a wrong MTU are needless or late](bug-needless-errors-beside-a-wrong-mtu.md)
+- [`run` waits in silence on a node that reaches no other](bug-run-waits-in-silence-on-an-isolated-node.md)
 - [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
 
 ## Partly fixed

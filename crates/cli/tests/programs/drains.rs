@@ -241,3 +241,16 @@ fn a_lost_stage_is_reported_while_run_waits_for_its_node() {
     thread::sleep(Duration::from_secs(6));
     assert!(!job.said(&["was lost"]).is_empty(), "the loss is reported");
 }
+
+/// Expected to fail: the signal goes to the stage, whose write cannot be saved and cannot be taken back.
+#[test]
+#[should_panic(expected = "it heeds the signal")]
+fn a_signal_ends_run_on_a_node_that_reaches_no_other() {
+    let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 2"));
+    rig.signal_node("n1", Signal::KILL);
+    let mut job = start_on_n0(&rig, "echo one");
+    assert_eq!(job.read_line(), "one");
+    job.signal(Signal::TERM);
+    thread::sleep(Duration::from_secs(6));
+    assert!(job.child.try_wait().unwrap().is_some(), "it heeds the signal");
+}
