@@ -13,8 +13,8 @@ use signal_hook::consts::{SIGKILL, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU};
 
 use super::pipeline::{self, Pipeline, Stage, Stdin};
 use super::shell::Shell;
-use crate::crew;
 use crate::options::WhichCluster;
+use crate::{crew, output};
 
 /// Set for a command that `sh` has sent to a node, and so for all that it starts.
 const INSIDE_VARIABLE: &str = "DRIFTLINE_IN_RECIPE";
@@ -78,6 +78,7 @@ impl Args {
 
 /// Returns if the signal is one that kills nobody.
 fn die_of(signal: i32) {
+    output::await_notes(crew::was_told_to_end);
     if ![SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU].contains(&signal) {
         // A core of this command's would be taken for the recipe's.
         set_dumpable_behavior(DumpableBehavior::NotDumpable).ok();
