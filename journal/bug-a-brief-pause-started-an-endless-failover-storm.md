@@ -20,12 +20,15 @@ One run of each, with five nodes and three members on three cores that other wor
 | FIFOs, and the holder's fault | before | after |
 | --- | --- | --- |
 | 20,000, paused for 1.2 s | No call that began after 20 s returned. The idle nodes went from 19 to 144 MB in 40 s. | The slowest call took 1.4 s. The idle nodes stayed at 20 MB. |
+| 10,000, paused for 1.2 s, on much busier cores | | The slowest call took 3.2 s. The idle nodes stayed at 20 MB. |
 | 10,000, switched off | | The slowest call took 16.9 s, and all was calm after 20 s. |
 
 **Still open.** Every stream fails over by itself, with its own verdicts and its own new standby. So when thousands lose one holder, calls wait for well over 5 s, and are told nothing.
-An idle holder of 20,000 also spends about half a core on its ticks. The simulator charges nothing for work, so no test shows either.
+An idle holder of 20,000 also uses about half a core. On the much busier cores, the opening of 20,000 did not end in two runs, of 150 and 240 s. In the second the idle nodes grew to 60 and 110 MB with no fault,
+so needless failovers had probably begun; whether they would have ended is not known. The simulator charges nothing for work, so no test shows any of this.
 
 **Tests.** `crowded::a_standby_asks_after_a_reader_again_only_once_its_node_has_read_the_last_question`, and in `admission.rs`, `long_ticks_leave_busy_links_most_of_the_time_and_are_put_off_for_nothing_else`.
 
 **Cost.** A ping for each pair of nodes in each round of questions. Over a round trip of more than 200 ms a question is repeated less often. On a node whose links are busy, what a tick decides
 can come later by twice the length of a tick. No format changes.
+On two cores that builds shared, `overload/starved-nodes` passed without the fix and twice with it; the longest waits were 99 s, and 104 and 96 s. `calm/brief-faults` was cut off there after 330 s, with no verdict.
