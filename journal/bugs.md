@@ -11,6 +11,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
+- [A holder that wakes gives up the ends that wait at its standby](bug-a-waking-holder-gives-up-ends-that-wait-at-its-standby.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [Errors beside a wrong MTU are needless or late](bug-needless-errors-beside-a-wrong-mtu.md)

@@ -116,8 +116,8 @@ class Stream:
 
     def _order_among_readers(self):
         """A read that begins after another has returned gets later bytes."""
-        reads = [call for calls in self.reads.values() for call in calls if call.runs]
-        moments = [(it.began, 0, it) for it in reads] + [(it.ended, 1, it) for it in reads]
+        reads = [it for hold, calls in self.reads.items() for it in _with_starts(calls, hold.messages)]
+        moments = [(began, 0, it) for began, it in reads] + [(it.ended, 1, it) for _, it in reads]
         reached = {}
         for _, returned, call in sorted(moments, key=lambda moment: moment[:2]):
             for lane, number, first, _ in call.runs:
@@ -249,6 +249,18 @@ class Stream:
         carrier = next((it.hold for it in self.played.calls if is_it(it) and it.outcome == "OK"), None)
         takers = self.played.opposite(self.played.holds[carrier]) if carrier else ()
         return bool(takers) and not any(it.first("close") or it.first("abort") for it in takers)
+
+
+def _with_starts(reads, are_messages):
+    """One sharer's reads that got something. Those that take up a read which was cut off count from its start."""
+    since, left = None, 0
+    for call in reads:
+        if call.outcome == "CUT_OFF":
+            since, left = since if left > 0 else call.began, max(left, call.cells)
+        elif call.runs:
+            cells = left if are_messages else sum(run[3] for run in call.runs)
+            yield since if 0 < cells <= left else call.began, call
+            left -= cells
 
 
 def _covered(pieces):

@@ -198,11 +198,9 @@ impl Holder {
     pub(super) fn dismiss_stragglers(&mut self, cx: &mut Context) {
         self.follow_stragglers(cx);
         let is_dead = |seat: &Seat| is_on_dead_node(cx, seat);
-        // Only it can say whether its last grant arrived. One that has crashed would be awaited in vain.
-        let may_lack_grant =
-            |id, seat: &Seat| self.ledger.may_reclaim(id) && !cx.peers.has_crashed(seat.node);
-        let is_owed = |id, seat| self.ledger.owes(id) || may_lack_grant(id, seat);
-        let done = self.ledger.stragglers().filter(|&(id, it)| !is_owed(id, it) || is_dead(it));
+        // Only it can say whether its last grant arrived. Its node may seem to have crashed, and only be deaf.
+        let is_owed = |id| self.ledger.owes(id) || self.ledger.may_reclaim(id);
+        let done = self.ledger.stragglers().filter(|&(id, it)| !is_owed(id) || is_dead(it));
         for id in done.map(|(id, _)| id).collect::<Vec<_>>() {
             self.dismiss_straggler(cx, id);
         }

@@ -41,13 +41,14 @@ impl Ledger {
         self.borrower().is_some() || (is_clean && self.loans().next().is_some())
     }
 
-    pub(super) fn lend(&mut self, reader: ReferenceId, grant: &Grant) {
+    pub(super) fn lend(&mut self, reader: ReferenceId, grant: &Grant, place: u64) {
         let Some(reading) = self.seats.get_mut(reader).and_then(Seat::reading_mut) else { return };
         let copy = Grant { chunks: grant.chunks.clone(), ..Grant::default() };
-        let loan =
-            Loan { grant: copy, place: self.grants, brought_parcels: !grant.parcels.is_empty() };
+        let loan = Loan { grant: copy, place, brought_parcels: !grant.parcels.is_empty() };
         reading.loan = Some(Box::new(loan));
-        self.rare.get_or_insert_default().borrower = Some(reader);
+        if place == self.grants {
+            self.rare.get_or_insert_default().borrower = Some(reader);
+        }
         self.hold(grant.len() as u64, false);
     }
 

@@ -37,7 +37,7 @@ pub fn check(delivery: &Delivery) -> Verdict {
             (Got::Data(_) | Got::Failed(Failure::WriterLost), Some(ending)) => {
                 return wrong(Broken::AfterEnd, &format!("after {ending:?}"));
             }
-            (Got::Data(_), _) if read.during.from > first_ending + model.skew => {
+            (Got::Data(_), _) if delivery.asked_since(read) > first_ending + model.skew => {
                 return wrong(
                     Broken::AfterEnd,
                     &format!("after the end at {}", Seconds(first_ending)),

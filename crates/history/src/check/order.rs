@@ -38,11 +38,12 @@ fn check_once(delivery: &Delivery) -> Verdict {
 /// A read that returned before another began got the earlier bytes.
 fn check_across_readers(delivery: &Delivery) -> Verdict {
     let mut by_start: Vec<&Taken> = delivery.taken.iter().collect();
-    by_start.sort_by_key(|taken| taken.read.during.from);
+    by_start.sort_by_key(|taken| delivery.asked_since(taken.read));
     let (mut frontier, mut returned) = (Frontier::default(), delivery.taken.iter().peekable());
     for taken in by_start {
+        let since = delivery.asked_since(taken.read);
         while let Some(earlier) =
-            returned.next_if(|e| e.read.during.to + delivery.model.skew < taken.read.during.from)
+            returned.next_if(|e| e.read.during.to + delivery.model.skew < since)
         {
             frontier.advance(delivery, earlier);
         }

@@ -591,3 +591,23 @@ fn a_dormant_holder_hands_its_bytes_on_when_it_is_drained() {
     s.run(PROMISED);
     assert_eq!(s.drain(pipe.elsewhere), "24 bytes, Lost");
 }
+
+/// Limit C. The holder wakes to find the writer's node lost, and gives the writer up before it has met
+/// the standby at which that waits.
+#[test]
+#[should_panic(expected = "the write got Err(Lost)")]
+fn a_writer_that_has_waited_at_the_standby_goes_on_when_the_copies_meet_again() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, 5);
+        let pipe = s.shared_pipe();
+        assert_eq!(s.move_to(pipe.writer.process, pipe.standby), MoveOutcome::Completed);
+        s.write(pipe.writer, 24).unwrap();
+        s.strike(Fault::ArbiterDown);
+        let pause = s.strike(Fault::Pause(0));
+        s.run(LONG);
+        assert_eq!(s.write(pipe.writer, 8), Err(CallError::ArbiterUnavailable));
+        s.heal(pause);
+        s.run(PROMISED);
+        s.write(pipe.writer, 8).map_err(|error| format!("the write got Err({error:?})"))
+    });
+}
