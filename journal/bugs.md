@@ -42,6 +42,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A move changed what the kernel held for a program](bug-move-changed-kernel-state.md)
 - [A move cut sleeps short, lost signals, and let a shell run ahead](bug-move-cut-sleeps-and-lost-signals.md)
 - [A move dropped what a thread had set for itself](bug-move-dropped-a-threads-settings.md)
+- [Errors beside a wrong MTU are needless or late](bug-needless-errors-beside-a-wrong-mtu.md)
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
 - [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)

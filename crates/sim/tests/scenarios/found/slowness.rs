@@ -268,9 +268,8 @@ fn a_starved_standby_outbids_a_holder_that_reaches_only_the_arbiter() {
     assert!(!s.status(writer).shows_loss(), "the stream was lost");
 }
 
-/// Only other streams have large frames, so the two copies agree until the mesh parts them. Both bid then.
+/// Only other streams have large frames, so the two copies agree until the mesh parts them. Both would bid then.
 #[test]
-#[should_panic(expected = "the faulty node has won")]
 fn a_standby_with_a_wrong_mtu_does_not_outbid_a_healthy_holder() {
     for seed in 0..12 {
         let mut s = Scenario::with(Setup { seed, ..Setup::plain(5) });
