@@ -6,7 +6,9 @@ Status: open
 
 **Cause.** The holder gives an opening its seat, and loses that node before it has heard the answer. The holder cannot tell this from a writer that had opened, and whose first write is lost with it.
 
-**Fix.** None was tried. An opening would have to confirm its seat before it returns, and the same doubt would then be about that frame. To report a loss is the safe side.
+**Why no fix is possible.** Take the last frame that reaches the opener before its call returns, however many came before. In one run that frame arrives, the program holds a writer, and its node then dies.
+In another the frame is lost and the opening fails. The holder sees the same in both. The first must be reported within 5 s, so the second is reported too.
+The opener's node could correct that once it is back, but a reader may have been told by then, and an error is final.
 
 **Test.** `found::slowness::an_opening_that_fails_is_no_lost_writer` is expected to fail.
 

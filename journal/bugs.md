@@ -8,6 +8,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
 - [An opening that failed counts as a lost writer](bug-a-failed-opening-counts-as-a-lost-writer.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
+- [Saved bytes die with a holder that has gone on alone](bug-a-holder-that-goes-on-alone-dies.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)

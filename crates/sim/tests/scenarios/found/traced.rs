@@ -92,3 +92,22 @@ fn wrong_mtu(machine: Machine, machines: usize) -> Fault {
     let to = (0..machines).filter(|&other| other != machine).collect();
     Fault::Cut { from: vec![machine], to, one_way: true, traffic: Traffic::Large }
 }
+
+/// The holder reaches no node to make a copy on, and the standby no reader to bid for.
+#[test]
+#[should_panic(expected = "the saved bytes are gone")]
+fn saved_bytes_outlive_a_holder_that_has_gone_on_alone() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.close(pipe.at_standby).unwrap();
+    s.run(SECOND);
+    let pause = s.strike(Fault::Pause(s.machine_of(pipe.elsewhere.process)));
+    let cut = s.strike(isolation(0, 5));
+    s.run(LONG);
+    s.endure(Fault::Crash(0), SECOND);
+    s.heal(cut);
+    s.heal(pause);
+    s.run(LONG);
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
+}
