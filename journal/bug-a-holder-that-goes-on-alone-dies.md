@@ -2,7 +2,7 @@
 
 Status: open
 
-**How it showed.** Found by random stories in the simulator that aim faults at the steps of a failover: 2 of 4,000. A holder with a reader of its own was cut off from every node, but not from the arbiter.
+**How it showed.** Found by random stories in the simulator that aim faults at the steps of a failover: 5 of 8,000. A holder with a reader of its own reached the arbiter, and no other node.
 The other sharers were out of the standby's reach too. The holder won the verdict, found no node for a new copy, and died. A sharer that came back got `Lost` in place of the saved bytes, though the old standby had lived.
 
 **Cause.** That standby has lost the verdict, and cannot know which bytes the holder has given to its own reader since. So it drops its copy.

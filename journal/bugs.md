@@ -170,6 +170,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [An end inherited the silence of the node that it moved to](bug-an-end-inherited-a-silence.md)
 - [An end was lost on the node that had its inbox](bug-an-end-is-lost-beside-its-inbox.md)
 - [An end that was sent to a killed reader closed cleanly](bug-an-end-sent-to-a-killed-reader-closes-cleanly.md)
+- [An end that moved back returned to a dead keeper](bug-an-end-that-moves-back-returns-to-its-first-guess.md)
 - [An ending was timed from a fault that had nothing to do with it](bug-an-ending-was-timed-from-the-wrong-fault.md)
 - [An idle end of a shared stream was lost to a wrong MTU at its holder](bug-an-idle-end-is-lost-to-its-holders-mtu.md)
 - [An idle holder that received only small packets evicted its healthy ends](bug-an-idle-holder-evicted-its-healthy-ends.md)

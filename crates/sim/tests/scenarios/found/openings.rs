@@ -354,3 +354,23 @@ fn a_writer_whose_opening_was_answered_is_a_loss_though_it_never_wrote() {
     assert_eq!(s.within(PROMISED, read), Err(CallError::WriterLost));
     s.finish();
 }
+
+/// The node that it left while it was opening still remembers the keeper that it had tried.
+#[test]
+fn an_end_that_moves_back_does_not_return_to_its_first_guess() {
+    let mut s = Scenario::new(5);
+    let (writer, _, keeper) = crate::surviving_copy::fifo_with_one_reader(&mut s);
+    let first = s.other_than(&[0, keeper, s.machine_of(writer.process)]);
+    let second = s.other_than(&[0, keeper, first, s.machine_of(writer.process)]);
+    s.strike(Fault::PowerLoss(keeper));
+    let process = s.spawn(first);
+    let opening = s.start(process, super::fifo(Direction::Write));
+    s.run(PROMPT);
+    s.start_move(process, second);
+    let end = s.opened(process, opening);
+    super::arrive(&mut s, process, first);
+    let named = s.node(first).references().into_iter().find(|it| it.process == Some(process));
+    assert_eq!(named.map(|it| it.holder), Some(s.node(0).id()));
+    s.write(end, 24).unwrap();
+    s.finish();
+}
