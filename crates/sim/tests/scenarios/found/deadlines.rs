@@ -151,17 +151,19 @@ fn a_loss_is_in_time_though_the_writers_new_address_was_lost() {
 /// The peer is lost while the writer is sealed, and the mesh then starts a new session with it.
 #[test]
 fn a_writer_that_resumes_does_not_wait_anew_for_a_peer_that_was_lost_meanwhile() {
-    let mut s = Scenario::new(3);
-    let (writer, _reader) = s.pipe(0, 1);
-    s.run(2 * SECOND);
-    s.start_move(writer.process, 2);
-    s.stop_before(frames("seal"));
-    let (from, to) = (vec![0], vec![1, 2]);
-    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Large });
-    s.endure(Fault::ArbiterDown, PROMISED);
-    s.until("the writer resumes", |s| s.can_act(writer.process));
-    let write = s.start_write(writer, 4_000);
-    s.within(500 * MS, write).unwrap_err();
+    for target in [2, 1] {
+        let mut s = Scenario::new(3);
+        let (writer, _reader) = s.pipe(0, 1);
+        s.run(2 * SECOND);
+        s.start_move(writer.process, target);
+        s.stop_before(frames("seal"));
+        let (from, to) = (vec![0], vec![1, 2]);
+        s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Large });
+        s.endure(Fault::ArbiterDown, PROMISED);
+        s.until("the writer resumes", |s| s.can_act(writer.process));
+        let write = s.start_write(writer, 4_000);
+        s.within(500 * MS, write).unwrap_err();
+    }
 }
 
 /// No node would be the heir of a holder whose only reader is its own, so it must not wait for one.
