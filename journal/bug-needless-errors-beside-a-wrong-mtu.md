@@ -4,7 +4,7 @@ Status: partly fixed
 
 **How it showed.** In seeds of an older core, and in 3,000 random stories of a shared pipe with a wrong MTU or a filter on one node, and further faults. None lost a byte or gave one twice.
 
-**Causes.** Two have tests in `found::slowness::`. The first is fixed, and the second is expected to fail.
+**Causes.** Two have tests in `found::slowness::`. The first is fixed here, and the second with [a process that resumes](bug-a-resumed-process-waits-anew-for-a-lost-peer.md).
 
 - `a_standby_with_a_wrong_mtu_does_not_outbid_a_healthy_holder`. The two copies exchange only small frames, so neither is overdue until the mesh parts them. Both bid then, and the faulty one can be first.
 - `a_reader_that_resumes_after_its_stream_has_ended_is_told_at_once`, from seed 3075003768. The copy on its node was given up while the reader was sealed, so it never heard. It asks the old holder's node, and waits for that.

@@ -286,9 +286,8 @@ fn a_standby_with_a_wrong_mtu_does_not_outbid_a_healthy_holder() {
     }
 }
 
-/// Both copies were given up while its move was in doubt. When it resumes, it asks the old holder's node anew.
+/// Both copies were given up while its move was in doubt. When it resumes, it must not ask the old holder's node anew.
 #[test]
-#[should_panic(expected = "the loss came late")]
 fn a_reader_that_resumes_after_its_stream_has_ended_is_told_at_once() {
     let mut s = Scenario::new(5);
     let pipe = s.shared_pipe();
