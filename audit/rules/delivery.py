@@ -9,6 +9,8 @@ from ..model import DEADLINE, Finding
 _SETTLING = 1.0
 #: What a sharer's read gets if a fault has parted it from the queue.
 _PARTED = ("LOST", "CUT_OFF")
+#: A read that has ended so has left no claim behind.
+_ANSWERED = ("OK", "END", "WRITER_LOST")
 
 Write = collections.namedtuple("Write", "hold call cells fate")
 
@@ -127,7 +129,8 @@ class Stream:
                     yield self._found("reordered", call, f"another had read past write {lane}.{number}")
 
     def _completeness(self):
-        everything = sum(self.reads.values(), self.recoveries)
+        back = self._all_back()
+        everything = sum(self.reads.values(), [it for it in self.recoveries if it.began < back])
         got = {key: _covered(pieces) for key, pieces in self._pieces(everything).items()}
         last_of_lane = dict(sorted(got))
         missing = []
@@ -142,7 +145,7 @@ class Stream:
             passed_over = not refused and number < last_of_lane.get(lane, -1)
             if cells < write.cells and ((is_owed and owed) or passed_over):
                 missing.append(((lane, number), write.cells - cells))
-        missing = self._beyond_allowances(missing, witness)
+        missing = self._beyond_allowances(missing, witness) if back == math.inf else missing
         if total := sum(cells for _, cells in missing):
             text = f"{total} cells of {len(missing)} writes never arrived, the first being"
             found = self._found("lost", self.writes[missing[0][0]].call, text)
@@ -173,6 +176,23 @@ class Stream:
                     cells, left[at] = cells - spent, left[at] - spent
             beyond += [((lane, number), cells)] if cells else []
         return beyond[::-1]
+
+    def _all_back(self):
+        """When each sharer that was parted had read on to its final error, if nothing has died.
+
+        That error follows all that was kept for it, so from then on nothing is left for a recovery.
+        """
+        if not self.shared or any(it.dead or it.killed for it in self.played.faults):
+            return math.inf
+        finals = []
+        for hold in self.readers:
+            reads = [it for it in hold.calls if it.op == "read"]
+            if final := next((it for it in reads if it.outcome == "LOST"), None):
+                blow = self.harm.blow_to(hold, final.ended)
+                finals.append(math.inf if blow and blow.limit else final.ended)
+            elif any(it.outcome == "CUT_OFF" for it in reads) or reads and reads[-1].outcome not in _ANSWERED:
+                return math.inf
+        return max(finals, default=math.inf)
 
     def _witness(self):
         """A read that shows that some reader stayed to the end, and so is owed every saved byte."""
