@@ -118,7 +118,7 @@ class Stream:
 
     def _order_among_readers(self):
         """A read that begins after another has returned gets later bytes."""
-        reads = [it for hold, calls in self.reads.items() for it in _with_starts(calls, hold.messages)]
+        reads = [it for hold in self.readers for it in self._with_starts(hold)]
         moments = [(began, 0, it) for began, it in reads] + [(it.ended, 1, it) for _, it in reads]
         reached = {}
         for _, returned, call in sorted(moments, key=lambda moment: moment[:2]):
@@ -127,6 +127,18 @@ class Stream:
                     reached[lane] = max(reached.get(lane, (0, 0)), (number, first))
                 elif (number, first) < reached.get(lane, (0, 0)):
                     yield self._found("reordered", call, f"another had read past write {lane}.{number}")
+
+    def _with_starts(self, hold):
+        """One sharer's reads that got something. Those that take up a read which was cut off count from its start."""
+        since, until, left = None, -math.inf, 0
+        for call in self.reads[hold]:
+            if call.outcome == "CUT_OFF":
+                since, until, left = since if left > 0 else call.began, call.ended, max(left, call.cells)
+            elif call.runs:
+                cells = left if hold.messages else sum(run[3] for run in call.runs)
+                written = max(self.writes[lane, number].call.began for lane, number, *_ in call.runs)
+                yield since if 0 < cells <= left and written < until + DEADLINE else call.began, call
+                left -= cells
 
     def _completeness(self):
         back = self._all_back()
@@ -269,18 +281,6 @@ class Stream:
         carrier = next((it.hold for it in self.played.calls if is_it(it) and it.outcome == "OK"), None)
         takers = self.played.opposite(self.played.holds[carrier]) if carrier else ()
         return bool(takers) and not any(it.first("close") or it.first("abort") for it in takers)
-
-
-def _with_starts(reads, are_messages):
-    """One sharer's reads that got something. Those that take up a read which was cut off count from its start."""
-    since, left = None, 0
-    for call in reads:
-        if call.outcome == "CUT_OFF":
-            since, left = since if left > 0 else call.began, max(left, call.cells)
-        elif call.runs:
-            cells = left if are_messages else sum(run[3] for run in call.runs)
-            yield since if 0 < cells <= left else call.began, call
-            left -= cells
 
 
 def _covered(pieces):
