@@ -53,3 +53,8 @@ if it goes back before the standby is seeded, and to count it failed 6 of 2,000 
 
 One rule was too strict, and accused seed 3071002714: a reader that is cut off from the standby of a dead holder rightly gets `CutOff`, as the bytes are kept for it. `Lost` is still a violation there.
 The narrower rules fail no seed that passed before, in 110,000 plain runs and 9,000 of the other kinds.
+
+**A third reading** followed [a loss on real nodes](bug-a-clean-end-hid-a-refused-reads-bytes.md) that both checkers had passed. Each of these has a history too.
+
+- One read's bytes could vanish with any sharer that got `CutOff` or `Lost`, though it lived and read on. The audit also counted them as delivered if another sharer recovered them after the end.
+- Any refused read explained `Skipped`, and let its sharer read behind another, even for bytes that were written a minute later.
