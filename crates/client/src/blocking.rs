@@ -67,6 +67,7 @@ impl Node {
     }
 
     /// From now on a dropped endpoint is lost. See [`asynchronous::Node::require_close`].
+    // The comment there says why it is off at first, and when to turn it on.
     pub fn require_close(&self) {
         self.0.require_close();
     }

@@ -29,6 +29,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     html: Option<PathBuf>,
     /// Hold each packet between nodes for this long, such as 2ms; needs what network faults need
+    // It stands in for a real network: with 2 ms a datagram took 2.34 ms at the median. Off, since
+    // it needs what network faults need. Turn it on to see what round trips cost. See
+    // `journal/real-faults.md`.
     #[arg(long, default_value = "0s", value_name = "TIME")]
     delay: humantime::Duration,
     /// What settles moves in doubt [default: etcd if the workload has faults, else embedded]

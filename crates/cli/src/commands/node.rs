@@ -34,6 +34,9 @@ pub struct Args {
     #[arg(long, env = "DRIFTLINE_NAME")]
     name: String,
     /// A label for the nodes that fail together with this one, such as its rack [default: its name]
+    // It keeps a stream's two copies out of one rack; its cost was not measured. Unset, since a node
+    // cannot tell what fails together with it. Set it wherever machines share power or a switch.
+    // See `zone-loss` in `journal/fault-campaigns.md`.
     #[arg(long, env = "DRIFTLINE_ZONE")]
     zone: Option<String>,
     /// Where the other nodes reach it, by TCP and by UDP
