@@ -5,6 +5,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, getsid, kill_process};
 
@@ -126,11 +127,13 @@ fn an_administrator_can_kill_a_stage_whose_user_stalls_its_move() {
         let (command, home) = (rig.move_command("cat"), rig.stage("driftline")["node"].clone());
         let mut mover = rig.0.start(&command);
         eventually("CRIU to begin", || rig.path().join("began").exists());
+        let asked = Instant::now();
         if is_by_origin {
             rig.ok(&format!("kill --from {}", home.as_str().unwrap()));
         } else {
             rig.ok(&command.replacen("move", "kill", 1));
         }
+        assert!(asked.elapsed() < Duration::from_secs(5), "the kill waits for the move");
         assert!(!mover.wait().unwrap().success());
         job.finish().expect(125, &[]);
     }
