@@ -28,6 +28,7 @@ _WRAPPING_MAX = 8
 _CONTEXTS_MAX = 100
 _POOL_JOB = "concurrent.futures.thread", "run"
 _CHILD_MAIN = "multiprocessing.process", "_bootstrap"
+_STREAM_WRITES = ("asyncio.streams", "write"), ("asyncio.streams", "writelines")
 
 #: The collector's latest phase is last. Its callback is no Python function, in which a signal's
 #: exception could be raised and then swallowed.
@@ -143,12 +144,38 @@ def work_in_hand():
         future = getattr(names.get("self"), "future", None)
         if type(names) is dict:
             names.clear()  # It is a copy, which would keep the job's exception in a cycle.
-    if future is not None and future not in _fates:
+    return this_thread.fate if future is None else _fate_of(future)
+
+
+def _fate_of(future):
+    if future not in _fates:
         _fates[future] = _Fate()
         callbacks = getattr(future, "_callbacks", None) or ()
         _fates[future].is_handler = any(getattr(it, "__module__", None) == "asyncio.streams" for it, _ in callbacks)
         future.add_done_callback(_fates[future].on_done)
-    return this_thread.fate if future is None else _fates[future]
+    return _fates[future]
+
+
+class AsyncioWriter:
+    """Watches a `StreamWriter`. Asyncio closes one by itself if it is dropped, or if its server's handler fails."""
+
+    def __init__(self, writer):
+        self._writer, self._handler = weakref.ref(writer), _Fate()
+        # A handler that is started eagerly is not yet known to its protocol.
+        writer._loop.call_soon(self._watch_handler, writer._protocol)
+
+    @classmethod
+    def of_caller(cls):
+        frame = next((it for it in _frames() if _place(it) in _STREAM_WRITES), None)
+        return frame and cls(frame.f_locals["self"])
+
+    def _watch_handler(self, protocol):
+        if (task := getattr(protocol, "_task", None)) is not None:
+            self._handler = _fate_of(task)
+
+    def is_cut_short(self, has_writing_failed):
+        is_dropped = self._writer() is None
+        return self._handler.has_failed or self._handler.was_cancelled or (is_dropped and has_writing_failed)
 
 
 def watch_unwinding(on_failure):
@@ -317,7 +344,10 @@ def is_closing_a_transport():
 def is_sending_a_rest():
     """Whether a write comes from asyncio's loop, with what did not fit at once when a task wrote it."""
     module, function = _place(frame) if (frame := _program_frame()) else ("", "")
-    return module == "asyncio.selector_events" and function.startswith(("_write_", "_sock_sendall"))
+    if module != "asyncio.selector_events" or not function.startswith(("_write_", "_sock_sendall")):
+        return False
+    # From Python 3.12, `writelines` makes its first try with the loop's own function.
+    return not any(_place(it) == (module, "writelines") for it in _frames())
 
 
 def is_finalizing():

@@ -77,6 +77,7 @@ class Endpoint:
     _descriptor = _fileno = None
     #: The fate of the thread, the task or the pool's job that made it or last wrote to it.
     _work = None
+    _asyncio_writer = None
     #: The thread that is in its `with` block.
     _entered_by = None
     #: A `close` is to accept the statuses of the children that have written to it. The end of a `with` does not.
@@ -121,8 +122,7 @@ class Endpoint:
         """Returns once all that was written, and the close, are saved."""
         if self.closed or self._session.is_leaving:
             return
-        has_failed = self._work and self._work.has_failed and self._work.is_handler
-        if _endings.is_leaving_a_with(self._born_in) or (has_failed and _endings.is_closing_a_transport()):
+        if _endings.is_leaving_a_with(self._born_in) or (self._has_asyncio_failed() and _endings.is_closing_a_transport()):
             self.abort()
         elif _endings.is_finalizing():
             self._drop()
@@ -159,7 +159,8 @@ class Endpoint:
             raise
 
     def __reduce_ex__(self, _protocol):
-        kept = {name: it for name, it in vars(self).items() if name not in ("_session", "_born_in", "_work", "_entered_by")}
+        local = "_session", "_born_in", "_work", "_asyncio_writer", "_entered_by"
+        kept = {name: it for name, it in vars(self).items() if name not in local}
         return _restored, (type(self),), kept
 
     def __setstate__(self, kept):
@@ -196,6 +197,11 @@ class Endpoint:
 
     def _note_work(self):
         self._work = None if self._session.epilogue else _endings.work_in_hand()
+
+    def _has_asyncio_failed(self):
+        work, writer = self._work, self._asyncio_writer
+        has_failed = work and work.has_failed
+        return (has_failed and work.is_handler) or (writer and writer.is_cut_short(has_failed))
 
     def _is_cut_short(self):
         """Whether the exit finds it unfinished. Background tasks are cancelled at every exit, which is no sign of that."""
@@ -352,6 +358,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if self._is_bridged() and self._timeout == 0 and not passing:
             if not _endings.is_sending_a_rest():
                 self._note_work()
+                self._asyncio_writer = self._asyncio_writer or _endings.AsyncioWriter.of_caller()
             return self._session.run("write_now", self._number(), _copied(data[: 1 << 20])).numbers[0]
         passed = [endpoint._to_pass(self._session) for endpoint in passing]
         self._write((_wire.timeout(self._timeout), *passed), False, data)

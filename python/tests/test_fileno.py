@@ -1,6 +1,7 @@
 """Streams in the hands of select, asyncio, ssl and subprocess. It needs what test_streams.py does."""
 
 import asyncio
+import gc
 import inspect
 import os
 import select
@@ -13,12 +14,15 @@ import sys
 import threading
 import time
 import unittest
+import warnings
 from concurrent.futures import ThreadPoolExecutor
 from test import test_ssl
 
 import driftline
 
 DATA = os.urandom(3 << 20)
+CLOSES_AFTER_A_HANDLER = "transport.close()" in inspect.getsource(asyncio.StreamReaderProtocol.connection_made)
+if_asyncio_closes = unittest.skipUnless(CLOSES_AFTER_A_HANDLER, "it closes none")
 
 
 def is_readable(endpoint, seconds=30):
@@ -89,7 +93,7 @@ class Fileno(unittest.TestCase):
                 while select.select([], [near], [], 30)[1]:
                     os.write(near.fileno(), DATA)
 
-    @unittest.skipUnless("transport.close()" in inspect.getsource(asyncio.StreamReaderProtocol.connection_made), "it closes none")
+    @if_asyncio_closes
     def test_a_connection_is_lost_if_the_task_that_wrote_to_it_fails_and_asyncio_closes_it(self):
         async def serve(name, half):
             async def answer(_, writer):
@@ -103,6 +107,92 @@ class Fileno(unittest.TestCase):
 
         for size in 4, 4 << 20:
             self.assertRaises(ConnectionResetError, asyncio.run, serve(f"{self.id()} {size}", bytes(size)))
+
+    def answered_by(self, handler, factory=None, read=lambda stream: stream.read(), **options):
+        async def serve():
+            asyncio.get_running_loop().set_exception_handler(lambda *_: None)
+            asyncio.get_running_loop().set_task_factory(factory)
+            name = os.urandom(8).hex()
+            async with await asyncio.start_server(lambda _, it: handler(it), sock=self.far.listen(name), **options):
+                return await asyncio.to_thread(lambda: read(self.near.connect(name)))
+
+        return asyncio.run(serve())
+
+    @if_asyncio_closes
+    def test_so_it_is_however_the_handler_that_fails_has_written(self):
+        async def write(writer):
+            writer.write(b"half")
+
+        async def by_itself(writer):
+            await write(writer)
+            raise ValueError("a bug")
+
+        async def in_lines(writer):
+            writer.writelines([b"ha", b"lf"])
+            raise ValueError("a bug")
+
+        async def in_a_task_that_fails(writer):
+            await asyncio.gather(by_itself(writer))
+
+        async def in_a_task_that_succeeds(writer):
+            await asyncio.gather(write(writer))
+            raise ValueError("a bug")
+
+        for factory in {None, getattr(asyncio, "eager_task_factory", None)}:
+            for handler in by_itself, in_lines, in_a_task_that_fails, in_a_task_that_succeeds:
+                with self.subTest(handler=handler.__name__, factory=factory):
+                    self.assertRaises(ConnectionResetError, self.answered_by, handler, factory)
+
+    def test_a_handler_that_outlives_a_failed_task_closes_cleanly(self):
+        async def attempt(writer):
+            writer.write(b"all")
+            raise TimeoutError
+
+        async def handler(writer):
+            await asyncio.gather(attempt(writer), return_exceptions=True)
+            writer.close()
+            await writer.wait_closed()
+
+        self.assertEqual(self.answered_by(handler), b"all")
+
+    @unittest.skipUnless(hasattr(asyncio.StreamWriter, "__del__"), "it closes none")
+    def test_a_writer_of_asyncio_that_a_failed_task_has_dropped_is_lost(self):
+        async def request():
+            _, writer = await asyncio.open_connection(sock=near)
+            writer.writelines([b"ha", b"lf"])
+            raise ValueError("a bug")
+
+        async def ask():
+            await asyncio.gather(request(), return_exceptions=True)
+            while not near.closed:
+                await asyncio.sleep(0.01)
+                gc.collect()
+
+        near, far = self.connected()
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore", ResourceWarning)
+            asyncio.run(asyncio.wait_for(ask(), 30))
+        self.assertRaises(ConnectionResetError, far.read)
+
+    @if_asyncio_closes
+    @unittest.expectedFailure
+    def test_a_handler_that_fails_is_a_loss_under_tls_too(self):
+        client, server, hostname = test_ssl.testing_context()
+
+        async def handler(writer):
+            writer.write(b"half")
+            raise ValueError("a bug")
+
+        def read(stream):
+            with client.wrap_socket(stream, server_hostname=hostname, suppress_ragged_eofs=False) as secured:
+                try:
+                    while secured.recv(100):
+                        pass
+                except OSError:
+                    return "a loss"
+                return "a clean end"
+
+        self.assertEqual(self.answered_by(handler, read=read, ssl=server), "a loss")
 
     def test_the_programs_own_close_of_a_transport_is_clean_though_a_task_has_failed(self):
         async def ask():
