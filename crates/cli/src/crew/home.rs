@@ -37,7 +37,10 @@ impl Home {
         let (node, socket) = match sockets.join()? {
             Found::Joined(node, socket) => (node, socket),
             Found::Leaving(name) => {
-                await_open_node(&sockets, &name, Instant::now() + stand_in::PATIENCE, || Ok(()))?
+                await_open_node(&sockets, &name, Instant::now() + stand_in::PATIENCE, |time| {
+                    thread::sleep(time);
+                    Ok(())
+                })?
             }
         };
         let next_look = Instant::now() + LOOK_EVERY;
@@ -66,11 +69,11 @@ impl Home {
     }
 
     /// Takes the streams to a node of this machine that is open, and waits until there is one, or until
-    /// `check` fails. After a failure the streams are gone, and with them the stages.
+    /// `pause` fails. After a failure the streams are gone, and with them the stages.
     pub(super) fn leave_if_drained(
         &mut self,
         members: &[Member],
-        check: impl FnMut() -> Result<()>,
+        pause: impl FnMut(Duration) -> Result<()>,
     ) -> Result<()> {
         if !self.time_left().is_zero() {
             return Ok(());
@@ -80,7 +83,7 @@ impl Home {
             && let Some(target) = self.place_for_stand_in(members)
             && let Ok(receipt) = self.streams.hand_over(&self.node, target)
         {
-            let stand_in = self.reach_stand_in(&name, &receipt, members, check)?;
+            let stand_in = self.reach_stand_in(&name, &receipt, members, pause)?;
             self.streams.fetch(stand_in, &receipt).with_context(|| lost_after(&name))?;
         }
         self.next_look = Instant::now() + LOOK_EVERY;
@@ -102,7 +105,7 @@ impl Home {
         drained: &str,
         receipt: &Receipt,
         members: &[Member],
-        mut check: impl FnMut() -> Result<()>,
+        mut pause: impl FnMut(Duration) -> Result<()>,
     ) -> Result<Stream> {
         let deadline = Instant::now() + stand_in::PATIENCE;
         let (mut has_warned, mut failing_since, mut missing_since) = (false, None, None);
@@ -110,7 +113,7 @@ impl Home {
             // Anew for each try, since this node too may be drained or restarted meanwhile.
             (self.node, self.socket) = match self.sockets.join() {
                 Ok(Found::Joined(node, socket)) => (node, socket),
-                _ => await_open_node(&self.sockets, drained, deadline, &mut check)
+                _ => await_open_node(&self.sockets, drained, deadline, &mut pause)
                     .inspect_err(|_| self.abandon(receipt))?,
             };
             let error = match self.node.connect_to(&receipt.name, None) {
@@ -137,8 +140,7 @@ impl Home {
                     "the stages are out of reach since the drain of {drained}; still trying: {error}"
                 ));
             }
-            thread::sleep(RETRY);
-            check().inspect_err(|_| self.abandon(receipt))?;
+            pause(RETRY).inspect_err(|_| self.abandon(receipt))?;
         }
     }
 
@@ -175,14 +177,13 @@ fn await_open_node(
     sockets: &Sockets,
     drained: &str,
     deadline: Instant,
-    mut check: impl FnMut() -> Result<()>,
+    mut pause: impl FnMut(Duration) -> Result<()>,
 ) -> Result<(Node, PathBuf)> {
     output::note(format_args!(
         "driftline: node {drained} is being drained; waiting until it is restarted or uncordoned"
     ));
     while Instant::now() < deadline {
-        thread::sleep(RETRY);
-        check()?;
+        pause(RETRY)?;
         if let Ok(Found::Joined(node, socket)) = sockets.join() {
             return Ok((node, socket));
         }

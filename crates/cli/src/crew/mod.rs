@@ -328,15 +328,7 @@ impl Crew {
     pub fn next_through_drains(&mut self) -> Result<News> {
         loop {
             let Self { home, members, events, backlog, .. } = self;
-            home.leave_if_drained(members, || {
-                backlog.extend(events.try_iter());
-                backlog.iter().try_for_each(|event| match *event {
-                    Event::News(News::Signal(signal)) if ENDING.contains(&signal) => {
-                        Err(Interrupted(signal).into())
-                    }
-                    _ => Ok(()),
-                })
-            })?;
+            home.leave_if_drained(members, |time| pause(time, events, backlog))?;
             if let Some(news) = self.next_within(self.home.time_left()) {
                 return Ok(news);
             }
@@ -435,5 +427,40 @@ impl Member {
     fn order(&self, order: Order) {
         let data = postcard::to_stdvec(&order).expect("orders can be encoded");
         self.line.iter().for_each(|line| drop(line.write_ahead(data.clone())));
+    }
+}
+
+/// Keeps the events for later. An interrupt ends it at once, since `make` deletes its target meanwhile.
+fn pause(time: Duration, events: &Receiver<Event>, backlog: &mut VecDeque<Event>) -> Result<()> {
+    let end = Instant::now() + time;
+    loop {
+        backlog.extend(events.try_iter());
+        for event in &*backlog {
+            if let Event::News(News::Signal(signal)) = *event
+                && ENDING.contains(&signal)
+            {
+                return Err(Interrupted(signal).into());
+            }
+        }
+        match end.checked_duration_since(Instant::now()).map(|left| events.recv_timeout(left)) {
+            Some(Ok(event)) => backlog.push_back(event),
+            _ => return Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_interrupt_ends_a_pause_at_once() {
+        let ((post, events), began) = (mpsc::channel(), Instant::now());
+        thread::spawn(move || {
+            thread::sleep(Duration::from_millis(50));
+            post.send(Event::News(News::Signal(SIGINT))).ok();
+        });
+        let error = pause(Duration::from_secs(60), &events, &mut VecDeque::new()).unwrap_err();
+        assert!(error.is::<Interrupted>() && began.elapsed() < Duration::from_secs(60));
     }
 }
