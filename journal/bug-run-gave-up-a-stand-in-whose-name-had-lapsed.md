@@ -1,6 +1,6 @@
 # `run` gave up a stand-in whose name had lapsed
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** The stand-in's node was cut off from the arbiter alone for 13 s. `run`, whose node was restarted meanwhile, ended with `nothing has the name` and lost its output. Found by a tester of operations, on real nodes.
 

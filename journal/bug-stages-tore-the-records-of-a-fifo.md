@@ -16,6 +16,7 @@ On x86-64 the preloaded library joins the pieces of a `writev` of up to 4 KiB, i
 **Open.** A larger `writev` of so many pieces is still saved in parts, and so is a small one that the library does not see. So is a `write` of over 1,020 KiB that does not begin at a page.
 No request says that more is to follow, so the node cannot join the parts, and only a setting of the whole machine raises the 256. To copy every such write in the library would need memory that a signal's handler cannot take.
 A pipe does not keep writes of over 4 KiB whole either. With `--buffered-writes`, an inherited pipe, or one that the program has enlarged, holds more than the node takes at once, and can be cut anywhere.
+Sharers that read records of over 256 KiB can get parts of them. That has no test.
 
 **Test.** In the crate `stage`, `a_write_that_comes_just_as_the_pipe_is_read_is_not_cut`. In the simulator, `loans::a_loan_ends_where_a_write_ends_unless_its_first_does_not_fit`.
 In `fifos::`: `sharers_that_read_through_kernel_pipes_get_whole_records` and `a_small_writev_of_many_pieces_is_not_interleaved`. Expected to fail: `nor_is_a_larger_one`.

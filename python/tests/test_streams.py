@@ -191,6 +191,13 @@ os.wait()
         sink.write(b"half\n")
         self.assertEqual(file.readline(), "first half\n")
 
+    @unittest.expectedFailure
+    def test_receive_keeps_to_its_size_after_a_line_was_read(self):
+        source, sink = self.near.pipe()
+        sink.write(b"one\n" + bytes(1000))
+        source.readline()
+        self.assertEqual(len(source.receive(4)[0]), 4)
+
     def test_the_lines_before_a_loss_can_be_read_after_it(self):
         for mode in "r", "rb":
             source, sink = self.near.pipe()

@@ -229,6 +229,45 @@ fn an_interrupt_ends_the_stages_while_run_waits_for_the_arbiter() {
     job.finish().expect(130, &[]);
 }
 
+/// Expected to fail: nothing keeps the two apart once the stand-in has been placed.
+#[test]
+#[should_panic(expected = "the saved writes are delivered")]
+fn saved_writes_outlive_a_writer_that_has_moved_beside_the_stand_in() {
+    const STAGE: &str = "until [ -e go ]; do sleep 0.1; done; seq 100; touch saved; sleep 600";
+    let rig = Rig::new();
+    let job = start_on_n0(&rig, &format!("{{ {STAGE}; }}"));
+    job.await_said(&["started on"], 1);
+    rig.ok("drain n0 --timeout 60s");
+    let node = node_of(&rig, "stand-in");
+    rig.ok(&format!("{} --to {node}", rig.move_command("{ until")));
+    rig.write("go", "");
+    eventually("the writes return", || rig.path().join("saved").exists());
+    rig.signal_node(&node, Signal::KILL);
+    rig.ok("uncordon n0");
+    assert!(job.finish().expect(125, &["lost"]) == numbers(100), "the saved writes are delivered");
+}
+
+/// Expected to fail: only a node of its own machine could carry the signal.
+#[test]
+#[should_panic(expected = "the stage has ended")]
+fn an_interrupt_ends_the_stages_though_the_node_of_run_is_stopped() {
+    let rig = Rig::new();
+    let job = start_on_n0(&rig, "sleep 600");
+    job.await_said(&["started on"], 1);
+    rig.ok("drain n0 --timeout 60s");
+    job.await_said(&["n0 is being drained"], 1);
+    rig.signal_node("n0", Signal::KILL);
+    // The other nodes stand for other machines.
+    let (sockets, hidden) = (rig.path().join("cluster/sockets"), rig.path().join("hidden"));
+    fs::rename(&sockets, &hidden).unwrap();
+    job.signal(Signal::INT);
+    let ended = job.finish();
+    fs::rename(&hidden, &sockets).unwrap();
+    ended.expect(130, &[]);
+    thread::sleep(Duration::from_secs(2));
+    assert!(rig.calls("sleep 600").is_empty(), "the stage has ended");
+}
+
 /// Expected to fail: the stand-in has the stage's line, and only a process could ask for it.
 #[test]
 #[should_panic(expected = "the loss is reported")]
