@@ -6,6 +6,8 @@ What is left of those that are open or partly fixed is in the [README](../README
 ## Open
 
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
+- [A dead sharer blocks the drain of every node with a copy of its stream](bug-a-dead-sharer-blocks-every-drain.md)
+- [A duplicate reads past the bytes that are kept for its original](bug-a-duplicate-reads-past-kept-bytes.md)
 - [An opening that failed counts as a lost writer](bug-a-failed-opening-counts-as-a-lost-writer.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
 - [Saved bytes die with a holder that has gone on alone](bug-a-holder-that-goes-on-alone-dies.md)
@@ -15,16 +17,15 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A holder that wakes gives up the ends that wait at its standby](bug-a-waking-holder-gives-up-ends-that-wait-at-its-standby.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
-- [Errors beside a wrong MTU are needless or late](bug-needless-errors-beside-a-wrong-mtu.md)
 - [`receive` returns more of a byte stream than was asked for](bug-receive-returns-more-than-was-asked.md)
 - [`run` waits in silence on a node that reaches no other](bug-run-waits-in-silence-on-an-isolated-node.md)
 - [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
 
 ## Partly fixed
 
-- [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
 - [A brief pause started an endless storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md)
 - [A clean end hid the bytes of a read that was cut off](bug-a-clean-end-hid-a-refused-reads-bytes.md)
+- [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
 - [A Python text file, and `readlines`, forgot what they had taken when a read failed](bug-a-python-file-forgot-what-it-had-read.md)
 - [After an interrupt, a recipe outlives the deletion of its target](bug-a-recipe-outlives-the-deletion-of-its-target.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
@@ -82,8 +83,8 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A reader that was being duplicated waited for a verdict on its own node](bug-a-duplicate-at-home-needs-a-verdict.md)
 - [A duplicate or a passed end could not recover the bytes of a salvage](bug-a-duplicate-cannot-recover-a-salvage.md)
 - [A failover undid an attach whose tombstone had gone](bug-a-failover-undoes-an-attach-whose-tombstone-has-gone.md)
-- [A Python stream with a `fileno()` never got its saved bytes after one refusal](bug-a-fileno-ended-at-a-refusal.md)
 - [A FIFO ended cleanly after the loss of an earlier stage, or a killed program](bug-a-fifo-ended-cleanly-after-a-lost-stage.md)
+- [A Python stream with a `fileno()` never got its saved bytes after one refusal](bug-a-fileno-ended-at-a-refusal.md)
 - [A Python finalizer writes after its stream has ended](bug-a-finalizer-writes-after-the-end.md)
 - [A connection that its client's kernel had forgotten looked like a loss](bug-a-forgotten-connection-looks-like-a-loss.md)
 - [A forgotten question was replaced slowly](bug-a-forgotten-question-was-replaced-slowly.md)
