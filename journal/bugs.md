@@ -6,7 +6,6 @@ What is left of those that are open or partly fixed is in the [README](../README
 ## Open
 
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
-- [A dead sharer blocks the drain of every node with a copy of its stream](bug-a-dead-sharer-blocks-every-drain.md)
 - [A duplicate reads past the bytes that are kept for its original](bug-a-duplicate-reads-past-kept-bytes.md)
 - [An opening that failed counts as a lost writer](bug-a-failed-opening-counts-as-a-lost-writer.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
@@ -73,6 +72,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A standby that was cut off took over a FIFO that had no reader yet](bug-a-cut-off-standby-takes-an-unread-fifo.md)
 - [A cut that had a way round refused every move of an unmodified program](bug-a-cut-with-a-way-round-refused-moves.md)
 - [A dead caller held up an accept](bug-a-dead-caller-holds-up-an-accept.md)
+- [A dead sharer blocked the drain of every node with a copy of its stream](bug-a-dead-sharer-blocks-every-drain.md)
 - [A holder that knew itself deposed first looked for heirs](bug-a-deposed-holder-looks-for-heirs.md)
 - [A door dropped saved bytes](bug-a-door-drops-saved-bytes.md)
 - [A drain of the node of `run` dropped saved writes from its output](bug-a-drain-dropped-lines-of-runs-output.md)
