@@ -18,8 +18,10 @@ That tester also found two faults in the rule for asyncio. The loop sends the re
 And the rule held for any task, so a program's own `writer.close()` after a request that had timed out was a loss: `test_the_programs_own_close_of_a_transport_is_clean_though_a_task_has_failed`.
 
 That second fix knew a handler only if it made the write itself, and a tester of it found clean ends again: after `writelines`, under the eager task factory, and where a subtask wrote.
-A stream now finds its handler through the `StreamWriter`, and is lost if that fails or is cancelled, or if the writer was dropped after the task that last wrote had failed:
+A stream now finds its handler through the `StreamWriter`, and is lost if that fails, or if the writer was dropped after the task that last wrote had failed:
 `test_so_it_is_however_the_handler_that_fails_has_written` and `test_a_writer_of_asyncio_that_a_failed_task_has_dropped_is_lost`.
+
+A cancelled handler at first counted as failed too. A tester of that found that it reset whole answers at an ordinary shutdown, so it was taken out: `test_the_programs_own_close_is_clean_though_its_handler_was_cancelled`.
 
 **Tests.** In `test_fileno.py`: `test_a_loss_is_no_hang_up_until_the_bytes_before_it_have_been_read`, `test_a_blocked_write_does_not_take_the_loss_from_the_reader` and
 `test_a_connection_is_lost_if_the_task_that_wrote_to_it_fails_and_asyncio_closes_it`.
@@ -28,6 +30,8 @@ A stream now finds its handler through the `StreamWriter`, and is lost if that f
 The kernel does not say when a writer has woken, and a test cannot keep just one woken thread from running, so this has none.
 Under TLS, asyncio sends its own notice of a clean end after a failed handler, before the library hears of a close. Expected to fail: `test_a_handler_that_fails_is_a_loss_under_tls_too`.
 A handler that fails before its first write ends cleanly too, with an empty answer. That is known from the code alone, and has no test.
+That tester found three more clean ends of half an output: a `StreamWriter` that a cancelled task or a caught exception drops, and a handler that fails after `loop.sendfile`. To count a cancellation was tried, and
+reset correct clients on Python 3.10 and 3.11. Expected to fail, for the first: `test_a_writer_of_asyncio_that_a_cancelled_task_has_dropped_is_lost`.
 
 **Cost.** That 0.1 s. A program that only waits for a hang-up, and reads nothing, no longer gets one while bytes are unread.
 A handler that closes its writer and then fails, while asyncio is still sending its answer, ends in a loss.

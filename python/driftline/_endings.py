@@ -175,7 +175,7 @@ class AsyncioWriter:
 
     def is_cut_short(self, has_writing_failed):
         is_dropped = self._writer() is None
-        return self._handler.has_failed or self._handler.was_cancelled or (is_dropped and has_writing_failed)
+        return self._handler.has_failed or (is_dropped and has_writing_failed)
 
 
 def watch_unwinding(on_failure):

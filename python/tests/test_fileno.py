@@ -143,6 +143,37 @@ class Fileno(unittest.TestCase):
                 with self.subTest(handler=handler.__name__, factory=factory):
                     self.assertRaises(ConnectionResetError, self.answered_by, handler, factory)
 
+    def test_the_programs_own_close_is_clean_though_its_handler_was_cancelled(self):
+        async def handler(writer):
+            writer.write(b"all")
+            await asyncio.sleep(0)
+            asyncio.current_task().add_done_callback(lambda _: writer.close())
+            asyncio.current_task().cancel()
+            await asyncio.sleep(30)
+
+        self.assertEqual(self.answered_by(handler), b"all")
+
+    @unittest.skipUnless(hasattr(asyncio.StreamWriter, "__del__"), "it closes none")
+    @unittest.expectedFailure
+    def test_a_writer_of_asyncio_that_a_cancelled_task_has_dropped_is_lost(self):
+        async def upload():
+            _, writer = await asyncio.open_connection(sock=near)
+            writer.write(b"half")
+            asyncio.current_task().cancel()
+            await asyncio.sleep(30)
+
+        async def ask():
+            await asyncio.gather(upload(), return_exceptions=True)
+            while not near.closed:
+                await asyncio.sleep(0.01)
+                gc.collect()
+
+        near, far = self.connected()
+        with warnings.catch_warnings():
+            warnings.simplefilter("ignore", ResourceWarning)
+            asyncio.run(asyncio.wait_for(ask(), 30))
+        self.assertRaises(ConnectionResetError, far.read)
+
     def test_a_handler_that_outlives_a_failed_task_closes_cleanly(self):
         async def attempt(writer):
             writer.write(b"all")
