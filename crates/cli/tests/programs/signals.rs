@@ -502,9 +502,10 @@ static void *busies(void *_) {
 int main(void) {
     pthread_t thread;
     seconds = 1;
-    if (!fork()) hails(getppid());
     pthread_create(&thread, 0, busies, 0);
     for (long way = 0; way < 7; way++) pthread_create(&thread, 0, repeats, (void *)way);
+    // Not before: `pthread_create` blocks signals, and the kernel drops none that the first thread blocks.
+    if (!fork()) hails(getppid());
     for (long way = 2; poll(&(struct pollfd){0, POLLIN}, 1, 0) < 1; way++) waits((void *)(way % 7)), puts("");
 }
 "#;
