@@ -33,6 +33,11 @@ The ignored signal keeps a gap of microseconds too. Threads can be attached to o
 wake the other. The gap is also there when the warden stops a single thread to correct a call on a FUSE file. A program that ignores a thousand signals a second, with children and with waits of each kind,
 had 3,000 calls cut short in 71 moves before the fix, and none in 135 after it. The program meets the same without any move whenever a thread blocks that signal, as `posix_spawn` does.
 
+A run under load then found a further gap, for threads that have only just been started. Under 2,000 ignored signals a second, the program of the tests had one `epoll_wait` cut short in 803 moves.
+One that starts a thousand threads a second had 1 in 64 moves at `21df2413`, and 8 in 61 at `af89768a`, so the time that the breakpoints take may have widened it. Each is one run, on busy cores.
+To stop the other threads first, and list the threads again before the first is taken, was tried. It left 6 in 60, so the cause is not known, and it was not kept.
+No test shows it at will, but `signals::no_wait_of_any_thread_notices_a_hail_of_ignored_signals_while_it_moves` can meet it by chance.
+
 **Test.** `signals::waits_neither_end_early_nor_begin_anew_however_often_they_move`, `signals::an_ignored_signal_interrupts_no_other_thread_after_a_move`, and the others of `programs/signals.rs`.
 
 **Cost.** The warden traces a thread until the wait that was moved ends, so no debugger can attach to it meanwhile. While the other threads stop at each call, the same goes for them, and each of their

@@ -144,7 +144,7 @@ class Stream:
         back = self._all_back()
         everything = sum(self.reads.values(), [it for it in self.recoveries if it.began < back])
         got = {key: _covered(pieces) for key, pieces in self._pieces(everything).items()}
-        last_of_lane = dict(sorted(got))
+        last_of_lane = dict(sorted(self._pieces(sum(self.reads.values(), [*self.recoveries]))))
         missing = []
         witness = self._witness()
         is_owed = witness or self._has_read_on()
