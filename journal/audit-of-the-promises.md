@@ -1,59 +1,59 @@
 # An audit of the promises
 
 [docs/checklist.md](../docs/checklist.md) lists what was promised at `ea31892`. This file says which promises hold, and lists every run that was made to find out.
-Two recorders note what clients send and get back while real nodes, each a process of its own on one machine, fail under load. One is the project's, `scripts/audit`.
-The other is an independent recorder, which is not in this repository and shares no code with it. The list was not written by an author of the fixes.
+Recorders note what clients send and get back while real nodes, each a process of its own on one machine, fail under load. One is the project's, `scripts/audit`.
+Another is an independent recorder, which is not in this repository and shares no code with it. Since `21df2413` a tester's own recorder and scripts, which are not here either, have run too. The list was not written by an author of the fixes.
 
 ## The promises
 
-The verdicts are those of the runs at `8d2ce46d`, and of the known issues at `c85ebf10`. *Broken* means that a run at that commit or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
+The verdicts are those of the runs at `af89768a`, and of the known issues at `35aedd31`: 28 promises held, 26 are broken, and 16 are not checked. *Broken* means that a run at that commit or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
 *Not checked* means that no recorder does; the checklist names the tests of those.
 
 | | promise | verdict | how |
 | --: | --- | --- | --- |
-| 1 | A saved write is delivered. | **broken** | An unmodified program, or one that reads through `fileno()`, that is cut off from both copies cannot read on after `CutOff`. After a forgotten verdict the bytes are only offered to `recover` (limit C). One run may have met the latter. |
+| 1 | A saved write is delivered. | **broken** | An unmodified program, or one that reads through `fileno()`, that is cut off from both copies cannot read on after `CutOff`. The [winner of an election can die with the only copy](bug-a-winner-dies-with-the-only-copy.md). The saved output of a `run` that waits for its drained node is lost [with its stand-in](bug-the-stand-in-was-put-beside-a-writer.md). And see 5, 6 and 12. After a forgotten verdict the bytes are only offered to `recover` (limit C). |
 | 2 | No write is saved on one node. | held | |
-| 3 | Saved bytes, one error, then the end. | held | |
-| 4 | Saved bytes outlive one crash in a move. | held | |
-| 5 | What is read is a prefix. | held | A signal in a Python read left a gap at `55c3c08`. What is left of that is under 33. |
-| 6 | A clean end only after every close. | held | But see 62. |
-| 7 | Order among writers. | held | |
-| 8 | Each byte to exactly one sharer. | **broken** | Only through `recover`, as 36. No read gave a byte twice. |
+| 3 | Saved bytes, one error, then the end. | **broken** | One crash can take [a writer and the stand-in](bug-the-stand-in-was-put-beside-a-writer.md) that has its saved bytes. Through Python's `fileno()`, a starved thread that writes can take the one error, and [the reader beside it sees an end](bug-fileno-hid-a-loss.md). No run met these. |
+| 4 | Saved bytes outlive one crash in a move. | **broken** | If a cut strikes just as a queue goes to another node, [one node can have the only copy](bug-a-winner-dies-with-the-only-copy.md), and die. No run met it. |
+| 5 | What is read is a prefix. | **broken** | After `CutOff`, [a duplicate reads past the bytes that are kept for its original](bug-a-duplicate-reads-past-kept-bytes.md): they come out of order, or never if the original is closed. A script shows both. |
+| 6 | A clean end only after every close. | **broken** | Sharers can [reach a clean end](bug-a-clean-end-hid-a-refused-reads-bytes.md) while bytes are kept for one that is cut off. See also 62. |
+| 7 | Order among writers. | **broken** | An unmodified program's write that lies in over 256 pages is [saved in parts](bug-stages-tore-the-records-of-a-fifo.md), and another writer's bytes can come between. It held for the libraries in every run. |
+| 8 | Each byte to exactly one sharer. | **broken** | As 5 and 6: if the descriptor that was cut off is closed and not read again, no read gives its bytes. No read gave a byte twice. |
 | 9 | Each connection to exactly one sharer. | held | |
-| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU or a cut on a holder whose standby is starved, or a wrong MTU on a standby. A stalled sharer holds up a connection that Python has accepted ahead, and a read for 2 s. No run met these. |
+| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU or a cut on a holder whose standby is starved, and some wrong MTUs with a further fault. A stalled sharer holds up a connection that Python has accepted ahead, and a read for 2 s. One run had such an error at a wrong MTU. |
 | 11 | Streams go on across moves. | held | The [loss beside a starved node](bug-a-starved-node-loses-a-moved-end.md) is fixed. |
-| 12 | The old node's death harms nothing. | held | |
-| 13 | An error within 5 s. | **broken** | After a second fault or one that changes, on a starved node, after a move in doubt, and for a wrong MTU or a filter on a congested or slow path, or beside slow hubs. The late errors of the runs were waits for a verdict, which are limit C. |
-| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. So can the writers of pipes that carry each other's readers, for minutes. A sharer whose copies stay off gets `CutOff` for ever. In the runs, only calls that needed a verdict or a second node waited, until the healing. |
-| 15 | No error without a relevant fault. | **broken** | A tiny flooded queue; heavy loss where UDP is blocked; a cut whose only relay stalls; a failed opening that counts as a lost writer; perhaps a brief cut just after a failover; [a few fresh seeds](bug-some-fresh-seeds-fail.md). No run met these. |
+| 12 | The old node's death harms nothing. | **broken** | A last reader that [moves while it is cut off from both copies](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md) loses its saved bytes if the old node restarts before the healing. No run met it. |
+| 13 | An error within 5 s. | **broken** | After a second fault or one that changes, on a starved node, and for a wrong MTU or a filter on a congested or slow path, or beside slow hubs. The late errors of the runs were waits for a verdict, which are limit C. |
+| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. So can the writers of pipes that carry each other's readers, for minutes, and thousands of shared streams that lose one holder, for 17 s. A sharer whose copies stay off gets `CutOff` for ever. `run` waits in silence on a node that reaches no other. |
+| 15 | No error without a relevant fault. | **broken** | A tiny flooded queue; heavy loss where UDP is blocked; a cut whose only relay stalls; hundreds of starved nodes; a failed opening that counts as a lost writer; perhaps a brief cut just after a failover; [a few fresh seeds](bug-some-fresh-seeds-fail.md). No run met these. |
 | 16 | No byte reaches the wrong stream. | held | The [name that a fresh seed gave away](bug-a-moving-listener-has-no-keeper.md) is fixed. One older seed of that kind passes without having been shown to be cured. |
 | 17 | An error is final. | held | `CutOff` and `ArbiterUnavailable` are refusals, and are not final. |
-| 18 | A write is whole or nothing. | held | The [broken write that was read](bug-a-broken-write-is-read-by-a-straggler.md) in a fresh seed is fixed. |
+| 18 | A write is whole or nothing. | **broken** | As 7: such a write is saved in parts even below 1 MiB. It held for the libraries in every run. |
 | 19 | A move is whole or nothing, and never runs twice. | held | For unmodified programs see 43. |
-| 20 | Delays and refusals only under faults or overload. | **broken** | Drains that wait, a move whose user stops its CRIU, and late moves and openings in a few fresh seeds. |
-| 21 | A fault never costs a right answer. | **broken** | As 1 and 36. And a sharer's wait for a loss, or `run`, can report a writer that goes on. No run had a byte twice, changed or out of order. |
+| 20 | Delays and refusals only under faults or overload. | **broken** | Drains that wait, a second move of a program with shared memory, calls that wait while thousands of streams fail over, and late reads and openings in a few fresh seeds. |
+| 21 | A fault never costs a right answer. | **broken** | As 1, 5 and 6. And a sharer's wait for a loss, or `run`, can report a writer that goes on. No run had a byte twice or changed. |
 | 22 | An old or empty disk does no harm. | held | By its effects only. |
 | 23 | Saved data is never lost. | **broken** | As 1. |
 | 24 | What is no fault loses no stream. | **broken** | As 15, but for the failed opening. No run met it. |
 | 25 | A wrong MTU is gone round, or noticed in 5 s. | **broken** | As 10 and 13. An idle path is now tested. |
 | 26 | The outcome of `move` is true. | held | |
 | 27 | Verdicts are write-once. | held | By its effects only. |
-| 28 | Streams go on without the arbiter. | held | |
+| 28 | Streams go on without the arbiter. | held | The [closed name that was in use after a member's death](bug-a-closed-name-was-in-use-after-an-election.md) is fixed. |
 | 29 | Members need no repair. | held | A member on a full disk waits for room. |
-| 30 | A name leads to one endpoint, and is free after the last. | held | The [refusal after a brief pause](bug-a-brief-pause-refuses-a-slow-opening.md) is fixed. |
+| 30 | A name leads to one endpoint, and is free after the last. | held | See 28. No name had two owners. |
 | 31 | A dead node comes back. | held | |
 | 32 | No daemon ends by itself. | held | The [member that ended on a full disk](bug-a-member-on-a-full-disk-never-rested.md) is fixed. |
-| 33 | A call that fails has had no effect. | **broken** | A Python read that a signal's handler ends just as it returns: on 3.10, and on later versions if it is called from C or with `*arguments`. A fix was taken out again. |
+| 33 | A call that fails has had no effect. | **broken** | A Python read that a signal's handler ends just as it returns: on 3.10, and on later versions if it is called from C or with `*arguments`. A program's own `io.TextIOWrapper` forgets the start of a line at a timeout. And see 6. |
 | 34 | `close` is saved, and a kill is a loss. | held | |
 | 35 | Messages are whole, and passed descriptors work. | held | A reading end that is passed on during a cut now keeps its bytes. But see 1. |
-| 36 | A crashed sharer's bytes can be recovered. | **broken** | After a long cut during a swap, with a forgotten verdict, `recover` can give bytes that another sharer reads. Two fresh seeds show the like. No run met it. |
+| 36 | A crashed sharer's bytes can be recovered. | held | The [salvage of a stream that lived on](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md) is no longer a known issue. |
 | 37 | A move replays a step. | held | |
-| 38 | Futures are safe to drop; `fileno()` shows a loss. | not checked | |
+| 38 | Futures are safe to drop; `fileno()` shows a loss. | **broken** | As 3. No recorder checks this. |
 | 39 | Descriptors and replies. | not checked | |
-| 40 | `run` gives a shell's bytes and status. | held | But see 21. |
-| 41 | A lost stage gives status 125. | held | |
+| 40 | `run` gives a shell's bytes and status. | **broken** | Stages that share a FIFO can get [parts of records](bug-stages-tore-the-records-of-a-fifo.md), as under 7. A `run` that [gives up its stand-in](bug-run-gave-up-a-stand-in-whose-name-had-lapsed.md) loses its output, and see 21. The recorders' pipelines are simple, and held. |
+| 41 | A lost stage gives status 125. | **broken** | A `run` that [waits for its drained node](bug-a-waiting-run-heeds-nothing.md) reports a lost stage only once that is back. No run met it. |
 | 42 | A stage's stream acts as a pipe. | not checked | Its one stated exception, `cmp -s`, is left for static programs. |
-| 43 | A moved program keeps its state. | **broken** | The kernel's own count of its processor time, its start time and other records; a repeated event of an `epoll`; an ignored signal that a move meets within microseconds. No recorder checks these. |
+| 43 | A moved program keeps its state. | **broken** | The kernel's own count of its processor time, its start time and other records; a repeated event of an `epoll` or stop of a child; some attributes of files in `$TMPDIR`; the unread error of a pair of sockets; an ignored signal that a move meets within microseconds. No recorder checks these. |
 | 44 | The jobserver's tokens. | not checked | |
 | 45 | `serve` serves each connection once. | held | The workers now outlive the death of the node of `serve`. They are [still replaced](bug-serve-dies-with-its-first-node.md), and their connections reset, if it is paused or cut off for over 4.4 s, or dies while the arbiter is down. |
 | 46 | A drained node can be switched off. | held | |
@@ -61,7 +61,7 @@ The verdicts are those of the runs at `8d2ce46d`, and of the known issues at `c8
 | 48 | A rolling restart causes no error. | held | Other versions are not checked. |
 | 49 | Moves with `from`, batches and events. | not checked | |
 | 50 | Configuration and reloads. | not checked | |
-| 51 | Everything is bounded. | not checked | Only a node's budget of memory is, and it held. The leaks that fresh seeds showed are cured. |
+| 51 | Everything is bounded. | not checked | Only a node's budget of memory is. The [storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md) broke it at `21df2413`; whether one can still begin on starved cores is not known. |
 | 52 | The network can read and forge nothing. | not checked | Tried by hand, below. |
 | 53 | Users are kept apart. | not checked | Tried by hand, below. |
 | 54 | Programs run as their caller. | not checked | The [set-user-ID program that was mounted during a dump](bug-a-move-let-a-user-steer-a-root-process.md) is fixed. |
@@ -71,12 +71,12 @@ The verdicts are those of the runs at `8d2ce46d`, and of the known issues at `c8
 | 58 | A FIFO's start and end. | held | |
 | 59 | `connect` returns once accepted. | held | The backlog is not checked. |
 | 60 | Only cycles are closed as cycles. | held | Chains and cycles are not checked. A tangle is closed late, as 14 says. |
-| 61 | Calls that do not block. | held | |
-| 62 | A program that fails is lost to its peers. | **broken** | Kills held. In Python, a stream that a stored exception drops ends cleanly. A fix was taken out again. |
+| 61 | Calls that do not block. | held | The [borrower that was never woken](bug-a-borrower-never-saw-the-end-as-readable.md) is fixed. |
+| 62 | A program that fails is lost to its peers. | **broken** | Kills held. In Python, a stream that a stored exception drops ends cleanly. So does the answer of an asyncio handler that fails under TLS, or before its first write. |
 | 63 | Links, detours and partitions. | **broken** | Two nodes that are cut apart lose each other if their only relay stalls for seconds. No run met it. |
-| 64 | Signals, and a line means what it does to bash. | held | |
+| 64 | Signals, and a line means what it does to bash. | **broken** | After Ctrl-C [a recipe of `make` can run on](bug-a-recipe-outlives-the-deletion-of-its-target.md), for up to ten minutes if make's node has been drained and stopped. This table used to say held, but no recorder checks it. |
 | 65 | A stage takes only what it reads. | not checked | |
-| 66 | A program dies before it sees its input end. | held | |
+| 66 | A program dies before it sees its input end. | held | But its output then depends on the stand-in, as 1 says. |
 | 67 | Listings end during any fault. | held | |
 | 68 | `bench`, `check` and `down`. | not checked | |
 | 69 | All that a program started is killed. | not checked | |
@@ -155,6 +155,14 @@ It has 8 nodes and 3 members of the arbiter. "Mixed" draws from all its faults, 
 | `8d2ce46d`, changed recorder | 110, isolations, partitions, a wrong MTU and pairs | 53,712 | 1,085 | 10 | **failed:** 8 waits of limit C |
 | `8d2ce46d`, changed recorder | 120, a storm, wrong MTUs, an isolation and pairs | 54,304 | 1,143 | 27 | **failed:** 2 waits of limit C |
 | `c85ebf10` | 55, short and long pauses, a short cut and a kill | 26,643 | 581 | 4 | passed |
+| `21df2413` | 480, mixed | 110,012 | 4,858 | 39 | **failed:** 4 late errors, to 7.2 s (13); 9 long waits (14); 1 slow move (20) |
+| `21df2413` | 400, wrong MTUs, pauses, isolations, restarts of the arbiter, pairs, storms and no UDP | 85,978 | 2,045 | 87 | **failed:** 2 late errors, to 7.0 s, in a partition with an isolation |
+| `af89768a` | 270, mixed | 80,135 | 2,760 | 35 | **failed:** 4 waits of limit C (13, 14); 1 write timed out after 12 s on slow links (14) |
+| `af89768a` | 70, wrong MTUs | 22,314 | 682 | 4 | **failed:** 1 error beside a healthy copy (10) |
+| `af89768a` | 70, isolations | 12,153 | 645 | 4 | **failed:** 2 waits of limit C (13) |
+| `af89768a` | 70, pauses | 24,426 | 720 | 4 | passed |
+| `af89768a` | 70, restarts of the arbiter | 30,887 | 782 | 8 | passed |
+| `af89768a` | 70, pairs | 23,880 | 683 | 8 | passed |
 
 ### The project's recorder
 
@@ -203,6 +211,56 @@ It has 12 nodes and 3 members, and plays one plot a round. "The usual three" are
 | `8d2ce46d` | ten, with the usual three | 89,433 | 1,066 | 10 | passed |
 | `8d2ce46d` | five others | 43,694 | 572 | 5 | passed |
 | `c85ebf10` | `mid-move-crash`, `partition`, `brief` | 22,690 | 331 | 3 | passed |
+| `21df2413` | all 48 | 264,439 | 5,389 | 48 | **failed:** 3 late errors, of 5.3 and 5.5 s on throttled nodes and 6.95 s after a crash on a slow link; a write of 6.9 s, frozen in a move across a partition |
+| a draft of `25748f63`, on crowded cores | six | | | 6 | **failed:** 9 findings of lateness, and none about delivery |
+| `af89768a` | nine, with the usual three | 72,742 | 1,007 | 9 | **failed:** 1 write waited 9.4 s for a second copy, until the healing |
+| `af89768a` | `partition` and six others | 42,551 | 687 | 7 | passed |
+| `af89768a` | `partition` twice, `serve-home-out` | 16,044 | 218 | 3 | passed, with 2 findings within limit C |
+
+### A tester's own recorder
+
+It speaks the local API itself, with timeouts, cancelled and chained writes, loans, ends passed within passed ends, and `recover`. No bug was planted to test its checker. From its seventh run on it does not poll after a loan.
+
+| commit | seconds, kinds | nodes | writes | moves | faults | result |
+| --- | --- | --: | --: | --: | --: | --- |
+| `21df2413` | 15, calm | 5 | 3,440 | 192 | 0 | passed |
+| `21df2413` | 80, resets, stutters and cuts | 5 | 30,147 | 1,038 | 7 | **invalid:** its cut with a way round had none on five nodes |
+| `21df2413` | 120, what is no fault, and a drain | 8 | 100,490 | 2,854 | 10 | **failed:** 3 false alarms, at the close of a socket whose peer had died |
+| `21df2413` | 240, single faults, and pauses of up to 35 s | 8 | 193,353 | 4,113 | 20 | **failed:** 1 such false alarm. The checker was mended |
+| `21df2413` | 200, quick restarts | 4 | 159,986 | 2,710 | 27 | **failed:** a borrower hung (14) |
+| `21df2413` | 100, as a user with quotas, and a budget of 64 MiB | 4 | 26,593 | 1,346 | 7 | **failed:** 2 borrowers hung |
+| `21df2413` | 60, listeners, under what is no fault | 5 | 15,715 connections | 1,767 | 5 | passed |
+| `21df2413` | 200, single faults and wrong MTUs | 3 | 95,578 | 2,371 | 14 | **failed:** 8 streams had bytes that only `recover` gave (1), 7 at a wrong MTU and 1 at a pause |
+| `21df2413` | 280, single faults, with tighter excuses | 6 | 229,263 | 4,741 | 23 | passed |
+| `21df2413` | 230, storms, pairs and restarts of the arbiter | 8 | 82,159 | 2,766 | 53 | **failed:** 2 clean ends before bytes that only `recover` gave (6) |
+| `21df2413` | one pause of 17 minutes | 4 | 9,453 | 57 | 1 | passed |
+| `21df2413` | one cut of 17 minutes | 4 | 10,210 | 111 | 1 | **failed:** a borrower hung |
+| `af89768a` | 130, single faults and wrong MTUs | 3 | 126,539 | 2,881 | 10 | **failed:** 4 streams had bytes that only `recover` gave, after an error |
+| `af89768a` | 110, resets, stutters, a cut, a drain, a restart and a storm | 8 | 89,477 | 2,963 | 24 | passed |
+
+### Testers' scripts
+
+Each plays one story on real nodes.
+
+| commit | story | runs | result |
+| --- | --- | --: | --- |
+| `21df2413` | A sharer is cut off in a read. | 7 | **failed** in 4: 19 of 48 streams lost saved bytes (1, 6, 8). One other cut and 2 controls passed |
+| `21df2413` | A brief pause, or another fault, of the holder of thousands of FIFOs, in two scripts. | 15 | **failed:** a storm of failovers (14, 20, 51). Three runs were stopped or timed out, and one was over the budget before it began |
+| `21df2413` | Names are closed and taken again while members are killed. | 4 | **failed** in 2: 10 false `NameInUse` in 11 kills (28, 30). The 2 controls passed |
+| `21df2413` | A borrower waits for the end. | 3 | **failed** in 2: it hung (14). The control passed |
+| `21df2413` | 472 TCP conversations at doors, with slow readers, killed workers, 135 moves and 3 killed nodes. | 1 | passed |
+| `21df2413` | 46,763 exceptions from a signal's handler in Python's calls. | 2 | passed |
+| `21df2413` | The arbiter restarts under 20,000 and 100,000 names. | 2 | passed |
+| `21df2413` | A process with many ends moves. | 3 | passed; with 3,000 FIFOs it took 9.2 s |
+| `21df2413` | 40,000 sockets lose their peers' machine. | 1 | Every byte came, and the loss after 5.0 s, which is at the limit |
+| `af89768a` | Sharers of 30 streams read on after `CutOff`: under two cuts; under three faults, with moves, loans and `recover`; and under a cut with a pause of another node. | 3 | passed |
+| `af89768a` | A sharer is cut off in a read. | 1 | passed: none of 6 streams lost a byte |
+| `af89768a` | A sharer that was cut off reads a duplicate, with and without the original. | 2 | **failed** in both: a byte out of order, and a byte that no read gave (5, 8) |
+| `af89768a` | A pause of 1.2 s of the holder of 20,000 FIFOs. | 1 | **failed:** calls took up to 6.3 s (14). There was no storm: all was calm after 15 s, and no node had over 189 MB |
+| `af89768a` | Names are closed and taken again while members are killed. | 1 | passed: 15,518 names, 6 kills |
+| `af89768a` | A borrower waits for the end. | 1 | passed |
+| `af89768a` | Two nodes are drained after a sharer's machine has lost power. | 1 | passed |
+| `af89768a` | 419 TCP conversations at doors, with 143 moves and 2 killed nodes. | 1 | passed |
 
 ## What the failures were
 
@@ -281,6 +339,25 @@ but is looser in that it does not record a read's `ArbiterUnavailable`. No rule 
 - Four calls, of up to 9.3 s, were on connections with both ends on a node with a wrong MTU. A node that reaches no other saves nothing, so they had to wait. They then succeeded, and had no error meanwhile.
 
 Every other error that was owed came within 4.5 s. A later change of the mesh, in `c85ebf10`, had only two short runs, one of the unchanged recorder and one of the project's.
+
+**The audit of `21df2413`** ran on six cores, on which most of its runs overlapped, so its late errors are less certain than its lost bytes. As far as they were traced, they were waits of limit C, second faults, or on starved or throttled nodes.
+The independent and the project's recorder found no lost byte, and the latter put 22 more findings within limits A, B, C and F. The tester's own recorder and scripts found four new bugs:
+
+- [A clean end hid the bytes of a read that was cut off](bug-a-clean-end-hid-a-refused-reads-bytes.md). Both other recorders had passed that, since they allowed one read to any sharer that got `Lost`. The independent one still does.
+- [A brief pause started an endless storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md).
+- [A closed name was still in use after an election](bug-a-closed-name-was-in-use-after-an-election.md).
+- [A borrower was never woken for the end](bug-a-borrower-never-saw-the-end-as-readable.md).
+
+**The audit of `af89768a`** had 22 runs, three at a time on six cores each, and none was repeated. The machine was busy, and daemons waited up to half a second for a processor. Eight runs failed.
+No byte came twice, changed or on the wrong stream. The only bytes out of order, or that nobody got, were those of the known issue of the [duplicate](bug-a-duplicate-reads-past-kept-bytes.md). The other findings were these:
+
+- Six calls on four shared streams waited for 6.5 to 6.9 s, until the healing. A copy of each stream had logged its wait for a verdict. That is limit C.
+- One write was to a pipe that had been made on an isolated node. A node that reaches no other saves nothing, so it had to wait.
+- The write that timed out followed one of 1,024 cells, which its reader was still taking, on slow links and in a move of 6.8 s.
+- The error beside a healthy copy: a new FIFO's queue went to its first reader's node just as that got a wrong MTU. Its standby did not take over. A write failed as unknown, and was read once, and two openings that began during the fault got `Lost`.
+  No other reader had opened it yet, so the write's error may be right. It was traced no further.
+- The bytes that only `recover` gave were on their way to a sharer that was cut off or paused. Another sharer got an error, and recovered them as maybe delivered before the healing. So they were not lost, and no end hid them.
+- The holder of 20,000 FIFOs is the [known issue](bug-a-brief-pause-started-an-endless-failover-storm.md) that each stream fails over by itself.
 
 ## Other hardships
 
