@@ -387,3 +387,11 @@ Ninety scripts, which are not in this repository, each show a bug of `ea31892` o
 
 The one that still fails calls `splice` from a file into a stage's output. That fails loudly, and [the guide now says so](bug-commands-say-what-is-not-so.md).
 Some pass because a move, a drain or a connection is now refused. A script tries one case, so several of these bugs are still only [partly fixed](bugs.md#partly-fixed).
+
+## After the last audit
+
+One small change of the Python library and one of the audit's own rules came after `af89768a`, and only the tests have run on them. The simulator's [last sweep](bug-some-fresh-seeds-fail.md#the-sweep-at-af89768a) came too late for the table:
+one of its seeds gives a name two owners, so promises 16 and 30 are in doubt as well.
+
+The end-to-end tests need the whole machine. At `6939d771`, beside a load of over 200, 13 of their 71 failed. On 18 cores, 4 failed at `25748f63` beside other work, 2 at `84a9e1ca`, and 2 at `21df2413`.
+Those that were read were late or needless errors and slow recoveries, as on [starved nodes](bug-a-starved-node-reports-a-loss-late.md). On all 32 cores `84a9e1ca` passed them. None of them was changed.

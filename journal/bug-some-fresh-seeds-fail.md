@@ -142,3 +142,29 @@ A pinned seed gets another run with every change of the core or the mesh, and th
 | 3071601927 | An opening waits for a loss, and moves just after it. Its new node puts the wait down to slowness, and tries for another 3.8 s. | `an_opening_does_not_wait_anew_for_a_deaf_standby_that_keeps_the_name` |
 | 3071602898 | A reader's node dies in its move to a starved standby, which drops its copy before it runs the reader. | It is [fixed](bug-a-reader-is-lost-with-the-node-that-it-has-left.md). |
 | 2077002978 | The two nodes had had a wrong MTU with no way round for 4.2 s, so the error was due. The checker seems to count only the stream's age of 1.4 s. | None: three scripts of that story passed. |
+
+## The sweep at `af89768a`
+
+It found these after the last change of the core. None has been traced, and no fix was tried. Those that were run at `21df2413` pass there, but a seed has another run on another core, so that does not show whether they are new.
+The first five are pinned in `still_failing::`.
+
+| what showed | seeds |
+| --- | --- |
+| A reader got `Lost` in place of a saved write, after a cut of eleven minutes in which the arbiter forgot its verdicts | 5100002384 |
+| Of two unanswered writes of a writer that crashed in a partition, only the later was read | 5100003211 |
+| A FIFO's name was given to a second stream | 101017553 |
+| A write that was read later never got its second copy back | 101004667 |
+| Something was never freed | 101010586, 101030465 |
+| An error or a refusal with no cause | 101029444, 101077020, 5100000795, 5100002951 |
+| A late error, or a read that waits | 101062406, 2100005389, 3100003542, 5100003422 |
+
+| from | seeds | failed |
+| --: | --: | --: |
+| 101,000,000 | 80,000 | 7 |
+| 1,100,000,000 | 10,000 | 0 |
+| 2,100,000,000 | 10,000 | 1 |
+| 3,100,000,000 | 8,000 | 1 |
+| 4,100,000,000 | 1,000 | 0 |
+| 5,100,000,000 | 4,000 | 5 |
+
+A sweep from 100,000,000 was ended by a time limit before it had named its failures. It had counted 11 in 150,000 seeds.

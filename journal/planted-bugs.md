@@ -93,7 +93,7 @@ are from one run.
 
 ## The latest run
 
-On `16c1589`, with 10,000 seeds, five bugs were not caught, and all the others were. The tool has not been run whole since.
+On `16c1589`, with 10,000 seeds, five bugs were not caught, and all the others were. A later run [missed six others](bug-six-planted-bugs-escaped.md), which are caught now. The tool has not been run whole on the present core.
 
 | bug | since then |
 | --- | --- |

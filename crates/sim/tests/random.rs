@@ -65,3 +65,47 @@ fn the_record_names_the_bytes_of_a_read_that_ends_after_a_spawn() {
     let summary = sweep(50_044_693..50_044_694, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
 }
+
+/// Open defects that have not been traced, asserted to fail.
+///
+/// A change to the core gives a seed another run. So trace one before any such change, and do not take
+/// its passing afterwards for a cure.
+mod still_failing {
+    use super::*;
+
+    fn assert_passes(seed: u64) {
+        if let Some(failure) = run_seed(seed, Trace::default()).failure {
+            panic!("seed {seed}: {failure}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "an error came in place of saved bytes")]
+    fn saved_bytes_outlive_a_long_cut_and_forgotten_verdicts() {
+        assert_passes(5_100_002_384);
+    }
+
+    #[test]
+    #[should_panic(expected = "bytes were skipped")]
+    fn a_dead_writers_unanswered_writes_leave_no_gap() {
+        assert_passes(5_100_003_211);
+    }
+
+    #[test]
+    #[should_panic(expected = "one owner")]
+    fn a_fifos_name_has_one_owner() {
+        assert_passes(101_017_553);
+    }
+
+    #[test]
+    #[should_panic(expected = "never got its second copy back")]
+    fn a_write_gets_its_second_copy_back() {
+        assert_passes(101_004_667);
+    }
+
+    #[test]
+    #[should_panic(expected = "nodes still have")]
+    fn everything_is_freed() {
+        assert_passes(101_010_586);
+    }
+}
