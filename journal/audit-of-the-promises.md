@@ -394,4 +394,4 @@ One small change of the Python library and one of the audit's own rules came aft
 one of its seeds gives a name two owners, so promises 16 and 30 are in doubt as well.
 
 The end-to-end tests need the whole machine. At `6939d771`, beside a load of over 200, 13 of their 71 failed. On 18 cores, 4 failed at `25748f63` beside other work, 2 at `84a9e1ca`, and 2 at `21df2413`.
-Those that were read were late or needless errors and slow recoveries, as on [starved nodes](bug-a-starved-node-reports-a-loss-late.md). On all 32 cores `84a9e1ca` passed them. None of them was changed.
+Those that were read were late or needless errors and slow recoveries, as on [starved nodes](bug-a-starved-node-reports-a-loss-late.md). On all 32 cores `84a9e1ca` passed them, and `fff912e0` failed 2. They now [take turns](bug-benches-of-the-tests-starved-each-other.md).

@@ -34,6 +34,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A `run` that waits after a drain heeds neither signals nor losses](bug-a-waiting-run-heeds-nothing.md)
 - [The winner of an election dies with the only copy](bug-a-winner-dies-with-the-only-copy.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
+- [The benches of the end-to-end tests starved each other](bug-benches-of-the-tests-starved-each-other.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
 - [A library program's crash looked like a clean close](bug-crash-looks-like-a-clean-close.md)

@@ -5,6 +5,7 @@ use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal};
@@ -95,6 +96,7 @@ impl Sandbox {
         self.write("workload.toml", workload);
         let mut run = Benched::new();
         std::os::unix::fs::symlink(&run.history, self.path().join("history")).unwrap();
+        let _turn = Turn::await_free_cores();
         let output =
             self.run(&format!("bench workload.toml --quiet --history history {flags} --json"));
         let said = format!("{}{}", text(&output.stdout), text(&output.stderr));
@@ -164,4 +166,29 @@ pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
 
 pub fn text(bytes: &[u8]) -> String {
     String::from_utf8_lossy(bytes).into_owned()
+}
+
+/// Leave to run a bench. Each is a whole cluster that is held to real deadlines, and two dozen at once
+/// starve each other. Starved nodes have tests of their own.
+struct Turn;
+
+static TURNS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+impl Turn {
+    const CORES: usize = 5;
+
+    fn await_free_cores() -> Self {
+        let most = (std::thread::available_parallelism().unwrap().get() / Self::CORES).max(1);
+        let (taken, freed) = &TURNS;
+        *freed.wait_while(taken.lock().unwrap(), |taken| *taken >= most).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let (taken, freed) = &TURNS;
+        *taken.lock().unwrap() -= 1;
+        freed.notify_one();
+    }
 }
