@@ -11,10 +11,10 @@ use super::holder::Holder;
 use super::replication::Sequel;
 use crate::context::{Context, Event};
 use crate::id::{NodeId, ReferenceId};
-use crate::ledger::Command;
+use crate::ledger::{Command, Seat};
 use crate::marks::Mark;
 use crate::roster::affinity;
-use crate::stream::{Address, Depth, Keeper, Parcel, Passed};
+use crate::stream::{Address, Custody, Depth, Keeper, Parcel, Passed};
 use crate::timing::FAST_TICK;
 use crate::wire::ToReference;
 
@@ -57,10 +57,18 @@ impl Holder {
         }
     }
 
+    /// For a holder that gives up. A standby may inherit the messages, and a reader then get them.
+    pub(super) fn leave_parcels_to_standby(&self, cx: &mut Context) {
+        let living = self.replication.standbys().filter(|member| !member.is_dead);
+        let custody = living.max_by_key(|member| member.is_sought).map_or(Custody::Lost, |heir| {
+            Custody::Lapses(Some(self.address.next_term(heir.node).carrier()))
+        });
+        self.tell_custody(cx, custody);
+    }
+
     pub(super) fn report_stored(&self, cx: &mut Context) {
         let agreed = self.replication.agreed() >= self.replication.readdressed_at;
-        let readers = self.ledger.seats.iter().filter(|(_, seat)| seat.is_reader());
-        let depth = self.depth().through(readers.map(|(id, _)| id));
+        let depth = self.depth().through(self.ways_in().map(|(id, _)| id));
         for half in self.ledger.parcels().flat_map(Parcel::halves) {
             // A standby or a reader may have the message with an older address.
             let is_everywhere = agreed && !self.ledger.has_granted(half.reference);
@@ -94,22 +102,26 @@ impl Holder {
         if depth.steps > PROMPT_STEPS_MAX && depth.laps > LAPS_MAX {
             cx.mark(Mark::CycleCollected);
             let lost = self.ledger.lost_latest_reader;
-            for id in self.ledger.seats.keys() {
-                if self.ledger.seats.get(id).is_some_and(|seat| seat.is_reader()) {
-                    self.tell(cx, id, ToReference::Gone);
-                    self.remove(cx, id, lost);
-                }
+            for id in Vec::from_iter(self.ways_in().map(|(id, _)| id)) {
+                self.tell(cx, id, ToReference::Gone);
+                self.remove(cx, id, lost);
             }
         } else if depth.steps != before.steps && depth.steps <= PROMPT_STEPS_MAX {
             self.report_stored(cx);
         }
     }
 
+    /// Its readers, or its stragglers once it has no reader. Those can lie in each other's messages too.
+    fn ways_in(&self) -> impl Iterator<Item = (ReferenceId, &Seat)> {
+        let counts =
+            if self.ledger.ending().is_some() { Seat::is_straggler } else { Seat::is_reader };
+        self.ledger.seats.iter().filter(move |(_, seat)| counts(seat))
+    }
+
     fn depth(&self) -> Depth {
         let depths = self
-            .ledger
-            .readers()
-            .map(|seat| if seat.is_attached() { seat.depth } else { Depth::default() });
+            .ways_in()
+            .map(|(_, seat)| if seat.is_attached() { seat.depth } else { Depth::default() });
         depths.min().unwrap_or_default()
     }
 }

@@ -1,0 +1,149 @@
+//! A reading end in a message keeps its saved bytes for as long as anybody may yet read that message.
+
+use crate::support::*;
+use crate::surviving_copy::{holds_for_every_seed, with_seed};
+
+const MACHINES: usize = 5;
+
+/// Sends the only reading end of a new pipe, which `fill` has written to and whose writer has closed.
+fn pass_pipe(s: &mut Scenario, sender: End, fill: impl FnOnce(&mut Scenario, End)) {
+    let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else {
+        panic!("no pipe")
+    };
+    let [reader, writer] = [reader, writer].map(|it| End { descriptor: it.descriptor, ..sender });
+    fill(s, writer);
+    let sending = s.start_pass(sender, 8, vec![reader.descriptor]);
+    s.result(sending).unwrap();
+    [reader, writer].into_iter().for_each(|end| s.close(end).unwrap());
+    s.run(2 * SECOND);
+}
+
+fn pass_saved_bytes(s: &mut Scenario, sender: End) {
+    pass_pipe(s, sender, |s, writer| s.write(writer, 24).unwrap());
+}
+
+fn receive(s: &mut Scenario, receiver: End) -> End {
+    let receiving = s.start_read(receiver, 8);
+    let result = s.result(receiving);
+    let Ok(Reply::Data { passed, .. }) = result else { panic!("no message: {result:?}") };
+    End { descriptor: passed[0].descriptor, ..receiver }
+}
+
+fn gets_saved_bytes(mut s: Scenario, reader: End) -> Result<(), String> {
+    let got = s.drain(reader);
+    if !got.starts_with("24 bytes") {
+        return Err(got);
+    }
+    s.finish();
+    Ok(())
+}
+
+/// The receiver's node is cut off, from the arbiter too, just before `frame` of its move arrives.
+fn move_through_doubt(s: &mut Scenario, receiver: End, frame: &'static str) -> MoveOutcome {
+    let moving = s.start_move(receiver.process, 2);
+    s.stop_before(frames(frame));
+    s.endure(Fault::Partition(vec![1]), LONG);
+    s.release_all();
+    s.run(PROMISED);
+    s.outcome(moving)
+}
+
+#[test]
+fn they_outlast_a_move_of_the_receiver_that_is_in_doubt_and_then_refused() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, MACHINES);
+        let (sender, receiver) = s.pipe(0, 1);
+        pass_saved_bytes(&mut s, sender);
+        assert!(matches!(move_through_doubt(&mut s, receiver, "seal"), MoveOutcome::Refused(_)));
+        let reader = receive(&mut s, receiver);
+        gets_saved_bytes(s, reader)
+    });
+}
+
+#[test]
+fn they_outlast_a_move_of_the_receiver_that_the_target_wins() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, MACHINES);
+        let (sender, receiver) = s.pipe(0, 1);
+        pass_saved_bytes(&mut s, sender);
+        move_through_doubt(&mut s, receiver, "prepared");
+        assert_eq!(s.machine_of(receiver.process), 2);
+        let reader = receive(&mut s, receiver);
+        gets_saved_bytes(s, reader)
+    });
+}
+
+#[test]
+fn they_outlast_such_a_move_two_messages_deep() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, MACHINES);
+        let (sender, receiver) = s.pipe(0, 1);
+        pass_pipe(&mut s, sender, pass_saved_bytes);
+        move_through_doubt(&mut s, receiver, ["seal", "prepared"][seed as usize % 2]);
+        let middle = receive(&mut s, receiver);
+        let reader = receive(&mut s, middle);
+        gets_saved_bytes(s, reader)
+    });
+}
+
+/// The other sharers of the carrying stream close while the last one is cut off.
+#[test]
+fn they_are_kept_with_a_message_that_is_kept_for_a_straggler() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, MACHINES);
+        let carrier = s.shared_pipe();
+        pass_saved_bytes(&mut s, carrier.writer);
+        let cut = s.strike(isolation(s.machine_of(carrier.elsewhere.process), MACHINES));
+        s.run(seed % 2 * LONG);
+        [carrier.at_holder, carrier.at_standby].into_iter().for_each(|it| s.close(it).unwrap());
+        s.run(LONG);
+        s.heal(cut);
+        s.run(PROMISED);
+        let reader = receive(&mut s, carrier.elsewhere);
+        gets_saved_bytes(s, reader)
+    });
+}
+
+#[test]
+fn they_are_kept_with_a_message_that_was_on_its_way_to_a_refused_read() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, MACHINES);
+        let carrier = s.shared_pipe();
+        pass_saved_bytes(&mut s, carrier.writer);
+        let read = s.start_read(carrier.elsewhere, 8);
+        s.stop_after(frames("claim"));
+        let cut = s.strike(isolation(s.machine_of(carrier.elsewhere.process), MACHINES));
+        assert_eq!(s.within(PROMISED, read), Err(CallError::CutOff));
+        if seed % 2 == 1 {
+            s.write(carrier.writer, 8).unwrap();
+            assert_eq!(s.read(carrier.at_holder, 8), Ok(8));
+        }
+        s.run(SECOND);
+        s.heal(cut);
+        s.run(PROMISED);
+        let reader = receive(&mut s, carrier.elsewhere);
+        gets_saved_bytes(s, reader)
+    });
+}
+
+#[test]
+fn they_are_kept_for_a_receiver_that_is_cut_off_before_it_has_confirmed_the_message() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, MACHINES);
+        let carrier = s.shared_pipe();
+        pass_saved_bytes(&mut s, carrier.writer);
+        let away = s.machine_of(carrier.elsewhere.process);
+        ["attach", "confirm"].into_iter().for_each(|kind| s.lose(frames(kind).from(away)));
+        let reader = receive(&mut s, carrier.elsewhere);
+        let cut = s.strike(isolation(away, MACHINES));
+        s.run(LONG);
+        if seed % 2 == 1 {
+            let End { process, descriptor } = carrier.at_holder;
+            s.call(process, Request::Recover(descriptor)).unwrap();
+        }
+        s.release_all();
+        s.heal(cut);
+        s.run(PROMISED);
+        gets_saved_bytes(s, reader)
+    });
+}
