@@ -1,0 +1,87 @@
+//! What the transport has for one peer, in the terms that the budget and the timers need.
+
+use driftline_mesh::{NodeId, Time};
+
+use crate::budget::{Budget, Class};
+use crate::channel::Channel;
+use crate::driver::{Event, Priority};
+use crate::path::Estimate;
+use crate::retry::Retry;
+
+pub(crate) enum Peer {
+    Dialling(Dial),
+    Open(Box<Channel>),
+    /// A goodbye waits for the budget.
+    Leaving,
+}
+
+#[derive(Default)]
+pub(crate) struct Dial {
+    /// `None` until the first hello has left.
+    retry: Option<Retry>,
+    is_reported: bool,
+}
+
+impl Peer {
+    /// Which part of the budget it spends, and how many places it holds there.
+    pub fn places(&self) -> (Class, u32) {
+        match self {
+            Self::Open(channel) => channel.places(),
+            Self::Dialling(Dial { retry: None, .. }) => (Class::Slow, 0),
+            Self::Dialling(Dial { retry: Some(retry), .. }) if !retry.is_silent() => {
+                (Class::Slow, retry.due.is_some().into())
+            }
+            // Nothing answers a goodbye.
+            Self::Dialling(_) | Self::Leaving => (Class::Silent, 0),
+        }
+    }
+
+    /// Whether it waits for the budget, and how urgently.
+    pub fn wish(&self, now: Time) -> Option<Priority> {
+        match self {
+            Self::Open(channel) => channel.wish(now),
+            Self::Dialling(dial) => {
+                dial.retry.is_none_or(|retry| retry.due.is_none()).then_some(Priority::Control)
+            }
+            Self::Leaving => Some(Priority::Bulk),
+        }
+    }
+
+    pub fn next_deadline(&self, now: Time) -> Option<Time> {
+        match self {
+            Self::Open(channel) => channel.next_deadline(now),
+            Self::Dialling(dial) => {
+                let stalls_at = Some(dial.retry?.stalls_at).filter(|_| !dial.is_reported);
+                dial.retry?.due.into_iter().chain(stalls_at).min()
+            }
+            Self::Leaving => None,
+        }
+    }
+
+    /// Returns whether an answer has become overdue.
+    pub fn on_time(&mut self, now: Time) -> bool {
+        match self {
+            Self::Open(channel) => channel.on_time(now),
+            Self::Dialling(dial) => dial.retry.as_mut().is_some_and(|retry| retry.on_time(now)),
+            Self::Leaving => false,
+        }
+    }
+
+    pub fn poll_event(&mut self, now: Time, id: NodeId) -> Option<Event> {
+        match self {
+            Self::Open(channel) => channel.poll_event(now),
+            Self::Dialling(dial) if !dial.is_reported && dial.retry?.stalls_at <= now => {
+                dial.is_reported = true;
+                Some(Event::Unanswered(id))
+            }
+            Self::Dialling(_) | Self::Leaving => None,
+        }
+    }
+}
+
+impl Dial {
+    pub fn on_sent(&mut self, now: Time, budget: &Budget) {
+        let timeout = budget.timeout(Estimate::default());
+        self.retry.get_or_insert_with(|| Retry::new(now, timeout)).on_sent(now, timeout);
+    }
+}

@@ -1,0 +1,340 @@
+//! A node's dials and channels, and the order in which they send.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use driftline_mesh::{NodeId, Time};
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+
+use crate::budget::{Budget, Class};
+use crate::channel::{Channel, Permit, Shared};
+use crate::credit::Pool;
+use crate::driver::{Backlog, Event, Limits, Opening, Priority, Rejected, Source, Stats, Transmit};
+use crate::limits::*;
+use crate::peer::{Dial, Peer};
+use crate::schedule::Schedule;
+use crate::share::RUN_PACKETS;
+
+/// A channel that has sent this much goes to the back. It is what the kernel takes in one call.
+const TURN_BYTES: usize = 64 << 10;
+
+pub struct Transport {
+    peers: IndexMap<NodeId, (Peer, Booking), FxBuildHasher>,
+    shared: Shared,
+    timers: Schedule,
+    /// For each class, the peers that wait for its part of the budget.
+    turns: [Schedule; 3],
+    /// The peer that sent last, and how many more packets it may send whatever the budget says.
+    run: Option<(NodeId, u32)>,
+    /// Peers that may have a reply to send, and that may owe an acknowledgement.
+    replies: VecDeque<NodeId>,
+    acks: VecDeque<NodeId>,
+    events: VecDeque<Event>,
+    overrun_told: Time,
+}
+
+/// Where a peer stands in the budget and in the schedules.
+#[derive(Clone, Copy)]
+struct Booking {
+    class: Class,
+    places: u32,
+    timer: Option<Time>,
+    turn: Option<Turn>,
+}
+
+#[derive(Clone, Copy)]
+struct Turn {
+    /// Its place in the schedule, which is later than `since` if it yields to more urgent bytes.
+    rank: Time,
+    since: Time,
+    sent_bytes: usize,
+}
+
+impl Booking {
+    const NONE: Self = Self { class: Class::Slow, places: 0, timer: None, turn: None };
+}
+
+impl Transport {
+    pub fn new(limits: Limits) -> Self {
+        let (budget, pool) = (Budget::new(limits.members), Pool::new(limits));
+        Self {
+            peers: IndexMap::default(),
+            shared: Shared { budget, pool, stats: Stats::default() },
+            timers: Schedule::default(),
+            turns: Default::default(),
+            run: None,
+            replies: VecDeque::new(),
+            acks: VecDeque::new(),
+            events: VecDeque::new(),
+            overrun_told: LONG_AGO,
+        }
+    }
+
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.shared.budget.set_members(limits.members);
+        self.shared.pool.set_limits(limits);
+    }
+
+    /// Asks for hellos to be sent until `open` or `close`, in place of any channel to the peer.
+    pub fn dial(&mut self, now: Time, peer: NodeId) {
+        self.replace(now, peer, Peer::Dialling(Dial::default()));
+    }
+
+    /// Begins a channel, in place of any dial or other channel to the peer.
+    pub fn open(&mut self, now: Time, peer: NodeId, opening: Opening) {
+        let mut channel = Channel::new(now, peer, opening, &self.shared);
+        if let Some(sent) = opening.hello_sent {
+            channel.on_welcome(now, sent, &mut self.shared.budget);
+        }
+        self.replace(now, peer, Peer::Open(Box::new(channel)));
+    }
+
+    /// Forgets the peer, and the events about it that have not been polled.
+    pub fn close(&mut self, peer: NodeId) {
+        let Some((state, booking)) = self.peers.swap_remove(&peer) else { return };
+        if let Peer::Open(mut channel) = state {
+            channel.close(&mut self.shared.pool);
+        }
+        self.rebook(peer, booking, Booking::NONE);
+        self.events.retain(|event| match *event {
+            Event::Stalled { peer: it, .. } | Event::Flowing(it) | Event::Unanswered(it) => {
+                it != peer
+            }
+            Event::Overrun => true,
+        });
+    }
+
+    /// Closes, and asks for one goodbye to be sent, unless the peer is dialled or opened before that.
+    pub fn say_goodbye(&mut self, now: Time, peer: NodeId) {
+        self.replace(now, peer, Peer::Leaving);
+    }
+
+    /// The driver has this much for the peer in all. It is ignored unless the channel is open.
+    pub fn offer(&mut self, now: Time, peer: NodeId, backlog: Backlog) {
+        if let Some((Peer::Open(channel), _)) = self.peers.get_mut(&peer) {
+            channel.offer(backlog);
+            self.settle(now, peer);
+        }
+    }
+
+    /// Takes in a packet that reached the machine at `arrived`, and delivers the bytes that it puts in order.
+    pub fn on_packet(
+        &mut self,
+        now: Time,
+        arrived: Time,
+        peer: NodeId,
+        packet: &[u8],
+        deliver: impl FnMut(&[u8]),
+    ) -> Result<(), Rejected> {
+        let outcome = match self.peers.get_mut(&peer) {
+            Some((Peer::Open(channel), _)) => {
+                channel.on_packet((now, arrived.min(now)), packet, &mut self.shared, deliver)
+            }
+            _ => Err(Rejected::NoChannel),
+        };
+        outcome.inspect_err(|_| self.shared.stats.rejected_packets += 1)?;
+        self.shared.stats.received_packets += 1;
+        self.settle(now, peer);
+        Ok(())
+    }
+
+    /// The node has sent this many packets that could not wait for the budget.
+    pub fn debit(&mut self, now: Time, packets: u32) {
+        self.shared.budget.debit(now, packets);
+    }
+
+    /// Returns the next thing to send. A packet is appended to `into`.
+    pub fn poll_transmit(
+        &mut self,
+        now: Time,
+        source: &mut impl Source,
+        into: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        self.on_time(now);
+        loop {
+            // Bare acknowledgements come last, since any other packet to the peer makes one needless.
+            let (peer, transmit) = if let Some(peer) = self.replies.pop_front() {
+                (peer, self.answer(now, peer, false, source, into))
+            } else if let Some((peer, run)) = self.next_turn(now) {
+                (peer, self.take_turn(now, peer, run, source, into))
+            } else {
+                let peer = self.acks.pop_front()?;
+                (peer, self.answer(now, peer, true, source, into))
+            };
+            self.settle(now, peer);
+            if transmit.is_some() {
+                self.shared.stats.sent_packets += 1;
+                return transmit;
+            }
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// When to call `poll_transmit` again, once that has returned nothing.
+    pub fn next_deadline(&self) -> Option<Time> {
+        let turns = Class::ALL.into_iter().filter_map(|class| self.first_in_line(class));
+        turns.chain(self.timers.first()).map(|(time, _)| time).min()
+    }
+
+    /// How many bytes the channel has pulled, and does not know to have arrived. A reply stays among
+    /// them until the peer next sends anything.
+    pub fn unacknowledged_bytes(&self, peer: NodeId) -> usize {
+        match self.peers.get(&peer) {
+            Some((Peer::Open(channel), _)) => channel.unacknowledged_bytes(),
+            _ => 0,
+        }
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            budget_packets: self.shared.budget.packets().ceil() as u64,
+            waiting_peers: self.turns.iter().map(Schedule::len).sum::<usize>() as u64,
+            ..self.shared.stats
+        }
+    }
+
+    fn on_time(&mut self, now: Time) {
+        self.shared.budget.debit(now, 0);
+        while let Some((_, peer)) = self.timers.first().filter(|&(due, _)| due <= now) {
+            self.shared.stats.timeouts += u64::from(self.peers[&peer].0.on_time(now));
+            self.settle(now, peer);
+        }
+    }
+
+    /// The peer that may send now, and how many packets it may send after that one.
+    fn next_turn(&mut self, now: Time) -> Option<(NodeId, u32)> {
+        if let Some((peer, left @ 1..)) = self.run.take()
+            && self.peers.get(&peer).is_some_and(|(_, booking)| booking.turn.is_some())
+        {
+            return Some((peer, left - 1));
+        }
+        let mut firsts = Class::ALL.into_iter().filter_map(|class| self.first_in_line(class));
+        firsts.find(|&(from, _)| from <= now).map(|(_, peer)| (peer, RUN_PACKETS - 1))
+    }
+
+    /// The next peer of a class to send, and from when it may, unless that takes an answer.
+    fn first_in_line(&self, class: Class) -> Option<(Time, NodeId)> {
+        let budget = &self.shared.budget;
+        budget.opens_at(class, 0)?;
+        let opens_at = |peer| Some((budget.opens_at(class, self.peers[&peer].1.places)?, peer));
+        self.turns[class as usize].peers().find_map(opens_at)
+    }
+
+    fn take_turn(
+        &mut self,
+        now: Time,
+        peer: NodeId,
+        run: u32,
+        source: &mut impl Source,
+        into: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        let (state, Booking { class, turn, .. }) = &mut self.peers[&peer];
+        let (class, turn) =
+            (*class, turn.as_mut().expect("only a peer that waits is given a turn"));
+        let has_waited = now > turn.since + OVERRUN_GAP;
+        let transmit = match state {
+            Peer::Open(channel) => {
+                channel.pull(now, source);
+                channel.wish(now)?;
+                let (is_tight, start) = (self.shared.budget.is_tight(class), into.len());
+                let permit = Permit { is_last: is_tight && run == 0, is_tight };
+                channel.send(now, permit, &mut self.shared, into);
+                turn.sent_bytes += into.len() - start;
+                self.run = Some((peer, run));
+                Transmit::Packet(peer)
+            }
+            Peer::Dialling(dial) => {
+                dial.on_sent(now, &self.shared.budget);
+                Transmit::Hello(peer)
+            }
+            Peer::Leaving => {
+                self.close(peer);
+                Transmit::Goodbye(peer)
+            }
+        };
+        self.shared.budget.on_sent(now, class, peer);
+        let is_overrun = has_waited && self.shared.budget.is_congested(now);
+        if is_overrun && now >= self.overrun_told + OVERRUN_GAP {
+            self.overrun_told = now;
+            self.events.push_back(Event::Overrun);
+        }
+        Some(transmit)
+    }
+
+    fn answer(
+        &mut self,
+        now: Time,
+        peer: NodeId,
+        may_be_bare: bool,
+        source: &mut impl Source,
+        into: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        let (Peer::Open(channel), _) = self.peers.get_mut(&peer)? else { return None };
+        if channel.may_reply() {
+            channel.pull(now, source);
+        }
+        (channel.may_reply() || may_be_bare && channel.owes_ack(now)).then(|| {
+            channel.answer(now, &mut self.shared, into);
+            self.shared.budget.debit(now, 1);
+            Transmit::Packet(peer)
+        })
+    }
+
+    fn replace(&mut self, now: Time, peer: NodeId, state: Peer) {
+        self.close(peer);
+        self.peers.insert(peer, (state, Booking::NONE));
+        self.settle(now, peer);
+    }
+
+    /// Brings the budget, the schedules and the events up to date with whatever has changed for the peer.
+    fn settle(&mut self, now: Time, peer: NodeId) {
+        let Some((state, booking)) = self.peers.get_mut(&peer) else { return };
+        self.events.extend(state.poll_event(now, peer));
+        if let Peer::Open(channel) = state {
+            if channel.may_reply() && self.replies.back() != Some(&peer) {
+                self.replies.push_back(peer);
+            } else if channel.owes_ack(now) && self.acks.back() != Some(&peer) {
+                self.acks.push_back(peer);
+            }
+        }
+        let turn = state.wish(now).map(|priority| {
+            let rank = now + yields(priority);
+            match booking.turn.filter(|turn| turn.sent_bytes < TURN_BYTES) {
+                Some(turn) => Turn { rank: turn.rank.min(rank), ..turn },
+                None => Turn { rank, since: now, sent_bytes: 0 },
+            }
+        });
+        let (class, places) = state.places();
+        let after = Booking { class, places, timer: state.next_deadline(now), turn };
+        let before = std::mem::replace(booking, after);
+        self.rebook(peer, before, after);
+    }
+
+    fn rebook(&mut self, peer: NodeId, before: Booking, after: Booking) {
+        let budget = &mut self.shared.budget;
+        budget.adjust_flight((before.class, before.places), (after.class, after.places));
+        self.timers.shift(peer, before.timer, after.timer);
+        let [from, to] = [before, after].map(|booking| booking.turn.map(|turn| turn.rank));
+        if before.class == after.class {
+            return self.turns[after.class as usize].shift(peer, from, to);
+        }
+        self.turns[before.class as usize].shift(peer, from, None);
+        self.turns[after.class as usize].shift(peer, None, to);
+        if before.class == Class::Silent {
+            budget.end_lease(peer);
+        }
+    }
+}
+
+/// For how long bytes of this priority let more urgent ones go first.
+fn yields(priority: Priority) -> Duration {
+    match priority {
+        Priority::Control => Duration::ZERO,
+        Priority::Small => SMALL_YIELDS,
+        Priority::Bulk => BULK_YIELDS,
+    }
+}
