@@ -20,6 +20,11 @@ _CLOSED = failed(Cause.BAD_DESCRIPTOR, "the endpoint is closed")
 _CANCELLED = failed(Cause.CANCELLED, "the call was cancelled")
 
 
+def _marking(kind: Kind) -> tuple[int, ...]:
+    """The number after a read's own, which asks the node to say whether the reply is a message."""
+    return (1,) if kind == Kind.READ else ()
+
+
 class Job:
     """What one of the program's threads waits for."""
 
@@ -191,6 +196,8 @@ class Lane:
         #: The size of the proxy's latest read, while the node would still take some of it back.
         self.borrowed = 0
         self._is_giving_back = False
+        #: Whether what it reads comes in messages. That is known once it has read anything.
+        self.has_messages = False
         #: The jobs that are to shut reading down, once nothing more can come of it.
         self._stopping = []
         self.is_ending = False
@@ -222,7 +229,7 @@ class Lane:
         elif job and slot.call is None:
             then = functools.partial(self._on_taken, slot, job)
             # Only a proxy needs to be told whether a message is wanted whole.
-            numbers = (self.descriptor, *numbers[:2])
+            numbers = (self.descriptor, *numbers[:2], *_marking(slot.kind))
             job.call = slot.call = self.books.make(slot.kind, numbers, then=then)
 
     def ask_ahead(self, kind, numbers):
@@ -235,7 +242,7 @@ class Lane:
             self._on_taken(slot, None, reply)
 
         self.borrowed = 0
-        slot.call = self.books.make(kind, (self.descriptor, *numbers), then=then)
+        slot.call = self.books.make(kind, (self.descriptor, *numbers, *_marking(taking)), then=then)
         return slot.call
 
     def give_back(self, count, then):
@@ -297,6 +304,7 @@ class Lane:
 
     def _on_taken(self, slot, job, reply):
         was_displaced, slot.call, slot.is_displaced = slot.is_displaced, None, False
+        self.has_messages |= isinstance(reply, _wire.Message)
         if self._is_proxied(slot):
             self.proxy.adopt(reply)
         elif reply.cause in EXPIRED:

@@ -356,7 +356,7 @@ class Bridge(Proxy):
         data = b""
         if self._incoming:
             end, passed = self._incoming[0]
-            count = min(end - position, math.inf if is_whole else size)
+            count = min(end - position, math.inf if is_whole and self._lane.has_messages else size)
             with contextlib.suppress(OSError):
                 data = self.outer.recv(count, socket.MSG_DONTWAIT)
             if position + len(data) == self._fed:
@@ -364,7 +364,8 @@ class Bridge(Proxy):
                 self._fed, self._unfed = self._fed + len(more), self._unfed[len(more) :]
                 data += more
         if data:
-            return Reply(Kind.DATA, tuple(passed.pop(0) for _ in range(len(passed))), data)
+            reply = _wire.Message if self._lane.has_messages else Reply
+            return reply(Kind.DATA, tuple(passed.pop(0) for _ in range(len(passed))), data)
         ending = self._ending
         if ending and ending.cause == Cause.WRITER_LOST:
             self._reset()

@@ -277,6 +277,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     #: Whether it may have other readers. A new pipe or connection has none until it is duplicated or passed.
     _is_shared = True
+    #: Whether its unread bytes are the rest of a message.
+    _has_messages = False
 
     def __init__(self, session, descriptor, is_given=(True,)):
         self._unread = _Unread()
@@ -346,8 +348,9 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def receive(self, size=_READ_BYTES):
         """One whole message, or up to `size` bytes, and the streams passed along. `None` at the end."""
+        _wire.check_size((size,), b"")
         if self._unread.size:
-            return self._read(self._unread.size), []
+            return self._read(self._unread.size if self._has_messages else size), []
         self._is_bridged()
         return self._take(_READ, _message, self._read_numbers(size, True))
 
@@ -522,6 +525,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
             return None, None
         for descriptor in reply.opened:
             self._session.attempt("close", (descriptor, 0, {}, False), True)
+        self._has_messages |= isinstance(reply, _wire.Message)
         filled = unread.plus(reply.data)
         if self._unread is unread and taken[_READ] == count: self._unread, taken[_READ] = filled, count + 1  # fmt: skip
         return reply, filled

@@ -258,7 +258,9 @@ class Link:
             self.hang_up(_STOPPED)
 
     def _on_frame(self, kind, numbers, data):
-        if kind >= Kind.DONE:
+        if kind == Kind.MESSAGE:
+            self.books.on_reply(numbers[0], _wire.Message(Kind.DATA, numbers[1:], data))
+        elif kind >= Kind.DONE:
             self.books.on_reply(numbers[0], Reply(kind, numbers[1:], data))
         elif kind == Kind.GOODBYE:
             self.hang_up(f"the node dropped this process: {data.decode(errors='replace')}")

@@ -25,7 +25,7 @@ class Kind(enum.IntEnum):
     CLOSE, ABANDON, STATUS, WAIT, OPEN_FIFO, BIND_DATAGRAM, LISTEN = range(24, 31)
     JOIN_LISTENER, ACCEPT, CONNECT, EXIT, NODES, LAUNCH, FORFEIT, BORROW, GIVE_BACK = range(31, 40)
     WELCOME, RESTORE, FREEZE, RUN, DEPARTED, GOODBYE = range(64, 70)
-    DONE, OPENED, DATA, END, SET_ASIDE, FAILED = range(80, 86)
+    DONE, OPENED, DATA, END, SET_ASIDE, FAILED, MESSAGE = range(80, 87)
 
 
 class Reply(typing.NamedTuple):
@@ -45,6 +45,10 @@ class Reply(typing.NamedTuple):
 
     def error(self):
         return failure(self.cause, self.data.decode(errors="replace"))
+
+
+class Message(Reply):
+    """A reply of the kind `DATA` whose data is one whole message, or the rest of one."""
 
 
 DONE = Reply(Kind.DONE)

@@ -191,12 +191,30 @@ os.wait()
         sink.write(b"half\n")
         self.assertEqual(file.readline(), "first half\n")
 
-    @unittest.expectedFailure
     def test_receive_keeps_to_its_size_after_a_line_was_read(self):
         source, sink = self.near.pipe()
         sink.write(b"one\n" + bytes(1000))
         source.readline()
         self.assertEqual(len(source.receive(4)[0]), 4)
+
+    def test_receive_cuts_bytes_and_no_message_however_they_were_read_ahead(self):
+        ways = {
+            "a line": lambda it: it.readline(),
+            "a line, then a descriptor": lambda it: (it.readline(), it.fileno()),
+            "a descriptor, then a line": lambda it: (it.fileno(), it.readline()),
+            "a descriptor": lambda it: os.read(it.fileno(), 4),
+        }
+        for (way, read_ahead), messages in itertools.product(ways.items(), (False, True)):
+            with self.subTest(way, messages=messages):
+                (made, sink), (receiver, sender) = self.near.socketpair(messages=messages), self.near.socketpair()
+                # Nothing but its reads tells the library of a passed stream's framing.
+                sender.send(b"!", passing=[made])
+                _, (source,) = receiver.receive()
+                sink.send(b"one\n" + bytes(1000))
+                read_ahead(source)
+                self.assertEqual(len(source.receive(4)[0]), 1000 if messages else 4)
+                sink.close()
+                self.assertEqual(len(source.read()), 0 if messages else 996)
 
     def test_the_lines_before_a_loss_can_be_read_after_it(self):
         for mode in "r", "rb":

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::endpoint::is_an_endpoint;
 use crate::greeting::{Greeting, Which};
-use crate::session::{Landing, Mode, Session};
+use crate::session::{Landing, Mode, Portion, Session};
 use crate::{
     Direction, Endpoint, Framing, Interest, Message, ProcessId, Result, SetAside, Status,
     asynchronous,
@@ -241,7 +241,7 @@ impl Read for &Stream {
         if buffer.is_empty() {
             return Ok(0);
         }
-        let read = self.inner.read_at_most(buffer.len(), buffer.len());
+        let read = self.inner.read_at_most(buffer.len(), Portion::UpTo(buffer.len()));
         let mut landing =
             Landing { descriptor: self.inner.endpoint.descriptor, buffer, filled: None };
         let message = self.session().block_on_read(read, Some(&mut landing)).transpose()?;

@@ -54,7 +54,8 @@ numbered! {
         /// `[descriptor, timeout, chained, descriptors to pass...]` the data. Replies `Done` once
         /// saved. A chained write is refused if the write before it was.
         Write = 20,
-        /// `[descriptor, timeout, most bytes]`. Replies `Data` or `End`.
+        /// `[descriptor, timeout, most bytes]`. Replies `Data` or `End`. With 1 as a fourth number, a
+        /// message comes as `Message`, so a client that keeps unread bytes knows whether it may cut them.
         Read = 21,
         /// `[descriptor]`. Replies `SetAside`.
         Recover = 22,
@@ -124,5 +125,7 @@ numbered! {
         SetAside = 84,
         /// `[call, cause]` a message for people.
         Failed = 85,
+        /// As `Data`, and the data is one whole message.
+        Message = 86,
     }
 }

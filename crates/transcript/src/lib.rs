@@ -90,7 +90,7 @@ pub fn result(
         From::Pair(first, second) => To::Pair(opened(first), opened(second)),
         From::Spawned(child) => To::Spawned(process(*child)),
         From::Saved { redirects } => To::Saved { redirects: *redirects },
-        From::Data { chunks, passed } => {
+        From::Data { chunks, passed, .. } => {
             let passed = passed.iter().map(opened).collect();
             To::Data { len: len(chunks), pieces: name(chunks), passed }
         }

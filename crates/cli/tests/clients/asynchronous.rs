@@ -16,6 +16,7 @@ crate::tests! {
     no_byte_is_lost_with_a_dropped_read_or_write,
     no_connection_is_lost_with_a_dropped_accept,
     a_dropped_read_leaves_later_bytes_to_other_sharers,
+    receive_cuts_the_bytes_of_a_larger_dropped_read_and_no_message,
     many_tasks_share_one_connection,
     a_dead_node_fails_the_calls_in_progress,
     a_lost_sharer_leaves_bytes_to_recover,
@@ -103,6 +104,23 @@ fn a_dropped_read_leaves_later_bytes_to_other_sharers() {
         assert!(impatiently(0, first.receive(10)).await.is_none());
         assert_eq!(node.wait(&[(first.as_ref(), Interest::Readable)], None).await.unwrap(), [0]);
         assert_eq!(first.receive(10).await.unwrap().unwrap().data, "b");
+    });
+}
+
+fn receive_cuts_the_bytes_of_a_larger_dropped_read_and_no_message() {
+    on_a_cluster(async |_, near, _| {
+        for (framing, sizes) in [(Framing::Bytes, &[600, 400][..]), (Framing::Messages, &[1000])] {
+            let (mut from, to) = near.socket_pair(framing).await.unwrap();
+            assert!(impatiently(0, from.read(&mut [0; 2000])).await.is_none());
+            to.send(pattern(1000)).await.unwrap();
+            to.close().await.unwrap();
+            let mut parts = Vec::new();
+            while let Some(message) = from.receive(600).await.unwrap() {
+                parts.push(message.data);
+            }
+            assert_eq!(Vec::from_iter(parts.iter().map(|part| part.len())), sizes);
+            assert_eq!(parts.concat(), pattern(1000));
+        }
     });
 }
 

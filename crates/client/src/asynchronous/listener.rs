@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Stream;
 use crate::endpoint::is_an_endpoint;
-use crate::session::Slot;
+use crate::session::{Portion, Slot};
 use crate::{Endpoint, Result};
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -21,8 +21,9 @@ is_an_endpoint!(Listener, endpoint, |endpoint| Self { endpoint, timeout: None })
 impl Listener {
     pub async fn accept(&self) -> Result<Stream> {
         let Endpoint { session, descriptor, .. } = &self.endpoint;
-        let reply =
-            session.take(Slot::Accept, &[*descriptor, encode_timeout(self.timeout)], 0).await?;
+        let reply = session
+            .take(Slot::Accept, &[*descriptor, encode_timeout(self.timeout)], Portion::All)
+            .await?;
         Endpoint::opened(session, reply).map(|[socket]| socket.into())
     }
 

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::endpoint::{is_an_endpoint, values};
-use crate::session::{RETRY_MICROS, Reply, Slot};
+use crate::session::{Portion, RETRY_MICROS, Reply, Slot};
 use crate::{Direction, Endpoint, Message, Result, SetAside, Status};
 
 /// As an `AsyncWrite` it writes ahead: what it has taken is saved once `flush` returns.
@@ -31,14 +31,18 @@ is_an_endpoint!(Stream, endpoint, |endpoint| Self {
 impl Stream {
     /// Up to `max` bytes, or one whole message of any size. `None` is the end of the stream.
     pub async fn receive(&self, max: usize) -> Result<Option<Message>> {
-        self.read_at_most(max, usize::MAX).await
+        self.read_at_most(max, Portion::MessageOrUpTo(max)).await
     }
 
     /// Ends a read whose future was dropped, and returns what it had taken. On a stream that others
     /// read too, call this before closing.
     pub async fn stop_reading(&self) -> Result<Option<Message>> {
         let Endpoint { session, descriptor, .. } = &self.endpoint;
-        if session.holds_reply(*descriptor).await { self.receive(1).await } else { Ok(None) }
+        if session.holds_reply(*descriptor).await {
+            self.read_at_most(1, Portion::All).await
+        } else {
+            Ok(None)
+        }
     }
 
     /// Returns once two nodes hold all of `data`, which is never split or interleaved.
@@ -99,7 +103,7 @@ impl Stream {
     /// Bytes that were set aside when another reader of this stream was lost, if there are any.
     pub async fn recover(&self) -> Result<Option<SetAside>> {
         let Endpoint { session, descriptor, .. } = &self.endpoint;
-        match session.take(Slot::Recover, &[*descriptor], usize::MAX).await {
+        match session.take(Slot::Recover, &[*descriptor], Portion::All).await {
             Ok(Reply { data, values, .. }) => {
                 Ok(Some(SetAside { data, maybe_delivered: values != [0] }))
             }
@@ -143,14 +147,14 @@ impl Stream {
         self.endpoint.abort()
     }
 
-    /// Asks for `max` bytes and takes `take` at most. The rest of a message waits for the next read.
-    pub(crate) async fn read_at_most(&self, max: usize, take: usize) -> Result<Option<Message>> {
+    /// Asks for `max` bytes and takes that portion of the reply. The rest waits for the next read.
+    pub(crate) async fn read_at_most(&self, max: usize, take: Portion) -> Result<Option<Message>> {
         let reply = self.endpoint.session.take(Slot::Read, &self.read_call(max), take).await?;
         Ok(self.message(reply))
     }
 
-    fn read_call(&self, max: usize) -> [u64; 3] {
-        [self.endpoint.descriptor, encode_timeout(self.read_timeout), max as u64]
+    fn read_call(&self, max: usize) -> [u64; 4] {
+        [self.endpoint.descriptor, encode_timeout(self.read_timeout), max as u64, 1]
     }
 
     fn message(&self, reply: Reply) -> Option<Message> {
@@ -168,8 +172,9 @@ impl AsyncRead for Stream {
         let max = into.remaining();
         if max > 0 {
             let (session, call) = (&self.endpoint.session, self.read_call(max));
-            let read =
-                session.poll(cx, |books, waker| books.poll_slot(Slot::Read, &call, max, waker));
+            let read = session.poll(cx, |books, waker| {
+                books.poll_slot(Slot::Read, &call, Portion::UpTo(max), waker)
+            });
             if let Some(Message { data, passed }) = self.message(ready!(read)?) {
                 into.put_slice(&data);
                 passed.into_iter().for_each(Endpoint::discard);
@@ -205,7 +210,7 @@ impl AsyncWrite for Stream {
         let shut = self
             .endpoint
             .session
-            .poll(cx, |books, waker| books.poll_slot(Slot::Shutdown, &call, 0, waker));
+            .poll(cx, |books, waker| books.poll_slot(Slot::Shutdown, &call, Portion::All, waker));
         Poll::Ready(match ready!(shut) {
             // It was shut already.
             Err(error) if error.cause() == Cause::BadDescriptor => Ok(()),

@@ -50,9 +50,29 @@ pub(crate) struct Reply {
     /// `values` are new descriptors.
     opens: bool,
     pub is_end: bool,
+    /// `data` is a message, or the rest of one.
+    is_message: bool,
+}
+
+/// How much of a reply's data its taker wants. The rest waits for the next one.
+#[derive(Clone, Copy, Hash)]
+pub(crate) enum Portion {
+    All,
+    UpTo(usize),
+    MessageOrUpTo(usize),
 }
 
 impl Reply {
+    fn split_off(&mut self, portion: Portion) -> Option<Self> {
+        let max = match portion {
+            Portion::All => return None,
+            Portion::MessageOrUpTo(_) if self.is_message => return None,
+            Portion::UpTo(max) | Portion::MessageOrUpTo(max) => max,
+        };
+        let data = (self.data.len() > max).then(|| self.data.split_off(max))?;
+        Some(Self { data, is_message: self.is_message, ..Self::default() })
+    }
+
     pub fn of(value: u64) -> Self {
         Self { values: vec![value], ..Self::default() }
     }
@@ -174,15 +194,14 @@ impl Books {
         &mut self,
         slot: Slot,
         numbers: &[u64],
-        max: usize,
+        portion: Portion,
         waker: Option<&Waker>,
     ) -> Poll<Result<Reply>> {
         let descriptor = numbers[0];
         let asked = &mut self.lane(descriptor).slots[slot as usize];
         match asked.take() {
-            Some(Asked::Answered(Ok(mut reply))) if reply.data.len() > max => {
-                let rest = Reply { data: reply.data.split_off(max), ..Reply::default() };
-                *asked = Some(Asked::Answered(Ok(rest)));
+            Some(Asked::Answered(Ok(mut reply))) => {
+                *asked = reply.split_off(portion).map(|rest| Asked::Answered(Ok(rest)));
                 return Poll::Ready(Ok(reply));
             }
             Some(Asked::Answered(result)) => return Poll::Ready(result),
@@ -429,8 +448,9 @@ impl Books {
             let cause = numbers.first().and_then(|&number| Cause::from_number(number));
             Err(Error::new(cause.unwrap_or(Cause::Invalid), String::from_utf8_lossy(&data)))
         } else {
-            let opens = matches!(kind, Kind::Opened | Kind::Data);
-            Ok(Reply { values: numbers, data, opens, is_end: kind == Kind::End })
+            let opens = matches!(kind, Kind::Opened | Kind::Data | Kind::Message);
+            let (is_end, is_message) = (kind == Kind::End, kind == Kind::Message);
+            Ok(Reply { values: numbers, data, opens, is_end, is_message })
         };
         self.deliver(call, result);
     }

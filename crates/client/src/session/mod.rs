@@ -26,7 +26,7 @@ use driftline_local::{Cause, DATA_BYTES_MAX, Frame, Kind, encode_timeout};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use self::books::Books;
-pub(crate) use self::books::{Fate, RETRY_MICROS, Reply, Slot};
+pub(crate) use self::books::{Fate, Portion, RETRY_MICROS, Reply, Slot};
 pub(crate) use self::drive::Landing;
 use self::failing::Main;
 use self::journal::Turn;
@@ -109,14 +109,15 @@ impl Session {
     }
 
     /// `numbers` are those of the slot's call. At most `max` bytes are taken.
-    pub async fn take(&self, slot: Slot, numbers: &[u64], max: usize) -> Result<Reply> {
+    pub async fn take(&self, slot: Slot, numbers: &[u64], portion: Portion) -> Result<Reply> {
         let take = async {
             let unfinished = Unless(Some(|| self.with(|it| it.cancel_slot(numbers[0], slot))));
-            let reply = self.until(|books, waker| books.poll_slot(slot, numbers, max, waker)).await;
+            let reply =
+                self.until(|books, waker| books.poll_slot(slot, numbers, portion, waker)).await;
             unfinished.finished();
             reply
         };
-        self.recorded((slot, numbers, max), take).await
+        self.recorded((slot, numbers, portion), take).await
     }
 
     /// Ends the descriptor's read or accept, if it has one, and says whether that took anything.

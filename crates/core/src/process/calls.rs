@@ -14,7 +14,7 @@ use crate::id::{InboxId, ListenerId, NodeId, ProcessId, ReferenceId};
 use crate::ledger::Ledger;
 use crate::limits::{CALLS_MAX, PARCEL_BYTES, PARCELS_MAX, PARKED_MAX, WRITE_BYTES_MAX};
 use crate::process_record::{Description, Exit, Hold, Parked, Pending, Process, Task, can_expire};
-use crate::stream::{Item, Parcel, Want};
+use crate::stream::{Grant, Item, Parcel, Want};
 use crate::time::Time;
 
 /// One process, with all that its calls can touch.
@@ -184,14 +184,15 @@ impl Calls<'_> {
         }
     }
 
-    pub fn on_read(&mut self, call: CallId, chunks: Vec<Bytes>, parcels: Vec<Parcel>) {
+    pub fn on_read(&mut self, call: CallId, grant: Grant) {
+        let Grant { chunks, parcels, is_message, .. } = grant;
         let mut passed = Vec::new();
         for parcel in parcels {
             let description =
                 self.endpoints.unpack(self.cx, parcel, self.inbox_of(call), self.owner());
             passed.push(self.open(description));
         }
-        self.complete(call, Ok(Reply::Data { chunks, passed: passed.clone() }));
+        self.complete(call, Ok(Reply::Data { chunks, passed: passed.clone(), is_message }));
         passed.iter().for_each(|opened| self.close_if_exiting(opened.descriptor));
     }
 

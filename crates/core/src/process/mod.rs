@@ -6,8 +6,6 @@ mod resolved;
 
 use std::mem::take;
 
-use bytes::Bytes;
-
 use self::calls::{Calls, Shared};
 use crate::arbiter::{Answer, Binding, Name, QueryId};
 use crate::budget::{Account, Held};
@@ -17,7 +15,7 @@ use crate::driver::Effect;
 use crate::endpoints::Endpoints;
 use crate::id::{InboxId, NodeId, ProcessId, Table};
 use crate::process_record::{Description, Hold, Parked, Pending, Process, Stage, Task};
-use crate::stream::Parcel;
+use crate::stream::Grant;
 use crate::time::Time;
 use crate::timing::CACHE_LIFE;
 use crate::view::ProcessView;
@@ -78,14 +76,8 @@ impl Processes {
         self.with(cx, caller.process, |calls| calls.on_done(caller.call, result));
     }
 
-    pub fn on_read(
-        &mut self,
-        cx: &mut Context,
-        caller: Caller,
-        chunks: Vec<Bytes>,
-        parcels: Vec<Parcel>,
-    ) {
-        self.with(cx, caller.process, |calls| calls.on_read(caller.call, chunks, parcels));
+    pub fn on_read(&mut self, cx: &mut Context, caller: Caller, grant: Grant) {
+        self.with(cx, caller.process, |calls| calls.on_read(caller.call, grant));
     }
 
     pub fn on_stirred(&mut self, cx: &mut Context, process: ProcessId) {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::child::Permit;
 use super::pace::Pace;
-use super::reply::Failure;
+use super::reply::{Failure, Form};
 use crate::control::ClientUsage;
 use crate::users::Quota;
 
@@ -282,7 +282,7 @@ pub(super) struct Charge {
     interests: usize,
     /// The reply that the client is to get, whatever the core says.
     pub refusal: Option<Failure>,
-    lists_nodes: bool,
+    pub form: Form,
 }
 
 impl Calls {
@@ -373,8 +373,8 @@ impl Calls {
         self.open.insert(call, charge);
     }
 
-    pub fn lists_nodes(&self, call: CallId) -> bool {
-        self.open.get(&call).is_some_and(|charge| charge.lists_nodes)
+    pub fn form(&self, call: CallId) -> Form {
+        self.open.get(&call).map_or(Form::Plain, |charge| charge.form)
     }
 
     /// Returns what to tell the client.
@@ -406,6 +406,6 @@ impl Charge {
     }
 
     pub fn listing() -> Self {
-        Self { bytes: CALL_BYTES, lists_nodes: true, ..Self::default() }
+        Self { bytes: CALL_BYTES, form: Form::ListsNodes, ..Self::default() }
     }
 }

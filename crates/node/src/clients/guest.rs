@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::account::{Calls, Charge};
 use super::child::Child;
-use super::reply::{self, Failure};
+use super::reply::{self, Failure, Form};
 use super::wire::{Received, Transfer, Trouble, Wire};
 use super::{Commons, Message, message, naming};
 use crate::program::{Anchor, CLIENT, Context, Launch, Pace, Program};
@@ -193,9 +193,11 @@ impl Guest {
             _ if self.papers.calls.is_flooded(&self.commons.accounts.borrow()) => {
                 return Err(Trouble::Misbehaved("it has too many calls in progress".to_owned()));
             }
-            Message::Call(request, timeout) => self.call(cx, request, timeout),
+            Message::Call(request, timeout, form) => self.call(cx, request, timeout, form),
             // The host kills a child that nothing will run, and so loses what it was given.
-            Message::Abandon(it) => self.call(cx, Request::Spawn { give: vec![it] }, None),
+            Message::Abandon(it) => {
+                self.call(cx, Request::Spawn { give: vec![it] }, None, Form::Plain)
+            }
             Message::Spawn { give, on, command } => self.spawn(cx, give, on, command),
             Message::Launch { give, on, kind, title, arguments } => {
                 let child = Launch::offered(
@@ -223,11 +225,18 @@ impl Guest {
         }
     }
 
-    fn call(&mut self, cx: &mut Context, mut request: Request, timeout: Option<Duration>) {
-        let charge = match naming::resolve(&cx.tenants.users, cx.owner, &mut request) {
+    fn call(
+        &mut self,
+        cx: &mut Context,
+        mut request: Request,
+        timeout: Option<Duration>,
+        form: Form,
+    ) {
+        let mut charge = match naming::resolve(&cx.tenants.users, cx.owner, &mut request) {
             Ok(()) => self.papers.calls.quote(&self.commons.accounts.borrow(), &request, 0),
             Err(reason) => Charge::refused(Failure(Cause::Denied, reason)),
         };
+        charge.form = form;
         let exits = request == Request::Exit;
         let call = match (&charge.refusal, request) {
             (None, request) => cx.call_within(request, timeout),
@@ -351,12 +360,12 @@ impl Program for Guest {
     }
 
     fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
-        let lists_nodes = self.papers.calls.lists_nodes(call);
+        let form = self.papers.calls.form(call);
         let result = self.papers.calls.end(&mut self.commons.accounts.borrow_mut(), call, result);
-        let (kind, numbers, data) = if lists_nodes {
+        let (kind, numbers, data) = if form == Form::ListsNodes {
             reply::nodes(call, cx.node().id, self.commons.names.open())
         } else {
-            reply::frame(call, result)
+            reply::frame(call, form, result)
         };
         self.send(cx, kind, &numbers, &data);
         if self.exit == Some(call) {

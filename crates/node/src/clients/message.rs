@@ -5,6 +5,8 @@ use driftline_core::{CallId, Descriptor, Direction, Framing, Interest, NodeId, R
 use driftline_local::{Command, Frame, Kind, Malformed, decode_timeout};
 use std::time::Duration;
 
+use super::reply::Form;
+
 const _: () = assert!(driftline_local::DATA_BYTES_MAX == driftline_core::WRITE_BYTES_MAX);
 const REASON_BYTES_MAX: usize = 1024;
 /// For a user with a quota.
@@ -19,7 +21,7 @@ pub enum Message {
     Cancel(CallId),
     Saved { freeze: u64, state: Result<Bytes, String> },
     Restored(Result<(), String>),
-    Call(Request, Option<Duration>),
+    Call(Request, Option<Duration>, Form),
     Spawn { give: Vec<Descriptor>, on: Option<String>, command: Command },
     Launch { give: Vec<Descriptor>, on: NodeId, kind: String, title: String, arguments: Bytes },
     Nodes,
@@ -68,9 +70,14 @@ impl Message {
             (Kind::Nodes, []) => Self::Nodes,
             (Kind::Abandon, &[descriptor]) => Self::Abandon(Descriptor(descriptor)),
             _ => {
-                let (request, timeout) =
-                    call(kind, &numbers, data).ok_or(Malformed::Frame(kind))?;
-                Self::Call(request, decode_timeout(timeout))
+                let (numbers, form) = match (kind, &numbers[..]) {
+                    (Kind::Read | Kind::Borrow, [_, _, _, 1]) => {
+                        (&numbers[..3], Form::MarksMessages)
+                    }
+                    (_, numbers) => (numbers, Form::Plain),
+                };
+                let (request, timeout) = call(kind, numbers, data).ok_or(Malformed::Frame(kind))?;
+                Self::Call(request, decode_timeout(timeout), form)
             }
         })
     }

@@ -10,7 +10,21 @@ use super::message::INTERESTS;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Failure(pub Cause, pub String);
 
-pub(super) fn frame(call: CallId, result: Result<Reply, Failure>) -> (Kind, Vec<u64>, Vec<Bytes>) {
+/// What a call asks of its reply, beyond what the core knows of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Form {
+    #[default]
+    Plain,
+    /// A message comes as `Message`, and not as `Data`.
+    MarksMessages,
+    ListsNodes,
+}
+
+pub(super) fn frame(
+    call: CallId,
+    form: Form,
+    result: Result<Reply, Failure>,
+) -> (Kind, Vec<u64>, Vec<Bytes>) {
     let mut numbers = Vec::with_capacity(4);
     numbers.push(call.0);
     let number = |opened: Opened| opened.descriptor.0;
@@ -26,8 +40,9 @@ pub(super) fn frame(call: CallId, result: Result<Reply, Failure>) -> (Kind, Vec<
             numbers.extend([one, other].map(number));
         }
         Ok(Reply::Spawned(child)) => numbers.extend([child.0.birth.0, child.0.serial]),
-        Ok(Reply::Data { chunks, passed }) => {
-            (kind, data) = (Kind::Data, chunks);
+        Ok(Reply::Data { chunks, passed, is_message }) => {
+            let is_marked = is_message && form == Form::MarksMessages;
+            (kind, data) = (if is_marked { Kind::Message } else { Kind::Data }, chunks);
             numbers.extend(passed.into_iter().map(number));
         }
         Ok(Reply::End) => kind = Kind::End,

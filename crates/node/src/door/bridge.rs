@@ -119,7 +119,7 @@ impl Bridge {
         let retry_at = Instant::now() + RETRY;
         if self.outward == Outward::Reading(call) {
             self.outward = match result {
-                Ok(Reply::Data { chunks, passed }) => {
+                Ok(Reply::Data { chunks, passed, .. }) => {
                     // Endpoints cannot cross TCP, and their peers must not wait on us.
                     for opened in passed {
                         cx.call(Request::Close(opened.descriptor));

@@ -172,7 +172,7 @@ impl Program for Traveller {
         match (&mut *self, result) {
             (Self::Joined(bridge), result) => bridge.completed(cx, call, result),
             // Whatever was passed would count against the door's owner, and not against its sender.
-            (Self::Asking { .. }, Ok(Reply::Data { chunks, passed })) if passed.is_empty() => {
+            (Self::Asking { .. }, Ok(Reply::Data { chunks, passed, .. })) if passed.is_empty() => {
                 if let Err(error) = self.on_request(cx, &chunks) {
                     self.leave(cx, &error);
                 }
