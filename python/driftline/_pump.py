@@ -9,6 +9,7 @@ No signal handler runs here, and the garbage collector is kept away while a task
 import _thread
 import collections
 import gc
+import math
 import os
 import select
 import signal
@@ -75,7 +76,7 @@ class Pump:
         self._soon[task] = None
 
     def set_timer(self, task, deadline):
-        """Each task has one timer, which a deadline of `None` clears."""
+        """Each task has one timer, which a deadline of `None` clears, even if it is due."""
         if deadline is None:
             self._timers.pop(task, None)
         else:
@@ -133,8 +134,10 @@ class Pump:
             task(*arguments)
         now = time.monotonic()
         for task in [task for task, deadline in self._timers.items() if deadline <= now]:
-            del self._timers[task]
-            self.soon(task)
+            # An earlier one may have cleared it, or put it off.
+            if self._timers.get(task, math.inf) <= now:
+                del self._timers[task]
+                task()
         soon, self._soon = self._soon, {}
         for task in soon:
             task()

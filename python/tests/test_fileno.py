@@ -41,6 +41,34 @@ class Fileno(unittest.TestCase):
             accepted = self.pool.submit(listener.accept)
             return self.near.connect(self.id()), accepted.result()[0]
 
+    def test_closing_a_fifo_after_a_long_computation_harms_no_other_stream(self):
+        near, far = self.connected()
+        far.send(b"saved")
+        with self.near.open("due", "r") as reader, self.far.open("due", "w") as writer:
+            writer.send(b"input")
+            self.assertTrue(is_readable(reader))
+            # The library's thread finds the read and the timer in one turn, as it does beside a long computation.
+            with driftline._pump._working:
+                self.assertEqual(os.read(reader.fileno(), 100), b"input")
+                time.sleep(0.1)
+            writer.close()
+            self.assertEqual(os.read(reader.fileno(), 100), b"")
+        self.assertEqual(near.recv(100), b"saved")
+
+    def test_a_timer_that_is_cleared_when_it_is_due_does_not_run(self):
+        pump, ran, ended = driftline._pump.current(), [], threading.Event()
+
+        def first():
+            ran.append(first)
+            pump.set_timer(second, None)
+
+        def second():
+            ran.append(second)
+
+        pump.post(lambda: [pump.set_timer(task, 0) for task in (first, second, ended.set)])
+        self.assertTrue(ended.wait(30))
+        self.assertEqual(ran, [first])
+
     def test_a_node_is_found_by_its_name(self):
         self.assertEqual((self.near.name, self.far.name), ("n0", "n1"))
         with self.assertRaisesRegex(OSError, "nowhere"):
