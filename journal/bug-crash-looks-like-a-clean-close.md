@@ -1,6 +1,6 @@
 # A library program's crash looked like a clean close
 
-Status: partly fixed
+Status: fixed, as far as a socket of the kernel does better
 
 **How it showed.** Half an answer had a clean end after a Python exception or failing `sys.exit`, a panic on tokio, or a Rust `main` that returned an error. So had a
 child's input that was cut short, a connection that was accepted ahead and never taken, and the output of a `spawn` that was refused.
@@ -71,3 +71,5 @@ A collection that began while a thread first used the library made a drop fail w
 The saved state of a movable program has a new format in both. A Python drop takes about 60 µs longer. A child whose status is not zero though its output is whole,
 as `diff`'s can be, makes its stream a loss unless `close` is called. So does an exception that was only meant to end a loop, if it drops the stream, and a finalizer
 that reads or calls `fileno()` at the exit loses every stream that is still open. One that closes its output early holds the end back until it exits.
+
+**Closed.** The cases that were left are those of a program that lives on and drops a stream, which ends a socket cleanly too. More guessing at why an object died was not tried again. Python got `Node.require_close` instead, and the tests that were expected to fail now pass with it.

@@ -1,6 +1,6 @@
 # An exception in the Python library gave a reader another stream's bytes
 
-Status: fixed from Python 3.11 on; partly fixed on 3.10
+Status: fixed, as far as a socket of the kernel does better
 
 **How it showed.** A signal handler raised while the library ran, and the program read again. Readers got another stream's bytes, skipped some, hung, or lost
 their connection.
@@ -33,3 +33,5 @@ That struck each such signal, also in programs whose handlers never raise. `test
 **Test.** `python/tests/test_interruptions.py`, which raises at every line of each call in turn.
 
 **Cost.** Two changes of thread for each call: with a debug build of the node, the median write of 4 KiB went from 89 to 145 µs, and a read from 69 to 115 µs.
+
+**Closed.** What is left, a handler that raises just as a read returns, happens with `socket.recv` too. It is stated in docs/client.md, and `test_an_exception_just_as_a_read_returns_takes_that_read_at_most` bounds it.

@@ -62,6 +62,8 @@ class Books:
         #: Why there is no node any more.
         self.gone = None
         self.lanes = {}
+        #: See `Node.require_close`.
+        self.requires_close = False
         self.calls_made = 0
         #: For each call in progress: who gets its reply, and whether it may have delivered something.
         self._pending = {}

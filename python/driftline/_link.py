@@ -53,7 +53,8 @@ class Link:
     def drop(self, endpoint, drop):
         """`endpoint` is a descriptor, a sharer of it, and the arguments of `Lane.forsake`."""
         _, earlier = self.dropped.get(endpoint[:2], (None, drop))
-        self.dropped[endpoint[:2]] = endpoint, drop._replace(is_lost=drop.is_lost or earlier.is_lost)
+        is_lost = drop.is_lost or earlier.is_lost or self.books.requires_close
+        self.dropped[endpoint[:2]] = endpoint, drop._replace(is_lost=is_lost)
         self._pump.soon(self._close_dropped)
 
     def on_thread_failed(self):
@@ -115,6 +116,10 @@ class Link:
         if lane.proxy:
             lane.proxy.stop_reading()
         lane.stop_reading(job, {(Kind.READ, sharer): counts[Kind.READ]}, has_unread)
+
+    def do_require_close(self, job: Job) -> None:
+        self.books.requires_close = True
+        job.finish(DONE)
 
     def do_spoil(self, job, descriptor):
         self.books.lane(descriptor).is_spoiled = True

@@ -52,6 +52,17 @@ class Node:
         count, self._session.inherited = self._session.inherited, 0
         return [Stream(self._session, descriptor) for descriptor in range(count)]
 
+    # Off at first, since a program that ends its streams by dropping them, as it would files, would lose
+    # them all. Turn it on in any program that closes them itself. It gains no speed, and nothing was
+    # measured. See `journal/bug-crash-looks-like-a-clean-close.md`.
+    def require_close(self) -> None:
+        """From now on an endpoint is lost if it is dropped, or is still open when the program ends.
+
+        Only its `close`, the node's, or a `with` block that succeeds ends it cleanly. So half an output
+        never passes for the whole, whatever became of the exception that cut it short.
+        """
+        self._session.run("require_close")
+
     def pipe(self):
         """The reading end and the writing end."""
         return self._open(Stream._private, Kind.PIPE)
@@ -218,7 +229,9 @@ class Node:
         # What lies in a cycle has been dropped, and is to be judged as that.
         gc.collect()
         libc, has_raised = _epilogue.find_libc(), _endings.has_main_raised()
-        if libc and (not has_raised or hasattr(libc, "on_exit")):
+        if self._session.requires_close:
+            self._leave(lambda _: self.abort())
+        elif libc and (not has_raised or hasattr(libc, "on_exit")):
             self._leave(exit)
         elif has_raised:
             self._leave(lambda _: self.abort())

@@ -54,6 +54,10 @@ class Session:
         """Why there is no node any more."""
         return _FORKED if self._pump.is_absent else self._link.books.gone
 
+    @property
+    def requires_close(self) -> bool:
+        return self._link.books.requires_close
+
     def call(self, kind, numbers=(), data=b""):
         _wire.check_size(numbers, data)
         return self.run("call", kind, tuple(numbers), data)

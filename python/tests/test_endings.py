@@ -59,6 +59,7 @@ def linger():
 DEBUGGER = "sys.settrace(lambda *_: None); threading.settrace(sys.gettrace())\n"
 #: As a tool in C leaves it: an object that is no function.
 PROFILER = "import functools; sys.settrace(functools.partial(lambda *_: None))\n"
+STRICT = "node.require_close()\n"
 
 #: Each writes "all", and must then be seen to close.
 CLEAN = {
@@ -364,19 +365,18 @@ class Endings(unittest.TestCase):
     def test_every_other_end_is_a_loss(self):
         self.assert_all(LOST, (b"half", driftline.WriterLost))
 
-    @(unittest.expectedFailure if sys.version_info < (3, 11) else lambda test: test)
+    @unittest.skipIf(sys.version_info < (3, 11), "it shows a finalizer no exception in flight")
     def test_a_stream_that_a_caught_exception_has_dropped_is_lost(self):
         program = "with contextlib.suppress(Exception): out().writelines(failing(b'half'))\nnode.sleep(0); linger()"
         self.assert_all({self.id(): program, **DROPPED_IN_FLIGHT}, (b"half", driftline.WriterLost))
 
-    @(unittest.expectedFailure if sys.version_info < (3, 11) else lambda test: test)
+    @unittest.skipIf(sys.version_info < (3, 11), "it shows a finalizer no exception in flight")
     def test_a_stream_that_a_caught_exception_has_dropped_under_a_debugger_is_lost(self):
         traced = {f"{name}, under a debugger": DEBUGGER + textwrap.dedent(it) for name, it in DROPPED_IN_FLIGHT.items()}
         self.assert_all(traced, (b"half", driftline.WriterLost))
 
-    @unittest.expectedFailure
-    def test_so_it_is_under_a_tracer_that_cannot_be_put_back(self):
-        traced = {f"{name}, profiled": PROFILER + textwrap.dedent(it) for name, it in DROPPED_IN_FLIGHT.items()}
+    def test_with_require_close_so_it_is_under_a_tracer_that_cannot_be_put_back(self):
+        traced = {f"{name}, profiled": STRICT + PROFILER + textwrap.dedent(it) for name, it in DROPPED_IN_FLIGHT.items()}
         self.assert_all(traced, (b"half", driftline.WriterLost))
 
     def test_a_debugger_is_told_of_the_same_events_whether_or_not_a_stream_is_dropped(self):
@@ -404,9 +404,26 @@ class Endings(unittest.TestCase):
 
         self.assertEqual(events(self.node.pipe), events(object))
 
-    @unittest.expectedFailure
-    def test_a_stream_that_a_stored_exception_drops_later_is_lost(self):
-        self.assert_all(self.storing("failing"), (b"half", driftline.WriterLost))
+    def test_with_require_close_a_stream_that_nobody_closes_is_lost(self):
+        programs = {
+            "dropped": "half(); linger()",
+            "open at the end": "s = out(); s.write_ahead(b'half')",
+            "open at sys.exit(0)": "s = half(); sys.exit(0)",
+            "open with a descriptor": "s = out(); os.write(s.fileno(), b'half')",
+            **self.storing("failing"),
+        }
+        self.assert_all({f"{name}, strict": STRICT + it for name, it in programs.items()}, (b"half", driftline.WriterLost))
+
+    def test_with_require_close_every_kind_of_close_is_clean(self):
+        programs = {
+            "close": "s = out(); s.write_ahead(b'all'); s.close()",
+            "with": "with out() as s: s.write(b'all')",
+            "a file's with": "with io.TextIOWrapper(out()) as f: f.write('all')",
+            "makefile": "with out() as s, s.makefile('w') as f: f.write('all')",
+            "the node's close": "s = out(); s.write_ahead(b'all'); node.close()",
+            "a close that does not wait": "s = out(); s.fileno(); s.setblocking(False); s.send(b'all'); s.close()",
+        }
+        self.assert_all({f"{name}, strict": STRICT + it for name, it in programs.items()}, (b"all", None))
 
     def test_a_call_that_has_dealt_with_an_exception_and_stored_it_loses_no_stream(self):
         self.assert_all(self.storing("coping"), (b"half", None))

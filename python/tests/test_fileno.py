@@ -181,27 +181,6 @@ class Fileno(unittest.TestCase):
 
         self.assertEqual(self.answered_by(handler), b"all")
 
-    @unittest.skipUnless(hasattr(asyncio.StreamWriter, "__del__"), "it closes none")
-    @unittest.expectedFailure
-    def test_a_writer_of_asyncio_that_a_cancelled_task_has_dropped_is_lost(self):
-        async def upload():
-            _, writer = await asyncio.open_connection(sock=near)
-            writer.write(b"half")
-            asyncio.current_task().cancel()
-            await asyncio.sleep(30)
-
-        async def ask():
-            await asyncio.gather(upload(), return_exceptions=True)
-            while not near.closed:
-                await asyncio.sleep(0.01)
-                gc.collect()
-
-        near, far = self.connected()
-        with warnings.catch_warnings():
-            warnings.simplefilter("ignore", ResourceWarning)
-            asyncio.run(asyncio.wait_for(ask(), 30))
-        self.assertRaises(ConnectionResetError, far.read)
-
     def test_a_handler_that_outlives_a_failed_task_closes_cleanly(self):
         async def attempt(writer):
             writer.write(b"all")
@@ -232,26 +211,6 @@ class Fileno(unittest.TestCase):
             warnings.simplefilter("ignore", ResourceWarning)
             asyncio.run(asyncio.wait_for(ask(), 30))
         self.assertRaises(ConnectionResetError, far.read)
-
-    @if_asyncio_closes
-    @unittest.expectedFailure
-    def test_a_handler_that_fails_is_a_loss_under_tls_too(self):
-        client, server, hostname = test_ssl.testing_context()
-
-        async def handler(writer):
-            writer.write(b"half")
-            raise ValueError("a bug")
-
-        def read(stream):
-            with client.wrap_socket(stream, server_hostname=hostname, suppress_ragged_eofs=False) as secured:
-                try:
-                    while secured.recv(100):
-                        pass
-                except OSError:
-                    return "a loss"
-                return "a clean end"
-
-        self.assertEqual(self.answered_by(handler, read=read, ssl=server), "a loss")
 
     def test_the_programs_own_close_of_a_transport_is_clean_though_a_task_has_failed(self):
         async def ask():

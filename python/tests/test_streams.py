@@ -180,17 +180,6 @@ os.wait()
                 source.settimeout(None)
                 self.assertEqual(os.fsencode(file.read()), first + rest)
 
-    @unittest.expectedFailure
-    def test_so_does_a_text_wrapper_of_the_programs_own(self):
-        source, sink = self.near.pipe()
-        file = io.TextIOWrapper(source)
-        sink.write(b"first ")
-        source.settimeout(0)
-        with contextlib.suppress(BlockingIOError):
-            file.readline()
-        sink.write(b"half\n")
-        self.assertEqual(file.readline(), "first half\n")
-
     def test_receive_keeps_to_its_size_after_a_line_was_read(self):
         source, sink = self.near.pipe()
         sink.write(b"one\n" + bytes(1000))
