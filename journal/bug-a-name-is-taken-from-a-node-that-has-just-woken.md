@@ -12,3 +12,5 @@ the other was given the same name. The first listener was told of its loss, thou
 **Test.** `a_node_that_has_just_been_given_a_name_is_not_evicted_for_an_earlier_silence`, in the arbiter's ledger.
 
 **Cost.** A node that dies just after such a request keeps its names for up to one period of renewal longer.
+
+Eviction has since been [removed](names-outlast-a-lease.md), and this test with it.

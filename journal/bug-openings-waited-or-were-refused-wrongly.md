@@ -20,3 +20,5 @@ An opening [that has met a fault](bug-a-brief-pause-refuses-a-slow-opening.md) k
 to another then failed after more than 5 s, so the deadline stays.
 
 **Cost.** A node that stands still for 5 s, and not only for 10 s, can [lose a name](bug-a-name-had-two-owners.md) to another that wants it. A sealed reference has one more field.
+
+The first row's fix has since been [taken out](names-outlast-a-lease.md) for that cost.

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 
 use crate::background::{Background, SERVER_THREAD, server_runtime};
 use crate::keys::Keys;
-use crate::ledger::Ledger;
+use crate::ledger::{Command, Ledger};
 use crate::service::Service;
 use crate::tls::{Listener, require_name};
 use crate::wire::Hello;
@@ -59,6 +59,8 @@ impl Embedded {
 
 async fn serve(listener: Listener, stopped: oneshot::Receiver<()>) {
     let (service, mut queue) = Service::start(Ledger::new(nonce()));
+    // Its cluster's nodes are children of the same process, and do not outlive it.
+    service.apply(vec![Command::NewCluster]);
     let served = Arc::clone(&service);
     let accept = listener.serve(move |channel, hello| async move {
         match hello {

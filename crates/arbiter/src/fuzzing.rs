@@ -57,7 +57,7 @@ fn news(stream: &mut BytesMut) {
             ToNode::News { roster, .. } => _ = view.apply(roster),
             ToNode::Standing(Some(_)) => _ = view.renewed(),
             ToNode::Standing(None) => view.begin_doubt(),
-            ToNode::Answer { .. } | ToNode::Revoked(_) => {}
+            ToNode::CatchingUp | ToNode::Answer { .. } | ToNode::Revoked(_) => {}
         }
     }
 }

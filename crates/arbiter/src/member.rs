@@ -58,6 +58,8 @@ pub struct MemberConfig {
     pub etcd: PathBuf,
     /// Issued for [`CERTIFICATE_NAME`], and read again at each SIGHUP.
     pub credentials: CredentialPaths,
+    /// The caller has only just made the cluster, so no node of an earlier generation is waited for.
+    pub is_new_cluster: bool,
 }
 
 impl MemberConfig {
@@ -84,7 +86,7 @@ impl MemberConfig {
 /// Runs one member until SIGTERM or SIGINT. Its etcd dies with the calling thread, however that ends.
 pub fn run_member(config: MemberConfig) -> Result<(), Error> {
     let (members, seat) = config.seating()?;
-    let MemberConfig { listen, data_dir, etcd, credentials: paths, .. } = config;
+    let MemberConfig { listen, data_dir, etcd, credentials: paths, is_new_cluster, .. } = config;
     let credentials = load(&paths)?;
     server_runtime()?.block_on(async {
         let mut terminate = signal(SignalKind::terminate()).map_err(Error::Thread)?;
@@ -101,7 +103,8 @@ pub fn run_member(config: MemberConfig) -> Result<(), Error> {
             peers: Peers::start(members, seat, dialer),
             offers,
         });
-        let supervisor = Supervisor::new(Arc::clone(&member), installation, offered);
+        let supervisor =
+            Supervisor::new(Arc::clone(&member), installation, offered, is_new_cluster);
         tokio::spawn(listener.serve(move |channel, hello| member.answer(channel, hello)));
         tracing::info!(%listen, "a member of the arbiter has started");
         tokio::select! {

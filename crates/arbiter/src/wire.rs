@@ -82,6 +82,8 @@ pub enum ToArbiter {
 pub enum ToNode {
     /// Answers all but a query: when the node entered the roster, if it is in it.
     Standing(Option<Version>),
+    /// Answers a first registration while the arbiter waits for the nodes of an earlier generation.
+    CatchingUp,
     Answer {
         serial: Serial,
         answer: Answer,

@@ -170,7 +170,9 @@ impl Commands<'_> {
         let mut command = Command::new(self.binary);
         command.args(["arbiter", "--listen", &self.arbiter[node].to_string()]);
         command.args(["--members", &self.arbiter_list(), "--data-dir"]);
-        command.arg(self.dir.member_data(&name));
+        let data = self.dir.member_data(&name);
+        // The directory is ours, and stays from the member's first start to the cluster's end.
+        command.arg(&data).args((!data.exists()).then_some("--new-cluster"));
         self.with_credentials(command, CERTIFICATE_NAME)
     }
 

@@ -129,8 +129,6 @@ pub(crate) struct Opening {
     pub is_remembered: bool,
     /// What it proposed in the tries that went unanswered, and from where. Each may have taken effect.
     pub strays: Vec<(crate::arbiter::Binding, crate::id::NodeId)>,
-    /// The keepers that it has reported to the arbiter as lost.
-    pub evicted: Vec<crate::id::NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

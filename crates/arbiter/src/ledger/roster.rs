@@ -59,11 +59,6 @@ impl Roster {
         expired.map(|lease| lease.entry.id).collect()
     }
 
-    /// Whether the node is listed, with a lease that runs no longer than to this tick.
-    pub fn ends_by(&self, node: NodeId, tick: u64) -> bool {
-        self.leases.get(&node).is_some_and(|lease| lease.last_tick <= tick)
-    }
-
     /// Neither the node nor its name may be listed yet. It stays only if it is renewed.
     pub fn insert(&mut self, entry: Entry) {
         self.record(Change::Joined(entry.clone()));

@@ -9,6 +9,12 @@ use super::*;
 const ID: Id = Id { birth: NodeId(1), serial: 1 };
 const FIFO: Binding = Binding::Fifo(InboxId(ID));
 
+fn first() -> Ledger {
+    let mut ledger = Ledger::new(7);
+    ledger.obey(Command::NewCluster);
+    ledger
+}
+
 fn register(ledger: &mut Ledger, node: u64, serial: u64, returning: bool) {
     let (id, address) = (NodeId(node), ([127, 0, 0, 1], 1).into());
     let entry = Entry {
@@ -43,7 +49,7 @@ fn resolve() -> Query {
 
 #[test]
 fn a_verdict_stands_until_its_question_is_refused() {
-    let mut ledger = Ledger::new(7);
+    let mut ledger = first();
     let propose = Query::Propose(Question { era: ledger.era(), subject: ID });
     assert_eq!(ask(&mut ledger, 1, 0, propose.clone()), Answer::Verdict(NodeId(1)));
     for _ in 0..ERAS_KEPT as u64 * ERA_TICKS {
@@ -56,14 +62,14 @@ fn a_verdict_stands_until_its_question_is_refused() {
 
 #[test]
 fn a_tick_that_every_member_ends_passes_once() {
-    let mut ledger = Ledger::new(7);
+    let mut ledger = first();
     ledger.apply(vec![Command::Tick(0); 3]);
     assert_eq!(ledger.tick(), 1);
 }
 
 #[test]
 fn a_keep_from_an_abandoned_connection_does_not_undo_a_release() {
-    let mut ledger = Ledger::new(7);
+    let mut ledger = first();
     register(&mut ledger, 1, 1, false);
     register(&mut ledger, 1, 3, true);
     ask(&mut ledger, 1, 4, keep());
@@ -73,31 +79,38 @@ fn a_keep_from_an_abandoned_connection_does_not_undo_a_release() {
 }
 
 #[test]
-fn a_keeper_is_evicted_only_once_it_has_missed_a_renewal() {
-    let mut ledger = Ledger::new(7);
-    [1, 2].into_iter().for_each(|node| register(&mut ledger, node, 1, false));
+fn a_silent_keeper_has_its_name_for_a_whole_lease() {
+    let mut ledger = first();
+    register(&mut ledger, 1, 1, false);
     let bound = ask(&mut ledger, 1, 2, keep());
-    pass(&mut ledger, EVICTION_TICKS - 1);
-    ask(&mut ledger, 2, 2, Query::Evict(NodeId(1)));
-    assert_eq!(ask(&mut ledger, 2, 3, resolve()), bound);
+    pass(&mut ledger, LEASE_TICKS);
+    assert_eq!(ask(&mut ledger, 2, 1, resolve()), bound);
     pass(&mut ledger, 1);
-    ask(&mut ledger, 2, 4, Query::Evict(NodeId(1)));
-    assert_eq!(ask(&mut ledger, 2, 5, resolve()), Answer::Unbound);
+    assert_eq!(ask(&mut ledger, 2, 2, resolve()), Answer::Unbound);
 }
 
 #[test]
-fn a_node_that_has_just_been_given_a_name_is_not_evicted_for_an_earlier_silence() {
+fn a_newcomer_waits_for_a_returning_node_or_for_a_lease() {
     let mut ledger = Ledger::new(7);
-    [1, 2].into_iter().for_each(|node| register(&mut ledger, node, 1, false));
-    pass(&mut ledger, EVICTION_TICKS);
-    let bound = ask(&mut ledger, 1, 2, keep());
-    ask(&mut ledger, 2, 2, Query::Evict(NodeId(1)));
-    assert_eq!(ask(&mut ledger, 2, 3, resolve()), bound);
+    pass(&mut ledger, LEASE_TICKS - 1);
+    register(&mut ledger, 1, 1, false);
+    assert_eq!(ledger.node_count(), 0);
+
+    let mut alone = ledger.clone();
+    pass(&mut alone, 1);
+    register(&mut alone, 1, 2, false);
+    assert!(matches!(ask(&mut alone, 1, 3, keep()), Answer::Bound { .. }));
+
+    register(&mut ledger, 2, 1, true);
+    register(&mut ledger, 1, 2, false);
+    assert_eq!(ledger.node_count(), 2);
+    pass(&mut ledger, RECLAIM_TICKS - 1);
+    assert_eq!(ask(&mut ledger, 1, 3, keep()), Answer::Unavailable);
 }
 
 #[test]
 fn a_node_outside_the_roster_keeps_nothing() {
-    let mut ledger = Ledger::new(7);
+    let mut ledger = first();
     assert_eq!(ask(&mut ledger, 1, 1, keep()), Answer::Unavailable);
     assert_eq!(ledger.survey().names, 0);
 }
@@ -120,7 +133,7 @@ fn a_new_generation_holds_names_for_their_keepers_a_while() {
 
 #[test]
 fn a_node_that_missed_too_much_gets_the_whole_roster() {
-    let mut ledger = Ledger::new(7);
+    let mut ledger = first();
     let seen = Some(ledger.version());
     (0..CHANGES_KEPT as u64).for_each(|node| register(&mut ledger, node, 1, false));
     assert!(matches!(ledger.update_since(seen), Update::Changes(all) if all.len() == CHANGES_KEPT));

@@ -22,7 +22,8 @@ pub struct Supervisor {
     offered: mpsc::Receiver<Founding>,
     next: Incarnation,
     running: Option<Running>,
-    has_served: bool,
+    /// True only until the first generation has served.
+    is_new_cluster: bool,
 }
 
 /// Dropping it kills the etcd and ends all that depends on it.
@@ -38,9 +39,10 @@ impl Supervisor {
         member: Arc<Member>,
         installation: Installation,
         offered: mpsc::Receiver<Founding>,
+        is_new_cluster: bool,
     ) -> Self {
         let next = member.status.borrow().next;
-        Self { member, installation, offered, next, running: None, has_served: false }
+        Self { member, installation, offered, next, running: None, is_new_cluster }
     }
 
     /// Returns only if etcd cannot be started at all, and a full disk is not the reason.
@@ -97,7 +99,7 @@ impl Supervisor {
     fn review(&mut self) -> Vec<Option<Status>> {
         let mut statuses = self.member.peers.statuses();
         let seated = self.running.as_mut().map(|running| running.review(&statuses));
-        self.has_served |= seated.is_some_and(|seated| seated.health == Health::Serving);
+        self.is_new_cluster &= seated.is_none_or(|seated| seated.health != Health::Serving);
         let status = Status { next: self.next, seated };
         let before = self.member.status.send_replace(status).seated.map(|seated| seated.health);
         if let Some(Seated { generation, health, .. }) = seated.filter(|s| Some(s.health) != before)
@@ -159,9 +161,8 @@ impl Supervisor {
         tunnels.review(&peers.statuses());
         let etcd = self.installation.launch(&home, incarnation, generation, all, origin)?;
         let tenure = Arc::new(Tenure::new(generation, incarnation, home, origin));
-        let is_successor = self.installation.was_used || self.has_served;
         let mut task = JoinSet::new();
-        task.spawn(Arc::clone(&tenure).run(peers, is_successor));
+        task.spawn(Arc::clone(&tenure).run(peers, self.is_new_cluster));
         self.member.tenure.send_replace(Some(Arc::clone(&tenure)));
         self.running = Some(Running { task, tunnels, tenure, etcd });
         Ok(())

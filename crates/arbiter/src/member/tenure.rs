@@ -58,12 +58,12 @@ impl Tenure {
     }
 
     /// Returns why this incarnation cannot go on.
-    pub async fn run(self: Arc<Self>, peers: Arc<Peers>, is_successor: bool) -> io::Error {
-        let Err(error) = self.serve(&peers, is_successor).await;
+    pub async fn run(self: Arc<Self>, peers: Arc<Peers>, is_new_cluster: bool) -> io::Error {
+        let Err(error) = self.serve(&peers, is_new_cluster).await;
         error
     }
 
-    async fn serve(&self, peers: &Peers, is_successor: bool) -> io::Result<Infallible> {
+    async fn serve(&self, peers: &Peers, is_new_cluster: bool) -> io::Result<Infallible> {
         let ledger = match self.origin {
             Origin::Founder => {
                 self.catch_up().await;
@@ -80,9 +80,10 @@ impl Tenure {
         };
         let log = log::follow(&self.grpc, self.incarnation, &service, queue, on_applied);
         // This shows that the member serves without waiting for a tick. It is queued before any node's
-        // command, so that no newcomer is given a name whose keeper has yet to come back.
-        let is_successor = is_successor && self.origin == Origin::Founder;
-        let first = service.commit(if is_successor { Command::Succeed } else { Command::Barrier });
+        // command, so that no node of a new cluster is put off.
+        let is_new_cluster = is_new_cluster && self.origin == Origin::Founder;
+        let first =
+            service.commit(if is_new_cluster { Command::NewCluster } else { Command::Barrier });
         let publish = async { Ok(self.service.get_or_init(|| Arc::clone(&service))) };
         tokio::try_join!(biased; async { Ok(first.await) }, publish, log).map(|(.., end)| end)
     }

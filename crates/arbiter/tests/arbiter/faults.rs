@@ -10,6 +10,7 @@ use crate::rig::{Contest, Members, Rig, eventually, question};
 
 pub const TESTS: &[(&str, fn())] = named![
     a_restarted_arbiter_holds_names_back_though_a_newcomer_is_first,
+    an_arbiter_on_empty_disks_holds_names_for_a_lease_though_a_newcomer_is_first,
     five_members_under_random_faults,
     a_pause_of_everyone_costs_no_lease_and_no_generation,
     a_member_joins_from_a_snapshot,
@@ -237,4 +238,15 @@ fn a_restarted_arbiter_holds_names_back_though_a_newcomer_is_first() {
     rig.node("newcomer").insist(driftline_core::Query::Resolve { name: "jobs".to_owned() });
     let held = restarted.elapsed();
     assert!(held.as_secs() >= 3, "a name was found free after {held:?}");
+}
+
+fn an_arbiter_on_empty_disks_holds_names_for_a_lease_though_a_newcomer_is_first() {
+    let mut rig = Rig::etcd(3);
+    rig.stop();
+    (0..3).for_each(|seat| rig.members().wipe_disk(seat));
+    let restarted = std::time::Instant::now();
+    rig.start_again();
+    rig.node("newcomer").insist(driftline_core::Query::Resolve { name: "jobs".to_owned() });
+    let held = restarted.elapsed();
+    assert!(held.as_secs() >= 10, "a name was found free after {held:?}");
 }

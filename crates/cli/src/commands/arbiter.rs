@@ -40,6 +40,11 @@ pub struct Args {
     /// The etcd program, from the etcd-server package
     #[arg(long, env = "DRIFTLINE_ETCD", default_value = "etcd", value_name = "PROGRAM")]
     etcd: PathBuf,
+    // It saves the 10 s for which a first start waits for the nodes of an earlier generation. It is off
+    // and hidden because, left in a service's command, it would give away the names that those keep.
+    // Only a supervisor that has just made the cluster gives it. See `journal/names-outlast-a-lease.md`.
+    #[arg(long, hide = true)]
+    new_cluster: bool,
     #[command(flatten)]
     monitor: monitor::Options,
     #[command(flatten)]
@@ -56,7 +61,14 @@ impl Args {
     }
 
     pub fn config(self) -> Result<MemberConfig> {
-        let Self { listen, members, data_dir, etcd, certificates, .. } = self;
-        Ok(MemberConfig { listen, members, data_dir, etcd, credentials: certificates.paths() })
+        let Self { listen, members, data_dir, etcd, certificates, new_cluster, .. } = self;
+        Ok(MemberConfig {
+            listen,
+            members,
+            data_dir,
+            etcd,
+            credentials: certificates.paths(),
+            is_new_cluster: new_cluster,
+        })
     }
 }

@@ -10,7 +10,7 @@ use crate::call::*;
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
 use crate::endpoints::Endpoints;
-use crate::id::{InboxId, ListenerId, NodeId, ProcessId, ReferenceId};
+use crate::id::{InboxId, ListenerId, ProcessId, ReferenceId};
 use crate::ledger::Ledger;
 use crate::limits::{CALLS_MAX, PARCEL_BYTES, PARCELS_MAX, PARKED_MAX, WRITE_BYTES_MAX};
 use crate::process_record::{Description, Exit, Hold, Parked, Pending, Process, Task, can_expire};
@@ -33,8 +33,6 @@ pub(super) struct Shared {
     /// Openings that are to be looked at again, and when.
     pub retries: BTreeMap<Caller, Time>,
     pub resolved: Resolved,
-    /// The nodes that were lately lost, and when. The arbiter may still name them as keepers.
-    pub lost: BTreeMap<NodeId, Time>,
     pub newborn: Vec<(ProcessId, Process)>,
 }
 

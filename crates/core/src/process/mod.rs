@@ -13,11 +13,10 @@ use crate::call::{Call, CallError, CallId, Direction, Framing, Reply, Request};
 use crate::context::{Caller, Context, Parting};
 use crate::driver::Effect;
 use crate::endpoints::Endpoints;
-use crate::id::{InboxId, NodeId, ProcessId, Table};
+use crate::id::{InboxId, ProcessId, Table};
 use crate::process_record::{Description, Hold, Parked, Pending, Process, Stage, Task};
 use crate::stream::Grant;
 use crate::time::Time;
-use crate::timing::CACHE_LIFE;
 use crate::view::ProcessView;
 
 /// The processes of a node, and the endpoints that they hold.
@@ -205,11 +204,6 @@ impl Processes {
 
     pub fn sweep(&mut self, now: Time) {
         self.shared.resolved.sweep(now);
-        self.shared.lost.retain(|_, lost| now.since(*lost) < CACHE_LIFE);
-    }
-
-    pub fn on_lost(&mut self, now: Time, node: NodeId) {
-        self.shared.lost.insert(node, now);
     }
 
     /// The first step of a move: the process starts nothing more that could not be sealed halfway.

@@ -30,7 +30,6 @@ impl Calls<'_> {
             known: None,
             is_remembered: false,
             strays: Vec::new(),
-            evicted: Vec::new(),
         }))))
     }
 
@@ -103,10 +102,6 @@ pub(super) fn on_answer(
     opening.is_remembered = false;
     let (binding, keeper) = match answer {
         Answer::Bound { binding, keeper } => (binding, keeper),
-        Answer::Released => {
-            let now = calls.cx.now;
-            return advance(calls, call, Stage::Due(now));
-        }
         Answer::Unbound => {
             calls.shared.resolved.remove(&text);
             return calls.complete(call, Err(CallError::NoSuchName(text)));
@@ -125,11 +120,6 @@ pub(super) fn on_answer(
         }
     };
     let stray = opening.strays.contains(&(binding, keeper));
-    let calls_a_listener =
-        matches!((&request, binding), (Request::Connect { .. }, Binding::Listener { .. }));
-    if !calls_a_listener && evicts(calls, call, keeper) {
-        return;
-    }
     let name = Name { text, binding };
     let ours = proposed.is_some_and(|proposed| proposed == name);
     match (request, binding, Listener::named(&name)) {
@@ -242,20 +232,6 @@ pub(super) fn withdraw(calls: &mut Calls, call: CallId) {
         opening.stage = Stage::Due(now);
         calls.endpoints.listeners.withdraw_connect(listener, caller);
     }
-}
-
-/// Has the arbiter free the names of a keeper that this node has lost, and then starts again. Returns
-/// false if it is not lost, or if that has been tried.
-fn evicts(calls: &mut Calls, call: CallId, keeper: NodeId) -> bool {
-    let is_lost = calls.shared.lost.contains_key(&keeper) && !calls.cx.peers.is_answering(keeper);
-    let Some(opening) = opening(calls, call).filter(|it| is_lost && !it.evicted.contains(&keeper))
-    else {
-        return false;
-    };
-    opening.evicted.push(keeper);
-    let query = calls.cx.ask(Asker::Opening(calls.caller(call), None), Query::Evict(keeper));
-    advance(calls, call, Stage::Asking(query));
-    true
 }
 
 fn discard(calls: &mut Calls, descriptor: Descriptor) {
@@ -412,10 +388,6 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
             waited = waited.min((now.since(opening.started) + RETRY).saturating_sub(LAST_TRY));
         }
         opening.started = opening.started + waited;
-    }
-    // A dead keeper would hold the name until its lease ran out.
-    if let Some(keeper) = keeper.filter(|_| !has_answered) {
-        calls.cx.ask(Asker::Eviction, Query::Evict(keeper));
     }
     discard(calls, descriptor);
     if is_stalled {

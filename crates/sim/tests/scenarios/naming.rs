@@ -212,7 +212,7 @@ fn a_caller_that_remembers_a_closed_listener_is_not_told_that_nobody_listens() {
 }
 
 #[test]
-fn the_name_of_a_crashed_keeper_can_be_taken_after_five_seconds() {
+fn the_name_of_a_crashed_keeper_can_be_taken_once_its_lease_has_run_out() {
     let listen = Request::Listen { name: "web".into(), framing: Framing::Bytes, backlog: 8 };
     for request in [listen, Request::BindDatagram { name: "web".into() }, fifo(Direction::Read)] {
         let mut s = Scenario::new(4);
@@ -221,12 +221,28 @@ fn the_name_of_a_crashed_keeper_can_be_taken_after_five_seconds() {
         let standbys = if s.node(0).inboxes().is_empty() { vec![] } else { s.mirrors() };
         let keepers = [vec![0], standbys].concat();
         keepers.iter().for_each(|&machine| _ = s.strike(Fault::PowerLoss(machine)));
-        s.run(PROMISED);
+        s.run(11 * SECOND);
         let process = s.spawn(s.other_than(&keepers));
         let open = s.start(process, request);
         s.within(SECOND, open).unwrap();
         s.finish();
     }
+}
+
+#[test]
+fn a_keeper_that_is_paused_within_its_lease_keeps_its_name() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let (accept, rival) = (s.start_accept(worker), s.spawn(1));
+    let pause = s.strike(Fault::Pause(0));
+    s.run(PROMISED);
+    let listen = Request::Listen { name: "web".into(), framing: Framing::Bytes, backlog: 8 };
+    assert_eq!(s.call(rival, listen), Err(CallError::NameInUse("web".into())));
+    s.heal(pause);
+    s.run(SECOND);
+    s.start_connect(2);
+    s.within(PROMISED, accept).unwrap();
+    s.finish();
 }
 
 #[test]

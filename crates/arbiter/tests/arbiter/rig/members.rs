@@ -27,7 +27,7 @@ pub struct Members {
 /// The first thing that `main` calls. In a member's process it never returns.
 pub fn become_member_if_asked() {
     let arguments: Vec<String> = env::args().skip(1).collect();
-    let [flag, directory, seat, members @ ..] = &arguments[..] else { return };
+    let [flag, directory, seat, is_new_cluster, members @ ..] = &arguments[..] else { return };
     if flag != AS_MEMBER {
         return;
     }
@@ -45,6 +45,7 @@ pub fn become_member_if_asked() {
         data_dir: Path::new(directory).join(seat),
         etcd: "etcd".into(),
         credentials: paths,
+        is_new_cluster: is_new_cluster.parse().unwrap(),
     });
     std::process::exit(result.inspect_err(|error| eprintln!("{error}")).is_err().into());
 }
@@ -62,9 +63,11 @@ impl Members {
     }
 
     pub fn run(&mut self, seat: usize) {
+        let is_first_start = !self.log(seat).exists();
         let log = fs::File::options().create(true).append(true).open(self.log(seat)).unwrap();
         let mut command = Command::new(env::current_exe().unwrap());
         command.arg(AS_MEMBER).arg(self.directory.path()).arg(seat.to_string());
+        command.arg(is_first_start.to_string());
         command.args(self.addresses.iter().map(SocketAddr::to_string));
         let child = command.stdin(Stdio::piped()).stderr(log).process_group(0).spawn().unwrap();
         assert!(self.processes[seat].replace(child).is_none());
