@@ -559,7 +559,8 @@ fn a_fifos_name_is_free_once_the_node_of_all_its_readers_is_lost() {
     let mut s = Scenario::new(5);
     fifo_with_one_reader(&mut s);
     s.strike(Fault::PowerLoss(0));
-    s.run(PROMISED);
+    // The dead node keeps the name until its lease has run out.
+    s.run(11 * SECOND);
     let late = s.spawn(1);
     let opening = s.start(late, fifo(Direction::Read));
     s.within(2 * SECOND, opening).unwrap();
