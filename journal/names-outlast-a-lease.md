@@ -20,6 +20,8 @@ The first start on real machines takes 10 s longer, as does a restart of all nod
 
 **The second.** Eviction is gone, with its query, its table of lost nodes and its timer. It had been added so that a crashed node's names were free after 5 s. But a pause looks like a crash,
 and a wrong owner is worse than a late one. Those names are now free after the lease, or at once when the node restarts.
+Three scenarios that expected a name to be free after 5 or 6 s now wait for the lease. Seed 1000000455 then failed: an opening that had tried a dead keeper, and then moved, took a slow answer for mere slowness,
+put its deadline off and ended after 5.04 s. Eviction had hidden that. An opening that has met a fault now gets no more time.
 
 **What no design avoids.** A keeper that is silent cannot be told from a dead one, and a dead one's names must become free. So a silence of more than a lease can still cost a name, and the old endpoint is
 [told so](bug-a-name-had-two-owners.md). A lease counts from its last renewal, which is up to 2.5 s before the silence.

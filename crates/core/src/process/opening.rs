@@ -383,8 +383,8 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     opening(calls, call).into_iter().for_each(|it| it.has_met_fault |= !was_only_slow || was_away);
     if let Some(opening) = opening(calls, call).filter(|_| was_only_slow) {
         let mut waited = now.since(opening.asked.unwrap_or(now)).saturating_sub(SWEEP / 2);
-        // An answer that a fault has held up leaves time for a few more tries, and no more.
-        if was_away {
+        // After a fault, in this try or an earlier one, there is time for a few more tries only.
+        if opening.has_met_fault {
             waited = waited.min((now.since(opening.started) + RETRY).saturating_sub(LAST_TRY));
         }
         opening.started = opening.started + waited;
