@@ -38,6 +38,8 @@ def build_and_check(runner: Runner, parts: Collection[str]) -> list[Lane]:
         runner.run(Step("seeds", [str(workspace.target / "debug/xtask"), "sim", "--seeds", "10000"]))
     if "clients" in parts:
         _download_build_backend(runner)
+    # Otherwise the kernel writes the build's gigabytes back while etcd waits for the same disk.
+    runner.run(Step("sync", ["sync", "--file-system", str(workspace.target)]))
     steps = _steps_of_lanes(workspace, built)
     return [Lane(cores, steps[name]) for name, cores in CORES.items() if name in parts]
 

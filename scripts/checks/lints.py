@@ -34,7 +34,7 @@ def check_no_example_is_skipped(runner: Runner, sources: Sequence[Path]) -> None
     """`sources` are the directories of the libraries that have `doctest = false`."""
     began = time.monotonic()
     errors = [
-        f"error: {path}:{line}: this example is never tested; remove `doctest = false` from its crate"
+        f"error: {path}:{line}: `cargo test` skips this example; remove its crate's `doctest = false`"
         for directory in sources
         for path in sorted(directory.rglob("*.rs"))
         for line in examples_in(path.read_text(encoding="utf-8"))
