@@ -27,6 +27,8 @@ struct Estate {
     standbys: Vec<Standby>,
     /// The holder knew of no winner, so a standby that has won nothing may inherit.
     is_unclaimed: bool,
+    /// It had saved bytes, so its copy stays until the one that inherits has made another.
+    keeps_copy: bool,
     /// The first standby to have asked for it. Were that to change, all might be told to resign.
     heir: Option<NodeId>,
     /// The standby to which the holder gave way, and has sent its references.
@@ -63,8 +65,15 @@ impl Estates {
         });
         let (address, standbys) = (holder.address, standbys.collect());
         if self.0.len() < ESTATES_MAX {
-            let estate =
-                Estate { address, standbys, is_unclaimed, heir: None, chosen: None, since: now };
+            let estate = Estate {
+                address,
+                standbys,
+                is_unclaimed,
+                keeps_copy: holder.has_saved_bytes(),
+                heir: None,
+                chosen: None,
+                since: now,
+            };
             self.0.insert(holder.id, estate);
         }
     }
@@ -92,6 +101,7 @@ impl Estates {
                     address,
                     standbys,
                     is_unclaimed: true,
+                    keeps_copy: false,
                     heir: None,
                     chosen: None,
                     since: cx.now,
@@ -151,10 +161,11 @@ impl Estates {
 
     /// What the mirror on `node` is to be told, which no holder here counts on.
     pub fn last_word(&self, inbox: InboxId, node: NodeId, ticket: Ticket) -> ToMirror {
-        match self.0.get(&inbox).map(|estate| estate.consent_to_inherit(node, ticket)) {
-            Some(Consent::Given) => ToMirror::Abdicate,
-            Some(Consent::Pending) => ToMirror::Vacant(Vacancy::Unclaimed),
-            Some(Consent::Withheld) | None => ToMirror::Vacant(Vacancy::Unknown),
+        let Some(estate) = self.0.get(&inbox) else { return ToMirror::Vacant(Vacancy::Unknown) };
+        match estate.consent_to_inherit(node, ticket) {
+            Consent::Given => ToMirror::Abdicate { keeps_copy: estate.keeps_copy },
+            Consent::Pending => ToMirror::Vacant(Vacancy::Unclaimed),
+            Consent::Withheld => ToMirror::Vacant(Vacancy::Unknown),
         }
     }
 

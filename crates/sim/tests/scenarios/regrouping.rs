@@ -1,0 +1,136 @@
+//! No copy of a shared stream goes until a successor has two, and the last copy can always go on.
+
+use crate::support::*;
+
+const MACHINES: usize = 5;
+
+/// A shared pipe with 24 saved bytes.
+fn saved() -> (Scenario, SharedPipe) {
+    let mut s = Scenario::new(MACHINES);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    (s, pipe)
+}
+
+fn has_copy(s: &Scenario, machine: Machine) -> bool {
+    s.node(machine).copies().iter().any(|copy| copy.place != Place::Outbox)
+}
+
+/// Kills the standby's node as soon as the old holder has let its copy go, or else after a while.
+fn kill_successor_early(s: &mut Scenario, pipe: &SharedPipe) {
+    let limit = s.now() + LONG;
+    while has_copy(s, 0) && s.step(limit) {}
+    s.strike(Fault::PowerLoss(pipe.standby));
+}
+
+/// The nominee can get no second verdict, and asks the old holder to yield.
+#[test]
+fn an_outbid_holder_does_not_yield_to_a_nominee_that_has_the_only_copy() {
+    let (mut s, pipe) = saved();
+    let pause = s.strike(Fault::Pause(0));
+    s.stop_on(Mark::StandbyWon);
+    let cut = s.strike(Fault::Partition(vec![0, pipe.standby]));
+    s.heal(pause);
+    kill_successor_early(&mut s, &pipe);
+    s.heal(cut);
+    s.run(2 * LONG);
+    assert_eq!(s.read(pipe.at_holder, 64), Ok(24));
+    s.finish();
+}
+
+/// The two reach no third node and no arbiter, so the second copy can only be on the old holder's node.
+#[test]
+fn a_nominee_goes_on_with_a_new_copy_beside_the_holder_that_it_has_outbid() {
+    let (mut s, pipe) = saved();
+    let pause = s.strike(Fault::Pause(0));
+    s.stop_on(Mark::StandbyWon);
+    s.strike(Fault::Partition(vec![0, pipe.standby]));
+    s.heal(pause);
+    s.run(LONG);
+    assert_eq!((s.holder().0, s.mirrors()), (pipe.standby, vec![0]));
+    assert_eq!(s.read(pipe.at_standby, 64), Ok(24));
+    s.finish();
+}
+
+/// The holder has given its last readers up, and then learns that they wait at the standby.
+#[test]
+fn a_holder_that_abdicates_keeps_its_copy_until_the_successor_has_two() {
+    let (mut s, pipe) = saved();
+    let outage = s.strike(Fault::ArbiterDown);
+    let cut = s.strike(isolation(0, MACHINES));
+    s.start_close(pipe.at_holder);
+    s.run(LONG);
+    s.lose(frames("offer").from(pipe.standby));
+    s.heal(cut);
+    s.stop_on(Mark::HolderGaveUp);
+    kill_successor_early(&mut s, &pipe);
+    s.heal(outage);
+    s.run(2 * LONG);
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+    s.finish();
+}
+
+/// The standby's consent to its demotion is lost as a long cut begins, in which the verdict is forgotten.
+#[test]
+fn a_yield_that_the_holder_may_have_missed_is_never_forgotten() {
+    let (mut s, pipe) = saved();
+    s.close(pipe.at_standby).unwrap();
+    s.lose(frames("fed").from(pipe.standby));
+    s.start_close(pipe.elsewhere);
+    s.run(PROMPT);
+    s.strike(Fault::ArbiterForgets);
+    let cut = s.strike(Fault::Partition(vec![pipe.standby]));
+    s.run(700 * SECOND);
+    s.release_all();
+    s.heal(cut);
+    s.run(2 * PROMISED);
+    assert_eq!(s.read(pipe.at_holder, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_dormant_copy_that_takes_over_does_not_take_its_name_back() {
+    let mut s = Scenario::new(MACHINES);
+    let open = |end| Request::OpenFifo { name: "jobs".into(), end };
+    s.open(0, open(Direction::Read));
+    let writer = s.open(0, open(Direction::Write));
+    s.write(writer, 24).unwrap();
+    let standby = s.mirrors()[0];
+    let away = s.other_than(&[0, standby]);
+    let reader = s.open(away, open(Direction::Read));
+    s.run(2 * SECOND);
+    let pause = s.strike(Fault::Pause(away));
+    s.strike(Fault::PowerLoss(0));
+    s.run(3 * LONG);
+    s.open(s.other_than(&[0, standby, away]), open(Direction::Read));
+    s.heal(pause);
+    let limit = s.now() + LONG;
+    while s.step(limit) {
+        let held = (1..MACHINES).flat_map(|machine| s.node(machine).inboxes());
+        assert!(held.filter(|inbox| inbox.name.is_some()).count() <= 1, "two FIFOs have one name");
+    }
+    assert_eq!(s.read(reader, 64), Ok(24));
+    s.finish();
+}
+
+/// The holder has no saved byte to wait for, and gives up. But its standby has both writes, and the
+/// grant of the first. If that grant's reader were ended, the other would read on past a gap.
+#[test]
+fn a_holder_that_gives_up_leaves_its_own_reader_the_grant_that_a_standby_has() {
+    let mut s = Scenario::new(MACHINES);
+    let pipe = s.shared_pipe();
+    s.lose(frames("fed").from(pipe.standby));
+    s.start_write(pipe.writer, 8);
+    s.start_write(pipe.writer, 16);
+    let read = s.start_read(pipe.at_holder, 8);
+    s.run(PROMPT);
+    let outage = s.strike(Fault::ArbiterDown);
+    s.endure(isolation(0, MACHINES), LONG);
+    assert_eq!(s.result(read), Err(CallError::CutOff));
+    s.release_all();
+    s.heal(outage);
+    s.run(PROMISED);
+    assert_eq!(s.read(pipe.at_holder, 8), Ok(8));
+    assert_eq!(s.read(pipe.at_standby, 64), Ok(16));
+    s.finish();
+}
