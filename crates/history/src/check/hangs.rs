@@ -41,6 +41,12 @@ impl Hindrances<'_> {
     }
 }
 
+/// Since when the bytes of the read that `taker` began at `asked` may have been kept for it.
+fn spoken_for_since(delivery: &Delivery, taker: usize, asked: Nanos) -> Nanos {
+    let read = delivery.stream.reads.iter().find(|it| (it.hold, it.during.from) == (taker, asked));
+    read.map_or(asked, |read| delivery.asked_since(read))
+}
+
 pub fn check_stream(delivery: &Delivery) -> Verdict {
     let Delivery { model, stream, .. } = delivery;
     let mut hindrances = Hindrances { model, of_hold: FxHashMap::default() };
@@ -64,9 +70,11 @@ pub fn check_stream(delivery: &Delivery) -> Verdict {
                 asking.get_or_insert_with(|| asking_in_calm(&mut hindrances, stream));
             // Bytes that another sharer's read was about to get are that read's to wait for.
             let beside = |(asked, (reader, once)): (Span, Asker)| {
-                let spoken_for =
-                    fate.read.is_some_and(|(_, taker)| taker != reader) && waiting == unread;
-                let until = if spoken_for { fate.asked_for } else { NEVER };
+                let is_long = asked.within(waiting).length() > PROMISED;
+                let taker =
+                    fate.read.filter(|&(_, taker)| is_long && taker != reader && waiting == unread);
+                let until = taker
+                    .map_or(NEVER, |(_, taker)| spoken_for_since(delivery, taker, fate.asked_for));
                 Some((asked.within(waiting).within(span(0, until)), reader))
                     .filter(|(it, _)| it.length() > PROMISED && (!once || waiting == unread))
             };
