@@ -15,6 +15,7 @@ mod random;
 mod scenario;
 mod sweep;
 mod time;
+mod transports;
 mod world;
 
 pub use crowd::{CrowdPlan, CrowdReport, run_crowd};
@@ -26,6 +27,7 @@ pub use random::{
 pub use scenario::{End, Scenario, frames};
 pub use sweep::{Summary, replay_command, sweep};
 pub use time::{MS, Micros, SECOND};
+pub use transports::{Bottleneck, SHAPES, Shape, TransportReport, run_transports};
 pub use world::network::Packets;
 pub use world::{
     Conditions, Counts, Fault, FaultId, Frames, Impairment, Machine, Notice, Setup, Stage, Tally,

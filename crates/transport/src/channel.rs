@@ -7,6 +7,7 @@
 //! therefore two packets, and no timer rings for them.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use driftline_mesh::{NodeId, Time};
 
@@ -20,12 +21,11 @@ use crate::outgoing::Outgoing;
 use crate::packet::{self, Ack, Header, Kind, RANGES_MAX, SMALL_BODY_BYTES};
 use crate::path::{self, Path, Sample};
 use crate::retry::Retry;
+use crate::schedule::Urgency;
 use crate::window::{Feedback, Window};
 
 /// This many packets are acknowledged without delay, so that a stream of them keeps flowing.
 const UNACKNOWLEDGED_PACKETS_MAX: u8 = 16;
-/// Packets that are missing after more timeouts than this were lost to a cut, which says nothing of queues.
-const LOSS_TIMEOUTS_MAX: u32 = 3;
 /// The driver is asked for at least this much at a time, since it frames each piece that it gives.
 const PULL_BYTES_MIN: usize = 4 << 10;
 const PULL_BYTES_MAX: usize = 64 << 10;
@@ -54,6 +54,8 @@ pub(crate) struct Channel {
     path: Path,
     window: Window,
     class: Class,
+    /// When a queue on its path last overflowed.
+    overflowed: Time,
     arrivals: Arrivals,
     incoming: Incoming,
     grant: Grant,
@@ -93,6 +95,7 @@ impl Channel {
             path: Path::new(now, opening.packet_bytes),
             window: Window::new(),
             class: Class::Slow,
+            overflowed: LONG_AGO,
             arrivals: Arrivals::new(),
             incoming: Incoming::default(),
             grant: Grant::default(),
@@ -100,11 +103,11 @@ impl Channel {
         }
     }
 
-    /// The channel has opened in answer to a hello that left at `sent`.
-    pub fn on_welcome(&mut self, now: Time, sent: Time, budget: &mut Budget) {
-        let sample = self.path.on_welcome(now, now.since(sent));
-        budget.on_answer(sample.took);
-        self.class = budget.on_sample(now, (self.class, self.peer), sample, 1);
+    /// The channel has opened in answer to a hello that left at `sent`, after so many were `lost`.
+    pub fn on_welcome(&mut self, now: Time, sent: Time, lost: u64, budget: &mut Budget) {
+        let sample = self.path.on_welcome(now, now.since(sent), lost);
+        self.class = Class::New;
+        self.report(now, sample, 1, budget);
     }
 
     pub fn close(&mut self, pool: &mut Pool) {
@@ -123,23 +126,27 @@ impl Channel {
     pub fn places(&self) -> (Class, u32) {
         match self.retry {
             None => (self.class, 0),
-            Some(retry) if retry.timeouts == 0 => (self.class, self.outgoing.flight().packets),
+            Some(retry) if retry.timeouts() == 0 => (self.class, self.outgoing.flight().packets),
             Some(retry) if retry.is_silent() => (Class::Silent, 0),
-            Some(retry) => (self.class, retry.due.is_some().into()),
+            Some(retry) => (self.class, retry.due().is_some().into()),
         }
     }
 
     /// Whether it has a packet for `send`, and how urgent that is.
-    pub fn wish(&self, now: Time) -> Option<Priority> {
+    pub fn wish(&self, now: Time) -> Option<Urgency> {
         if self.sends_at()? > now {
             return None;
         }
-        // All that follows waits behind a repeat, and until it is answered the budget knows of no loss.
+
         if self.is_probing() || self.outgoing.next_repeat().is_some() {
-            return Some(Priority::Control);
+            return Some(Urgency::Repeat);
         }
         let pulled = Some(self.priority).filter(|_| self.outgoing.unsent_bytes() > 0);
-        pulled.into_iter().chain(self.backlog.map(|backlog| backlog.priority)).min()
+        pulled
+            .into_iter()
+            .chain(self.backlog.map(|backlog| backlog.priority))
+            .min()
+            .map(Urgency::First)
     }
 
     /// Whether all that it has to send seems to fit a reply.
@@ -157,9 +164,8 @@ impl Channel {
 
     /// The next time after `now` at which anything about it changes by itself.
     pub fn next_deadline(&self, now: Time) -> Option<Time> {
-        let stalls_at = self.retry.filter(|_| self.stall.is_none()).map(|retry| retry.stalls_at);
-        let times = [self.owed.map(|owed| owed.due), self.sends_at(), stalls_at];
-        let overdue_at = self.retry.filter(|_| self.is_asking()).and_then(|retry| retry.due);
+        let times = [self.owed.map(|owed| owed.due), self.sends_at(), self.stalls_at()];
+        let overdue_at = self.retry.filter(|_| self.is_asking()).and_then(|retry| retry.due());
         times.into_iter().flatten().filter(|&time| time > now).chain(overdue_at).min()
     }
 
@@ -172,9 +178,9 @@ impl Channel {
         if self.stall.take_if(|has_ended| *has_ended).is_some() {
             return Some(Event::Flowing(self.peer));
         }
-        let retry = self.retry.filter(|retry| self.stall.is_none() && retry.stalls_at <= now)?;
+        self.stalls_at().filter(|&stalls_at| stalls_at <= now)?;
         self.stall = Some(false);
-        Some(Event::Stalled { peer: self.peer, since: retry.since })
+        Some(Event::Stalled { peer: self.peer, since: self.retry?.since() })
     }
 
     /// Takes the next bytes from the driver, if there are too few to fill a packet.
@@ -200,7 +206,7 @@ impl Channel {
         self.number += 1;
         let (is_probe, was_asking) = (self.is_probing(), self.is_asking());
         if is_probe || !was_asking {
-            let timeout = shared.budget.timeout(self.path.answers);
+            let timeout = self.timeout(&shared.budget);
             self.retry.get_or_insert_with(|| Retry::new(now, timeout)).on_sent(now, timeout);
         }
         self.window.refresh(now, shared.budget.is_congested(now));
@@ -234,7 +240,7 @@ impl Channel {
         } else {
             if has_reply_out {
                 // The other side may now stop asking without having had the reply.
-                self.retry = Some(Retry::new(now, shared.budget.timeout(self.path.answers)));
+                self.retry = Some(Retry::new(now, self.timeout(&shared.budget)));
             }
             (Kind::Ack, self.outgoing.sent()..self.outgoing.sent())
         };
@@ -288,9 +294,14 @@ impl Channel {
         shared: &mut Shared,
     ) {
         self.limit = ack.received + ack.credit.min(SPAN_BYTES_MAX);
-        let sample = self.path.on_echo(arrived, ack.echo);
-        let (ranges, repeat_at) =
-            (packet::ranges(ack.received, body), now + self.path.reordering());
+        if self.path.is_reordered(ack.echo) {
+            shared.budget.on_reordering(now);
+        }
+        // Whatever a probe has overtaken was sent a whole timeout before it.
+        let patience =
+            if self.is_probing() { Duration::ZERO } else { shared.budget.reordering(now) };
+        let sample = self.path.on_echo(arrived, ack.echo, patience);
+        let (ranges, repeat_at) = (packet::ranges(ack.received, body), now + patience);
         let acknowledged = self.outgoing.acknowledged();
         let progress = self.outgoing.on_ack(ack, ranges, repeat_at);
         self.path.on_progress(now, progress, self.number);
@@ -298,7 +309,7 @@ impl Channel {
             shared.stats.lost_packets += sample.lost;
             let feedback = Feedback {
                 sample: self.without_cut(sample),
-                thresholds: shared.budget.thresholds(self.class),
+                thresholds: shared.budget.share(self.class).gauge().thresholds(),
                 arrived: progress.arrived,
                 echoed: ack.echo.number,
                 latest: self.number,
@@ -307,18 +318,17 @@ impl Channel {
         }
         let has_advanced = self.outgoing.acknowledged() > acknowledged;
         self.stall = self.stall.map(|has_ended| has_ended || has_advanced);
-        let fresh = || Retry::new(now, shared.budget.timeout(self.path.answers));
+        let timeout = self.timeout(&shared.budget);
         self.retry = match self.retry {
             _ if self.outgoing.sent() == self.outgoing.acknowledged() => None,
-            Some(_) if has_advanced => Some(fresh()),
-            // The peer hears this side, but the oldest bytes are still stuck.
-            Some(Retry { since, stalls_at, .. })
+            Some(_) if has_advanced => Some(Retry::new(now, timeout)),
+            Some(retry)
                 if sample.is_some() && (self.is_probing() || progress.arrived.packets > 0) =>
             {
-                Some(Retry { since, stalls_at, ..fresh() })
+                Some(retry.answered(now, timeout))
             }
             // A reply is known to be lost, and from here on is repeated like any other bytes.
-            None if self.outgoing.next_repeat().is_some() => Some(fresh()),
+            None if self.outgoing.next_repeat().is_some() => Some(Retry::new(now, timeout)),
             retry => retry,
         };
     }
@@ -328,14 +338,23 @@ impl Channel {
         let arrived = if self.retry.is_some() { feedback.arrived.packets } else { 0 };
         if arrived > 0 || self.is_probing() {
             self.path.answers.add(feedback.sample.took);
-            budget.on_answer(feedback.sample.took);
         }
         self.window.on_feedback(feedback);
-        self.class = budget.on_sample(now, (self.class, self.peer), feedback.sample, arrived);
+        self.report(now, feedback.sample, arrived, budget);
+    }
+
+    /// Tells the part of the budget that it has spent from, and chooses the part to spend from next.
+    fn report(&mut self, now: Time, sample: Sample, arrived: u32, budget: &mut Budget) {
+        if budget.on_sample(now, (self.class, self.peer), sample, arrived) {
+            self.overflowed = now;
+        }
+        let is_near = self.path.round_trip().is_some_and(|round_trip| budget.is_near(round_trip));
+        let is_calm = now > self.overflowed + CONGESTION_MEMORY;
+        self.class = if is_near && is_calm { Class::Near } else { Class::Slow };
     }
 
     fn without_cut(&self, sample: Sample) -> Sample {
-        let was_cut = self.retry.is_some_and(|retry| retry.timeouts > LOSS_TIMEOUTS_MAX);
+        let was_cut = self.retry.is_some_and(|retry| retry.was_cut());
         if was_cut { Sample { packets: 1, lost: 0, ..sample } } else { sample }
     }
 
@@ -369,7 +388,7 @@ impl Channel {
     /// From when it has a packet for the budget, unless that takes an answer or more bytes.
     fn sends_at(&self) -> Option<Time> {
         if self.is_probing() {
-            return self.retry?.due.is_none().then_some(LONG_AGO);
+            return self.retry?.due().is_none().then_some(LONG_AGO);
         }
         let may_extend =
             self.has_unsent() && self.outgoing.sent() < self.limit && self.outgoing.has_room();
@@ -377,9 +396,17 @@ impl Channel {
         Some(self.window.opens_at(self.outgoing.flight().bytes)?.max(has_bytes_at))
     }
 
+    fn stalls_at(&self) -> Option<Time> {
+        self.retry.filter(|_| self.stall.is_none() && self.is_asking())?.stalls_at()
+    }
+
+    fn timeout(&self, budget: &Budget) -> Duration {
+        budget.share(self.class).gauge().timeout(self.path.timeout())
+    }
+
     /// After a timeout it sends one small packet at a time, until one is answered.
     fn is_probing(&self) -> bool {
-        self.retry.is_some_and(|retry| retry.timeouts > 0)
+        self.retry.is_some_and(|retry| retry.timeouts() > 0)
     }
 
     /// Whether it has sent something that the peer should answer. Lost bytes that wait for the budget are not.

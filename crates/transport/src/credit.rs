@@ -13,6 +13,9 @@ const ALLOWANCE_BYTES_MIN: u64 = 4_608;
 const ALLOWANCE_BYTES_MAX: u64 = SPAN_BYTES_MAX / 4;
 const GRANT_BYTES_MAX: u64 = SPAN_BYTES_MAX / 2;
 
+/// For each sender's headers and probes, and the rounding of its credit.
+const SLACK_BYTES: u64 = 1_024;
+
 pub(crate) struct Pool {
     allowance: u64,
     bytes: u64,
@@ -34,7 +37,9 @@ impl Pool {
         let bytes = limits.receive_bytes as u64 / 2;
         let even_part = bytes / limits.members.max(1) as u64;
         let allowance = even_part.clamp(ALLOWANCE_BYTES_MIN, ALLOWANCE_BYTES_MAX);
-        Self { allowance, bytes, granted: 0 }
+        // Where the allowances take more than their half, a little is still granted, or bulk would crawl.
+        let left = (2 * bytes).saturating_sub((allowance + SLACK_BYTES) * limits.members as u64);
+        Self { allowance, bytes: left.clamp(bytes / 4, bytes), granted: 0 }
     }
 
     pub fn set_limits(&mut self, limits: Limits) {

@@ -13,6 +13,7 @@ mod budget;
 mod channel;
 mod credit;
 mod driver;
+mod gauge;
 mod incoming;
 mod limits;
 mod outgoing;

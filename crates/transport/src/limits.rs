@@ -26,8 +26,9 @@ pub(crate) const TIMEOUT_FIRST: Duration = ms(100);
 pub(crate) const BACKOFF_MAX: Duration = ms(400);
 /// No measured round trip makes a timeout longer than this.
 pub(crate) const TIMEOUT_MAX: Duration = ms(1_000);
-/// On a path that reorders, a packet that was overtaken is given up to this long to arrive.
-pub(crate) const REORDERING_MAX: Duration = ms(16);
+/// Once a node has seen packets change places, one that was overtaken is given this long to arrive.
+pub(crate) const REORDERING: Duration = ms(16);
+pub(crate) const REORDERING_MEMORY: Duration = ms(10_000);
 /// A packet that was overtaken by more than this is dropped.
 pub(crate) const LATENESS_MAX: Duration = ms(1_000);
 
@@ -51,14 +52,10 @@ pub(crate) const CONGESTION_MEMORY: Duration = ms(5_000);
 /// Pacing lets this much time's worth go at once, since the driver's timers are no finer.
 pub(crate) const PACING_GRAIN: Duration = ms(2);
 /// However small the budget is, it lets something go this often.
-pub(crate) const PAUSE_MAX: Duration = ms(250);
+pub(crate) const PAUSE_MAX: Duration = ms(1_000);
 /// A channel whose large packets vanished tries them again after this long.
 pub(crate) const SMALL_PACKETS_FOR: Duration = ms(30_000);
 
-/// How long more urgent bytes may go on overtaking small writes, and bulk. Strict priorities would
-/// starve those for as long as an overload lasts.
-pub(crate) const SMALL_YIELDS: Duration = ms(250);
-pub(crate) const BULK_YIELDS: Duration = ms(1_000);
 /// The mesh is told of an overrun at most this often, and of a wait for the budget that is this long.
 pub(crate) const OVERRUN_GAP: Duration = ms(100);
 

@@ -21,11 +21,13 @@ pub(crate) struct Path {
     /// The shortest in the period that began at `period`, and in the one before.
     shortest: [Micros; 2],
     period: Time,
-    /// Of the latest echo, and the most that any echo has missed.
+    /// Of the latest echo.
     echoed: u64,
     missed: u16,
-    missed_most: u16,
-    reordering: Micros,
+    /// How many of the missed packets have been counted as lost.
+    counted: u16,
+    /// How many more have been missing since then, which may only have been overtaken.
+    doubted: (u16, Time),
     body_bytes: u16,
     vanishings: u8,
     /// The next vanishing counts only if a packet after this one shows it.
@@ -67,8 +69,8 @@ impl Path {
             period: now,
             echoed: 0,
             missed: 0,
-            missed_most: 0,
-            reordering: 0,
+            counted: 0,
+            doubted: (0, LONG_AGO),
             body_bytes: (packet_bytes - HEADER_BYTES) as u16,
             vanishings: 0,
             vanished: 0,
@@ -80,9 +82,15 @@ impl Path {
         self.round_trip.map(duration)
     }
 
-    /// How long a packet that has been overtaken may still take.
-    pub fn reordering(&self) -> Duration {
-        duration(self.reordering)
+    /// How long to wait for an answer, by what this path alone has shown.
+    pub fn timeout(&self) -> Option<Duration> {
+        let by_the_latest = self.round_trip()? * 5 / 4 + TIMEOUT_MIN;
+        Some(by_the_latest.min(TIMEOUT_MAX)).max(self.answers.timeout())
+    }
+
+    /// Whether the echo shows that a packet which was missing has come after all.
+    pub fn is_reordered(&self, echo: Echo) -> bool {
+        echo.missed.wrapping_sub(self.missed).cast_signed() < 0
     }
 
     /// How many bytes of the stream a packet may hold.
@@ -90,23 +98,19 @@ impl Path {
         if now < self.small_until { SMALL_BODY_BYTES } else { self.body_bytes.into() }
     }
 
-    /// A welcome has come this long after its hello left.
-    pub fn on_welcome(&mut self, now: Time, took: Duration) -> Sample {
+    /// A welcome has come this long after its hello left, and so many earlier hellos had none.
+    pub fn on_welcome(&mut self, now: Time, took: Duration, lost: u64) -> Sample {
         let queued = self.on_round_trip(now, took);
-        Sample { took, round_trip: Some(took), queued, packets: 1, lost: 0 }
+        Sample { took, round_trip: Some(took), queued, packets: 2 * (lost + 1), lost }
     }
 
-    /// Returns nothing if the packet has been echoed before.
-    pub fn on_echo(&mut self, arrived: Time, echo: Echo) -> Option<Sample> {
-        let change = |from: u16| echo.missed.wrapping_sub(from).cast_signed();
-        if change(std::mem::replace(&mut self.missed, echo.missed)) < 0 {
-            self.reordering = micros((2 * self.reordering()).clamp(PACING_GRAIN, REORDERING_MAX));
-        }
+    /// Returns nothing if the packet has been echoed before. A packet counts as lost once it has been
+    /// missing for as long as `patience`.
+    pub fn on_echo(&mut self, arrived: Time, echo: Echo, patience: Duration) -> Option<Sample> {
+        self.missed = echo.missed;
         let packets = echo.number.checked_sub(self.echoed).filter(|&packets| packets > 0)?;
         self.echoed = echo.number;
-        // Packets that are only overtaken raise the count for a while, and so are taken for lost once.
-        let lost = change(self.missed_most).max(0).cast_unsigned();
-        self.missed_most = self.missed_most.wrapping_add(lost);
+        let lost = self.count_losses(arrived, patience);
         // The driver's two clocks may disagree by a little, so an echo can seem to come before its packet.
         let took = duration(stamp(arrived).wrapping_sub(echo.stamp).cast_signed().max(0) as u32);
         let round_trip = took.checked_sub(echo.held).filter(|_| echo.held <= HELD_MAX);
@@ -124,6 +128,18 @@ impl Path {
                 (self.vanishings, self.small_until) = (0, now + SMALL_PACKETS_FOR);
             }
         }
+    }
+
+    fn count_losses(&mut self, now: Time, patience: Duration) -> u16 {
+        let missing = self.missed.wrapping_sub(self.counted).cast_signed().max(0).cast_unsigned();
+        self.doubted = match self.doubted {
+            (0, _) => (missing, now),
+            (count, since) => (count.min(missing), since),
+        };
+        let is_settled = now >= self.doubted.1 + patience;
+        let lost = if is_settled { std::mem::take(&mut self.doubted.0) } else { 0 };
+        self.counted = self.counted.wrapping_add(lost);
+        lost
     }
 
     /// Returns by how much it exceeds the shortest, unless it is the first.

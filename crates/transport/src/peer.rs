@@ -5,8 +5,10 @@ use driftline_mesh::{NodeId, Time};
 use crate::budget::{Budget, Class};
 use crate::channel::Channel;
 use crate::driver::{Event, Priority};
-use crate::path::Estimate;
+use crate::limits::TIMEOUT_MIN;
+
 use crate::retry::Retry;
+use crate::schedule::Urgency;
 
 pub(crate) enum Peer {
     Dialling(Dial),
@@ -19,6 +21,7 @@ pub(crate) enum Peer {
 pub(crate) struct Dial {
     /// `None` until the first hello has left.
     retry: Option<Retry>,
+
     is_reported: bool,
 }
 
@@ -27,9 +30,9 @@ impl Peer {
     pub fn places(&self) -> (Class, u32) {
         match self {
             Self::Open(channel) => channel.places(),
-            Self::Dialling(Dial { retry: None, .. }) => (Class::Slow, 0),
+            Self::Dialling(Dial { retry: None, .. }) => (Class::New, 0),
             Self::Dialling(Dial { retry: Some(retry), .. }) if !retry.is_silent() => {
-                (Class::Slow, retry.due.is_some().into())
+                (Class::New, retry.due().is_some().into())
             }
             // Nothing answers a goodbye.
             Self::Dialling(_) | Self::Leaving => (Class::Silent, 0),
@@ -37,13 +40,12 @@ impl Peer {
     }
 
     /// Whether it waits for the budget, and how urgently.
-    pub fn wish(&self, now: Time) -> Option<Priority> {
+    pub fn wish(&self, now: Time) -> Option<Urgency> {
         match self {
             Self::Open(channel) => channel.wish(now),
-            Self::Dialling(dial) => {
-                dial.retry.is_none_or(|retry| retry.due.is_none()).then_some(Priority::Control)
-            }
-            Self::Leaving => Some(Priority::Bulk),
+            Self::Dialling(Dial { retry: None, .. }) => Some(Urgency::First(Priority::Control)),
+            Self::Dialling(dial) => dial.retry?.due().is_none().then_some(Urgency::Repeat),
+            Self::Leaving => Some(Urgency::First(Priority::Bulk)),
         }
     }
 
@@ -51,8 +53,8 @@ impl Peer {
         match self {
             Self::Open(channel) => channel.next_deadline(now),
             Self::Dialling(dial) => {
-                let stalls_at = Some(dial.retry?.stalls_at).filter(|_| !dial.is_reported);
-                dial.retry?.due.into_iter().chain(stalls_at).min()
+                let stalls_at = dial.retry?.stalls_at().filter(|_| !dial.is_reported);
+                dial.retry?.due().into_iter().chain(stalls_at).min()
             }
             Self::Leaving => None,
         }
@@ -70,7 +72,7 @@ impl Peer {
     pub fn poll_event(&mut self, now: Time, id: NodeId) -> Option<Event> {
         match self {
             Self::Open(channel) => channel.poll_event(now),
-            Self::Dialling(dial) if !dial.is_reported && dial.retry?.stalls_at <= now => {
+            Self::Dialling(dial) if !dial.is_reported && dial.retry?.stalls_at()? <= now => {
                 dial.is_reported = true;
                 Some(Event::Unanswered(id))
             }
@@ -80,8 +82,15 @@ impl Peer {
 }
 
 impl Dial {
+    /// How many hellos or welcomes were lost, if the hello that left at `answered` had the first welcome.
+    pub fn lost(&self, answered: Time) -> u64 {
+        let retry =
+            self.retry.filter(|retry| answered >= retry.since() + TIMEOUT_MIN && !retry.was_cut());
+        retry.map_or(0, |retry| retry.timeouts().into())
+    }
+
     pub fn on_sent(&mut self, now: Time, budget: &Budget) {
-        let timeout = budget.timeout(Estimate::default());
+        let timeout = budget.share(Class::New).gauge().timeout(None);
         self.retry.get_or_insert_with(|| Retry::new(now, timeout)).on_sent(now, timeout);
     }
 }

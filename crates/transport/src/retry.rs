@@ -11,36 +11,69 @@ const QUICK_TIMEOUTS: u32 = 2;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Retry {
-    /// When the wait began, or last made progress.
-    pub since: Time,
-    /// When the wait becomes a stall.
-    pub stalls_at: Time,
-    /// When the answer is overdue. `None` once it is, until the question has been sent again.
-    pub due: Option<Time>,
+    /// When the wait began or last made progress, and when it becomes a stall. Both leave out the time
+    /// for which the first repeat was held back, since one lost packet says nothing of the path.
+    since: Time,
+    stalls_at: Time,
+    due: Time,
+    /// The answer was not there by `due`, and the question has not yet been sent again.
+    is_overdue: bool,
     /// How many answers in a row have been overdue.
-    pub timeouts: u32,
+    timeouts: u32,
 }
 
 impl Retry {
     pub fn new(now: Time, timeout: Duration) -> Self {
-        let stalls_at = now + (2 * timeout).clamp(STALL, 2 * STALL);
-        Self { since: now, stalls_at, due: Some(now + timeout), timeouts: 0 }
+        let stalls_at = now + (3 * timeout).clamp(STALL, 2 * STALL);
+        Self { since: now, stalls_at, due: now + timeout, is_overdue: false, timeouts: 0 }
     }
 
-    /// Returns whether the answer has just become overdue.
-    pub fn on_time(&mut self, now: Time) -> bool {
-        let is_overdue = self.due.take_if(|due| *due <= now).is_some();
-        self.timeouts = self.timeouts.saturating_add(is_overdue.into());
-        is_overdue
+    /// The peer has answered, but what is awaited has not come.
+    pub fn answered(self, now: Time, timeout: Duration) -> Self {
+        Self { since: self.since, stalls_at: self.stalls_at, ..Self::new(now, timeout) }
     }
 
-    pub fn on_sent(&mut self, now: Time, timeout: Duration) {
-        let doubled = timeout * (1 << self.timeouts.saturating_sub(QUICK_TIMEOUTS).min(8));
-        self.due = Some(now + doubled.min(BACKOFF_MAX).max(timeout));
+    pub fn since(&self) -> Time {
+        self.since
+    }
+
+    pub fn stalls_at(&self) -> Option<Time> {
+        (!self.is_overdue || self.is_silent()).then_some(self.stalls_at)
+    }
+
+    /// When the answer becomes overdue, unless it is already.
+    pub fn due(&self) -> Option<Time> {
+        (!self.is_overdue).then_some(self.due)
+    }
+
+    pub fn timeouts(&self) -> u32 {
+        self.timeouts
     }
 
     /// Whether a repeat has gone unanswered too, so that the peer may be dead.
     pub fn is_silent(&self) -> bool {
         self.timeouts > 1
+    }
+
+    /// Whether what is missing was probably lost to a cut, which says nothing of queues.
+    pub fn was_cut(&self) -> bool {
+        self.timeouts > 4
+    }
+
+    /// Returns whether the answer has just become overdue.
+    pub fn on_time(&mut self, now: Time) -> bool {
+        let has_expired = self.due().is_some_and(|due| due <= now);
+        self.is_overdue |= has_expired;
+        self.timeouts = self.timeouts.saturating_add(has_expired.into());
+        has_expired
+    }
+
+    pub fn on_sent(&mut self, now: Time, timeout: Duration) {
+        if !self.is_silent() {
+            let held_back = now.since(self.due);
+            (self.since, self.stalls_at) = (self.since + held_back, self.stalls_at + held_back);
+        }
+        let doubled = timeout * (1 << self.timeouts.saturating_sub(QUICK_TIMEOUTS).min(8));
+        (self.due, self.is_overdue) = (now + doubled.min(BACKOFF_MAX).max(timeout), false);
     }
 }

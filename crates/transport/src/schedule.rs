@@ -4,6 +4,12 @@ use std::collections::BTreeSet;
 
 use driftline_mesh::{NodeId, Time};
 
+use crate::driver::Priority;
+
+/// One turn in this many goes to whoever has waited longest. Strict priorities would starve bulk for as
+/// long as an overload lasts.
+const TURNS_FOR_OLDEST: u8 = 4;
+
 #[derive(Default)]
 pub(crate) struct Schedule(BTreeSet<(Time, NodeId)>);
 
@@ -22,11 +28,60 @@ impl Schedule {
         self.0.first().copied()
     }
 
-    pub fn peers(&self) -> impl Iterator<Item = NodeId> {
+    fn peers(&self) -> impl Iterator<Item = NodeId> {
         self.0.iter().map(|&(_, peer)| peer)
+    }
+}
+
+/// Why a peer wants to send, most urgent first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Urgency {
+    /// All that follows waits behind a repeat, and until it is answered the budget knows of no loss.
+    Repeat,
+    First(Priority),
+}
+
+/// The peers that wait for one part of the budget.
+#[derive(Default)]
+pub(crate) struct Line {
+    /// For each urgency, since when they have waited.
+    queues: [Schedule; 4],
+    turns: u8,
+}
+
+impl Line {
+    /// Moves the peer from one place to another. `None` is outside the line.
+    pub fn shift(
+        &mut self,
+        peer: NodeId,
+        from: Option<(Urgency, Time)>,
+        to: Option<(Urgency, Time)>,
+    ) {
+        if from != to {
+            from.into_iter().for_each(|(it, since)| self.queue(it).shift(peer, Some(since), None));
+            to.into_iter().for_each(|(it, since)| self.queue(it).shift(peer, None, Some(since)));
+        }
+    }
+
+    /// In the order in which they are offered the next turn.
+    pub fn peers(&self) -> impl Iterator<Item = NodeId> {
+        let firsts = self.queues.iter().filter(|_| self.turns == TURNS_FOR_OLDEST - 1);
+        let oldest = firsts.filter_map(Schedule::first).min().map(|(_, peer)| peer);
+        oldest.into_iter().chain(self.queues.iter().flat_map(Schedule::peers))
+    }
+
+    pub fn on_turn(&mut self) {
+        self.turns = (self.turns + 1) % TURNS_FOR_OLDEST;
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.queues.iter().map(|queue| queue.0.len()).sum()
+    }
+
+    fn queue(&mut self, urgency: Urgency) -> &mut Schedule {
+        match urgency {
+            Urgency::Repeat => &mut self.queues[0],
+            Urgency::First(priority) => &mut self.queues[1 + priority as usize],
+        }
     }
 }

@@ -1,7 +1,6 @@
 //! A node's dials and channels, and the order in which they send.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use driftline_mesh::{NodeId, Time};
 use indexmap::IndexMap;
@@ -10,10 +9,10 @@ use rustc_hash::FxBuildHasher;
 use crate::budget::{Budget, Class};
 use crate::channel::{Channel, Permit, Shared};
 use crate::credit::Pool;
-use crate::driver::{Backlog, Event, Limits, Opening, Priority, Rejected, Source, Stats, Transmit};
+use crate::driver::{Backlog, Event, Limits, Opening, Rejected, Source, Stats, Transmit};
 use crate::limits::*;
 use crate::peer::{Dial, Peer};
-use crate::schedule::Schedule;
+use crate::schedule::{Line, Schedule, Urgency};
 use crate::share::RUN_PACKETS;
 
 /// A channel that has sent this much goes to the back. It is what the kernel takes in one call.
@@ -24,7 +23,7 @@ pub struct Transport {
     shared: Shared,
     timers: Schedule,
     /// For each class, the peers that wait for its part of the budget.
-    turns: [Schedule; 3],
+    lines: [Line; 4],
     /// The peer that sent last, and how many more packets it may send whatever the budget says.
     run: Option<(NodeId, u32)>,
     /// Peers that may have a reply to send, and that may owe an acknowledgement.
@@ -45,8 +44,7 @@ struct Booking {
 
 #[derive(Clone, Copy)]
 struct Turn {
-    /// Its place in the schedule, which is later than `since` if it yields to more urgent bytes.
-    rank: Time,
+    urgency: Urgency,
     since: Time,
     sent_bytes: usize,
 }
@@ -62,7 +60,7 @@ impl Transport {
             peers: IndexMap::default(),
             shared: Shared { budget, pool, stats: Stats::default() },
             timers: Schedule::default(),
-            turns: Default::default(),
+            lines: Default::default(),
             run: None,
             replies: VecDeque::new(),
             acks: VecDeque::new(),
@@ -85,7 +83,11 @@ impl Transport {
     pub fn open(&mut self, now: Time, peer: NodeId, opening: Opening) {
         let mut channel = Channel::new(now, peer, opening, &self.shared);
         if let Some(sent) = opening.hello_sent {
-            channel.on_welcome(now, sent, &mut self.shared.budget);
+            let lost = match self.peers.get(&peer) {
+                Some((Peer::Dialling(dial), _)) => dial.lost(sent),
+                _ => 0,
+            };
+            channel.on_welcome(now, sent, lost, &mut self.shared.budget);
         }
         self.replace(now, peer, Peer::Open(Box::new(channel)));
     }
@@ -192,7 +194,7 @@ impl Transport {
     pub fn stats(&self) -> Stats {
         Stats {
             budget_packets: self.shared.budget.packets().ceil() as u64,
-            waiting_peers: self.turns.iter().map(Schedule::len).sum::<usize>() as u64,
+            waiting_peers: self.lines.iter().map(Line::len).sum::<usize>() as u64,
             ..self.shared.stats
         }
     }
@@ -200,7 +202,11 @@ impl Transport {
     fn on_time(&mut self, now: Time) {
         self.shared.budget.debit(now, 0);
         while let Some((_, peer)) = self.timers.first().filter(|&(due, _)| due <= now) {
-            self.shared.stats.timeouts += u64::from(self.peers[&peer].0.on_time(now));
+            let (state, booking) = &mut self.peers[&peer];
+            if state.on_time(now) {
+                self.shared.stats.timeouts += 1;
+                self.shared.budget.on_timeout(booking.class);
+            }
             self.settle(now, peer);
         }
     }
@@ -212,8 +218,11 @@ impl Transport {
         {
             return Some((peer, left - 1));
         }
-        let mut firsts = Class::ALL.into_iter().filter_map(|class| self.first_in_line(class));
-        firsts.find(|&(from, _)| from <= now).map(|(_, peer)| (peer, RUN_PACKETS - 1))
+        Class::ALL.into_iter().find_map(|class| {
+            let (_, peer) = self.first_in_line(class).filter(|&(from, _)| from <= now)?;
+            self.lines[class as usize].on_turn();
+            Some((peer, RUN_PACKETS - 1))
+        })
     }
 
     /// The next peer of a class to send, and from when it may, unless that takes an answer.
@@ -221,7 +230,7 @@ impl Transport {
         let budget = &self.shared.budget;
         budget.opens_at(class, 0)?;
         let opens_at = |peer| Some((budget.opens_at(class, self.peers[&peer].1.places)?, peer));
-        self.turns[class as usize].peers().find_map(opens_at)
+        self.lines[class as usize].peers().find_map(opens_at)
     }
 
     fn take_turn(
@@ -235,12 +244,12 @@ impl Transport {
         let (state, Booking { class, turn, .. }) = &mut self.peers[&peer];
         let (class, turn) =
             (*class, turn.as_mut().expect("only a peer that waits is given a turn"));
-        let has_waited = now > turn.since + OVERRUN_GAP;
+        let has_waited = class != Class::Silent && now > turn.since + OVERRUN_GAP;
         let transmit = match state {
             Peer::Open(channel) => {
                 channel.pull(now, source);
                 channel.wish(now)?;
-                let (is_tight, start) = (self.shared.budget.is_tight(class), into.len());
+                let (is_tight, start) = (self.shared.budget.share(class).is_tight(), into.len());
                 let permit = Permit { is_last: is_tight && run == 0, is_tight };
                 channel.send(now, permit, &mut self.shared, into);
                 turn.sent_bytes += into.len() - start;
@@ -301,11 +310,10 @@ impl Transport {
                 self.acks.push_back(peer);
             }
         }
-        let turn = state.wish(now).map(|priority| {
-            let rank = now + yields(priority);
+        let turn = state.wish(now).map(|urgency| {
             match booking.turn.filter(|turn| turn.sent_bytes < TURN_BYTES) {
-                Some(turn) => Turn { rank: turn.rank.min(rank), ..turn },
-                None => Turn { rank, since: now, sent_bytes: 0 },
+                Some(turn) => Turn { urgency, ..turn },
+                None => Turn { urgency, since: now, sent_bytes: 0 },
             }
         });
         let (class, places) = state.places();
@@ -318,23 +326,15 @@ impl Transport {
         let budget = &mut self.shared.budget;
         budget.adjust_flight((before.class, before.places), (after.class, after.places));
         self.timers.shift(peer, before.timer, after.timer);
-        let [from, to] = [before, after].map(|booking| booking.turn.map(|turn| turn.rank));
+        let [from, to] =
+            [before, after].map(|booking| booking.turn.map(|turn| (turn.urgency, turn.since)));
         if before.class == after.class {
-            return self.turns[after.class as usize].shift(peer, from, to);
+            return self.lines[after.class as usize].shift(peer, from, to);
         }
-        self.turns[before.class as usize].shift(peer, from, None);
-        self.turns[after.class as usize].shift(peer, None, to);
+        self.lines[before.class as usize].shift(peer, from, None);
+        self.lines[after.class as usize].shift(peer, None, to);
         if before.class == Class::Silent {
             budget.end_lease(peer);
         }
-    }
-}
-
-/// For how long bytes of this priority let more urgent ones go first.
-fn yields(priority: Priority) -> Duration {
-    match priority {
-        Priority::Control => Duration::ZERO,
-        Priority::Small => SMALL_YIELDS,
-        Priority::Bulk => BULK_YIELDS,
     }
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use driftline_mesh::Time;
 
+use crate::gauge::{LossRate, Thresholds};
 use crate::limits::*;
 use crate::outgoing::Amount;
 use crate::path::Sample;
-use crate::share::{LossRate, Thresholds};
 
 /// Enough for a write of 64 KiB to need one round trip.
 const CALM_BYTES: u64 = 72 << 10;
@@ -100,11 +100,11 @@ impl Window {
 
     pub fn on_feedback(&mut self, feedback: &Feedback) {
         let &Feedback { sample, thresholds, arrived, echoed, latest } = feedback;
-        self.loss_rate.add(sample);
+
         self.tolerated = sample.queued.map_or(self.tolerated, |it| it.min(self.tolerated));
         self.round.queued = self.round.queued.into_iter().chain(sample.queued).min();
         let queued = sample.queued.unwrap_or_default().saturating_sub(self.tolerated);
-        let is_overflow = thresholds.is_overflow(sample) || self.loss_rate.is_overflow(sample);
+        let is_overflow = self.loss_rate.add(sample) || thresholds.is_overflow(sample);
         if is_overflow && echoed > self.cut {
             self.bytes = (self.used_bytes() * 7 / 10).max(BYTES_MIN);
             (self.threshold, self.cut, self.futile_rounds) = (self.bytes, latest, 0);

@@ -3,6 +3,7 @@
 mod mesh;
 mod planted;
 mod protocol;
+mod transport;
 mod watchdog;
 
 use std::io::Write;
@@ -26,6 +27,8 @@ enum Command {
     Mesh(mesh::Seeds),
     /// Counts the packets of a large cluster's meshes, when it is calm and when it loses a zone.
     MeshScale(mesh::Scale),
+    /// Runs the transports alone on full, lossy and long networks, and prints what gets through.
+    Transport(transport::Shapes),
     /// Plants bugs in a copy of the core, one at a time, and requires the tests to catch each.
     Planted(planted::Planted),
     /// Records the formats that travel between nodes, and raises the version if they have changed.
@@ -75,6 +78,10 @@ fn main() -> ExitCode {
         Command::Crowd(crowd) => crowd.run(),
         Command::Mesh(seeds) => exit_code(seeds.run()),
         Command::MeshScale(scale) => exit_code(scale.run()),
+        Command::Transport(shapes) => {
+            shapes.run();
+            ExitCode::SUCCESS
+        }
         Command::Planted(planted) => exit_code(planted.run()),
         Command::Protocol => exit_code(protocol::update()),
     }
