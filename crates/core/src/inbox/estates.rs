@@ -27,8 +27,8 @@ struct Estate {
     standbys: Vec<Standby>,
     /// The holder knew of no winner, so a standby that has won nothing may inherit.
     is_unclaimed: bool,
-    /// It had saved bytes, so its copy stays until the one that inherits has made another.
-    keeps_copy: bool,
+    /// The ticket of the holder's own copy, if that stays until its successor has made another.
+    kept: Option<Ticket>,
     /// The first standby to have asked for it. Were that to change, all might be told to resign.
     heir: Option<NodeId>,
     /// The standby to which the holder gave way, and has sent its references.
@@ -69,7 +69,7 @@ impl Estates {
                 address,
                 standbys,
                 is_unclaimed,
-                keeps_copy: holder.has_saved_bytes(),
+                kept: None,
                 heir: None,
                 chosen: None,
                 since: now,
@@ -101,7 +101,7 @@ impl Estates {
                     address,
                     standbys,
                     is_unclaimed: true,
-                    keeps_copy: false,
+                    kept: None,
                     heir: None,
                     chosen: None,
                     since: cx.now,
@@ -114,6 +114,15 @@ impl Estates {
     pub fn standbys_before(&self, inbox: InboxId, later: Address) -> impl Iterator<Item = NodeId> {
         let estate = self.0.get(&inbox).filter(|estate| estate.address.term < later.term);
         estate.into_iter().flat_map(|estate| &estate.standbys).map(|standby| standby.node)
+    }
+
+    /// The holder's copy stays under `ticket`, and expects the standby on `successor` to go on.
+    pub fn keep_copy(&mut self, inbox: InboxId, ticket: Ticket, successor: NodeId) {
+        self.0.entry(inbox).and_modify(|it| (it.kept, it.heir) = (Some(ticket), Some(successor)));
+    }
+
+    pub fn kept_copy(&self, inbox: InboxId) -> Option<Ticket> {
+        self.0.get(&inbox)?.kept
     }
 
     pub fn note_choice(&mut self, inbox: InboxId, successor: NodeId) {
@@ -163,7 +172,7 @@ impl Estates {
     pub fn last_word(&self, inbox: InboxId, node: NodeId, ticket: Ticket) -> ToMirror {
         let Some(estate) = self.0.get(&inbox) else { return ToMirror::Vacant(Vacancy::Unknown) };
         match estate.consent_to_inherit(node, ticket) {
-            Consent::Given => ToMirror::Abdicate { keeps_copy: estate.keeps_copy },
+            Consent::Given => ToMirror::Abdicate { keeps_copy: estate.kept.is_some() },
             Consent::Pending => ToMirror::Vacant(Vacancy::Unclaimed),
             Consent::Withheld => ToMirror::Vacant(Vacancy::Unknown),
         }

@@ -134,3 +134,29 @@ fn a_holder_that_gives_up_leaves_its_own_reader_the_grant_that_a_standby_has() {
     assert_eq!(s.read(pipe.at_standby, 64), Ok(16));
     s.finish();
 }
+
+/// A reader waits at each of two standbys, and either may be the one to inherit.
+#[test]
+fn the_copy_that_an_abdicating_holder_has_kept_goes_whichever_standby_inherits() {
+    for seed in 0..20 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(MACHINES) });
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        s.set_duty(pipe.standby, Duty::Draining);
+        s.stop_after(frames("seed"));
+        s.strike(Fault::ArbiterDown);
+        let cut = s.strike(isolation(0, MACHINES));
+        s.start_close(pipe.at_holder);
+        s.run(LONG);
+        let slow = s.mirrors()[seed as usize % 2];
+        s.lose(frames("petition").from(slow));
+        s.heal(cut);
+        s.run(PROMISED);
+        s.release_all();
+        s.run(PROMISED);
+        assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "seed {seed}");
+        s.run(PROMPT);
+        assert!(!has_copy(&s, 0), "seed {seed}: the old holder could serve the bytes again");
+        s.finish();
+    }
+}
