@@ -1,32 +1,13 @@
-//! Random stories of one shared pipe with saved bytes, whose faults aim at the steps of a failover.
-//!
-//! At most one node dies, and the arbiter stays up. So the readers that are left must get every byte, but
-//! for those that the reads of dead ones had asked for. `STORIES` and `FROM` choose the seeds.
-
-#[allow(dead_code, unused_imports)]
-#[path = "scenarios/support.rs"]
-mod support;
+//! One shared pipe whose writer has closed, under an arbiter that stays up.
 
 use fastrand::Rng;
-use rayon::prelude::*;
-use support::*;
+
+use crate::support::*;
 
 const MACHINES: usize = 5;
 const SAVED: usize = 64;
 
-#[test]
-fn one_death_costs_a_shared_pipe_no_saved_byte() {
-    let count: u64 = std::env::var("STORIES").map_or(500, |it| it.parse().unwrap());
-    let first = std::env::var("FROM").map_or(0, |it| it.parse().unwrap());
-    let play = |seed| std::panic::catch_unwind(|| story(seed)).unwrap_or(Err("panic".into()));
-    let failed: Vec<_> = (first..first + count)
-        .into_par_iter()
-        .filter_map(|seed| Some((seed, play(seed).err()?)))
-        .collect();
-    assert!(failed.is_empty(), "{} of {count} failed: {failed:?}", failed.len());
-}
-
-fn story(seed: u64) -> Result<(), String> {
+pub fn story(seed: u64) -> Result<(), String> {
     let (mut s, mut rng) =
         (Scenario::with(Setup { seed, ..Setup::plain(MACHINES) }), Rng::with_seed(seed).fork());
     let pipe = s.shared_pipe();

@@ -1,0 +1,39 @@
+//! Random stories of one shared stream with saved bytes, whose faults aim at the steps of a failover.
+//!
+//! At most one node dies. So the readers that are left must get every byte once, but for those that the
+//! reads of dead ones had asked for. `STORIES` and `FROM` choose the seeds, and `DRIFTLINE_TRACE=1`
+//! shows what happens.
+
+mod account;
+mod plain;
+#[allow(dead_code, unused_imports)]
+#[path = "../scenarios/support.rs"]
+mod support;
+mod varied;
+
+use rayon::prelude::*;
+
+#[test]
+fn one_death_costs_a_shared_pipe_no_saved_byte() {
+    play(plain::story);
+}
+
+#[test]
+fn one_death_costs_no_saved_byte_among_fifos_passed_ends_loans_drains_and_outages() {
+    play(varied::story);
+}
+
+fn play(story: fn(u64) -> Result<(), String>) {
+    let setting = |name, default| {
+        std::env::var(name).map_or(default, |it| it.parse().expect("STORIES and FROM are numbers"))
+    };
+    let (first, count): (u64, u64) = (setting("FROM", 0), setting("STORIES", 500));
+    let outcome = |seed| {
+        let outcome = std::panic::catch_unwind(|| story(seed));
+        outcome.unwrap_or_else(|panic| Err(panic.downcast().map_or("a panic".into(), |it| *it)))
+    };
+    let seeds = (first..first + count).into_par_iter();
+    let failed: Vec<_> =
+        seeds.filter_map(|seed| Some(format!("story {seed}: {}", outcome(seed).err()?))).collect();
+    assert!(failed.is_empty(), "{} of {count} failed:\n{}", failed.len(), failed.join("\n"));
+}
