@@ -76,10 +76,14 @@ impl Ledger {
         let Rare { set_aside, forfeited, salvages, .. } = &mut **self.rare.get_or_insert_default();
         let claim = claimant.map(|reader| Claim { reader, node, parcels });
         set_aside.push_back(SetAside { grant, place, claim, borrower: None });
-        if set_aside.len() > SET_ASIDE_MAX && salvages.is_none() {
-            let oldest = set_aside.pop_front().map(|it| it.into_grant(after));
-            *forfeited |= oldest.as_ref().is_some_and(|grant| !grant.maybe_delivered);
-            self.free(oldest.map_or(0, |grant| grant.len() as u64), false);
+        // Those that a reader may yet claim are bounded by the seats, and are never dropped.
+        if set_aside.len() > SET_ASIDE_MAX
+            && salvages.is_none()
+            && let Some(at) = set_aside.iter().position(|it| it.claim.is_none())
+            && let Some(oldest) = set_aside.remove(at)
+        {
+            *forfeited = true;
+            self.free(oldest.grant.len() as u64, false);
         }
     }
 
