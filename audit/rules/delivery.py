@@ -255,6 +255,7 @@ class Stream:
         # A TCP client's writes are not saved, but its door's loss must not look like its close either.
         writers = {write.hold for write in self.writes.values() if write.call.outcome == "OK"}
         writers |= {it for it in self.played.streams[self.name] if it.writes and self._is_surely_open(it)}
+        every_read = [call for reads in self.reads.values() for call in reads] if self.shared else []
         for reads in self.reads.values():
             for call, after in zip(reads, reads[1:]):
                 follows = {"OK": after.outcome, "WRITER_LOST": "END"}.get(call.outcome, call.outcome)
@@ -266,6 +267,8 @@ class Stream:
                     yield self._found("resumed", after, f"after {call.outcome}")
             ending = next((call for call in reads if call.outcome != "OK"), None)
             if ending and ending.outcome == "END":
+                if late := next((it for it in every_read if it.runs and it.began > ending.ended), None):
+                    yield self._found("false-end", ending, f"bytes were left for {late}")
                 for writer in writers:
                     close = writer.first("close")
                     if close is None or close.began > ending.ended:

@@ -87,10 +87,18 @@ class Harm:
             return own or self._blow_to_a_stranger(hold, call.ended)
         blows = {it: self.blow_to(it, call.ended) for it in opposite}
         if call.outcome == "WRITER_LOST":
-            return _best([own, *blows.values()])
+            return _best([own, *blows.values(), *self._blows_to_grants(hold, call.ended)])
         needed = [blow for it, blow in blows.items() if blow or not self._has_left(it)]
         theirs = max(needed, key=lambda it: it.limit or "") if needed and all(needed) else None
         return _best([own, theirs])
+
+    def _blows_to_grants(self, hold, until):
+        """Those that struck another sharer in a read or just after one. No end is clean while its bytes are in doubt."""
+        for sharer in (it for it in self._played.streams[hold.stream] if not it.writes and it is not hold):
+            if blow := self.blow_to(sharer, until):
+                reads = (it for it in sharer.calls if it.op == "read" and it.began < min(until, blow.ended))
+                if any(it.outcome is None or it.ended > blow.began - _CONFIRMING for it in reads):
+                    yield blow
 
     def blow_to(self, hold, until):
         """What may have ended this hold by then. A blow that it has outlived excuses nothing any more."""

@@ -236,3 +236,52 @@ fn a_sharer_that_polls_is_not_told_of_the_loss_though_all_has_been_read() {
         }
     });
 }
+
+/// A read of `refused`, on n4, is cut off with the first write on its way, and `other` reads the second.
+fn overtake(s: &mut Script, writer: End, other: End, refused: End) -> Record {
+    let read = s.begin_read(refused);
+    let [first, second] = [s.write(writer), s.write(writer)];
+    let cut = s.strike(isolate(4));
+    s.wait(4_400);
+    s.end(read, Err(Failure::CutOff));
+    s.read(other, &[second]);
+    s.heal(cut);
+    first
+}
+
+#[test]
+fn an_end_is_clean_though_a_refused_reads_bytes_have_reached_nobody() {
+    for are_read_later in [false, true] {
+        planted(EarlyEnd, |s, bug| {
+            let [writer, other, _] = shared(s);
+            let refused = s.share(other, 4);
+            let kept = overtake(s, writer, other, refused);
+            s.close(writer);
+            s.gets(other, if bug { Ok(Reply::End) } else { Err(Failure::WriterLost) });
+            s.wait(100);
+            if are_read_later {
+                s.read(refused, &[kept]);
+            }
+            s.close(refused);
+        });
+    }
+}
+
+#[test]
+fn an_end_shows_a_loss_for_a_sharer_that_died_long_after_its_last_read() {
+    let (report, _) = run(|s| end_after_a_sharers_death(s, 3_000));
+    assert!(!report.violations.is_empty());
+    passes(|s| end_after_a_sharers_death(s, 0));
+}
+
+fn end_after_a_sharers_death(s: &mut Script, milliseconds_after_its_read: u64) {
+    let [writer, other, _] = shared(s);
+    let victim = s.share(other, 4);
+    let record = s.write(writer);
+    s.read(victim, &[record]);
+    s.wait(milliseconds_after_its_read);
+    s.crash(4);
+    s.wait(4_400);
+    s.close(writer);
+    s.gets(other, Err(Failure::WriterLost));
+}
