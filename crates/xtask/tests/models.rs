@@ -28,6 +28,23 @@ fn the_move_holds_and_needs_each_of_its_rules() {
 }
 
 #[test]
+fn a_cut_off_sharer_loses_nothing_and_needs_each_of_its_rules() {
+    assert_eq!(errors("cutoff", &[], Search::Safety), 0);
+    let flags = [
+        "REQUEUE",
+        "REJOIN_ANYWAY",
+        "FENCE",
+        "CLEAN_IN_DOUBT",
+        "KEPT_FOR_ONE",
+        "CLAIM_AT_ONCE",
+        "MOVE_UNRECORDED",
+    ];
+    for flag in flags {
+        assert_eq!(errors("cutoff", &[&format!("-D{flag}")], Search::Safety), 1, "{flag}");
+    }
+}
+
+#[test]
 fn the_failover_holds_and_needs_each_of_its_rules() {
     let expected = [
         ("-DAS_IT_IS", 0),

@@ -36,6 +36,16 @@ impl Holder {
         }
     }
 
+    /// A straggler on `node` is back. The others there are asked after before it is answered, so that
+    /// they have retracted their grants by the time that it claims.
+    pub(super) fn ask_neighbours(&mut self, cx: &mut Context, node: NodeId) {
+        let neighbours = self.ledger.seats.values_mut().filter(|seat| seat.node == node);
+        for seat in neighbours.filter(|seat| seat.presence == Presence::Lost) {
+            seat.presence = Presence::Unasked;
+        }
+        self.ask_seats(cx);
+    }
+
     /// Frames to or from `node` were lost, and with them perhaps a question or a last word.
     pub(super) fn ask_again(&mut self, cx: &mut Context, node: NodeId) {
         self.seats_on(node).into_iter().for_each(|id| self.detach(id));

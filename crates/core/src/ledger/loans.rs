@@ -80,7 +80,8 @@ impl Ledger {
         // A grant that is not confirmed holds the same bytes, and is set aside in their place.
         let Some(seat) = self.seats.get(reader) else { return };
         if seat.reading().is_some_and(|reading| reading.unconfirmed.is_none()) {
-            self.take_back(Unconfirmed { grant, place: None, node: seat.node }, true, None, after);
+            let lent = Unconfirmed { grant, place: None, offset: 0, node: seat.node };
+            self.take_back(lent, true, None, after);
             let latest = self.rare.as_mut().and_then(|rare| rare.set_aside.back_mut());
             latest.into_iter().for_each(|it| it.borrower = Some(reader));
         }

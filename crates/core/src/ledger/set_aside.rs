@@ -1,11 +1,16 @@
 //! Grants that no reader has confirmed, and that cannot go back into the queue.
+//!
+//! One that its reader has retracted is *kept*. It belongs to the node that it was sent to: any reader
+//! that was given up there, or a duplicate of one, gets it before anything later, unless it has read
+//! past it. So a process never reads backwards, whichever of its descriptors it uses.
 
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
 
-use super::seat::Unconfirmed;
-use super::{Aftermath, Ledger, Rare};
+use super::seat::{Reading, Unconfirmed};
+use super::{Aftermath, Ledger, OVERTAKEN, Rare};
+use crate::call::Framing;
 use crate::id::{NodeId, ReferenceId};
 use crate::limits::SET_ASIDE_MAX;
 use crate::stream::{Custody, Grant, Keeper, Parcel, Successor};
@@ -15,6 +20,8 @@ pub(super) struct SetAside {
     pub grant: Grant,
     /// Its position among the inbox's grants, if it came from the queue.
     pub place: Option<u64>,
+    /// See `Unconfirmed::offset`.
+    pub offset: u64,
     pub claim: Option<Claim>,
     /// The straggler whose loan it was, which may yet say that it has used it.
     pub borrower: Option<ReferenceId>,
@@ -32,6 +39,20 @@ pub(super) struct Claim {
 }
 
 impl SetAside {
+    /// The reader has yet to say whether it has had this grant.
+    pub fn is_of(&self, reader: ReferenceId) -> bool {
+        self.grant.maybe_delivered && self.claim.as_ref().is_some_and(|it| it.reader == reader)
+    }
+
+    /// Whether the reader may read these bytes, once they are known to have reached nobody.
+    pub fn may_go_to(&self, reader: ReferenceId, reading: &Reading) -> bool {
+        let Some(claim) = self.claim.as_ref().filter(|_| self.place.is_some()) else {
+            return false;
+        };
+        claim.reader == reader
+            || reading.refused_on == Some(claim.node) && reading.latest <= self.offset
+    }
+
     /// The bytes alone, for one that no read will get.
     pub fn into_grant(mut self, after: &mut Aftermath) -> Grant {
         self.release(after);
@@ -51,6 +72,46 @@ impl Ledger {
         self.rare.iter().flat_map(|rare| &rare.set_aside)
     }
 
+    /// Whether a retracted grant could not rejoin the queue, and waits for this reader or its neighbours.
+    pub fn has_kept_for(&self, reader: ReferenceId) -> bool {
+        self.first_kept_for(reader).is_some()
+    }
+
+    fn first_kept_for(&self, reader: ReferenceId) -> Option<usize> {
+        let set_aside = self.rare.as_ref()?.set_aside.iter().enumerate();
+        let reading = self.seats.get(reader)?.reading()?;
+        let kept =
+            set_aside.filter(|(_, it)| !it.grant.maybe_delivered && it.may_go_to(reader, reading));
+        kept.min_by_key(|(_, it)| it.offset).map(|(at, _)| at)
+    }
+
+    /// Takes up to `max` of those bytes, or the whole message, and says at which offset they are.
+    pub(super) fn take_kept(&mut self, reader: ReferenceId, max: usize) -> Option<(Grant, u64)> {
+        let at = self.first_kept_for(reader)?;
+        let set_aside = &mut self.rare.as_mut()?.set_aside;
+        let SetAside { grant: kept, claim, place, offset, .. } = &mut set_aside[at];
+        let is_message = self.framing == Framing::Messages;
+        let mut room = if is_message { usize::MAX } else { max };
+        let mut grant =
+            Grant { parcels: take(&mut claim.as_mut()?.parcels), is_message, ..Grant::default() };
+        while room > 0
+            && let Some(first) = kept.chunks.first_mut()
+        {
+            let chunk = first.split_to(room.min(first.len()));
+            room -= chunk.len();
+            grant.chunks.push(chunk);
+            if first.is_empty() {
+                kept.chunks.remove(0);
+            }
+        }
+        let first = *offset;
+        (*place, *offset) = (Some(OVERTAKEN), first.saturating_add(grant.len() as u64));
+        if kept.chunks.is_empty() {
+            set_aside.remove(at);
+        }
+        Some((grant, first))
+    }
+
     /// To put a grant back behind a later one would show some reader the stream out of order.
     pub(super) fn take_back(
         &mut self,
@@ -59,7 +120,7 @@ impl Ledger {
         claimant: Option<ReferenceId>,
         after: &mut Aftermath,
     ) {
-        let Unconfirmed { mut grant, place, node } = unconfirmed;
+        let Unconfirmed { mut grant, place, offset, node } = unconfirmed;
         if place == Some(self.grants) && !maybe_delivered {
             after.rejoined = true;
             self.grants = self.grants.saturating_sub(1);
@@ -75,7 +136,7 @@ impl Ledger {
         self.hold(grant.len() as u64, false);
         let Rare { set_aside, forfeited, salvages, .. } = &mut **self.rare.get_or_insert_default();
         let claim = claimant.map(|reader| Claim { reader, node, parcels });
-        set_aside.push_back(SetAside { grant, place, claim, borrower: None });
+        set_aside.push_back(SetAside { grant, place, offset, claim, borrower: None });
         // Those that a reader may yet claim are bounded by the seats, and are never dropped.
         if set_aside.len() > SET_ASIDE_MAX
             && salvages.is_none()
@@ -90,7 +151,12 @@ impl Ledger {
     /// Leaves to `Recover` the grants that no reader can claim any more.
     pub(super) fn release_claims(&mut self, after: &mut Aftermath) {
         for it in self.rare.iter_mut().flat_map(|rare| &mut rare.set_aside) {
-            if it.claim.as_ref().is_some_and(|claim| self.seats.get(claim.reader).is_none()) {
+            let mut readers =
+                self.seats.iter().filter_map(|(id, seat)| Some((id, seat.reading()?)));
+            if it.claim.as_ref().is_some_and(|claim| self.seats.get(claim.reader).is_none())
+                && (it.grant.maybe_delivered
+                    || !readers.any(|(id, reading)| it.may_go_to(id, reading)))
+            {
                 it.release(after);
             }
         }
