@@ -1,6 +1,7 @@
 """The rules about bytes: where they go, in what order, how often, and how a stream ends."""
 
 import collections
+import functools
 import math
 
 from ..model import DEADLINE, Finding
@@ -129,16 +130,26 @@ class Stream:
                     yield self._found("reordered", call, f"another had read past write {lane}.{number}")
 
     def _with_starts(self, hold):
-        """One sharer's reads that got something. Those that take up a read which was cut off count from its start."""
-        since, until, left = None, -math.inf, 0
-        for call in self.reads[hold]:
-            if call.outcome == "CUT_OFF":
-                since, until, left = since if left > 0 else call.began, call.ended, max(left, call.cells)
-            elif call.runs:
-                cells = left if hold.messages else sum(run[3] for run in call.runs)
-                written = max(self.writes[lane, number].call.began for lane, number, *_ in call.runs)
-                yield since if 0 < cells <= left and written < until + DEADLINE else call.began, call
-                left -= cells
+        """One sharer's reads that got something. Those that take up a read which was cut off on its node count from its start."""
+        places = self.played.actors[hold.actor].places
+        beside = (it for it in self._refusals if it.hold == hold.hold or it.node in places(it.began, it.ended))
+        since, until, kept = None, -math.inf, collections.Counter()
+        for call in sorted([*beside, *(it for it in self.reads[hold] if it.runs)], key=lambda it: it.ended):
+            if not call.runs:
+                since, until = min(since, call.began) if kept.total() else call.began, call.ended
+                kept[call.hold] = max(kept[call.hold], 1 if hold.messages else call.cells)
+                continue
+            cells = 1 if hold.messages else sum(run[3] for run in call.runs)
+            written = max(self.writes[lane, number].call.began for lane, number, *_ in call.runs)
+            is_kept = cells <= kept.total() and written < until + DEADLINE
+            yield min(since, call.began) if is_kept else call.began, call
+            for refused, left in kept.items():
+                kept[refused], cells = max(left - cells, 0), max(cells - left, 0)
+
+    @functools.cached_property
+    def _refusals(self):
+        """The reads that were refused, though bytes may have been on their way to them."""
+        return [call for reads in self.reads.values() for call in reads if call.outcome == "CUT_OFF"]
 
     def _completeness(self):
         back = self._all_back()

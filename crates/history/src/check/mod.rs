@@ -12,6 +12,7 @@ mod endings;
 mod facts;
 mod hangs;
 mod hindrances;
+mod kept;
 mod known;
 mod limits;
 mod losses;

@@ -285,3 +285,24 @@ fn end_after_a_sharers_death(s: &mut Script, milliseconds_after_its_read: u64) {
     s.close(writer);
     s.gets(other, Err(Failure::WriterLost));
 }
+
+#[test]
+fn the_bytes_of_a_refused_read_go_to_a_sharer_on_another_node() {
+    planted(Reordered, |s, bug| {
+        let [writer, other, _] = shared(s);
+        let (refused, taker) = (s.share(other, 4), s.share(other, if bug { 5 } else { 4 }));
+        let kept = overtake(s, writer, other, refused);
+        s.read(taker, &[kept]);
+    });
+}
+
+#[test]
+fn they_go_to_a_neighbour_that_has_read_past_them() {
+    planted(Reordered, |s, bug| {
+        let [writer, other, _] = shared(s);
+        let (refused, neighbour) = (s.share(other, 4), s.share(other, 4));
+        let mut records = [overtake(s, writer, other, refused), s.write(writer)];
+        records.rotate_left(bug.into());
+        records.into_iter().for_each(|record| s.read(neighbour, &[record]));
+    });
+}
