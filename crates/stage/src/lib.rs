@@ -6,17 +6,21 @@
 //! restores the program, and kills it the moment that the node lets go of the `leash` between them.
 
 mod hosted;
+mod kernel;
 mod leash;
 mod paths;
+mod pipe_buffers;
 mod plan;
 mod preload;
 mod site;
 pub mod stand_in;
+mod system_call;
 mod warden;
 
 use std::rc::Rc;
 
 use driftline_node::program::Programs;
+pub use kernel::check_kernel;
 pub use paths::Paths;
 pub use plan::{Inherited, Input, Order, Plan, Report, fatal_signal};
 pub use warden::attend;

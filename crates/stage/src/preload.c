@@ -372,44 +372,6 @@ int clock_nanosleep(int clock, int flags, const long *time, long *rest) {
     return error;
 }
 
-/* A pipe keeps a write of up to `PIPE_BUF` whole. FUSE sends a write in parts of 256 pages, and each piece
- * of a `writev` takes one or two, however small it is. So many small pieces are joined first. */
-enum { PIPE_BUF = 4096, PIECES_MAX = 128, IOV_MAX = 1024 };
-struct piece { const char *bytes; unsigned long size; };
-
-static long (*next_writev)(int, const struct piece *, int);
-
-__attribute__((constructor)) static void find_next_writev(void) {
-    if (dlsym) next_writev = dlsym((void *)-1, "writev");
-}
-
-static long write_pieces(int descriptor, const struct piece *pieces, int count) {
-    if (next_writev) return next_writev(descriptor, pieces, count);
-    int type;
-    if (pthread_setcanceltype) pthread_setcanceltype(CANCEL_AT_ONCE, &type);
-    long result = syscall(__NR_writev, (long)descriptor, pieces, (long)count);
-    if (pthread_setcanceltype) pthread_setcanceltype(type, &type);
-    return result;
-}
-
-/* Only this needs so much of the stack. */
-__attribute__((noinline)) static long write_joined(int descriptor, const struct piece *pieces, int count) {
-    char bytes[PIPE_BUF];
-    struct piece joined = {bytes, 0};
-    for (int i = 0; i < count; i++)
-        for (unsigned long at = 0; at < pieces[i].size && joined.size < PIPE_BUF; at++)
-            bytes[joined.size++] = pieces[i].bytes[at];
-    return write_pieces(descriptor, &joined, 1);
-}
-
-long writev(int descriptor, const struct piece *pieces, int count) {
-    unsigned long size = 0, filled = 0;
-    if (count > PIECES_MAX && count <= IOV_MAX)
-        for (int i = 0; i < count && size <= PIPE_BUF; i++)
-            size += pieces[i].size > PIPE_BUF ? PIPE_BUF + 1 : pieces[i].size, filled += pieces[i].size > 0;
-    return (filled > PIECES_MAX && size <= PIPE_BUF ? write_joined : write_pieces)(descriptor, pieces, count);
-}
-
 /* The timers that count processor time. An entry is used again but never freed, so a signal handler
  * can read the list while other threads change it. */
 static struct timer {

@@ -2,7 +2,7 @@
 //!
 //! The kernel calls a FUSE file regular, and programs choose their ways by that: `tail -f` does not
 //! look whether its reader has gone, `cp` seeks over holes, and event loops refuse the descriptor. So
-//! the library calls those files pipes, and joins the pieces of a small `writev`. A program that it does not
+//! the library calls those files pipes. A program that it does not
 //! reach, such as a static one, relies on `hosted/fuse.rs` to fail what a pipe cannot do, and on
 //! `warden/disguise.rs` for the `stat` of an input.
 //!

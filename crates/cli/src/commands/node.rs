@@ -98,6 +98,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
+        driftline_stage::check_kernel()?;
         let log = self.logging.start()?;
         dir.create()?;
         if self.users.names_others() {

@@ -48,6 +48,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
+        driftline_stage::check_kernel()?;
         if self.detach && !self.detached { detach(dir) } else { self.supervise(dir) }
     }
 

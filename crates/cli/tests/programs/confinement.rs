@@ -3,7 +3,9 @@
 use std::fmt::Display;
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -299,6 +301,35 @@ fn a_stage_cannot_make_fanotify_groups_that_count_as_roots() {
     let make = "import ctypes; print(ctypes.CDLL(None).fanotify_init(0x200, 0))";
     let job = Job::start(as_nobody(&rig, "run").arg(format!("/usr/bin/python3 -c '{make}'")));
     assert_eq!(job.finish().expect(0, &[]), "-1\n");
+}
+
+/// Queued signals stand for all that the kernel counts against a namespace's maker, since their count can be
+/// read. To use up a limit, such as that on inotify instances, would harm the rest of the machine.
+#[test]
+fn what_a_stage_makes_counts_neither_against_root_nor_against_other_users_stages() {
+    const NS_GET_OWNER_UID: libc::Ioctl = 0xb704;
+    let rig = open_to_all();
+    let queue = "import os, signal, sys; signal.pthread_sigmask(signal.SIG_BLOCK, [40])\n\
+                 for _ in range(2000): os.kill(os.getpid(), 40)\n\
+                 print('ready', flush=True); sys.stdin.read()";
+    rig.write("queue.py", queue);
+    let makers = [super::NOBODY, super::NOBODY - 1].map(|user| {
+        let line = "/usr/bin/python3 queue.py";
+        let mut job = Job::start(as_nobody(&rig, "run").uid(user).arg(line));
+        assert_eq!(job.read_line(), "ready", "{}", job.last_words());
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let roots = status.split_once("SigQ:\t").unwrap().1.split_once('/').unwrap().0;
+        assert!(roots.parse::<u32>().unwrap() < 2_000, "root has {roots} signals queued");
+        let namespace =
+            std::fs::File::open(format!("/proc/{}/ns/user", pid_of(&rig, line))).unwrap();
+        let mut maker = 0_u32;
+        // SAFETY: the kernel writes one id.
+        unsafe { libc::ioctl(namespace.as_raw_fd(), NS_GET_OWNER_UID, &raw mut maker) };
+        assert!(![0, user].contains(&maker));
+        job.finish().expect(0, &[]);
+        maker
+    });
+    assert_ne!(makers[0], makers[1]);
 }
 
 #[test]

@@ -218,3 +218,19 @@ int main(void) {
     rig.write("enough", "");
     assert_eq!(job.finish().expect(0, &[]), "");
 }
+
+/// Before Linux 6.5 such a copy reaches the node just as a read does, and with `O_DIRECT` it does on any kernel.
+#[test]
+fn a_copy_from_a_shared_input_is_refused_whole_and_a_read_is_not() {
+    let code = "import errno, fcntl, os
+reader, writer = os.pipe()
+for flags in 0, os.O_DIRECT:
+    fcntl.fcntl(0, fcntl.F_SETFL, flags)
+    for copy in lambda: os.splice(0, writer, 2), lambda: os.sendfile(1, 0, None, 2), lambda: os.sendfile(writer, 0, None, 2):
+        try: print(copy(), 'bytes were copied')
+        except OSError as error: assert error.errno == errno.EINVAL
+    os.write(1, os.read(0, 2))";
+    let rig = rig();
+    rig.write("copies.py", code);
+    assert_eq!(on_fuse_files(&rig, "python3 copies.py").expect(0, &[]), "1\n2\n");
+}

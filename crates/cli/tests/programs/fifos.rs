@@ -288,37 +288,6 @@ fn bytes_that_were_taken_for_a_program_that_is_killed_in_its_move_are_reported()
     assert!(is_whole || (sipped.status, rest.status) == (125, 125), "{}", sipped.stderr);
 }
 
-/// Returns how many of the records that two stages write at once have bytes of both.
-fn torn_records(write: &str, size: usize, count: usize) -> usize {
-    let rig = Rig::new();
-    let mut reader = rig.start("--stdin-fifo out", "cat");
-    let script = format!(
-        "import os, sys\nletter = sys.argv[1].encode()\n\
-         for _ in range({count}): assert {write} == {size}"
-    );
-    rig.write("write.py", &script);
-    let lines = ["a", "b"].map(|it| format!("/usr/bin/python3 write.py {it}"));
-    let writers = lines.each_ref().map(|line| rig.start("--stdout-fifo out", line));
-    lines.iter().for_each(|line| rig.await_blocked(line, libc::SYS_writev));
-    reader.collect();
-    writers.into_iter().for_each(|writer| _ = writer.finish().expect(0, &[]));
-    let all = reader.finish().expect(0, &[]);
-    assert_eq!(all.len(), 2 * count * size);
-    all.as_bytes().chunks(size).filter(|it| it.contains(&b'a') && it.contains(&b'b')).count()
-}
-
-#[test]
-fn a_small_writev_of_many_pieces_is_not_interleaved() {
-    assert_eq!(torn_records("os.writev(1, [letter * 10] * 300)", 3_000, 2_000), 0);
-}
-
-#[test]
-#[should_panic(expected = "writes are interleaved")]
-fn nor_is_a_larger_one() {
-    let torn = torn_records("os.writev(1, [letter * 1000] * 1000)", 1_000_000, 20);
-    assert_eq!(torn, 0, "writes are interleaved");
-}
-
 #[test]
 fn sharers_that_read_through_kernel_pipes_get_whole_records() {
     let rig = Rig::new();

@@ -23,6 +23,7 @@ mod serve;
 mod shell;
 mod signals;
 mod state;
+mod whole_writes;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::ops::Deref;

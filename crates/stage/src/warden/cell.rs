@@ -25,6 +25,7 @@ use rustix::process::{
 use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces};
 
 use super::holdings::field;
+use super::maker::Account;
 use super::trace::Thread;
 use crate::leash::Leash;
 
@@ -229,13 +230,14 @@ impl Init {
         let (socket, _inits) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let flags = u64::from(kinds.bits()) | libc::SIGCHLD as u64;
+        let account = kinds.contains(Kinds::USER).then(Account::of_maker);
         // SAFETY: without a stack this is `fork`, and the process has one thread.
         let pid = match unsafe { libc::syscall(libc::SYS_clone, flags, 0, 0, 0, 0) } {
             -1 => return Err(errno(&io::Error::last_os_error())),
             0 => be_init(kinds, &reporter, leash),
             pid => Pid::from_raw(pid as i32).expect("it is positive"),
         };
-        drop(reporter);
+        drop((account, reporter));
         let join = || {
             if kinds.contains(Kinds::USER) {
                 map_ids(pid).map_err(|error| errno(&error))?;

@@ -14,9 +14,11 @@ use driftline_node::users::Warrant;
 use rustix::fs::{Gid, Uid};
 use rustix::process::{getegid, geteuid};
 use rustix::thread::{
-    CapabilitySet, CapabilitySets, capabilities, configure_capability_in_ambient_set,
-    move_into_link_name_space, set_capabilities, set_keep_capabilities, set_thread_res_uid,
+    CapabilitySet, CapabilitySets, configure_capability_in_ambient_set, move_into_link_name_space,
+    set_capabilities, set_keep_capabilities,
 };
+
+use super::maker::{self, Account};
 
 const TOOLS: &str = "/usr/local/bin:/usr/bin:/bin";
 
@@ -31,6 +33,7 @@ impl User {
     pub fn new(warrant: Warrant, namespace: Option<OwnedFd>) -> io::Result<Self> {
         // An error from between a fork and its exec would lose its words.
         warrant.check()?;
+        maker::check_not_reserved(warrant.owner.uid)?;
         let namespace = namespace.filter(|_| warrant.owner.uid != 0).map(Arc::new);
         Ok(Self { warrant, namespace })
     }
@@ -94,11 +97,7 @@ impl User {
     /// the user's limits and not against root's.
     pub fn on_account<T>(&self, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
         let (Some(uid), _) = self.ids() else { return work() };
-        let rights = capabilities(None)?;
-        set_thread_res_uid(Uid::ROOT, uid, Uid::ROOT)?;
-        let result = set_capabilities(None, rights).map_err(Into::into).and_then(|()| work());
-        set_thread_res_uid(Uid::ROOT, Uid::ROOT, Uid::ROOT).expect("the real id is still root's");
-        result
+        Account::of(uid).and_then(|_account| work())
     }
 
     /// It gets nothing of the node's environment, nor of the user's.

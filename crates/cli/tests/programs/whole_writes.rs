@@ -1,0 +1,83 @@
+//! A write of up to 1 MiB is saved whole, however the kernel brings it to the node.
+
+use super::signals::compile_with;
+use super::{Job, Rig};
+
+/// `writer LETTER RECORDS PIECES BYTES` writes records of so many pieces of so many bytes, none of which
+/// begins at a page. It makes its own system calls.
+const WRITER: &str = r#"
+#include <sys/uio.h>
+int main(int count, char **words) {
+    long records = atol(words[2]), pieces = atol(words[3]), size = atol(words[4]);
+    char *bytes = memset((char *)valloc(size + 4096) + 4095, *words[1], size);
+    struct iovec list[1024];
+    for (int i = 0; i < pieces; i++) list[i] = (struct iovec){bytes, size};
+    fcntl(1, F_SETPIPE_SZ, 1 << 20);
+    while (records--)
+        if ((pieces > 1 ? syscall(SYS_writev, 1, list, pieces) : write(1, bytes, size)) != pieces * size) return 1;
+}
+"#;
+
+fn rig() -> Rig {
+    let rig = Rig::new();
+    compile_with(&rig, "writer", WRITER, &[]);
+    rig
+}
+
+fn await_full(rig: &Rig, line: &str, pieces: usize) {
+    rig.await_blocked(line, if pieces > 1 { libc::SYS_writev } else { libc::SYS_write });
+}
+
+/// Two stages write records to one FIFO, and are moved while they wait for its reader.
+#[track_caller]
+fn assert_not_interleaved(rig: &Rig, flags: &str, [records, pieces, bytes]: [usize; 3]) {
+    let fifo = rand::random::<u64>();
+    let mut reader = rig.start(&format!("--stdin-fifo {fifo}"), "cat");
+    let lines = ["a", "b"].map(|it| format!("./writer {it} {records} {pieces} {bytes}"));
+    let writers =
+        lines.each_ref().map(|it| rig.start(&format!("{flags} --stdout-fifo {fifo}"), it));
+    for line in &lines {
+        await_full(rig, line, pieces);
+        rig.ok(&rig.move_command(line));
+    }
+    reader.collect();
+    writers.into_iter().for_each(|writer| _ = writer.finish().expect(0, &[]));
+    let all = reader.finish().expect(0, &[]);
+    assert_eq!(all.len(), 2 * records * pieces * bytes);
+    let is_torn = |record: &&[u8]| record.contains(&b'a') && record.contains(&b'b');
+    assert_eq!(
+        all.as_bytes().chunks(pieces * bytes).filter(is_torn).count(),
+        0,
+        "records are torn"
+    );
+}
+
+#[test]
+fn a_writev_of_many_pieces_is_not_interleaved() {
+    let rig = rig();
+    assert_not_interleaved(&rig, "", [2_000, 300, 10]);
+    assert_not_interleaved(&rig, "", [20, 1_000, 1_000]);
+}
+
+#[test]
+fn nor_is_a_mebibyte_that_does_not_begin_at_a_page() {
+    assert_not_interleaved(&rig(), "", [20, 1, 1 << 20]);
+}
+
+#[test]
+fn nor_is_a_small_buffered_write_to_a_pipe_that_its_program_has_enlarged() {
+    assert_not_interleaved(&rig(), "--buffered-writes", [5_000, 1, 3_000]);
+}
+
+#[test]
+fn a_writer_that_is_killed_leaves_no_part_of_a_write() {
+    let rig = rig();
+    for (pieces, bytes) in [(1, 1 << 20), (100, 9_000), (1_000, 1_000), (1_000, 50)] {
+        let line = format!("./writer a 1000 {pieces} {bytes}");
+        let job: Job = rig.start("", &line);
+        await_full(&rig, &line, pieces);
+        job.signal(rustix::process::Signal::TERM);
+        crate::sandbox::eventually("the writer has died", || rig.calls(&line).is_empty());
+        assert_eq!(job.finish().stdout.len() % (pieces * bytes), 0, "{line}");
+    }
+}
