@@ -1,6 +1,6 @@
 # A move changed what the kernel held for a program
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A robust mutex in a shared file was freed, and so was a `flock` that only a mapping held. A semaphore `eventfd`, a closed message queue, messages behind an empty one, a FIFO that never had a writer, `O_TMPFILE`, `MADV_WIPEONFORK`, a spent `timerfd`, root's own mounts, and sockets and linked FIFOs in `$TMPDIR` all changed or vanished.
 
@@ -23,7 +23,7 @@ Tests, in `state::`: `the_preloaded_library_makes_no_call_that_a_moved_programs_
 A limit on processor time began anew with each move, so a program that was moved often enough never met it. Such a program now stays (`state::a_limit_on_processor_time_does_not_begin_anew`).
 Lowering the limit by what was used would show in `getrlimit`, and would be inherited by children that have used nothing.
 
-**Open.** Whatever asks the kernel itself still sees the processor time start again: static and Go programs, `/proc`, and the `timer_settime` of a program that was built for a glibc before 2.34,
+**A limit,** which the guide states. Whatever asks the kernel itself still sees the processor time start again: static and Go programs, `/proc`, and the `timer_settime` of a program that was built for a glibc before 2.34,
 whose absolute processor times come late by what was used before the move. A process that is given the pid of one that has moved and ended is also shown that one's time, and a child that
 is made by a bare `clone` its parent's. No fix is possible for the kernel's count:
 
@@ -33,6 +33,6 @@ is made by a bare `clone` its parent's. No fix is possible for the kernel's coun
 - *The programs that care cannot be told from the rest.* Every process has the count, and nothing records that one has read it, let alone that it will. Any program can open `/proc/self/stat`. To refuse
   those that could ask is to refuse all.
 
-**Test.** `state::what_criu_would_drop_keeps_a_program_where_it_is`, `state::a_file_made_with_o_tmpfile_can_still_be_given_a_name`, `state::roots_own_mounts_do_not_vanish`, `state::a_timerfd_that_has_expired_rings_again_only_if_it_is_periodic`. `state::a_lock_that_a_child_took_and_only_a_mapping_holds_is_kept`. For the times, `state::a_programs_processor_time_goes_on_from_where_it_was`, `state::the_time_of_threads_and_children_goes_on_too_and_is_counted_once`, `state::a_file_in_tmpdir_keeps_the_time_of_its_last_change` and `state::every_kind_of_file_in_tmpdir_keeps_its_times_until_it_is_changed`. Expected to fail: `state::the_processor_time_that_the_kernel_itself_reports_goes_on_too`.
+**Test.** `state::what_criu_would_drop_keeps_a_program_where_it_is`, `state::a_file_made_with_o_tmpfile_can_still_be_given_a_name`, `state::roots_own_mounts_do_not_vanish`, `state::a_timerfd_that_has_expired_rings_again_only_if_it_is_periodic`. `state::a_lock_that_a_child_took_and_only_a_mapping_holds_is_kept`. For the times, `state::a_programs_processor_time_goes_on_from_where_it_was`, `state::the_time_of_threads_and_children_goes_on_too_and_is_counted_once`, `state::a_file_in_tmpdir_keeps_the_time_of_its_last_change` and `state::every_kind_of_file_in_tmpdir_keeps_its_times_until_it_is_changed`. For the limit: `state::the_processor_time_that_the_kernel_itself_reports_begins_anew`.
 
 **Cost.** The refusals, which docs/run.md lists. Each move reads `smaps` once more, and asks each thread for its time on both nodes. Each program maps 2 MiB more, which takes no memory until it holds notes. A stage with about 65,000 files in `$TMPDIR` stays. The stage's state has new fields.

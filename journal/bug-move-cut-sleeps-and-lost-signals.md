@@ -1,6 +1,6 @@
 # A move cut sleeps short, lost signals, and let a shell run ahead
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** `sleep(6)` and `poll` returned at once. A Python read with an alarm blocked for ever. A timer's signal was lost, also by a refused move. Under `set -m`, bash took its command for stopped and ran the next. A long write to a pipe inside a stage came out short.
 
@@ -26,10 +26,10 @@ that sleeps thousands of times a second. Looking again just before the interrupt
 So the warden first sets a hardware breakpoint, which only counts, where the wait returns to. A wait that has returned lends its length to no other (in the crate `stage`,
 `a_wait_that_ends_after_the_last_look_lends_its_length_to_no_other`). That takes one `perf_event_open` for each waiting thread in a move.
 
-**Open.** That gap remains on a machine without such breakpoints, on a node that may not set them, and for the threads beyond half of the warden's limit on descriptors. The only safe answer there would be to
-begin every wait anew, and then a wait that is moved often enough would never end.
+That gap at first remained on a machine without such breakpoints, on a node that may not set them, and for the threads beyond half of the warden's limit on descriptors. There a wait now begins anew.
+The fear that it would then never end was wrong: only its first move needs the scheduler's figure, and the wardens keep its deadline from then on.
 
-The ignored signal keeps a gap of microseconds too. Threads can be attached to only one by one. A move takes the first thread last, which is enough unless another has children, for then each of the two can
+**A limit.** A stop and a continue end an `epoll_wait` with `EINTR` too, so programs must expect that, and the guide states what follows. The ignored signal keeps a gap of microseconds too. Threads can be attached to only one by one. A move takes the first thread last, which is enough unless another has children, for then each of the two can
 wake the other. The gap is also there when the warden stops a single thread to correct a call on a FUSE file. A program that ignores a thousand signals a second, with children and with waits of each kind,
 had 3,000 calls cut short in 71 moves before the fix, and none in 135 after it. The program meets the same without any move whenever a thread blocks that signal, as `posix_spawn` does.
 

@@ -79,12 +79,13 @@ static int read_note(char kind, unsigned long id, long numbers[NOTE_NUMBERS]) {
     return 0;
 }
 
-/* Both times are in nanoseconds. */
-static void recall_file(unsigned long inode, long *changed, long *born) {
+/* Both times are in nanoseconds. Returns the inode to show. */
+static unsigned long recall_file(unsigned long inode, long *changed, long *born) {
     long note[NOTE_NUMBERS];
-    if (!read_note('f', inode, note)) return;
+    if (!read_note('f', inode, note)) return inode;
     if (*changed == note[0]) *changed = note[1];
     *born = note[2];
+    return read_note('n', inode, note) ? note[0] : inode;
 }
 
 /* Returns the device to show, and may change the inode. A new pipe must not look like one that has moved. */
@@ -111,7 +112,7 @@ static int look(int descriptor, const char *path, struct stat *it, int flags, in
             return -1;
         if (it->st_dev == exchanges.scratch) {
             long changed = it->st_ctime * SECOND + it->st_ctime_nsec, born;
-            recall_file(it->st_ino, &changed, &born);
+            it->st_ino = recall_file(it->st_ino, &changed, &born);
             it->st_ctime = changed / SECOND, it->st_ctime_nsec = changed % SECOND;
         }
         it->st_dev = recall_numbers(it->st_mode, it->st_dev, &it->st_ino);
@@ -132,7 +133,7 @@ int statx(int directory, const char *path, int flags, unsigned mask, struct stat
         if (device == exchanges.scratch) {
             long changed = it->stx_ctime.tv_sec * SECOND + it->stx_ctime.tv_nsec;
             long born = it->stx_btime.tv_sec * SECOND + it->stx_btime.tv_nsec;
-            recall_file(it->stx_ino, &changed, &born);
+            it->stx_ino = recall_file(it->stx_ino, &changed, &born);
             it->stx_ctime.tv_sec = changed / SECOND, it->stx_ctime.tv_nsec = changed % SECOND;
             it->stx_btime.tv_sec = born / SECOND, it->stx_btime.tv_nsec = born % SECOND;
         }

@@ -7,6 +7,7 @@
 #[path = "../end_to_end/benched.rs"]
 mod benched;
 mod builds;
+mod carried;
 mod confinement;
 mod descriptors;
 mod drains;

@@ -9,10 +9,10 @@ import ctypes, fcntl, mmap, os, select, socket, sqlite3, struct, subprocess, sys
 libc, tmp = ctypes.CDLL(None), os.environ['TMPDIR']
 def pause(): print('ready'); sys.stdin.read()
 ";
-const COMMAND: &str = "/usr/bin/python3 -u case.py";
+pub const COMMAND: &str = "/usr/bin/python3 -u case.py";
 
 /// As an ordinary user, with a `TMPDIR` of the stage's own.
-fn start(rig: &Rig, code: &str) -> Job {
+pub fn start(rig: &Rig, code: &str) -> Job {
     let mut run = as_nobody(rig, "run");
     rig.write("case.py", &format!("{PRELUDE}{code}"));
     let mut job = Job::start(run.arg(COMMAND).env_remove("TMPDIR"));
@@ -21,7 +21,7 @@ fn start(rig: &Rig, code: &str) -> Job {
 }
 
 #[track_caller]
-fn stays(rig: &Rig, code: &str, phrases: &[&str]) {
+pub fn stays(rig: &Rig, code: &str, phrases: &[&str]) {
     let job = start(rig, &format!("{code}\npause()"));
     rig.fails(&rig.move_command(COMMAND), 1, phrases);
     job.finish().expect(0, &[]);
@@ -29,7 +29,7 @@ fn stays(rig: &Rig, code: &str, phrases: &[&str]) {
 
 /// The code asserts what must hold after its pause.
 #[track_caller]
-fn moves(rig: &Rig, code: &str) {
+pub fn moves(rig: &Rig, code: &str) {
     let job = start(rig, code);
     (0..2).for_each(|_| drop(rig.ok(&rig.move_command(COMMAND))));
     job.finish().expect(0, &[]);
@@ -137,46 +137,6 @@ fn a_private_mapping_of_a_closed_memfd_without_a_name_keeps_a_program_where_it_i
     let code = "it = os.memfd_create(''); os.write(it, b'x' * 4096)\n\
                 libc.mmap(None, 4096, 1, mmap.MAP_PRIVATE, it, ctypes.c_long(0)); os.close(it)";
     stays(&rig(), code, &["has /memfd: mapped"]);
-}
-
-#[test]
-#[should_panic(expected = "it has heard of the stop twice")]
-fn a_stop_that_a_parent_has_collected_is_not_reported_again() {
-    let code = "
-if not (child := os.fork()): os.kill(os.getpid(), 19); os._exit(0)
-os.waitpid(child, os.WUNTRACED); pause()
-print(os.waitpid(child, os.WUNTRACED | os.WNOHANG)[0]); os.kill(child, 9)";
-    assert_eq!(output_after_a_move(code), "0\n", "it has heard of the stop twice");
-}
-
-#[test]
-#[should_panic(expected = "these have changed: [0, 1, 2]")]
-fn tmpdir_keeps_access_times_reserved_blocks_and_the_inodes_of_links() {
-    let code = "
-os.chdir(tmp); os.symlink('f', 'l')
-libc.fallocate(os.open('f', os.O_CREAT | os.O_RDWR), 1, ctypes.c_long(0), ctypes.c_long(1 << 20))
-os.utime('f', (1, 1)); look = lambda: [os.stat('f').st_atime, os.stat('f').st_blocks, os.lstat('l').st_ino]
-was = look(); pause(); print([at for at, it in enumerate(look()) if it != was[at]])";
-    let changed = output_after_a_move(code);
-    assert!(changed == "[]\n", "these have changed: {changed}");
-}
-
-#[test]
-#[should_panic(expected = "the error has gone")]
-fn a_pair_of_sockets_keeps_an_error_that_has_not_been_read() {
-    let rig = rig();
-    let code = "one, other = socket.socketpair(); other.send(b'x'); one.send(b'y'); one.close(); pause()\n\
-                print(other.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) != 0)";
-    let job = start(&rig, code);
-    rig.run(&rig.move_command(COMMAND));
-    assert_eq!(job.finish().expect(0, &[]), "True\n", "the error has gone");
-}
-
-fn output_after_a_move(code: &str) -> String {
-    let rig = rig();
-    let job = start(&rig, code);
-    rig.ok(&rig.move_command(COMMAND));
-    job.finish().expect(0, &[])
 }
 
 #[test]

@@ -73,6 +73,8 @@ impl Warden {
         }
         let nameless = self.scratch.as_ref().map(Scratch::nameless);
         file_table::mend(&criu.images, tree, nameless.as_deref())?;
+        tree.splits.level(&criu.images, &tree.parked.places())?;
+        self.user.with_file_rights(|| inodes.attributes.give_to_named())?;
         let founder = self.cell.found_group()?;
         let (group, mut restore) = (founder.0, criu.restore(tree, &given)?);
         restore.process_group(group.as_raw_pid());
@@ -88,11 +90,15 @@ impl Warden {
             return Err(io::Error::other("one of its processes died while it was restored"));
         }
         self.discard_traps_from(restorer)?;
+        tree.splits.restore(&mut self.threads)?;
         tree.inventory.check_kept_in(&self.take_inventory()?)?;
+        self.user.with_file_rights(|| inodes.attributes.give_to_nameless())?;
         if let Some((scratch, library)) = self.scratch.as_ref().zip(library) {
             self.past = Past::resume(tree, &inodes.times, &mut self.threads, scratch, &self.user)?;
             library.write_notes(&self.past.notes())?;
         }
+        tree.sigio.restore(&mut self.threads)?;
+        tree.job_control.restore(&mut self.threads, &tree.guards)?;
         tree.settings.restore(&mut self.threads, &tree.guards)?;
         tree.guards.clone().remove(&mut self.threads)?;
         self.cell.set_last_pid(tree.last_pid);

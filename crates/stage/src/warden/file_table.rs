@@ -15,7 +15,7 @@ use super::images::Images;
 use crate::leash::Tree;
 
 const TABLE: &str = "files.img";
-const MAGIC_BYTES: usize = 8;
+pub(super) const MAGIC_BYTES: usize = 8;
 /// The `remap_type` of a file that has no name.
 const GHOST: i32 = 1;
 
@@ -32,14 +32,20 @@ pub(super) fn mend(images: &Images, tree: &Tree, nameless: Option<&Path>) -> io:
         let mut entry = FileEntry::decode(bytes)?;
         let place = nameless.filter(|_| is_ghost(entry.id));
         let place = place.map(|directory| directory.join(entry.id.to_string()));
-        let bytes = match (&mut entry.regular, &mut entry.timer) {
-            (Some(regular), _) => {
+        let bytes = match (&mut entry.regular, &mut entry.timer, &mut entry.pipe) {
+            (Some(regular), ..) => {
+                let flags = RegularFile::decode(&regular[..])?.flags.map(without_sigio);
+                RegularFile { flags, ..RegularFile::default() }.encode(regular)?;
                 mend_file(RegularFile::decode(&regular[..])?, tree, place.as_deref())
                     .encode(regular)?;
                 entry.encode_to_vec()
             }
-            (_, Some(timer)) => {
+            (_, Some(timer), _) => {
                 mend_timer(&Timer::decode(&timer[..])?).encode(timer)?;
+                entry.encode_to_vec()
+            }
+            (.., Some(pipe)) => {
+                Pipe { flags: Pipe::decode(&pipe[..])?.flags.map(without_sigio) }.encode(pipe)?;
                 entry.encode_to_vec()
             }
             _ => bytes.to_vec(),
@@ -74,6 +80,11 @@ fn mend_file(file: RegularFile, tree: &Tree, place: Option<&Path>) -> RegularFil
     }
 }
 
+/// `sigio` says why.
+fn without_sigio(flags: u32) -> u32 {
+    flags & !OFlags::ASYNC.bits()
+}
+
 /// A `timerfd` that has expired shows no time left. CRIU would set one with an absolute time to ring
 /// again at once, and a periodic one never to ring again.
 fn mend_timer(timer: &Timer) -> Timer {
@@ -89,17 +100,16 @@ fn mend_timer(timer: &Timer) -> Timer {
     }
 }
 
-fn entries(image: &[u8]) -> io::Result<Vec<&[u8]>> {
+pub(super) fn entries(image: &[u8]) -> io::Result<Vec<&[u8]>> {
     let (mut rest, mut entries) = (image.get(MAGIC_BYTES..).unwrap_or_default(), Vec::new());
     while let Ok(size) = rest.try_get_u32_ne() {
         let entry = rest.split_off(..size as usize);
-        entries
-            .push(entry.ok_or_else(|| io::Error::other("CRIU's image of the files is cut short"))?);
+        entries.push(entry.ok_or_else(|| io::Error::other("CRIU's image is cut short"))?);
     }
     Ok(entries)
 }
 
-/// All that CRIU's `file_entry` holds for a regular file or a `timerfd`.
+/// All that CRIU's `file_entry` holds for a regular file, a `timerfd` or a pipe.
 #[derive(Message)]
 struct FileEntry {
     #[prost(int32, required, tag = 1)]
@@ -110,6 +120,15 @@ struct FileEntry {
     regular: Option<Vec<u8>>,
     #[prost(bytes = "vec", optional, tag = 12)]
     timer: Option<Vec<u8>>,
+    #[prost(bytes = "vec", optional, tag = 18)]
+    pipe: Option<Vec<u8>>,
+}
+
+/// The part of its `pipe_entry` that matters here.
+#[derive(Message)]
+struct Pipe {
+    #[prost(uint32, optional, tag = 3)]
+    flags: Option<u32>,
 }
 
 /// The part of its `reg_file_entry` that matters here.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::holdings::field;
 use super::injection::Injector;
-use super::mapping::{Mapping, hexadecimal};
+use super::mapping::{Mapping, area};
 use super::parking;
 use super::threads::Threads;
 use super::trace::Thread;
@@ -219,13 +219,6 @@ impl ProcessTracks {
 
 /// Each area of the process's memory, with its access as `mprotect` takes it.
 fn areas(process: Thread) -> Vec<(Range<u64>, u64)> {
-    let area = |line: &str| {
-        let (range, rest) = line.split_once(' ')?;
-        let (start, end) = range.split_once('-')?;
-        let bits = rest.bytes().zip([libc::PROT_READ, libc::PROT_WRITE, libc::PROT_EXEC]);
-        let access = bits.filter(|(letter, _)| *letter != b'-').map(|(_, bit)| bit as u64).sum();
-        Some((hexadecimal(start)..hexadecimal(end), access))
-    };
     process.text("maps").lines().filter_map(area).collect()
 }
 

@@ -20,6 +20,8 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 
 use super::linkable::Linkable;
 use super::mapping::{Mapping, hexadecimal};
+use super::sigio::Sigio;
+use super::splits::Splits;
 use super::user::User;
 use crate::Paths;
 
@@ -29,6 +31,7 @@ const SELF_CONTAINED: [&str; 5] =
     ["[eventfd]", "[eventpoll]", "[signalfd]", "[timerfd]", "[pidfd]"];
 /// The positions of a directory's start and end. Those between differ from copy to copy.
 const LISTING_ENDS: [i64; 3] = [0, i32::MAX as i64, i64::MAX];
+pub(super) const USES_A_SEMAPHORE: &str = "uses an eventfd as a semaphore, which cannot move";
 
 pub(super) struct Rules<'a> {
     pub paths: &'a Paths,
@@ -66,6 +69,10 @@ pub(super) struct Holdings {
     pub linkable: BTreeMap<String, (PathBuf, OwnedFd)>,
     /// Files that are mapped and have no name, by device and inode. Only root can get at them.
     pub deleted: BTreeMap<String, OwnedFd>,
+    /// The process and the number of each `eventfd` of which the kernel does not say whether it is a semaphore.
+    pub unsure_counters: Vec<(i32, i32)>,
+    pub sigio: Sigio,
+    pub splits: Splits,
 }
 
 impl Holdings {
@@ -196,12 +203,18 @@ impl Rules<'_> {
         let name = path.to_string_lossy();
         let info = String::from_utf8_lossy(&fs::read(process.join(format!("fdinfo/{number}")))?)
             .into_owned();
+        let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
+        let flags = OFlags::from_bits_retain(flags.unwrap_or(0));
+        held.sigio.note(pid, number, flags.bits());
+        if name == "anon_inode:[eventfd]" && field(&info, "eventfd-semaphore:").is_none() {
+            held.unsure_counters.push((pid, number));
+        }
         if name.starts_with("pipe:") {
             return Ok(None);
         } else if name.starts_with("socket:") {
             return judge_socket(&duplicate(pid, number)?, &info);
         } else if field(&info, "eventfd-semaphore:") == Some("1") {
-            return Ok(Some("uses an eventfd as a semaphore, which cannot move".to_owned()));
+            return Ok(Some(USES_A_SEMAPHORE.to_owned()));
         } else if field(&info, "eventfd-count:").is_some_and(|digits| digits.len() > 8) {
             let why =
                 "has an eventfd whose count is over 32 bits; it can move once it has read that";
@@ -223,8 +236,6 @@ impl Rules<'_> {
         held.note_locks(&info);
         let old_path = self.handed_over.get(&known_as);
         let path = old_path.unwrap_or(&path).clone();
-        let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
-        let flags = OFlags::from_bits_retain(flags.unwrap_or(0));
         let writes = flags.intersects(OFlags::ACCMODE);
         let (is_own, shown) = (self.is_own(&path), path.display());
         if self.scratch.is_some_and(|scratch| path.starts_with(scratch.join("tmp"))) {
@@ -417,6 +428,12 @@ fn judge_queue(socket: &OwnedFd, info: &str) -> io::Result<Objection> {
     if has_unusual_state(socket, watched[0].revents()) {
         let why = "has an urgent byte waiting in a pair of sockets, or has set SO_PEEK_OFF on \
                    one; it can move once it has read that, or closed the socket";
+        return Ok(Some(why.to_owned()));
+    }
+    // CRIU would take the error as it peeks at the queue, and the program would then read a clean end.
+    if watched[0].revents().contains(PollFlags::ERR) {
+        let why = "has an error waiting in a pair of sockets; it can move once it has read that, or \
+                   closed the socket";
         return Ok(Some(why.to_owned()));
     }
     let has_any = watched[0].revents() == PollFlags::IN || rustix::io::ioctl_fionread(socket)? > 0;

@@ -3,18 +3,20 @@
 //! Programs tell files apart by those numbers: `du` and `cp -a` to find hard links, `rm -r` to check
 //! where it is, SQLite to see whether its database was replaced. Nobody can choose a number, but a
 //! tmpfs gives them in order. So the target makes each file, empty, when its number comes up, and uses
-//! up the numbers between. `tar` then fills the files where they are.
+//! up the numbers between. `tar` then fills the files where they are. It would replace a link or a FIFO, so it
+//! is not given those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, symlink};
 use std::path::{Component, Path, PathBuf};
 
-use rustix::fs::{Mode, OFlags, fstat, open};
+use rustix::fs::{CWD, FileType, Mode, OFlags, fstat, mknodat, open};
 use serde::{Deserialize, Serialize};
 
+use super::attributes::Attributes;
 use super::past::FileTimes;
 
 /// Using up more numbers than this would take many seconds.
@@ -23,18 +25,27 @@ const NUMBER_MAX: u64 = 1 << 20;
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Inodes {
     named: BTreeMap<u64, Inode>,
-    /// Links, FIFOs and files without a name get new numbers. Those must be above every old one, or
+    /// Files without a name get new numbers. Those must be above every old one, or
     /// a program could take one of them for another file that it remembers.
     highest: u64,
     /// They are listed here since they come with the bulk of a move, and not in its state.
     pub times: FileTimes,
+    pub attributes: Attributes,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Inode {
-    is_directory: bool,
+    kind: Kind,
     /// Relative to `TMPDIR`.
     paths: Vec<OsString>,
+}
+
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+enum Kind {
+    Directory,
+    File,
+    Fifo,
+    Link(OsString),
 }
 
 impl Inodes {
@@ -49,7 +60,6 @@ impl Inodes {
                 let (file, path) = (entry.metadata()?, directory.join(entry.file_name()));
                 inodes.highest = inodes.highest.max(file.ino());
                 all.push(entry.path());
-                let is_directory = file.is_dir();
                 let kind = file.file_type();
                 if kind.is_socket() || kind.is_fifo() && file.nlink() > 1 {
                     return Err(io::Error::other(format!(
@@ -58,12 +68,15 @@ impl Inodes {
                         path.display()
                     )));
                 }
-                if is_directory || file.is_file() {
-                    let inode = inodes.named.entry(file.ino());
-                    let inode = inode.or_insert(Inode { is_directory, paths: Vec::new() });
-                    inode.paths.push(path.clone().into());
-                }
-                unread.extend(is_directory.then_some(path));
+                let kind = match kind {
+                    _ if kind.is_dir() => Kind::Directory,
+                    _ if kind.is_fifo() => Kind::Fifo,
+                    _ if kind.is_symlink() => Kind::Link(fs::read_link(entry.path())?.into()),
+                    _ => Kind::File,
+                };
+                let inode = inodes.named.entry(file.ino());
+                inode.or_insert(Inode { kind, paths: Vec::new() }).paths.push(path.clone().into());
+                unread.extend(file.is_dir().then_some(path));
             }
         }
         if inodes.highest > NUMBER_MAX {
@@ -83,25 +96,41 @@ impl Inodes {
         let aside = |number: u64| tmpdir.join(format!("{prefix}-{number}"));
         for (&number, inode) in &self.named {
             use_up(tmpdir, last, number.saturating_sub(1))?;
-            if inode.is_directory {
-                fs::create_dir(aside(number))?;
-            } else {
-                File::create_new(aside(number))?;
+            match &inode.kind {
+                Kind::Directory => fs::create_dir(aside(number))?,
+                Kind::File => drop(File::create_new(aside(number))?),
+                Kind::Fifo => mknodat(CWD, aside(number), FileType::Fifo, Mode::RUSR, 0)?,
+                Kind::Link(to) => symlink(to, aside(number))?,
             }
             last = number;
         }
         use_up(tmpdir, last, self.highest)?;
-        // In this order a directory comes before what is in it. There is no link yet to follow.
+        // In this order a directory comes before what is in it.
+        let mut directories = BTreeSet::from([Path::new("")]);
         for (path, (number, inode)) in self.by_path() {
-            // The path is another node's word.
-            if !path.components().all(|part| matches!(part, Component::Normal(_))) {
+            // The path is another node's word, and must lead through no link.
+            if !path.components().all(|part| matches!(part, Component::Normal(_)))
+                || !path.parent().is_some_and(|it| directories.contains(it))
+            {
                 return Err(io::Error::other(format!("{path:?} is not in its $TMPDIR")));
             }
-            let place = if inode.is_directory { fs::rename } else { fs::hard_link };
+            directories.extend((inode.kind == Kind::Directory).then_some(path));
+            let place = if inode.kind == Kind::Directory { fs::rename } else { fs::hard_link };
             place(aside(number), tmpdir.join(path))?;
         }
-        let mut files = self.named.iter().filter(|(_, inode)| !inode.is_directory);
+        let mut files = self.named.iter().filter(|(_, inode)| inode.kind != Kind::Directory);
         files.try_for_each(|(&number, _)| fs::remove_file(aside(number)))
+    }
+
+    /// For `tar`, with a zero after each.
+    pub fn names_to_pack(&self) -> Vec<u8> {
+        let mut names = b".\0".to_vec();
+        for (path, (_, inode)) in self.by_path() {
+            if matches!(inode.kind, Kind::Directory | Kind::File) {
+                names.extend([b"./", path.as_os_str().as_encoded_bytes(), b"\0"].concat());
+            }
+        }
+        names
     }
 
     /// Fails unless the files have kept their numbers through `tar`.

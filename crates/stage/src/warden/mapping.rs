@@ -51,6 +51,15 @@ impl<'a> Mapping<'a> {
     }
 }
 
+/// The addresses in a line of `maps`, with their access as `mprotect` takes it.
+pub(super) fn area(line: &str) -> Option<(Range<u64>, u64)> {
+    let (range, rest) = line.split_once(' ')?;
+    let (start, end) = range.split_once('-')?;
+    let bits = rest.bytes().zip([libc::PROT_READ, libc::PROT_WRITE, libc::PROT_EXEC]);
+    let access = bits.filter(|(letter, _)| *letter != b'-').map(|(_, bit)| bit as u64).sum();
+    Some((hexadecimal(start)..hexadecimal(end), access))
+}
+
 pub(super) fn hexadecimal(digits: &str) -> u64 {
     u64::from_str_radix(digits, 16).unwrap_or(0)
 }

@@ -32,7 +32,7 @@ pub(super) struct Context {
 pub(super) struct Parked {
     pub context: Context,
     /// The address of the instruction at which it waits.
-    place: u64,
+    pub place: u64,
 }
 
 impl Context {

@@ -12,6 +12,7 @@
 //! | `r`, a process | The same for its reaped children, and then its first child. |
 //! | `c`, a child | What its parent is to add once it has been reaped, and then the next child. |
 //! | `f`, an inode | The `ctime` that the move gave it, the one to show for that, and its birth. |
+//! | `n`, the inode of a file without a name | The inode to show. |
 //! | `i`, the inode of a pipe or a socket | Its device, and the device and the inode to show. |
 //! | `j`, an inode that is shown so | The device on which a new one with that number must get another. |
 //!
@@ -30,6 +31,7 @@ use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use super::attributes::following;
 use super::guard::Guards;
 use super::holdings::field;
 use super::injection::Injector;
@@ -67,9 +69,9 @@ struct Process {
     children: Usage,
 }
 
-/// The last change and the birth of each file. One without a name goes by its link in `/proc`.
+/// The last change, the birth and the inode of each file. One without a name goes by its link in `/proc`.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct FileTimes(Vec<(OsString, [i64; 2])>);
+pub(super) struct FileTimes(Vec<(OsString, [i64; 2], u64)>);
 
 /// The device and the inode that are shown for each pipe and socket, by process and descriptor.
 #[derive(Serialize, Deserialize)]
@@ -80,6 +82,8 @@ pub(crate) struct PipeNumbers(Vec<([i32; 2], [u64; 2])>);
 pub(super) struct Past {
     ahead: ProcessorTime,
     files: BTreeMap<u64, [i64; 3]>,
+    /// What is shown for the inode of a file without a name, which CRIU has made anew.
+    renumbered: BTreeMap<u64, u64>,
     /// What is shown for a device and an inode.
     pipes: BTreeMap<[u64; 2], [u64; 2]>,
 }
@@ -122,19 +126,11 @@ impl Past {
         PipeNumbers(descriptors.filter_map(|it| Some((it, shown(look_at_pipe(it)?)))).collect())
     }
 
-    /// Those of `paths` that are in the scratch file system, and the files there that have no name.
-    pub fn file_times(
-        &self,
-        scratch: &Scratch,
-        paths: Vec<PathBuf>,
-        processes: impl Iterator<Item = i32>,
-    ) -> io::Result<FileTimes> {
+    /// Those of `paths` that are in the scratch file system.
+    pub fn file_times(&self, scratch: &Scratch, paths: &[PathBuf]) -> io::Result<FileTimes> {
         let device = scratch.path().metadata()?.dev();
-        let links = processes.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten();
-        let nameless = links.flatten().map(|it| it.path());
-        let nameless = nameless.filter(|it| look(it, device).is_some_and(|it| it.stx_nlink == 0));
-        let times = |path: PathBuf| {
-            let file = look(&path, device)?;
+        let times = |path: &PathBuf| {
+            let file = look(path, device)?;
             let (changed, born) = (nanoseconds(file.stx_ctime), nanoseconds(file.stx_btime));
             let shown = match self.files.get(&file.stx_ino) {
                 Some(&[moved, shown, born]) => {
@@ -142,9 +138,9 @@ impl Past {
                 }
                 None => [changed, born],
             };
-            Some((path.into(), shown))
+            Some((path.into(), shown, *self.renumbered.get(&file.stx_ino).unwrap_or(&file.stx_ino)))
         };
-        Ok(FileTimes(paths.into_iter().chain(nameless).filter_map(times).collect()))
+        Ok(FileTimes(paths.iter().filter_map(times).collect()))
     }
 
     /// The program has been restored, and is held with its guards.
@@ -156,12 +152,15 @@ impl Past {
         user: &User,
     ) -> io::Result<Self> {
         let device = scratch.path().metadata()?.dev();
-        let note = |(path, [changed, born]): &(OsString, [i64; 2])| {
+        let note = |(path, [changed, born], inode): &(OsString, [i64; 2], u64)| {
             let file = look(Path::new(path), device)?;
-            Some((file.stx_ino, [nanoseconds(file.stx_ctime), *changed, *born]))
+            let times = [nanoseconds(file.stx_ctime), *changed, *born];
+            Some(((file.stx_ino, times), (file.stx_ino, *inode)))
         };
         // The paths are another node's word.
-        let files = user.with_file_rights(|| times.0.iter().filter_map(note).collect());
+        let (files, mut renumbered): (_, BTreeMap<_, _>) =
+            user.with_file_rights(|| times.0.iter().filter_map(note).collect());
+        renumbered.retain(|real, shown| real != shown);
         let pipes = tree.pipe_numbers.0.iter();
         // This forgets the memory that each process took while it was a copy of CRIU.
         for thread in threads.all_held() {
@@ -171,6 +170,7 @@ impl Past {
             pipes: pipes.filter_map(|&(it, shown)| Some((look_at_pipe(it)?, shown))).collect(),
             ahead: ProcessorTime::measure(threads, &tree.guards)?.lag_behind(&tree.processor_time),
             files,
+            renumbered,
         };
         // A change in the same tick as the move's would be taken for that.
         let now = clock_gettime(ClockId::RealtimeCoarse);
@@ -183,6 +183,9 @@ impl Past {
     pub fn notes(&self) -> BTreeMap<(u8, u64), [i64; 3]> {
         let files = self.files.iter().map(|(&inode, &times)| ((b'f', inode), times));
         let mut notes: BTreeMap<_, _> = files.collect();
+        for (&inode, &shown) in &self.renumbered {
+            notes.insert((b'n', inode), [shown.cast_signed(), 0, 0]);
+        }
         for (&[device, inode], &[shown_device, shown]) in &self.pipes {
             notes.insert((b'i', inode), [device, shown_device, shown].map(u64::cast_signed));
             notes.insert((b'j', shown), [device.cast_signed(), 0, 0]);
@@ -295,6 +298,17 @@ impl ProcessorTime {
     }
 }
 
+/// The links in `/proc` to the open files in the scratch file system that have no name.
+pub(super) fn nameless_files(
+    scratch: &Scratch,
+    processes: impl Iterator<Item = i32>,
+) -> io::Result<Vec<PathBuf>> {
+    let device = scratch.path().metadata()?.dev();
+    let links = processes.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten();
+    let links = links.flatten().map(|it| it.path());
+    Ok(links.filter(|it| look(it, device).is_some_and(|it| it.stx_nlink == 0)).collect())
+}
+
 fn usage(injector: &Injector, whose: i32, answer: u64) -> io::Result<Usage> {
     injector.call(libc::SYS_getrusage, &[i64::from(whose) as u64, answer])?;
     let words: [u64; 18] = injector.thread.words(answer).ok_or(Errno::SRCH)?;
@@ -324,10 +338,8 @@ fn look_at_pipe([pid, number]: [i32; 2]) -> Option<[u64; 2]> {
 
 /// `None` unless the file is on this device. It is from the cache, as a FUSE file would ask its server.
 fn look(path: &Path, device: u64) -> Option<Statx> {
-    let follow =
-        if path.starts_with("/proc") { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
     let wanted = StatxFlags::BASIC_STATS | StatxFlags::BTIME;
-    let file = statx(CWD, path, follow | AtFlags::STATX_DONT_SYNC, wanted).ok()?;
+    let file = statx(CWD, path, following(path) | AtFlags::STATX_DONT_SYNC, wanted).ok()?;
     (makedev(file.stx_dev_major, file.stx_dev_minor) == device).then_some(file)
 }
 

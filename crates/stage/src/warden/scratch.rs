@@ -47,7 +47,9 @@ impl Scratch {
         let half_of_all = || driftline_node::memory::total_bytes().map(|it| it / 2);
         let size = user.warrant.memory_bytes_max().map_or_else(half_of_all, Ok)?;
         let options = std::ffi::CString::new(format!("mode=755,size={size}"))?;
-        mount("tmpfs", &path, "tmpfs", MountFlags::NOSUID | MountFlags::NODEV, &*options)?;
+        // A move reads every file, even if it is then refused, and that must not show in their times.
+        let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
+        mount("tmpfs", &path, "tmpfs", flags, &*options)?;
         let (scratch, (uid, gid)) = (Self { path }, user.ids());
         for directory in [scratch.tmpdir(), scratch.nameless()] {
             DirBuilder::new().mode(0o700).create(&directory)?;
@@ -83,11 +85,12 @@ impl Scratch {
         Ok((usage.f_blocks - usage.f_bfree) * usage.f_frsize)
     }
 
-    /// Writes an archive to its standard output.
+    /// Writes an archive to its standard output, of the files that its standard input names.
     pub fn pack(&self, user: &User) -> Command {
         let mut tar = self.tar(user);
         // This format keeps times to the nanosecond, which `make` compares.
-        tar.args(["--create", "--format=posix", "--sparse", "--warning=none", "."]);
+        tar.args(["--create", "--format=posix", "--sparse", "--warning=none"]);
+        tar.args(["--no-recursion", "--null", "--files-from=-"]);
         tar
     }
 

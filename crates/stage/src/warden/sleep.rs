@@ -6,6 +6,7 @@
 //!
 //! The thread may leave its wait and enter the next between that look and its interruption, and the kernel
 //! counts no switch for that. So a breakpoint, which only counts, is first set where the wait returns to.
+//! Where none can be set, the length is not known, and the wait begins anew at its first move.
 
 use std::fs::File;
 use std::io::Read;
@@ -41,8 +42,8 @@ struct Beginning {
     sleeps: f64,
     /// Its stack pointer and the address to which its call returns.
     frame: [u64; 2],
-    /// Counts the returns. Not every machine has breakpoints, or lets a node that is not root set them.
-    breakpoint: Option<File>,
+    /// Counts the returns.
+    breakpoint: File,
 }
 
 impl Sleep {
@@ -53,7 +54,7 @@ impl Sleep {
             let [number, .., stack, instruction] = words[..] else { return None };
             calls::may_be_timed(number.parse().ok()?).then_some(())?;
             let frame = [stack, instruction].map(|it| hexadecimal(it.trim_start_matches("0x")));
-            let breakpoint = set_breakpoint(thread, frame[1]);
+            let breakpoint = set_breakpoint(thread, frame[1])?;
             let (figures, stat) = (thread.text("sched"), thread.text("stat"));
             let fields: Vec<_> = stat.rsplit(')').next()?.split_whitespace().collect();
             (*fields.first()? == "S").then_some(())?;
@@ -72,13 +73,6 @@ impl Sleep {
         Self { entered, ..Self::default() }
     }
 
-    /// For the last moment before the interruption. Where there is no breakpoint, nothing else tells
-    /// that a thread which has woken is entering its next wait.
-    pub fn confirm(mut self, thread: Thread) -> Self {
-        self.began.take_if(|_| thread.state() != Some('S'));
-        self
-    }
-
     /// The thread must have stopped since, in this frame. The answer is zero if it cannot be known.
     pub fn length(&self, thread: Thread, frame: [u64; 2]) -> Duration {
         let length = || {
@@ -88,7 +82,7 @@ impl Sleep {
             (sleeps == began.sleeps + 1.0).then_some(())?;
             (began.frame == frame).then_some(())?;
             let mut returns = [0; 8];
-            began.breakpoint.iter().try_for_each(|mut it| it.read_exact(&mut returns)).ok()?;
+            (&began.breakpoint).read_exact(&mut returns).ok()?;
             (returns == [0; 8]).then_some(())?;
             let milliseconds = clock_of(began.processor)? - began.milliseconds;
             Duration::try_from_secs_f64(milliseconds * (1.0 - DRIFT) / 1e3).ok()
@@ -97,6 +91,7 @@ impl Sleep {
     }
 }
 
+/// Not every machine has breakpoints, or lets a node that is not root set them.
 fn set_breakpoint(thread: Thread, address: u64) -> Option<File> {
     const BREAKPOINT: u64 = 5;
     const ON_EXECUTION: u64 = 4;
@@ -158,8 +153,9 @@ mod tests {
         while !thread.text("syscall").starts_with("7 ") {
             std::thread::yield_now();
         }
-        let sleep = Sleep::of(thread).confirm(thread);
-        let frame = sleep.began.as_ref().unwrap().frame;
+        let sleep = Sleep::of(thread);
+        let frame =
+            sleep.began.as_ref().expect("this test needs root, and hardware breakpoints").frame;
         child.stdin.as_mut().unwrap().write_all(b"x").unwrap();
         while thread.text("comm") != "woken\n" {
             std::thread::yield_now();
@@ -167,6 +163,6 @@ mod tests {
         assert!(thread.seize() && thread.interrupt() && thread.await_stop().is_some());
         let length = sleep.length(thread, frame);
         child.kill().and_then(|()| child.wait()).unwrap();
-        assert_eq!(length, Duration::ZERO, "this test needs root, and hardware breakpoints");
+        assert_eq!(length, Duration::ZERO);
     }
 }

@@ -54,6 +54,13 @@ pub(super) struct Threads {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Lot(BTreeMap<Thread, Parked>);
 
+impl Lot {
+    /// The addresses of the instructions at which the threads wait.
+    pub(super) fn places(&self) -> Vec<u64> {
+        self.0.values().map(|it| it.place).collect()
+    }
+}
+
 enum Traced {
     /// It has been interrupted. Its call on a FUSE file may be failing.
     Stopping(Sleep, Option<Failure>),
@@ -143,6 +150,11 @@ impl Threads {
 
     pub fn all_held(&self) -> Vec<Thread> {
         self.held().map(|(thread, _)| thread).collect()
+    }
+
+    /// Whether a signal has stopped the process of this held thread.
+    pub fn is_paused(&self, thread: Thread) -> bool {
+        matches!(self.traced.get(&thread), Some(Traced::Held(Held { is_paused: true, .. })))
     }
 
     /// Has a held thread make the calls of `work`.
@@ -615,7 +627,6 @@ impl Threads {
         let dead = reaper.finish();
         self.traced.retain(|thread, _| !dead.contains(thread));
         for (thread, sleep) in new.into_iter().filter(|(thread, _)| !dead.contains(thread)) {
-            let sleep = sleep.confirm(thread);
             if thread.interrupt() {
                 self.traced.insert(thread, Traced::Stopping(sleep, None));
             } else if let Some(first) = processes[&thread].filter(|first| first.interrupt()) {

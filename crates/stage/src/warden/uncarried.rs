@@ -3,12 +3,13 @@
 //! These checks are slow, or wrong for a process that is starting, so they wait until it is held.
 
 use std::collections::BTreeSet;
+use std::io::{Read, Write};
 use std::path::Path;
 use std::{fs, io};
 
 use rustix::fs::{Dir, Mode, OFlags, openat};
 
-use super::holdings::{Holdings, Objection, Rules, field};
+use super::holdings::{Holdings, Objection, Rules, USES_A_SEMAPHORE, duplicate, field};
 use super::lock_table::LockTable;
 use super::mapping::Mapping;
 use super::plumbing::mount_detached;
@@ -22,7 +23,7 @@ const NAMESPACES: [&str; 4] = ["ipc", "mnt", "net", "uts"];
 /// Each thread comes after its process. `mounts` is what `own_mounts` said before the program began.
 pub(super) fn check(
     rules: &Rules,
-    held: &Holdings,
+    held: &mut Holdings,
     threads: &[(i32, i32)],
     mounts: &BTreeSet<String>,
     locks: &LockTable,
@@ -34,6 +35,7 @@ pub(super) fn check(
         }
         let maps = fs::read(format!("/proc/{}/smaps", process.0))?;
         let mappings: Vec<_> = Mapping::all_in(&maps).collect();
+        held.splits.note(process, &maps);
         let objection = judge_process(process, held, &maps)?
             .or_else(|| mappings.iter().find_map(|it| judge_mapping(it, rules, held, locks)))
             .or_else(|| threads.iter().find_map(|it| judge_thread(Thread(it.1), rules, &mappings)));
@@ -65,6 +67,11 @@ pub(super) fn own_mounts() -> io::Result<BTreeSet<String>> {
 fn judge_process(process: Thread, held: &Holdings, maps: &[u8]) -> io::Result<Objection> {
     let link = |owner: &str, kind: &str| fs::read_link(format!("/proc/{owner}/ns/{kind}")).ok();
     let is_apart = |kind: &&str| link(&process.0.to_string(), kind) != link("self", kind);
+    for &(pid, number) in held.unsure_counters.iter().filter(|it| it.0 == process.0) {
+        if is_semaphore(&duplicate(pid, number)?.into())? {
+            return Ok(Some(USES_A_SEMAPHORE.to_owned()));
+        }
+    }
     Ok(if has_flag(maps, b"wf") {
         Some("has memory that a fork is to wipe (MADV_WIPEONFORK), which cannot move".to_owned())
     } else if has_flag(maps, b"sl") {
@@ -87,6 +94,18 @@ fn judge_process(process: Thread, held: &Holdings, maps: &[u8]) -> io::Result<Ob
     } else {
         None
     })
+}
+
+/// Tries the `eventfd` out, and leaves its count as it was. Its users must be held. Before Linux 6.5 nothing
+/// else tells a semaphore, from which a read takes only one, from a counter.
+fn is_semaphore(mut counter: &fs::File) -> io::Result<bool> {
+    let mut taken = [0; 8];
+    counter.write_all(&2_u64.to_ne_bytes())?;
+    counter.read_exact(&mut taken)?;
+    match u64::from_ne_bytes(taken) {
+        1 => counter.read_exact(&mut taken).map(|()| true),
+        all => counter.write_all(&(all - 2).to_ne_bytes()).map(|()| false),
+    }
 }
 
 /// Whether an area in `smaps` has this flag, apart from the kernel's own, such as `[vdso]`.
@@ -155,4 +174,25 @@ fn message_queue() -> Option<String> {
     let root = openat(&root, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
     let names = Dir::new(root).ok()?.flatten().map(|it| it.file_name().to_string_lossy().into());
     names.into_iter().find(|name: &String| name != "." && name != "..")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use rustix::event::{EventfdFlags, eventfd};
+
+    use super::*;
+
+    #[test]
+    fn trying_an_eventfd_out_tells_its_kind_and_keeps_its_count() {
+        for flags in [EventfdFlags::empty(), EventfdFlags::SEMAPHORE] {
+            for count in 0..4 {
+                let counter = eventfd(count, flags).unwrap().into();
+                assert_eq!(is_semaphore(&counter).unwrap(), !flags.is_empty());
+                let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", counter.as_raw_fd()));
+                assert_eq!(field(&info.unwrap(), "eventfd-count:"), Some(&*count.to_string()));
+            }
+        }
+    }
 }

@@ -1,0 +1,109 @@
+//! The attributes of the files in a stage's `TMPDIR` that `tar` and CRIU leave out or never see.
+
+use std::ffi::OsString;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{
+    AtFlags, CWD, FallocateFlags, Gid, Mode, OFlags, StatxFlags, Timespec, Timestamps, Uid, chmod,
+    chownat, fallocate, open, statx, utimensat,
+};
+use serde::{Deserialize, Serialize};
+
+const BLOCK_BYTES: u64 = 512;
+
+/// A file without a name goes by its link in `/proc`.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Attributes(Vec<(OsString, Facts)>);
+
+#[derive(Serialize, Deserialize)]
+struct Facts {
+    owner: [u32; 2],
+    mode: u16,
+    /// Of the last access and the last modification.
+    times: [(i64, u32); 2],
+    size: u64,
+    /// With those that `fallocate` has reserved, and that read as a hole.
+    blocks: u64,
+}
+
+impl Attributes {
+    pub fn of(paths: &[PathBuf]) -> io::Result<Self> {
+        let entry = |path: &PathBuf| Ok((path.into(), Facts::of(path)?));
+        paths.iter().map(entry).collect::<io::Result<_>>().map(Self)
+    }
+
+    /// The caller must have only the user's rights, as the paths are another node's word.
+    pub fn give_to_named(&self) -> io::Result<()> {
+        self.give_to(|path| !is_nameless(path))
+    }
+
+    /// The same, once the processes have been restored.
+    pub fn give_to_nameless(&self) -> io::Result<()> {
+        self.give_to(is_nameless)
+    }
+
+    fn give_to(&self, is_meant: fn(&Path) -> bool) -> io::Result<()> {
+        let all = self.0.iter().map(|(path, facts)| (Path::new(path), facts));
+        all.filter(|(path, _)| is_meant(path)).try_for_each(|(path, facts)| {
+            facts.give_to(path).map_err(|error| {
+                io::Error::other(format!(
+                    "{} would not keep its attributes ({error}); it can move once it has removed \
+                     and closed that",
+                    path.display()
+                ))
+            })
+        })
+    }
+}
+
+impl Facts {
+    fn of(path: &Path) -> io::Result<Self> {
+        let file = statx(CWD, path, following(path), StatxFlags::BASIC_STATS)?;
+        Ok(Self {
+            owner: [file.stx_uid, file.stx_gid],
+            mode: file.stx_mode,
+            times: [file.stx_atime, file.stx_mtime].map(|it| (it.tv_sec, it.tv_nsec)),
+            size: file.stx_size,
+            blocks: file.stx_blocks,
+        })
+    }
+
+    fn give_to(&self, path: &Path) -> io::Result<()> {
+        let now = Self::of(path)?;
+        if now.blocks < self.blocks {
+            let reserved = self.blocks.saturating_mul(BLOCK_BYTES);
+            if reserved < self.size {
+                return Err(io::Error::other("nothing tells its holes from its reserved blocks"));
+            }
+            let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            fallocate(open(path, flags, Mode::empty())?, FallocateFlags::KEEP_SIZE, 0, reserved)?;
+        }
+        if now.owner != self.owner {
+            let [user, group] = self.owner;
+            let (user, group) = (Uid::from_raw_unchecked(user), Gid::from_raw_unchecked(group));
+            chownat(CWD, path, Some(user), Some(group), following(path))?;
+        }
+        // The calls above can change the mode and the times.
+        let now = Self::of(path)?;
+        if now.mode != self.mode {
+            chmod(path, Mode::from_bits_truncate(self.mode.into()))?;
+        }
+        if now.times != self.times {
+            let [last_access, last_modification] = self
+                .times
+                .map(|(tv_sec, nanoseconds)| Timespec { tv_sec, tv_nsec: nanoseconds.into() });
+            utimensat(CWD, path, &Timestamps { last_access, last_modification }, following(path))?;
+        }
+        Ok(())
+    }
+}
+
+fn is_nameless(path: &Path) -> bool {
+    path.starts_with("/proc")
+}
+
+/// Only the link to a file without a name is to be followed.
+pub(super) fn following(path: &Path) -> AtFlags {
+    if is_nameless(path) { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW }
+}

@@ -1,0 +1,110 @@
+//! What parents have yet to hear of their children's stops and continuations.
+//!
+//! CRIU stops a stopped child anew, so that its parent would hear of that twice, and it forgets that a child
+//! was continued.
+
+use std::io;
+
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use super::guard::Guards;
+use super::holdings::field;
+use super::injection::Injector;
+use super::threads::Threads;
+use super::trace::Thread;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct JobControl(Vec<Correction>);
+
+#[derive(Serialize, Deserialize)]
+struct Correction {
+    parent: Thread,
+    child: Thread,
+    kind: Kind,
+    /// A `SIGCHLD` was waiting for the parent. Any other is the doing of the move.
+    was_signalled: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Kind {
+    CollectedStop,
+    UncollectedContinuation,
+}
+
+impl JobControl {
+    /// The threads must be held and guarded.
+    pub(super) fn of(threads: &mut Threads, guards: &Guards) -> io::Result<Self> {
+        let (held, mut corrections) = (threads.all_held(), Vec::new());
+        for &child in held.iter().filter(|it| guards.spare_memory(it.0).is_some()) {
+            let parent = field(&child.text("status"), "PPid:").and_then(|it| it.parse().ok());
+            let parent = parent.map(Thread).filter(|it| held.binary_search(it).is_ok());
+            let Some((parent, memory)) =
+                parent.and_then(|it| Some((it, guards.spare_memory(it.0)?)))
+            else {
+                continue;
+            };
+            let options = libc::WSTOPPED | libc::WCONTINUED | libc::WNOWAIT;
+            let kind = match threads.inject(parent, |it| ask_about(it, child, options, memory))? {
+                0 if threads.is_paused(child) => Kind::CollectedStop,
+                libc::CLD_CONTINUED => Kind::UncollectedContinuation,
+                _ => continue,
+            };
+            let was_signalled = is_pending(parent, libc::SIGCHLD);
+            corrections.push(Correction { parent, child, kind, was_signalled });
+        }
+        Ok(Self(corrections))
+    }
+
+    /// The threads must be held and guarded.
+    pub(super) fn restore(&self, threads: &mut Threads, guards: &Guards) -> io::Result<()> {
+        for &Correction { parent, child, kind, was_signalled } in &self.0 {
+            if kind == Kind::UncollectedContinuation && !threads.is_paused(child) {
+                let memory = guards.spare_memory(child.0).ok_or(Errno::SRCH)?;
+                threads.inject(child, |it| stop_and_continue(it, memory))?;
+            }
+            let memory = guards.spare_memory(parent.0).ok_or(Errno::SRCH)?;
+            threads.inject(parent, |it| {
+                if kind == Kind::CollectedStop {
+                    ask_about(it, child, libc::WSTOPPED, memory)?;
+                }
+                if was_signalled { Ok(()) } else { discard(it, libc::SIGCHLD, memory) }
+            })?;
+        }
+        Ok(())
+    }
+}
+
+/// The `si_code` that `waitid` gives for the child, or zero if there is nothing to report.
+fn ask_about(parent: &Injector, child: Thread, options: i32, memory: u64) -> io::Result<i32> {
+    let options = (options | libc::WNOHANG | libc::__WALL) as u64;
+    parent.call(libc::SYS_waitid, &[libc::P_PID.into(), child.0 as u64, memory, options])?;
+    let [_, code] = parent.thread.words(memory).ok_or(Errno::SRCH)?;
+    Ok(code as i32)
+}
+
+fn stop_and_continue(child: &Injector, memory: u64) -> io::Result<()> {
+    // A `SIGCONT` would cancel such a signal, and the stop that it brings replaces the report anyway.
+    let stops = [libc::SIGSTOP, libc::SIGTSTP, libc::SIGTTIN, libc::SIGTTOU];
+    if stops.into_iter().any(|signal| is_pending(child.thread, signal)) {
+        return Ok(());
+    }
+    let was_signalled = is_pending(child.thread, libc::SIGCONT);
+    for signal in [libc::SIGSTOP, libc::SIGCONT] {
+        child.call(libc::SYS_kill, &[child.thread.0 as u64, signal as u64])?;
+    }
+    if was_signalled { Ok(()) } else { discard(child, libc::SIGCONT, memory) }
+}
+
+/// Takes the signal from the process, if it is waiting.
+fn discard(process: &Injector, signal: i32, memory: u64) -> io::Result<()> {
+    process.thread.write(memory, &[1 << (signal - 1), 0, 0]).ok_or(Errno::SRCH)?;
+    match process.call(libc::SYS_rt_sigtimedwait, &[memory, 0, memory.wrapping_add(8), 8]) {
+        Ok(_) | Err(Errno::AGAIN) => Ok(()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+fn is_pending(process: Thread, signal: i32) -> bool {
+    process.signals("ShdPnd:") >> (signal - 1) & 1 == 1
+}
