@@ -210,14 +210,13 @@ assert 0 <= resource.getrusage(-1).ru_minflt - reaped.ru_minflt - its.ru_minflt 
 }
 
 #[test]
-#[should_panic(expected = "it has a new start time")]
-fn the_start_time_that_the_kernel_itself_reports_is_kept_too() {
+fn the_start_time_that_the_kernel_itself_reports_is_that_of_the_last_move() {
     let rig = rig();
     let code = "look = lambda: int(open('/proc/self/stat').read().split()[21])\n\
-                was = look(); time.sleep(0.5); pause(); print(abs(look() - was) < 5)";
+                was = look(); time.sleep(0.5); pause(); print(look() - was >= 49)";
     let job = start(&rig, code);
     rig.ok(&rig.move_command(COMMAND));
-    assert_eq!(job.finish().expect(0, &[]), "True\n", "it has a new start time");
+    assert_eq!(job.finish().expect(0, &[]), "True\n");
 }
 
 /// Some events have been reported before the pause, some wait through it, and one comes meanwhile.
@@ -237,20 +236,21 @@ due = [level, timer, watch(filled()[0]), watch(filled()[0], EDGE | select.EPOLLO
        watch(libc.signalfd(-1, struct.pack('Q120x', 1), 0))]
 libc.timerfd_settime(timer, 0, struct.pack('4q', 0, 0, 0, 100_000_000), None)
 pause(); select.select([timer], [], [])
-got = take(); assert set(got) >= set(due), got
-assert got == sorted(due), 'it has had an event twice'
+got = take(); assert set(due) <= set(got) <= set(due + told * may_repeat), got
 assert take() == [level]; os.write(writer, b'y'); assert take() == sorted([spent, level])";
 
 #[test]
-#[should_panic(expected = "it has had an event twice")]
-fn an_edge_triggered_epoll_reports_each_event_once() {
-    moves(&rig(), EDGES);
+fn an_edge_triggered_epoll_may_repeat_an_event_once_and_loses_none() {
+    moves(&rig(), &format!("may_repeat = True{EDGES}"));
 }
 
 #[test]
 fn nor_does_it_lose_one_to_a_move_that_is_refused() {
     let rig = rig();
-    let job = start(&rig, EDGES);
+    // Where the kernel does not say what kind an `eventfd` is, the warden tries it out, which is an event.
+    let is_tried =
+        "may_repeat = 'semaphore' not in open(f'/proc/self/fdinfo/{os.eventfd(0)}').read()";
+    let job = start(&rig, &format!("{is_tried}{EDGES}"));
     let pid = super::confinement::pid_of(&rig, COMMAND);
     rustix::process::setpriority_process(Some(pid), -5).expect("this test needs CAP_SYS_NICE");
     (0..2).for_each(|_| rig.fails(&rig.move_command(COMMAND), 1, &["has a priority"]));
@@ -685,14 +685,13 @@ int main(void) {
 }
 
 #[test]
-#[should_panic(expected = "its processor time went back")]
-fn the_processor_time_that_the_kernel_itself_reports_goes_on_too() {
+fn the_processor_time_that_the_kernel_itself_reports_begins_anew() {
     let rig = rig();
     let code = "while time.process_time() < 0.5: pass\npause(); now = (ctypes.c_long * 2)()\n\
-                libc.syscall(228, 2, now); print(now[0] + now[1] / 1e9 >= 0.5)";
+                libc.syscall(228, 2, now); print(now[0] + now[1] / 1e9 < 0.5 <= time.process_time())";
     let job = start(&rig, code);
     rig.ok(&rig.move_command(COMMAND));
-    assert_eq!(job.finish().expect(0, &[]), "True\n", "its processor time went back");
+    assert_eq!(job.finish().expect(0, &[]), "True\n");
 }
 
 #[test]
