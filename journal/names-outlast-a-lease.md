@@ -15,8 +15,11 @@
 | Nodes keep a mark on their own disks | Their disks can be empty too, and a node can be new. |
 | **Let no newcomer in until an old node is back, or a lease has passed** | Chosen. The cluster is up later, and then it works. |
 
-Members no longer read anything from their disks, not even whether they have run before. `up` and `bench` make their clusters themselves, and say so with a hidden flag, so they do not wait.
-The first start on real machines takes 10 s longer, as does a restart of all nodes together with the arbiter.
+Our first version ignored the disks altogether, and kept newcomers out after every restart. A node that started beside a restarted arbiter, while the others were cut off, then joined after 10 s
+where it had joined at once, and an older reproduction failed for it. A used disk does prove a restart, so then newcomers are let in, and only free names are held, for up to a lease.
+
+`up` and `bench` make their clusters themselves, and say so with a hidden flag, so they do not wait.
+The first start on real machines takes 10 s longer. After a restart of all nodes together with the arbiter, names are refused for 10 s, not 4.
 
 **The second.** Eviction is gone, with its query, its table of lost nodes and its timer. It had been added so that a crashed node's names were free after 5 s. But a pause looks like a crash,
 and a wrong owner is worse than a late one. Those names are now free after the lease, or at once when the node restarts.

@@ -109,6 +109,18 @@ fn a_newcomer_waits_for_a_returning_node_or_for_a_lease() {
 }
 
 #[test]
+fn a_restarted_member_lets_newcomers_in_and_holds_names_for_a_lease() {
+    let mut ledger = Ledger::new(7);
+    ledger.obey(Command::Restarted);
+    register(&mut ledger, 1, 1, false);
+    assert_eq!(ledger.node_count(), 1);
+    pass(&mut ledger, LEASE_TICKS - 1);
+    assert_eq!(ask(&mut ledger, 1, 2, resolve()), Answer::Unavailable);
+    pass(&mut ledger, 1);
+    assert_eq!(ask(&mut ledger, 1, 3, resolve()), Answer::Unbound);
+}
+
+#[test]
 fn a_node_outside_the_roster_keeps_nothing() {
     let mut ledger = first();
     assert_eq!(ask(&mut ledger, 1, 1, keep()), Answer::Unavailable);

@@ -55,6 +55,8 @@ pub enum Origin {
 pub struct Installation {
     program: PathBuf,
     homes: PathBuf,
+    /// A member has run here before.
+    pub was_used: bool,
     _lock: File,
 }
 
@@ -79,6 +81,7 @@ impl Installation {
         };
         let program = probe().map_err(|source| Error::Etcd { program: program.clone(), source })?;
         let homes = data_dir.join("incarnations");
+        let was_used = data_dir.join("lock").exists();
         let prepare = || {
             fs::create_dir_all(&data_dir)?;
             let lock = File::create(data_dir.join("lock"))?;
@@ -89,7 +92,7 @@ impl Installation {
             Ok(lock)
         };
         let lock = prepare().map_err(|source| Error::DataDir { path: data_dir.clone(), source })?;
-        Ok(Self { program, homes, _lock: lock })
+        Ok(Self { program, homes, was_used, _lock: lock })
     }
 
     /// Says why a new etcd would only end again, if its disk is the reason.

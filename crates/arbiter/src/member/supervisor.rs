@@ -13,6 +13,7 @@ use super::policy::{Policy, ROUND, Step, is_majority};
 use super::tenure::Tenure;
 use super::tunnel::Tunnels;
 use super::{Member, peers};
+use crate::ledger::Command;
 use crate::wire::member::{Applicant, Founding, Health, Incarnation, Request, Seated, Status};
 use crate::{Error, nonce};
 
@@ -22,7 +23,7 @@ pub struct Supervisor {
     offered: mpsc::Receiver<Founding>,
     next: Incarnation,
     running: Option<Running>,
-    /// True only until the first generation has served.
+    has_served: bool,
     is_new_cluster: bool,
 }
 
@@ -42,7 +43,15 @@ impl Supervisor {
         is_new_cluster: bool,
     ) -> Self {
         let next = member.status.borrow().next;
-        Self { member, installation, offered, next, running: None, is_new_cluster }
+        Self {
+            member,
+            installation,
+            offered,
+            next,
+            running: None,
+            has_served: false,
+            is_new_cluster,
+        }
     }
 
     /// Returns only if etcd cannot be started at all, and a full disk is not the reason.
@@ -99,7 +108,7 @@ impl Supervisor {
     fn review(&mut self) -> Vec<Option<Status>> {
         let mut statuses = self.member.peers.statuses();
         let seated = self.running.as_mut().map(|running| running.review(&statuses));
-        self.is_new_cluster &= seated.is_none_or(|seated| seated.health != Health::Serving);
+        self.has_served |= seated.is_some_and(|seated| seated.health == Health::Serving);
         let status = Status { next: self.next, seated };
         let before = self.member.status.send_replace(status).seated.map(|seated| seated.health);
         if let Some(Seated { generation, health, .. }) = seated.filter(|s| Some(s.health) != before)
@@ -161,8 +170,13 @@ impl Supervisor {
         tunnels.review(&peers.statuses());
         let etcd = self.installation.launch(&home, incarnation, generation, all, origin)?;
         let tenure = Arc::new(Tenure::new(generation, incarnation, home, origin));
+        let first = match origin {
+            Origin::Founder if self.installation.was_used || self.has_served => Command::Restarted,
+            Origin::Founder if self.is_new_cluster => Command::NewCluster,
+            Origin::Founder | Origin::Learner { .. } => Command::Barrier,
+        };
         let mut task = JoinSet::new();
-        task.spawn(Arc::clone(&tenure).run(peers, self.is_new_cluster));
+        task.spawn(Arc::clone(&tenure).run(peers, first));
         self.member.tenure.send_replace(Some(Arc::clone(&tenure)));
         self.running = Some(Running { task, tunnels, tenure, etcd });
         Ok(())

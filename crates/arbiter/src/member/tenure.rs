@@ -58,12 +58,12 @@ impl Tenure {
     }
 
     /// Returns why this incarnation cannot go on.
-    pub async fn run(self: Arc<Self>, peers: Arc<Peers>, is_new_cluster: bool) -> io::Error {
-        let Err(error) = self.serve(&peers, is_new_cluster).await;
+    pub async fn run(self: Arc<Self>, peers: Arc<Peers>, first: Command) -> io::Error {
+        let Err(error) = self.serve(&peers, first).await;
         error
     }
 
-    async fn serve(&self, peers: &Peers, is_new_cluster: bool) -> io::Result<Infallible> {
+    async fn serve(&self, peers: &Peers, first: Command) -> io::Result<Infallible> {
         let ledger = match self.origin {
             Origin::Founder => {
                 self.catch_up().await;
@@ -80,10 +80,8 @@ impl Tenure {
         };
         let log = log::follow(&self.grpc, self.incarnation, &service, queue, on_applied);
         // This shows that the member serves without waiting for a tick. It is queued before any node's
-        // command, so that no node of a new cluster is put off.
-        let is_new_cluster = is_new_cluster && self.origin == Origin::Founder;
-        let first =
-            service.commit(if is_new_cluster { Command::NewCluster } else { Command::Barrier });
+        // command, so that no node is put off without need.
+        let first = service.commit(first);
         let publish = async { Ok(self.service.get_or_init(|| Arc::clone(&service))) };
         tokio::try_join!(biased; async { Ok(first.await) }, publish, log).map(|(.., end)| end)
     }
