@@ -8,6 +8,7 @@ Status: partly fixed
 **Cause.** About two dozen tests each start a whole cluster in the same moment, and some 200 threads then wait for a core. That this caused those two failures is likely, but neither was traced.
 
 **Fix.** The tests take turns, one bench for every five cores. No test's workload, faults, seed, limits or assertions changed.
+Other test binaries run beside them only [on other cores](tests-in-lanes.md).
 
 **What is left.** This mends the tests, and not the system: [a starved node still reports a loss late](bug-a-starved-node-reports-a-loss-late.md). That has expected failures of its own.
 

@@ -1,0 +1,71 @@
+# Tests in lanes
+
+**Problem.** `scripts/test` took 14 to 28 minutes on 32 cores, and left most of them idle. It ran clippy, the build, 32 test binaries, the audit,
+the rehearsal and the seeds, one after another. Running everything at once is no cure, because
+[clusters that share cores fail each other's deadlines](bug-benches-of-the-tests-starved-each-other.md).
+
+**Choice.** What has no deadline runs beside the build, at a lower priority. The rest then runs in lanes that share neither cores nor a network.
+[docs/testing.md](../docs/testing.md) describes them. No test, limit or seed changed.
+
+## Two whole runs
+
+Each was `CI=true .ci/run` in a clean clone on 32 cores, with Debian's packages, CRIU and the crates' sources already there.
+Other builds shared the machine at low priority. Both runs used 71 minutes of CPU, so those builds probably explain the second's slower first half.
+Times are in seconds.
+
+| | first | second, at `2032b5fc` |
+| --- | --: | --: |
+| In all | 420 | 495 |
+| The build | 132 | 199 |
+| Until the lanes start | 194 | 262 |
+| `end_to_end` | 225 on 10 cores | 214 on 12 |
+| `programs` | 135 on 8 | 131 on 10 |
+| `clients` | 142 on 6 | 142 on 10 |
+| `arbiter` | 98 on 4 | 86 on 6 |
+| `audit` | 90 on 4 | 91 on 6 |
+| `rehearsal` | 48 on 4 | 57 on 4 |
+| `daemons` | 43 on 4 | 43 on 4 |
+| `rest` | 16 on 4 | 17 on 4 |
+
+Every lane passed in both. The second run failed the test of the protocol's lock, as a format had changed since the lock was written.
+Two runs say little about rare failures.
+
+## What each change gained
+
+No change was timed by taking it out of a whole run. These figures come from the steps' times in the first run, and from earlier estimates of the old script.
+
+| change | gain |
+| --- | --- |
+| Lanes side by side | Their times add up to 797 s, and they took 225 |
+| The seeds use the `xtask` that is already built | 13 s, against an estimated 4 minutes with a second build with LTO |
+| Clippy beside the build, in its own directory | It ended 21 s after the build, while tests still ran. It still costs its CPU time, an estimated 640 s |
+| Untimed binaries start as soon as they are linked | The four long ones began 48 to 68 s before the build ended |
+| `debug = false` for build scripts and macros | The doctests took 16 s in the second run, against 49 |
+| `doctest = false` in twelve libraries | Nothing in this script; see below |
+| `sync` before the lanes | None measured. It is a precaution: the build writes 6 GB, and etcd waits for the same disk |
+| More cores for each lane, in two waves | None in time: the lanes took 232 s against 225. It is room against starvation |
+
+## Wrong guesses
+
+- **That rustdoc's search was the doctests' cost.** `cargo test --doc` ignores `doctest = false`, and searching all 14 libraries took 7 s. The other 42 s were a rebuild.
+  Without the binaries only a macro needs `anyhow`, so Cargo built it again without debug information, and then nine crates above it.
+  Naming only the two crates with examples would change the features, and so rebuild too. The script therefore lets rustdoc search every library, while the models still run.
+  The setting stays for a plain `cargo test`, with a guard against examples that it would skip.
+- **That lanes would be short of cores.** `clients` and `programs` took as long on more cores. Each has one test of about two minutes.
+
+## What lanes share
+
+- **Cgroups.** Their names hold a node's random id. A node that starts removes other nodes' empty cgroups, but joining one is retried for that reason.
+- **`/tmp`.** Tests use directories with random names. A private `/tmp` would hide a checkout that is in it.
+- **Not users:** `clients` mounts its own `/etc/passwd` in its own mount namespace.
+- **Not pip's index.** The build backend is downloaded beforehand, so the tests still install the package with pip, offline.
+- **Not a session.** With autogroup scheduling, a session's weight is divided among the cores on which it is busy.
+
+## Options not taken
+
+Neither was built. `cargo nextest` starts a process for each test, which would defeat the turns that benches take within one process.
+A PID namespace for each lane would end stray processes, but would change what the tests of CRIU and of orphans run under.
+
+## What is left
+
+`end_to_end` runs two benches at a time, so each new bench adds half its length. The first half is bound by CPU.
