@@ -67,14 +67,14 @@ pub(crate) enum Body {
         stuck: bool,
         tag: Tag,
     },
-    /// Goes back along the probe's path. `lagging` says that input is waiting for the main loop, and
-    /// `overrun` that the target's links have lately overrun a queue. The probe may have lain in the target's
-    /// socket for `held_ms`.
+    /// Goes back along the probe's path. If the main loop has lately been behind, `lag_ms` says by how much
+    /// it is now. `overrun` says that the target's links have lately overrun a queue. The probe may have
+    /// lain in the target's socket for `held_ms`.
     Answer {
         path: Path,
         echo: Time,
         epoch: Epoch,
-        lagging: bool,
+        lag_ms: Option<u32>,
         overrun: bool,
         held_ms: u8,
         tag: Tag,
@@ -88,13 +88,17 @@ pub(crate) enum Body {
     Knock(Knock),
 }
 
-/// Goes to the target by TCP, directly or through one relay, and back by the same connections.
+/// Tests whether a link could pass. It goes to the target, directly or through one relay, and back the
+/// same way.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Knock {
     pub path: Path,
     pub stamp: Time,
     pub purpose: Purpose,
     pub is_padded: bool,
+    /// It stands for a link of datagrams, and is padded to the least size that those need. Any other
+    /// knock goes by TCP.
+    pub by_udp: bool,
     pub is_back: bool,
 }
 
@@ -154,13 +158,16 @@ impl Datagram {
         let start = into.len();
         postcard::to_io(&self.0, &mut *into).expect("a vector takes any bytes");
         assert!(into.len() - start <= DATAGRAM_BYTES_MAX, "{self:?} is too long");
+        if self.is_udp_knock() {
+            into.resize(start + DATAGRAM_BYTES_MAX, 0);
+        }
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         if bytes.len() > DATAGRAM_BYTES_MAX {
             return Err(Malformed("it is too long"));
         }
-        let Ok((body, [])) = postcard::take_from_bytes(bytes) else {
+        let Ok((body, padding)) = postcard::take_from_bytes(bytes) else {
             return Err(Malformed("it does not parse"));
         };
         match &body {
@@ -170,7 +177,12 @@ impl Datagram {
             | Body::Answer { path, .. }
             | Body::Knock(Knock { path, .. }) => path.validate()?,
         }
-        Ok(Self(body))
+        let datagram = Self(body);
+        let is_whole = match datagram.is_udp_knock() {
+            true => bytes.len() == DATAGRAM_BYTES_MAX && padding.iter().all(|&byte| byte == 0),
+            false => padding.is_empty(),
+        };
+        is_whole.then_some(datagram).ok_or(Malformed("its padding is wrong"))
     }
 
     pub fn statement(&mut self) -> Option<Statement<'_>> {
@@ -197,6 +209,11 @@ impl Datagram {
         matches!(self.0, Body::Knock(Knock { is_padded: true, .. }))
     }
 
+    /// Whether it is a knock that passes just where a link of datagrams would.
+    pub fn is_udp_knock(&self) -> bool {
+        matches!(self.0, Body::Knock(Knock { by_udp: true, .. }))
+    }
+
     /// For traces and counters.
     pub fn kind(&self) -> &'static str {
         match self.0 {
@@ -209,6 +226,16 @@ impl Datagram {
             Body::Knock(Knock { purpose: Purpose::Routine, .. }) => "routine knock",
             Body::Knock(_) => "knock",
         }
+    }
+}
+
+impl Knock {
+    pub fn by_tcp(path: Path, stamp: Time, purpose: Purpose, is_padded: bool) -> Body {
+        Body::Knock(Self { path, stamp, purpose, is_padded, by_udp: false, is_back: false })
+    }
+
+    pub fn by_udp(path: Path, stamp: Time, purpose: Purpose) -> Body {
+        Body::Knock(Self { path, stamp, purpose, is_padded: true, by_udp: true, is_back: false })
     }
 }
 

@@ -1,14 +1,11 @@
 //! What a sweep knows of its own node, and takes into account for every peer.
 
-use std::time::Duration;
-
 use crate::driver::NodeId;
 use crate::time::Time;
 
 /// How this node itself is doing.
 #[derive(Clone, Copy)]
 pub(crate) struct OwnHealth {
-    pub lag: Duration,
     /// The main loop has lagged for a while, so datagrams are probably late too.
     pub is_overloaded: bool,
     /// The heartbeat thread has lately been short of a core too, or most of its witnesses have, and

@@ -20,6 +20,7 @@ pub(crate) struct Probes {
     pub helper: Option<NodeId>,
     /// What its latest answer said of its main loop.
     pub peer_lags: bool,
+    peer_lag: Duration,
     /// How long that answer took.
     pub round_trip: Duration,
     rounds: usize,
@@ -49,6 +50,7 @@ impl Probes {
             answered_directly: Time::LONG_AGO,
             helper: None,
             peer_lags: false,
+            peer_lag: Duration::ZERO,
             round_trip: Duration::ZERO,
             rounds: 0,
             denied: Time::LONG_AGO,
@@ -59,6 +61,15 @@ impl Probes {
 
     pub fn unanswered_since(&self) -> Option<Time> {
         self.inquiry.map(|inquiry| inquiry.since)
+    }
+
+    /// The peer's main loop is taken to have dealt with all that reached it before this time.
+    pub fn served(&self) -> Time {
+        match (self.is_waiting, self.peer_lags) {
+            (true, _) => Time::LONG_AGO,
+            (false, true) => self.answered - self.peer_lag,
+            (false, false) => Time::NEVER,
+        }
     }
 
     /// Whether the peer has had time to answer two probes, so that one lost packet explains nothing.
@@ -196,7 +207,7 @@ impl Probes {
         Body::Probe { path: self.path, stamp, epoch, stuck: self.frames_are_stuck, tag: UNTAGGED }
     }
 
-    pub fn on_answer(&mut self, now: Time, echo: Time, hops: Hops, lagging: bool) {
+    pub fn on_answer(&mut self, now: Time, echo: Time, hops: Hops, lag: Option<Duration>) {
         match hops {
             Hops::None => self.answered_directly = self.answered_directly.max(echo),
             Hops::One(helper) => self.helper = Some(helper),
@@ -205,7 +216,8 @@ impl Probes {
         // Of the answers to one round, the first has come by the quickest path.
         if echo > self.answered {
             self.round_trip = now.since(echo);
-            (self.answered, self.peer_lags) = (echo, lagging);
+            (self.answered, self.peer_lags) = (echo, lag.is_some());
+            self.peer_lag = lag.unwrap_or_default();
         }
         self.inquiry.take_if(|inquiry| echo >= inquiry.since);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::driver::{Epoch, Route};
-use crate::limits::{CONGESTED_SLOWDOWN, KNOCKING_MAX, LAGGING, STALL_PATIENCE};
+use crate::limits::{CONGESTED_SLOWDOWN, KNOCKING_MAX, STALL_PATIENCE};
 use crate::time::Time;
 
 /// Frames are waiting, and none is known to have arrived.
@@ -29,10 +29,11 @@ pub(crate) struct Symptoms {
     /// When the latest probe that it answered had been sent, by any path and by the direct one.
     pub answered: Time,
     pub answered_directly: Time,
-    pub own_lag: Duration,
     /// Either main loop has been behind within the last second. A starved one catches up now and
     /// then, and those moments must not add up to a deadline.
     pub has_lagged: bool,
+    /// Both main loops have dealt with all that reached them before this time.
+    pub served: Time,
     /// This node has lately needed a detour to another.
     pub is_cut_likely: bool,
     /// It has said so, or could not be asked.
@@ -65,9 +66,9 @@ impl Stuck {
         self.excused = self.excused.max(elapsed - elapsed / CONGESTED_SLOWDOWN);
     }
 
-    /// The kernels acknowledge what a direct link carries, whatever the main loops are doing. But while
-    /// this node's is behind, the news of that is late, and no other route can be tried. A handshake or
-    /// a detour needs both main loops.
+    /// A handshake or a detour takes many turns of both main loops, so the clock stands while either is
+    /// behind. An acknowledgement on a direct link takes one, so there the clock may follow a starved
+    /// peer's loop as far as that has got.
     pub fn read(
         &mut self,
         now: Time,
@@ -76,14 +77,15 @@ impl Stuck {
         known: Symptoms,
     ) -> Duration {
         let elapsed = now.since(std::mem::replace(&mut self.looked_at, now));
-        let waits_for_a_loop =
-            if is_direct { known.own_lag >= LAGGING } else { known.peer_lags || known.has_lagged };
+        let waits_for_a_loop = match is_direct {
+            true => now - self.excused > known.served,
+            false => known.peer_lags || known.has_lagged,
+        };
         if waits_for_a_loop {
             self.excused += elapsed;
         } else if is_congested {
             self.excused += elapsed - elapsed / CONGESTED_SLOWDOWN;
         }
-        let unheard = if is_direct { known.own_lag } else { Duration::ZERO };
-        now.since(self.since + self.excused.max(unheard))
+        now.since(self.since + self.excused)
     }
 }

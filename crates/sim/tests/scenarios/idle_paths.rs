@@ -218,9 +218,8 @@ fn hubs_that_have_become_slow_hide_no_wrong_mtu() {
     filter_beside_ailing_hubs(Traffic::Large, |_, hub| Fault::Slow(hub, queue));
 }
 
-/// An open defect, asserted to fail: only a main loop accepts a knock's connection.
+/// Only a main loop accepts a knock's connection.
 #[test]
-#[should_panic(expected = "a pair with a way round was lost")]
 fn idle_nodes_whose_one_way_round_is_starved_lose_nobody() {
     for seed in 0..10 {
         let mut m = Meshes::new(&Setup { seed, ..Setup::plain(3) }, Trace::default());

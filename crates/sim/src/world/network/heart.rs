@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftline_mesh::{Carriage, Carriers, Datagram, Mesh, NodeId, Roster, Time};
+use driftline_mesh::{
+    Carriage, Carriers, DATAGRAM_BYTES_MAX, Datagram, Mesh, NodeId, Roster, Time,
+};
 
 use super::{Step, lifelines};
 use crate::time::{Micros, SECOND};
@@ -157,16 +159,25 @@ impl Heart {
                 return;
             }
         }
-        let is_lost =
-            env.conditions.datagram_loss > 0.0 && env.rng.f32() < env.conditions.datagram_loss;
-        if env.passes(from, to, Packet::Datagram) && !is_lost && !env.loses(from, to) {
-            let at = env.now + env.latency_between(from, to);
-            let step = match env.core.cost {
-                0 => Step::Datagram { from, to, datagram },
-                _ => Step::Enqueue { from, to, datagram },
-            };
-            env.plan(at, step);
+        if !datagram.is_udp_knock() {
+            send_by_udp(env, from, to, datagram);
+        } else if env.passes(from, to, Packet::Segment { bytes: DATAGRAM_BYTES_MAX }) {
+            // Here a filter on links stops them whatever carries them, and so it stops their knocks.
+            env.aside(|env| send_by_udp(env, from, to, datagram));
         }
+    }
+}
+
+fn send_by_udp(env: &mut Env, from: HostId, to: HostId, datagram: Datagram) {
+    let is_lost =
+        env.conditions.datagram_loss > 0.0 && env.rng.f32() < env.conditions.datagram_loss;
+    if env.passes(from, to, Packet::Datagram) && !is_lost && !env.loses(from, to) {
+        let at = env.now + env.latency_between(from, to);
+        let step = match env.core.cost {
+            0 => Step::Datagram { from, to, datagram },
+            _ => Step::Enqueue { from, to, datagram },
+        };
+        env.plan(at, step);
     }
 }
 
