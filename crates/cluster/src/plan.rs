@@ -133,8 +133,6 @@ impl Layout {
     pub fn node_command(&self, node: usize) -> Command {
         let listen = (self.block.node(node), self.plan.port).into();
         let mut command = self.commands().node(node, &Self::zone(node), listen);
-        // Whoever starts a local cluster may use it.
-        command.args(rustix::process::geteuid().is_root().then_some("--allow-root"));
         command.args(&self.plan.node_flags);
         command
     }
@@ -162,6 +160,9 @@ impl Commands<'_> {
         let mut command = Command::new(self.binary);
         command.args(["node", "--name", &name, "--zone", zone, "--listen", &listen.to_string()]);
         command.args(["--arbiter", &self.arbiter_list(), "--dir"]).arg(self.dir.path());
+        // Whoever starts the nodes is their administrator. Without this flag, root's processes would come
+        // under a user's quotas on the nodes that they move to.
+        command.args(rustix::process::geteuid().is_root().then_some("--allow-root"));
         self.with_credentials(command, &name)
     }
 

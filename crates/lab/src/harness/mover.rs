@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use driftline_core::{MoveOutcome, MoveRefusal};
 use driftline_history::{Nanos, Node, What};
 use driftline_node::control::{EARLIER_MOVE_UNENDED, Request};
+use driftline_node::users::AT_THE_QUOTA;
 use driftline_transcript as transcript;
 use rustc_hash::FxHashMap;
 
@@ -122,7 +123,9 @@ impl<'w> Mover<'w> {
         flight.source_done = true;
         if let Some(MoveOutcome::Refused(refusal)) = outcome {
             if let MoveRefusal::RestoreFailed(reason) | MoveRefusal::SaveFailed(reason) = refusal
+                // These two turn a move away with its state intact. The history's checker judges refusals.
                 && reason != EARLIER_MOVE_UNENDED
+                && !reason.contains(AT_THE_QUOTA)
             {
                 rig.ledger.violate(19, format!("a move did not carry a process's state: {reason}"));
             }

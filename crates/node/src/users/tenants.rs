@@ -10,6 +10,8 @@ use super::{Owner, Users};
 
 /// Few moves leave a node at a time, and a user's program can make its own slow.
 const MOVES_AT_ONCE: usize = 2;
+/// Part of the reason for refusing a process whose user has as many on the node as the quota allows.
+pub const AT_THE_QUOTA: &str = "is at the quota of";
 
 pub(crate) struct Tenants {
     pub users: Users,
@@ -44,7 +46,7 @@ impl Tenants {
         let held = self.tenants.get(&user.uid).map_or(0, |tenant| tenant.processes);
         match self.users.quota_of(user).map(|quota| quota.processes) {
             Some(max) if held + promised >= max => {
-                Err(format!("user {} is at the quota of {max} processes on this node", user.uid))
+                Err(format!("user {} {AT_THE_QUOTA} {max} processes on this node", user.uid))
             }
             Some(_) if !self.places.has_one_for(held + promised, self.places_taken + promised) => {
                 Err(format!("the node's users have {} processes already", self.places_taken))

@@ -105,6 +105,24 @@ fn records_that_outlive_their_machine_leave_nothing_in_doubt() {
     assert!(number(&report, "/faults/error_delay/count") > 10.0);
 }
 
+/// The machines run as root, and each node is sent twice the 128 processes that a user may have.
+#[test]
+fn no_quota_refuses_the_moves_of_a_bench() {
+    let room = Room::new(2);
+    let workload = r#"
+        nodes = 2
+        warmup_s = 0
+        duration_s = 2
+        group = [{ name = "pipes", kind = "pipeline", count = 256, stages = 2 }]
+        move = [{ pick = "all" }]
+    "#;
+    room.sandbox.write("workload.toml", workload);
+    let output = room.bench("--pki pki --json").output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout)
+        .unwrap_or_else(|_| panic!("{}", text(&output.stderr)));
+    assert_eq!(report["moves"]["completed"], 512, "{:#}", report["evidence"]);
+}
+
 #[test]
 fn a_stranger_is_turned_away_and_a_fault_that_never_comes_fails_the_run() {
     let room = Room::new(2);
