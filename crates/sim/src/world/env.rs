@@ -86,11 +86,11 @@ pub(crate) enum Event {
     Network(Step),
     /// The main loop of a starved host stops, or goes on.
     Schedule(HostId),
-    /// A query reaches the arbiter. Without an `id`, its asker has stopped waiting.
+    /// A query reaches the arbiter. `awaited` is when its asker will stop waiting, unless it has.
     Query {
         from: HostId,
         id: QueryId,
-        awaited: bool,
+        awaited: Option<Micros>,
         query: Box<Query>,
     },
     ArbiterRound,
