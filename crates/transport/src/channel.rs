@@ -104,8 +104,15 @@ impl Channel {
     }
 
     /// The channel has opened in answer to a hello that left at `sent`, after so many were `lost`.
-    pub fn on_welcome(&mut self, now: Time, sent: Time, lost: u64, budget: &mut Budget) {
-        let sample = self.path.on_welcome(now, now.since(sent), lost);
+    pub fn on_welcome(
+        &mut self,
+        now: Time,
+        sent: Time,
+        held: Duration,
+        lost: u64,
+        budget: &mut Budget,
+    ) {
+        let sample = self.path.on_welcome(now, now.since(sent), held, lost);
         self.class = Class::New;
         self.report(now, sample, 1, budget);
     }

@@ -11,6 +11,8 @@
 //!
 //! The transport never gives a peer up. It reports stalls, and the mesh decides.
 
+use std::time::Duration;
+
 use driftline_mesh::{NodeId, Time};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +30,8 @@ pub struct Opening {
     pub packet_bytes: usize,
     /// If this node dialled, when the hello left that was answered.
     pub hello_sent: Option<Time>,
+    /// How much of the time since then the hello and its welcome spent in the two machines.
+    pub hello_held: Duration,
     /// The mesh takes the link for stalled, and must be told when its first bytes have arrived.
     pub is_stalled: bool,
 }
@@ -47,6 +51,8 @@ pub enum Priority {
     /// Receipts, and the control of moves.
     Control,
     Small,
+    /// The snapshot that gives an inbox its second copy.
+    Copy,
     Bulk,
 }
 

@@ -98,10 +98,12 @@ impl Path {
         if now < self.small_until { SMALL_BODY_BYTES } else { self.body_bytes.into() }
     }
 
-    /// A welcome has come this long after its hello left, and so many earlier hellos had none.
-    pub fn on_welcome(&mut self, now: Time, took: Duration, lost: u64) -> Sample {
-        let queued = self.on_round_trip(now, took);
-        Sample { took, round_trip: Some(took), queued, packets: 2 * (lost + 1), lost }
+    /// A welcome has come this long after its hello left, and so many earlier hellos had none. For the time
+    /// that was `held` neither was in the network.
+    pub fn on_welcome(&mut self, now: Time, took: Duration, held: Duration, lost: u64) -> Sample {
+        let round_trip = took.saturating_sub(held);
+        let queued = self.on_round_trip(now, round_trip);
+        Sample { took, round_trip: Some(round_trip), queued, packets: 2 * (lost + 1), lost }
     }
 
     /// Returns nothing if the packet has been echoed before. A packet counts as lost once it has been

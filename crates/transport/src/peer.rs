@@ -5,7 +5,6 @@ use driftline_mesh::{NodeId, Time};
 use crate::budget::{Budget, Class};
 use crate::channel::Channel;
 use crate::driver::{Event, Priority};
-use crate::limits::TIMEOUT_MIN;
 
 use crate::retry::Retry;
 use crate::schedule::Urgency;
@@ -22,6 +21,8 @@ pub(crate) struct Dial {
     /// `None` until the first hello has left.
     retry: Option<Retry>,
 
+    /// When the second left.
+    repeated: Option<Time>,
     is_reported: bool,
 }
 
@@ -84,12 +85,13 @@ impl Peer {
 impl Dial {
     /// How many hellos or welcomes were lost, if the hello that left at `answered` had the first welcome.
     pub fn lost(&self, answered: Time) -> u64 {
-        let retry =
-            self.retry.filter(|retry| answered >= retry.since() + TIMEOUT_MIN && !retry.was_cut());
+        let is_repeat = self.repeated.is_some_and(|repeated| answered >= repeated);
+        let retry = self.retry.filter(|retry| is_repeat && !retry.was_cut());
         retry.map_or(0, |retry| retry.timeouts().into())
     }
 
     pub fn on_sent(&mut self, now: Time, budget: &Budget) {
+        self.repeated = self.repeated.or(self.retry.map(|_| now));
         let timeout = budget.share(Class::New).gauge().timeout(None);
         self.retry.get_or_insert_with(|| Retry::new(now, timeout)).on_sent(now, timeout);
     }

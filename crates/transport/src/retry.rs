@@ -20,17 +20,32 @@ pub(crate) struct Retry {
     is_overdue: bool,
     /// How many answers in a row have been overdue.
     timeouts: u32,
+    /// The peer has answered a probe during this wait.
+    is_answered: bool,
 }
 
 impl Retry {
     pub fn new(now: Time, timeout: Duration) -> Self {
         let stalls_at = now + (3 * timeout).clamp(STALL, 2 * STALL);
-        Self { since: now, stalls_at, due: now + timeout, is_overdue: false, timeouts: 0 }
+        Self {
+            since: now,
+            stalls_at,
+            due: now + timeout,
+            is_overdue: false,
+            timeouts: 0,
+            is_answered: false,
+        }
     }
 
     /// The peer has answered, but what is awaited has not come.
     pub fn answered(self, now: Time, timeout: Duration) -> Self {
-        Self { since: self.since, stalls_at: self.stalls_at, ..Self::new(now, timeout) }
+        let is_answered = self.is_answered || self.timeouts > 0;
+        Self {
+            since: self.since,
+            stalls_at: self.stalls_at,
+            is_answered,
+            ..Self::new(now, timeout)
+        }
     }
 
     pub fn since(&self) -> Time {
@@ -55,9 +70,10 @@ impl Retry {
         self.timeouts > 1
     }
 
-    /// Whether what is missing was probably lost to a cut, which says nothing of queues.
+    /// Whether what is missing was probably lost to a cut, or to a filter that lets only probes by.
+    /// Neither says anything of queues.
     pub fn was_cut(&self) -> bool {
-        self.timeouts > 4
+        self.timeouts > 4 || self.is_answered
     }
 
     /// Returns whether the answer has just become overdue.

@@ -45,7 +45,7 @@ pub(crate) enum Urgency {
 #[derive(Default)]
 pub(crate) struct Line {
     /// For each urgency, since when they have waited.
-    queues: [Schedule; 4],
+    queues: [Schedule; 5],
     turns: u8,
 }
 

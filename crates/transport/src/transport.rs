@@ -87,7 +87,7 @@ impl Transport {
                 Some((Peer::Dialling(dial), _)) => dial.lost(sent),
                 _ => 0,
             };
-            channel.on_welcome(now, sent, lost, &mut self.shared.budget);
+            channel.on_welcome(now, sent, opening.hello_held, lost, &mut self.shared.budget);
         }
         self.replace(now, peer, Peer::Open(Box::new(channel)));
     }

@@ -38,7 +38,12 @@ struct Side {
 impl Side {
     fn new() -> Self {
         let mut transport = Transport::new(Limits { members: 2, receive_bytes: 1 << 20 });
-        let opening = Opening { packet_bytes: 1_400, hello_sent: None, is_stalled: false };
+        let opening = Opening {
+            packet_bytes: 1_400,
+            hello_sent: None,
+            hello_held: Duration::ZERO,
+            is_stalled: false,
+        };
         transport.open(Time(0), PEER, opening);
         let (queue, written, read, events) = Default::default();
         Self { transport, queue, written, read, events, receipt_bytes: 0 }

@@ -8,6 +8,8 @@ mod node;
 mod report;
 mod shape;
 
+use std::time::Duration;
+
 use driftline_mesh::{NodeId, Time};
 use driftline_transport::{Event, Opening, Transmit};
 use fastrand::Rng;
@@ -183,10 +185,12 @@ impl Run<'_> {
         match datagram {
             Datagram::Hello(sent) => {
                 node.transport.debit(now, 1);
-                self.post(to, from, Datagram::Welcome(sent));
-                self.open(to, from, None);
+                self.post(to, from, Datagram::Welcome(sent, self.now - came));
+                self.open(to, from, None, 0);
             }
-            Datagram::Welcome(sent) => self.open(to, from, Some(sent)),
+            Datagram::Welcome(sent, held) => {
+                self.open(to, from, Some(sent), held + self.now - came)
+            }
             Datagram::Packet(packet) => {
                 let mut bytes = 0;
                 let count = |more: &[u8]| bytes += more.len();
@@ -198,11 +202,12 @@ impl Run<'_> {
         }
     }
 
-    fn open(&mut self, at: usize, peer: usize, hello_sent: Option<Time>) {
+    fn open(&mut self, at: usize, peer: usize, hello_sent: Option<Time>, held: Micros) {
         let (node, now) = (&mut self.nodes[at], time(self.now));
         if !std::mem::replace(&mut node.links.0.entry(peer).or_default().is_open, true) {
             let packet_bytes = self.shape.packet_bytes;
-            let opening = Opening { packet_bytes, hello_sent, is_stalled: false };
+            let hello_held = Duration::from_micros(held);
+            let opening = Opening { packet_bytes, hello_sent, hello_held, is_stalled: false };
             node.transport.open(now, NodeId(peer as u64), opening);
             node.offer(now, peer);
         }

@@ -23,9 +23,10 @@ pub(super) struct Node {
 }
 
 pub(super) enum Datagram {
-    /// Each holds the time at which the hello left.
+    /// When it left.
     Hello(Time),
-    Welcome(Time),
+    /// When the hello left, and how long it waited to be read.
+    Welcome(Time, Micros),
     Packet(Vec<u8>),
 }
 
@@ -91,7 +92,7 @@ impl Node {
 impl Datagram {
     pub fn bytes(&self) -> usize {
         match self {
-            Self::Hello(_) | Self::Welcome(_) => 700,
+            Self::Hello(_) | Self::Welcome(..) => 700,
             Self::Packet(bytes) => bytes.len(),
         }
     }
