@@ -103,7 +103,8 @@ impl Clients {
         guest
     }
 
-    fn welcome(
+    /// One that may not come in is told why.
+    pub fn welcome(
         &self,
         socket: UnixStream,
         owner: Owner,

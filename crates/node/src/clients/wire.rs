@@ -129,8 +129,10 @@ impl Wire {
         self.settle(before - self.encoder.unsent_bytes());
     }
 
+    /// A command on another machine has none here: its socket leads to a thread of the daemon.
     pub fn peer_pid(&self) -> Option<u32> {
-        rustix::net::sockopt::socket_peercred(&*self.socket).ok()?.pid.as_raw_pid().try_into().ok()
+        let pid = rustix::net::sockopt::socket_peercred(&*self.socket).ok()?.pid.as_raw_pid();
+        pid.try_into().ok().filter(|&pid| pid != std::process::id())
     }
 
     pub fn is_awaiting_room(&self) -> bool {

@@ -56,13 +56,15 @@ impl Client {
         };
         let connected = tries.take(CONNECT_TRIES).find(is_final);
         match connected.unwrap_or_else(|| UnixStream::connect(path)) {
-            Ok(socket) => {
-                let mut pipe = Pipe::new(socket, REPLY_BYTES_MAX);
-                pipe.queue_version();
-                Ok(Self { node, pipe, requests_made: 0, set_aside: VecDeque::new() })
-            }
+            Ok(socket) => Ok(Self::over(socket, node)),
             Err(source) => Err(ClientError::Unreachable { node, source }),
         }
+    }
+
+    pub(crate) fn over(socket: UnixStream, node: String) -> Self {
+        let mut pipe = Pipe::new(socket, REPLY_BYTES_MAX);
+        pipe.queue_version();
+        Self { node, pipe, requests_made: 0, set_aside: VecDeque::new() }
     }
 
     /// To the node `name`, through the one at `gateway`. If that fails, so does the first wait.

@@ -16,7 +16,7 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 pub use driftline_arbiter::MemberHealth;
 use driftline_core::{Id, InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, Usage};
-use driftline_pki::AdminProof;
+use driftline_pki::{AdminProof, IssuedPass, PublicKey};
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, ClientError};
@@ -105,6 +105,8 @@ pub enum Request {
     Prove(AdminProof),
     /// Kills all that has come through the node with this name. Replies `Killed`.
     KillFrom(String),
+    /// Replies `Pass`, with which the holder of this key can call other nodes as the client's user.
+    Pass(PublicKey),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +124,7 @@ pub enum Response {
     Drain(DrainReport),
     Door { process: ProcessId, address: SocketAddr },
     Killed(Killing),
+    Pass(Box<IssuedPass>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -29,7 +29,7 @@ impl Request {
             Self::Prove(_) | Self::Fetch { .. } => Right::Visitor,
             Self::Processes { .. } | Self::Inboxes { .. } | Self::References { .. } => Right::User,
             // The node at the far end judges the user for itself.
-            Self::Reach(_) => Right::User,
+            Self::Reach(_) | Self::Pass(_) => Right::User,
             Self::OpenInboundDoor { listen, .. } => match listen.port() {
                 1..FIRST_FREE_PORT => Right::Admin,
                 _ => Right::User,

@@ -96,10 +96,11 @@ impl Daemon {
             Request::Departed => Response::Roster(self.peers.departed().map(Into::into).collect()),
             Request::Arbiter => return self.call_roll(asker, &caller).map(|()| None),
             // The next node would take this one for where the caller is.
-            Request::Reach(_) if caller.source != Source::Kernel => {
+            Request::Reach(_) | Request::Pass(_) if caller.source != Source::Kernel => {
                 return Err(Refusal::Denied("a tunnel leads to one node only".to_owned()));
             }
             Request::Prove(proof) => return self.on_proof(asker, &caller, &proof).map(|()| None),
+            Request::Pass(holder) => self.issue_pass(&caller, holder)?,
             Request::KillFrom(node) => Response::Killed(self.host.kill_from(&node)),
             Request::Reach(name) => {
                 self.reach(asker, &caller, &name);

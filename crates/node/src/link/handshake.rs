@@ -95,6 +95,8 @@ pub(super) enum Opening {
     Tls,
     /// It is a lifeline or a knock, and so the heartbeat thread's.
     Datagrams,
+    /// It is a command on another machine, and no node.
+    Command,
 }
 
 struct Call {
@@ -202,6 +204,7 @@ impl Handshake {
             self.opening = match tcp::unless_blocked(self.socket().peek(&mut first)) {
                 Ok(None) => Opening::Unknown,
                 Ok(Some(_)) if first == [MARK] => Opening::Datagrams,
+                Ok(Some(_)) if first == [crate::remote::MARK] => Opening::Command,
                 Ok(Some(_)) | Err(_) => Opening::Tls,
             };
         }
