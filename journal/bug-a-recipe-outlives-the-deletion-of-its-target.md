@@ -1,16 +1,46 @@
-# After an interrupt, a recipe outlives the deletion of its target
+# Make took a stale or half-made target for up to date
 
-Status: partly fixed
+Status: fixed, but for the two cases under "Open"
 
-**How it showed.** `make SHELL=driftline` got Ctrl-C while its node was drained. A recipe that appended to its target every 0.1 s made it again after make had deleted it, in 3 runs of 4,
-and the next `make` called the fragment up to date. It happened once with no drain too, on busy cores. Found by a tester of operations, on real nodes.
+## After an interrupt
 
-**Cause.** Make deletes its targets first, and waits for its children afterwards. The signal takes time to reach the recipe's node, and a `run` that waited after a drain looked for one only every 200 ms.
+**How it showed.** A recipe that appended to its target made it again after Ctrl-C, in 3 runs of 4 while make's node was drained, and the next `make` called the fragment up to date.
 
-**Fix.** A signal now ends that wait at once.
+**Cause.** Make deletes its targets first, once, and waits for its children afterwards. The signal takes time to reach the recipe. An earlier fix only shortened that time.
 
-**Open.** The signal's trip remains, and no wait in `driftline sh` can come before make's deletion. If the drained node has been stopped too, nothing can carry the signal: `run` warns, and the stages run on for up to ten minutes.
+**Options.** Make does not tell its shell the target's name.
 
-**Test.** In the crate `cli`, `an_interrupt_ends_a_pause_at_once`. Expected to fail: `drains::an_interrupt_ends_the_stages_though_the_node_of_run_is_stopped`.
+- *`SHELL='driftline sh --target=$@'`* is exact, but nobody would have it by default.
+- *Ask `make -n`.* That runs `$(shell)` and remakes makefiles.
+- *Watch what the recipe writes.* Fanotify's modes that report names do not work on NFS in Linux 6.1. The other holds each file open while its event is queued, and NFS then cannot remove the directory.
+- *Search the tree for new files.* That cannot tell a recipe's file from an editor's.
+- *Take the files that the recipe names or has open.* Chosen. These were only weighed, and none of the others was built.
 
-**Cost.** None.
+**Fix.** `driftline sh` first stops the recipe. Of the files that the line or a script in it names, or that it has open for writing, it takes those that were written since the interrupt. A new one is renamed, and an older one
+is backdated. Only then does the recipe get the signal, so what its handlers write is left alone. Nothing is deleted, since `gzip` or `sed -i` may have made the only copy just then.
+
+The kernel does not say when a signal was sent, and a starved process learns of it late. So the command notes every 50 ms that none has come, and counts from the last such note.
+
+## When a paused node wakes
+
+**How it showed.** A recipe's daemon was stopped for 13 s. Make was told of the loss and deleted the target, and the recipe wrote on.
+
+**Fix.** A program runs on a lease of 3.5 s, which its node renews twice a second. When that ends the warden stops it. It goes on only once a report has been saved at the client, which shows that it was not given up.
+`SIGSTOP` is used, and not the hold of a move: that gives up on a thread that waits for FUSE, as threads do while their daemon is paused.
+
+## On NFS
+
+**How it showed.** With default options, make's machine kept the old time of a file that a recipe had rewritten, and left what depended on it stale.
+
+**Options.** To require `actimeo=0` would slow every user of the mount. To refresh files one by one takes their names. `drop_caches` is for the whole machine.
+
+**Fix.** Reconfiguring a mount, with no change, drops its unused names, and every later lookup brings fresh attributes. A warden does that before its program starts or arrives, and the caller's node once the stages have exited.
+It costs each of the two machines its cached lookups on the shared mounts, once for each recipe.
+
+## Open
+
+- A program that works its target's name out for itself, and opens and closes the file between the interrupt and the stop, is not noticed.
+  Expected to fail: `interrupts::nor_is_one_whose_name_the_recipe_works_out_and_that_it_has_closed`.
+- If a whole machine is suspended, warden and recipe wake together, and the recipe can write until the warden has run. Only the file server could prevent that. No test.
+
+**Test.** `crates/cli/tests/programs/interrupts.rs`.

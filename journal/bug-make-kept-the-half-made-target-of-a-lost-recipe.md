@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** It dies of the signal that killed the recipe, but for `SIGPIPE`, and of `SIGKILL` if the recipe or any of its bytes were lost. Its tokens have gone back by then.
 
 That was not enough if the caller's own node died: the recipe ran on until its node had heard of that, and made the deleted target again. A tester found this too. So after a loss `driftline sh` first waits
-the 5 s within which the recipe's node is told. A recipe whose node is paused for longer can still write for a moment when it wakes.
+the 5 s within which the recipe's node is told. A recipe whose node is paused for longer is [stopped by its warden](bug-a-recipe-outlives-the-deletion-of-its-target.md).
 
 **Test.** `builds::make_deletes_the_half_made_target_of_a_recipe_that_is_killed_or_lost` and `builds::so_it_does_if_the_node_of_the_recipes_caller_dies`.
 

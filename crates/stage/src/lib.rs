@@ -5,6 +5,8 @@
 //! process of its own, the program's parent, and does all that blocks: it starts, stops, dumps and
 //! restores the program, and kills it the moment that the node lets go of the `leash` between them.
 
+mod attributes;
+mod host_name;
 mod hosted;
 mod kernel;
 mod leash;
@@ -12,6 +14,7 @@ mod paths;
 mod pipe_buffers;
 mod plan;
 mod preload;
+pub mod remote_caches;
 mod site;
 pub mod stand_in;
 mod system_call;
@@ -19,10 +22,13 @@ mod warden;
 
 use std::rc::Rc;
 
+pub use attributes::Attributes;
 use driftline_node::program::Programs;
 pub use kernel::check_kernel;
 pub use paths::Paths;
-pub use plan::{Inherited, Input, Order, Plan, Report, fatal_signal};
+pub use plan::{
+    Activity, Exit, Inherited, Input, OWN_TMPDIR_PREFIX, Order, Plan, Report, fatal_signal,
+};
 pub use warden::attend;
 
 /// The kind of program that a client launches, with a [`Plan`].
@@ -32,7 +38,12 @@ pub const WARDEN_ARGUMENT: &str = "warden";
 
 pub fn register(programs: &mut Programs, paths: Paths) {
     let site = Rc::new(site::Site { paths, ..Default::default() });
-    let same_site = site.clone();
+    let (same_site, its_site) = (site.clone(), site.clone());
+    programs.offer(
+        remote_caches::KIND,
+        move |client| remote_caches::Refresh::launch(&client, its_site.clone()),
+        |_| Err("it never moves".to_owned()),
+    );
     programs.offer(
         KIND,
         move |plan| hosted::Stage::launch(plan, site.clone()),

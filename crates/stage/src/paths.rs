@@ -30,6 +30,11 @@ impl Paths {
         self.shared.iter().any(|top| path.starts_with(top))
     }
 
+    /// Whether any shared file is at or under this path.
+    pub(crate) fn overlaps_shared(&self, path: &Path) -> bool {
+        self.is_shared(path) || self.shared.iter().any(|top| top.starts_with(path))
+    }
+
     pub(crate) fn is_same(&self, path: &Path) -> bool {
         self.same.iter().any(|top| path.starts_with(top))
     }

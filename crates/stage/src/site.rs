@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -12,4 +13,6 @@ pub(crate) struct Site {
     pub paths: Paths,
     /// What CRIU has found out about the kernel. It runs as each user, so none gets another's.
     pub findings: RefCell<HashMap<u32, Bytes>>,
+    /// By user. Each thread that drops caches has a share, by which they are counted.
+    pub refreshes: RefCell<HashMap<u32, Arc<()>>>,
 }

@@ -88,7 +88,7 @@ impl Args {
                     crew.exit().ok();
                     return Ok(());
                 }
-                News::Wants { .. } | News::Loss => {}
+                _ => {}
             }
         }
     }
@@ -157,7 +157,7 @@ impl Service {
         }
         // The standard error of earlier workers is lost with them, if this node has been given up.
         let (complaints, errors) = crew.pipe_from_members()?;
-        crew.task(|| stdio::drain(complaints, io::stderr()));
+        crew.task(|| stdio::drain(complaints, io::stderr(), |_| ()));
         for place in places {
             let streams = vec![errors.duplicate()?.into(), self.listener.duplicate()?.into()];
             crew.launch(title, plan, streams, place)?;

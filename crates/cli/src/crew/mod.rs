@@ -2,6 +2,7 @@
 //!
 //! This command is one Driftline process, and its stages die with it.
 
+mod caller;
 mod churn;
 mod deputy;
 mod home;
@@ -23,12 +24,12 @@ use anyhow::{Context, Result};
 use driftline_client::{Endpoint, Framing, Listener, Node, ProcessId, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
-use driftline_stage::{Input, Order, Plan, Report};
+use driftline_stage::{Activity, Exit, Input, Order, Plan, Report};
 use rand::seq::SliceRandom;
-use rustix::fs::Mode;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 use signal_hook::iterator::Signals;
 
+pub use self::caller::ATTRIBUTES;
 use self::churn::Churn;
 use self::deputy::Office;
 use self::home::Home;
@@ -113,8 +114,14 @@ enum Event {
 pub enum News {
     /// A member runs for the first time.
     Started,
-    /// With its exit status, unless it was lost or could not run. The user has been told of that.
-    Ended(usize, Option<u8>),
+    /// See [`Report::Outlived`].
+    Outlived(usize, Exit),
+    /// With its exit, unless it was lost or could not run. The user has been told of that.
+    Ended(usize, Option<Exit>),
+    /// All that the members' first processes wrote has been copied.
+    CaughtUp,
+    /// Answers [`Crew::inspect`].
+    Activity(Activity),
     /// Bytes may be missing, and the user has been told.
     Loss,
     /// See [`Report::Wants`].
@@ -217,19 +224,16 @@ impl Crew {
     /// To run a program in this command's directory and environment.
     pub fn plan(&self, program: OsString, arguments: Vec<OsString>, input: Input) -> Result<Plan> {
         let directory: PathBuf = env::current_dir().context("cannot find the current directory")?;
-        let umask = rustix::process::umask(Mode::empty());
-        rustix::process::umask(umask);
         Ok(Plan {
             program,
             arguments,
             environment: env::vars_os().collect(),
             directory: directory.into(),
-            umask: umask.bits(),
+            attributes: ATTRIBUTES.clone(),
+            callers_tmpdir: env::var_os("TMPDIR"),
             input,
             buffered: self.options.buffered_writes,
-            feeds_a_fifo: false,
-            inherited: Vec::new(),
-            preload: Default::default(),
+            ..Plan::default()
         })
     }
 
@@ -297,18 +301,32 @@ impl Crew {
 
     /// Turns these signals into news, except those that this command was started to ignore.
     pub fn catch(&self, signals: &[i32]) -> Result<()> {
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
-        let ignored = mask.and_then(|it| u64::from_str_radix(it.trim(), 16).ok()).unwrap_or(0);
-        let mut caught = Signals::new(signals.iter().filter(|&it| ignored >> (it - 1) & 1 == 0))?;
+        let mut caught = Signals::new(signals.iter().filter(|&&it| !ATTRIBUTES.ignores(it)))?;
+        let announce = self.signal_announcer();
+        thread::spawn(move || caught.forever().for_each(announce));
+        Ok(())
+    }
+
+    /// Turns each signal that it is given into news.
+    pub fn signal_announcer(&self) -> impl Fn(i32) + use<> {
+        let post = self.post.clone();
+        move |signal| {
+            WAS_TOLD_TO_END.fetch_or(ENDING.contains(&signal), Ordering::SeqCst);
+            post.send(Event::News(News::Signal(signal))).ok();
+        }
+    }
+
+    pub fn announce_after(&self, wait: impl FnOnce() + Send + 'static, news: News) {
         let post = self.post.clone();
         thread::spawn(move || {
-            for signal in caught.forever() {
-                WAS_TOLD_TO_END.fetch_or(ENDING.contains(&signal), Ordering::SeqCst);
-                post.send(Event::News(News::Signal(signal))).ok();
-            }
+            wait();
+            post.send(Event::News(news)).ok();
         });
-        Ok(())
+    }
+
+    /// See [`Order::Inspect`].
+    pub fn inspect(&self) {
+        self.members.iter().for_each(|member| member.order(Order::Inspect));
     }
 
     pub fn signal(&self, signal: i32) {
@@ -355,7 +373,7 @@ impl Crew {
         let who = format!("{} {} (`{}`)", self.noun, index + 1, member.title);
         let at = member.name.clone().unwrap_or_else(|| "its node".into());
         let complain = |text: String| output::error(&anyhow::anyhow!(text));
-        let mut status = None;
+        let mut exit = None;
         match report {
             Ok(Some(Report::Here { node, name, frozen })) => {
                 match frozen.map(|time| time.as_secs_f64() * 1e3) {
@@ -398,7 +416,10 @@ impl Crew {
                 complain(format!("{who} on {at}: {how}"));
                 return Some(News::Loss);
             }
-            Ok(Some(Report::Exited(code))) => status = Some(code),
+            Ok(Some(Report::Alive)) => return None,
+            Ok(Some(Report::Activity(activity))) => return Some(News::Activity(activity)),
+            Ok(Some(Report::Outlived(it))) => return Some(News::Outlived(index, it)),
+            Ok(Some(Report::Exited(it))) => exit = Some(it),
             Ok(Some(Report::Failed(why))) => complain(format!("{who} on {at}: {why}")),
             Err(error) if error.cause() == driftline_client::Cause::Disconnected => {
                 complain(format!(
@@ -412,7 +433,7 @@ impl Crew {
             _ => complain(format!("{who} was lost on node {at}")),
         }
         member.line = None;
-        Some(News::Ended(index, status))
+        Some(News::Ended(index, exit))
     }
 }
 

@@ -41,6 +41,13 @@ pub fn read(file: impl AsFd, buffer: &mut [u8]) -> io::Result<usize> {
     patiently(file.as_fd(), PollFlags::IN, || rustix::io::read(&file, &mut *buffer))
 }
 
+/// As `read`, but the file counts as ended once `stop` is readable.
+pub fn read_until(file: impl AsFd, stop: impl AsFd, buffer: &mut [u8]) -> io::Result<usize> {
+    let mut both = [PollFd::new(&file, PollFlags::IN), PollFd::new(&stop, PollFlags::IN)];
+    rustix::io::retry_on_intr(|| poll(&mut both, None))?;
+    if both[1].revents().is_empty() { read(&file, buffer) } else { Ok(0) }
+}
+
 pub fn write_all(file: impl AsFd, mut data: &[u8]) -> io::Result<()> {
     while !data.is_empty() {
         data = &data[patiently(file.as_fd(), PollFlags::OUT, || rustix::io::write(&file, data))?..];
@@ -50,7 +57,7 @@ pub fn write_all(file: impl AsFd, mut data: &[u8]) -> io::Result<()> {
 
 /// Until `from` ends, or nobody reads `to`; then its writer gets the broken pipe. The loss of a
 /// writer is not reported here, as that is a stage, and is missed anyway.
-pub fn drain(from: Portable, to: impl AsFd) -> Result<()> {
+pub fn drain(from: Portable, to: impl AsFd, on_copied: impl Fn(usize)) -> Result<()> {
     let from = Arc::new(from);
     let _watching = close_when_unread(from.clone(), to.as_fd())?;
     loop {
@@ -64,6 +71,7 @@ pub fn drain(from: Portable, to: impl AsFd) -> Result<()> {
             Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
             written => written.context("cannot write the output")?,
         }
+        on_copied(data.len());
     }
 }
 

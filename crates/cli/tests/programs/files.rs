@@ -94,6 +94,23 @@ impl Drop for Apart {
 }
 
 #[test]
+fn a_line_that_names_a_temporary_file_of_its_callers_stays_with_that() {
+    let apart = Apart::new();
+    apart.write(
+        "shared/Makefile",
+        "T := $(shell mktemp)\nall:\n\t@echo 1 >>$(T)\n\t@echo 2 >>$(T); cat $(T)",
+    );
+    let script = r#"export TMPDIR=$PWD/local; cd shared; make SHELL=driftline
+        export F=$(mktemp); driftline run "echo 3 >>$F"; driftline run 'echo 4 >>$F'
+        driftline run "echo 5 >>\$TMPDIR/${F##*/}"; cat $F"#;
+    assert_eq!(super::builds::bash(&apart, script).finish().expect(0, &[]), super::numbers(5));
+    apart.stays(
+        &format!("cat; : {}/local/file", apart.path().display()),
+        &["only its caller's machine has"],
+    );
+}
+
+#[test]
 fn sort_takes_its_temporary_files_along() {
     let apart = Apart::new();
     // Its input stays open, so that it moves after it has spilled and before it merges.

@@ -13,6 +13,8 @@ mod descriptors;
 mod drains;
 mod fifos;
 mod files;
+mod habits;
+mod interrupts;
 mod large;
 mod loss;
 mod moves;
@@ -85,6 +87,11 @@ impl Rig {
 
     fn move_command(&self, start: &str) -> String {
         format!("move {}", self.stage(start)["id"].as_str().unwrap())
+    }
+
+    /// For a stage that has ended, and has left something running that never will.
+    fn kill_left_running(&self, start: &str) {
+        self.ok(&format!("kill {}", self.stage(start)["id"].as_str().unwrap()));
     }
 
     /// So that the loss of its node will take nothing else.

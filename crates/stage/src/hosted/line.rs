@@ -34,6 +34,10 @@ impl Line {
         self.reports.is_empty()
     }
 
+    pub fn is_telling(&self, is_it: impl Fn(&Report) -> bool) -> bool {
+        self.reports.iter().any(is_it)
+    }
+
     pub fn awaits(&self, call: CallId) -> bool {
         [self.hearing, self.telling].contains(&Some(call))
     }

@@ -1,7 +1,7 @@
 //! The namespaces that keep a program's processes together, and the view of those processes.
 //!
 //! Three processes of ours stand behind a stage. The one that the node starts stays outside and
-//! waits. The *init* is the first process of the stage's user, pid, mount and IPC namespaces. It
+//! waits. The *init* is the first process of the stage's user, pid, mount, IPC and UTS namespaces. It
 //! only watches the node's socket, and its exit makes the kernel kill everything inside, so nothing
 //! that the warden may be waiting for can keep a stage alive. The warden joins those namespaces, but
 //! not the user namespace if it can do without: it then keeps the rights of the node.
@@ -32,8 +32,9 @@ use crate::leash::Leash;
 const LAST_PID: &str = "/proc/sys/kernel/ns_last_pid";
 /// The number of every program's process group, after those of the init and the warden.
 const GROUP: i32 = 3;
-const KINDS: Kinds =
-    Kinds::PROCESS_ID.union(Kinds::MOUNT).union(Kinds::INTER_PROCESS_COMMUNICATION);
+const KINDS: Kinds = (Kinds::PROCESS_ID.union(Kinds::MOUNT))
+    .union(Kinds::INTER_PROCESS_COMMUNICATION)
+    .union(Kinds::HOST_NAME_AND_NIS_DOMAIN_NAME);
 
 pub(super) struct Cell {
     namespaces: Result<(), Errno>,
@@ -192,6 +193,21 @@ impl Cell {
         Ok(threads.filter(|thread| thread.state() != Some('Z')).collect())
     }
 
+    /// Whether the warden has a child besides these, and so whether any of the program is left.
+    pub fn has_child_besides(&self, is_tool: impl Fn(&Pid) -> bool) -> io::Result<bool> {
+        Ok(self.children()?.iter().any(|child| !is_tool(child) && Some(*child) != self.keeper))
+    }
+
+    /// Returns the processes that were not stopped already.
+    pub fn stop_all(&self) -> BTreeSet<i32> {
+        let mut running = BTreeSet::new();
+        visit_descendants(getpid(), self.keeper, |pid| {
+            running.extend((Thread(pid).state() != Some('T')).then_some(pid));
+            send(pid, libc::SIGSTOP);
+        });
+        running
+    }
+
     pub fn kill_all(&self) {
         if self.has_namespaces() {
             return send(-1, libc::SIGKILL);
@@ -308,18 +324,23 @@ fn start_keeper(leash: BorrowedFd) -> io::Result<(Option<Pid>, OwnedFd)> {
 /// ancestor must adopt their orphans.
 fn kill_descendants(ancestor: Pid, spared: Option<Pid>) {
     for signal in [libc::SIGSTOP, libc::SIGKILL] {
-        let (mut sent, mut is_done) = (BTreeSet::new(), false);
-        // A process may have forked, or been adopted, behind the walk.
-        while !std::mem::replace(&mut is_done, true) {
-            let mut left = children_of(ancestor.as_raw_pid());
-            left.retain(|&pid| Pid::from_raw(pid) != spared);
-            while let Some(pid) = left.pop() {
-                if sent.insert(pid) {
-                    send(pid, signal);
-                    is_done = false;
-                }
-                left.extend(children_of(pid));
+        visit_descendants(ancestor, spared, |pid| send(pid, signal));
+    }
+}
+
+/// Visits each once, until no new one is found.
+fn visit_descendants(ancestor: Pid, spared: Option<Pid>, mut visit: impl FnMut(i32)) {
+    let (mut seen, mut is_done) = (BTreeSet::new(), false);
+    // A process may have forked, or been adopted, behind the walk.
+    while !std::mem::replace(&mut is_done, true) {
+        let mut left = children_of(ancestor.as_raw_pid());
+        left.retain(|&pid| Pid::from_raw(pid) != spared);
+        while let Some(pid) = left.pop() {
+            if seen.insert(pid) {
+                visit(pid);
+                is_done = false;
             }
+            left.extend(children_of(pid));
         }
     }
 }
@@ -384,7 +405,7 @@ pub(super) fn is_exiting(process: Pid) -> bool {
     threads.is_ok_and(|threads| numbers(threads).all(|thread| has_begun(thread) != Some(false)))
 }
 
-fn send(to: i32, signal: i32) {
+pub(super) fn send(to: i32, signal: i32) {
     // SAFETY: the call takes two numbers.
     unsafe { libc::kill(to, signal) };
 }

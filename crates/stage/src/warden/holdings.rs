@@ -238,7 +238,7 @@ impl Rules<'_> {
         let path = old_path.unwrap_or(&path).clone();
         let writes = flags.intersects(OFlags::ACCMODE);
         let (is_own, shown) = (self.is_own(&path), path.display());
-        if self.scratch.is_some_and(|scratch| path.starts_with(scratch.join("tmp"))) {
+        if self.scratch.is_some_and(|scratch| super::scratch::is_in_tmpdir(scratch, &path)) {
             (held.uses_tmpdir, held.highest_inode) = (true, held.highest_inode.max(file.stx_ino));
         }
         let position = field(&info, "pos:").and_then(|it| it.parse().ok()).unwrap_or(0);

@@ -1,18 +1,20 @@
 //! A stage's own `TMPDIR`: a file system in memory that only the stage sees, and that moves with it.
 
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use rustix::fs::{chown, statvfs};
-use rustix::mount::{MountFlags, mount};
+use rustix::mount::{MountFlags, mount, mount_bind, mount_remount};
 use rustix::process::geteuid;
 use rustix::thread::CapabilitySet;
 
 use super::inodes::Inodes;
 use super::user::User;
+use crate::OWN_TMPDIR_PREFIX;
+use crate::host_name::HostName;
 
 /// In blocks of 512 bytes: how much `tar` reads or writes at a time.
 const TAR_BLOCKS: &str = "--blocking-factor=512";
@@ -20,22 +22,24 @@ const TAR_BLOCKS: &str = "--blocking-factor=512";
 pub(super) struct Scratch {
     /// The path is the same on every node. Outside a stage it is an empty directory.
     path: PathBuf,
+    /// That of its host name.
+    tag: u32,
 }
 
 impl Scratch {
     /// The warden must have a mount namespace of its own.
-    pub fn mount(user: &User) -> io::Result<Self> {
+    pub fn mount(user: &User, name: &HostName) -> io::Result<Self> {
         let ours = geteuid().as_raw();
         let path = PathBuf::from(match ours {
             0 => "/run/driftline-stage".to_owned(),
             uid => format!("/tmp/driftline-stage-{uid}"),
         });
-        Self::mount_at(path.clone(), user).map_err(|error| {
+        Self::mount_at(path.clone(), name.tag, user).map_err(|error| {
             io::Error::other(format!("cannot make its $TMPDIR in {}: {error}", path.display()))
         })
     }
 
-    fn mount_at(path: PathBuf, user: &User) -> io::Result<Self> {
+    fn mount_at(path: PathBuf, tag: u32, user: &User) -> io::Result<Self> {
         match DirBuilder::new().mode(0o755).create(&path) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
             _ => {}
@@ -50,7 +54,7 @@ impl Scratch {
         // A move reads every file, even if it is then refused, and that must not show in their times.
         let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
         mount("tmpfs", &path, "tmpfs", flags, &*options)?;
-        let (scratch, (uid, gid)) = (Self { path }, user.ids());
+        let (scratch, (uid, gid)) = (Self { path, tag }, user.ids());
         for directory in [scratch.tmpdir(), scratch.nameless()] {
             DirBuilder::new().mode(0o700).create(&directory)?;
             chown(directory, uid, gid)?;
@@ -58,12 +62,30 @@ impl Scratch {
         Ok(scratch)
     }
 
+    /// Gives the stage its host name. Programs look their own up, so the stage's `/etc/hosts` lists it.
+    pub fn set_host_name(&self, name: &HostName) -> io::Result<()> {
+        const HOSTS: &str = "/etc/hosts";
+        rustix::system::sethostname(name.to_string().as_bytes())?;
+        let mut hosts = match fs::read(HOSTS) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            read => read?,
+        };
+        hosts.pop_if(|last| *last == b'\n');
+        hosts.extend(format!("\n127.0.0.1 {name}\n").bytes());
+        let copy = self.path.join("hosts");
+        fs::write(&copy, hosts)?;
+        fs::set_permissions(&copy, Permissions::from_mode(0o644))?;
+        mount_bind(&copy, HOSTS)?;
+        let flags = MountFlags::BIND | MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV;
+        Ok(mount_remount(HOSTS, flags, "")?)
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }
 
     pub fn tmpdir(&self) -> PathBuf {
-        self.path.join("tmp")
+        self.path.join(format!("{OWN_TMPDIR_PREFIX}{:08x}", self.tag))
     }
 
     /// Where the files that are open and have no name are made again after a move.
@@ -119,4 +141,10 @@ impl Scratch {
         tar.arg(self.tmpdir());
         tar
     }
+}
+
+/// `scratch` is where the stage's file system is mounted.
+pub(super) fn is_in_tmpdir(scratch: &Path, path: &Path) -> bool {
+    let inside = path.strip_prefix(scratch).map(|it| it.as_os_str().as_encoded_bytes());
+    inside.is_ok_and(|it| it.starts_with(OWN_TMPDIR_PREFIX.as_bytes()))
 }

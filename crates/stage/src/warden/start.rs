@@ -6,7 +6,6 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
-use rustix::fs::Mode;
 use rustix::io::fcntl_dupfd_cloexec;
 use rustix::process::Pid;
 use rustix::thread::CapabilitySet;
@@ -31,21 +30,17 @@ pub(super) fn start(
     command.args(&plan.arguments).env_clear().envs(environment);
     command.process_group(group.as_raw_pid());
     command.stdin(input).stdout(output).stderr(errors);
-    let (user, directory, umask) = (user.clone(), plan.directory.clone(), plan.umask);
+    let (user, directory) = (user.clone(), plan.directory.clone());
+    let attributes = plan.attributes.clone();
     let settle = move || {
         user.warrant.join_cgroup()?;
         // CRIU moves one tree, so orphans must stay in it, as they do under a container's first process.
         rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
-        rustix::process::umask(Mode::from_bits_truncate(umask));
-        // A node that a script put in the background ignores SIGINT, and its children would too.
-        for signal in 1..libc::SIGRTMIN() {
-            // SAFETY: the default action is no code of ours.
-            unsafe { libc::signal(signal, libc::SIG_DFL) };
-        }
         user.assume(CapabilitySet::empty())?;
         // After that, so that it takes the owner's rights to get there.
         std::env::set_current_dir(&directory)?;
-        renumber(&inherited)
+        renumber(&inherited)?;
+        attributes.apply()
     };
     // SAFETY: the warden has one thread, so its child may do anything.
     unsafe { command.pre_exec(settle) };

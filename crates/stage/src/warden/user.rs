@@ -10,7 +10,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
 
-use driftline_node::users::Warrant;
+use driftline_node::users::{Owner, Warrant};
 use rustix::fs::{Gid, Uid};
 use rustix::process::{getegid, geteuid};
 use rustix::thread::{
@@ -84,13 +84,7 @@ impl User {
 
     /// Runs `work` in the warden, with the user's id and first group for every file that it opens.
     pub fn with_file_rights<T>(&self, work: impl FnOnce() -> T) -> T {
-        let owner = &self.warrant.owner;
-        // SAFETY: each call takes a number, and returns the one before.
-        let (gid, uid) = unsafe { (libc::setfsgid(owner.gid), libc::setfsuid(owner.uid)) };
-        let result = work();
-        // SAFETY: as above.
-        unsafe { (libc::setfsuid(uid.cast_unsigned()), libc::setfsgid(gid.cast_unsigned())) };
-        result
+        with_file_rights(&self.warrant.owner, work)
     }
 
     /// Runs `work` in the warden, with all its rights, so that the kernel counts what it makes against
@@ -109,4 +103,14 @@ impl User {
         unsafe { command.pre_exec(move || user.assume(capabilities)) };
         command
     }
+}
+
+/// Only the calling thread has those rights.
+pub(crate) fn with_file_rights<T>(owner: &Owner, work: impl FnOnce() -> T) -> T {
+    // SAFETY: each call takes a number, and returns the one before.
+    let (gid, uid) = unsafe { (libc::setfsgid(owner.gid), libc::setfsuid(owner.uid)) };
+    let result = work();
+    // SAFETY: as above.
+    unsafe { (libc::setfsuid(uid.cast_unsigned()), libc::setfsgid(gid.cast_unsigned())) };
+    result
 }

@@ -465,7 +465,7 @@ fn mounts() -> io::Result<Vec<Mount>> {
 }
 
 /// The kernel writes a blank in a path as a backslash and three octal digits.
-fn unescape(word: &[u8]) -> PathBuf {
+pub(crate) fn unescape(word: &[u8]) -> PathBuf {
     let mut parts = word.split(|&byte| byte == b'\\');
     let mut path = parts.next().unwrap_or_default().to_vec();
     for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {

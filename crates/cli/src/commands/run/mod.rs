@@ -1,10 +1,15 @@
 //! `driftline run`.
 
+mod foreground;
+mod fragments;
 mod jobserver;
 mod pipeline;
 mod pipes;
 pub mod sh;
 mod shell;
+mod supervision;
+mod temporary;
+mod words;
 
 use std::ffi::OsString;
 
@@ -63,12 +68,15 @@ impl Args {
             }
         };
         let stage = |script: OsString| Stage {
-            title: script.to_string_lossy().trim().to_owned(),
             program: shell.program.into(),
             arguments: shell.arguments(&script),
+            line: script,
         };
         let stages = stages.into_iter().map(stage).collect();
         let stdin = stdin_fifo.map_or(Stdin::ReadAhead, Stdin::Fifo);
-        Pipeline { stages, environment: Vec::new(), stdin, stdout_fifo, options }.run(dir)
+        let (environment, is_recipe) = (Vec::new(), false);
+        Ok(Pipeline { stages, environment, is_recipe, stdin, stdout_fifo, options }
+            .run(dir)?
+            .status)
     }
 }

@@ -5,16 +5,18 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
+use std::io::IsTerminal;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Condvar, Mutex, PoisonError, mpsc};
 use std::{env, io, iter, thread};
 
 use anyhow::{Context, Result};
 use driftline_client::{Cause, Stream};
 use driftline_core::Direction;
-use driftline_stage::{Inherited, Plan};
+use driftline_stage::{Exit, Inherited, Plan};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
 use rustix::io::{FdFlags, fcntl_getfd};
+use rustix::stdio::{dup2_stderr, dup2_stdin, dup2_stdout};
 
 use super::jobserver::{self, Address, Jobserver};
 use crate::crew::{Crew, stdio};
@@ -30,6 +32,34 @@ pub struct Pipes {
     feeders: BTreeMap<(usize, i32), mpsc::Sender<usize>>,
     /// How many of the crew's tasks are copying output.
     pub tasks: usize,
+    /// For each of those, the stages' descriptors that lead to it.
+    outlets: Vec<(Vec<i32>, Arc<Copied>)>,
+    /// Standard input is read for as long as this is open.
+    reading_stdin: Option<io::PipeWriter>,
+}
+
+/// How many bytes a task has copied. It is the most that there is once the task has ended.
+#[derive(Default)]
+struct Copied {
+    bytes: Mutex<u64>,
+    has_grown: Condvar,
+}
+
+impl Copied {
+    fn add(&self, more: u64) {
+        let mut bytes = self.bytes.lock().unwrap_or_else(PoisonError::into_inner);
+        *bytes = bytes.saturating_add(more);
+        self.has_grown.notify_all();
+    }
+
+    fn wait_for(&self, wanted: u64) {
+        let bytes = self.bytes.lock().unwrap_or_else(PoisonError::into_inner);
+        drop(self.has_grown.wait_while(bytes, |bytes| *bytes < wanted));
+    }
+
+    fn is_all(&self) -> bool {
+        *self.bytes.lock().unwrap_or_else(PoisonError::into_inner) == u64::MAX
+    }
 }
 
 enum Pipe {
@@ -57,7 +87,7 @@ impl Pipes {
             }
             let pipe = match direction {
                 Direction::Read => Pipe::Input(Arc::new(file)),
-                Direction::Write => Pipe::Output(pipes.outlet(crew, file)?),
+                Direction::Write => Pipe::Output(pipes.outlet(crew, &[number], file)?),
             };
             pipes.inherited.insert(number, pipe);
         }
@@ -103,7 +133,9 @@ impl Pipes {
 
     /// A stream of standard input, for the first stage. Nothing waits for it to end.
     pub fn stdin(&mut self, crew: &Crew, reads_ahead: bool) -> Result<Stream> {
-        let read = |buffer: &mut [u8]| stdio::read(io::stdin(), buffer);
+        let ((stop, reading), file) = (io::pipe()?, io::stdin().as_fd().try_clone_to_owned()?);
+        self.reading_stdin = Some(reading);
+        let read = move |buffer: &mut [u8]| stdio::read_until(&file, &stop, buffer);
         if reads_ahead {
             return inlet(crew, 0, read, iter::repeat(stdio::CHUNK_BYTES));
         }
@@ -112,16 +144,58 @@ impl Pipes {
         Ok(stream)
     }
 
-    /// A stream to one of this command's own outputs, served by a task.
-    pub fn outlet(&mut self, crew: &Crew, to: impl AsFd + Send + 'static) -> Result<Stream> {
-        let (reader, writer) = crew.pipe_from_members()?;
-        crew.task(|| stdio::drain(reader, to));
+    /// A stream to one of this command's own outputs, served by a task. The stages have it as `numbers`.
+    pub fn outlet(&mut self, crew: &Crew, numbers: &[i32], to: OwnedFd) -> Result<Stream> {
+        let ((reader, writer), copied) = (crew.pipe_from_members()?, Arc::<Copied>::default());
+        self.outlets.push((numbers.to_vec(), copied.clone()));
+        crew.task(move || {
+            let drained = stdio::drain(reader, to, |bytes| copied.add(bytes as u64));
+            copied.add(u64::MAX);
+            drained
+        });
         self.tasks += 1;
         Ok(writer)
     }
 
+    /// Returns what waits until the caller has all that was saved by these exits.
+    pub fn until_copied(&self, exits: &[&Exit]) -> impl FnOnce() + use<> {
+        let saved =
+            |number: &i32| exits.iter().filter_map(|it| it.saved_bytes.get(number)).sum::<u64>();
+        let due = |(numbers, copied): &(Vec<_>, Arc<Copied>)| {
+            (copied.clone(), numbers.iter().map(saved).sum())
+        };
+        let all_due: Vec<_> = self.outlets.iter().map(due).collect();
+        || all_due.into_iter().for_each(|(copied, bytes)| copied.wait_for(bytes))
+    }
+
+    /// The caller is about to go on, while something that a stage has left running holds some streams.
+    /// Only the copying of those may keep the caller's files open. `first` is how the first stage exited.
+    pub fn give_back(&mut self, first: Option<&Exit>) -> Result<()> {
+        // A terminal belongs to the caller's next command.
+        if !first.is_some_and(|it| it.is_stdin_held) || io::stdin().is_terminal() {
+            self.reading_stdin = None;
+        }
+        let nothing = open_nothing()?;
+        dup2_stdin(&nothing).and_then(|()| dup2_stdout(&nothing))?;
+        self.settle_tokens();
+        Ok(())
+    }
+
+    /// After that, this command's own complaints are heard only while a stage holds standard error.
+    pub fn let_go_of_stderr(&self) -> Result<()> {
+        if self.outlets.iter().any(|(numbers, copied)| numbers.contains(&2) && copied.is_all()) {
+            dup2_stderr(open_nothing()?)?;
+        }
+        Ok(())
+    }
+
     pub fn on_wanted(&self, stage: usize, number: i32, bytes: u32) {
         self.feeders.get(&(stage, number)).into_iter().for_each(|it| _ = it.send(bytes as usize));
+    }
+
+    fn settle_tokens(&self) {
+        let settled = self.jobserver.iter().try_for_each(|it| it.settle());
+        settled.context("cannot give make's tokens back").unwrap_or_else(|it| output::error(&it));
     }
 
     fn find_jobserver(&mut self, crew: &Crew, found: &mut Found) -> Result<()> {
@@ -171,9 +245,12 @@ impl Pipes {
 
 impl Drop for Pipes {
     fn drop(&mut self) {
-        let settled = self.jobserver.iter().try_for_each(|it| it.settle());
-        settled.context("cannot give make's tokens back").unwrap_or_else(|it| output::error(&it));
+        self.settle_tokens();
     }
+}
+
+fn open_nothing() -> io::Result<File> {
+    File::options().read(true).write(true).open("/dev/null")
 }
 
 /// Whether standard output and error are one file, in which their order shows.

@@ -8,13 +8,15 @@ use std::time::Duration;
 use std::{env, process, thread};
 
 use anyhow::{Error, Result};
-use rustix::process::{DumpableBehavior, set_dumpable_behavior};
-use signal_hook::consts::{SIGKILL, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU};
+use driftline_stage::Activity;
+use signal_hook::consts::SIGKILL;
 
+use super::foreground::{Outcome, die_of};
+use super::fragments;
 use super::pipeline::{self, Pipeline, Stage, Stdin};
 use super::shell::Shell;
+use crate::crew;
 use crate::options::WhichCluster;
-use crate::{crew, output};
 
 /// Set for a command that `sh` has sent to a node, and so for all that it starts.
 const INSIDE_VARIABLE: &str = "DRIFTLINE_IN_RECIPE";
@@ -40,50 +42,46 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, cluster: &WhichCluster) -> ! {
-        let status = self.run_command(cluster);
-        // Make deletes a half-made target only if the recipe's shell has died of a signal.
-        match status {
-            Ok(None) => {
-                // The recipe may live on until its node has heard of the loss, and make its target again.
-                thread::sleep(LOSS_KNOWN_WITHIN);
-                die_of(SIGKILL);
-            }
-            Ok(Some(status)) => driftline_stage::fatal_signal(status).into_iter().for_each(die_of),
-            Err(_) => {}
-        }
-        pipeline::exit(status)
+        pipeline::exit(self.run_command(cluster).map(Some))
     }
 
-    fn run_command(self, cluster: &WhichCluster) -> Result<Option<u8>> {
+    fn run_command(self, cluster: &WhichCluster) -> Result<u8> {
         let Self { options, arguments } = self;
         let program = Shell::find().program;
         // A connection to a node would keep the stage that holds it from moving.
         let is_inside = env::var_os(INSIDE_VARIABLE).is_some();
-        let Some(command) = command_in(&arguments).filter(|it| !is_inside && !names_make(it))
+        let Some(line) = command_in(&arguments).filter(|it| !is_inside && !names_make(it)).cloned()
         else {
-            let error = process::Command::new(program).args(arguments).exec();
+            let mut shell = process::Command::new(program);
+            // SAFETY: no fork comes between, so the closure may do anything.
+            let error =
+                unsafe { shell.args(arguments).pre_exec(|| crew::ATTRIBUTES.apply()) }.exec();
             return Err(Error::new(error).context(format!("cannot run {program}")));
         };
-        let title = command.to_string_lossy().trim().to_owned();
         let pipeline = Pipeline {
-            stages: vec![Stage { title, program: program.into(), arguments }],
+            stages: vec![Stage { line: line.clone(), program: program.into(), arguments }],
             environment: vec![(INSIDE_VARIABLE.into(), "1".into())],
+            is_recipe: true,
             stdin: Stdin::OnDemand,
             stdout_fifo: None,
             options,
         };
-        pipeline.run(&cluster.running()?)
+        Ok(conclude(&line, &pipeline.run(&cluster.running()?)?))
     }
 }
 
-/// Returns if the signal is one that kills nobody.
-fn die_of(signal: i32) {
-    output::await_notes(crew::was_told_to_end);
-    if ![SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU].contains(&signal) {
-        // A core of this command's would be taken for the recipe's.
-        set_dumpable_behavior(DumpableBehavior::NotDumpable).ok();
-        signal_hook::low_level::emulate_default_handler(signal).ok();
+/// Make deletes a half-made target only if the recipe's shell has died of a signal, so this may not return.
+fn conclude(line: &OsStr, outcome: &Outcome) -> u8 {
+    let status = outcome.status.unwrap_or_else(|| {
+        // The recipe may live on until its node has heard of the loss, and make its target again.
+        thread::sleep(LOSS_KNOWN_WITHIN);
+        128 + SIGKILL as u8
+    });
+    if let Some(since) = outcome.interrupted_after {
+        fragments::invalidate(line, &Activity::default(), since);
     }
+    driftline_stage::fatal_signal(status).into_iter().for_each(die_of);
+    status
 }
 
 /// Whether this first argument is a shell's, and not a command of ours: an option, or a script's path.

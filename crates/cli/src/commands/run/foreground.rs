@@ -1,0 +1,252 @@
+//! The process for which the caller waits, and its child, which does the work.
+//!
+//! A shell returns when its commands have exited, though what they left in the background may use its
+//! pipes for much longer. Those bytes need a carrier, so the child outlives its parent when it must.
+//! Until then the two act as one: the child gets each signal from its parent, once, and dies with it.
+
+use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+use std::{process, thread};
+
+use anyhow::{Context, Result};
+use nix::sys::signal::{SigSet, Signal, kill};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
+use nix::unistd::{ForkResult, Pid, fork};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use signal_hook::consts::*;
+
+use crate::crew::{self, ENDING};
+use crate::output;
+
+pub const OUR_FAILURE: u8 = 125;
+const FORWARDED: [i32; 9] =
+    [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGTSTP, SIGCONT];
+/// The kernel does not say when a signal was sent. So the parent notes this often that none has been.
+const NOTE_QUIET_EVERY: Duration = Duration::from_millis(50);
+
+/// The child's link to its parent.
+#[derive(Clone)]
+pub struct Foreground(Arc<Link>);
+
+struct Link {
+    socket: UnixStream,
+    on_signal: OnceLock<Box<dyn Fn(i32) + Send + Sync>>,
+    interrupted_after: OnceLock<SystemTime>,
+    is_released: OnceLock<()>,
+}
+
+/// What the parent is left with.
+pub struct Outcome {
+    /// None if a stage or some bytes were lost, of which the user has been told.
+    pub status: Option<u8>,
+    /// A time before an interrupt that the child has not dealt with.
+    pub interrupted_after: Option<SystemTime>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum FromChild {
+    /// Until then a signal has its usual effect, on both.
+    TakesSignals,
+    InterruptHandled,
+    Status {
+        status: Option<u8>,
+        lives_on: bool,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+struct Forwarded {
+    signal: i32,
+    sent_after: SystemTime,
+}
+
+/// Does `work` in a child, and returns only in the parent. The process must have one thread.
+pub fn split(work: impl FnOnce(&Foreground) -> Option<u8>) -> Result<Outcome> {
+    let (ours, theirs) =
+        socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+    let heeded = FORWARDED.into_iter().filter(|&it| !crew::ATTRIBUTES.ignores(it));
+    let signals = SigSet::from_iter(heeded.chain([SIGCHLD]).flat_map(Signal::try_from));
+    // The child keeps them blocked, since a terminal sends its signals to both.
+    signals.thread_block()?;
+    // If the caller ignores this signal, the kernel would not say how the child has ended.
+    signal_hook::flag::register(SIGCHLD, Arc::default())?;
+    let quiet_at = SystemTime::now();
+    // SAFETY: the process has one thread.
+    match unsafe { fork() }.context("cannot start a process")? {
+        ForkResult::Parent { child } => {
+            drop(theirs);
+            let signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
+            let socket = UnixStream::from(ours);
+            socket.set_nonblocking(true)?;
+            let (takes_signals, interrupted_after, status) = Default::default();
+            Parent { child, socket, signals, quiet_at, takes_signals, interrupted_after, status }
+                .wait()
+        }
+        ForkResult::Child => {
+            drop(ours);
+            let foreground = Foreground::listen(theirs.into());
+            let status = work(&foreground);
+            output::await_notes(crew::was_told_to_end);
+            foreground.tell(&FromChild::Status { status, lives_on: false });
+            process::exit(0)
+        }
+    }
+}
+
+/// Returns if the signal is one that kills nobody.
+pub fn die_of(signal: i32) {
+    if ![SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU].contains(&signal) {
+        // A core of this command's would be taken for the recipe's.
+        set_dumpable_behavior(DumpableBehavior::NotDumpable).ok();
+        signal_hook::low_level::emulate_default_handler(signal).ok();
+    }
+}
+
+impl Foreground {
+    pub fn take_signals(&self, on_signal: impl Fn(i32) + Send + Sync + 'static) {
+        self.0.on_signal.get_or_init(|| Box::new(on_signal));
+        self.tell(&FromChild::TakesSignals);
+    }
+
+    /// A time before the first of the signals by which a user ends a command, if one has come.
+    pub fn interrupted_after(&self) -> Option<SystemTime> {
+        self.0.interrupted_after.get().copied()
+    }
+
+    pub fn note_interrupt_handled(&self) {
+        self.tell(&FromChild::InterruptHandled);
+    }
+
+    /// Lets the caller go on with this status, while this process stays behind.
+    pub fn release(&self, status: Option<u8>) {
+        if self.0.is_released.set(()).is_ok() {
+            output::await_notes(crew::was_told_to_end);
+            self.tell(&FromChild::Status { status, lives_on: true });
+        }
+    }
+
+    pub fn is_released(&self) -> bool {
+        self.0.is_released.get().is_some()
+    }
+
+    fn listen(socket: UnixStream) -> Self {
+        let (on_signal, interrupted_after, is_released) = Default::default();
+        let link = Arc::new(Link { socket, on_signal, interrupted_after, is_released });
+        let foreground = Self(link.clone());
+        thread::spawn(move || {
+            while let Some(Forwarded { signal, sent_after }) = receive(&link.socket) {
+                if ENDING.contains(&signal) {
+                    link.interrupted_after.get_or_init(|| sent_after);
+                }
+                link.on_signal.get().into_iter().for_each(|on_signal| on_signal(signal));
+            }
+            // The parent has been killed, and the stages are to die with it.
+            if link.is_released.get().is_none() {
+                die_of(SIGKILL);
+            }
+        });
+        foreground
+    }
+
+    /// If the parent has gone, the listening thread finds out.
+    fn tell(&self, message: &FromChild) {
+        send(&self.0.socket, message).ok();
+    }
+}
+
+struct Parent {
+    child: Pid,
+    socket: UnixStream,
+    signals: SignalFd,
+    /// No signal that has yet to be read was sent before this.
+    quiet_at: SystemTime,
+    takes_signals: bool,
+    interrupted_after: Option<SystemTime>,
+    status: Option<u8>,
+}
+
+impl Parent {
+    fn wait(mut self) -> Result<Outcome> {
+        let (mut is_handled, mut is_over) = (false, false);
+        while !is_over {
+            self.sleep()?;
+            is_over = self.has_child_exited()?;
+            while let Some(message) = receive(&self.socket) {
+                match message {
+                    FromChild::TakesSignals => self.takes_signals = true,
+                    FromChild::InterruptHandled => is_handled = true,
+                    FromChild::Status { status, lives_on } => {
+                        (self.status, is_over) = (status, is_over || lives_on);
+                    }
+                }
+            }
+            self.forward_signals()?;
+        }
+        let interrupted_after = self.interrupted_after.filter(|_| !is_handled);
+        Ok(Outcome { status: self.status, interrupted_after })
+    }
+
+    fn sleep(&self) -> Result<()> {
+        let timeout = Timespec::try_from(NOTE_QUIET_EVERY)?;
+        let files = [self.signals.as_fd(), self.socket.as_fd()];
+        let mut watched = files.each_ref().map(|it| PollFd::new(it, PollFlags::IN));
+        rustix::io::retry_on_intr(|| poll(&mut watched, Some(&timeout)))?;
+        // The child's files close a moment before its parent can learn how it has ended.
+        if watched[1].revents().contains(PollFlags::HUP) {
+            rustix::io::retry_on_intr(|| poll(&mut watched[..1], Some(&timeout)))?;
+        }
+        Ok(())
+    }
+
+    /// Stops or dies if the child has.
+    fn has_child_exited(&self) -> Result<bool> {
+        match waitpid(self.child, Some(WaitPidFlag::WNOHANG | WaitPidFlag::WUNTRACED))? {
+            WaitStatus::Exited(..) => return Ok(true),
+            WaitStatus::Signaled(_, signal, _) => die_of(signal as i32),
+            WaitStatus::Stopped(..) => signal_hook::low_level::raise(SIGSTOP)?,
+            _ => {}
+        }
+        Ok(false)
+    }
+
+    fn forward_signals(&mut self) -> Result<()> {
+        let now = SystemTime::now();
+        while let Some(info) = self.signals.read_signal()? {
+            let (signal, sent_after) = (info.ssi_signo.cast_signed(), self.quiet_at);
+            if signal == SIGCONT {
+                kill(self.child, Signal::SIGCONT).ok();
+            } else if ENDING.contains(&signal) {
+                self.interrupted_after.get_or_insert(sent_after);
+            }
+            match signal {
+                SIGCHLD => {}
+                _ if self.takes_signals => {
+                    drop(send(&self.socket, &Forwarded { signal, sent_after }))
+                }
+                SIGTSTP => kill(self.child, Signal::SIGSTOP)?,
+                _ => die_of(signal),
+            }
+        }
+        self.quiet_at = now;
+        Ok(())
+    }
+}
+
+fn send(mut socket: &UnixStream, message: &impl Serialize) -> io::Result<()> {
+    socket.write_all(&postcard::to_stdvec(message).expect("these messages can be encoded"))
+}
+
+/// None if the socket has ended, or does not block and is empty.
+fn receive<T: DeserializeOwned>(mut socket: &UnixStream) -> Option<T> {
+    let mut packet = [0; 64];
+    let size = socket.read(&mut packet).ok()?;
+    postcard::from_bytes(&packet[..size]).ok()
+}

@@ -1,0 +1,116 @@
+//! Everyday lines and makefiles, whose output, files and status must be those that bash gives.
+
+use std::collections::BTreeMap;
+use std::{fs, thread};
+
+use super::builds::bash;
+use super::{Job, MODES, Rig, as_nobody};
+use crate::sandbox::{eventually, text};
+
+/// Scripts, with a blank line between them. Each calls `run` with a line, or `make`.
+const IDIOMS: &str = include_str!("idioms.txt");
+const BY_BASH: &str = r#"run() { bash -o pipefail -c "$1" driftline; }
+    make() { command make -s SHELL=/bin/bash "$@"; }"#;
+const BY_DRIFTLINE: &str = r#"run() { driftline run $FLAGS "$1"; }
+    make() { command make -s SHELL="driftline${FLAGS:+ sh $FLAGS}" "$@"; }"#;
+const AT_ONCE: usize = 4;
+
+/// Its status, its two outputs and its files. The directory has the same path each time.
+fn effects(rig: &Rig, directory: &str, script: &str) -> BTreeMap<String, String> {
+    let path = rig.path().join(directory);
+    fs::create_dir(&path).unwrap();
+    let ended =
+        bash(rig, &format!("unset TMPDIR; cd {directory}; seq 30000 >rows\n{script}")).finish();
+    let files = fs::read_dir(&path).unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_file());
+    let files = files.map(|it| (it.display().to_string(), text(&fs::read(it).unwrap())));
+    let mut effects = BTreeMap::from_iter(files);
+    effects.insert("status".into(), ended.status.to_string());
+    effects.extend([("stdout".into(), text(&ended.stdout)), ("stderr".into(), ended.stderr)]);
+    fs::remove_dir_all(path).unwrap();
+    effects
+}
+
+fn differences(rig: &Rig, directory: &str, flags: &str, idiom: &str) -> String {
+    let wanted = effects(rig, directory, &format!("FLAGS={flags}; {BY_BASH}\n{idiom}"));
+    let got = effects(rig, directory, &format!("FLAGS={flags}; {BY_DRIFTLINE}\n{idiom}"));
+    let names = wanted.keys().chain(got.keys().filter(|name| !wanted.contains_key(*name)));
+    let describe = |name| {
+        let [wanted, got] = [&wanted, &got].map(|it| format!("{:?}", it.get(name)));
+        format!("\n{idiom}\n  {name}: {got:.400}, where bash has {wanted:.400}\n")
+    };
+    names.filter(|name| wanted.get(*name) != got.get(*name)).map(describe).collect()
+}
+
+fn compare_all(flags: &str) {
+    let rig = &Rig::new();
+    let is_meant =
+        |idiom: &&str| flags.is_empty() || !idiom.contains("# Not with buffered writes.");
+    let idioms = &Vec::from_iter(IDIOMS.trim().split("\n\n").filter(is_meant));
+    let found: String = thread::scope(|scope| {
+        let share = |first: usize| {
+            let (ours, directory) = (idioms.iter().skip(first).step_by(AT_ONCE), first.to_string());
+            scope.spawn(move || {
+                String::from_iter(ours.map(|it| differences(rig, &directory, flags, it)))
+            })
+        };
+        Vec::from_iter((0..AT_ONCE).map(share)).into_iter().map(|it| it.join().unwrap()).collect()
+    });
+    assert!(found.is_empty(), "{found}");
+}
+
+#[test]
+fn everyday_idioms_give_what_bash_gives() {
+    compare_all(MODES[0]);
+}
+
+#[test]
+fn so_they_do_with_buffered_writes() {
+    compare_all(MODES[1]);
+}
+
+#[test]
+fn what_a_stage_leaves_running_shows_in_ps_until_it_ends_or_is_killed() {
+    let rig = Rig::new();
+    let line = "until [ -e go ]; do sleep 0.05; done &>/dev/null & setsid -f true";
+    for line in [line, "sleep 600 &>/dev/null &"] {
+        // Python passes on none of the pipes that this test may have inherited.
+        let script = "import subprocess, sys; subprocess.check_call(sys.argv[1:])";
+        bash(&rig, &format!("python3 -c '{script}' driftline run '{line}'"))
+            .finish()
+            .expect(0, &[]);
+    }
+    eventually("only those two are left", || rig.list("ps").len() == 2);
+    rig.fails(&rig.move_command("sleep"), 1, &["left something running"]);
+    rig.write("go", "");
+    eventually("the first has ended", || rig.list("ps").len() == 1);
+    assert_eq!(rig.calls("sleep 600").len(), 1);
+    rig.kill_left_running("sleep");
+}
+
+#[test]
+fn a_line_that_names_the_tmpdir_of_another_stage_is_refused() {
+    let rig = Rig::new();
+    let script = r#"unset TMPDIR; file=$(driftline run 'echo one >$TMPDIR/file; echo $TMPDIR/file')
+        driftline run "touch ran | echo two >>$file""#;
+    bash(&rig, script).finish().expect(125, &["the $TMPDIR of another stage"]);
+    assert!(!rig.path().join("ran").exists());
+}
+
+#[test]
+fn a_stage_keeps_its_host_name_and_its_callers_limits_as_it_moves() {
+    let rig = super::shell::open_to_all();
+    let line = "show() { uname -n; hostname -i; ulimit -Sn; ulimit -Hf; nice; }; show; cat; show";
+    let model = as_nobody(&rig, "run --verbose --churn 20");
+    let (program, user) = (model.get_program().display(), super::NOBODY);
+    let mut job: Job = bash(
+        &rig,
+        &format!(
+            "ulimit -Sn 200; ulimit -f 9000; exec nice -n 19 setpriv --reuid {user} --regid {user} \
+             --clear-groups {program} run --verbose --churn 20 '{line}'"
+        ),
+    );
+    let before = [(); 5].map(|()| job.read_line());
+    assert_eq!(before[1..], ["127.0.0.1", "200", "9000", "19"]);
+    job.await_moves(job.said(&[") moved from "]).len() + 2);
+    assert_eq!(job.finish().expect(0, &[]), before.join("\n") + "\n");
+}

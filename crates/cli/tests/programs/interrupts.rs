@@ -1,0 +1,126 @@
+//! Make must not be left with a fragment of a target, whatever has cut its recipe short.
+
+use std::fs;
+
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+
+use super::builds::bash;
+use super::{Job, Rig};
+use crate::sandbox::eventually;
+
+const APPEND: &str = "while :; do echo line >>out; sleep 0.02; done";
+const AWAIT_DELETION: &str =
+    "n=$$(echo tuo | rev); echo >$$n; while [ -e $$n ]; do sleep 0.01; done";
+
+/// Returns once the recipe runs. Make leads a process group, as under a terminal.
+fn start_make(rig: &Rig, recipe: &str) -> Job {
+    rig.write("source", "");
+    rig.write("Makefile", &format!("out: source\n\t@touch began; {recipe}"));
+    let make = "DRIFTLINE_SOCKET=cluster/sockets/n0.clients make SHELL=driftline";
+    let job = bash(rig, &format!("exec setsid env --default-signal {make}"));
+    eventually("the recipe runs", || fs::remove_file(rig.path().join("began")).is_ok());
+    job
+}
+
+/// A paused node could not be asked for it.
+fn daemon_of(rig: &Rig, name: &str) -> Pid {
+    let node = rig.list("nodes").into_iter().find(|node| node["name"] == name).unwrap();
+    Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap()
+}
+
+fn interrupt(job: &Job) {
+    kill_process_group(Pid::from_child(&job.child), Signal::INT).unwrap();
+}
+
+fn is_up_to_date(rig: &Rig) -> bool {
+    bash(rig, "make -q").finish().status == 0
+}
+
+/// A pause of make's node holds the signal up, so that the recipe is sure to write after make has cleaned up.
+fn interrupt_late(rig: &Rig, recipe: &str) {
+    let (job, node) = (start_make(rig, recipe), daemon_of(rig, "n0"));
+    eventually("it has a target", || rig.path().join("out").exists());
+    kill_process(node, Signal::STOP).unwrap();
+    interrupt(&job);
+    job.await_said(&["Deleting file"], 1);
+    eventually("it has a target again", || rig.path().join("out").exists());
+    rig.write("bystander", "");
+    kill_process(node, Signal::CONT).unwrap();
+    let said = job.finish().stderr;
+    assert!(rig.path().join("bystander").exists(), "{recipe}: {said}");
+    assert!(!is_up_to_date(rig), "a fragment is left by {recipe}: {said}");
+}
+
+#[test]
+fn a_target_that_is_begun_again_after_an_interrupt_is_not_up_to_date() {
+    let rig = Rig::new();
+    rig.write("script", APPEND);
+    for recipe in [APPEND, "sh script", &format!("{AWAIT_DELETION}; sleep 600 >$$n")] {
+        interrupt_late(&rig, recipe);
+    }
+}
+
+/// Expected to fail: nothing ties that file to the recipe.
+#[test]
+#[should_panic(expected = "a fragment is left")]
+fn nor_is_one_whose_name_the_recipe_works_out_and_that_it_has_closed() {
+    interrupt_late(&Rig::new(), &format!("{AWAIT_DELETION}; ln source $$n; sleep 600"));
+}
+
+#[test]
+fn nor_is_an_old_target_that_is_first_written_after_it() {
+    let rig = Rig::new();
+    bash(&rig, "echo old >out; touch -d yesterday out").finish().expect(0, &[]);
+    let node = daemon_of(&rig, "n0");
+    let job = start_make(&rig, "until [ -e go ]; do sleep 0.02; done; echo half >out; sleep 600");
+    kill_process(node, Signal::STOP).unwrap();
+    interrupt(&job);
+    // Make has looked at its target once it has taken the signal and is asleep again.
+    let status = || fs::read_to_string(format!("/proc/{}/status", job.child.id())).unwrap();
+    eventually("make has cleaned up", || {
+        let status = status();
+        status.contains("ShdPnd:\t0000000000000000") && status.contains("State:\tS")
+    });
+    rig.write("go", "");
+    eventually("it writes", || fs::read(rig.path().join("out")).unwrap() == b"half\n");
+    kill_process(node, Signal::CONT).unwrap();
+    assert!(job.finish().stderr.contains("marked as out of date") && !is_up_to_date(&rig));
+}
+
+#[test]
+fn what_a_recipe_writes_as_it_handles_the_interrupt_is_kept() {
+    let rig = Rig::new();
+    let job = start_make(&rig, "trap 'echo cleaned >log; exit 1' INT; sleep 600");
+    eventually("it sleeps", || rig.calls("sleep 600").len() == 1);
+    interrupt(&job);
+    job.finish();
+    assert_eq!(fs::read_to_string(rig.path().join("log")).unwrap(), "cleaned\n");
+}
+
+#[test]
+fn a_lost_recipe_does_not_act_again_when_its_node_wakes() {
+    let rig = Rig::new();
+    let job = start_make(&rig, APPEND);
+    let node = daemon_of(&rig, rig.stage("touch began")["node"].as_str().unwrap());
+    kill_process(node, Signal::STOP).unwrap();
+    job.finish().expect(2, &["was lost", "Deleting file"]);
+    kill_process(node, Signal::CONT).unwrap();
+    rig.await_idle();
+    assert!(!rig.path().join("out").exists());
+}
+
+/// With its caller's node paused too, nobody gives it up.
+#[test]
+fn a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node() {
+    let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 2"));
+    let mut job = rig.start("", "cat");
+    rig.await_blocked("cat", libc::SYS_read);
+    let nodes = ["n0", "n1"].map(|name| daemon_of(&rig, name));
+    nodes.iter().for_each(|&node| kill_process(node, Signal::STOP).unwrap());
+    eventually("it is stopped", || {
+        rig.processes().iter().any(|it| it.command.trim() == "cat" && it.stopped)
+    });
+    nodes.iter().for_each(|&node| kill_process(node, Signal::CONT).unwrap());
+    job.feed(b"one\n");
+    assert_eq!(job.finish().expect(0, &[]), "one\n");
+}
