@@ -60,8 +60,14 @@ fn every_stage_has_the_inherited_pipes_and_takes_only_what_it_reads() {
 fn a_daemon_that_holds_an_inherited_pipe_does_not_keep_its_stage_from_ending() {
     let rig = Rig::new();
     for flags in MODES {
-        let script = format!("driftline run {flags} 'sleep 600 &>/dev/null & seq 99999 >&5' 5>&1");
-        assert!(bash(&rig, &script).finish().expect(0, &[]) == numbers(99_999));
+        let run = format!("driftline run {flags} 'sleep 600 &>/dev/null & seq 99999 >&5' 5>&1");
+        let mut job = bash(&rig, &format!("{run} && echo 100000 && echo returned >&2"));
+        job.collect();
+        job.await_said(&["returned"], 1);
+        rig.processes().iter().filter(|it| it.command.trim() == "sleep 600").for_each(|daemon| {
+            rustix::process::kill_process(daemon.pid, Signal::KILL).unwrap();
+        });
+        assert!(job.finish().expect(0, &[]) == numbers(100_000));
     }
 }
 

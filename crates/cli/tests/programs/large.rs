@@ -119,4 +119,5 @@ fn a_target_without_room_refuses_before_the_memory_crosses() {
     let job =
         Job::start(super::as_nobody(&rig, "run").arg(format!("/usr/bin/python3 -uc '{family}'")));
     super::moves::stays(&rig, job, "/usr/bin", &["--quota-program-memory allows 100 MiB"]);
+    rig.kill_left_running("/usr/bin");
 }

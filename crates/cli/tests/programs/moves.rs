@@ -239,6 +239,7 @@ fn without_root_only_buffered_writes_run_and_they_move() {
     job.await_said(&["(`cat`) moved from"], 3);
     job.feed(b"after\n");
     assert_eq!(job.finish().expect(0, &[]), "before\nafter\n");
+    rig.kill_left_running("(setsid");
 }
 
 /// A `splice` that waits for a socket sleeps with the lock of its pipe.

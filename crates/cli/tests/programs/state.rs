@@ -55,7 +55,7 @@ fn a_posix_lock_on_a_mapped_file_is_not_dropped() {
 fn a_listing_of_tmpdir_is_not_scrambled() {
     let code = "for name in range(3000): os.mkdir(f'{tmp}/{name}')\n\
                 names = os.scandir(tmp); next(names)";
-    stays(&rig(), code, &["has the directory", "/tmp open"]);
+    stays(&rig(), code, &["has the directory", "/private-to-stage-", " open"]);
 }
 
 #[test]
@@ -462,9 +462,12 @@ fn a_program_keeps_its_session_and_its_group_and_may_start_either_at_any_time() 
     moves(&rig, &format!("os.setpgid(0, 0); {look}"));
     let child = "child = subprocess.Popen(['sleep', '600'], stdout=-3, stderr=-3)";
     moves(&rig, &format!("os.setsid(); {child}; {look}; assert os.getsid(child.pid) == was[0]"));
+    rig.kill_left_running(COMMAND);
     let is_left = "assert os.getpgid(child.pid) == old";
     moves(&rig, &format!("{child}; old = os.getpgrp(); os.setpgid(0, 0); {look}; {is_left}"));
+    rig.kill_left_running(COMMAND);
     stays(&rig, &format!("{child}; os.setsid()"), &["`sleep`", "new session"]);
+    rig.kill_left_running(COMMAND);
 }
 
 #[test]
