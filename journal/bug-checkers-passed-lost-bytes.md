@@ -58,3 +58,7 @@ The narrower rules fail no seed that passed before, in 110,000 plain runs and 9,
 
 - One read's bytes could vanish with any sharer that got `CutOff` or `Lost`, though it lived and read on. The audit also counted them as delivered if another sharer recovered them after the end.
 - Any refused read explained `Skipped`, and let its sharer read behind another, even for bytes that were written a minute later.
+
+**No known issue excuses a loss.** The audit passed the last saved bytes of a reader that had just moved, as a known issue. That matcher is gone, and the round that was its sound example is now
+a broken one: `test_the_last_bytes_are_lost_to_a_fault_that_struck_just_after_a_move`. A `recover` that fails is excused only by the crash of a node that had one of the last copies,
+and no longer by that of a writer's or a sharer's: `a_recovery_fails_after_the_crash_of_a_node_that_had_no_copy`.

@@ -171,11 +171,7 @@ class Stream:
         missing = self._beyond_allowances(missing, witness) if back == math.inf else missing
         if total := sum(cells for _, cells in missing):
             text = f"{total} cells of {len(missing)} writes never arrived, the first being"
-            found = self._found("lost", self.writes[missing[0][0]].call, text)
-            # The known issue puts an error in place of the last bytes. It leaves no gap.
-            has_gap = any(number < last_of_lane.get(lane, -1) for (lane, number), _ in missing)
-            is_known = not has_gap and self._has_just_moved(witness)
-            yield found._replace(known="a last reader moves away from both copies") if is_known else found
+            yield self._found("lost", self.writes[missing[0][0]].call, text)
 
     def _beyond_allowances(self, missing, witness):
         """A sharer that dies takes along what its last read could have held, and nothing that was read past before.
@@ -253,14 +249,6 @@ class Stream:
             or any(not close or close.ended > since for close in closes)
             or (len(self.readers) > 1 and (hold.message or hold.t > since))
         )
-
-    def _has_just_moved(self, witness):
-        """Whether a reader of a shared stream was lost to a fault that struck as it came to a node."""
-        if not (witness and self.shared and witness.outcome in _PARTED):
-            return False
-        blow = self.harm.blow_to(self.played.holds[witness.hold], witness.ended)
-        moves = (it for it in self.played.actors[witness.actor].moves if it.outcome != "Refused")
-        return bool(blow) and any(it.began < blow.ended and blow.began - _SETTLING < it.ended for it in moves)
 
     def _endings(self):
         # A TCP client's writes are not saved, but its door's loss must not look like its close either.

@@ -8,7 +8,6 @@ use rustc_hash::FxHashSet;
 use super::adrift::hit_adrift;
 use super::causes::{exposure, may_harm};
 use super::delivery::Delivery;
-use super::dependencies::Dependencies;
 use super::hindrances::{alone, pauses};
 use super::limits::{Case, Limit};
 use super::reach::{lasts, maybe_apart};
@@ -65,8 +64,8 @@ fn last_unread<'a>(delivery: &Delivery<'a>, read: &Read) -> Option<&'a Write> {
     writes.last().map(|(write, _)| write)
 }
 
-/// Whether the reader that `loss` was told to could not recover the write, with no further crash to
-/// explain that, and nobody else did.
+/// Whether the reader that `loss` was told to could not recover the write, though no node that
+/// may have kept it has crashed since, and nobody else did.
 fn is_denied_recovery(delivery: &Delivery, loss: &Read, write: &Write) -> bool {
     let Delivery { model, stream, .. } = delivery;
     let is_denial = |read: &&Read| {
@@ -78,14 +77,15 @@ fn is_denied_recovery(delivery: &Delivery, loss: &Read, write: &Write) -> bool {
     let ends = stream.tenures.iter().map(|tenure| tenure.during.to);
     let given_up = ends.filter(|&end| end <= loss.during.to).max().unwrap_or(loss.during.to);
     let reader = &model.holds[loss.hold];
-    let since = span(given_up.saturating_sub(PROMISED), denial.during.to);
-    let needs = Dependencies::new(model, since).process(model.owner(reader)).stream(stream);
-    // Any other fault only puts a recovery off.
+    // The bytes stay where the last copy was. Any other fault only puts a recovery off.
+    let mut last_copies =
+        stream.tenures.iter().filter(|it| it.during.to >= given_up.saturating_sub(PROMISED));
     let is_further = |strike: &Strike| strike.is_crash() && strike.maybe.from >= given_up;
+    let since = span(given_up, denial.during.to);
     // A copy that is made of a lost descriptor has nothing to recover.
     reader.opened < given_up
         && !delivery.is_recovered(write)
-        && !needs.troubles().iter().any(|trouble| is_further(trouble.strike))
+        && !last_copies.any(|copy| model.faults.of(copy.node, since).any(is_further))
 }
 
 fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write) -> bool {
