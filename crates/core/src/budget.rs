@@ -16,6 +16,8 @@ use crate::shares::Shares;
 
 /// So that an account which is full can still pass an order, a report, or an end that could empty it.
 const SMALL_WRITE_BYTES: u64 = 1 << 10;
+/// A shared inbox may hold this much however full the others are, as a kernel pipe always has a page.
+const SHARED_FLOOR_BYTES: u64 = (4 << 10) + WRITE_OVERHEAD_BYTES;
 /// Enough for the largest write to be queued.
 const FLOOR_BYTES_MIN: u64 = WRITE_BYTES_MAX as u64 * 3 / 2;
 const FLOOR_REFERENCES_MIN: u64 = 16;
@@ -48,6 +50,8 @@ pub(crate) struct Held {
     pub queued_bytes: u64,
     /// Those that are in mirrors. Nothing that is done on this node frees them.
     pub mirrored_bytes: u64,
+    /// Those that are in copies of shared inboxes.
+    pub shared_bytes: u64,
     pub references: u64,
     /// In the inboxes that are held here.
     pub seats: u64,
@@ -56,6 +60,8 @@ pub(crate) struct Held {
 pub(crate) struct Budget {
     bytes_max: u64,
     bytes: u64,
+    shared_bytes_max: u64,
+    shared_bytes: u64,
     pub quota: Quota,
     accounts: BTreeMap<Account, Held>,
     /// The sum of `accounts`.
@@ -76,7 +82,7 @@ impl Held {
     }
 
     pub const fn bytes(bytes: u64) -> Self {
-        Self { bytes, queued_bytes: 0, mirrored_bytes: 0, references: 0, seats: 0 }
+        Self { bytes, queued_bytes: 0, mirrored_bytes: 0, shared_bytes: 0, references: 0, seats: 0 }
     }
 
     pub const fn queued(bytes: u64) -> Self {
@@ -100,6 +106,8 @@ impl Budget {
         Self {
             bytes_max: limits.budget_bytes,
             bytes: 0,
+            shared_bytes_max: limits.shared_bytes,
+            shared_bytes: 0,
             quota,
             accounts: BTreeMap::new(),
             accounted: Held::NOTHING,
@@ -121,6 +129,7 @@ impl Budget {
             sum.checked_sub(before).expect("no more is given back than was taken") + after
         };
         self.bytes = change(self.bytes, before.bytes, after.bytes);
+        self.shared_bytes = change(self.shared_bytes, before.shared_bytes, after.shared_bytes);
         if account != Account::UNLIMITED && before != after {
             let held = self.accounts.entry(account).or_default();
             for held in [&mut *held, &mut self.accounted] {
@@ -129,6 +138,8 @@ impl Budget {
                     change(held.queued_bytes, before.queued_bytes, after.queued_bytes);
                 held.mirrored_bytes =
                     change(held.mirrored_bytes, before.mirrored_bytes, after.mirrored_bytes);
+                held.shared_bytes =
+                    change(held.shared_bytes, before.shared_bytes, after.shared_bytes);
                 held.references = change(held.references, before.references, after.references);
                 held.seats = change(held.seats, before.seats, after.seats);
             }
@@ -147,6 +158,14 @@ impl Budget {
             Some(held) if held.references > self.quota.references => 0,
             Some(held) => free.min((self.bytes_allowed(held) / 2).saturating_sub(held.bytes)),
         }
+    }
+
+    /// Whether a shared inbox that has `taken` so much may take more `bytes`, and all could still be
+    /// copied again in time. An account leaves the others a third of what it holds.
+    pub fn may_share(&self, account: Account, taken: u64, bytes: u64) -> bool {
+        let spare = self.held(account).map_or(0, |held| held.shared_bytes / 3);
+        taken.saturating_add(bytes) <= SHARED_FLOOR_BYTES
+            || bytes <= self.shared_bytes_max.saturating_sub(self.shared_bytes + spare)
     }
 
     /// Whether an outbox that is tight may take its one write. The last quarter is for inboxes, and

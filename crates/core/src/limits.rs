@@ -16,6 +16,9 @@ pub struct Limits {
     /// Bytes in all inboxes, outboxes, mirrors and moves of a node. Past it each stream carries one
     /// write at a time, and only to a reader that is waiting.
     pub budget_bytes: u64,
+    /// The same for the bytes of shared inboxes, held here or standing by. If this node dies they must all
+    /// be copied again within 5 s, which the default allows at 100 Mbit/s.
+    pub shared_bytes: u64,
     pub references_max: usize,
     /// A writer sends no more while this much of what it has sent is unread.
     pub window_bytes: u64,
@@ -23,10 +26,15 @@ pub struct Limits {
     pub inbox_bytes: u64,
 }
 
+impl Limits {
+    pub const SHARED_BYTES_DEFAULT: u64 = 32 << 20;
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
             budget_bytes: 256 << 20,
+            shared_bytes: Self::SHARED_BYTES_DEFAULT,
             references_max: 100_000,
             window_bytes: 256 << 10,
             inbox_bytes: 1 << 20,

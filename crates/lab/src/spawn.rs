@@ -165,6 +165,7 @@ mod tests {
             arbiter: vec![arbiter.as_ref().unwrap().address()],
             credentials: authority.issue("alpha", &[]).unwrap(),
             budget_bytes: Config::BUDGET_BYTES_DEFAULT,
+            shared_bytes: Config::SHARED_BYTES_DEFAULT,
             users: Default::default(),
             drain_timeout: Duration::ZERO,
             spin: Duration::ZERO,

@@ -27,6 +27,8 @@ pub struct Config {
     pub credentials: Credentials,
     /// Bounds the bytes held for streams. The bounds on links and control clients follow from it.
     pub budget_bytes: u64,
+    /// Bounds the bytes of shared streams, so that they can be copied again in time after a crash.
+    pub shared_bytes: u64,
     pub users: Users,
     /// How long SIGTERM may drain the node before it stops all the same.
     pub drain_timeout: Duration,
@@ -36,6 +38,7 @@ pub struct Config {
 
 impl Config {
     pub const BUDGET_BYTES_DEFAULT: u64 = 256 << 20;
+    pub const SHARED_BYTES_DEFAULT: u64 = driftline_core::Limits::SHARED_BYTES_DEFAULT;
     /// The largest write must fit several times over.
     pub const BUDGET_BYTES_MIN: u64 = 4 * WRITE_BYTES_MAX as u64;
 
@@ -64,6 +67,7 @@ impl Config {
             ("arbiter", self.arbiter != new.arbiter),
             ("drain-timeout", self.drain_timeout != new.drain_timeout),
             ("budget", self.budget_bytes != new.budget_bytes),
+            ("shared-budget", self.shared_bytes != new.shared_bytes),
         ];
         settings.into_iter().filter_map(|(name, differs)| differs.then_some(name)).collect()
     }

@@ -55,6 +55,10 @@ pub struct Args {
     /// room for that
     #[arg(long, env = "DRIFTLINE_BUDGET", default_value_t = ByteSize(Config::BUDGET_BYTES_DEFAULT), value_name = "SIZE")]
     budget: ByteSize,
+    /// The same for FIFOs and other shared streams alone. After a crash their bytes must be copied
+    /// again within 5 s, so give no more than its link carries in 3 s. The default suits 100 Mbit/s
+    #[arg(long, env = "DRIFTLINE_SHARED_BUDGET", default_value_t = ByteSize(Config::SHARED_BYTES_DEFAULT), value_name = "SIZE")]
+    shared_budget: ByteSize,
     /// How long SIGTERM may drain it; what is still here then is lost
     #[arg(long, env = "DRIFTLINE_DRAIN_TIMEOUT", default_value = "60s", value_name = "TIME", value_parser = humantime::parse_duration)]
     drain_timeout: Duration,
@@ -132,6 +136,7 @@ impl Args {
             arbiter: self.arbiter,
             credentials: self.certificates.load()?,
             budget_bytes: self.budget.as_u64(),
+            shared_bytes: self.shared_budget.as_u64(),
             users: self.users.users(self.allow_root),
             drain_timeout: self.drain_timeout,
             spin: self.spin,

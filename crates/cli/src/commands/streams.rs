@@ -15,7 +15,7 @@ use crate::picture::streams::{self, Stream};
 #[command(after_help = "Why a stream is BLOCKED:
   slow-reader     its reader is not keeping up; look at what that process writes to
   no-reader       nobody has it open for reading on the holder's node
-  over-budget     a node that it touches has spent its --budget
+  over-budget     a node that it touches has spent its --budget or --shared-budget
   no-second-copy  no other node has taken a copy yet
   attaching       an end is moving or out of touch; within 5 s it goes on or fails
   holder-silent   the node that holds it did not answer

@@ -60,6 +60,11 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
         ),
         ("processes", "Processes on this node.", core.processes),
         ("streams", "Streams whose queues this node holds.", core.inboxes),
+        (
+            "streams_with_one_copy",
+            "Streams whose bytes only this node is known to have.",
+            usage.single_copies,
+        ),
         ("stream_ends", "Reading and writing ends on this node.", core.references),
         ("mirrors", "Second copies that it keeps of other nodes' queues.", core.mirrors),
         ("listeners", "Listeners in which it has a part.", core.listeners),

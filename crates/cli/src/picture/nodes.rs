@@ -41,6 +41,7 @@ pub struct Node {
     pub processes: Option<u64>,
     /// Those that it holds.
     pub streams: Option<u64>,
+    pub streams_with_one_copy: Option<u64>,
     pub links: Option<u64>,
     /// The nodes that it depends on, and that have left a probe unanswered.
     pub suspects: Option<Vec<String>>,
@@ -96,6 +97,7 @@ impl Node {
             certificate_left_s: Some(usage.certificate_left.as_secs()),
             processes: Some(usage.core.processes),
             streams: Some(usage.core.inboxes),
+            streams_with_one_copy: Some(usage.single_copies),
             links: Some(usage.links.open),
             suspects: Some(usage.links.suspected.clone()),
             detours: Some(usage.links.detours.clone()),

@@ -31,6 +31,8 @@ pub struct Status {
     arbiter: Vec<Member>,
     processes: u64,
     streams: u64,
+    /// This is no problem in itself: a stream that is given a new copy has one for a moment.
+    streams_with_one_copy: u64,
     buffered_bytes: u64,
     written_bytes_s: u64,
     read_bytes_s: u64,
@@ -91,6 +93,7 @@ impl Status {
             arbiter,
             processes: sum(|node| node.processes),
             streams: sum(|node| node.streams),
+            streams_with_one_copy: sum(|node| node.streams_with_one_copy),
             buffered_bytes: sum(|node| node.buffered_bytes),
             written_bytes_s: sum(|node| node.activity.written_bytes_s),
             read_bytes_s: sum(|node| node.activity.read_bytes_s),
@@ -173,7 +176,11 @@ impl fmt::Display for Status {
         writeln!(f, "nodes      {}", states.collect::<Vec<_>>().join(", "))?;
         writeln!(f, "arbiter    {serving} of {} serving", self.arbiter.len())?;
         writeln!(f, "processes  {}", self.processes)?;
-        writeln!(f, "streams    {}, holding {}", self.streams, size(self.buffered_bytes))?;
+        write!(f, "streams    {}, holding {}", self.streams, size(self.buffered_bytes))?;
+        match self.streams_with_one_copy {
+            0 => writeln!(f)?,
+            count => writeln!(f, "; {count} with only one copy")?,
+        }
         writeln!(
             f,
             "traffic    {}/s written, {}/s read",

@@ -145,8 +145,9 @@ impl Holder {
 
     /// Whether the nodes have the memory for a write, on top of the bytes that are `taken` here.
     fn can_hold(&self, cx: &Context, size: u64, taken: u64) -> bool {
-        let within_budget =
-            size <= cx.budget.free_bytes(self.ledger.account) && !self.replication.is_tight();
+        let within_budget = size <= cx.budget.free_bytes(self.ledger.account)
+            && !self.replication.is_tight()
+            && (!self.shared || cx.budget.may_share(self.ledger.account, taken, size));
         // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
         let from_reserve = taken == 0 && !self.turned_down.is_empty();
         let is_awaited = from_reserve && !self.ledger.has_set_aside();

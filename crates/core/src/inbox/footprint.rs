@@ -13,6 +13,7 @@ use crate::stream::Address;
 pub(super) struct Footprint {
     pub account: Account,
     pub bytes: u64,
+    pub is_shared: bool,
     pub seats: usize,
     pub name: Option<Name>,
     pub role: Option<Role>,
@@ -24,6 +25,7 @@ impl Footprint {
         Self {
             account: ledger.account,
             bytes: ledger.bytes(),
+            is_shared: holder.shared,
             seats: ledger.seats.len(),
             name: ledger.name().cloned(),
             role: Some(Role::Holder(holder.id)),
@@ -49,10 +51,11 @@ impl Footprint {
     }
 
     fn held(&self) -> Held {
-        match self.role {
+        let held = match self.role {
             Some(Role::Holder(_)) => Held { seats: self.seats as u64, ..Held::queued(self.bytes) },
             _ => Held::mirrored(self.bytes),
-        }
+        };
+        Held { shared_bytes: if self.is_shared { self.bytes } else { 0 }, ..held }
     }
 }
 

@@ -229,6 +229,8 @@ pub struct NodeUsage {
     pub host: HostUsage,
     pub clients: ClientUsage,
     pub budget_bytes: u64,
+    /// The streams that have bytes here which no other node is known to have.
+    pub single_copies: u64,
     pub uptime: std::time::Duration,
     /// Until the node's own certificate expires.
     pub certificate_left: std::time::Duration,

@@ -252,6 +252,7 @@ impl Daemon {
             host: self.host.usage(),
             clients: self.clients.usage(),
             budget_bytes: self.budget_bytes,
+            single_copies: self.core.single_copies(),
             certificate_left: self.links.own_certificate().time_left(),
             uptime: self.clock.now().since(Time(0)),
         }

@@ -147,6 +147,7 @@ impl Cluster {
             arbiter: vec![self.arbiter.address()],
             credentials: self.authority.issue(&name, &[]).unwrap(),
             budget_bytes: self.budget_bytes,
+            shared_bytes: Config::SHARED_BYTES_DEFAULT,
             users: Users { allow_root: true, ..Users::default() },
             drain_timeout: Duration::ZERO,
             spin: Duration::from_micros(250),

@@ -5,6 +5,7 @@ use crate::support::*;
 /// A sixteenth of the real limits, with the least budget.
 const WRITE_BYTES: usize = 256 << 10;
 const LIMITS: Limits = Limits {
+    shared_bytes: Limits::SHARED_BYTES_DEFAULT,
     budget_bytes: 4 * WRITE_BYTES as u64,
     references_max: 1000,
     window_bytes: 16 << 10,

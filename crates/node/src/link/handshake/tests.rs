@@ -112,6 +112,7 @@ impl Victim {
             arbiter: vec![arbiter.address()],
             credentials: authority.issue("alpha", &[]).unwrap(),
             budget_bytes: crate::Config::BUDGET_BYTES_DEFAULT,
+            shared_bytes: crate::Config::SHARED_BYTES_DEFAULT,
             users: Default::default(),
             drain_timeout: Duration::ZERO,
             spin: Duration::ZERO,
