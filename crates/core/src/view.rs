@@ -87,7 +87,7 @@ pub enum Place {
     Mirror,
     /// Sealed for a move, on its source or its target.
     Cargo,
-    /// Granted to a reader, which has not confirmed it.
+    /// Granted to a reader that has not confirmed it, or lent to one.
     Grant,
 }
 
