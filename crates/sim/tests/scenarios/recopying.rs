@@ -86,3 +86,18 @@ fn a_full_backlog_stops_neither_a_small_write_nor_a_reader_that_waits_nor_anothe
     assert_eq!(s.read(reader, 1 << 20), Ok(WRITE));
     s.finish();
 }
+
+/// The last reader is at home, but the standby has died before it could agree to stand down.
+#[test]
+fn a_holder_that_waits_for_a_verdict_makes_a_copy_though_its_stream_is_no_longer_shared() {
+    let mut s = Scenario::new(MACHINES);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.close(pipe.at_standby).unwrap();
+    s.strike(Fault::ArbiterDown);
+    s.strike(Fault::PowerLoss(pipe.standby));
+    s.start_close(pipe.elsewhere);
+    s.run(PROMISED);
+    assert_eq!(s.node(0).single_copies(), 0);
+    s.finish();
+}
