@@ -96,6 +96,22 @@ fn the_estate_holds_and_needs_each_of_its_rules() {
 }
 
 #[test]
+fn regrouping_holds_and_needs_each_of_its_rules() {
+    let expected: [(&[&str], u32); 7] = [
+        (&[], 0),
+        (&["-DALONE"], 1),
+        (&["-DGUESS_ROLE"], 1),
+        (&["-DSTALE_HEIRS", "-DRENEWALS=1"], 1),
+        (&["-DNOMINEE_SERVES"], 1),
+        (&["-DLOSER_GOES_ON", "-DPAIR"], 1),
+        (&["-DNAMES_NODE", "-DPAIR"], 1),
+    ];
+    expected.into_par_iter().for_each(|(flags, count)| {
+        assert_eq!(errors("regroup", flags, Search::Safety), count, "{flags:?}");
+    });
+}
+
+#[test]
 fn asking_holds_and_needs_each_of_its_rules() {
     let expected = [
         ("-DAS_IT_IS", 0),
