@@ -161,7 +161,7 @@ impl Holder {
         let replication = &self.replication;
         let uncopied = replication.election.is_open(self.ledger.questions())
             || !replication.mirrors.iter().any(|it| it.seeded);
-        if self.is_stalled {
+        if self.state.is_stalled() {
             Some(Blockage::NoVerdict)
         } else if replication.owes() && uncopied {
             Some(Blockage::NoSecondCopy)
