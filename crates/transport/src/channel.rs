@@ -49,8 +49,7 @@ pub(crate) struct Channel {
     limit: u64,
     /// Set while an acknowledgement is awaited, which is not so for a reply.
     retry: Option<Retry>,
-    /// If the mesh takes the channel for stalled, whether bytes have arrived since.
-    stall: Option<bool>,
+    flow: Flow,
     path: Path,
     window: Window,
     class: Class,
@@ -60,6 +59,17 @@ pub(crate) struct Channel {
     incoming: Incoming,
     grant: Grant,
     owed: Option<Owed>,
+}
+
+/// What the mesh has been told.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Flow {
+    Flowing,
+    /// The channel replaces a link that was stuck, so both progress and a stall are news.
+    Unproven,
+    Stalled,
+    /// Bytes have arrived since, and it has yet to be told.
+    Recovered,
 }
 
 /// An acknowledgement that this side owes.
@@ -91,7 +101,7 @@ impl Channel {
             // Until the peer has spoken, it is taken to allow what this node does.
             limit: shared.pool.allowance(),
             retry: None,
-            stall: opening.is_stalled.then_some(false),
+            flow: if opening.is_stalled { Flow::Unproven } else { Flow::Flowing },
             path: Path::new(now, opening.packet_bytes),
             window: Window::new(),
             class: Class::Slow,
@@ -182,11 +192,12 @@ impl Channel {
     }
 
     pub fn poll_event(&mut self, now: Time) -> Option<Event> {
-        if self.stall.take_if(|has_ended| *has_ended).is_some() {
+        if self.flow == Flow::Recovered {
+            self.flow = Flow::Flowing;
             return Some(Event::Flowing(self.peer));
         }
         self.stalls_at().filter(|&stalls_at| stalls_at <= now)?;
-        self.stall = Some(false);
+        self.flow = Flow::Stalled;
         Some(Event::Stalled { peer: self.peer, since: self.retry?.since() })
     }
 
@@ -324,7 +335,9 @@ impl Channel {
             self.on_feedback(arrived, &feedback, &mut shared.budget);
         }
         let has_advanced = self.outgoing.acknowledged() > acknowledged;
-        self.stall = self.stall.map(|has_ended| has_ended || has_advanced);
+        if has_advanced && self.flow != Flow::Flowing {
+            self.flow = Flow::Recovered;
+        }
         let timeout = self.timeout(&shared.budget);
         self.retry = match self.retry {
             _ if self.outgoing.sent() == self.outgoing.acknowledged() => None,
@@ -336,7 +349,7 @@ impl Channel {
             }
             // A reply is known to be lost, and from here on is repeated like any other bytes.
             None if self.outgoing.next_repeat().is_some() => Some(Retry::new(now, timeout)),
-            retry => retry,
+            retry => retry.map(|retry| retry.heard(now, timeout)),
         };
     }
 
@@ -404,7 +417,7 @@ impl Channel {
     }
 
     fn stalls_at(&self) -> Option<Time> {
-        self.retry.filter(|_| self.stall.is_none() && self.is_asking())?.stalls_at()
+        self.retry.filter(|_| self.flow != Flow::Stalled && self.is_asking())?.stalls_at()
     }
 
     fn timeout(&self, budget: &Budget) -> Duration {

@@ -32,7 +32,7 @@ pub struct Opening {
     pub hello_sent: Option<Time>,
     /// How much of the time since then the hello and its welcome spent in the two machines.
     pub hello_held: Duration,
-    /// The mesh takes the link for stalled, and must be told when its first bytes have arrived.
+    /// Frames have been stuck, so the mesh must be told when the first bytes have arrived.
     pub is_stalled: bool,
 }
 

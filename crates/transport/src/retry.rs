@@ -48,6 +48,11 @@ impl Retry {
         }
     }
 
+    /// Something else has come from the peer, so a cut may have healed, and a long back-off ends.
+    pub fn heard(self, now: Time, timeout: Duration) -> Self {
+        Self { due: self.due.min(now + timeout), ..self }
+    }
+
     pub fn since(&self) -> Time {
         self.since
     }

@@ -9,6 +9,13 @@ use driftline_transport::*;
 const PEER: NodeId = NodeId(7);
 const MS: Duration = Duration::from_millis(1);
 
+const OPENING: Opening = Opening {
+    packet_bytes: 1_400,
+    hello_sent: None,
+    hello_held: Duration::ZERO,
+    is_stalled: false,
+};
+
 #[derive(Default)]
 struct Queue(VecDeque<u8>);
 
@@ -38,13 +45,8 @@ struct Side {
 impl Side {
     fn new() -> Self {
         let mut transport = Transport::new(Limits { members: 2, receive_bytes: 1 << 20 });
-        let opening = Opening {
-            packet_bytes: 1_400,
-            hello_sent: None,
-            hello_held: Duration::ZERO,
-            is_stalled: false,
-        };
-        transport.open(Time(0), PEER, opening);
+
+        transport.open(Time(0), PEER, OPENING);
         let (queue, written, read, events) = Default::default();
         Self { transport, queue, written, read, events, receipt_bytes: 0 }
     }
@@ -183,6 +185,18 @@ fn a_cut_is_a_stall_that_costs_few_packets_and_ends_when_it_heals() {
     assert!(pair.is_delivered());
     let stalled = Event::Stalled { peer: PEER, since: Time(0) };
     assert_eq!(pair.sides[0].events, [stalled, Event::Flowing(PEER)]);
+}
+
+#[test]
+fn a_channel_that_replaces_a_stuck_link_reports_its_first_progress_or_its_stall() {
+    let stalled = Event::Stalled { peer: PEER, since: Time(0) };
+    for (fate, event) in [(vec![1], Event::Flowing(PEER)), (vec![], stalled)] {
+        let mut pair = Pair::new();
+        pair.sides[0].transport.open(pair.now, PEER, Opening { is_stalled: true, ..OPENING });
+        pair.sides[0].write(pair.now, 100);
+        pair.run(1_000, |_, _| fate.clone());
+        assert_eq!(pair.sides[0].events, [event]);
+    }
 }
 
 #[test]
