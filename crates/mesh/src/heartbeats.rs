@@ -99,11 +99,14 @@ impl Heartbeats {
         let (roster, turns) = (&*evidence.roster, self.choices.len().max(1));
         self.next = now + HEARTBEAT / turns as u32;
         self.count += 1;
-        let Some(choice) = self.choices.get_mut(self.count % turns) else { return };
-        if is_overrun && !is_crowded && choice.unanswered > 0 && now.since(choice.heard) > HEARTBEAT
-        {
+        // All nodes may share the queue, so a node adds to it only once every witness has failed to answer.
+        let is_unheard = |it: &Choice| {
+            it.witness == self.me || it.unanswered > 0 && now.since(it.heard) > HEARTBEAT
+        };
+        if is_overrun && !is_crowded && self.choices.iter().all(is_unheard) {
             (self.next_repeat, self.repeats_until) = (now + REPEAT, now + REPEATING);
         }
+        let Some(choice) = self.choices.get_mut(self.count % turns) else { return };
         let most = if is_crowded { CROWDED_UNANSWERED_MAX } else { HEARTBEATS_UNANSWERED_MAX };
         if choice.unanswered >= most {
             let column = roster.column(choice.column).enumerate();

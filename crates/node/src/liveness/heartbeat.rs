@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use driftline_core::NodeId;
-use driftline_mesh::{Carriage, Carriers, Datagram, Time};
+use driftline_mesh::{Carriage, Carriers, Datagram, SendQueue, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{debug, warn};
 
@@ -20,14 +20,16 @@ use super::watchdog::{LOOK_GAP_MAX, Watchdog};
 use super::{Shared, from_mesh, to_mesh};
 use crate::sys;
 
-/// About nine times the share of an ordinary thread, which a flood of datagrams could use up.
-const NICENESS: i32 = -10;
+/// A witness needs twenty times what other nodes do, and must get it among hundreds of busy threads.
+const NICENESS: i32 = -20;
 const SCHEDULER_SLICE: Duration = Duration::from_micros(100);
 /// Waking costs ten times what a datagram does. So while more than one comes in this long, as on a
 /// witness or when a whole zone is being probed, the thread lets them gather for this long.
 const GATHERING: Duration = Duration::from_millis(25);
 /// So many may come at any rate before that counts.
 const BURST: u32 = 8;
+/// After it has sent for this long, the thread turns to its socket and its heartbeats again.
+const SENDING_MAX: Duration = Duration::from_millis(10);
 
 pub(super) struct Heartbeat {
     shared: Arc<Shared>,
@@ -38,7 +40,7 @@ pub(super) struct Heartbeat {
     buffers: Buffers,
     batch: Batch,
     received: Vec<(NodeId, Datagram)>,
-    to_send: Vec<(NodeId, Datagram)>,
+    to_send: SendQueue,
     watchdog: Watchdog,
 }
 
@@ -71,12 +73,14 @@ impl Heartbeat {
             let count = if has_datagrams { self.receive() } else { 0 };
             let strangers = self.serve_streams();
             let Some(deadline) = self.step(held, crowding.look(self.shared.now())) else { return };
+            // What waits in the socket may be a witness's answer, and reading costs far less than sending.
+            self.send_for(if count == BATCH { Duration::ZERO } else { SENDING_MAX });
             let now = self.shared.now();
             let sleep = deadline.since(now).min(LOOK_GAP_MAX);
             lender.iter_mut().for_each(|lender| lender.expect_within(sleep));
             // Anyone can send a byte at a time, and each waking looks at hundreds of connections.
             let is_heavy = traffic.is_heavy(now, count + strangers);
-            has_datagrams = if count == BATCH {
+            has_datagrams = if count == BATCH || !self.to_send.is_empty() {
                 true
             } else if is_heavy {
                 std::thread::sleep(sleep.min(GATHERING));
@@ -112,9 +116,7 @@ impl Heartbeat {
             mesh.on_time(now);
         }
         self.carriers.set_crowded(mesh.is_crowded(now));
-        while let Some((to, datagram)) = mesh.poll_datagram() {
-            self.to_send.push((from_mesh(to), datagram));
-        }
+        self.to_send.fill(now, mesh);
         self.shared.publish(mesh);
         let (has_orders, deadline) = (mesh.has_orders(), mesh.next_deadline());
         drop(state);
@@ -124,12 +126,25 @@ impl Heartbeat {
         }
         addresses.into_iter().for_each(|(node, entry)| self.keys.update(node, entry));
         callers.into_iter().for_each(|socket| self.streams.adopt(now, socket));
-        self.shared.datagrams_sent.fetch_add(self.to_send.len() as u64, Relaxed);
-        let mut to_send = std::mem::take(&mut self.to_send);
-        to_send.drain(..).for_each(|(to, datagram)| self.send(now, to, datagram));
-        self.to_send = to_send;
-        self.batch.send(&self.socket);
         Some(deadline)
+    }
+
+    /// Sends all heartbeats, then at least one other datagram, and more while the time lasts.
+    fn send_for(&mut self, span: Duration) {
+        let now = self.shared.now();
+        for count in 1.. {
+            let is_heartbeat = self.to_send.has_heartbeats();
+            let Some((to, datagram)) = self.to_send.pop() else { break };
+            self.send(now, from_mesh(to), datagram);
+            self.shared.datagrams_sent.fetch_add(1, Relaxed);
+            if count % BATCH == 0 {
+                self.batch.send(&self.socket);
+            }
+            if !is_heartbeat && self.shared.now().since(now) >= span {
+                break;
+            }
+        }
+        self.batch.send(&self.socket);
     }
 
     fn send(&mut self, now: Time, to: NodeId, mut datagram: Datagram) {

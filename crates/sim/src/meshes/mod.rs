@@ -102,6 +102,11 @@ impl Meshes {
         self.env.core.cost = cost;
     }
 
+    /// From now on the machine's heartbeat thread takes this long to send each datagram.
+    pub fn slow_sending(&mut self, machine: Machine, cost: Micros) {
+        self.env.slow_senders.push((machine, cost));
+    }
+
     /// Tells one machine of a new roster.
     pub fn set_roster(&mut self, machine: Machine, roster: &Arc<Roster>) {
         if self.is_up(machine) {

@@ -116,6 +116,8 @@ pub(crate) struct Env {
     /// With the longest that each one's main loop waits.
     pub starved: Vec<(Machine, Micros)>,
     pub core: SharedCore,
+    /// The hosts whose heartbeat threads are slow, with the time that each takes to send a datagram.
+    pub slow_senders: Vec<(HostId, Micros)>,
 }
 
 /// One core, on which all heartbeat threads take their datagrams in order of arrival.
@@ -143,6 +145,7 @@ impl Env {
             impairments,
             starved,
             core: SharedCore::default(),
+            slow_senders: Vec::new(),
         }
     }
 

@@ -41,11 +41,11 @@ pub fn confine(m: &Meshes, machine: Machine, to: &[Machine], traffic: Traffic) -
     Fault::Cut { from: vec![machine], to, one_way: false, traffic }
 }
 
-fn witnesses(m: &Meshes) -> Vec<Machine> {
+pub fn witnesses(m: &Meshes) -> Vec<Machine> {
     m.witnesses(&m.roster(|_| true, |_| false))
 }
 
-fn others(m: &Meshes) -> Vec<Machine> {
+pub fn others(m: &Meshes) -> Vec<Machine> {
     m.machines().filter(|it| !witnesses(m).contains(it)).collect()
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use driftline_mesh::{
-    Carriage, Carriers, DATAGRAM_BYTES_MAX, Datagram, Mesh, NodeId, Roster, Time,
+    Carriage, Carriers, DATAGRAM_BYTES_MAX, Datagram, Mesh, NodeId, Roster, SendQueue, Time,
 };
 
 use super::{Step, lifelines};
@@ -21,6 +21,9 @@ pub(super) struct Heart {
     host: HostId,
     pub mesh: Mesh,
     carriers: Carriers,
+    unsent: SendQueue,
+    /// Until when a slow thread is busy with the last datagram that it sent.
+    busy_until: Micros,
     /// When `Step::Beat` comes next.
     beat: Micros,
     socket: Vec<(HostId, Carriage, Datagram)>,
@@ -45,6 +48,8 @@ impl Heart {
             host,
             mesh,
             carriers: Carriers::default(),
+            unsent: SendQueue::default(),
+            busy_until: 0,
             beat: Micros::MAX,
             socket: Vec::new(),
             is_ringing: false,
@@ -94,12 +99,18 @@ impl Heart {
 
     /// Sends what the mesh has to send, and plans what it needs next.
     pub fn follow_up(&mut self, env: &mut Env) {
-        while let Some((to, datagram)) = self.mesh.poll_datagram() {
+        self.unsent.fill(time(env, self.host), &mut self.mesh);
+        let cost = env.slow_senders.iter().rfind(|it| it.0 == self.host).map_or(0, |it| it.1);
+        while self.busy_until <= env.now
+            && let Some((to, datagram)) = self.unsent.pop()
+        {
             self.send(env, to, datagram);
+            self.busy_until = env.now + cost;
         }
         let wait = self.mesh.next_deadline().since(time(env, self.host)).as_micros() as Micros;
         // A little extra, for a clock that runs slow.
         let due = env.now + wait + wait * 101 / SECOND + 2;
+        let due = if self.unsent.is_empty() { due } else { due.min(self.busy_until) };
         // Rounding must not plan a second beat a few microseconds before the first.
         if due + 100 < self.beat {
             self.beat = due;

@@ -1,0 +1,74 @@
+//! The order in which a heartbeat thread sends, when it has more to send than it has time for.
+//!
+//! One sweep can call for a thousand knocks, and hundreds of peers can probe a node at once. A thread that
+//! is short of a core needs seconds for either. One heartbeat speaks to all those peers, through the
+//! witnesses, so it must not wait behind them, or a node's own suspicions would make it look dead.
+
+use std::collections::VecDeque;
+
+use crate::datagram::{Body, Datagram, Knock};
+use crate::driver::NodeId;
+use crate::limits::{LAGGING, QUEUED_DATAGRAMS_MAX};
+use crate::mesh::Mesh;
+use crate::time::Time;
+
+/// The heartbeat thread's own, so that it sends without the mesh's lock.
+#[derive(Default)]
+pub struct SendQueue {
+    /// By `Priority`, each with the time at which it was queued.
+    queues: [VecDeque<(Time, NodeId, Datagram)>; 4],
+}
+
+enum Priority {
+    Heartbeat,
+    Answer,
+    Probe,
+    Knock,
+}
+
+impl SendQueue {
+    /// Takes all that the mesh has to send.
+    ///
+    /// A queue that is behind counts as a main loop that lags. The mesh then asks less and ignores the
+    /// failure of its knocks, so those that still wait are dropped.
+    pub fn fill(&mut self, now: Time, mesh: &mut Mesh) {
+        if self.queues.iter().filter_map(VecDeque::front).any(|it| now.since(it.0) >= LAGGING) {
+            mesh.on_sending_late(now);
+            self.queues[Priority::Knock as usize].clear();
+        }
+        while let Some((to, datagram)) = mesh.poll_datagram() {
+            let queue = &mut self.queues[Priority::of(&datagram) as usize];
+            if queue.len() == QUEUED_DATAGRAMS_MAX {
+                queue.pop_front();
+            }
+            queue.push_back((now, to, datagram));
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<(NodeId, Datagram)> {
+        self.queues.iter_mut().find_map(VecDeque::pop_front).map(|(_, to, datagram)| (to, datagram))
+    }
+
+    /// Whether the next is a heartbeat, or something that a witness sends.
+    pub fn has_heartbeats(&self) -> bool {
+        !self.queues[Priority::Heartbeat as usize].is_empty()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queues.iter().all(VecDeque::is_empty)
+    }
+}
+
+impl Priority {
+    fn of(datagram: &Datagram) -> Self {
+        match datagram.0 {
+            Body::Heartbeat { .. }
+            | Body::Evidence { .. }
+            | Body::Gossip { .. }
+            | Body::Obituaries { .. } => Self::Heartbeat,
+            Body::Answer { .. } | Body::Knock(Knock { is_back: true, .. }) => Self::Answer,
+            Body::Probe { .. } => Self::Probe,
+            Body::Knock(_) => Self::Knock,
+        }
+    }
+}
