@@ -113,9 +113,8 @@ fn a_cut_that_heals_for_an_instant_does_not_put_an_error_off() {
     }
 }
 
-/// The heartbeats are back, and the filter is judged only from then.
+/// The answers that waited out the pause must not pass for a long round trip.
 #[test]
-#[should_panic(expected = "did not end within")]
 fn a_filter_that_follows_a_pause_does_not_put_an_error_off() {
     let mut s = Scenario::new(2);
     let (writer, _reader) = s.pipe(1, 0);
