@@ -8,6 +8,9 @@
 //!
 //! It also keeps device numbers as they were before a move (`warden/devices.rs`), and so the times of
 //! files, the inode numbers of pipes and the use of resources (`warden/past.rs`).
+//!
+//! `preload_calls.c` lets a `splice` from a file reach an output, and keeps programs from an io_uring that they
+//! can do without.
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};

@@ -234,3 +234,12 @@ for flags in 0, os.O_DIRECT:
     rig.write("copies.py", code);
     assert_eq!(on_fuse_files(&rig, "python3 copies.py").expect(0, &[]), "1\n2\n");
 }
+
+#[test]
+fn a_splice_from_a_file_reaches_an_output() {
+    let rig = rig();
+    let command = "python3 -c 'import os; it = os.open(\"text\", 0)\n\
+                   os.splice(it, 1, 4, offset_src=6)\nwhile os.splice(it, 1, 9999): pass'";
+    let expected = format!("4\n5\n{}", numbers(100_000));
+    assert!(on_fuse_files(&rig, command).expect(0, &[]) == expected);
+}
