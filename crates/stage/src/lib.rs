@@ -6,6 +6,7 @@
 //! restores the program, and kills it the moment that the node lets go of the `leash` between them.
 
 mod attributes;
+mod files_in_use;
 mod host_name;
 mod hosted;
 mod kernel;

@@ -8,7 +8,8 @@
 //! That takes root. A warden does it before its program runs, and a client launches a [`Refresh`] on its
 //! own node once its stages have exited.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
@@ -25,9 +26,9 @@ use rustix::fs::{Mode, OFlags, ResolveFlags, open, openat2};
 use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use rustix::process::geteuid;
 
-use crate::Paths;
 use crate::site::Site;
 use crate::warden::{unescape, with_file_rights};
+use crate::{Paths, files_in_use};
 
 /// The kind of program that a client launches, with its pid as a `u32` in postcard, and a pipe. It writes
 /// one `Result<(), String>` to that.
@@ -41,8 +42,14 @@ pub fn are_in_sight() -> bool {
     caching_mounts(Path::new("/proc/self")).is_ok_and(|mounts| !mounts.is_empty())
 }
 
-/// For the mounts that the processes at these places in `/proc` see. It may wait for a file server.
-pub(crate) fn drop_all(processes: &[PathBuf], paths: &Paths, owner: &Owner) -> io::Result<()> {
+/// For the mounts that the processes at these places in `/proc` see. `machines_proc` lists every process of
+/// the machine. It may wait for a file server.
+pub(crate) fn drop_all(
+    processes: &[PathBuf],
+    machines_proc: &Path,
+    paths: &Paths,
+    owner: &Owner,
+) -> io::Result<()> {
     // Nodes that share everything are on one machine, and have one cache.
     if paths.is_shared(Path::new("/")) && !geteuid().is_root() {
         return Ok(());
@@ -53,8 +60,9 @@ pub(crate) fn drop_all(processes: &[PathBuf], paths: &Paths, owner: &Owner) -> i
             caching_mounts(process)?.into_iter().filter(|(_, it)| paths.overlaps_shared(it));
         by_device.extend(mounts.map(|(device, point)| (device, (process, point))));
     }
+    let in_use = LazyCell::new(|| files_in_use::list(machines_proc));
     by_device.into_values().try_for_each(|(process, point)| {
-        drop_one(process, &point, owner).map_err(|error| {
+        drop_one(process, &point, &in_use, owner).map_err(|error| {
             let why = format!(
                 "this machine's caches of {} cannot be dropped ({error}), and would hide what other \
                  nodes write; run the node as root, or mount that with actimeo=0,lookupcache=positive",
@@ -65,7 +73,12 @@ pub(crate) fn drop_all(processes: &[PathBuf], paths: &Paths, owner: &Owner) -> i
     })
 }
 
-fn drop_one(process: &Path, point: &Path, owner: &Owner) -> io::Result<()> {
+fn drop_one(
+    process: &Path,
+    point: &Path,
+    in_use: &BTreeSet<PathBuf>,
+    owner: &Owner,
+) -> io::Result<()> {
     let flags = OFlags::PATH | OFlags::CLOEXEC;
     let root = open(process.join("root"), flags, Mode::empty())?;
     let resolve = ResolveFlags::IN_ROOT | ResolveFlags::NO_SYMLINKS;
@@ -75,6 +88,7 @@ fn drop_one(process: &Path, point: &Path, owner: &Owner) -> io::Result<()> {
             Err(rustix::io::Errno::ACCESS | rustix::io::Errno::NOENT) => return Ok(()),
             opened => opened?,
         };
+    with_file_rights(owner, || files_in_use::renew(&mount, point, in_use));
     let picked = fspick(mount, "", FsPickFlags::FSPICK_CLOEXEC | FsPickFlags::FSPICK_EMPTY_PATH)?;
     Ok(fsconfig_reconfigure(picked)?)
 }
@@ -122,7 +136,14 @@ impl Refresh {
             // The pid is the client's word, and in a container it is not this machine's.
             let is_theirs = client.metadata().is_ok_and(|it| it.uid() == owner.uid);
             let processes = is_theirs.then_some(client).into_iter().chain(["/proc/self".into()]);
-            theirs.write_all(&encode(drop_all(&Vec::from_iter(processes), &paths, &owner))).ok();
+            theirs
+                .write_all(&encode(drop_all(
+                    &Vec::from_iter(processes),
+                    "/proc".as_ref(),
+                    &paths,
+                    &owner,
+                )))
+                .ok();
             drop(share);
         })?;
         Ok(())

@@ -122,3 +122,25 @@ fn so_does_an_unread_error_in_a_pair_of_sockets_which_is_still_there_afterwards(
     rig.fails(&rig.move_command(COMMAND), 1, &["has an error waiting"]);
     job.finish().expect(0, &[]);
 }
+
+/// The second kind is `MAP_DROPPABLE`, which older kernels lack.
+#[test]
+fn memory_that_a_fork_wipes_is_still_wiped() {
+    let code = "
+pages = [mmap.mmap(-1, 4096, mmap.MAP_PRIVATE)]; pages[0].madvise(18); pages[0][1] = 7
+try: pages.append(mmap.mmap(-1, 4096, 8))
+except OSError: pass
+pause(); assert pages[0][1] == 7
+for it in pages: it[0] = 1
+if not os.fork(): os._exit(sum(it[0] for it in pages))
+assert os.wait()[1] == 0";
+    moves(&open_to_all(), code);
+}
+
+#[test]
+fn a_program_that_can_do_without_an_io_uring_gets_none_and_moves() {
+    let code = "libc = ctypes.CDLL(None, use_errno=True)\n\
+                assert (libc.syscall(425, 8, bytes(120)), ctypes.get_errno()) == (-1, 38)\n\
+                assert (libc.syscall(3, -1), ctypes.get_errno(), libc.syscall(39)) == (-1, 9, os.getpid()); pause()";
+    moves(&open_to_all(), code);
+}

@@ -95,7 +95,6 @@ fn what_criu_would_drop_keeps_a_program_where_it_is() {
         ("os.mkfifo(tmp + '/p'); os.open(tmp + '/p', os.O_NONBLOCK)", "which has not ended"),
         ("os.mkfifo(tmp + '/p'); os.link(tmp + '/p', tmp + '/q')", "FIFO with two names"),
         ("socket.socket(socket.AF_UNIX).bind(tmp + '/s')", "$TMPDIR/s is a socket"),
-        ("page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE); page.madvise(18)", "MADV_WIPEONFORK"),
     ] {
         stays(&rig, code, &[said]);
     }

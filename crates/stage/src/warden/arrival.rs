@@ -97,6 +97,7 @@ impl Warden {
             self.past = Past::resume(tree, &inodes.times, &mut self.threads, scratch, &self.user)?;
             library.write_notes(&self.past.notes())?;
         }
+        tree.fork_wiped.restore(&mut self.threads)?;
         tree.sigio.restore(&mut self.threads)?;
         tree.job_control.restore(&mut self.threads, &tree.guards)?;
         tree.settings.restore(&mut self.threads, &tree.guards)?;

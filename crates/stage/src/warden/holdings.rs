@@ -18,6 +18,7 @@ use rustix::net::{
 };
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
+use super::fork_wiped::ForkWiped;
 use super::linkable::Linkable;
 use super::mapping::{Mapping, hexadecimal};
 use super::sigio::Sigio;
@@ -53,6 +54,8 @@ pub(super) struct Holdings {
     pub memory_bytes: u64,
     /// Files that are open or mapped, and of which each node has a copy.
     pub copies: BTreeSet<PathBuf>,
+    /// Files that are open or mapped for writing, and that may be.
+    pub written: BTreeSet<PathBuf>,
     /// It has files in `TMPDIR`, with or without a name.
     pub uses_tmpdir: bool,
     /// The highest inode number of those that are open.
@@ -73,6 +76,7 @@ pub(super) struct Holdings {
     pub unsure_counters: Vec<(i32, i32)>,
     pub sigio: Sigio,
     pub splits: Splits,
+    pub fork_wiped: ForkWiped,
 }
 
 impl Holdings {
@@ -344,7 +348,15 @@ impl Rules<'_> {
     }
 
     fn judge_path(&self, verb: &str, path: &Path, writes: bool, held: &mut Holdings) -> Objection {
+        if is_hidden_by_nfs(path) {
+            return Some(format!(
+                "{verb} {}, which has been removed, and which NFS keeps only for this machine; it can \
+                 move once it has closed that, or if the file is in a $TMPDIR of its own",
+                path.display()
+            ));
+        }
         if self.is_own(path) || self.paths.is_shared(path) {
+            held.written.extend(writes.then(|| path.into()));
             return None;
         }
         held.copies.insert(path.into());
@@ -365,6 +377,12 @@ impl Rules<'_> {
     fn is_readable_everywhere(&self, path: &Path) -> bool {
         self.is_own(path) || self.paths.is_everywhere(path)
     }
+}
+
+/// An NFS client gives a file such a name in place of removing it, until its own last close.
+fn is_hidden_by_nfs(path: &Path) -> bool {
+    let digits = path.file_name().and_then(|name| name.to_str()?.strip_prefix(".nfs"));
+    digits.is_some_and(|it| it.len() == 24 && it.bytes().all(|digit| digit.is_ascii_hexdigit()))
 }
 
 fn only_here(verb: &str, path: &Path) -> String {

@@ -49,7 +49,7 @@ impl NodesProc {
         ["..", "1/root"].map(|it| self.path(it))
     }
 
-    fn path(&self, name: &str) -> String {
+    pub fn path(&self, name: &str) -> String {
         format!("/proc/self/fd/{}/{name}", self.directory.as_raw_fd())
     }
 

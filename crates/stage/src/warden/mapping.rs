@@ -51,6 +51,31 @@ impl<'a> Mapping<'a> {
     }
 }
 
+/// An area that the process shares with no other, with its `VmFlags`.
+pub(super) struct PrivateArea<'a> {
+    pub range: Range<u64>,
+    /// As `mprotect` takes it.
+    pub access: u64,
+    flags: &'a str,
+}
+
+impl<'a> PrivateArea<'a> {
+    pub fn all_in(smaps: &'a str) -> impl Iterator<Item = Self> {
+        let mut head = None;
+        smaps.lines().filter_map(move |line| {
+            let first = *head.get_or_insert(line);
+            let flags = line.strip_prefix("VmFlags:")?;
+            head = None;
+            let (range, access) = area(first)?;
+            first.split(' ').nth(1)?.ends_with('p').then_some(Self { range, access, flags })
+        })
+    }
+
+    pub fn has(&self, flag: &str) -> bool {
+        self.flags.split(' ').any(|it| it == flag)
+    }
+}
+
 /// The addresses in a line of `maps`, with their access as `mprotect` takes it.
 pub(super) fn area(line: &str) -> Option<(Range<u64>, u64)> {
     let (range, rest) = line.split_once(' ')?;

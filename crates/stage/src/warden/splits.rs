@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::file_table::{MAGIC_BYTES, entries};
 use super::images::Images;
-use super::mapping::area;
+use super::mapping::PrivateArea;
 use super::threads::Threads;
 use super::trace::Thread;
 
@@ -45,24 +45,19 @@ enum Lock {
 }
 
 impl Splits {
-    /// `smaps` is that file of the process.
-    pub(super) fn note(&mut self, process: Thread, smaps: &[u8]) {
-        let mut private = None;
-        for line in String::from_utf8_lossy(smaps).lines() {
-            let Some(flags) = line.strip_prefix("VmFlags:") else {
-                let is_private = || line.split(' ').nth(1).is_some_and(|it| it.ends_with('p'));
-                private = private.or_else(|| area(line).filter(|_| is_private()));
-                continue;
-            };
-            let Some((range, access)) = private.take() else { continue };
-            let has = |flag| flags.split(' ').any(|it| it == flag);
-            // Other areas have never been writable, and would be charged to the machine's commit limit.
-            let access =
-                Some(access).filter(|&it| it != u64::from(READ_WRITE) && (has("ac") || has("nr")));
-            let lock = has("lo").then_some(if has("lf") { Lock::OnFault } else { Lock::Now });
-            if access.is_some() || lock.is_some() {
-                self.0.entry(process).or_default().push(Part { range, access, lock });
-            }
+    pub(super) fn note(&mut self, process: Thread, area: &PrivateArea) {
+        // Other areas have never been writable, and would be charged to the machine's commit limit.
+        let was_writable = area.has("ac") || area.has("nr");
+        let access = Some(area.access).filter(|&it| was_writable && it != u64::from(READ_WRITE));
+        // Older kernels have no letters for this flag.
+        let is_lazy = area.has("lf") || area.has("??");
+        let lock = area.has("lo").then_some(if is_lazy { Lock::OnFault } else { Lock::Now });
+        if access.is_some() || lock.is_some() {
+            self.0.entry(process).or_default().push(Part {
+                range: area.range.clone(),
+                access,
+                lock,
+            });
         }
     }
 

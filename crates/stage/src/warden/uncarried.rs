@@ -11,7 +11,7 @@ use rustix::fs::{Dir, Mode, OFlags, openat};
 
 use super::holdings::{Holdings, Objection, Rules, USES_A_SEMAPHORE, duplicate, field};
 use super::lock_table::LockTable;
-use super::mapping::Mapping;
+use super::mapping::{Mapping, PrivateArea};
 use super::plumbing::mount_detached;
 use super::trace::Thread;
 use crate::preload;
@@ -35,7 +35,10 @@ pub(super) fn check(
         }
         let maps = fs::read(format!("/proc/{}/smaps", process.0))?;
         let mappings: Vec<_> = Mapping::all_in(&maps).collect();
-        held.splits.note(process, &maps);
+        for area in PrivateArea::all_in(&String::from_utf8_lossy(&maps)) {
+            held.splits.note(process, &area);
+            held.fork_wiped.note(process, &area);
+        }
         let objection = judge_process(process, held, &maps)?
             .or_else(|| mappings.iter().find_map(|it| judge_mapping(it, rules, held, locks)))
             .or_else(|| threads.iter().find_map(|it| judge_thread(Thread(it.1), rules, &mappings)));
@@ -72,9 +75,7 @@ fn judge_process(process: Thread, held: &Holdings, maps: &[u8]) -> io::Result<Ob
             return Ok(Some(USES_A_SEMAPHORE.to_owned()));
         }
     }
-    Ok(if has_flag(maps, b"wf") {
-        Some("has memory that a fork is to wipe (MADV_WIPEONFORK), which cannot move".to_owned())
-    } else if has_flag(maps, b"sl") {
+    Ok(if has_flag(maps, b"sl") {
         Some("has sealed some of its memory (`mseal`), which a move would undo".to_owned())
     } else if field(&process.text("limits"), "Max cpu time").is_some_and(|it| it != "unlimited") {
         Some(

@@ -12,10 +12,10 @@ use std::sync::Arc;
 
 use driftline_node::users::{Owner, Warrant};
 use rustix::fs::{Gid, Uid};
-use rustix::process::{getegid, geteuid};
+use rustix::process::{getegid, geteuid, getgroups};
 use rustix::thread::{
     CapabilitySet, CapabilitySets, configure_capability_in_ambient_set, move_into_link_name_space,
-    set_capabilities, set_keep_capabilities,
+    set_capabilities, set_keep_capabilities, set_thread_groups,
 };
 
 use super::maker::{self, Account};
@@ -82,7 +82,7 @@ impl User {
         Ok(capabilities.iter().try_for_each(|it| configure_capability_in_ambient_set(it, true))?)
     }
 
-    /// Runs `work` in the warden, with the user's id and first group for every file that it opens.
+    /// Runs `work` in the warden, with the user's id and groups for every file that it opens.
     pub fn with_file_rights<T>(&self, work: impl FnOnce() -> T) -> T {
         with_file_rights(&self.warrant.owner, work)
     }
@@ -107,10 +107,15 @@ impl User {
 
 /// Only the calling thread has those rights.
 pub(crate) fn with_file_rights<T>(owner: &Owner, work: impl FnOnce() -> T) -> T {
+    // A node that is not root cannot change its groups, and is the user itself.
+    let ours = getgroups().unwrap_or_default();
+    let theirs: Vec<_> = owner.groups.iter().copied().map(Gid::from_raw_unchecked).collect();
+    set_thread_groups(&theirs).ok();
     // SAFETY: each call takes a number, and returns the one before.
     let (gid, uid) = unsafe { (libc::setfsgid(owner.gid), libc::setfsuid(owner.uid)) };
     let result = work();
     // SAFETY: as above.
     unsafe { (libc::setfsuid(uid.cast_unsigned()), libc::setfsgid(gid.cast_unsigned())) };
+    set_thread_groups(&ours).ok();
     result
 }
