@@ -1,6 +1,6 @@
 # The winner of an election dies with the only copy
 
-Status: partly fixed
+Status: fixed
 
 **How it shows.** Found in the simulator, by random stories of one shared pipe with pauses, cuts and one death. In about 1 of 500, several aimed at the instant of a win, the readers get `Lost` and can recover nothing, though only one node has died.
 
@@ -10,10 +10,8 @@ Status: partly fixed
 2. A holder that reaches the arbiter and no other node wins with no heir, and so does a standby in its second round. It has the only copy for as long as that cut lasts.
 3. After a swap whose handover is lost, each of the two nodes takes the other for the holder, whose win needs no second round. So the loser goes, though the winner has only won as a standby. That leaves one copy for a few round trips.
 
-**Why two are still open.** In the second case the loser cannot deliver: the winner may have served its own readers. To hold the bid back until there is an heir would keep both copies, but those readers would wait for as long as the cut lasts,
-and so would a stream on a cluster of two. The loser could stay to offer its bytes to `recover`, but must then learn that the winner's heirs have not gone on, and it does not know them.
-The third needs a second round that both nodes agree on whichever role they have, which is a change to the election and its model. Neither has been tried.
+**Fix of the other two.** A holder with no heir waits, and a verdict says what kind of win it is: [regrouping.md](regrouping.md).
 
-**Tests.** In `salvaging::`: `an_outbid_holder_keeps_its_copy_for_a_straggler`. Expected to fail: `saved_bytes_outlive_a_holder_that_has_gone_on_alone` and `saved_bytes_outlive_the_winner_of_an_unanswered_swap`.
+**Tests.** In `salvaging::`: `an_outbid_holder_keeps_its_copy_for_a_straggler`, `saved_bytes_outlive_a_holder_that_has_gone_on_alone` and `saved_bytes_outlive_the_winner_of_an_unanswered_swap`.
 
-**Cost.** None in format or speed.
+**Cost.** The wait of limit I.

@@ -40,8 +40,8 @@ The audit's readers used to stop at `CutOff`, so the bytes that are kept for the
 **Cost.** An empty shared stream whose holder fails just as the arbiter goes away now ends, as limit C says, where it used to wait.
 
 **Loans.** Only another reader's loan now excuses a poll that finds nothing, and a borrower explains skipped bytes only once it may have been lost. One rule was too strict: a read long after the last close had a second,
-though it may rightly wait two for another reader's loan. It now has three in just that case. The simulator's count of copies still passes over lent writes: a loan that was made before its stream was shared has one copy
-if it goes back before the standby is seeded, and to count it failed 6 of 2,000 sound runs.
+though it may rightly wait two for another reader's loan. It now has three in just that case. The simulator's count of copies passed over lent writes: a loan that was made before its stream was shared has one copy
+if it goes back before the standby is seeded, and to count it failed 6 of 2,000 sound runs. It now requires that a copy is being made in that very step. No reader elsewhere can use the stream before it is there.
 
 **A second reading** of the checkers, by someone who had not written them, found these. Each now has a history in `strictness.rs`, `excuses.rs` or `audit/strictness.py`, sound and broken.
 

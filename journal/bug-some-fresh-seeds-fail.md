@@ -145,8 +145,8 @@ A pinned seed gets another run with every change of the core or the mesh, and th
 
 ## The sweep at `af89768a`
 
-It found these after the last change of the core. None has been traced, and no fix was tried. Those that were run at `21df2413` pass there, but a seed has another run on another core, so that does not show whether they are new.
-The first five are pinned in `still_failing::`.
+It found these after the last change of the core. Those that were run at `21df2413` pass there, but a seed has another run on another core, so that does not show whether they are new.
+The first five have been traced and cured since, as the last table says.
 
 | what showed | seeds |
 | --- | --- |
@@ -168,3 +168,11 @@ The first five are pinned in `still_failing::`.
 | 5,100,000,000 | 4,000 | 5 |
 
 A sweep from 100,000,000 was ended by a time limit before it had named its failures. It had counted 11 in 150,000 seeds.
+
+| seed | cause | cure | scenario in `regrouping::` |
+| --- | --- | --- | --- |
+| 5100002384 | A standby's consent to its demotion was lost in the cut, and after 600 s it had forgotten that yield. | A yield does not age once its holder is lost. | `a_yield_that_the_holder_may_have_missed_is_never_forgotten` |
+| 5100003211 | A holder gave up and ended its own reader, whose grant a standby had. That one inherited, and served past it. | The reader is told of the silent standby, and gets `CutOff`. | `a_holder_that_gives_up_leaves_its_own_reader_the_grant_that_a_standby_has` |
+| 101017553 | A dormant standby released the name, kept it in its ledger, and inherited after a new FIFO had it. | It takes over as displaced. | `a_dormant_copy_that_takes_over_does_not_take_its_name_back` |
+| 101004667 | A dormant nominee never learnt that the holder which it had outbid had won after all. No byte was at risk. | It wakes when that node answers. | none |
+| 101010586 | A dormant standby of a dead holder ignored that its readers had closed, since they showed a permit that it never got. | It heeds them. | none |
