@@ -233,7 +233,7 @@ impl Calls<'_> {
 
     /// For a call that was to give `descriptor`. Says whether that has been denied a seat.
     pub fn refuse_if_denied(&mut self, call: CallId, descriptor: Descriptor) -> bool {
-        let denial = |found| self.endpoints.halves(found).find_map(|half| half.tether.denial);
+        let denial = |found| self.endpoints.halves(found).find_map(|half| half.tether.denial());
         let denial = self.process.descriptors.get(descriptor).and_then(denial);
         if let Some(denial) = denial
             && let Some(description) = self.process.descriptors.remove(descriptor)

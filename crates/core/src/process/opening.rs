@@ -176,7 +176,7 @@ pub(super) fn on_answer(
 /// then that node may take its claim back.
 pub(super) fn on_granted(calls: &mut Calls, call: CallId, socket: Description) {
     if let Some(writer) = socket.half(Direction::Write) {
-        calls.endpoints.references.update(calls.cx, writer, |it, _| it.tether.premature = true);
+        calls.endpoints.references.update(calls.cx, writer, |it, _| it.tether.set_premature());
     }
     let descriptor = calls.process.add(socket);
     advance(calls, call, Stage::Granted(descriptor));
@@ -375,7 +375,7 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     // unless that node was waiting for a loss too. The next try may lead to the node that was lost.
     let (now, description) = (calls.cx.now, calls.process.descriptors.get(descriptor));
     let half = description.and_then(|it| calls.endpoints.halves(it).next());
-    let is_stalled = half.is_some_and(|half| half.tether.is_stalled);
+    let is_stalled = half.is_some_and(|half| half.tether.was_stalled());
     let keeper = half.map(|half| half.tether.hint().node).filter(|&node| node != calls.cx.id);
     let has_answered = keeper.is_none_or(|node| calls.cx.peers.is_answering(node));
     let was_away = keeper.is_some_and(|node| !calls.cx.peers.is_in_step(node));
