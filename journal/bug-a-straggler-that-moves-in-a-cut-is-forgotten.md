@@ -1,6 +1,6 @@
 # A sharer that moved during a long cut lost its saved bytes
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** Found in the simulator, by random stories of one shared pipe in which no node dies. A sharer was cut off from both copies, was given up, and moved on its own side of the cut.
 After the healing it got `Lost`, and nobody got the saved bytes. That took one fault, and none of the arbiter.
@@ -15,3 +15,5 @@ To refuse such a move would close the gap. But a sharer whose copies are both de
 **Tests.** In `stragglers::`: `a_straggler_that_has_moved_during_a_cut_gets_its_bytes_afterwards`. `a_straggler_that_has_moved_during_a_cut_outlives_its_source` is expected to fail.
 
 **Cost.** A node keeps the trails of the last 16,384 readers whose moves it had to report. They hold up no drain.
+
+**Fix.** Such a move is now refused: [a sharer that has lost its stream](a-sharer-that-has-lost-its-stream.md). The test is in `stranded::`, and passes.

@@ -35,3 +35,5 @@ Programs see a new error. If both copies have died and their machines stay off, 
 before the sharer is back, since that node no longer knows whether the queue had gone to the silent one.
 The first has no cure: a machine that is off looks like one that is cut off, and `Lost` would cost the bytes of that one. For the second a node would have to remember every stream that has ended on it.
 `stragglers::a_straggler_is_lost_for_good_once_its_stream_has_ended` is expected to fail.
+
+**Since then** the node on which a stream ends remembers that, and an operator can declare nodes dead: [a sharer that has lost its stream](a-sharer-that-has-lost-its-stream.md).

@@ -40,6 +40,9 @@ pub enum Input {
     Roster(Roster),
     /// A later run of this node has joined, so it is dead and not merely silent. May be repeated.
     Superseded(NodeId),
+    /// An operator says that this node is dead, with all that it had or may have handed on unrecorded.
+    /// The saved bytes that are kept for its sharers are freed, and no sharer looks for a stream there.
+    DeclaredDead(NodeId),
     /// The arbiter's latest era.
     Era(Era),
     /// This node has entered the roster anew, so the arbiter no longer counts it as any name's keeper.

@@ -3,14 +3,18 @@
 //!
 //! "Gone" is final for whoever asks, so a tombstone stays for as long as a reference may name this
 //! node. The inbox's next node knows when that ends, and is asked at every sweep.
+//!
+//! A straggler may ask after any time. So a shared inbox also leaves a *trail*, which holds up no drain
+//! and watches no node.
 
 use std::collections::BTreeMap;
 
 use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::ledger::Ledger;
+use crate::recent::Recent;
 use crate::stream::{Address, Party};
-use crate::wire::{Floor, Message, ToInbox};
+use crate::wire::{Floor, Message, ToInbox, ToReference};
 
 #[derive(Default)]
 pub(super) struct Absent {
@@ -19,6 +23,8 @@ pub(super) struct Absent {
     /// Bounded by the senders' windows.
     parked: BTreeMap<InboxId, Vec<Parked>>,
     tombstones: BTreeMap<InboxId, Tombstone>,
+    /// Where each shared inbox went from here. An address of this node means that it has ended here.
+    trails: Recent<InboxId, Address>,
 }
 
 #[derive(Clone, Copy)]
@@ -28,11 +34,14 @@ pub(super) struct Tombstone {
     pub floor: u64,
     /// What references are told. It differs only where the rank of `address` is an upper bound.
     pub redirect: Address,
+    /// Only an inbox that has had a standby can have stragglers.
+    was_shared: bool,
 }
 
 impl Tombstone {
     pub fn new(address: Address, ledger: &Ledger) -> Self {
-        Self { address, floor: ledger.floor(), redirect: address }
+        let was_shared = !ledger.questions().is_empty();
+        Self { address, floor: ledger.floor(), redirect: address, was_shared }
     }
 
     /// For a standby that has lost an election. The winner starts a new term unless it was the
@@ -72,6 +81,33 @@ impl Absent {
         let rank = |it: Tombstone| it.redirect.rank();
         if self.tombstone(inbox).is_none_or(|known| rank(known) <= rank(tombstone)) {
             self.tombstones.insert(inbox, tombstone);
+            if tombstone.was_shared {
+                self.leave_trail(inbox, tombstone.redirect);
+            }
+        }
+    }
+
+    pub fn leave_trail(&mut self, inbox: InboxId, address: Address) {
+        if self.trails.get(inbox).is_none_or(|known| known.rank() <= address.rank()) {
+            self.trails.insert(inbox, address);
+        }
+    }
+
+    pub fn trail(&self, inbox: InboxId) -> Option<Address> {
+        self.trails.get(inbox)
+    }
+
+    /// What the trail tells a straggler that names an address of the rank `asked`. One of no higher
+    /// rank could lead it round in a circle.
+    pub fn answer_straggler(
+        &self,
+        cx: &Context,
+        inbox: InboxId,
+        asked: u64,
+    ) -> Option<ToReference> {
+        match self.trail(inbox)? {
+            last if last.node == cx.id => (last.rank() >= asked).then_some(ToReference::Lost),
+            address => (address.rank() > asked).then_some(ToReference::Redirect { address }),
         }
     }
 

@@ -14,7 +14,7 @@ use crate::id::{NodeId, ReferenceId};
 use crate::ledger::{Command, Seat};
 use crate::marks::Mark;
 use crate::roster::affinity;
-use crate::stream::{Address, Custody, Depth, Keeper, Parcel, Passed};
+use crate::stream::{Address, Depth, Keeper, Parcel, Passed};
 use crate::timing::FAST_TICK;
 use crate::wire::ToReference;
 
@@ -55,15 +55,6 @@ impl Holder {
             self.apply(cx, command);
             self.replication.readdressed_at = self.replication.index();
         }
-    }
-
-    /// For a holder that gives up. A standby may inherit the messages, and a reader then get them.
-    pub(super) fn leave_parcels_to_standby(&self, cx: &mut Context) {
-        let living = self.replication.standbys().filter(|member| !member.is_dead);
-        let custody = living.max_by_key(|member| member.is_sought).map_or(Custody::Lost, |heir| {
-            Custody::Lapses(Some(self.address.next_term(heir.node).carrier()))
-        });
-        self.tell_custody(cx, custody);
     }
 
     pub(super) fn report_stored(&self, cx: &mut Context) {

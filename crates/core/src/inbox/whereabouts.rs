@@ -9,6 +9,7 @@
 
 use std::collections::BTreeMap;
 
+use super::deaths::has_died_with;
 use super::election;
 use super::holder::Holder;
 use super::replication::{Health, Member, Sequel};
@@ -17,7 +18,7 @@ use crate::id::{NodeId, ReferenceId};
 use crate::ledger::{Command, Presence, Seat};
 use crate::limits::SUSPECTS_MAX;
 use crate::marks::Mark;
-use crate::stream::{Epoch, Keeper, Party, Successor, Suspects};
+use crate::stream::{Address, Epoch, Keeper, Party, Successor, Suspects};
 use crate::timing::TICK;
 use crate::wire::ToReference;
 
@@ -207,7 +208,9 @@ impl Holder {
     /// Dismisses the stragglers that have nothing left to come back for, or whose nodes are dead.
     pub(super) fn dismiss_stragglers(&mut self, cx: &mut Context) {
         self.follow_stragglers(cx);
-        let is_dead = |seat: &Seat| is_on_dead_node(cx, seat);
+        let is_dead = |seat: &Seat| {
+            is_on_dead_node(cx, seat) && has_died_with(cx, &self.ledger, seat, seat.node)
+        };
         // Only it can say whether its last grant arrived. Its node may seem to have crashed, and only be deaf.
         let is_owed = |id| self.ledger.owes(id) || self.ledger.may_reclaim(id);
         let done = self.ledger.stragglers().filter(|&(id, it)| !is_owed(id) || is_dead(it));
@@ -302,6 +305,12 @@ impl Holder {
         if self.ledger.stragglers().any(|(_, seat)| is_behind(seat)) {
             cx.raise(Event::Publish(self.id, self.address, Reach::Wide));
         }
+    }
+
+    /// Where the inbox is likeliest to go on, if this holder gives up.
+    pub(super) fn likely_heir(&self) -> Option<Address> {
+        let living = self.replication.standbys().filter(|member| !member.is_dead);
+        living.max_by_key(|member| member.is_sought).map(|heir| self.address.next_term(heir.node))
     }
 
     /// Everyone who counts on this node for an answer.

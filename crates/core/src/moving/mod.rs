@@ -107,6 +107,11 @@ impl Moves {
         targets.chain(sources).chain(self.cargoes().flat_map(Cargo::nodes))
     }
 
+    /// The nodes that have yet to confirm how a move ended.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = NodeId> {
+        self.remembered.values().map(|&(_, other)| other)
+    }
+
     pub fn begin(
         &mut self,
         cx: &mut Context,

@@ -7,23 +7,20 @@
 //! A reader keeps its seat however long its inbox is out of reach. So its forward leaves a *trail*,
 //! which holds up no drain and watches no node, for a copy that never heard of the move.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use crate::call::Direction;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::recent::Recent;
 use crate::stream::{Address, Epoch, Party, Successor};
 use crate::wire::{Message, ToInbox, ToReference};
-
-/// Beyond so many the oldest is forgotten. No time would do, since a cut can last for any.
-const TRAILS_MAX: usize = 1 << 14;
 
 #[derive(Default)]
 pub(super) struct Forwards {
     forwards: BTreeMap<ReferenceId, Forward>,
     /// The last epoch that each reader used on this node, and where it went.
-    trails: BTreeMap<ReferenceId, (Epoch, Successor)>,
-    order: VecDeque<ReferenceId>,
+    trails: Recent<ReferenceId, (Epoch, Successor)>,
 }
 
 pub(super) struct Forward {
@@ -110,7 +107,7 @@ impl Forwards {
     /// The reference as it last was on this node, and where it went, if that was not before this epoch.
     pub fn whereabouts(&self, party: Party) -> Option<(Party, Successor)> {
         let forward = self.forwards.get(&party.reference).map(|it| (it.epoch, it.successor));
-        let (epoch, successor) = forward.or(self.trails.get(&party.reference).copied())?;
+        let (epoch, successor) = forward.or(self.trails.get(party.reference))?;
         (epoch >= party.epoch).then_some((Party { epoch, ..party }, successor))
     }
 
@@ -149,12 +146,7 @@ impl Forwards {
     fn retire(&mut self, id: ReferenceId) {
         let forward = self.forwards.remove(&id).filter(|it| it.direction == Direction::Read);
         let Some(Forward { epoch, successor, .. }) = forward else { return };
-        if self.trails.insert(id, (epoch, successor)).is_none() {
-            self.order.push_back(id);
-        }
-        if self.order.len() > TRAILS_MAX {
-            self.order.pop_front().inspect(|oldest| _ = self.trails.remove(oldest));
-        }
+        self.trails.insert(id, (epoch, successor));
     }
 
     fn of(&mut self, party: Party) -> Option<&mut Forward> {

@@ -7,6 +7,9 @@ use crate::id::NodeId;
 use crate::stream::Address;
 use crate::wire::SealedRoute;
 
+/// Beyond so many, a route remembers the holder that last answered it and the latest nodes.
+const FORMER_MAX: usize = 16;
+
 #[derive(Debug)]
 pub(crate) struct Route {
     hint: Address,
@@ -16,13 +19,14 @@ pub(crate) struct Route {
     is_refuge_lost: bool,
     /// The last hint before it turned to a standby, until some holder has answered.
     forsaken: Option<Box<Address>>,
-    /// The last node that it has turned away from since then. That may have won, and have the only copy.
-    bypassed: Option<Box<NodeId>>,
+    /// The other nodes that it has named since a holder last answered, that holder's first. Any of them
+    /// may have the only copy: a successor can die before it has won, and one that seemed lost can win.
+    former: Vec<NodeId>,
 }
 
 impl Route {
     pub fn new(hint: Address) -> Self {
-        Self { hint, refuge: None, is_refuge_lost: false, forsaken: None, bypassed: None }
+        Self { hint, refuge: None, is_refuge_lost: false, forsaken: None, former: Vec::new() }
     }
 
     pub fn hint(&self) -> Address {
@@ -35,46 +39,55 @@ impl Route {
     }
 
     /// Notes that it is about to turn to a standby.
-    pub fn forsake(&mut self, cx: &Context) {
-        if self.forsaken.is_some() && self.hint.node != cx.id {
-            self.bypassed = Some(Box::new(self.hint.node));
-        }
+    pub fn forsake(&mut self) {
         self.forsaken.get_or_insert(Box::new(self.hint));
     }
 
     /// The named node's own word counts whatever its rank.
     pub fn redirect(&mut self, address: Address) {
+        if address.node != self.hint.node {
+            self.remember(self.hint.node);
+        }
         self.hint = address;
     }
 
     /// The holder at `address` has answered, so no other node need be remembered.
     pub fn on_attached(&mut self, address: Address) {
-        (self.hint, self.forsaken, self.bypassed) = (address, None, None);
+        (self.hint, self.forsaken, self.former) = (address, None, Vec::new());
     }
 
     /// Goes back to the last holder and standby that it knew of.
     pub fn drift(&mut self) {
         if let Some(forsaken) = self.forsaken.take() {
+            self.remember(self.hint.node);
             self.refuge = Some(Box::new(replace(&mut self.hint, *forsaken)));
         }
         self.is_refuge_lost = true;
     }
 
-    /// Whether the last holder or standby that it knew of is silent, and may be back.
-    pub fn misses_a_copy(&self, cx: &Context) -> bool {
+    /// The nodes that may have the inbox or know where it is, and do not answer. One that has died may
+    /// have handed the inbox on first, so its death proves nothing unless an operator has declared it.
+    pub fn silent_copies(&self, cx: &Context) -> impl Iterator<Item = NodeId> {
         // Until it has been given up, a standby has had no reason to say anything.
-        let standby = self.refuge.as_deref().map(|refuge| refuge.node);
-        let standby = standby.filter(|&node| self.is_refuge_lost || cx.suspects(node));
-        let others = standby.into_iter().chain(self.bypassed.as_deref().copied());
-        let mut nodes = [self.sure_hint().node, self.hint.node].into_iter().chain(others);
-        nodes.any(|node| node != cx.id && !cx.peers.is_answering(node) && !cx.peers.is_dead(node))
+        let standby = self.standby().filter(|&node| self.is_refuge_lost || cx.suspects(node));
+        let nodes = self.former.iter().copied().chain([self.hint.node]).chain(standby);
+        nodes.filter(|&node| {
+            node != cx.id && !cx.peers.is_answering(node) && !cx.peers.is_declared_dead(node)
+        })
+    }
+
+    /// One of those that is not known to be dead.
+    pub fn living_copy(&self, cx: &Context) -> Option<NodeId> {
+        self.silent_copies(cx).find(|&node| !cx.peers.is_dead(node))
     }
 
     /// The nodes besides the hinted one that may hold the inbox by now, or be waiting to.
     pub fn alternatives(&self) -> impl Iterator<Item = NodeId> {
-        let standby = self.refuge.as_deref().map(|refuge| refuge.node);
-        let nodes = standby.into_iter().chain(self.bypassed.as_deref().copied());
-        nodes.filter(|&node| node != self.hint.node)
+        let standby = self.standby().filter(|node| !self.former.contains(node));
+        standby
+            .into_iter()
+            .chain(self.former.iter().copied())
+            .filter(|&node| node != self.hint.node)
     }
 
     /// A standby's address that is still ahead of the hint.
@@ -104,17 +117,35 @@ impl Route {
         self.is_refuge_lost = true;
     }
 
-    pub fn seal(&self) -> SealedRoute {
+    pub fn seal(mut self) -> SealedRoute {
+        // A standby that is lost is no refuge, but may still have the only copy.
+        if let Some(standby) = self.standby().filter(|_| self.is_refuge_lost) {
+            self.remember(self.hint.node);
+            self.remember(standby);
+        }
         SealedRoute {
             hint: self.hint,
             refuge: self.refuge(),
             forsaken: Some(self.sure_hint()).filter(|&it| it != self.hint),
-            bypassed: self.bypassed.as_deref().copied(),
+            former: self.former,
         }
     }
 
     pub fn unseal(sealed: &SealedRoute) -> Self {
         let (refuge, forsaken) = (sealed.refuge.map(Box::new), sealed.forsaken.map(Box::new));
-        Self { refuge, forsaken, bypassed: sealed.bypassed.map(Box::new), ..Self::new(sealed.hint) }
+        Self { refuge, forsaken, former: sealed.former.clone(), ..Self::new(sealed.hint) }
+    }
+
+    fn standby(&self) -> Option<NodeId> {
+        self.refuge.as_deref().map(|refuge| refuge.node)
+    }
+
+    fn remember(&mut self, node: NodeId) {
+        if !self.former.contains(&node) {
+            self.former.push(node);
+        }
+        if self.former.len() > FORMER_MAX {
+            self.former.remove(1);
+        }
     }
 }
