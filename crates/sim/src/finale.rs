@@ -68,7 +68,13 @@ pub(crate) fn wind_down(world: &mut World) -> Checked {
         finale.run(world, phase)?;
     }
     world.check_history()?;
-    wait_for(world, world.now() + LINGERING_MAX, World::check_freed)
+    let limit = world.now() + LINGERING_MAX;
+    if world.may_need_an_operator() {
+        // By then the last of the dead has left the roster.
+        idle(world, 2 * SETTLING_MAX)?;
+        world.declare_the_dead()?;
+    }
+    wait_for(world, limit, World::check_freed)
 }
 
 fn idle(world: &mut World, span: Micros) -> Checked {

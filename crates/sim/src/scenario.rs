@@ -278,6 +278,12 @@ impl Scenario {
         self.act(|world| world.set_duty(machine, duty));
     }
 
+    /// Does as an operator who declares every node dead that has died.
+    #[track_caller]
+    pub fn declare_the_dead(&mut self) {
+        self.act(World::declare_the_dead);
+    }
+
     /// Moves processes away as the daemon would, until the machines are drained or `span` is over.
     #[track_caller]
     pub fn drains_within(&mut self, span: Micros, machines: &[Machine]) -> bool {

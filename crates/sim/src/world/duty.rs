@@ -1,6 +1,8 @@
 //! Cordons and drains: the daemon's part in them, and what must hold of a node that is drained.
 
-use driftline_core::{Duty, Input};
+use std::collections::BTreeSet;
+
+use driftline_core::{Duty, Input, NodeId};
 
 use super::World;
 use super::env::{HostId, Machine};
@@ -13,6 +15,27 @@ impl World {
             return Ok(());
         }
         self.feed(self.tenants[machine], Input::Duty(duty))
+    }
+
+    /// Does as an operator who declares each node dead that has died, and that some other still misses.
+    pub fn declare_the_dead(&mut self) -> Checked {
+        let up = Vec::from_iter((0..self.machines()).filter(|&machine| self.is_up(machine)));
+        let missed = BTreeSet::from_iter(up.iter().flat_map(|&it| self.node(it).missed_nodes()));
+        for node in Vec::from_iter(self.dead_nodes().filter(|node| missed.contains(node))) {
+            up.iter().try_for_each(|&it| self.feed(self.tenants[it], Input::DeclaredDead(node)))?;
+        }
+        Ok(())
+    }
+
+    /// Limit J. A restart frees what was kept for a node, unless a reader may have left it unrecorded:
+    /// in a message, or because its holder had died too.
+    pub(crate) fn may_need_an_operator(&self) -> bool {
+        self.dead_nodes().count() + usize::from(self.has_passed_ends) >= 2
+    }
+
+    fn dead_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let dead = (0..self.hosts.len()).filter(|&host| !self.env.is_alive(host));
+        dead.map(|host| self.env.hosts[host].id)
     }
 
     pub fn is_open(&self, machine: Machine) -> bool {

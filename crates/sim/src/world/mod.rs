@@ -57,6 +57,8 @@ pub struct World {
     hosts: Vec<Host>,
     /// The latest host on each machine.
     tenants: Vec<HostId>,
+    /// Some write has carried a descriptor.
+    has_passed_ends: bool,
     processes: Processes,
     /// Every fault so far, and whether it is still in force.
     faults: Vec<(Fault, bool)>,
@@ -113,6 +115,7 @@ impl World {
             network: Network::new(),
             hosts: Vec::new(),
             tenants: vec![0; machines],
+            has_passed_ends: false,
             processes: Processes::default(),
             faults: Vec::new(),
             last_healing: 0,
@@ -276,6 +279,7 @@ impl World {
     ) -> Checked<CallId> {
         assert!(self.can_act(process), "{process} cannot act");
         self.serial += 1;
+        self.has_passed_ends |= matches!(&request, Request::Write { pass, .. } if !pass.is_empty());
         let id = CallId(self.serial);
         let call = Call { id, request, timeout: timeout.map(Duration::from_micros) };
         let caller = self.processes.get(process)?;

@@ -147,3 +147,31 @@ fn they_are_kept_for_a_receiver_that_is_cut_off_before_it_has_confirmed_the_mess
         gets_saved_bytes(s, reader)
     });
 }
+
+/// The message leaves its node in a cut, with no word to the copies of the stream whose end is in it.
+#[test]
+fn they_outlast_the_restart_of_a_node_that_their_message_has_left_in_a_cut() {
+    for is_at_holder in [false, true] {
+        let mut s = Scenario::new(MACHINES);
+        let (sender, receiver) = s.pipe(is_at_holder.into(), 1);
+        if !is_at_holder {
+            s.lose(frames("offer").to(1));
+        }
+        pass_saved_bytes(&mut s, sender);
+        let has_copy = |it: &Machine| *it == 1 || s.usage(*it).buffered_bytes > 0;
+        let target = s.other_than(&Vec::from_iter((0..MACHINES).filter(has_copy)));
+        s.close(sender).unwrap();
+        let cut = s.strike(division(&[1, target], MACHINES));
+        // A holder would make a new copy on its own side, if it had the time.
+        s.run(if is_at_holder { 0 } else { LONG });
+        s.start_move(receiver.process, target);
+        s.next("the arrival", |notice| *notice == Notice::Running(receiver.process));
+        s.endure(Fault::PowerLoss(1), LONG);
+        s.run(LONG);
+        s.release_and_reset();
+        s.heal(cut);
+        s.run(PROMISED);
+        let reader = receive(&mut s, receiver);
+        assert_eq!(gets_saved_bytes(s, reader), Ok(()), "{is_at_holder}");
+    }
+}

@@ -70,6 +70,8 @@ fn a_reader_keeps_its_salvage_when_it_returns_to_a_node_that_remembers_the_lost_
     s.until("the salvage", |s| {
         s.node(1).references().iter().any(|it| it.attached && it.inbox != lost)
     });
+    // The arbiter has forgotten the roster too, and no move goes to a node that is not on it.
+    s.run(SECOND);
     arrive(&mut s, reader.process, home);
     let recovery = s.start(reader.process, Request::Recover(reader.descriptor));
     assert!(matches!(s.within(PROMPT, recovery), Ok(Reply::SetAside { .. })));

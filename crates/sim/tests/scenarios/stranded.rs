@@ -1,0 +1,184 @@
+//! A sharer and its stream that have lost sight of each other draw no conclusion from that.
+
+use driftline_sim::FaultId;
+
+use crate::stragglers::{MACHINES, drains, two_sharers};
+use crate::support::*;
+use crate::surviving_copy::{holds_for_every_seed, with_seed};
+
+/// Guarantee 12. Nobody could tell the copies where it has gone.
+#[test]
+fn a_sharer_that_is_cut_off_is_refused_a_move_and_gets_its_bytes_afterwards() {
+    for after in [0, 2 * SECOND, LONG] {
+        let (mut s, pipe, _) = two_sharers(0);
+        let cut = s.strike(division(&[0, s.mirrors()[0]], MACHINES));
+        s.close(pipe.at_holder).unwrap();
+        s.run(after);
+        let (asked, outcome) = (s.now(), s.move_to(pipe.elsewhere.process, 1));
+        assert!(matches!(outcome, MoveOutcome::Refused(MoveRefusal::PeerUnreachable(_))));
+        assert!(s.now() - asked < PROMISED);
+        s.run(LONG);
+        s.heal(cut);
+        s.run(PROMISED);
+        assert_eq!(s.move_to(pipe.elsewhere.process, 1), MoveOutcome::Completed);
+        drains(s, pipe.elsewhere, "24 bytes, Lost").unwrap();
+    }
+}
+
+/// A long cut strikes as the last reader is sealed. Returns the cut, and the move's source.
+fn moved_in_a_cut(seed: u64, holder_dies: bool) -> (Scenario, SharedPipe, FaultId, Machine) {
+    let (mut s, pipe, away) = two_sharers(seed);
+    let moving = s.start_move(pipe.elsewhere.process, 1);
+    s.stop_at(MoveStep::Sealed { buffered: 0 });
+    let cut = s.strike(division(&[0, s.mirrors()[0]], MACHINES));
+    match holder_dies {
+        true => _ = s.strike(Fault::PowerLoss(0)),
+        false => s.close(pipe.at_holder).unwrap(),
+    }
+    s.run(LONG);
+    assert_eq!(s.outcome(moving), MoveOutcome::Completed);
+    s.run(LONG);
+    (s, pipe, cut, away)
+}
+
+/// The copies ask after it where it was, long after that node has given up on telling them.
+#[test]
+fn a_straggler_that_has_moved_during_a_cut_gets_its_bytes_afterwards() {
+    for holder_dies in [false, true] {
+        holds_for_every_seed(|seed| {
+            let (mut s, pipe, cut, _) = moved_in_a_cut(seed, holder_dies);
+            s.heal(cut);
+            s.run(PROMISED);
+            drains(s, pipe.elsewhere, "24 bytes, Lost").map_err(|it| format!("{holder_dies}: {it}"))
+        });
+    }
+}
+
+/// Guarantee 12. The copies have its destination.
+#[test]
+fn a_straggler_that_has_moved_during_a_cut_outlives_its_source() {
+    let (mut s, pipe, cut, source) = moved_in_a_cut(0, false);
+    s.endure(Fault::PowerLoss(source), LONG);
+    s.heal(cut);
+    s.run(PROMISED);
+    drains(s, pipe.elsewhere, "24 bytes, Lost").unwrap();
+}
+
+/// Guarantee 13. The holder's machine stays off, and the standby has gone on and ended the stream.
+#[test]
+fn a_straggler_is_lost_for_good_once_its_stream_has_ended() {
+    let mut s = Scenario::new(MACHINES);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    let cut = s.strike(isolation(s.machine_of(pipe.elsewhere.process), MACHINES));
+    s.strike(Fault::PowerLoss(0));
+    s.run(LONG);
+    assert_eq!(s.read(pipe.at_standby, 64), Ok(24));
+    [pipe.at_standby, pipe.writer].into_iter().for_each(|it| s.close(it).unwrap());
+    s.run(LONG);
+    s.heal(cut);
+    s.run(60 * SECOND);
+    drains(s, pipe.elsewhere, "0 bytes, Lost").unwrap();
+}
+
+/// The last reader and the writer's machine are cut off. Meanwhile both copies that the reader knew
+/// are drained. Returns their machines too.
+fn handed_on_in_a_cut(seed: u64) -> (Scenario, End, FaultId, [Machine; 2]) {
+    let mut s = with_seed(seed, 7);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    let cut = s.strike(division(&[1, s.machine_of(pipe.elsewhere.process)], 7));
+    s.run(LONG);
+    for (end, machine) in [(pipe.at_holder, 0), (pipe.at_standby, pipe.standby)] {
+        s.start(end.process, Request::Exit);
+        s.run(SECOND);
+        assert!(s.drains_within(60 * SECOND, &[machine]), "{:?}", s.node(machine).holdings());
+    }
+    (s, pipe.elsewhere, cut, [0, pipe.standby])
+}
+
+fn restart(s: &mut Scenario, machines: &[Machine]) {
+    machines.iter().for_each(|&machine| s.endure(Fault::PowerLoss(machine), LONG));
+    s.run(LONG);
+}
+
+/// Limit J.
+#[test]
+fn a_sharer_whose_known_copies_have_died_after_handing_on_gets_its_bytes_afterwards() {
+    let (mut s, reader, cut, copies) = handed_on_in_a_cut(0);
+    restart(&mut s, &copies);
+    assert_eq!(s.read(reader, 64), Err(CallError::CutOff));
+    s.heal(cut);
+    s.run(PROMISED);
+    drains(s, reader, "24 bytes, Lost").unwrap();
+}
+
+/// It moves without telling any copy, so the restart of its source does not prove that it has died.
+#[test]
+fn so_it_does_if_it_has_moved_and_its_source_has_restarted() {
+    let (mut s, reader, cut, copies) = handed_on_in_a_cut(0);
+    let source = s.machine_of(reader.process);
+    restart(&mut s, &copies);
+    assert_eq!(s.move_to(reader.process, 1), MoveOutcome::Completed);
+    restart(&mut s, &[source]);
+    s.heal(cut);
+    s.run(PROMISED);
+    drains(s, reader, "24 bytes, Lost").unwrap();
+}
+
+/// Both nodes that it knew are back in reach, and those that have the stream now are not.
+#[test]
+fn a_former_copy_sends_a_straggler_on_however_long_ago_the_stream_left() {
+    let (mut s, reader, cut, _) = handed_on_in_a_cut(0);
+    s.run(900 * SECOND);
+    let pauses = [s.holder().0, s.mirrors()[0]].map(|it| s.strike(Fault::Pause(it)));
+    s.heal(cut);
+    s.run(LONG);
+    assert_eq!(s.read(reader, 64), Err(CallError::CutOff));
+    pauses.into_iter().for_each(|pause| s.heal(pause));
+    s.run(LONG);
+    drains(s, reader, "24 bytes, Lost").unwrap();
+}
+
+/// Limit J. It cannot know that neither had handed the stream on. Its second move is from a node that
+/// has started since they died.
+#[test]
+fn a_sharer_whose_copies_have_restarted_may_move_and_is_cut_off_until_they_are_declared_dead() {
+    let (mut s, pipe, away) = two_sharers(0);
+    let deaths = [0, s.mirrors()[0]].map(|it| s.strike(Fault::PowerLoss(it)));
+    let read = s.start_read(pipe.elsewhere, 64);
+    assert_eq!(s.within(PROMISED, read), Err(CallError::CutOff));
+    deaths.into_iter().for_each(|death| s.heal(death));
+    s.run(PROMISED);
+    restart(&mut s, &[1]);
+    for target in [1, away] {
+        assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::CutOff));
+        assert_eq!(s.move_to(pipe.elsewhere.process, target), MoveOutcome::Completed);
+    }
+    s.declare_the_dead();
+    assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::Lost));
+    s.finish();
+}
+
+#[test]
+fn copies_that_stay_off_hold_up_a_sharers_drain_until_they_are_declared_dead() {
+    let (mut s, _, away) = two_sharers(0);
+    [0, s.mirrors()[0]].into_iter().for_each(|it| _ = s.strike(Fault::PowerLoss(it)));
+    assert!(!s.drains_within(30 * SECOND, &[away]));
+    s.declare_the_dead();
+    assert!(s.drains_within(2 * PROMISED, &[away]), "{:?}", s.node(away).holdings());
+}
+
+#[test]
+fn the_bytes_of_a_sharer_whose_machine_stays_off_are_freed_when_it_is_declared_dead() {
+    let (mut s, pipe, away) = two_sharers(0);
+    s.strike(Fault::PowerLoss(away));
+    s.run(4 * LONG);
+    [pipe.writer, pipe.at_holder].into_iter().for_each(|end| s.close(end).unwrap());
+    s.run(LONG);
+    assert_eq!(s.holder().1.queued_bytes, 24);
+    s.declare_the_dead();
+    s.run(PROMISED);
+    assert!((0..MACHINES).all(|it| it == away || s.usage(it).buffered_bytes == 0));
+    s.finish();
+}
