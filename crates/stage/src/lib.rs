@@ -28,7 +28,8 @@ use driftline_node::program::Programs;
 pub use kernel::check_kernel;
 pub use paths::Paths;
 pub use plan::{
-    Activity, Exit, Inherited, Input, OWN_TMPDIR_PREFIX, Order, Plan, Report, fatal_signal,
+    Activity, Exit, FileRange, FileState, Inherited, Input, NamedJobserver, OWN_TMPDIR_PREFIX,
+    Order, Plan, Report, StdinFile, fatal_signal,
 };
 pub use warden::attend;
 

@@ -3,6 +3,9 @@
  * It is linked against no C library, and takes `syscall` from whichever one the program has. On the
  * 64-bit machines that Driftline runs on, the kernel's `struct stat` is the C library's.
  *
+ * It hides no other library: each function calls the next one of its name, and changes only the answer.
+ * It goes to the kernel itself only while the program is being loaded, or if there is no `dlsym`.
+ *
  * A seccomp sandbox may kill its program for any system call that the program itself never makes. So
  * all that is known of earlier nodes is in memory, and so are the caller's ids.
  */
@@ -15,9 +18,10 @@
 long syscall(long number, ...);
 int *__errno_location(void);
 int waitpid(int pid, int *status, int options);
-/* The C library's own `clock_gettime` needs no system call. glibc has this name for it, and musl `dlsym`. */
+/* The C library's own `clock_gettime` needs no system call. glibc has this name for it too. */
 __attribute__((weak)) int __clock_gettime(int clock, long *time);
 __attribute__((weak)) void *dlsym(void *handle, const char *name);
+__attribute__((weak)) char *dlerror(void);
 /* Versions of glibc differ in the system call that they make for this. */
 __attribute__((weak)) int __fstat64(int descriptor, struct stat *it);
 __attribute__((weak)) void *pthread_self(void);
@@ -55,6 +59,24 @@ static const struct notes {
 /* Were they volatile themselves, they would be put among the pages that the program does write to. */
 #define exchanges (*(const volatile struct exchanges *)&blank_exchanges)
 #define notes (*(const volatile struct notes *)&blank_notes)
+
+static void *find_next(const char *name) {
+    void *found = dlsym ? dlsym((void *)-1, name) : 0;
+    /* The program must not take this failure for one of its own. */
+    if (!found && dlerror) dlerror();
+    return found;
+}
+
+/* Defines `next_NAME`. It is found at the start, since `dlsym` takes a lock and may allocate. */
+#define NEXT(type, name, ...)                                    \
+    static type (*next_##name)(__VA_ARGS__);                     \
+    __attribute__((constructor)) static void find_##name(void) { next_##name = find_next(#name); }
+
+NEXT(int, statx, int, const char *, int, unsigned, struct statx *)
+NEXT(int, clock_gettime, int, long *)
+NEXT(int, getrusage, int, long *)
+NEXT(int, wait4, int, int *, int, long *)
+NEXT(long, times, long *)
 
 static unsigned long shown(unsigned long device) {
     for (unsigned long i = 0; i < exchanges.count; i++)
@@ -103,32 +125,31 @@ static int is_stream(unsigned mode, unsigned long inode, long seconds, unsigned 
 
 /* Without a path, it is of the descriptor itself. */
 static int look(int descriptor, const char *path, struct stat *it, int flags, int has_path) {
-    unsigned long edition;
-    do {
-        edition = exchanges.edition;
-        if (has_path    ? syscall(__NR_newfstatat, (long)descriptor, path, it, (long)flags)
-            : __fstat64 ? __fstat64(descriptor, it)
-                        : syscall(__NR_fstat, (long)descriptor, it))
-            return -1;
-        if (it->st_dev == exchanges.scratch) {
-            long changed = it->st_ctime * SECOND + it->st_ctime_nsec, born;
-            it->st_ino = recall_file(it->st_ino, &changed, &born);
-            it->st_ctime = changed / SECOND, it->st_ctime_nsec = changed % SECOND;
-        }
-        it->st_dev = recall_numbers(it->st_mode, it->st_dev, &it->st_ino);
-    } while (edition != exchanges.edition);
+    return has_path    ? syscall(__NR_newfstatat, (long)descriptor, path, it, (long)flags)
+           : __fstat64 ? __fstat64(descriptor, it)
+                       : syscall(__NR_fstat, (long)descriptor, it);
+}
+
+static void amend(struct stat *it) {
+    if (it->st_dev == exchanges.scratch) {
+        long changed = it->st_ctime * SECOND + it->st_ctime_nsec, born;
+        it->st_ino = recall_file(it->st_ino, &changed, &born);
+        it->st_ctime = changed / SECOND, it->st_ctime_nsec = changed % SECOND;
+    }
+    it->st_dev = recall_numbers(it->st_mode, it->st_dev, &it->st_ino);
     if (is_stream(it->st_mode, it->st_ino, it->st_mtime, it->st_mtime_nsec)) {
         it->st_mode = S_IFIFO | 0600;
         it->st_size = 0;
     }
-    return 0;
 }
 
 int statx(int directory, const char *path, int flags, unsigned mask, struct statx *it) {
     unsigned long edition, device;
     do {
         edition = exchanges.edition;
-        if (syscall(__NR_statx, (long)directory, path, (long)flags, (long)mask, it)) return -1;
+        if (next_statx ? next_statx(directory, path, flags, mask, it)
+                       : syscall(__NR_statx, (long)directory, path, (long)flags, (long)mask, it))
+            return -1;
         device = (it->stx_dev_minor & 0xff) | it->stx_dev_major << 8 | (it->stx_dev_minor & ~0xfful) << 12;
         if (device == exchanges.scratch) {
             long changed = it->stx_ctime.tv_sec * SECOND + it->stx_ctime.tv_nsec;
@@ -152,18 +173,30 @@ int statx(int directory, const char *path, int flags, unsigned mask, struct stat
 
 /* Each function has a twin for large files. Programs built for glibc before 2.33 call those that
  * take the version of the structure first. */
-#define DEFINE(name, old_name, call, ...)                       \
-    int name(__VA_ARGS__) { return call; }                      \
-    int name##64(__VA_ARGS__) { return call; }                  \
-    int old_name(int version, __VA_ARGS__) { return call; }     \
-    int old_name##64(int version, __VA_ARGS__) { return call; }
+#define DEFINE(name, old_name, arguments, call, ...)                       \
+    WRAP(name, arguments, call, __VA_ARGS__)                               \
+    WRAP(name##64, arguments, call, __VA_ARGS__)                           \
+    WRAP(old_name, WITH_VERSION arguments, call, int version, __VA_ARGS__) \
+    WRAP(old_name##64, WITH_VERSION arguments, call, int version, __VA_ARGS__)
+#define WITH_VERSION(...) (version, __VA_ARGS__)
+#define WRAP(name, arguments, call, ...)                               \
+    NEXT(int, name, __VA_ARGS__)                                       \
+    int name(__VA_ARGS__) {                                            \
+        unsigned long edition;                                         \
+        do {                                                           \
+            edition = exchanges.edition;                               \
+            if (next_##name ? next_##name arguments : call) return -1; \
+            amend(it);                                                 \
+        } while (edition != exchanges.edition);                        \
+        return 0;                                                      \
+    }
 
-DEFINE(fstat, __fxstat, look(descriptor, 0, it, 0, 0), int descriptor, struct stat *it)
-DEFINE(stat, __xstat, look(AT_FDCWD, path, it, 0, 1), const char *path, struct stat *it)
-DEFINE(lstat, __lxstat, look(AT_FDCWD, path, it, AT_SYMLINK_NOFOLLOW, 1), const char *path,
+DEFINE(fstat, __fxstat, (descriptor, it), look(descriptor, 0, it, 0, 0), int descriptor, struct stat *it)
+DEFINE(stat, __xstat, (path, it), look(AT_FDCWD, path, it, 0, 1), const char *path, struct stat *it)
+DEFINE(lstat, __lxstat, (path, it), look(AT_FDCWD, path, it, AT_SYMLINK_NOFOLLOW, 1), const char *path,
        struct stat *it)
-DEFINE(fstatat, __fxstatat, look(directory, path, it, flags, 1), int directory, const char *path,
-       struct stat *it, int flags)
+DEFINE(fstatat, __fxstatat, (directory, path, it, flags), look(directory, path, it, flags, 1), int directory,
+       const char *path, struct stat *it, int flags)
 
 enum { SELF = 0, CHILDREN = -1, THREAD = 1, PROCESS_CLOCK = 2, THREAD_CLOCK = 3 };
 /* The low bits of a negative clock say that it is a thread's, and whether it counts only user time or
@@ -197,10 +230,8 @@ static long own_id(int whose) {
 }
 
 static int read_clock(int clock, long *time) {
-    static int (*next)(int, long *);
-    if (__clock_gettime) return __clock_gettime(clock, time);
-    if (!next && dlsym) next = dlsym((void *)-1, "clock_gettime");
-    return next ? next(clock, time) : syscall(__NR_clock_gettime, (long)clock, time);
+    if (next_clock_gettime) return next_clock_gettime(clock, time);
+    return __clock_gettime ? __clock_gettime(clock, time) : syscall(__NR_clock_gettime, (long)clock, time);
 }
 
 /* Only the kernel knows this. It is asked by the one call that a sandbox must allow whatever its program
@@ -262,7 +293,7 @@ static int read_usage(int whose, long *usage) {
     long more[2];
     do {
         edition = exchanges.edition;
-        if (syscall(__NR_getrusage, (long)whose, usage)) return -1;
+        if (next_getrusage ? next_getrusage(whose, usage) : syscall(__NR_getrusage, (long)whose, usage)) return -1;
         forgotten(whose, 0, more, usage);
     } while (edition != exchanges.edition);
     advance(usage, 1000, more[0]), advance(usage + 2, 1000, more[1]);
@@ -289,8 +320,9 @@ int getrusage(int whose, long *usage) {
 static int await_child(int pid, int *status, int options, long *usage) {
     long note[NOTE_NUMBERS];
     /* The C library's own call can be cancelled. */
-    if (!usage) return waitpid(pid, status, options);
-    pid = syscall(__NR_wait4, (long)pid, status, (long)options, usage);
+    if (!usage && !next_wait4) return waitpid(pid, status, options);
+    pid = next_wait4 ? next_wait4(pid, status, options, usage) : syscall(__NR_wait4, (long)pid, status, (long)options, usage);
+    if (!usage) return pid;
     if (pid > 0 && read_note('c', pid, note)) advance(usage, 1000, note[0]), advance(usage + 2, 1000, note[1]);
     if (pid > 0) add_counts('c', pid, usage);
     return pid;
@@ -309,7 +341,7 @@ long times(long ticks[4]) {
     long now, more[4];
     do {
         edition = exchanges.edition;
-        now = syscall(__NR_times, ticks);
+        now = next_times ? next_times(ticks) : syscall(__NR_times, ticks);
         if (!ticks || now == -1) return now;
         forgotten(SELF, 0, more, 0), forgotten(CHILDREN, 0, more + 2, 0);
     } while (edition != exchanges.edition);
@@ -330,15 +362,10 @@ enum { ABSOLUTE = 1, NO_CLOCK = 0, EINTR = 4, ENOMEM = 12, CANCEL_AT_ONCE = 1 };
 void *malloc(unsigned long size);
 __attribute__((weak)) int pthread_setcanceltype(int type, int *old);
 
-static int (*next_sleep)(int, int, const long *, long *);
+NEXT(int, clock_nanosleep, int, int, const long *, long *)
 static int (*next_create)(int, void *, void **);
 static int (*next_set)(void *, int, const long *, long *);
 static int (*next_delete)(void *);
-
-/* This is done at the start, since `dlsym` takes a lock that a sleeping thread must not wait for. */
-__attribute__((constructor)) static void find_next_sleep(void) {
-    if (dlsym) next_sleep = dlsym((void *)-1, "clock_nanosleep");
-}
 
 static int is_valid(const long time[2]) {
     return time && time[0] >= 0 && time[1] >= 0 && time[1] < SECOND;
@@ -353,7 +380,7 @@ static int find_time_left(int clock, const long deadline[2], long left[2]) {
 }
 
 static int sleep_on(int clock, int flags, const long *time, long *left) {
-    if (next_sleep) return next_sleep(clock, flags, time, left);
+    if (next_clock_nanosleep) return next_clock_nanosleep(clock, flags, time, left);
     int type, before = *__errno_location();
     if (pthread_setcanceltype) pthread_setcanceltype(CANCEL_AT_ONCE, &type);
     int error = syscall(__NR_clock_nanosleep, (long)clock, (long)flags, time, left) ? *__errno_location() : 0;
@@ -451,7 +478,8 @@ int timer_settime(void *id, int flags, const long *setting, long *old) {
 }
 #endif
 
-/* The address sanitizer would refuse to run behind any preloaded library. */
+/* The address sanitizer would refuse to run behind any preloaded library. preload.rs says the same in
+ * ASAN_OPTIONS, which a script may replace. */
 const char *__asan_default_options(void) {
     return "verify_asan_link_order=0";
 }

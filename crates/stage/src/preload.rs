@@ -29,6 +29,9 @@ pub(crate) const MARK_NANOSECONDS: u32 = 271_828_183;
 pub(crate) const INPUT_BYTES: u64 = 1 << 62;
 pub(crate) const FILE_NAME: &str = "driftline-preload.so";
 const VARIABLE: &str = "LD_PRELOAD";
+const SANITIZER_VARIABLE: &str = "ASAN_OPTIONS";
+/// Without it, the address sanitizer refuses to run behind any preloaded library.
+const SANITIZER_OPTION: &str = "verify_asan_link_order=0";
 /// These two describe the table `exchanges` in `preload.c`.
 const TABLE_MARK: &[u8; 24] = b"driftline devices\0\0\0\0\0\0\0";
 const EXCHANGES_MAX: usize = 32;
@@ -55,10 +58,16 @@ pub(crate) fn set(environment: &mut Vec<(OsString, OsString)>, path: Option<&Pat
     let given = given.map(|(_, value)| value).unwrap_or_default();
     let others = given.as_bytes().split(|byte| b": ".contains(byte)).map(OsStr::from_bytes);
     let others = others.filter(|it| !it.is_empty() && !Path::new(it).ends_with(FILE_NAME));
-    // Our library comes last, since it calls the kernel and not the next library.
+    // A sanitizer that the user preloads must stay first.
     let all: Vec<_> = others.chain(path.map(Path::as_os_str)).collect();
     if !all.is_empty() {
         environment.push((VARIABLE.into(), all.join(OsStr::new(":"))));
+    }
+    if path.is_some() {
+        // A program's own `__asan_default_options` would replace the library's. Later options win.
+        let given = environment.iter().rfind(|(name, _)| name == SANITIZER_VARIABLE);
+        let all = [OsStr::new(SANITIZER_OPTION)].into_iter().chain(given.map(|it| &*it.1));
+        environment.push((SANITIZER_VARIABLE.into(), Vec::from_iter(all).join(OsStr::new(":"))));
     }
 }
 

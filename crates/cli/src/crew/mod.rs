@@ -130,6 +130,13 @@ pub enum News {
         number: i32,
         bytes: u32,
     },
+    /// See [`Report::WantsRange`].
+    WantsRange {
+        offset: u64,
+        bytes: u32,
+    },
+    /// See [`Report::Tokens`].
+    Tokens(Vec<u8>),
     Signal(i32),
     /// A thread of [`Crew::task`] has ended.
     TaskDone,
@@ -416,6 +423,10 @@ impl Crew {
                 complain(format!("{who} on {at}: {how}"));
                 return Some(News::Loss);
             }
+            Ok(Some(Report::WantsRange { offset, bytes })) => {
+                return Some(News::WantsRange { offset, bytes });
+            }
+            Ok(Some(Report::Tokens(tokens))) => return Some(News::Tokens(tokens.into())),
             Ok(Some(Report::Alive)) => return None,
             Ok(Some(Report::Activity(activity))) => return Some(News::Activity(activity)),
             Ok(Some(Report::Outlived(it))) => return Some(News::Outlived(index, it)),

@@ -18,6 +18,7 @@ use super::holdings::field;
 use super::inodes::Inodes;
 use super::past::Past;
 use super::scratch::Scratch;
+use super::stdin_file::Stdin;
 use super::trace::Thread;
 use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
 use super::{Root, Warden, copies, file_table, locks};
@@ -102,6 +103,9 @@ impl Warden {
         tree.job_control.restore(&mut self.threads, &tree.guards)?;
         tree.settings.restore(&mut self.threads, &tree.guards)?;
         tree.guards.clone().remove(&mut self.threads)?;
+        if let Some(place) = &tree.stdin {
+            self.stdin = Stdin::restored(place, self.cell.processes()?)?;
+        }
         self.cell.set_last_pid(tree.last_pid);
         self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, group, exited: false });
         Ok(())

@@ -389,7 +389,7 @@ fn errno(error: &io::Error) -> Errno {
     Errno::from_io_error(error).unwrap_or(Errno::IO)
 }
 
-fn numbers(entries: fs::ReadDir) -> impl Iterator<Item = i32> {
+pub(super) fn numbers(entries: fs::ReadDir) -> impl Iterator<Item = i32> {
     entries.filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok())
 }
 

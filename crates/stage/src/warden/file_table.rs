@@ -57,7 +57,8 @@ pub(super) fn mend(images: &Images, tree: &Tree, nameless: Option<&Path>) -> io:
 }
 
 /// CRIU opens each external file anew, and seeks in it unless the position is all ones. Our FUSE files
-/// cannot seek. A locked file must not be opened anew, and is not if its name looks like a path.
+/// cannot seek, but for a file on standard input. A locked file must not be opened anew, and is not if its
+/// name looks like a path.
 ///
 /// It makes a deleted file again beside its old name, and then under that name for a moment. Others
 /// could see both in a shared directory, and for good if the target died meanwhile.
@@ -68,6 +69,11 @@ fn mend_file(file: RegularFile, tree: &Tree, place: Option<&Path>) -> RegularFil
                 // CRIU opens it through its link in `/proc`.
                 let flags = flags.map(|it| it & !OFlags::NOFOLLOW.bits());
                 return RegularFile { flags, ..RegularFile::default() };
+            }
+            if tree.stdin.is_some()
+                && tree.stream_names.first().is_some_and(|it| it.as_bytes() == name)
+            {
+                return RegularFile::default();
             }
             let is_locked = tree.locked_names().iter().any(|it| it.as_bytes() == name);
             let name = is_locked.then(|| [b"/", &name[..]].concat());

@@ -108,18 +108,16 @@ impl OpenFile {
 
     /// Whether the two descriptors come from one call of `open`.
     pub fn is_same(&self, other: &Self) -> bool {
-        const KCMP_FILE: i32 = 0;
-        // SAFETY: the call takes five numbers.
-        unsafe {
-            libc::syscall(
-                libc::SYS_kcmp,
-                self.pid,
-                other.pid,
-                KCMP_FILE,
-                self.number as u64,
-                other.number as u64,
-            ) == 0
-        }
+        is_one_opening((self.pid, self.number), (other.pid, other.number))
+    }
+}
+
+/// Each is a process and one of its descriptors.
+pub(super) fn is_one_opening(one: (i32, i32), other: (i32, i32)) -> bool {
+    const KCMP_FILE: i32 = 0;
+    // SAFETY: the call takes five numbers.
+    unsafe {
+        libc::syscall(libc::SYS_kcmp, one.0, other.0, KCMP_FILE, one.1 as u64, other.1 as u64) == 0
     }
 }
 

@@ -6,8 +6,8 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use rustix::fs::{chown, statvfs};
-use rustix::mount::{MountFlags, mount, mount_bind, mount_remount};
+use rustix::fs::{chown, statvfs, unlink};
+use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, mount_remount, unmount};
 use rustix::process::geteuid;
 use rustix::thread::CapabilitySet;
 
@@ -91,6 +91,17 @@ impl Scratch {
     /// Where the files that are open and have no name are made again after a move.
     pub fn nameless(&self) -> PathBuf {
         self.path.join("deleted")
+    }
+
+    pub fn jobserver(&self) -> PathBuf {
+        self.path.join("jobserver")
+    }
+
+    /// It ends once nobody has it open. Most stages have none.
+    pub fn detach_jobserver(&self) {
+        unmount(self.jobserver(), UnmountFlags::DETACH)
+            .and_then(|()| unlink(self.jobserver()))
+            .ok();
     }
 
     pub fn preload(&self) -> PathBuf {

@@ -4,49 +4,110 @@ use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 
-use rustix::io::fcntl_dupfd_cloexec;
+use rustix::io::{Errno, fcntl_dupfd_cloexec};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::Pid;
 use rustix::thread::CapabilitySet;
 
-use super::user::User;
-use crate::Plan;
+use super::scratch::Scratch;
+use super::stdin_file::{self, Stdin};
+use super::{Devices, Root, Warden};
+use crate::leash::Leash;
+use crate::{Plan, StdinFile, preload};
 
-pub(super) fn start(
-    plan: &Plan,
-    user: &User,
-    group: Pid,
-    environment: Vec<(OsString, OsString)>,
-    mut streams: Vec<OwnedFd>,
-) -> io::Result<Pid> {
-    let numbers = plan.inherited.iter().map(|it| it.number);
-    let inherited: Vec<_> = numbers.zip(streams.split_off(3)).collect();
-    let [input, output, errors] = streams.try_into().expect("three are left");
-    // Each of those numbers is kept in use, or `spawn` might take it for a pipe of its own.
-    let reserve = |(number, stream): &(i32, OwnedFd)| fcntl_dupfd_cloexec(stream, *number);
-    let _reserved = inherited.iter().map(reserve).collect::<Result<Vec<_>, _>>()?;
-    let mut command = Command::new(&plan.program);
-    command.args(&plan.arguments).env_clear().envs(environment);
-    command.process_group(group.as_raw_pid());
-    command.stdin(input).stdout(output).stderr(errors);
-    let (user, directory) = (user.clone(), plan.directory.clone());
-    let attributes = plan.attributes.clone();
-    let settle = move || {
-        user.warrant.join_cgroup()?;
-        // CRIU moves one tree, so orphans must stay in it, as they do under a container's first process.
-        rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
-        user.assume(CapabilitySet::empty())?;
-        // After that, so that it takes the owner's rights to get there.
-        std::env::set_current_dir(&directory)?;
-        renumber(&inherited)?;
-        attributes.apply()
-    };
-    // SAFETY: the warden has one thread, so its child may do anything.
-    unsafe { command.pre_exec(settle) };
-    command.spawn().map(|child| Pid::from_child(&child)).map_err(|error| {
-        io::Error::other(format!("cannot start in {}: {error}", plan.directory.display()))
-    })
+impl Warden {
+    pub(super) fn start(&mut self, plan: &Plan) -> io::Result<()> {
+        let streams = self.plumb(plan, &[])?;
+        let founder = self.cell.found_group()?;
+        self.cell.scatter_pids();
+        let shared = self.paths.shared().iter().map(PathBuf::as_path);
+        self.devices = Devices::of(shared.chain(self.scratch.iter().map(Scratch::path)));
+        self.install_preload(plan, false)?;
+        let (ours, theirs) =
+            socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+        let pid = self.spawn_program(plan, founder.0, streams, theirs)?;
+        self.root = Some(Root { pid, group: founder.0, exited: false });
+        if plan.stdin_file.is_some() {
+            let passed = Leash::new(ours).receive::<u8>()?.and_then(|(_, mut files)| files.pop());
+            self.stdin = Stdin::Open(passed.ok_or(Errno::MFILE)?);
+        }
+        Ok(())
+    }
+
+    fn environment(&self, plan: &Plan) -> Vec<(OsString, OsString)> {
+        let mut environment = plan.environment.clone();
+        preload::set(&mut environment, self.scratch.as_ref().map(Scratch::preload).as_deref());
+        let is_here = |path: &OsString| {
+            self.paths.is_shared(path.as_ref()) || plan.anchor(&self.paths).is_some()
+        };
+        let is_kept = plan.callers_tmpdir.as_ref().is_some_and(is_here);
+        let ours = self.scratch.as_ref().filter(|_| !is_kept).map(Scratch::tmpdir);
+        environment.extend(ours.map(|path| ("TMPDIR".into(), path.into())));
+        if let Some((jobserver, scratch)) = plan.jobserver.as_ref().zip(self.scratch.as_ref()) {
+            let ((before, after), path) = (&jobserver.flags, scratch.jobserver());
+            let flags = format!("{before}{}{after}", path.display());
+            environment.push(("MAKEFLAGS".into(), flags.into()));
+        }
+        environment
+    }
+
+    /// If its standard input is a file, the new process passes that back over `to_warden`.
+    fn spawn_program(
+        &self,
+        plan: &Plan,
+        group: Pid,
+        mut streams: Vec<OwnedFd>,
+        to_warden: OwnedFd,
+    ) -> io::Result<Pid> {
+        let numbers = plan.inherited.iter().map(|it| it.number);
+        let mut inherited: Vec<_> = numbers.zip(streams.split_off(3)).collect();
+        inherited.retain(|&(number, _)| !plan.is_jobserver(number));
+        let [input, output, errors]: [OwnedFd; 3] = streams.try_into().expect("three are left");
+        let errors = if plan.has_one_output { output.try_clone()? } else { errors };
+        // Each of those numbers is kept in use, or `spawn` might take it for a pipe of its own.
+        let reserve = |(number, stream): &(i32, OwnedFd)| fcntl_dupfd_cloexec(stream, *number);
+        let _reserved = inherited.iter().map(reserve).collect::<Result<Vec<_>, _>>()?;
+        let mut command = Command::new(&plan.program);
+        command.args(&plan.arguments).env_clear().envs(self.environment(plan));
+        command.process_group(group.as_raw_pid());
+        command.stdin(input).stdout(output).stderr(errors);
+        let (user, directory) = (self.user.clone(), plan.directory.clone());
+        let attributes = plan.attributes.clone();
+        let is_here = |it: &StdinFile| self.paths.is_everywhere(it.path.as_ref());
+        let is_served = plan.served_file().is_some();
+        let file = plan.stdin_file.clone().filter(|it| !is_served || is_here(it));
+        let has_file = plan.stdin_file.is_some();
+        let settle = move || {
+            user.warrant.join_cgroup()?;
+            // CRIU moves one tree, so orphans must stay in it, as they do under a container's first process.
+            rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
+            user.assume(CapabilitySet::empty())?;
+            // After that, so that it takes the owner's rights to get there.
+            std::env::set_current_dir(&directory)?;
+            match file.as_ref().map(stdin_file::open) {
+                Some(Ok(file)) => rustix::stdio::dup2_stdin(file)?,
+                Some(Err(error)) if !is_served => return Err(error),
+                Some(Err(_)) | None => {}
+            }
+            if has_file {
+                Leash::new(to_warden.try_clone()?).send_now(&0_u8, &[rustix::stdio::stdin()])?;
+            }
+            renumber(&inherited)?;
+            attributes.apply()
+        };
+        // SAFETY: the warden has one thread, so its child may do anything.
+        unsafe { command.pre_exec(settle) };
+        command.spawn().map(|child| Pid::from_child(&child)).map_err(|error| {
+            let opened =
+                plan.stdin_file.iter().filter(|it| plan.buffered && it.path != StdinFile::NOTHING);
+            let with: String =
+                opened.map(|it| format!(" with {} as stdin", it.path.display())).collect();
+            io::Error::other(format!("cannot start in {}{with}: {error}", plan.directory.display()))
+        })
+    }
 }
 
 /// Gives each stream its number. They are copied first, as one may have the number of another.

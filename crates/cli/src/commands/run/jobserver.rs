@@ -57,11 +57,10 @@ impl<'a> Address<'a> {
     }
 }
 
-/// The flags, with the jobserver at these two descriptors.
-pub fn with_pipe(flags: &str, read: i32, write: i32) -> String {
-    let pipe = format!("{}{read},{write}", OPTIONS[0]);
-    let words = flags.split(' ').map(|word| value_of(word).map_or(word, |_| &pipe));
-    words.collect::<Vec<_>>().join(" ")
+/// What comes before the `path` of their jobserver in the flags, and what after it.
+pub fn around(flags: &str, path: &str) -> (String, String) {
+    let (before, after) = flags.rsplit_once(&format!("fifo:{path}")).unwrap_or_default();
+    (format!("{before}fifo:"), after.to_owned())
 }
 
 fn value_of(word: &str) -> Option<&str> {

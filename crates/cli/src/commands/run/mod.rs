@@ -7,6 +7,7 @@ mod pipeline;
 mod pipes;
 pub mod sh;
 mod shell;
+mod stdin_file;
 mod supervision;
 mod temporary;
 mod words;

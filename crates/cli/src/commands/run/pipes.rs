@@ -13,12 +13,13 @@ use std::{env, io, iter, thread};
 use anyhow::{Context, Result};
 use driftline_client::{Cause, Stream};
 use driftline_core::Direction;
-use driftline_stage::{Exit, Inherited, Plan};
+use driftline_stage::{Exit, Inherited, NamedJobserver, Plan};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
 use rustix::io::{FdFlags, fcntl_getfd};
 use rustix::stdio::{dup2_stderr, dup2_stdin, dup2_stdout};
 
 use super::jobserver::{self, Address, Jobserver};
+use super::stdin_file::LentFile;
 use crate::crew::{Crew, stdio};
 use crate::output;
 
@@ -26,8 +27,8 @@ use crate::output;
 pub struct Pipes {
     inherited: BTreeMap<i32, Pipe>,
     jobserver: Option<Arc<Jobserver>>,
-    /// For the stages, if they are not this command's own.
-    make_flags: Option<String>,
+    named_jobserver: Option<NamedJobserver>,
+    pub stdin_file: Option<LentFile>,
     /// By stage and descriptor, where to say how many bytes are wanted.
     feeders: BTreeMap<(usize, i32), mpsc::Sender<usize>>,
     /// How many of the crew's tasks are copying output.
@@ -96,10 +97,7 @@ impl Pipes {
 
     /// Adds the inherited pipes to the plan of this stage, and returns their streams.
     pub fn lend(&mut self, crew: &Crew, stage: usize, plan: &mut Plan) -> Result<Vec<Stream>> {
-        if let Some(flags) = &self.make_flags {
-            plan.environment.retain(|(name, _)| name != jobserver::VARIABLE);
-            plan.environment.push((jobserver::VARIABLE.into(), flags.into()));
-        }
+        plan.jobserver.clone_from(&self.named_jobserver);
         let mut streams = Vec::new();
         for (&number, pipe) in &self.inherited {
             let (stream, feeder) = match pipe {
@@ -193,6 +191,13 @@ impl Pipes {
         self.feeders.get(&(stage, number)).into_iter().for_each(|it| _ = it.send(bytes as usize));
     }
 
+    /// Whatever does not come back this way is settled in the end.
+    pub fn on_tokens(&self, tokens: &[u8]) {
+        if let Some(jobserver) = &self.jobserver {
+            tokens.iter().for_each(|&token| _ = jobserver.give_back(token));
+        }
+    }
+
     fn settle_tokens(&self) {
         let settled = self.jobserver.iter().try_for_each(|it| it.settle());
         settled.context("cannot give make's tokens back").unwrap_or_else(|it| output::error(&it));
@@ -210,18 +215,18 @@ impl Pipes {
                 let [reader, writer] = [read, write].map(|it| found.remove(&it).expect("it has").0);
                 (read, write, reader, writer)
             }
-            // A path means nothing on another machine, so the stages are given a pipe's two ends.
+            // A path means nothing on another machine, so each stage serves one of its own.
             Some(Address::Fifo(path)) => {
                 let Ok(fifo) = File::options().read(true).write(true).open(path) else {
                     return Ok(());
                 };
-                // Scripts take the numbers below 10 for their own.
-                let mut read = 10;
-                while found.range(read..=read + 1).next().is_some() {
-                    read += 1;
-                }
-                self.make_flags = Some(jobserver::with_pipe(&flags, read, read + 1));
-                (read, read + 1, fifo.try_clone()?.into(), fifo.into())
+                let number = (3..).find(|it| !found.contains_key(it)).expect("some number is free");
+                self.named_jobserver =
+                    Some(NamedJobserver { number, flags: jobserver::around(&flags, path) });
+                let jobserver = Arc::new(Jobserver::new(fifo.try_clone()?.into(), fifo.into()));
+                self.inherited
+                    .insert(number, Pipe::Tokens(self.jobserver.insert(jobserver).clone()));
+                return Ok(());
             }
             None => return Ok(()),
         };

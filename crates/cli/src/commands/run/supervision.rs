@@ -45,7 +45,7 @@ impl Supervision<'_> {
             let news = self.crew.next_through_drains()?;
             self.on_news(news, &mut progress)?;
             if progress.exits.len() == self.stages && !std::mem::replace(&mut have_exited, true) {
-                self.on_all_exited(&mut progress);
+                self.on_all_exited(&mut progress)?;
             }
             if self.foreground.is_released() {
                 self.pipes.let_go_of_stderr()?;
@@ -58,6 +58,10 @@ impl Supervision<'_> {
         match news {
             News::Started => {}
             News::Wants { member, number, bytes } => self.pipes.on_wanted(member, number, bytes),
+            News::WantsRange { offset, bytes } => {
+                self.pipes.stdin_file.iter().for_each(|file| file.on_wanted(offset, bytes))
+            }
+            News::Tokens(tokens) => self.pipes.on_tokens(&tokens),
             News::Outlived(index, exit) => drop(progress.exits.insert(index, Some(exit))),
             News::Ended(index, exit) => {
                 progress.exits.insert(index, exit);
@@ -75,7 +79,11 @@ impl Supervision<'_> {
         Ok(())
     }
 
-    fn on_all_exited(&self, progress: &mut Progress) {
+    fn on_all_exited(&self, progress: &mut Progress) -> Result<()> {
+        let offset = progress.exits[&0].as_ref().and_then(|first| first.stdin_offset);
+        if let Some((file, offset)) = self.pipes.stdin_file.as_ref().zip(offset) {
+            file.take_back(offset).context("cannot seek in stdin")?;
+        }
         // Under `run`, the caller is then left with what NFS itself promises. Make cannot work with that.
         if let (Err(error), Some(_)) = (self.drop_remote_caches(), self.recipe) {
             output::error(&error);
@@ -85,6 +93,7 @@ impl Supervision<'_> {
             let wait = self.pipes.until_copied(&Vec::from_iter(progress.exits.values().flatten()));
             self.crew.announce_after(wait, News::CaughtUp);
         }
+        Ok(())
     }
 
     /// So that the caller sees what the stages have done to shared files.
