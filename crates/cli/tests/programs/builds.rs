@@ -7,7 +7,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 
-use super::{Job, MODES, Rig, numbers};
+use super::{Job, MODES, NOBODY, Rig, as_nobody, numbers};
 use crate::sandbox::eventually;
 
 /// Each job notes in `log` when it starts and ends. It ends only once `width` jobs have started, so a
@@ -18,6 +18,10 @@ until [ $(grep -c + log) -ge $1 ]; do sleep 0.05; done
 sleep $2
 echo - >>log
 ";
+
+/// Opens the jobserver by its path, as make 4.4 does, for a make of any version.
+const MAKE_FROM_A_FIFO: &str = r#"exec 3<"${MAKEFLAGS#*fifo:}" 4>"${MAKEFLAGS#*fifo:}"
+MAKEFLAGS=${MAKEFLAGS%fifo:*}3,4 exec make "$@""#;
 
 /// A local shell, which finds the binary as `driftline`.
 pub fn bash(rig: &Rig, script: &str) -> Job {
@@ -31,6 +35,12 @@ pub fn bash(rig: &Rig, script: &str) -> Job {
             .args(["-c", script])
             .current_dir(rig.path()),
     )
+}
+
+/// What that shell must say to run the binary as an ordinary user.
+pub fn driftline_as_nobody(rig: &Rig) -> String {
+    let program = as_nobody(rig, "").get_program().display().to_string();
+    format!("setpriv --reuid {NOBODY} --regid {NOBODY} --clear-groups {program}")
 }
 
 /// How many jobs ran, and the most that ran at once.
@@ -140,13 +150,26 @@ fn the_tokens_of_a_lost_stage_go_back_to_a_jobserver_that_is_a_fifo() {
     let rig = Rig::new();
     rig.write("job", JOB);
     rig.write("leaves", "all: 1 2 3 4 5\n1 2 3 4 5:\n\t@sh job 4 600");
+    rig.write("make", MAKE_FROM_A_FIFO);
     let script = "mkfifo tokens; exec 8<>tokens; printf abc >&8
-        MAKEFLAGS=\"-j4 --jobserver-auth=fifo:$PWD/tokens\" driftline run 'make -s -f leaves'
+        MAKEFLAGS=\"-j4 --jobserver-auth=fifo:$PWD/tokens\" driftline run 'bash make -s -f leaves'
         echo $?; dd iflag=nonblock status=none <&8 2>/dev/null | fold -w1 | sort";
     let job = bash(&rig, script);
     eventually("four jobs run", || rig.calls("sleep 600").len() == 4);
-    rig.signal_node(rig.stage("make")["node"].as_str().unwrap(), Signal::KILL);
+    rig.signal_node(rig.stage("bash make")["node"].as_str().unwrap(), Signal::KILL);
     assert_eq!(job.finish().expect(0, &["was lost"]), "125\na\nb\nc\n");
+}
+
+#[test]
+fn a_jobserver_that_is_a_fifo_stays_at_its_path_as_its_stage_moves() {
+    let rig = Rig::new();
+    let script = "mkfifo tokens; exec 8<>tokens; printf ab >&8
+        MAKEFLAGS=--jobserver-auth=fifo:$PWD/tokens driftline sh -v --churn 20 -c 'at=${MAKEFLAGS#*:}
+            exec 5<>$at; read -r; head -c 1 <&5; head -c 1 $at; printf a >&5; head -c 1 $at'";
+    let mut job = bash(&rig, script);
+    job.await_moves(3);
+    job.feed(b"\n");
+    assert_eq!(job.finish().expect(0, &[]), "aba");
 }
 
 #[test]
@@ -154,7 +177,7 @@ fn a_stage_cannot_add_tokens_to_the_jobserver() {
     let rig = Rig::new();
     let script = "mkfifo tokens; exec 8<>tokens; printf a >&8
         export MAKEFLAGS=--jobserver-auth=fifo:$PWD/tokens
-        driftline run 'IFS==, read _ r w <<<$MAKEFLAGS
+        driftline run 'exec {r}<${MAKEFLAGS#*:} {w}>${MAKEFLAGS#*:}
             printf xy >&$w; head -c 3 <&$r | wc -c; printf xyaa >&$w'
         dd iflag=nonblock status=none <&8 2>/dev/null; true";
     assert_eq!(bash(&rig, script).finish().expect(0, &[]), "3\na");

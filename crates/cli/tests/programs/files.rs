@@ -110,6 +110,30 @@ fn a_line_that_names_a_temporary_file_of_its_callers_stays_with_that() {
     );
 }
 
+/// The stage opens the shared file itself, and is served the local one.
+#[test]
+fn a_file_on_stdin_seeks_and_keeps_its_offset_through_moves() {
+    let apart = Apart::new();
+    let (rows, driftline) = (super::numbers(2_000_000), super::builds::driftline_as_nobody(&apart));
+    for file in ["shared/rows", "local/rows"] {
+        apart.write(file, &rows);
+        let stage = "exec 4</dev/stdin; head -n 1 <&4; head -n 2; read -r <&3; head -n 1 <&4; \
+                     for _ in {1..99}; do head -n 20000; done; read -r <&3";
+        let script = format!(
+            "exec 3<&0 <{file}; cd shared; {driftline} run -v --churn 20 '{stage}'; echo and; cat"
+        );
+        let mut job = super::builds::bash(&apart, &script);
+        job.collect();
+        for _ in 0..2 {
+            job.await_moves(job.said(&[") moved from "]).len() + 3);
+            job.feed(b"\n");
+        }
+        let wanted =
+            rows.replacen("1\n2\n", "1\n1\n2\n2\n", 1).replace("\n1980002\n", "\n1980002\nand\n");
+        assert!(job.finish().expect(0, &[]) == wanted, "{file}");
+    }
+}
+
 #[test]
 fn sort_takes_its_temporary_files_along() {
     let apart = Apart::new();

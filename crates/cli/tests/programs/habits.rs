@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::{fs, thread};
 
-use super::builds::bash;
-use super::{Job, MODES, Rig, as_nobody};
+use super::builds::{bash, driftline_as_nobody};
+use super::{MODES, Rig};
 use crate::sandbox::{eventually, text};
 
 /// Scripts, with a blank line between them. Each calls `run` with a line, or `make`.
@@ -100,15 +100,8 @@ fn a_line_that_names_the_tmpdir_of_another_stage_is_refused() {
 fn a_stage_keeps_its_host_name_and_its_callers_limits_as_it_moves() {
     let rig = super::shell::open_to_all();
     let line = "show() { uname -n; hostname -i; ulimit -Sn; ulimit -Hf; nice; }; show; cat; show";
-    let model = as_nobody(&rig, "run --verbose --churn 20");
-    let (program, user) = (model.get_program().display(), super::NOBODY);
-    let mut job: Job = bash(
-        &rig,
-        &format!(
-            "ulimit -Sn 200; ulimit -f 9000; exec nice -n 19 setpriv --reuid {user} --regid {user} \
-             --clear-groups {program} run --verbose --churn 20 '{line}'"
-        ),
-    );
+    let run = format!("{} run --verbose --churn 20 '{line}'", driftline_as_nobody(&rig));
+    let mut job = bash(&rig, &format!("ulimit -Sn 200; ulimit -f 9000; exec nice -n 19 {run}"));
     let before = [(); 5].map(|()| job.read_line());
     assert_eq!(before[1..], ["127.0.0.1", "200", "9000", "19"]);
     job.await_moves(job.said(&[") moved from "]).len() + 2);
