@@ -59,10 +59,12 @@ pub fn of_looks<'a>(model: &'a Model, watch: &Watch) -> impl Iterator<Item = Err
         .iter()
         .filter(move |look| look.shows_loss(hold.direction) && is_its_own(look.during));
     let told = showing.enumerate().filter(|(place, look)| *place == 0 || look.saw == Saw::Loss);
+    // A look need not show the loss of a reader that was closing. One that does is timed as a write is.
+    let peerless = if hold.direction == Direction::Write { watch.calls } else { since };
     told.map(move |(_, look)| {
         let stream = &model.streams[hold.stream];
         let needs = || Dependencies::new(model, look.during).stream(stream).ends(stream);
-        fact(model, look.process, look.during, since, [stream], needs)
+        fact(model, look.process, look.during, peerless, [stream], needs)
     })
 }
 

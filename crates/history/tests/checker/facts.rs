@@ -164,6 +164,25 @@ fn the_wait_of_another_stream_does_not_shorten_an_errors_time() {
 }
 
 #[test]
+fn a_writers_loss_is_timed_from_the_close_of_its_reader_on_the_same_node() {
+    let report = passes(|s| {
+        let (writer, reader) = s.pipe(0, 0);
+        let interest = vec![(writer.descriptor, Interest::Loss)];
+        let watch = s.begin(writer.process, Request::Wait(interest.clone()));
+        let (cut, record) = (s.strike(isolate(0)), s.record());
+        let write = s.begin_write(writer, record, &[]);
+        s.wait(3_800);
+        s.close(reader);
+        s.wait(4_000);
+        s.end(write, Err(Failure::Unknown));
+        s.end(watch, Ok(Reply::Ready(interest)));
+        s.heal(cut);
+        s.wait(5_000);
+    });
+    assert_eq!(report.errors.iter().map(|error| error.delay / MS).max(), Some(4_000));
+}
+
+#[test]
 fn every_call_that_a_loss_ends_is_timed() {
     let (report, _) = run(|s| {
         let [_, reader, _] = crate::sharing::shared(s);
