@@ -3,20 +3,21 @@
 
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftline_local::DATA_BYTES_MAX;
+use driftline_local::{DATA_BYTES_MAX, Kind};
 use serde::{Deserialize, Serialize};
 
 use crate::endpoint::is_an_endpoint;
 use crate::greeting::{Greeting, Which};
 use crate::session::{Landing, Mode, Portion, Session};
 use crate::{
-    Direction, Endpoint, Framing, Interest, Message, ProcessId, Result, SetAside, Status,
-    asynchronous,
+    Cause, Direction, Endpoint, Error, Framing, Interest, Message, ProcessId, Result, SetAside,
+    Status, asynchronous,
 };
 
 /// One Driftline process. [`asynchronous::Node`] describes the methods.
@@ -52,6 +53,16 @@ impl Node {
 
     pub fn connect_at(socket: impl AsRef<Path>) -> Result<Self> {
         Self::open(Greeting::exchange(&Which::At(socket.as_ref().into()), false)?)
+    }
+
+    /// Through a socket that is connected to a node already.
+    pub fn connect_over(socket: UnixStream) -> Result<Self> {
+        Self::open(Greeting::exchange_over(socket, false)?)
+    }
+
+    /// Leaves at once, as if the process had died. Calls in progress fail, even if the node is paused.
+    pub fn disconnect(&self) {
+        self.0.0.disconnect();
     }
 
     pub fn process(&self) -> ProcessId {
@@ -157,6 +168,22 @@ impl Node {
 impl Stream {
     pub fn receive(&self, max: usize) -> Result<Option<Message>> {
         self.session().block_on(self.inner.receive(max))
+    }
+
+    /// A read for one program that is all of the stream's readers, and has had its first `offset` bytes.
+    /// The bytes stay in the stream until an offset past them is asked for, so a call that fails can be
+    /// made again through any duplicate.
+    pub fn receive_at(&self, offset: u64, max: usize) -> Result<Option<Bytes>> {
+        let numbers = [self.inner.endpoint.descriptor, offset, max as u64];
+        // The first reply is empty if the stream held only the bytes before the offset.
+        for _ in 0..2 {
+            let reply =
+                self.session().block_on(self.session().call(Kind::ReadAt, &numbers, &[]))?;
+            if reply.is_end || !reply.data.is_empty() {
+                return Ok((!reply.is_end).then_some(reply.data));
+            }
+        }
+        Err(Error::new(Cause::Lost, format!("the stream has no byte at offset {offset}")))
     }
 
     /// Has another thread's read return soon, with what it has taken or else as `Cancelled`, and later

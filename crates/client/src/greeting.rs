@@ -48,6 +48,10 @@ impl Greeting {
             Which::Named(name) => dial_in_directory(Some(name))?,
             Which::Default => handed_over().map_or_else(dial_default, Ok)?,
         };
+        Self::exchange_over(socket, movable)
+    }
+
+    pub fn exchange_over(socket: UnixStream, movable: bool) -> Result<Self> {
         Self::over(socket, movable).map_err(|error| {
             Error::new(Cause::Disconnected, format!("the node did not take this program: {error}"))
         })

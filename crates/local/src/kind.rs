@@ -98,6 +98,9 @@ numbered! {
         /// `[descriptor, bytes]`. The last so many that were borrowed go to the next reader. Replies
         /// `Done`, or fails with `WouldBlock` if they are the client's to keep, as it asks with zero.
         GiveBack = 39,
+        /// `[descriptor, offset, most bytes]`. As `Read`, by a program that has had the stream up to
+        /// that offset. The bytes stay in the stream until an offset past them is asked for.
+        ReadAt = 40,
 
         /// `[version, the two halves of the process's identifier, descriptors inherited, arriving]`
         /// the node's name. Comes first. If the process is arriving, `Restore` follows.

@@ -53,7 +53,10 @@ pub fn request(request: &core::Request, written: Option<Written>) -> history::Re
             let Written { record, due, tag } = written.expect("a write names its record");
             To::Write { to: descriptor(*to), record, pass: all(pass), due, tag }
         }
-        From::Read { from, max } => To::Read { from: descriptor(*from), max: *max },
+        // A history has no word for a read that leaves its bytes in the stream.
+        From::Read { from, max } | From::ReadAt { from, max, .. } => {
+            To::Read { from: descriptor(*from), max: *max }
+        }
         From::Borrow { from, max } => To::Borrow { from: descriptor(*from), max: *max },
         // Both are claims that do not wait. The recorder must take what went back out of the loan's read.
         From::GiveBack { to: from, .. } | From::Recover(from) => To::Recover(descriptor(*from)),

@@ -235,6 +235,12 @@ impl Session {
         self.link.socket.shutdown(Shutdown::Both).ok();
     }
 
+    /// As `hang_up`, also while another thread waits for the socket to take what it sends.
+    pub fn disconnect(&self) {
+        self.link.socket.shutdown(Shutdown::Both).ok();
+        self.hang_up("this process left its node");
+    }
+
     /// Sends what `work` leaves to be sent.
     pub fn with<T>(&self, work: impl FnOnce(&mut Books) -> T) -> T {
         let mut state = self.link.lock();

@@ -121,6 +121,9 @@ impl Ledger {
         after: &mut Aftermath,
     ) {
         let Unconfirmed { mut grant, place, offset, node } = unconfirmed;
+        if place == Some(super::peeking::PEEKED) {
+            return;
+        }
         if place == Some(self.grants) && !maybe_delivered {
             after.rejoined = true;
             self.grants = self.grants.saturating_sub(1);

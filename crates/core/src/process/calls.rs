@@ -313,7 +313,9 @@ impl Calls<'_> {
                 Ok(Started::Pending(Task::Duplicating(self.process.add(duplicate))))
             }
             Request::Spawn { give } => self.spawn(&give),
-            Request::Read { max: 0, .. } | Request::Borrow { max: 0, .. } => {
+            Request::Read { max: 0, .. }
+            | Request::Borrow { max: 0, .. }
+            | Request::ReadAt { max: 0, .. } => {
                 Err(CallError::Invalid("a read must ask for a byte at least".into()))
             }
             Request::Read { from, max } => {
@@ -321,6 +323,9 @@ impl Calls<'_> {
             }
             Request::Borrow { from, max } => {
                 self.read(call, from, Want::Read { max, on_loan: true })
+            }
+            Request::ReadAt { from, offset, max } => {
+                self.read(call, from, Want::Peek { offset, max })
             }
             Request::GiveBack { to, bytes } => self.read(call, to, Want::GiveBack { bytes }),
             Request::Recover(from) => self.read(call, from, Want::SetAside),

@@ -127,6 +127,10 @@ fn call(kind: Kind, numbers: &[u64], data: Bytes) -> Option<(Request, u64)> {
         (Kind::Pipe, []) => Request::Pipe,
         (Kind::SocketPair, &[number]) => Request::SocketPair(framing(number)?),
         (Kind::Duplicate, &[on]) => Request::Duplicate(Descriptor(on)),
+        (Kind::ReadAt, &[from, offset, max]) => {
+            let max = narrow(max, driftline_local::DATA_BYTES_MAX);
+            Request::ReadAt { from: Descriptor(from), offset, max }
+        }
         (Kind::Recover, &[on]) => Request::Recover(Descriptor(on)),
         (Kind::Shutdown, &[on, number]) => Request::Shutdown(Descriptor(on), direction(number)?),
         (Kind::GiveBack, &[to, bytes]) => {
