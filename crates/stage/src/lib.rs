@@ -11,13 +11,13 @@ mod host_name;
 mod hosted;
 mod kernel;
 mod leash;
+pub mod numbered;
 mod paths;
 mod pipe_buffers;
 mod plan;
 mod preload;
 pub mod remote_caches;
 mod site;
-pub mod stand_in;
 mod system_call;
 mod warden;
 
@@ -51,5 +51,4 @@ pub fn register(programs: &mut Programs, paths: Paths) {
         move |plan| hosted::Stage::launch(plan, site.clone()),
         move |state| hosted::Stage::restore(state, same_site.clone()),
     );
-    programs.offer(stand_in::KIND, stand_in::StandIn::launch, stand_in::StandIn::restore);
 }

@@ -4,18 +4,16 @@
 //! the latter. With a deputy its line has two ends here, and only the command's death takes both.
 
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
-use anyhow::{Context, Result};
-use driftline_client::{Framing, Node, Stream};
+use anyhow::Result;
+use driftline_client::{Node, Stream};
 
-use super::home::{Home, LOOK_EVERY};
-use super::portable::Streams;
-use super::sockets;
-use crate::survey::TIMEOUT;
+use super::home::Home;
+use super::portable::{PASS_WITHIN, Streams, open_channel};
+use super::sockets::{self, LOOK_EVERY};
+use super::waiting::{Unawaited, within};
 
 /// The deputy, while there is one.
 #[derive(Clone, Default)]
@@ -27,29 +25,6 @@ struct Deputy {
     socket: PathBuf,
     /// The ends, at home and here, of the connection over which it is passed its duplicates.
     channel: Arc<Unawaited<(Stream, Stream)>>,
-}
-
-/// It is dropped on a thread of its own, since a close waits for as long as its node is paused.
-pub(super) struct Unawaited<T: Send + 'static>(Option<T>);
-
-impl<T: Send> Unawaited<T> {
-    pub fn new(value: T) -> Self {
-        Self(Some(value))
-    }
-
-    pub fn get(&self) -> &T {
-        self.0.as_ref().expect("only its end takes the value")
-    }
-
-    pub fn into_inner(mut self) -> T {
-        self.0.take().expect("only its end takes the value")
-    }
-}
-
-impl<T: Send> Drop for Unawaited<T> {
-    fn drop(&mut self) {
-        self.0.take().into_iter().for_each(|value| _ = thread::spawn(move || drop(value)));
-    }
 }
 
 impl Office {
@@ -80,10 +55,10 @@ impl Office {
         let mut appointed = untried.filter_map(|it| Deputy::appoint(node, it).ok());
         // If it is the command's own node that has died, the deputy is needed now.
         while node.nodes().is_ok()
-            && deputy.as_ref().is_none_or(|it| it.brief(streams).is_err())
+            && deputy.as_ref().is_none_or(|it| it.brief(node, streams).is_err())
             && node.nodes().is_ok()
         {
-            streams.drop_spares();
+            deputy.iter().for_each(|it| streams.forget(&it.node));
             *deputy = appointed.next();
             if deputy.is_none() {
                 return;
@@ -104,15 +79,9 @@ impl Office {
 impl Deputy {
     fn appoint(home: &Node, socket: &Arc<Path>) -> Result<Self> {
         let (home, socket) = (home.clone(), socket.clone());
-        in_time(move || {
+        within(PASS_WITHIN, move || {
             let node = Node::connect_at(&socket)?;
-            let name = format!("deputy {}", node.process());
-            let mut reception = node.listen(&name, Framing::Messages, 1)?;
-            reception.set_timeout(Some(TIMEOUT));
-            let far = thread::spawn(move || reception.accept());
-            let near = home.connect_to(&name, Some(TIMEOUT))?;
-            let far = far.join().expect("an accept does not panic")?;
-            let channel = Arc::new(Unawaited::new((near, far)));
+            let channel = Arc::new(Unawaited::new(open_channel(&home, &node)?));
             let (watched, path, post) =
                 (node.clone(), socket.to_path_buf(), Arc::downgrade(&channel));
             thread::spawn(move || resign_if_drained(&watched, &path, &post));
@@ -121,18 +90,15 @@ impl Deputy {
     }
 
     /// Passes it each of the streams that it does not share yet.
-    fn brief(&self, streams: &Arc<Streams>) -> Result<()> {
+    fn brief(&self, home: &Node, streams: &Arc<Streams>) -> Result<()> {
         let (streams, channel) = (streams.clone(), self.channel.clone());
-        in_time(move || {
+        let (home, node) = (home.clone(), self.node.clone());
+        within(PASS_WITHIN, move || {
             let (near, far) = channel.get();
             // Even with nothing to pass, this shows that both nodes are there.
             near.send(&[0])?;
             far.receive(1)?;
-            streams.keep_spares(|stream| {
-                near.send_with(&[0], &[stream.as_ref()])?;
-                let passed = far.receive(1)?.and_then(|mut message| message.passed.pop());
-                Ok(passed.context("the duplicate has not arrived")?.into())
-            })
+            streams.share(&home, &node, channel.get())
         })
     }
 }
@@ -144,12 +110,4 @@ fn resign_if_drained<T>(node: &Node, socket: &Path, post: &Weak<T>) {
             node.exit().ok();
         }
     }
-}
-
-/// The clients of a node that is paused wait with it, and the command must not.
-fn in_time<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    const PATIENCE: Duration = TIMEOUT.saturating_mul(2);
-    let (done, result) = mpsc::channel();
-    thread::spawn(move || done.send(work()).ok());
-    result.recv_timeout(PATIENCE).context("its node gives no answer")?
 }

@@ -5,12 +5,16 @@
 mod caller;
 mod churn;
 mod deputy;
+mod failover;
 mod home;
+mod isolation;
+mod places;
 mod portable;
 mod sockets;
 pub mod stdio;
+mod waiting;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
@@ -21,7 +25,7 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, Result};
-use driftline_client::{Endpoint, Framing, Listener, Node, ProcessId, Stream};
+use driftline_client::{Direction, Endpoint, Framing, Listener, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
 use driftline_stage::{Activity, Exit, Input, Order, Plan, Report};
@@ -33,6 +37,7 @@ pub use self::caller::ATTRIBUTES;
 use self::churn::Churn;
 use self::deputy::Office;
 use self::home::Home;
+use self::isolation::Probe;
 pub use self::portable::Portable;
 use self::sockets::Sockets;
 use crate::output;
@@ -47,7 +52,7 @@ pub fn was_told_to_end() -> bool {
     WAS_TOLD_TO_END.load(Ordering::SeqCst)
 }
 
-/// One of those came while this command had no node, so the members were killed and not told.
+/// One of those came while no write could be saved, so the members were killed and not awaited.
 #[derive(Debug, thiserror::Error)]
 #[error("interrupted by signal {0}")]
 pub struct Interrupted(pub i32);
@@ -88,13 +93,11 @@ pub struct Crew {
     is_exiting: Arc<AtomicBool>,
     post: Sender<Event>,
     events: Receiver<Event>,
-    /// Events that came while this command had no node.
-    backlog: VecDeque<Event>,
+    probe: Probe,
 }
 
 struct Member {
     title: String,
-    process: ProcessId,
     /// None once it has ended.
     line: Option<Arc<Portable>>,
     node: NodeId,
@@ -153,7 +156,6 @@ impl Crew {
         let home = Home::join(Sockets::new(dir, names))?;
         let (post, events) = mpsc::channel();
         let (members, refusals, churn) = (Vec::new(), BTreeSet::new(), Churn::new(options.churn));
-        let backlog = VecDeque::new();
         Ok(Self {
             home,
             deputy: Office::default(),
@@ -167,12 +169,22 @@ impl Crew {
             is_exiting: Arc::default(),
             post,
             events,
-            backlog,
+            probe: Probe::new(),
         })
     }
 
     pub fn node(&self) -> &Node {
         &self.home.node
+    }
+
+    /// Whether this command's own node is drained, and `node` is on another machine.
+    pub fn is_remote(&self) -> bool {
+        !self.home.is_local
+    }
+
+    /// As `node`, but if that is remote it waits until a node of this machine is open.
+    pub fn local_node(&self) -> Result<Node> {
+        self.home.local_node(|| !was_told_to_end())
     }
 
     /// Has a deputy on one of the nodes with these `sockets` share every stream. Until the thread has
@@ -190,13 +202,13 @@ impl Crew {
     /// members' listener, which is called `name`. Otherwise it joins another node, and they are lost.
     pub fn rejoin(&mut self, dead: NodeId, name: &str) -> Result<Option<Listener>> {
         self.dead_homes.push(dead);
-        if let Some((node, socket)) = self.deputy.vacate()
-            && let Ok(listener) = node.join_listener(name)
-        {
-            self.home.hand_to(node, socket);
-            return Ok(Some(listener));
+        if let Some((node, socket)) = self.deputy.vacate() {
+            if let Ok(listener) = node.join_listener(name) {
+                self.home.hand_to(node, socket);
+                return Ok(Some(listener));
+            }
+            self.home.streams.forget(&node);
         }
-        self.home.streams.drop_spares();
         self.members.iter_mut().for_each(|member| member.line = None);
         self.home.rejoin().map(|()| None)
     }
@@ -208,12 +220,16 @@ impl Crew {
 
     pub fn pipe_from_members(&self) -> Result<(Portable, Stream)> {
         let (reader, writer) = self.home.node.pipe()?;
-        Ok((self.home.streams.add(reader), writer))
+        Ok((self.home.make_portable(reader), writer))
     }
 
+    /// It carries numbered messages. See [`driftline_stage::numbered`].
     pub fn pipe_to_member(&self) -> Result<(Stream, Portable)> {
-        let (reader, writer) = self.home.node.pipe()?;
-        Ok((reader, self.home.streams.add(writer)))
+        let (reader, writer) = self.home.node.socket_pair(Framing::Messages)?;
+        // Nothing flows back, and a move of the member is not to carry a stream for that.
+        writer.half_close(Direction::Read)?;
+        reader.half_close(Direction::Write)?;
+        Ok((reader, self.home.make_portable(writer)))
     }
 
     /// A node for each of `count` members. This command's own is used last, and for the last
@@ -254,7 +270,7 @@ impl Crew {
     ) -> Result<()> {
         let (ours, theirs) = self.home.node.socket_pair(Framing::Messages)?;
         let give = [theirs.into()].into_iter().chain(streams).collect();
-        let process = self.home.node.launch(
+        self.home.node.launch(
             driftline_stage::KIND,
             title,
             &postcard::to_stdvec(plan)?,
@@ -262,10 +278,9 @@ impl Crew {
             node.0,
         )?;
         let (line, index, post) =
-            (Arc::new(self.home.streams.add(ours)), self.members.len(), self.post.clone());
+            (Arc::new(self.home.make_portable(ours)), self.members.len(), self.post.clone());
         let member = Member {
             title: title.into(),
-            process,
             line: Some(line.clone()),
             node,
             name: None,
@@ -352,11 +367,20 @@ impl Crew {
     /// As `next`, for a command that holds nothing but [`Portable`]s, and so can leave a drained node.
     pub fn next_through_drains(&mut self) -> Result<News> {
         loop {
-            let Self { home, members, events, backlog, .. } = self;
-            home.leave_if_drained(members, |time| pause(time, events, backlog))?;
-            if let Some(news) = self.next_within(self.home.time_left()) {
-                return Ok(news);
+            self.home.follow_drains();
+            let mut living = self.members.iter().filter(|it| it.line.is_some());
+            let is_beside = living.any(|it| it.name.as_deref() == Some(self.home.node.name()));
+            if let Some(signal) = self.probe.look(&self.home.node, is_beside) {
+                return Err(Interrupted(signal).into());
             }
+            let Some(news) = self.next_within(self.probe.time_left()) else { continue };
+            if let News::Signal(signal) = news
+                && ENDING.contains(&signal)
+            {
+                self.probe.on_ending_signal(signal);
+            }
+            self.home.follow_drains();
+            return Ok(news);
         }
     }
 
@@ -364,7 +388,7 @@ impl Crew {
     fn next_within(&mut self, timeout: Duration) -> Option<News> {
         self.churn.stir(&self.home.node, &mut self.members);
         let timeout = timeout.min(self.churn.time_left());
-        match self.backlog.pop_front().or_else(|| self.events.recv_timeout(timeout).ok())? {
+        match self.events.recv_timeout(timeout).ok()? {
             Event::News(news) => Some(news),
             Event::Report(index, _) if self.members[index].line.is_none() => None,
             Event::Report(index, report) => self.on_report(index, report),
@@ -458,41 +482,6 @@ impl Member {
     /// If this fails, so does the reading of its reports.
     fn order(&self, order: Order) {
         let data = postcard::to_stdvec(&order).expect("orders can be encoded");
-        self.line.iter().for_each(|line| drop(line.write_ahead(data.clone())));
-    }
-}
-
-/// Keeps the events for later. An interrupt ends it at once, since `make` deletes its target meanwhile.
-fn pause(time: Duration, events: &Receiver<Event>, backlog: &mut VecDeque<Event>) -> Result<()> {
-    let end = Instant::now() + time;
-    loop {
-        backlog.extend(events.try_iter());
-        for event in &*backlog {
-            if let Event::News(News::Signal(signal)) = *event
-                && ENDING.contains(&signal)
-            {
-                return Err(Interrupted(signal).into());
-            }
-        }
-        match end.checked_duration_since(Instant::now()).map(|left| events.recv_timeout(left)) {
-            Some(Ok(event)) => backlog.push_back(event),
-            _ => return Ok(()),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_interrupt_ends_a_pause_at_once() {
-        let ((post, events), began) = (mpsc::channel(), Instant::now());
-        thread::spawn(move || {
-            thread::sleep(Duration::from_millis(50));
-            post.send(Event::News(News::Signal(SIGINT))).ok();
-        });
-        let error = pause(Duration::from_secs(60), &events, &mut VecDeque::new()).unwrap_err();
-        assert!(error.is::<Interrupted>() && began.elapsed() < Duration::from_secs(60));
+        self.line.iter().for_each(|line| line.post(data.clone()));
     }
 }

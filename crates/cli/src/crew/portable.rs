@@ -1,238 +1,281 @@
-//! Streams that outlive this command's connection to its node.
+//! Streams that outlive this command's connection to any one node.
 //!
-//! The command cannot move, as it has the user's terminal and files. So when its node is drained it
-//! leaves duplicates of its streams with a stand-in on another node, and exits as a Driftline process.
-//! Later it joins a node again and fetches them. A call that this interrupts has had no effect, and is
-//! made again on the stream that comes back.
+//! The command cannot move, as it has the user's terminal and files. But it can be a process on several
+//! nodes, each with a duplicate of every stream. A call that fails in one process is made again in the
+//! next. That repeats nothing, since messages to a stage are numbered. It loses nothing once reads go
+//! by offset, since bytes then stay in their stream until the command has them.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, RwLock};
-use std::thread;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, RwLock, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use driftline_client::{
-    Cause, Direction, Endpoint, Framing, Message, Node, ProcessId, Result, Stream,
+    Cause, Direction, Endpoint, Framing, Interest, Message, Node, ProcessId, Result, Stream,
 };
-use driftline_core::NodeId;
-use driftline_stage::stand_in;
+use driftline_stage::numbered::{self, Sequence};
 
-use super::deputy::Unawaited;
+use super::waiting::Unawaited;
+use crate::output;
+use crate::survey::TIMEOUT;
 
-/// A write that has to wait is called back this often, so that the streams can be handed over.
+/// Passing the streams to another process is given up after this.
+pub const PASS_WITHIN: Duration = TIMEOUT.saturating_mul(2);
+/// A write that has to wait is called back this often, or the command's exit would wait behind it.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY: Duration = Duration::from_millis(20);
+const CUT_OFF_MAX: Duration = Duration::from_secs(60);
+const STREAMS_PER_MESSAGE: usize = 64;
+
+/// Names a stream in all of the command's processes.
+pub type Key = u64;
 
 #[derive(Default)]
 pub struct Streams {
     table: Mutex<Table>,
-    returned: Condvar,
-    /// Shared by each write in progress, whose outcome would be unknown if the process left under it.
-    writing: RwLock<()>,
-    /// Shared by each read in progress, whose bytes the exit would throw away.
+    /// Shared by each plain read in progress, whose bytes would be lost with its process.
     reading: RwLock<()>,
 }
 
 #[derive(Default)]
 struct Table {
-    streams: BTreeMap<u64, Arc<Stream>>,
-    /// A deputy's duplicates of those.
-    spares: BTreeMap<u64, Unawaited<Arc<Stream>>>,
-    made: u64,
-    /// Counts the times that the streams have been handed over.
-    handovers: u64,
-    is_away: bool,
+    /// In the order in which they are tried.
+    duplicates: BTreeMap<Key, Vec<Duplicate>>,
+    made: Key,
+    reads_by_offset: bool,
 }
 
-/// What it takes to fetch the streams from their stand-in.
-pub struct Receipt {
-    pub stand_in: ProcessId,
-    /// Of its listener.
-    pub name: String,
-    keys: Vec<u64>,
+struct Duplicate {
+    process: ProcessId,
+    stream: Unawaited<Arc<Stream>>,
 }
 
 /// Dropping it closes the stream.
 pub struct Portable {
     streams: Arc<Streams>,
-    key: u64,
+    key: Key,
+    received_bytes: AtomicU64,
+    sequence: Mutex<Sequence>,
+    /// The thread that sends the latest order.
+    posting: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl Streams {
-    pub fn add(self: &Arc<Self>, mut stream: Stream) -> Portable {
-        stream.set_write_timeout(Some(WRITE_TIMEOUT));
-        let mut table = self.lock();
+    /// `stream` must be one of `node`'s.
+    pub fn add(self: &Arc<Self>, node: &Node, stream: Stream) -> Portable {
+        let mut table = lock(&self.table);
         table.made += 1;
         let key = table.made;
-        table.streams.insert(key, Arc::new(stream));
-        Portable { streams: self.clone(), key }
+        table.duplicates.insert(key, vec![Duplicate::new(node, stream)]);
+        let (received_bytes, sequence, posting) = Default::default();
+        Portable { streams: self.clone(), key, received_bytes, sequence, posting }
     }
 
-    /// Has `duplicate` make a spare of each stream that has none.
-    pub fn keep_spares(
-        &self,
-        duplicate: impl Fn(&Stream) -> anyhow::Result<Stream>,
-    ) -> anyhow::Result<()> {
-        let table = self.lock();
-        let bare = table.streams.iter().filter(|(key, _)| !table.spares.contains_key(key));
-        let bare: Vec<_> = bare.map(|(&key, stream)| (key, stream.clone())).collect();
-        drop(table);
-        for (key, stream) in bare {
-            let spare = Unawaited::new(Arc::new(duplicate(&stream)?));
-            let mut table = self.lock();
-            if table.streams.contains_key(&key) {
-                table.spares.insert(key, spare);
+    /// Passes `to` each stream that it lacks and `from` has. The channel's ends are theirs, in that order.
+    pub fn share(&self, from: &Node, to: &Node, channel: &(Stream, Stream)) -> anyhow::Result<()> {
+        let (mut lacking, has) = (self.held_by(from), self.held_by(to));
+        lacking.retain(|key, _| !has.contains_key(key));
+        for batch in Vec::from_iter(lacking).chunks(STREAMS_PER_MESSAGE) {
+            let ends: Vec<&Endpoint> = batch.iter().map(|(_, it)| (**it).as_ref()).collect();
+            channel.0.send_with(&[0], &ends)?;
+            let passed = channel.1.receive(1)?.context("the duplicates have not arrived")?.passed;
+            ensure!(passed.len() == batch.len(), "some duplicates have not arrived");
+            let mut table = lock(&self.table);
+            for ((key, _), end) in batch.iter().zip(passed) {
+                // One that has been closed meanwhile is closed here too.
+                let duplicate = Duplicate::new(to, end.into());
+                if let Some(all) = table.duplicates.get_mut(key)
+                    && all.iter().all(|it| it.process != duplicate.process)
+                {
+                    all.push(duplicate);
+                }
             }
         }
         Ok(())
     }
 
-    pub fn drop_spares(&self) {
-        self.lock().spares.clear();
-    }
-
-    /// For when their node has died. Those without a spare are lost with it.
-    pub fn turn_to_spares(&self) {
-        let mut table = self.lock();
-        let spares = std::mem::take(&mut table.spares);
-        let spares = spares.into_iter().map(|(key, spare)| (key, spare.into_inner())).collect();
-        let dead = std::mem::replace(&mut table.streams, spares);
-        drop(table);
-        drop(dead);
-    }
-
-    /// Exits from `node`, unless this fails, and then nothing has changed.
-    pub fn hand_over(&self, node: &Node, target: NodeId) -> anyhow::Result<Receipt> {
-        let _no_writes = self.writing.write().unwrap_or_else(PoisonError::into_inner);
-        let mut table = self.lock();
-        let name = format!("stand-in {}", node.process());
-        let mut give = vec![Endpoint::from(node.listen(&name, Framing::Messages, 1)?)];
-        for stream in table.streams.values() {
-            stream.saved().ok();
-            give.push(stream.duplicate()?.into());
+    /// Closes the duplicates that this process has. A stream's last one stays, to fail its calls.
+    pub fn forget(&self, node: &Node) {
+        for all in lock(&self.table).duplicates.values_mut().filter(|all| all.len() > 1) {
+            all.retain(|it| it.process != node.process());
         }
-        let count = postcard::to_stdvec(&(table.streams.len() as u64))?;
-        let title = format!("stand-in for `driftline run` on {}", node.name());
-        let stand_in = node.launch(stand_in::KIND, &title, &count, give, target.0)?;
-        (table.handovers, table.is_away) = (table.handovers + 1, true);
-        let keys = table.streams.keys().copied().collect();
-        table.streams.values().for_each(|stream| stream.refuse_reads());
-        drop(table);
+    }
+
+    /// Once this returns, any process but the last may go with no byte lost. It costs one more call
+    /// whenever a stream runs dry, so it is not done until it is needed.
+    pub fn read_by_offset(&self, first: &Node) {
+        lock(&self.table).reads_by_offset = true;
+        let streams = self.held_by(first);
+        streams.values().for_each(|stream| stream.refuse_reads());
         drop(self.reading.write());
-        // A stream whose close is in doubt shows that as a loss when it comes back.
-        node.exit().ok();
-        Ok(Receipt { stand_in, name, keys })
+        // An order that cannot be saved was for a stage that is gone.
+        streams.values().for_each(|stream| _ = stream.saved());
     }
 
-    /// Over a connection to the stand-in.
-    pub fn fetch(&self, stand_in: Stream, receipt: &Receipt) -> anyhow::Result<()> {
-        let mut passed = Vec::new();
-        while passed.len() < receipt.keys.len() {
-            passed.extend(stand_in.receive(1)?.context("it has ended too soon")?.passed);
-        }
-        ensure!(passed.len() == receipt.keys.len(), "it has sent too many streams");
-        let mut table = self.lock();
-        for (key, endpoint) in receipt.keys.iter().zip(passed) {
-            let mut stream = Stream::from(endpoint);
-            stream.set_write_timeout(Some(WRITE_TIMEOUT));
-            // One that was dropped meanwhile is closed now.
-            if let Some(old) = table.streams.get_mut(key) {
-                *old = Arc::new(stream);
-            }
-        }
-        table.is_away = false;
-        self.returned.notify_all();
-        Ok(())
+    /// The streams on which this process has seen a loss.
+    pub fn losses_of(&self, node: &Node) -> Result<BTreeSet<Key>> {
+        let streams = Vec::from_iter(self.held_by(node));
+        let interests = streams.iter().map(|(_, it)| ((**it).as_ref(), Interest::Loss));
+        let lost = node.wait(&Vec::from_iter(interests), Some(Duration::ZERO))?;
+        Ok(lost.into_iter().map(|at| streams[at].0).collect())
     }
 
-    fn lock(&self) -> MutexGuard<'_, Table> {
-        self.table.lock().unwrap_or_else(PoisonError::into_inner)
+    fn held_by(&self, node: &Node) -> BTreeMap<Key, Arc<Stream>> {
+        let table = lock(&self.table);
+        let all = table.duplicates.iter().flat_map(|(key, all)| all.iter().map(|it| (*key, it)));
+        let held = all.filter(|(_, it)| it.process == node.process());
+        held.map(|(key, it)| (key, it.stream.get().clone())).collect()
     }
+}
 
-    fn lock_when_here(&self) -> MutexGuard<'_, Table> {
-        let table = self.returned.wait_while(self.lock(), |table| table.is_away);
-        table.unwrap_or_else(PoisonError::into_inner)
+impl Duplicate {
+    fn new(node: &Node, mut stream: Stream) -> Self {
+        stream.set_write_timeout(Some(WRITE_TIMEOUT));
+        Self { process: node.process(), stream: Unawaited::new(stream.into()) }
     }
 }
 
 impl Portable {
-    /// After `close`, the stream has ended.
+    /// For one thread only. After `close`, the stream has ended.
     pub fn receive(&self, max: usize) -> Result<Option<Message>> {
-        loop {
-            let Some((stream, handovers)) = self.current() else { return Ok(None) };
-            let reading = self.streams.reading.read();
-            let result = stream.receive(max);
-            drop(reading);
-            let mut table = self.streams.lock();
-            let is_same = |it: &Arc<Stream>| Arc::ptr_eq(it, &stream);
-            let is_current =
-                table.handovers == handovers && table.streams.get(&self.key).is_some_and(is_same);
-            match result.as_ref().map_err(|error| error.cause()) {
-                Ok(Some(_)) => return result,
-                _ if !is_current => {}
-                Err(Cause::Disconnected) => {
-                    let spare = table.spares.get(&self.key).map(|it| it.get().clone());
-                    let Some(spare) = spare.filter(|it| !is_same(it)) else { return result };
-                    table.streams.insert(self.key, spare);
-                }
-                // A stream that has a spare is shared, and so may have to wait for a verdict.
-                Err(Cause::ArbiterUnavailable) => {
-                    drop(table);
-                    thread::sleep(RETRY);
-                }
-                _ => return result,
-            }
-        }
+        let message = self.call(|stream| self.receive_from(stream, max))?.flatten();
+        let count = message.as_ref().map_or(0, |it| it.data.len());
+        self.received_bytes.fetch_add(count as u64, Ordering::Relaxed);
+        Ok(message)
     }
 
-    /// Returns once the data is saved.
-    pub fn send(&self, data: &[u8]) -> Result<()> {
+    /// As `receive`, but after a drain it waits for saved bytes whose nodes are out of reach. Those
+    /// nodes may be dead, so it does not wait for ever.
+    pub fn receive_output(&self, max: usize) -> Result<Option<Message>> {
+        let mut deadline = None;
         loop {
-            let Some((stream, handovers)) = self.current() else { return Ok(()) };
-            let writing = self.streams.writing.read().unwrap_or_else(PoisonError::into_inner);
-            if self.streams.lock().handovers != handovers {
-                continue;
+            let result = self.receive(max);
+            let is_cut_off = result.as_ref().is_err_and(|it| it.cause() == Cause::CutOff);
+            if !is_cut_off || !lock(&self.streams.table).reads_by_offset {
+                return result;
             }
-            match stream.send(data) {
-                Err(error) if matches!(error.cause(), Cause::TimedOut | Cause::Overloaded) => {}
-                result => return result,
+            let deadline = deadline.get_or_insert_with(|| {
+                output::warning(format_args!(
+                    "the nodes that keep some output are out of reach; waiting up to {CUT_OFF_MAX:?}"
+                ));
+                Instant::now() + CUT_OFF_MAX
+            });
+            if Instant::now() > *deadline {
+                return result;
             }
-            drop(writing);
             thread::sleep(RETRY);
         }
     }
 
-    /// Only for the thread that hands the streams over.
-    pub fn write_ahead(&self, data: Vec<u8>) -> Result<()> {
-        self.current().map_or(Ok(()), |(stream, _)| stream.write_ahead(data))
+    /// Returns once the message is saved.
+    pub fn send(&self, message: numbered::Message) -> Result<()> {
+        let encoded = lock(&self.sequence).encode(message);
+        self.call(|stream| stream.send(&encoded)).map(drop)
+    }
+
+    /// Sends an order behind the earlier ones, without waiting long for it to be saved.
+    pub fn post(self: &Arc<Self>, order: Vec<u8>) {
+        let table = lock(&self.streams.table);
+        if !table.reads_by_offset {
+            // `read_by_offset` must not miss this write, and waits for it as for a read.
+            let _writing = self.streams.reading.read();
+            let first = table.duplicates.get(&self.key).map(|all| all[0].stream.get().clone());
+            drop(table);
+            let encoded = lock(&self.sequence).encode(numbered::Message::Data(&order));
+            return drop(first.map(|stream| stream.write_ahead(encoded)));
+        }
+        drop(table);
+        let (this, mut posting, (done, is_done)) =
+            (self.clone(), lock(&self.posting), mpsc::channel());
+        let earlier = posting.take();
+        *posting = Some(thread::spawn(move || {
+            earlier.map(JoinHandle::join);
+            done.send(this.send(numbered::Message::Data(&order))).ok();
+        }));
+        // After Ctrl-Z the command stops itself next, and that thread with it.
+        is_done.recv_timeout(WRITE_TIMEOUT).ok();
     }
 
     /// Its writers get a broken pipe, and a read in progress ends.
     pub fn close(&self) {
-        self.remove().into_iter().for_each(|stream| _ = stream.half_close(Direction::Read));
+        self.remove().iter().for_each(|it| _ = it.stream.get().half_close(Direction::Read));
     }
 
-    /// Its reader hears of a loss.
-    pub fn abort(self) {
-        let stream = self.streams.lock_when_here().streams.remove(&self.key);
-        stream.and_then(Arc::into_inner).into_iter().for_each(Stream::abort);
+    fn receive_from(&self, stream: &Stream, max: usize) -> Result<Option<Message>> {
+        let table = lock(&self.streams.table);
+        if !table.reads_by_offset {
+            let _reading = self.streams.reading.read();
+            drop(table);
+            return stream.receive(max);
+        }
+        drop(table);
+        let data = stream.receive_at(self.received_bytes.load(Ordering::Relaxed), max)?;
+        Ok(data.map(|data| Message { data, passed: Vec::new() }))
+    }
+
+    /// Makes the call in one process after another, until it has succeeded, or failed for good in each.
+    /// Returns nothing if the stream has been closed.
+    fn call<T>(&self, call: impl Fn(&Stream) -> Result<T>) -> Result<Option<T>> {
+        let (mut failed, mut failure) = (Vec::new(), None);
+        loop {
+            let table = lock(&self.streams.table);
+            let Some(all) = table.duplicates.get(&self.key) else { return Ok(None) };
+            let Some(next) = all.iter().find(|it| !failed.contains(&it.process)) else {
+                return Err(failure.expect("a stream has at least one duplicate"));
+            };
+            let (process, stream) = (next.process, next.stream.get().clone());
+            drop(table);
+            let error = match call(&stream) {
+                Ok(result) => return Ok(Some(result)),
+                Err(error) => error,
+            };
+            match error.cause() {
+                // A plain read is cancelled when reads begin to go by offset.
+                Cause::TimedOut
+                | Cause::Overloaded
+                | Cause::ArbiterUnavailable
+                | Cause::Cancelled => {
+                    thread::sleep(RETRY);
+                    continue;
+                }
+                Cause::Disconnected => drop(failure.get_or_insert(error)),
+                Cause::Lost | Cause::Unknown | Cause::CutOff
+                    if lock(&self.streams.table).reads_by_offset =>
+                {
+                    failure = Some(error)
+                }
+                _ if !lock(&self.streams.table).duplicates.contains_key(&self.key) => {}
+                _ => return Err(error),
+            }
+            failed.push(process);
+        }
     }
 
     /// Closing can wait, so it must come after the table is unlocked.
-    fn remove(&self) -> Option<Arc<Stream>> {
-        let mut table = self.streams.lock();
-        table.spares.remove(&self.key);
-        table.streams.remove(&self.key)
-    }
-
-    fn current(&self) -> Option<(Arc<Stream>, u64)> {
-        let table = self.streams.lock_when_here();
-        Some((table.streams.get(&self.key)?.clone(), table.handovers))
+    fn remove(&self) -> Vec<Duplicate> {
+        lock(&self.streams.table).duplicates.remove(&self.key).unwrap_or_default()
     }
 }
 
 impl Drop for Portable {
     fn drop(&mut self) {
-        self.remove();
+        // An ordinary stream has only this one, and needs no thread to close it.
+        self.remove().into_iter().take(1).for_each(|it| drop(it.stream.into_inner()));
     }
+}
+
+/// Connects two processes of this command, and returns their ends in that order.
+pub fn open_channel(from: &Node, to: &Node) -> Result<(Stream, Stream)> {
+    let name = format!("deputy {}", to.process());
+    let mut reception = to.listen(&name, Framing::Messages, 1)?;
+    reception.set_timeout(Some(TIMEOUT));
+    let far = thread::spawn(move || reception.accept());
+    let near = from.connect_to(&name, Some(TIMEOUT))?;
+    Ok((near, far.join().expect("an accept does not panic")?))
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

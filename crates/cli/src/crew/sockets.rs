@@ -4,14 +4,18 @@ use std::env;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use driftline_client::Node;
 use driftline_cluster::{ClusterDir, ClusterError};
 use driftline_local::{SOCKET_SUFFIX, SOCKET_VARIABLE, socket_beside};
 use driftline_node::control::Client;
 
 use crate::survey::TIMEOUT;
+
+/// How often a command asks whether its node is being drained.
+pub const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Their sockets for clients, in order of preference.
 pub struct Sockets {
@@ -52,6 +56,10 @@ impl Sockets {
         found
     }
 
+    pub fn all(&self) -> &[PathBuf] {
+        &self.all
+    }
+
     fn is_named(&self) -> bool {
         env::var_os(SOCKET_VARIABLE).is_some()
     }
@@ -59,8 +67,13 @@ impl Sockets {
 
 /// Asks through the node's control socket, whose clients are not processes.
 pub fn name_if_leaving(socket: &Path) -> Option<String> {
-    let control = socket.as_os_str().as_bytes().strip_suffix(SOCKET_SUFFIX.as_bytes())?;
-    let mut client = Client::connect(std::ffi::OsStr::from_bytes(control).as_ref()).ok()?;
-    let identity = client.info(TIMEOUT).ok()?.identity;
+    let identity = control_beside(socket).ok()?.info(TIMEOUT).ok()?.identity;
     identity.duty.is_leaving().then_some(identity.name)
+}
+
+/// A control client of the node that has this socket for clients.
+pub fn control_beside(socket: &Path) -> Result<Client> {
+    let control = socket.as_os_str().as_bytes().strip_suffix(SOCKET_SUFFIX.as_bytes());
+    let control = control.context("no control socket is known beside the node's other")?;
+    Ok(Client::connect(std::ffi::OsStr::from_bytes(control).as_ref())?)
 }

@@ -7,6 +7,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use driftline_client::Cause;
+use driftline_stage::numbered::Message;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
@@ -14,8 +15,7 @@ use super::Portable;
 
 pub const CHUNK_BYTES: usize = 256 << 10;
 
-/// Makes one read of each size, until the file ends or nobody reads `to`. A failure loses `to`, so its
-/// reader hears of it.
+/// Makes one read of each size, until the file ends or nobody reads `to`. The reader hears of a failure.
 pub fn feed(
     mut read: impl FnMut(&mut [u8]) -> io::Result<usize>,
     sizes: impl Iterator<Item = usize>,
@@ -24,16 +24,18 @@ pub fn feed(
     let mut buffer = vec![0; CHUNK_BYTES];
     for size in sizes {
         match read(&mut buffer[..size.min(CHUNK_BYTES)]) {
-            Ok(count) if count > 0 && to.send(&buffer[..count]).is_ok() => {}
-            Ok(_) => break,
+            Ok(0) => break,
+            Ok(count) if to.send(Message::Data(&buffer[..count])).is_ok() => {}
+            Ok(_) => return Ok(()),
             // As `nohup` leaves standard input, when it was a terminal.
             Err(error) if error.raw_os_error() == Some(Errno::BADF.raw_os_error()) => break,
             Err(error) => {
-                to.abort();
+                to.send(Message::CutShort).ok();
                 return Err(error);
             }
         }
     }
+    to.send(Message::End).ok();
     Ok(())
 }
 
@@ -61,7 +63,7 @@ pub fn drain(from: Portable, to: impl AsFd, on_copied: impl Fn(usize)) -> Result
     let from = Arc::new(from);
     let _watching = close_when_unread(from.clone(), to.as_fd())?;
     loop {
-        let data = match from.receive(CHUNK_BYTES) {
+        let data = match from.receive_output(CHUNK_BYTES) {
             Ok(Some(message)) => message.data,
             Ok(None) => return Ok(()),
             Err(error) if error.cause() == Cause::WriterLost => continue,

@@ -67,6 +67,7 @@ fn main() -> std::io::Result<()> {
         python::TESTS,
         security::certificates::TESTS,
         security::confinement::TESTS,
+        security::passes::TESTS,
         security::quotas::TESTS,
         security::doors::TESTS,
         security::floods::TESTS,

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::fuse::{Caller, Event, Fuse};
 use super::turn::Turn;
 use crate::leash::Cause;
+use crate::numbered::Sequence;
 use crate::{FileRange, FileState, Report};
 
 /// How much is fetched for a program that reads straight on, and for one that has just sought.
@@ -30,6 +31,7 @@ pub(super) struct FileInput {
     /// The offset of the range that the client has been asked for, and what has come of its answer.
     asked: Option<(u64, Vec<u8>)>,
     reading: Option<CallId>,
+    sequence: Sequence,
     has_failed: bool,
     #[serde(skip)]
     kept: Kept,
@@ -55,8 +57,8 @@ struct Reader {
 
 impl FileInput {
     pub fn new(from: Descriptor, state: FileState) -> Self {
-        let (asked, reading, has_failed, kept, fuse, readers) = Default::default();
-        Self { from, state, asked, reading, has_failed, kept, fuse, readers }
+        let (asked, reading, sequence, has_failed, kept, fuse, readers) = Default::default();
+        Self { from, state, asked, reading, sequence, has_failed, kept, fuse, readers }
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
@@ -66,6 +68,7 @@ impl FileInput {
     /// Fails if the client cannot read the file. The program's reads then fail too.
     pub fn completed(&mut self, result: Result<Reply, CallError>) -> Result<(), CallError> {
         self.reading = None;
+        let Some(result) = self.sequence.decode(result) else { return Ok(()) };
         let taken = match result {
             Ok(Reply::Data { chunks, .. }) => self.take_in(&chunks),
             Ok(_) => Err(CallError::Lost),

@@ -6,6 +6,7 @@ use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
 use driftline_node::program::Context;
 use serde::{Deserialize, Serialize};
 
+use crate::numbered::Sequence;
 use crate::{Order, Report};
 
 const SOCKET: Descriptor = Descriptor(0);
@@ -15,6 +16,7 @@ const REPORTS_MAX: usize = 256;
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Line {
     hearing: Option<CallId>,
+    orders: Sequence,
     /// The call that writes the first report.
     telling: Option<CallId>,
     reports: VecDeque<Report>,
@@ -49,6 +51,7 @@ impl Line {
     ) -> Result<Option<Order>, HungUp> {
         self.hearing.take_if(|it| *it == call);
         self.telling.take_if(|it| *it == call);
+        let Some(result) = self.orders.decode(result) else { return Ok(None) };
         match result {
             Ok(Reply::Data { chunks, .. }) => Ok(postcard::from_bytes(&chunks.concat()).ok()),
             Ok(Reply::Saved { .. }) => {

@@ -10,6 +10,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use driftline_client::Stream;
+use driftline_stage::numbered::Message;
 use driftline_stage::{FileRange, FileState, Plan, StdinFile};
 use rustix::fs::{OFlags, fcntl_getfl};
 use tempfile::NamedTempFile;
@@ -55,11 +56,11 @@ impl LentFile {
         thread::spawn(move || {
             for (offset, bytes) in ranges {
                 match read_range(&file, offset, bytes) {
-                    Ok(range) if writer.send(&range).is_ok() => {}
+                    Ok(range) if writer.send(Message::Data(&range)).is_ok() => {}
                     Ok(_) => return,
                     Err(error) => {
                         output::note(format_args!("driftline: stdin: {error}"));
-                        return writer.abort();
+                        return drop(writer.send(Message::CutShort));
                     }
                 }
             }

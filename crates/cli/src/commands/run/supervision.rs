@@ -98,10 +98,11 @@ impl Supervision<'_> {
 
     /// So that the caller sees what the stages have done to shared files.
     fn drop_remote_caches(&self) -> Result<()> {
-        if !remote_caches::are_in_sight() {
+        // Only make is worth a wait for this machine's node to be restarted.
+        if !remote_caches::are_in_sight() || self.crew.is_remote() && self.recipe.is_none() {
             return Ok(());
         }
-        let (node, pid) = (self.crew.node(), postcard::to_stdvec(&std::process::id())?);
+        let (node, pid) = (self.crew.local_node()?, postcard::to_stdvec(&std::process::id())?);
         let ((reader, writer), own) = (node.pipe()?, node.nodes()?[0]);
         node.launch(remote_caches::KIND, "dropping NFS's caches", &pid, vec![writer.into()], own)?;
         let answer = reader.receive(usize::MAX)?.context("NFS's caches were not dropped")?;

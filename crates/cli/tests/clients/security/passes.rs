@@ -1,0 +1,56 @@
+//! A command that calls another machine's node with a pass has the rights that a tunnel would give it.
+
+use driftline_cluster::ClusterDir;
+use driftline_node::Identity;
+use driftline_node::remote::Dialler;
+
+use super::*;
+
+crate::tests! {
+    a_pass_carries_a_users_rights_and_no_more,
+    a_pass_and_its_connections_end_with_its_issuers_certificate,
+}
+
+fn pass_from_n0(rig: &Rig, user: User) -> std::io::Result<Dialler> {
+    Dialler::new(&mut user.control(rig, 0), PATIENCE)
+}
+
+fn n1(rig: &Rig) -> Identity {
+    ROOT.control(rig, 1).info(PATIENCE).unwrap().identity
+}
+
+fn a_pass_carries_a_users_rights_and_no_more() {
+    let rig = Rig::with(USERS);
+    let (n1, _bobs) = (n1(&rig), BOB.node(&rig, 1));
+    assert_says(pass_from_n0(&rig, STRANGER).err().unwrap(), "may not use this node");
+
+    let pass = pass_from_n0(&rig, ANN).unwrap();
+    let node = ANN.does(|| Node::connect_over(pass.client_socket(&n1).unwrap()).unwrap());
+    let mut control = pass.control(&n1).unwrap();
+    let [only] = &control.processes(PATIENCE).unwrap()[..] else { panic!("she sees Bob's") };
+    assert_eq!((only.id, only.owner, only.pid), (in_core(node.process()), Some(ANN.uid), None));
+    assert_eq!(only.came_through, ["n0"]);
+    assert_says(Dialler::new(&mut control, PATIENCE).err().unwrap(), "permission denied");
+
+    assert!(matches!(ask(&mut control, Request::Cordon), Err(Refusal::Denied(_))));
+    for user in [ANN, ADMIN, ROOT] {
+        let mut passed = pass_from_n0(&rig, user).unwrap().control(&n1).unwrap();
+        let mut tunnel =
+            user.does(|| Client::connect_through(&rig.0.node(0).socket, "n1").unwrap());
+        let [passed, tunnelled] = [&mut passed, &mut tunnel].map(|it| ask(it, Request::Subscribe));
+        assert_eq!(passed, tunnelled);
+    }
+    let misnamed = Identity { name: "n2".into(), ..n1 };
+    assert_says(pass.client_socket(&misnamed).unwrap_err(), "certificate");
+}
+
+fn a_pass_and_its_connections_end_with_its_issuers_certificate() {
+    let rig = Rig::with(USERS);
+    let (n1, pass) = (n1(&rig), pass_from_n0(&rig, ANN).unwrap());
+    let node = Node::connect_over(pass.client_socket(&n1).unwrap()).unwrap();
+    let pki = ClusterDir::new(rig.0.dir()).pki();
+    ROOT.runs(&rig, &["certs", "--out", pki.to_str().unwrap(), "--revoke", "n0"]).unwrap();
+    rig.0.reload().unwrap();
+    eventually("its connection ends", || node.nodes().err());
+    assert_says(pass.client_socket(&n1).unwrap_err(), "revoked");
+}
