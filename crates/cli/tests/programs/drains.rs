@@ -1,7 +1,8 @@
 //! The node of `run` itself is drained in the middle of a pipeline.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, Read, Write};
 use std::process::{Command, Stdio};
+use std::sync::mpsc::{self, TryRecvError};
 use std::time::Duration;
 use std::{fs, io, thread};
 
@@ -9,7 +10,7 @@ use rustix::process::{Pid, Signal};
 use serde_json::Value;
 
 use super::{Job, MODES, Rig, numbers};
-use crate::sandbox::eventually;
+use crate::sandbox::{eventually, text};
 
 /// As on a machine that has only this node.
 fn run_on_n0(rig: &Rig, pipeline: &str) -> Command {
@@ -27,10 +28,60 @@ fn node_of(rig: &Rig, command: &str) -> String {
     rig.stage(command)["node"].as_str().unwrap().to_owned()
 }
 
-fn await_no_stand_in(rig: &Rig) {
-    eventually("the streams are fetched", || {
-        !rig.list("ps").iter().any(|it| it["command"].to_string().contains("stand-in"))
+/// The node of each process that a `run` is.
+fn nodes_of_run(rig: &Rig) -> Vec<String> {
+    let is_run = |it: &Value| it["command"].as_str().unwrap().starts_with("driftline");
+    let runs = rig.list("ps").into_iter().filter(is_run);
+    runs.map(|it| it["node"].as_str().unwrap().to_owned()).collect()
+}
+
+fn await_home(rig: &Rig, runs: usize) {
+    eventually("all are back", || nodes_of_run(rig) == vec!["n0"; runs]);
+}
+
+/// Returns the two nodes that `run` is on afterwards.
+fn drain_and_stop_n0(rig: &Rig) -> [String; 2] {
+    rig.ok("drain n0 --timeout 60s");
+    let nodes = nodes_of_run(rig).try_into().unwrap();
+    rig.signal_node("n0", Signal::KILL);
+    nodes
+}
+
+/// For a node that is to be paused, and will then no longer tell it.
+fn pid_of(rig: &Rig, name: &str) -> Pid {
+    let node = rig.list("nodes").into_iter().find(|it| it["name"] == name).unwrap();
+    Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap()
+}
+
+fn address_of(rig: &Rig, name: &str) -> String {
+    ip(rig.list("nodes").iter().find(|it| it["name"] == name).unwrap())
+}
+
+fn ip(member: &Value) -> String {
+    member["address"].as_str().unwrap().split(':').next().unwrap().to_owned()
+}
+
+/// Has numbered lines flow in and out at full speed during `faults`, and checks every byte.
+fn assert_flows_through(rig: &Rig, faults: impl FnOnce()) {
+    let mut job = start_on_n0(rig, "cat");
+    job.await_said(&["started on"], 1);
+    // The stage has to live, so `run` is kept from its node.
+    rig.ok(&format!("cordon {}", node_of(rig, "cat")));
+    let (stdin, stdout) = (job.child.stdin.take().unwrap(), job.child.stdout.take().unwrap());
+    let (stop, is_stopped) = mpsc::channel::<()>();
+    let feeder = thread::spawn(move || {
+        let mut stdin = io::BufWriter::new(stdin);
+        let numbers = (0..).take_while(|_| is_stopped.try_recv() == Err(TryRecvError::Empty));
+        numbers.map_while(|number: usize| writeln!(stdin, "{number}").ok()).count()
     });
+    let checker = thread::spawn(move || {
+        let lines = io::BufReader::new(stdout).lines().enumerate();
+        lines.map(|(number, line)| assert_eq!(line.unwrap(), number.to_string())).count()
+    });
+    faults();
+    drop(stop);
+    job.finish().expect(0, &[]);
+    assert_eq!(checker.join().unwrap(), feeder.join().unwrap());
 }
 
 /// In the rig's own network.
@@ -38,14 +89,15 @@ fn nft(rules: &str) {
     assert!(Command::new("nft").arg(rules).status().unwrap().success());
 }
 
-fn cut_from_arbiter(rig: &Rig, name: &str) {
-    let ip = |it: &Value| it["address"].as_str().unwrap().split(':').next().unwrap().to_owned();
-    let node = ip(rig.list("nodes").iter().find(|it| it["name"] == name).unwrap());
-    let arbiter = ip(&rig.json("status")["arbiter"][0]);
+fn cut(from: &str, to: &str) {
     nft(&format!(
         "add table ip cut; add chain ip cut out {{ type filter hook output priority 0; }}; \
-         add rule ip cut out ip saddr {node} ip daddr {arbiter} drop"
+         add rule ip cut out ip saddr {from} ip daddr {to} drop"
     ));
+}
+
+fn cut_from_arbiter(rig: &Rig, name: &str) {
+    cut(&address_of(rig, name), &ip(&rig.json("status")["arbiter"][0]));
 }
 
 /// It takes no more, however little.
@@ -77,7 +129,7 @@ fn run_changes_to_another_node_of_its_machine_with_its_pipes_full() {
 }
 
 #[test]
-fn run_waits_for_the_only_node_of_its_machine_and_so_does_a_new_one() {
+fn run_goes_on_without_the_only_node_of_its_machine_and_a_new_one_waits() {
     let rig = Rig::new();
     let mut job = start_on_n0(&rig, "head -n 2 | { cat; exit 3; }");
     job.await_said(&["started on"], 2);
@@ -87,13 +139,13 @@ fn run_waits_for_the_only_node_of_its_machine_and_so_does_a_new_one() {
         waiting.await_said(&["n0 is being drained"], 1);
     }
     job.feed(b"one\ntwo\n");
-    rig.ok("uncordon n0");
     assert_eq!(job.finish().expect(3, &[]), "one\ntwo\n");
+    rig.ok("uncordon n0");
     assert_eq!(late.finish().expect(0, &[]), "late\n");
 }
 
 #[test]
-fn an_interrupt_ends_the_stages_while_run_waits_for_its_node() {
+fn an_interrupt_ends_the_stages_while_the_node_of_run_is_drained() {
     let rig = Rig::new();
     let job = start_on_n0(&rig, "sleep 600");
     job.await_said(&["started on"], 1);
@@ -105,14 +157,49 @@ fn an_interrupt_ends_the_stages_while_run_waits_for_its_node() {
 }
 
 #[test]
-fn the_loss_of_the_stand_in_is_reported_and_ends_the_stages() {
+fn no_byte_is_lost_or_repeated_when_either_node_that_run_has_gone_to_is_killed() {
+    for which in 0..2 {
+        let rig = Rig::new();
+        assert_flows_through(&rig, || {
+            rig.signal_node(&drain_and_stop_n0(&rig)[which], Signal::KILL)
+        });
+    }
+}
+
+#[test]
+fn run_replaces_a_node_that_is_drained_paused_or_cut_off_while_its_own_is_stopped() {
+    let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 8"));
+    assert_flows_through(&rig, || {
+        let [mut older, mut newer] = drain_and_stop_n0(&rig);
+        let drain = |node: &str| _ = rig.ok(&format!("drain {node} --timeout 60s"));
+        let pause = |node: &str| rig.signal_node(node, Signal::STOP);
+        let cut_off = |node: &str| cut(&address_of(&rig, node), "0.0.0.0/0");
+        for fault in [&drain as &dyn Fn(&str), &pause, &cut_off] {
+            let pid = pid_of(&rig, &older);
+            fault(&older);
+            let mut recruit = None;
+            eventually("a third node takes its place", || {
+                recruit = nodes_of_run(&rig).into_iter().find(|it| *it != older && *it != newer);
+                recruit.is_some()
+            });
+            rustix::process::kill_process(pid, Signal::KILL).unwrap();
+            // Limit C of the guarantees allows so long for a new second copy.
+            thread::sleep(Duration::from_secs(5));
+            (older, newer) = (newer, recruit.unwrap());
+        }
+    });
+}
+
+#[test]
+fn the_loss_of_both_nodes_that_run_has_gone_to_is_reported_and_ends_the_stages() {
     let rig = Rig::new();
     let job = start_on_n0(&rig, "sleep 600");
     job.await_said(&["started on"], 1);
-    rig.ok("drain n0 --timeout 60s");
-    rig.signal_node(rig.stage("stand-in")["node"].as_str().unwrap(), Signal::KILL);
-    rig.ok("uncordon n0");
-    job.finish().expect(125, &["lost after the drain of n0"]);
+    let pids = drain_and_stop_n0(&rig).map(|node| pid_of(&rig, &node));
+    for signal in [Signal::STOP, Signal::KILL] {
+        pids.iter().for_each(|&pid| rustix::process::kill_process(pid, signal).unwrap());
+    }
+    job.finish().expect(125, &["stage 1", "was lost"]);
 }
 
 /// A line is at risk only if it comes just as `run` leaves, while a read is waiting for it.
@@ -129,12 +216,7 @@ fn no_line_of_a_sparse_output_is_lost_while_run_leaves_its_node() {
     for _ in 0..12 {
         rig.ok("drain n0 --timeout 60s");
         rig.ok("uncordon n0");
-        eventually("all are back", || {
-            let is_home = |it: &&Value| it["command"].as_str().unwrap().starts_with("driftline");
-            let processes = rig.list("ps");
-            processes.iter().filter(is_home).count() == jobs.len()
-                && !processes.iter().any(|it| it["command"].to_string().contains("stand-in"))
-        });
+        await_home(&rig, jobs.len());
     }
     fs::write(rig.path().join("stop"), "").unwrap();
     for job in jobs {
@@ -151,9 +233,9 @@ fn run_leaves_its_node_and_comes_back_though_nobody_reads_its_stderr() {
         run_on_n0(&rig, "head -n 1").stdin(Stdio::piped()).stderr(writer).spawn().unwrap();
     rig.stage("head");
     rig.ok("drain n0 --timeout 60s");
-    rig.stage("stand-in");
+    assert_eq!(nodes_of_run(&rig).len(), 2);
     rig.ok("uncordon n0");
-    await_no_stand_in(&rig);
+    await_home(&rig, 1);
     run.stdin = None;
     // What it has to say outlasts the stages.
     eventually("the stage ends", || rig.list("ps").is_empty());
@@ -175,9 +257,9 @@ fn an_interrupt_ends_run_though_nobody_reads_its_stderr() {
     assert_eq!(run.wait().unwrap().code(), Some(130));
 }
 
-/// Four stages leave one node free.
+/// Four stages leave one node free, so `run` has to go beside one of them.
 #[test]
-fn saved_writes_outlive_their_writers_node_while_run_waits_for_its_own() {
+fn saved_writes_outlive_their_writers_node_while_that_of_run_is_drained() {
     const LAST: &str = "until [ -e go ]; do sleep 0.1; done; seq 100; touch saved; sleep 600";
     let rig = Rig::new();
     let job = start_on_n0(&rig, &format!("cat | cat | cat | {{ {LAST}; }}"));
@@ -185,12 +267,9 @@ fn saved_writes_outlive_their_writers_node_while_run_waits_for_its_own() {
     for round in 0..5 {
         if round > 0 {
             rig.ok("uncordon n0");
-            await_no_stand_in(&rig);
+            await_home(&rig, 1);
         }
         rig.ok("drain n0 --timeout 60s");
-        let node = node_of(&rig, "stand-in");
-        let there = rig.list("ps").into_iter().filter(|it| it["node"] == *node);
-        assert_eq!(there.count(), 1, "the stand-in is beside a stage");
     }
     rig.write("go", "");
     eventually("the writes return", || rig.path().join("saved").exists());
@@ -200,56 +279,62 @@ fn saved_writes_outlive_their_writers_node_while_run_waits_for_its_own() {
 }
 
 #[test]
-fn run_waits_for_a_stand_in_whose_name_has_lapsed() {
+fn run_needs_no_name_on_the_nodes_that_it_has_gone_to() {
     let rig = Rig::new();
     let mut job = start_on_n0(&rig, "cat");
     job.await_said(&["started on"], 1);
-    rig.ok("drain n0 --timeout 60s");
-    cut_from_arbiter(&rig, &node_of(&rig, "stand-in"));
-    eventually("its lease ends", || rig.list("nodes").iter().any(|it| it["state"] == "adrift"));
+    // `nodes` shows the roster as the first living node has it, so that one must stay in touch.
+    rig.ok("cordon n1");
+    drain_and_stop_n0(&rig).iter().for_each(|node| cut_from_arbiter(&rig, node));
+    eventually("their leases end", || {
+        rig.list("nodes").iter().filter(|it| it["state"] == "adrift").count() == 2
+    });
     job.feed(b"one\n");
-    rig.ok("uncordon n0");
-    job.await_said(&["still trying"], 1);
-    // For longer than it waits when it finds no stage.
-    thread::sleep(Duration::from_secs(32));
-    nft("delete table ip cut");
     assert_eq!(job.finish().expect(0, &[]), "one\n");
 }
 
 #[test]
-fn an_interrupt_ends_the_stages_while_run_waits_for_the_arbiter() {
+fn an_interrupt_ends_the_stages_while_the_node_of_run_is_back_without_the_arbiter() {
     let rig = Rig::new();
     let job = start_on_n0(&rig, "sleep 600");
     job.await_said(&["started on"], 1);
     rig.ok("drain n0 --timeout 60s");
     cut_from_arbiter(&rig, "n0");
     rig.ok("uncordon n0");
-    job.await_said(&["still trying", "arbiter"], 1);
+    eventually("it tries to come back", || nodes_of_run(&rig).contains(&"n0".into()));
     job.signal(Signal::INT);
     job.finish().expect(130, &[]);
 }
 
-/// Expected to fail: nothing keeps the two apart once the stand-in has been placed.
 #[test]
-#[should_panic(expected = "the saved writes are delivered")]
-fn saved_writes_outlive_a_writer_that_has_moved_beside_the_stand_in() {
-    const STAGE: &str = "until [ -e go ]; do sleep 0.1; done; seq 100; touch saved; sleep 600";
-    let rig = Rig::new();
-    let job = start_on_n0(&rig, &format!("{{ {STAGE}; }}"));
-    job.await_said(&["started on"], 1);
-    rig.ok("drain n0 --timeout 60s");
-    let node = node_of(&rig, "stand-in");
-    rig.ok(&format!("{} --to {node}", rig.move_command("{ until")));
-    rig.write("go", "");
-    eventually("the writes return", || rig.path().join("saved").exists());
-    rig.signal_node(&node, Signal::KILL);
-    rig.ok("uncordon n0");
-    assert!(job.finish().expect(125, &["lost"]) == numbers(100), "the saved writes are delivered");
+fn saved_writes_outlive_a_writer_that_has_moved_beside_run() {
+    const STAGE: &str = "until [ -e go ]; do sleep 0.1; done; \
+        for n in $(seq 100); do echo $n; done; touch saved; sleep 600";
+    for which in 0..2 {
+        let rig = Rig::new();
+        // Nothing is read before the crash, so most of the lines are still in the stream.
+        let (mut reader, writer, size) = full_pipe();
+        let pipeline = format!("{{ {STAGE}; }}");
+        let mut run = run_on_n0(&rig, &pipeline);
+        let child = run.stdin(Stdio::null()).stdout(writer).stderr(Stdio::piped()).spawn().unwrap();
+        drop(run);
+        rig.stage("{ until");
+        let node = &drain_and_stop_n0(&rig)[which];
+        if node_of(&rig, "{ until") != *node {
+            rig.ok(&format!("{} --to {node}", rig.move_command("{ until")));
+        }
+        rig.write("go", "");
+        eventually("the writes return", || rig.path().join("saved").exists());
+        rig.signal_node(node, Signal::KILL);
+        let mut output = String::new();
+        reader.read_to_string(&mut output).unwrap();
+        let ended = child.wait_with_output().unwrap();
+        assert_eq!(output[size..], numbers(100), "{}", text(&ended.stderr));
+        assert!(ended.status.code() == Some(125) && text(&ended.stderr).contains("lost"));
+    }
 }
 
-/// Expected to fail: only a node of its own machine could carry the signal.
 #[test]
-#[should_panic(expected = "the stage has ended")]
 fn an_interrupt_ends_the_stages_though_the_node_of_run_is_stopped() {
     let rig = Rig::new();
     let job = start_on_n0(&rig, "sleep 600");
@@ -268,10 +353,8 @@ fn an_interrupt_ends_the_stages_though_the_node_of_run_is_stopped() {
     assert!(rig.calls("sleep 600").is_empty(), "the stage has ended");
 }
 
-/// Expected to fail: the stand-in has the stage's line, and only a process could ask for it.
 #[test]
-#[should_panic(expected = "the loss is reported")]
-fn a_lost_stage_is_reported_while_run_waits_for_its_node() {
+fn a_lost_stage_is_reported_while_the_node_of_run_is_drained() {
     let rig = Rig::new();
     let job = start_on_n0(&rig, "sleep 600");
     job.await_said(&["started on"], 1);
@@ -281,9 +364,7 @@ fn a_lost_stage_is_reported_while_run_waits_for_its_node() {
     assert!(!job.said(&["was lost"]).is_empty(), "the loss is reported");
 }
 
-/// Expected to fail: the signal goes to the stage, whose write cannot be saved and cannot be taken back.
 #[test]
-#[should_panic(expected = "it heeds the signal")]
 fn a_signal_ends_run_on_a_node_that_reaches_no_other() {
     let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 2"));
     rig.signal_node("n1", Signal::KILL);
@@ -292,4 +373,5 @@ fn a_signal_ends_run_on_a_node_that_reaches_no_other() {
     job.signal(Signal::TERM);
     thread::sleep(Duration::from_secs(6));
     assert!(job.child.try_wait().unwrap().is_some(), "it heeds the signal");
+    job.finish().expect(143, &["node n0 saves no write"]);
 }
