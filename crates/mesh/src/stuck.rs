@@ -11,6 +11,8 @@ pub(crate) struct Stuck {
     pub since: Time,
     /// How much of that time a slow main loop or a full queue may account for.
     pub excused: Duration,
+    /// How far knocks have set the clock back in all.
+    pub forgiven: Duration,
     pub looked_at: Time,
     /// The routes that have been dialled or tested.
     pub tried: Vec<Route>,
@@ -29,6 +31,7 @@ pub(crate) struct Symptoms {
     /// When the latest probe that it answered had been sent, by any path and by the direct one.
     pub answered: Time,
     pub answered_directly: Time,
+    pub round_trip: Duration,
     /// Either main loop has been behind within the last second. A starved one catches up now and
     /// then, and those moments must not add up to a deadline.
     pub has_lagged: bool,
@@ -45,6 +48,7 @@ impl Stuck {
         Self {
             since,
             excused: Duration::ZERO,
+            forgiven: Duration::ZERO,
             looked_at: now,
             tried: Vec::new(),
             next_route,
@@ -55,7 +59,8 @@ impl Stuck {
     /// Packets of full size that were sent at that time have passed, so the link has only been unlucky.
     pub fn set_back(&mut self, sent: Time) {
         let unlucky = sent.since(self.since);
-        if (self.excused..KNOCKING_MAX).contains(&unlucky) {
+        if unlucky >= self.excused && self.forgiven < KNOCKING_MAX {
+            self.forgiven += unlucky - self.excused;
             (self.excused, self.next_route) = (unlucky, STALL_PATIENCE);
         }
     }
