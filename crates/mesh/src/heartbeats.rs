@@ -4,6 +4,8 @@
 //! when its witness stops answering, and keeps trying those above, so that all nodes in reach of
 //! each other come to use the same few without having to agree.
 
+use std::time::Duration;
+
 use crate::datagram::Body;
 use crate::driver::NodeId;
 use crate::evidence::{Evidence, Hop};
@@ -20,6 +22,7 @@ pub(crate) struct Heartbeats {
     pub next: Time,
     /// While a full queue drops heartbeats they are repeated: when next, until when, and how often so far.
     pub next_repeat: Time,
+    repeat_gap: Duration,
     repeats_until: Time,
     repeats: usize,
 }
@@ -50,6 +53,7 @@ impl Heartbeats {
             next: now + phase,
             next_repeat: Time::NEVER,
             repeats_until: Time::LONG_AGO,
+            repeat_gap: REPEAT,
             repeats: 0,
         };
         heartbeats.set_roster(roster, |_| true);
@@ -88,11 +92,12 @@ impl Heartbeats {
     }
 
     /// Sends the one heartbeat whose turn it is. Taking turns keeps the freshest evidence fresher.
+    /// With a `repeat_gap`, a full queue may be what drops them.
     pub fn beat(
         &mut self,
         now: Time,
         is_crowded: bool,
-        is_overrun: bool,
+        repeat_gap: Option<Duration>,
         evidence: &Evidence,
         out: &mut Output,
     ) {
@@ -103,8 +108,9 @@ impl Heartbeats {
         let is_unheard = |it: &Choice| {
             it.witness == self.me || it.unanswered > 0 && now.since(it.heard) > HEARTBEAT
         };
-        if is_overrun && !is_crowded && self.choices.iter().all(is_unheard) {
-            (self.next_repeat, self.repeats_until) = (now + REPEAT, now + REPEATING);
+        if let Some(gap) = repeat_gap.filter(|_| self.choices.iter().all(is_unheard)) {
+            (self.repeat_gap, self.next_repeat, self.repeats_until) =
+                (gap, now + gap, now + REPEATING);
         }
         let Some(choice) = self.choices.get_mut(self.count % turns) else { return };
         let most = if is_crowded { CROWDED_UNANSWERED_MAX } else { HEARTBEATS_UNANSWERED_MAX };
@@ -133,7 +139,8 @@ impl Heartbeats {
 
     /// A full queue gives each free place to whatever comes first, so what comes often gets through.
     pub fn repeat(&mut self, now: Time, roster: &Roster, out: &mut Output) {
-        self.next_repeat = if now < self.repeats_until { now + REPEAT } else { Time::NEVER };
+        self.next_repeat =
+            if now < self.repeats_until { now + self.repeat_gap } else { Time::NEVER };
         self.repeats += 1;
         let is_due = |it: &&Choice| it.witness != self.me && now.since(it.heard) >= SUSPICION;
         let due = self.choices.iter().filter(is_due);
