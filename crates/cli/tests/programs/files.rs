@@ -53,10 +53,9 @@ impl Apart {
         let mut apart = Command::new("unshare");
         // As if each machine had been booted on another day.
         apart.arg(format!("--monotonic={}", 100_000 * self.nodes.len())).arg("--time");
-        apart
-            .args(["--mount", "sh", "-c", script, name])
-            .arg(node.get_program())
-            .args(node.get_args());
+        // Before Linux 6.2 an `execve` does not enter that namespace, and the node could start no thread.
+        apart.args(["--mount", "nsenter", "--time=/proc/self/ns/time_for_children"]);
+        apart.args(["sh", "-c", script, name]).arg(node.get_program()).args(node.get_args());
         apart.envs(node.get_envs().map(|(name, value)| (name, value.unwrap())));
         self.nodes.push(apart.current_dir(self.path()).stderr(Stdio::null()).spawn().unwrap());
         eventually("the node to join", || {
