@@ -192,7 +192,7 @@ fn no_program_gains_rights_while_criu_could_trace_it_and_each_does_afterwards() 
         let said = rig.run(&rig.move_command("{ echo"));
         assert_eq!(said.status.success(), is_moved, "{said:?}");
         job.feed(b"\n");
-        assert_eq!(job.read_line(), "0");
+        assert_eq!(job.read_line(), "0", "{}", job.last_words());
     }
     job.finish().expect(0, &[]);
     assert_eq!(fs::read_to_string(rig.path().join("seen")).unwrap(), "65534\n65534\n");

@@ -15,6 +15,7 @@ const OPTIONS: i32 = libc::PTRACE_O_TRACESYSGOOD | libc::PTRACE_O_TRACEEXEC;
 /// Where the seventh debug register is in the kernel's `struct user`.
 const DEBUG_CONTROL_AT: usize = 904;
 const NT_X86_XSTATE: i32 = 0x202;
+const FXSAVE_BYTES: usize = 512;
 const XSAVE_BYTES_MAX: usize = 32 << 10;
 const GET_RSEQ_CONFIGURATION: libc::c_uint = 0x420f;
 const GET_SYSCALL_INFO: libc::c_uint = 0x420e;
@@ -127,15 +128,18 @@ impl Thread {
         unsafe { libc::ptrace(libc::PTRACE_POKEUSER, self.0, DEBUG_CONTROL_AT, 0_usize) == 0 }
     }
 
-    /// All the registers that `XSAVE` keeps.
+    /// All the registers that `XSAVE` keeps, or `FXSAVE` on a processor without that, as some virtual ones are.
     pub fn vector_registers(self) -> Vec<u8> {
         let mut bytes = vec![0_u8; XSAVE_BYTES_MAX];
-        let size = self.exchange_set(libc::PTRACE_GETREGSET, NT_X86_XSTATE, &mut bytes);
+        let size = [NT_X86_XSTATE, libc::NT_PRFPREG]
+            .into_iter()
+            .find_map(|set| self.exchange_set(libc::PTRACE_GETREGSET, set, &mut bytes));
         bytes[..size.unwrap_or(0)].to_vec()
     }
 
     pub fn set_vector_registers(self, bytes: &mut [u8]) -> bool {
-        self.exchange_set(libc::PTRACE_SETREGSET, NT_X86_XSTATE, bytes).is_some()
+        let set = if bytes.len() == FXSAVE_BYTES { libc::NT_PRFPREG } else { NT_X86_XSTATE };
+        self.exchange_set(libc::PTRACE_SETREGSET, set, bytes).is_some()
     }
 
     /// The threads that it starts are traced from their beginning, until it is let go.
