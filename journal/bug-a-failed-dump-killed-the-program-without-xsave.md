@@ -9,4 +9,6 @@ Status: fixed
 **Fix.** There it keeps the registers of `FXSAVE` instead.
 
 **Test.** `confinement::no_program_gains_rights_while_criu_could_trace_it_and_each_does_afterwards`, under that script, whose machine keeps such a processor.
-That machine has three processors, since with thirteen it stood still in two runs of two. The cause of that was not traced.
+
+The script's machines have one processor each. With thirteen, all tests stood still in two runs of two, and with three in one run of about ten, while the emulator's threads stayed busy.
+That was not traced. The guess is the emulator's handling of a kernel that patches its own code, but a fault of ours on that kernel has not been ruled out.
