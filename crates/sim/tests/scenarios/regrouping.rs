@@ -160,3 +160,36 @@ fn the_copy_that_an_abdicating_holder_has_kept_goes_whichever_standby_inherits()
         s.finish();
     }
 }
+
+/// The holder has won, but does not hear so. Its old standby is back, and seems the better one to keep.
+#[test]
+fn an_heir_is_not_demoted_while_its_holders_bid_is_open() {
+    let (mut s, pipe) = saved();
+    let mute = s.strike(Fault::ArbiterMute);
+    let pause = s.strike(Fault::Pause(pipe.standby));
+    s.stop_when_asked_by(0);
+    s.heal(pause);
+    s.stop_on(Mark::StandbyDemoted);
+    s.strike(Fault::PowerLoss(0));
+    s.heal(mute);
+    s.run(LONG);
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+    s.finish();
+}
+
+/// The old holder is dead and the verdict forgotten. The nominee has given its last reader up.
+#[test]
+fn a_nominee_does_not_sleep_while_a_reader_waits_at_its_standby() {
+    let (mut s, pipe) = saved();
+    s.close(pipe.at_standby).unwrap();
+    let death = s.strike(Fault::PowerLoss(0));
+    s.stop_on(Mark::StandbyWon);
+    s.strike(Fault::ArbiterForgets);
+    s.stop_after(frames("seed"));
+    s.endure(Fault::Partition(vec![pipe.standby]), LONG);
+    s.heal(death);
+    s.run(2 * PROMISED);
+    let found = s.call(pipe.elsewhere.process, Request::Recover(pipe.elsewhere.descriptor));
+    assert!(matches!(found, Ok(Reply::SetAside { .. })), "{found:?}");
+    s.finish();
+}
