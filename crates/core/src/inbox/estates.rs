@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use super::holder::Holder;
 use super::replication::Health;
+use crate::arbiter::Question;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::stream::Address;
@@ -29,6 +30,8 @@ struct Estate {
     is_unclaimed: bool,
     /// The ticket of the holder's own copy, if that stays until its successor has made another.
     kept: Option<Ticket>,
+    /// What a standby that inherits must win against that copy.
+    question: Option<Question>,
     /// The first standby to have asked for it. Were that to change, all might be told to resign.
     heir: Option<NodeId>,
     /// The standby to which the holder gave way, and has sent its references.
@@ -70,6 +73,7 @@ impl Estates {
                 standbys,
                 is_unclaimed,
                 kept: None,
+                question: None,
                 heir: None,
                 chosen: None,
                 since: now,
@@ -102,6 +106,7 @@ impl Estates {
                     standbys,
                     is_unclaimed: true,
                     kept: None,
+                    question: None,
                     heir: None,
                     chosen: None,
                     since: cx.now,
@@ -117,8 +122,16 @@ impl Estates {
     }
 
     /// The holder's copy stays under `ticket`, and expects the standby on `successor` to go on.
-    pub fn keep_copy(&mut self, inbox: InboxId, ticket: Ticket, successor: NodeId) {
-        self.0.entry(inbox).and_modify(|it| (it.kept, it.heir) = (Some(ticket), Some(successor)));
+    pub fn keep_copy(
+        &mut self,
+        inbox: InboxId,
+        ticket: Ticket,
+        successor: NodeId,
+        question: Option<Question>,
+    ) {
+        self.0.entry(inbox).and_modify(|it| {
+            (it.kept, it.heir, it.question) = (Some(ticket), Some(successor), question)
+        });
     }
 
     pub fn kept_copy(&self, inbox: InboxId) -> Option<Ticket> {
@@ -172,7 +185,7 @@ impl Estates {
     pub fn last_word(&self, inbox: InboxId, node: NodeId, ticket: Ticket) -> ToMirror {
         let Some(estate) = self.0.get(&inbox) else { return ToMirror::Vacant(Vacancy::Unknown) };
         match estate.consent_to_inherit(node, ticket) {
-            Consent::Given => ToMirror::Abdicate { keeps_copy: estate.kept.is_some() },
+            Consent::Given => ToMirror::Abdicate(estate.question),
             Consent::Pending => ToMirror::Vacant(Vacancy::Unclaimed),
             Consent::Withheld => ToMirror::Vacant(Vacancy::Unknown),
         }

@@ -89,6 +89,16 @@ impl Holder {
         }
     }
 
+    /// For a holder that abdicates and keeps its copy. It may have won its old questions itself, so the
+    /// standby that inherits gets a new one. Against any that takes over unasked it still needs the old ones.
+    pub(super) fn add_question_for_successor(&mut self, cx: &mut Context) -> Question {
+        let new = Question { era: cx.era, subject: cx.mint.id() };
+        let of_heirs = self.ledger.succession().map(|it| it.next);
+        let all = self.ledger.questions().iter().copied().chain(of_heirs).chain([new]).collect();
+        self.apply(cx, Command::Questions(all));
+        new
+    }
+
     /// A winner whose second verdict does not come can do without it, if the old holder gives way.
     /// That one drops its copy then, so there must be another by now.
     pub(super) fn ask_to_yield(&self, cx: &mut Context) {

@@ -193,3 +193,29 @@ fn a_nominee_does_not_sleep_while_a_reader_waits_at_its_standby() {
     assert!(matches!(found, Ok(Reply::SetAside { .. })), "{found:?}");
     s.finish();
 }
+
+/// The heir has missed its holder's win, so its own question is one that it can only lose.
+#[test]
+fn a_standby_that_inherits_is_not_deposed_by_an_earlier_win_of_the_holder() {
+    let (mut s, pipe) = saved();
+    s.close(pipe.at_standby).unwrap();
+    s.strike(Fault::PowerLoss(pipe.standby));
+    s.stop_when_asked_by(0);
+    let heir = s.machine_of(pipe.elsewhere.process);
+    assert!(s.mirrors().contains(&heir));
+    let outage = s.strike(Fault::ArbiterCut(heir));
+    let cut = s.strike(isolation(heir, MACHINES));
+    s.stop_on(Mark::HolderWon);
+    s.strike(Fault::ArbiterCut(0));
+    s.start_close(pipe.at_holder);
+    s.run(LONG);
+    s.hold(frames("succeeded"));
+    s.heal(cut);
+    s.stop_on(Mark::StandbyWon);
+    s.heal(outage);
+    s.run(2 * SECOND);
+    s.release_all();
+    s.run(PROMISED);
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+    s.finish();
+}
