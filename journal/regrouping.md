@@ -22,7 +22,17 @@ The guard question and three functions that derived second rounds were deleted.
 
 - The copy that an abdicating holder keeps was at first looked up by the successor that it expected. With two standbys the other could inherit. The node then yielded and kept the copy, which won later, and bytes were read twice.
   A sweep found that in one of 10,000 sieges (3210006160), minutes after it had been merged. The estate now names the copy by its ticket.
+- The standby that inherits at first bid with the questions in its own ledger. Its holder could have won those already, and it then took itself for deposed (3230016563). The abdication now carries a new question.
 - The checker first excused a wait whenever any copy's node was alone. One of its own tests showed that an isolated standby then excused a hang of the whole stream. It now excuses only a lone holder.
+
+**What the varied stories found.** They add FIFOs, passed ends, loans, drains, a live writer and a failing arbiter. When 30,000 plain stories passed, 6 of 30,000 varied ones still failed. Four of those lay with the copies:
+
+| cause | scenario in `regrouping::` |
+| --- | --- |
+| A holder whose win was unheard demoted its heir, since its old standby was back. | `an_heir_is_not_demoted_while_its_holders_bid_is_open` |
+| A dormant nominee never learnt that its verdict was forgotten, while a reader waited at its standby. | `a_nominee_does_not_sleep_while_a_reader_waits_at_its_standby` |
+| A destination said twice that a reader had not come. The second word passed for that reader's close. | none |
+| A reader at a stalled holder told the salvage of a later one that it was gone. | none |
 
 **The invariant.** The simulator used to excuse a single copy from the first cut to the end of the run. Now, at each of a holder's steps, every saved and unread write has two living copies, or the holder has asked for one, or it has
 had under 5 s to notice. That found one more case at once: a standby that died while it was being demoted was never replaced, for as long as the verdict failed to come.
