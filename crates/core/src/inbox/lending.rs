@@ -63,8 +63,12 @@ impl Holder {
             Want::Read { .. } if is_new && has_borrowed => {
                 self.apply(cx, Command::EndLoan { reader, unused: 0 })
             }
-            Want::GiveBack { bytes } if is_new && self.ledger.can_take_back(reader, bytes) => {
+            Want::GiveBack { bytes, .. } if is_new && self.ledger.can_take_back(reader, bytes) => {
                 self.apply(cx, Command::EndLoan { reader, unused: bytes })
+            }
+            Want::GiveBack { is_abandoned: true, .. } if is_new && has_borrowed => {
+                self.apply(cx, Command::WriteOffLoan { reader });
+                self.announce_losses(cx);
             }
             Want::GiveBack { .. } if is_new && self.ledger.borrower() == Some(reader) => {
                 self.apply(cx, Command::PassLoan)

@@ -87,6 +87,14 @@ impl Ledger {
         }
     }
 
+    /// The same for a reader that stays. Its next claim must not pass for its word that it used the loan.
+    pub(super) fn abandon_loan(&mut self, reader: ReferenceId, after: &mut Aftermath) {
+        self.write_off_loan(reader, true, after);
+        for it in self.rare.iter_mut().flat_map(|rare| &mut rare.set_aside) {
+            it.borrower.take_if(|borrower| *borrower == reader);
+        }
+    }
+
     /// Whether the reader's loan was set aside when it was given up, and still is.
     pub fn has_loan_set_aside(&self, reader: ReferenceId) -> bool {
         self.rare.iter().flat_map(|rare| &rare.set_aside).any(|it| it.borrower == Some(reader))

@@ -36,6 +36,8 @@ pub(super) struct Claim {
     pub node: NodeId,
     /// The ends that came with it. The holder stays their keeper.
     pub parcels: Vec<Parcel>,
+    /// It counts among the losses, and its ends have lapsed.
+    pub is_reported: bool,
 }
 
 impl SetAside {
@@ -138,7 +140,7 @@ impl Ledger {
         self.losses.set_aside = self.losses.set_aside.saturating_add(1);
         self.hold(grant.len() as u64, false);
         let Rare { set_aside, forfeited, salvages, .. } = &mut **self.rare.get_or_insert_default();
-        let claim = claimant.map(|reader| Claim { reader, node, parcels });
+        let claim = claimant.map(|reader| Claim { reader, node, parcels, is_reported: true });
         set_aside.push_back(SetAside { grant, place, offset, claim, borrower: None });
         // Those that a reader may yet claim are bounded by the seats, and are never dropped.
         if set_aside.len() > SET_ASIDE_MAX

@@ -83,6 +83,9 @@ impl Calls<'_> {
                 let result = error.clone().map_or(Ok(Reply::Done), |error| Err(*error));
                 self.complete(call, result);
             }
+            &Task::Duplicating(descriptor) if self.awaits_verdict(descriptor) => {
+                self.take_back(call, descriptor, CallError::ArbiterUnavailable)
+            }
             &Task::Duplicating(descriptor) => {
                 if self.is_seated(descriptor) && !self.refuse_if_denied(call, descriptor) {
                     self.complete(call, self.opened(descriptor).map(Reply::Opened));
@@ -235,13 +238,25 @@ impl Calls<'_> {
     pub fn refuse_if_denied(&mut self, call: CallId, descriptor: Descriptor) -> bool {
         let denial = |found| self.endpoints.halves(found).find_map(|half| half.tether.denial());
         let denial = self.process.descriptors.get(descriptor).and_then(denial);
-        if let Some(denial) = denial
-            && let Some(description) = self.process.descriptors.remove(descriptor)
-        {
+        denial.inspect(|denial| self.take_back(call, descriptor, denial.error(self.cx))).is_some()
+    }
+
+    /// Closes the descriptor that a call was to give, and fails that call.
+    fn take_back(&mut self, call: CallId, descriptor: Descriptor, error: CallError) {
+        if let Some(description) = self.process.descriptors.remove(descriptor) {
             self.release(&description, None);
-            self.complete(call, Err(denial.error(self.cx)));
+            self.complete(call, Err(error));
         }
-        denial.is_some()
+    }
+
+    /// Whether a duplicate has yet to be seated by a stream that waits for a verdict.
+    fn awaits_verdict(&self, duplicate: Descriptor) -> bool {
+        let is_stalled = |stream| {
+            let mut tethers = self.endpoints.references.owned_by(self.id).map(|it| &it.tether);
+            tethers.any(|tether| tether.is_stalled() && tether.stream() == stream)
+        };
+        let halves = self.process.descriptors.get(duplicate).map(|it| self.endpoints.halves(it));
+        halves.into_iter().flatten().any(|it| it.tether.is_unborn() && is_stalled(it.tether.inbox))
     }
 
     pub fn owner(&self) -> (ProcessId, Account) {
@@ -327,7 +342,9 @@ impl Calls<'_> {
             Request::ReadAt { from, offset, max } => {
                 self.read(call, from, Want::Peek { offset, max })
             }
-            Request::GiveBack { to, bytes } => self.read(call, to, Want::GiveBack { bytes }),
+            Request::GiveBack { to, bytes } => {
+                self.read(call, to, Want::GiveBack { bytes, is_abandoned: false })
+            }
             Request::Recover(from) => self.read(call, from, Want::SetAside),
             Request::Shutdown(descriptor, direction) => self.shut_down(call, descriptor, direction),
             Request::Forfeit(descriptor) => {

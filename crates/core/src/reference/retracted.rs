@@ -21,7 +21,14 @@ impl Retracted {
     /// Retracts the reader's claim, if it is one of these, with the holder `at` that address.
     pub fn tell(&self, cx: &mut Context, inbox: InboxId, from: Party, at: Address) {
         if let Some(number) = self.0.get((inbox, from.reference)) {
-            cx.send(at.node, Message::ToInbox { inbox, from, body: ToInbox::Retract { number } });
+            cx.send(
+                at.node,
+                Message::ToInbox {
+                    inbox,
+                    from,
+                    body: ToInbox::Retract { number, reads_on: false },
+                },
+            );
         }
     }
 }

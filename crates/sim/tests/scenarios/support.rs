@@ -47,6 +47,8 @@ pub trait Script {
     fn run_busy(&mut self, machine: Machine, span: Micros);
     /// The result of a call that must end within `span`.
     fn within(&mut self, span: Micros, call: CallId) -> Result<Reply, CallError>;
+    /// The same for a read, which is made again for as long as it is refused for want of a verdict.
+    fn persist(&mut self, span: Micros, end: End, read: CallId) -> Result<Reply, CallError>;
     fn assert_waits(&mut self, span: Micros, call: CallId);
 }
 
@@ -143,6 +145,19 @@ impl Script for Scenario {
             assert!(self.step(limit), "{call:?} did not end within {span} us");
         }
         self.result(call)
+    }
+
+    #[track_caller]
+    fn persist(&mut self, span: Micros, end: End, mut read: CallId) -> Result<Reply, CallError> {
+        let limit = self.now() + span;
+        loop {
+            let result = self.within(limit - self.now(), read);
+            if result != Err(CallError::ArbiterUnavailable) || self.now() + PROMPT >= limit {
+                return result;
+            }
+            self.run(PROMPT);
+            read = self.start_read(end, 64);
+        }
     }
 
     #[track_caller]

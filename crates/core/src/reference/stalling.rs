@@ -1,0 +1,44 @@
+//! A reference whose stream waits for a verdict answers its calls itself, so that none waits in silence.
+//!
+//! Reads are refused, and so are the writes that no copy can have. A write that has been sent cannot be
+//! taken back, so its outcome is unknown, and that loses the writer. A close returns, and takes effect
+//! when the stream goes on.
+
+use super::hold::{Reference, Side};
+use crate::context::Context;
+use crate::timing::LAST_TRY;
+
+impl Reference {
+    pub(super) fn on_stalled(&mut self, cx: &mut Context, is_stalled: bool) {
+        self.tether.set_stalled(is_stalled);
+        if is_stalled && self.tether.is_joining() {
+            self.abandon(cx);
+        } else if let Some(owner) = self.owner.filter(|_| self.tether.has_children()) {
+            cx.stir(owner);
+        }
+    }
+
+    /// Follows every step while the stream waits.
+    pub(super) fn answer_calls(&mut self, cx: &mut Context) {
+        match self.split(cx) {
+            (mut line, Side::Reader(intake)) => {
+                // In the old attachment, the retracted claim's grant would pass for that of the next one.
+                if intake.stall(&mut line) {
+                    self.attach(cx);
+                    self.tether.set_stalled(true);
+                }
+            }
+            (mut line, Side::Writer(outbox)) => {
+                outbox.stall(&mut line);
+                // A copy is missed after most of the five seconds, unless its node has restarted. In that
+                // case there is time left for a verdict to save the writer.
+                let is_early =
+                    line.tether.route.silent_copies(line.cx).any(|it| line.cx.peers.is_dead(it))
+                        && outbox.wait(line.cx.now) < LAST_TRY;
+                if !is_early && outbox.stop_waiting(&mut line) {
+                    self.abandon(cx);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! Limit C: a stream that waits for a verdict leaves no call waiting, also if that has reached a copy.
+
+use driftline_sim::FaultId;
+
+use crate::support::*;
+
+const REFUSED: Result<Reply, CallError> = Err(CallError::ArbiterUnavailable);
+
+fn saved_bytes() -> (Scenario, SharedPipe) {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    (s, pipe)
+}
+
+/// One copy dies while the arbiter is down. Returns the outage, and the reader beside the other copy.
+fn stall(s: &mut Scenario, pipe: &SharedPipe, holder_dies: bool) -> (FaultId, End) {
+    let outage = s.strike(Fault::ArbiterDown);
+    s.strike(Fault::PowerLoss(if holder_dies { 0 } else { pipe.standby }));
+    (outage, if holder_dies { pipe.at_standby } else { pipe.at_holder })
+}
+
+/// Both claims are granted, and neither grant can be sent. Any reader gets all the bytes afterwards.
+#[test]
+fn open_claims_are_refused_and_their_bytes_rejoin_the_queue() {
+    for holder_dies in [false, true] {
+        let (mut s, pipe) = saved_bytes();
+        s.close(pipe.writer).unwrap();
+        let (outage, survivor) = stall(&mut s, &pipe, holder_dies);
+        let reads = [survivor, pipe.elsewhere].map(|end| s.start_read(end, 8));
+        s.run(PROMISED);
+        assert_eq!(reads.map(|read| s.poll(read).cloned()), [Some(REFUSED), Some(REFUSED)]);
+        s.run(LONG);
+        s.heal(outage);
+        assert_eq!(bytes(s.persist(PROMISED, pipe.elsewhere, reads[1])), 24);
+        assert_eq!(s.drain(survivor), "0 bytes, end");
+        assert!(!s.status(survivor).shows_loss());
+        s.finish();
+    }
+}
+
+/// The holder dies with one grant lost on its way, and a later one delivered.
+#[test]
+fn a_refused_reads_grant_that_has_been_overtaken_is_kept_and_is_a_loss_only_if_its_reader_closes() {
+    for closes in [false, true] {
+        let (mut s, pipe) = saved_bytes();
+        s.close(pipe.writer).unwrap();
+        s.lose(frames("granted").to(s.machine_of(pipe.elsewhere.process)));
+        let read = s.start_read(pipe.elsewhere, 8);
+        s.run(PROMPT);
+        assert_eq!(s.read(pipe.at_standby, 64), Ok(16));
+        let (outage, survivor) = stall(&mut s, &pipe, true);
+        s.release_all();
+        assert_eq!(s.within(PROMISED, read), REFUSED);
+        s.heal(outage);
+        s.run(PROMISED);
+        assert!(!s.status(survivor).shows_loss());
+        match closes {
+            true => s.close(pipe.elsewhere).unwrap(),
+            false => assert_eq!(s.drain(pipe.elsewhere), "8 bytes, end"),
+        }
+        assert_eq!(
+            s.drain(survivor),
+            if closes { "0 bytes, Skipped, end" } else { "0 bytes, end" }
+        );
+        assert_eq!(s.status(survivor).set_aside, u32::from(closes));
+        s.finish();
+    }
+}
+
+#[test]
+fn a_write_that_has_reached_a_copy_ends_as_unknown() {
+    for holder_dies in [false, true] {
+        let (mut s, pipe) = saved_bytes();
+        let (outage, survivor) = stall(&mut s, &pipe, holder_dies);
+        let write = s.start_write(pipe.writer, 8);
+        assert_eq!(s.within(PROMISED, write), Err(CallError::Unknown));
+        s.heal(outage);
+        s.run(PROMISED);
+        assert_eq!(s.drain(survivor), "32 bytes, WriterLost, end");
+        s.finish();
+    }
+}
+
+/// The restart has the holder missed at once, long before any error is due.
+#[test]
+fn such_a_write_outlasts_a_restart_of_the_holder_in_a_short_outage() {
+    let (mut s, pipe) = saved_bytes();
+    let outage = s.strike(Fault::ArbiterDown);
+    s.endure(Fault::Crash(0), PROMPT);
+    let write = s.start_write(pipe.writer, 8);
+    s.run(3 * SECOND);
+    s.heal(outage);
+    assert!(matches!(s.result(write), Ok(Reply::Saved { .. })));
+    s.finish();
+}
+
+#[test]
+fn closes_return_and_duplicates_are_refused_and_the_end_is_clean_all_the_same() {
+    for holder_dies in [false, true] {
+        let (mut s, pipe) = saved_bytes();
+        let (outage, survivor) = stall(&mut s, &pipe, holder_dies);
+        let ends = [pipe.elsewhere, pipe.writer];
+        let copies = ends.map(|end| s.start(end.process, Request::Duplicate(end.descriptor)));
+        s.run(PROMISED);
+        assert_eq!(copies.map(|call| s.poll(call).cloned()), [Some(REFUSED), Some(REFUSED)]);
+        let closes = ends.map(|end| s.start_close(end));
+        assert_eq!(
+            closes.map(|it| s.within(PROMPT, it)),
+            [Ok(Reply::Done), Err(CallError::Unknown)]
+        );
+        s.heal(outage);
+        s.run(PROMISED);
+        assert_eq!(s.drain(survivor), "24 bytes, end");
+        s.finish();
+    }
+}
+
+/// Gives eight borrowed bytes back just after `strike`, and heals that once the call has failed.
+fn give_back(s: &mut Scenario, end: End, strike: impl FnOnce(&mut Scenario) -> FaultId) {
+    assert_eq!(bytes(s.call(end.process, Request::Borrow { from: end.descriptor, max: 8 })), 8);
+    s.run(PROMPT);
+    let fault = strike(s);
+    let offer = s.start(end.process, Request::GiveBack { to: end.descriptor, bytes: 8 });
+    assert_eq!(s.within(PROMISED, offer), Err(CallError::Unknown));
+    s.run(SECOND);
+    s.heal(fault);
+    s.run(PROMISED);
+}
+
+#[test]
+fn a_loan_whose_return_was_unknown_goes_back_after_the_verdict() {
+    let (mut s, pipe) = saved_bytes();
+    give_back(&mut s, pipe.elsewhere, |s| stall(s, &pipe, true).0);
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+    s.finish();
+}
+
+#[test]
+fn a_borrower_that_is_cut_off_as_it_returns_a_loan_reads_on_and_leaves_that_for_recovery() {
+    let (mut s, pipe) = saved_bytes();
+    let away = s.machine_of(pipe.elsewhere.process);
+    give_back(&mut s, pipe.elsewhere, |s| s.strike(isolation(away, 5)));
+    assert_eq!(s.drain(pipe.elsewhere), "16 bytes, Lost");
+    let recovered = s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor));
+    assert!(matches!(recovered, Ok(Reply::SetAside { .. })), "{recovered:?}");
+}
