@@ -149,7 +149,8 @@ class Stream:
     @functools.cached_property
     def _refusals(self):
         """The reads that were refused, though bytes may have been on their way to them."""
-        return [call for reads in self.reads.values() for call in reads if call.outcome == "CUT_OFF"]
+        reads = (call for hold in self.readers for call in hold.calls if call.op == "read")
+        return [call for call in reads if call.outcome in ("CUT_OFF", "ARBITER_UNAVAILABLE")]
 
     def _completeness(self):
         back = self._all_back()

@@ -29,9 +29,10 @@ pub fn resumed_reads(model: &Model, stream: &Stream) -> FxHashMap<(usize, Nanos)
         (FxHashMap::<usize, Vec<Kept>>::default(), FxHashMap::default());
     for read in reads {
         match (read.asks, read.got) {
-            (Asks::Bytes(max), Got::Failed(Failure::CutOff | Failure::Lost))
-                if read.during.from < model.holds[read.hold].failed =>
-            {
+            (
+                Asks::Bytes(max),
+                Got::Failed(Failure::CutOff | Failure::Lost | Failure::ArbiterUnavailable),
+            ) if read.during.from < model.holds[read.hold].failed => {
                 for &hold in stream.readers.iter().filter(|&&hold| was_beside(model, hold, read)) {
                     keep(kept_for.entry(hold).or_default(), read, size(max));
                 }
@@ -51,6 +52,17 @@ pub fn resumed_reads(model: &Model, stream: &Stream) -> FxHashMap<(usize, Nanos)
         }
     }
     resumed
+}
+
+/// Whether the read was refused for want of a verdict after it had waited, and its sharer never
+/// read on to the end. Only then can bytes that were on their way to it have stayed unread.
+pub fn may_have_left_bytes(stream: &Stream, read: &Read) -> bool {
+    let own = || {
+        stream.reads.iter().filter(|it| it.hold == read.hold && matches!(it.asks, Asks::Bytes(_)))
+    };
+    read.got == Got::Failed(Failure::ArbiterUnavailable)
+        && read.during.to > read.during.from
+        && !own().any(|it| matches!(it.got, Got::End | Got::Failed(Failure::WriterLost)))
 }
 
 fn keep(kept: &mut Vec<Kept>, read: &Read, size: u64) {

@@ -204,9 +204,9 @@ fn a_holder_whose_question_is_too_old_does_not_go_on_alone() {
     s.strike(Fault::ErasPass(4));
     s.heal(cut);
     s.stop_on(Mark::QuestionRefused);
-    s.assert_waits(LONG, read);
+    assert_eq!(s.persist(LONG, pipe.at_holder, read), Err(CallError::ArbiterUnavailable));
     s.heal(isolated);
-    assert_eq!(s.within(PROMISED, read), Err(CallError::Lost));
+    assert_eq!(s.persist(PROMISED, pipe.at_holder, read), Err(CallError::Lost));
     s.finish();
 }
 

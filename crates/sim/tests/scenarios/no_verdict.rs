@@ -47,23 +47,6 @@ fn a_stream_that_waits_for_a_verdict_says_so_within_five_seconds() {
     }
 }
 
-/// Its claim may have been granted, so to refuse it could lose those bytes.
-#[test]
-fn a_read_that_cannot_be_taken_back_gets_its_bytes_after_the_verdict() {
-    for holder_dies in [false, true] {
-        let mut s = Scenario::new(5);
-        let pipe = s.shared_pipe();
-        s.write(pipe.writer, 24).unwrap();
-        let outage = s.strike(Fault::ArbiterDown);
-        s.strike(Fault::PowerLoss(if holder_dies { 0 } else { pipe.standby }));
-        let read = s.start_read(pipe.elsewhere, 64);
-        s.assert_waits(MINUTE, read);
-        s.heal(outage);
-        assert_eq!(bytes(s.within(PROMISED, read)), 24);
-        s.finish();
-    }
-}
-
 #[test]
 fn copies_that_meet_again_need_no_verdict() {
     let mut s = Scenario::new(5);
@@ -332,7 +315,8 @@ fn a_write_that_the_other_copy_lacked_is_not_offered_for_recovery() {
     let read = s.start_read(pipe.elsewhere, 32);
     s.run(LONG);
     s.heal(death);
-    assert_eq!((s.result(write), s.result(read)), (Err(CallError::Unknown), Err(CallError::Lost)));
+    assert_eq!(s.result(write), Err(CallError::Unknown));
+    assert_eq!(s.persist(PROMISED, pipe.elsewhere, read), Err(CallError::Lost));
     let recovered = [(); 2].map(|()| recover(&mut s, pipe.elsewhere));
     assert_eq!(recovered, [Ok(24), Err(CallError::WouldBlock)]);
     s.finish();

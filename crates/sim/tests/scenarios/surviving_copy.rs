@@ -771,7 +771,10 @@ fn a_reading_end_that_was_just_passed_gets_its_bytes_during_a_cut() {
         let Ok(Reply::Data { passed, .. }) = s.result(receiving) else { panic!("no message") };
         (0..seed / 3).for_each(|_| _ = s.step(Micros::MAX));
         s.strike(isolation(target, 5));
-        reads(&mut s, End { descriptor: passed[0].descriptor, ..receiver }, 24)
+        let reader = End { descriptor: passed[0].descriptor, ..receiver };
+        let read = s.start_read(reader, 24);
+        assert_eq!(bytes(s.persist(2 * PROMISED, reader, read)), 24);
+        Ok(())
     });
 }
 

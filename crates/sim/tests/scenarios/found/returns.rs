@@ -2,7 +2,7 @@
 
 use crate::support::*;
 
-/// The standby on its own node has no verdict, and keeps its read waiting until the holder is back.
+/// The standby on its own node has no verdict, and keeps it waiting until the holder is back.
 #[test]
 fn a_straggler_that_has_waited_at_its_own_standby_goes_back_to_the_holder() {
     for length in (0..8).map(|step| LONG + step * 130 * MS) {
@@ -17,7 +17,7 @@ fn a_straggler_that_has_waited_at_its_own_standby_goes_back_to_the_holder() {
         let read = s.start_read(straggler, 64);
         s.run(length);
         s.heal(cut);
-        assert_eq!(bytes(s.within(PROMISED, read)), 24, "after a cut of {length} us");
+        assert_eq!(bytes(s.persist(PROMISED, straggler, read)), 24, "after a cut of {length} us");
         s.finish();
     }
 }
