@@ -1,23 +1,31 @@
 //! Names a seed whose core never returns, which the simulator cannot do from within.
 
 use std::collections::BTreeMap;
+use std::fs;
 use std::sync::Mutex;
 use std::time::Duration;
 
 use driftline_sim::replay_command;
-use rustix::time::{ClockId, clock_gettime};
+use rustix::thread::{Pid, gettid};
 
 const ROUND: Duration = Duration::from_secs(1);
-/// A seed takes milliseconds. Processor time is counted, so that a busy machine accuses nobody.
+/// A seed takes milliseconds. Its own thread's processor time is counted, so that a busy machine
+/// accuses nobody, however unevenly it serves the threads.
 const TIME_MAX: Duration = Duration::from_secs(10);
 
-/// Each running seed's share of the processor time since it began.
-static RUNNING: Mutex<BTreeMap<u64, Duration>> = Mutex::new(BTreeMap::new());
+static RUNNING: Mutex<BTreeMap<u64, Running>> = Mutex::new(BTreeMap::new());
+
+struct Running {
+    thread: Pid,
+    /// The thread's processor time at the first round that found this seed running.
+    first_seen: Option<Duration>,
+}
 
 pub struct Watch(u64);
 
 pub fn watch(seed: u64) -> Watch {
-    RUNNING.lock().expect("nothing panics with the lock").insert(seed, Duration::ZERO);
+    let running = Running { thread: gettid(), first_seen: None };
+    RUNNING.lock().expect("nothing panics with the lock").insert(seed, running);
     Watch(seed)
 }
 
@@ -27,21 +35,20 @@ impl Drop for Watch {
     }
 }
 
-fn processor_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime).try_into().expect("it is not negative")
+fn processor_time(thread: Pid) -> Option<Duration> {
+    let figures = fs::read_to_string(format!("/proc/self/task/{thread}/schedstat")).ok()?;
+    figures.split(' ').next()?.parse().ok().map(Duration::from_nanos)
 }
 
 pub fn start() {
     std::thread::spawn(|| {
-        let mut used = processor_time();
         loop {
             std::thread::sleep(ROUND);
-            let before = std::mem::replace(&mut used, processor_time());
             let mut running = RUNNING.lock().expect("nothing panics with the lock");
-            let share = (used - before) / running.len().max(1) as u32;
-            for (seed, time) in running.iter_mut() {
-                *time += share;
-                if *time > TIME_MAX {
+            for (seed, Running { thread, first_seen }) in running.iter_mut() {
+                if let Some(used) = processor_time(*thread)
+                    && used - *first_seen.get_or_insert(used) > TIME_MAX
+                {
                     eprintln!("seed {seed}: it never ends\n    replay: {}", replay_command(*seed));
                     std::process::exit(1);
                 }
