@@ -10,4 +10,7 @@ Status: open
 
 **Why it is still open.** No fix has been tried, for lack of time. For the first two the mesh would have to count a silence and a blocked link as one outage, and still give a link that has healed the time to show so.
 
-**Tests.** In `found::deadlines::`, all expected to fail: `a_cut_that_heals_for_an_instant_does_not_put_an_error_off`, `a_filter_that_follows_a_pause_does_not_put_an_error_off`, `a_loss_is_in_time_though_the_writers_new_address_was_lost`.
+**Tests.** In `found::deadlines::`, all expected to fail: `a_cut_that_heals_for_an_instant_does_not_put_an_error_off`, `a_loss_is_in_time_though_the_writers_new_address_was_lost`.
+
+**One case is fixed.** A node that woke from a pause answered old probes, and the trial of its path took the pause for the round trip, and waited twice that for its knocks. A quick answer now ends that belief.
+Test: `a_filter_that_follows_a_pause_does_not_put_an_error_off`.

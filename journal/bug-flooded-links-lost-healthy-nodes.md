@@ -21,9 +21,9 @@ then gave up BBR and crawled. The packets of about the last second now count in 
 **A queue of ten packets** drops over half of everything, and the same nodes lost each other within 5 s. To give way to loss sooner did not help. There were three causes, each found once the one before was gone.
 Every heartbeat between two nodes was dropped, so a node whose links overrun a queue now repeats an unanswered one every 10 ms. No probe came back to show the queue, so there unanswered probes show it too.
 And eight knocks in a row failed by chance, so there they count only while most probes are answered. Six runs of 40 s then lost nothing.
-Chance cannot be ruled out: in the simulator, with 60% of all packets dropped both ways for 15 s and frames waiting, 2 runs of 300 still lose a peer.
-`frames_that_wait_behind_a_tiny_queue_lose_nobody_in_a_thousand_runs` is expected to fail.
-So is `idle_nodes_without_udp_outlast_a_path_that_loses_many_packets`: with UDP blocked and 20 to 30% loss, most runs of two minutes lose a peer. There was no time to trace that.
+In the simulator, with 60% of all packets dropped both ways for 15 s and frames waiting, 2 runs of 300 still lost a peer. None of a thousand does now that
+[dropped heartbeats hold verdicts back](bug-suspicion-fed-the-overload.md): `frames_that_wait_behind_a_tiny_queue_lose_nobody_in_a_thousand_runs`.
+`idle_nodes_without_udp_outlast_a_path_that_loses_many_packets` is expected to fail: with UDP blocked and 20 to 30% loss, most runs of two minutes lose a peer. There was no time to trace that.
 
 **Tests.** `a_tiny_queue_that_drops_most_packets_loses_nobody`, `frames_that_wait_behind_a_tiny_queue_lose_nobody`, `frames_that_wait_behind_a_full_queue_lose_nobody`, `frames_that_wait_behind_a_short_full_queue_lose_nobody`, `a_burst_of_losses_on_a_slow_path_is_no_reason_for_suspicion`, `a_starved_node_has_time_to_find_a_way_round`,
 `a_move_across_a_full_queue_is_only_delayed` and `a_broken_pipe_does_not_make_a_move_impatient`, in the simulator.

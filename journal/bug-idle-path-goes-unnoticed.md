@@ -29,8 +29,8 @@ It no longer ends a trial in which small knocks pass and large ones do not. Neve
 `idle_paths::a_silence_just_after_a_filter_does_not_put_the_loss_off` is expected to fail. [A queue hides a wrong MTU](bug-congestion-hides-a-filter.md) from knocks as it does from frames.
 A hub whose round trip has grown is taken for one behind a queue, which may be the node's own. It goes on answering for all paths for up to 44 s (`hubs_that_have_become_slow_hide_no_wrong_mtu`).
 To knock at every peer then would add to that queue, and risk healthy streams, so it was not tried. Two hubs that lose 30% of their packets put errors off by 6 s or more, and one with a round trip of 600 ms by 0.3 s.
-Only a main loop accepts a knock's connection, so a sole relay that already stalls for seconds when the cut comes is no way round (`idle_nodes_whose_one_way_round_is_starved_lose_nobody`).
-An idle pair did not notice such a cut before. No fix was tried: a relay would have to report its lag, and any starved node could then put a due error off.
+Only a main loop accepts a knock's connection, so a sole relay that already stalls for seconds when the cut comes was no way round (`idle_nodes_whose_one_way_round_is_starved_lose_nobody`).
+To have a relay report its lag would let any starved node put a due error off. It now passes knocks on by UDP while it lags, which helps only a pair that it really joins.
 
 **Tests.** `crates/sim/tests/scenarios/idle_paths.rs`, `mesh_links::a_node_without_udp_and_one_without_tcp_lose_each_other_while_idle`, the rule "filtered in time" of the meshes' random runs,
 and on real nodes `networks::a_cut_of_data_alone_fails_an_idle_stream_too`. The checker of histories now counts from the fault alone.

@@ -6,49 +6,55 @@
 
 use std::time::Duration;
 
-use crate::Table;
 use crate::driver::NodeId;
 use crate::limits::*;
 use crate::time::Time;
 
 /// A brief cut loses all heartbeats in a row, and must not count as many drops.
-const MISSES_IN_A_ROW_MAX: usize = 2;
+const MISSES_IN_A_ROW_MAX: usize = 3;
 
 pub(crate) struct Drops {
     quickest: Duration,
-    /// When the latest heartbeat that each witness has answered was sent.
-    answered: Table<Time>,
-    /// When the latest were found, oldest first.
-    found: [Time; DROPS_MANY],
+    /// To whom each recent heartbeat went and when, unless it or a later one has been answered.
+    unanswered: Vec<(NodeId, Time)>,
+    /// A bit for each of the last 32 heartbeats that count, which is set if it was dropped.
+    outcomes: u32,
+    /// When a drop was last found.
+    latest: Time,
 }
 
 impl Drops {
     pub fn new() -> Self {
-        Self { quickest: DEADLINE, answered: Table::default(), found: [Time::LONG_AGO; DROPS_MANY] }
+        Self { quickest: DEADLINE, unanswered: Vec::new(), outcomes: 0, latest: Time::LONG_AGO }
+    }
+
+    pub fn on_sent(&mut self, now: Time, witness: NodeId) {
+        self.unanswered.retain(|it| now.since(it.1) < DEADLINE);
+        self.unanswered.push((witness, now));
     }
 
     /// A witness has answered the heartbeat that was `sent` at that time.
     pub fn on_answer(&mut self, now: Time, witness: NodeId, sent: Time, is_overrun: bool) {
-        self.answered.retain(|_, latest| now.since(*latest) < CONGESTION_MEMORY);
-        let latest = self.answered.entry(witness).or_insert(sent);
-        let missed = sent.since(*latest + HEARTBEAT / 2).div_duration_f32(HEARTBEAT) as usize;
-        *latest = sent.max(*latest);
+        let earlier = self.unanswered.extract_if(.., |it| it.0 == witness && it.1 <= sent);
+        let missed = earlier.filter(|it| it.1 < sent).count();
         let round_trip = now.since(sent);
         self.quickest = self.quickest.min(round_trip);
         // An answer that is later still has more likely waited for the end of a pause.
-        if is_overrun || (self.quickest + QUEUEING..ECHO_AGE_MAX).contains(&round_trip) {
-            let count = missed.min(MISSES_IN_A_ROW_MAX);
-            self.found[..count].fill(now);
-            self.found.rotate_left(count);
+        let is_queued =
+            is_overrun || (self.quickest + QUEUEING..ECHO_AGE_MAX).contains(&round_trip);
+        if is_queued && missed > 0 {
+            self.outcomes = !(!self.outcomes << missed.min(MISSES_IN_A_ROW_MAX));
+            self.latest = now;
         }
+        self.outcomes <<= 1;
     }
 
     pub fn latest(&self) -> Time {
-        self.found[DROPS_MANY - 1]
+        self.latest
     }
 
     /// So many are dropped that the silence of a peer says little.
     pub fn are_many(&self, now: Time) -> bool {
-        now.since(self.found[0]) < DEADLINE
+        self.outcomes.count_ones() >= DROPS_MANY && now.since(self.latest) < FRESH
     }
 }

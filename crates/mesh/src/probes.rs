@@ -114,6 +114,8 @@ impl Probes {
     /// been asked. With no witness to agree it is asked twice, since a datagram is easily lost.
     pub fn has_asked(&self, now: Time, proof: Time, own: OwnHealth) -> bool {
         let waited = self.unanswered_since().map_or(Duration::ZERO, |since| now.since(since));
+        // A suspicion outlasts the witnesses' word that the peer is back, but the silence began anew then.
+        let waited = waited.min(now.since(proof + FRESH));
         if own.is_swamped {
             return waited >= CROWDED_LAST_CALL && self.unanswered(now) >= CROWDED_PROBES_MIN;
         }

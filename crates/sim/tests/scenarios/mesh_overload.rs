@@ -75,3 +75,54 @@ fn a_queue_that_drops_a_few_heartbeats_is_not_flooded_with_more() {
     let sent = sent_during(&mut m, node, 9 * SECOND);
     assert!(sent <= 2 * calm, "it sent {sent}, and {calm} when calm");
 }
+
+#[test]
+fn a_network_that_drops_half_of_all_packets_loses_nobody_and_gets_little_more_to_carry() {
+    drop_half_of_all_packets(true);
+}
+
+/// An open defect, asserted to fail: a node that gets hardly any answer from the start seems to be cut off.
+#[test]
+#[should_panic(expected = "a living node was given up")]
+fn nor_does_it_if_other_programs_fill_it_from_one_moment_to_the_next() {
+    drop_half_of_all_packets(false);
+}
+
+fn drop_half_of_all_packets(links_overrun_it: bool) {
+    let mut m = cluster(150);
+    for (machine, step) in m.machines().flat_map(|it| (1..=30).map(move |step| (it, step))) {
+        m.watch(machine, (machine + step) % 150).unwrap();
+    }
+    run(&mut m, 3 * SECOND);
+    let node = others(&m)[100];
+    let full = Impairment { delay: 50 * MS, loss_percent: 50, bytes_per_second: 0 };
+    let queues = Vec::from_iter(m.machines().map(|it| m.strike(Fault::Slow(it, full))));
+    let mut sent = 0;
+    for _ in 0..4 {
+        m.machines().filter(|_| links_overrun_it).for_each(|it| m.report_overrun(it));
+        sent += sent_during(&mut m, node, 5 * SECOND);
+    }
+    assert_no_loss(&m);
+    assert!(sent <= 20 * 40, "one node sent {sent}");
+
+    queues.into_iter().for_each(|queue| m.heal(queue));
+    run(&mut m, 5 * SECOND);
+    m.strike(Fault::PowerLoss(30));
+    run(&mut m, 5 * SECOND);
+    assert!((0..30).all(|it| has_lost(&m, it, 30)), "the loss came late");
+}
+
+/// Links that keep to their budget leave the queue dropping only a little.
+#[test]
+fn a_death_behind_a_full_queue_is_reported_in_time() {
+    for phase in 0..20 {
+        let (mut m, centre) = star(20);
+        let full = Impairment { delay: 50 * MS, loss_percent: 3, bytes_per_second: 0 };
+        m.machines().for_each(|it| _ = m.strike(Fault::Slow(it, full)));
+        m.machines().for_each(|it| m.report_overrun(it));
+        run(&mut m, 3 * SECOND + phase * 100 * MS);
+        m.strike(Fault::PowerLoss(centre));
+        run(&mut m, 5 * SECOND);
+        assert!(m.machines().all(|it| it == centre || has_lost(&m, it, centre)), "phase {phase}");
+    }
+}
