@@ -1,6 +1,6 @@
 # Make took a stale or half-made target for up to date
 
-Status: fixed, but for the two cases under "Open"
+Status: partly fixed
 
 ## After an interrupt
 
@@ -43,4 +43,4 @@ It costs each of the two machines its cached lookups on the shared mounts, once 
   Expected to fail: `interrupts::nor_is_one_whose_name_the_recipe_works_out_and_that_it_has_closed`.
 - If a whole machine is suspended, warden and recipe wake together, and the recipe can write until the warden has run. Only the file server could prevent that. No test.
 
-**Test.** `crates/cli/tests/programs/interrupts.rs`.
+**Test.** `crates/cli/tests/programs/interrupts.rs`, and under `scripts/test-in-vm`, `make_sees_what_its_recipes_have_rewritten_on_another_node`.

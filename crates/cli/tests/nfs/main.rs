@@ -73,3 +73,11 @@ fn an_open_file_that_has_been_removed_keeps_a_stage_where_it_is() {
     stage.move_to("b");
     stage.finish();
 }
+
+#[test]
+fn make_sees_what_its_recipes_have_rewritten_on_another_node() {
+    Site::new().build_on_a(
+        r"printf 'out: mid\n\tcat mid >out\nmid: source\n\tcat source >mid\n' >Makefile
+        for version in 1 2 3; do echo $version >source; build; cmp source out; done",
+    );
+}

@@ -68,6 +68,17 @@ impl Site {
         Stage { sandbox: &self.sandbox, run, output }
     }
 
+    /// Runs a script on the machine of `a`, where `build` is a make whose recipes run on `b`.
+    #[track_caller]
+    pub fn build_on_a(&self, script: &str) {
+        let model = self.sandbox.command("");
+        let build = r#"shell=$1; build() { make -s SHELL="$shell" </dev/null; }"#;
+        let mut shell = self.as_user_on("a", &format!("set -e; {build}\n{script}"));
+        wrap(&mut shell, &model);
+        shell.env("DRIFTLINE_SOCKET", self.sandbox.path().join("cluster/sockets/a.clients"));
+        assert!(shell.status().unwrap().success());
+    }
+
     /// A shell on that node's machine, which stays once it has run the script.
     pub fn keep_running_on(&self, node: &str, script: &str) -> Killed {
         let mut shell =

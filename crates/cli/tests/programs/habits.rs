@@ -1,10 +1,13 @@
 //! Everyday lines and makefiles, whose output, files and status must be those that bash gives.
 
 use std::collections::BTreeMap;
-use std::{fs, thread};
+use std::net::TcpStream;
+use std::{fs, io, thread};
+
+use rustix::process::Signal;
 
 use super::builds::{bash, driftline_as_nobody};
-use super::{MODES, Rig};
+use super::{Job, MODES, Rig};
 use crate::sandbox::{eventually, text};
 
 /// Scripts, with a blank line between them. Each calls `run` with a line, or `make`.
@@ -94,6 +97,33 @@ fn a_line_that_names_the_tmpdir_of_another_stage_is_refused() {
         driftline run "touch ran | echo two >>$file""#;
     bash(&rig, script).finish().expect(125, &["the $TMPDIR of another stage"]);
     assert!(!rig.path().join("ran").exists());
+}
+
+/// Expected to fail: nothing in the line shows that the script wants more than a directory of its own.
+#[test]
+#[should_panic(expected = "it finds the file")]
+fn a_script_finds_its_callers_temporary_file_by_a_fixed_name() {
+    let rig = Rig::new();
+    rig.write("script", "[ -e ${TMPDIR:-/tmp}/$1 ]");
+    let script = r#"unset TMPDIR; file=$(mktemp); trap "rm $file" EXIT
+        driftline run "sh script ${file##*/}""#;
+    assert_eq!(bash(&rig, script).finish().status, 0, "it finds the file");
+}
+
+#[test]
+fn what_a_workers_program_leaves_running_outlives_its_connection() {
+    let rig = Rig::new();
+    let script = "{ until [ -e go ]; do sleep 0.05; done; echo >>log; } &>/dev/null & echo hello";
+    let mut serve = rig.command("serve --listen 127.0.0.1:0 --workers 1 -- bash -c");
+    let mut job = Job::start(serve.arg(script));
+    let address = job.read_line();
+    for _ in 0..2 {
+        assert_eq!(io::read_to_string(TcpStream::connect(&address).unwrap()).unwrap(), "hello\n");
+    }
+    rig.write("go", "");
+    eventually("both finish", || fs::read(rig.path().join("log")).is_ok_and(|it| it == b"\n\n"));
+    job.signal(Signal::TERM);
+    job.finish().expect(0, &[]);
 }
 
 #[test]
