@@ -12,6 +12,7 @@ fn main() {
     println!("cargo::rustc-env=NOTES_MAX={NOTES_MAX}");
     println!("cargo::rerun-if-changed=src/preload.c");
     println!("cargo::rerun-if-changed=src/preload_calls.c");
+    println!("cargo::rerun-if-changed=src/preload_next.h");
     println!("cargo::rerun-if-changed=src/preload.map");
     let library = PathBuf::from_iter([std::env::var_os("OUT_DIR").unwrap(), "preload.so".into()]);
     let mut compiler = cc::Build::new().warnings(false).debug(false).get_compiler().to_command();

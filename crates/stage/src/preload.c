@@ -15,13 +15,13 @@
 #include <linux/fcntl.h>
 #include <linux/stat.h>
 
+#include "preload_next.h"
+
 long syscall(long number, ...);
 int *__errno_location(void);
 int waitpid(int pid, int *status, int options);
 /* The C library's own `clock_gettime` needs no system call. glibc has this name for it too. */
 __attribute__((weak)) int __clock_gettime(int clock, long *time);
-__attribute__((weak)) void *dlsym(void *handle, const char *name);
-__attribute__((weak)) char *dlerror(void);
 /* Versions of glibc differ in the system call that they make for this. */
 __attribute__((weak)) int __fstat64(int descriptor, struct stat *it);
 __attribute__((weak)) void *pthread_self(void);
@@ -59,18 +59,6 @@ static const struct notes {
 /* Were they volatile themselves, they would be put among the pages that the program does write to. */
 #define exchanges (*(const volatile struct exchanges *)&blank_exchanges)
 #define notes (*(const volatile struct notes *)&blank_notes)
-
-static void *find_next(const char *name) {
-    void *found = dlsym ? dlsym((void *)-1, name) : 0;
-    /* The program must not take this failure for one of its own. */
-    if (!found && dlerror) dlerror();
-    return found;
-}
-
-/* Defines `next_NAME`. It is found at the start, since `dlsym` takes a lock and may allocate. */
-#define NEXT(type, name, ...)                                    \
-    static type (*next_##name)(__VA_ARGS__);                     \
-    __attribute__((constructor)) static void find_##name(void) { next_##name = find_next(#name); }
 
 NEXT(int, statx, int, const char *, int, unsigned, struct statx *)
 NEXT(int, clock_gettime, int, long *)
