@@ -87,7 +87,7 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
         ("writes_total", "Writes that its processes have made.", host.writes),
         ("written_bytes_total", "The bytes in those.", host.load.written_bytes.total),
         ("read_bytes_total", "Bytes that its processes have read.", host.load.read_bytes.total),
-        ("links", "Open connections to other nodes.", links.open),
+        ("links", "Open links to other nodes.", links.open),
         ("link_queued_bytes", "Bytes that wait to be sent on them.", links.queued_bytes),
         ("link_resets_total", "Links that broke or were replaced.", links.resets),
         (
@@ -104,7 +104,10 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
         ),
         ("lost_nodes_total", "Times that it gave up a node that it depended on.", links.losses),
         ("datagrams_sent_total", "Heartbeats, probes and their answers.", links.datagrams_sent),
-    ] {
+    ]
+    .into_iter()
+    .chain(of_channels(&links.channels))
+    {
         all.one(name, help, value);
     }
     let duties = [Duty::Open, Duty::Cordoned, Duty::Draining, Duty::Drained];
@@ -141,4 +144,23 @@ fn snake_case(name: &str) -> String {
         snake.push(letter.to_ascii_lowercase());
     }
     snake
+}
+
+fn of_channels(
+    usage: &driftline_node::control::ChannelUsage,
+) -> [(&'static str, &'static str, u64); 8] {
+    [
+        ("channels", "Its links that are carried by UDP. The rest are on TCP.", usage.open),
+        ("packets_sent_total", "What it has sent on channels.", usage.sent_packets),
+        ("packets_lost_total", "Those that their receivers missed.", usage.lost_packets),
+        ("packet_timeouts_total", "Times that an acknowledgement was overdue.", usage.timeouts),
+        ("budget_packets", "How many packets it now lets be in flight.", usage.budget_packets),
+        ("budget_waiting_nodes", "Nodes whose bytes wait for that budget.", usage.waiting_peers),
+        ("bad_datagrams_total", "Dropped as malformed, forged or untrusted.", usage.bad_datagrams),
+        (
+            "stale_datagrams_total",
+            "Dropped as repeats, or for no open channel.",
+            usage.stale_datagrams,
+        ),
+    ]
 }

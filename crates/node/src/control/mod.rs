@@ -277,6 +277,25 @@ pub struct LinkUsage {
     pub losses: u64,
     /// Heartbeats, probes and their answers.
     pub datagrams_sent: u64,
+    pub channels: ChannelUsage,
+}
+
+/// Of the links that are carried in datagrams.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelUsage {
+    pub open: u64,
+    pub sent_packets: u64,
+    /// Of this node's packets, those that their receivers have missed.
+    pub lost_packets: u64,
+    /// How often an acknowledgement or a welcome was overdue.
+    pub timeouts: u64,
+    /// Those that were malformed or forged, or whose sender is not trusted.
+    pub bad_datagrams: u64,
+    /// Those that had come before, or were for a channel that is not open.
+    pub stale_datagrams: u64,
+    /// How many packets the node now lets be in flight, and how many peers wait for a place among them.
+    pub budget_packets: u64,
+    pub waiting_peers: u64,
 }
 
 /// A link that goes through a third node, since the direct path does not work.

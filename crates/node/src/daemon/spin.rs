@@ -33,16 +33,21 @@ impl Spin {
         self.exchange_until = Some(Instant::now() + EXCHANGE);
     }
 
-    /// As `Poll::poll` with no timeout.
-    pub fn wait(&mut self, poll: &mut Poll, events: &mut Events) -> io::Result<()> {
-        let Some(exchange_until) = self.exchange_until else { return poll.poll(events, None) };
+    /// As `Poll::poll`.
+    pub fn wait(
+        &mut self,
+        poll: &mut Poll,
+        events: &mut Events,
+        timeout: Option<Duration>,
+    ) -> io::Result<()> {
+        let Some(exchange_until) = self.exchange_until else { return poll.poll(events, timeout) };
         let began = Instant::now();
         if began > exchange_until {
             self.exchange_until = None;
         }
         let worthwhile = self.usual_wait < self.most && self.respite_until <= began;
         if !(worthwhile && self.spin(poll, events, began)?) {
-            poll.poll(events, None)?;
+            poll.poll(events, timeout)?;
         }
         self.usual_wait = (3 * self.usual_wait + began.elapsed().min(2 * self.most)) / 4;
         Ok(())

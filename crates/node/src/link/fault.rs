@@ -1,4 +1,4 @@
-//! Why a connection was given up.
+//! Why a connection was given up, or a datagram dropped.
 
 use std::io;
 
@@ -12,6 +12,12 @@ pub(crate) enum Fault {
     Closed,
     #[error("TLS failed ({0}); every node needs a certificate from this cluster's authority")]
     Tls(#[from] rustls::Error),
+    #[error("it was not sealed by the node that it claims to be from ({0})")]
+    Noise(#[from] snow::Error),
+    #[error(transparent)]
+    Unendorsed(#[from] driftline_pki::Unendorsed),
+    #[error("it is out of date")]
+    Stale,
     #[error("it sent {0}")]
     Malformed(&'static str),
     #[error("it speaks protocol {0} and this node {PROTOCOL_VERSION}; run one release on both")]
@@ -42,6 +48,6 @@ impl Fault {
 
     /// Whether it can happen between healthy nodes of one cluster, as they come and go.
     pub fn is_routine(&self) -> bool {
-        matches!(self, Self::Io(_) | Self::Closed | Self::Restarted(_))
+        matches!(self, Self::Io(_) | Self::Closed | Self::Restarted(_) | Self::Stale)
     }
 }

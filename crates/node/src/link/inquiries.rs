@@ -63,6 +63,7 @@ impl Links {
                 Inquiry::Answer(entry) if self.pending.is_dialling(entry.id) => {
                     let peer = entry.id;
                     peers.hear_of(*entry);
+                    self.channels.hasten_dial(peer);
                     self.pending.redial(peer, self.suspected.contains(&peer), peers);
                 }
                 Inquiry::Answer(_) => {}

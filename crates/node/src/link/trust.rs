@@ -6,7 +6,7 @@ use driftline_arbiter::Entry;
 use driftline_pki::{Certificate, Credentials, Revoked, Trust};
 
 use super::fault::Fault;
-use super::{Introduction, Links};
+use super::{Carrier, Introduction, Links};
 use crate::peers::Peers;
 
 impl Links {
@@ -64,7 +64,10 @@ impl Links {
         peers.review(&trust.revoked, SystemTime::now());
         for (&peer, link) in &self.links {
             let Some(open) = &link.open else { continue };
-            let chain = open.connection.session.peer_chain();
+            let chain = match &open.carrier {
+                Carrier::Channel(_) => self.channels.chain(peer),
+                Carrier::Tcp { connection, .. } => connection.session.peer_chain(),
+            };
             let certificate = Certificate::first_of(chain);
             if trust.still_accepts(chain) {
                 peers.watch_expiry(&certificate);

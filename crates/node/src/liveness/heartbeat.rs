@@ -148,10 +148,6 @@ impl Heartbeat {
     }
 
     fn send(&mut self, now: Time, to: NodeId, mut datagram: Datagram) {
-        // While every link takes TCP, a knock that passed by UDP would prove nothing.
-        if datagram.is_udp_knock() {
-            return;
-        }
         self.keys.vouch_for(&mut datagram);
         let carriage = self.carriers.choose(now, to_mesh(to), &datagram);
         if matches!(carriage, Carriage::Udp | Carriage::Lifeline { and_udp: true }) {

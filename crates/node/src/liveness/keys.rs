@@ -3,7 +3,7 @@
 //! Each run of a node draws an X25519 key, and publishes the public half in the roster. So any two
 //! members of a cluster share a secret without having spoken, and no third node has it.
 //!
-//! A datagram is the sender's id, the receiver's id, a rising number, the body, and the 128-bit
+//! A datagram is `KIND`, the sender's id, the receiver's id, a rising number, the body, and the 128-bit
 //! SipHash-2-4 of all those. Each number is accepted once, and only if few later ones came before it.
 //!
 //! The epoch in a probe or an answer may pass through third nodes, so it has a tag of its own, with the
@@ -25,8 +25,10 @@ use x25519_dalek::{PublicKey, StaticSecret};
 use super::datagrams::Batch;
 use super::from_mesh;
 
+/// Channels share the port, and the kernel gives them the datagrams whose first byte has its top bit set.
+const KIND: u8 = 0;
 const TAG_BYTES: usize = 16;
-pub(super) const OVERHEAD_BYTES: usize = 3 * size_of::<u64>() + TAG_BYTES;
+pub(super) const OVERHEAD_BYTES: usize = 1 + 3 * size_of::<u64>() + TAG_BYTES;
 /// A datagram that this many have overtaken cannot be told from a replay.
 const NUMBERS_KEPT: usize = 4;
 /// Set in the number of a datagram that goes by TCP. UDP overtakes those, and knocks overtake each
@@ -59,6 +61,7 @@ impl Pair {
 
     fn seal(&self, header: [u64; 3], bytes: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
         let start = bytes.len();
+        bytes.push(KIND);
         bytes.extend(header.map(u64::to_le_bytes).as_flattened());
         encode(bytes);
         bytes.extend(tag(&self.key, &bytes[start..]));
@@ -131,7 +134,7 @@ impl Keys {
     /// The sender and the body, if the datagram is genuine and new.
     pub(super) fn open<'a>(&mut self, datagram: &'a [u8]) -> Option<(NodeId, &'a [u8])> {
         let (signed, their_tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
-        let (from, rest) = signed.split_first_chunk()?;
+        let (from, rest) = signed.strip_prefix(&[KIND])?.split_first_chunk()?;
         let (to, rest) = rest.split_first_chunk()?;
         let (number, body) = rest.split_first_chunk()?;
         let [from, to, number] = [*from, *to, *number].map(u64::from_le_bytes);

@@ -148,6 +148,10 @@ impl Liveness {
         Time(0) + instant.saturating_duration_since(self.shared.origin)
     }
 
+    pub fn instant(&self, time: Time) -> Instant {
+        self.shared.origin + time.since(Time(0))
+    }
+
     pub fn datagrams_sent(&self) -> u64 {
         self.shared.datagrams_sent.load(Relaxed)
     }

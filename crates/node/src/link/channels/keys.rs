@@ -1,0 +1,230 @@
+//! A channel's keys, and the handshake that makes them: Noise's pattern IK, as `snow` implements it.
+//!
+//! The static keys are those in the roster, which each run of a node draws afresh. The roster is not
+//! believed: each side sends its certificate's `Endorsement` of its key, and nothing is sealed or opened
+//! until that has been checked. Both sides add an ephemeral key, so no two channels share a key.
+//!
+//! Noise leaves two replays to its user. The transport rejects a packet that has come before, and
+//! `Keyring` rejects a hello unless its serial number is above any that has opened a channel.
+
+use driftline_arbiter::Entry;
+use driftline_core::NodeId;
+use driftline_mesh::Epoch;
+use driftline_pki::Endorsement;
+use rustc_hash::FxHashMap;
+use rustls::pki_types::CertificateDer;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use snow::{Builder, HandshakeState, StatelessTransportState};
+
+use super::header::{ChannelId, Header, Kind, Preface};
+use crate::link::fault::Fault;
+use crate::link::handshake::Introduction;
+
+const PATTERN: &str = "Noise_IK_25519_AESGCM_SHA256";
+const TAG_BYTES: usize = 16;
+/// What sealing adds to a packet.
+pub(super) const SEAL_BYTES: usize = Header::BYTES + TAG_BYTES;
+/// The most that Noise adds to a payload of the handshake: two keys and two tags.
+const NOISE_BYTES: usize = 2 * (32 + TAG_BYTES);
+
+/// What the mesh has ordered a dial for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(in crate::link) struct Call {
+    pub epoch: Epoch,
+    /// The hello waits until a test has passed.
+    pub is_tested: bool,
+}
+
+pub(super) struct Keyring {
+    secret: [u8; 32],
+    /// That of this node's latest hello.
+    serial: u64,
+    /// For each peer, its latest serial number when a channel with it last opened.
+    spent: FxHashMap<NodeId, u64>,
+}
+
+/// Our side of a handshake that waits for its welcome.
+pub(super) struct Hello {
+    noise: HandshakeState,
+    name: String,
+    /// Every repeat sends the same.
+    pub body: Vec<u8>,
+}
+
+/// The keys of one channel, and whose they are.
+pub(super) struct Keys {
+    pub channel: ChannelId,
+    pub chain: Vec<CertificateDer<'static>>,
+    /// The largest packet that the peer's route to this node carries.
+    pub packet_bytes: usize,
+    serial: u64,
+    noise: StatelessTransportState,
+    /// It only rises, so it also serves as the nonce.
+    pub sealed_bytes: u64,
+}
+
+/// A genuine hello.
+pub(super) struct Answered {
+    pub caller: Entry,
+    pub call: Call,
+    pub keys: Keys,
+    /// The body of the welcome.
+    pub welcome: Vec<u8>,
+}
+
+/// The payload of a welcome. That of a hello also has the dialler's entry and its `Call`.
+#[derive(Serialize, Deserialize)]
+struct Terms {
+    endorsement: Endorsement,
+    serial: u64,
+    packet_bytes: usize,
+}
+
+impl Keyring {
+    pub fn new(secret: [u8; 32]) -> Self {
+        Self { secret, serial: 0, spent: FxHashMap::default() }
+    }
+
+    pub fn say_hello(
+        &mut self,
+        us: &Introduction,
+        peer: &Entry,
+        channel: ChannelId,
+        call: Call,
+        packet_bytes: usize,
+    ) -> Result<Hello, Fault> {
+        self.serial += 1;
+        let preface = Preface::new(us.me.id, peer.id);
+        let prologue = prologue(channel, preface);
+        let mut noise =
+            self.builder(&prologue)?.remote_public_key(&peer.sign_key)?.build_initiator()?;
+        let mut body = preface.to_vec();
+        body.extend(write(&mut noise, &(self.terms(us, packet_bytes), &us.me, call))?);
+        Ok(Hello { noise, name: peer.name.clone(), body })
+    }
+
+    /// It changes nothing, so the same hello may come again until its keys are spent.
+    pub fn answer(
+        &self,
+        us: &Introduction,
+        channel: ChannelId,
+        body: &[u8],
+        packet_bytes: impl FnOnce(&Entry) -> usize,
+    ) -> Result<Answered, Fault> {
+        let (preface, message) = Preface::read(body).ok_or(Fault::Malformed("a short hello"))?;
+        let mut noise = self.builder(&prologue(channel, preface))?.build_responder()?;
+        let (terms, caller, call): (Terms, Entry, Call) = read(&mut noise, message)?;
+        if caller.id != preface.from || caller.id == us.me.id {
+            return Err(Fault::Impostor(caller.name));
+        }
+        if self.spent.get(&caller.id).is_some_and(|&spent| terms.serial <= spent) {
+            return Err(Fault::Stale);
+        }
+        let chain = check(&terms, &noise, us, caller.id, &caller.name)?;
+        let ours = self.terms(us, packet_bytes(&caller).min(terms.packet_bytes));
+        let welcome = write(&mut noise, &ours)?;
+        let terms = Terms { packet_bytes: ours.packet_bytes, ..terms };
+        Ok(Answered { caller, call, keys: Keys::new(channel, noise, &terms, chain)?, welcome })
+    }
+
+    /// A channel opens with these keys. Every hello that the peer had made by then is void.
+    pub fn spend(&mut self, peer: NodeId, keys: &Keys) {
+        let spent = self.spent.entry(peer).or_default();
+        *spent = keys.serial.max(*spent);
+    }
+
+    fn builder<'a>(&'a self, prologue: &'a [u8]) -> Result<Builder<'a>, snow::Error> {
+        Builder::new(PATTERN.parse()?).local_private_key(&self.secret)?.prologue(prologue)
+    }
+
+    fn terms(&self, us: &Introduction, packet_bytes: usize) -> Terms {
+        Terms { endorsement: (*us.endorsement).clone(), serial: self.serial, packet_bytes }
+    }
+}
+
+impl Hello {
+    /// Takes the hello out of `slot`, unless the welcome is not from the holder of the peer's key.
+    pub fn finish(
+        slot: &mut Option<Box<Self>>,
+        us: &Introduction,
+        peer: NodeId,
+        channel: ChannelId,
+        welcome: &[u8],
+    ) -> Result<Keys, Fault> {
+        let mut hello = slot.take().ok_or(Fault::Stale)?;
+        let terms = match read(&mut hello.noise, welcome) {
+            Err(forged @ Fault::Noise(_)) => {
+                *slot = Some(hello);
+                return Err(forged);
+            }
+            terms => terms?,
+        };
+        let chain = check(&terms, &hello.noise, us, peer, &hello.name)?;
+        Keys::new(channel, hello.noise, &terms, chain)
+    }
+}
+
+impl Keys {
+    fn new(
+        channel: ChannelId,
+        noise: HandshakeState,
+        &Terms { serial, packet_bytes, .. }: &Terms,
+        chain: Vec<CertificateDer<'static>>,
+    ) -> Result<Self, Fault> {
+        let noise = noise.into_stateless_transport_mode()?;
+        Ok(Self { channel, chain, packet_bytes, serial, noise, sealed_bytes: 0 })
+    }
+
+    /// Appends a datagram that is `SEAL_BYTES` longer than the packet.
+    pub fn seal(&mut self, packet: &[u8], into: &mut Vec<u8>) {
+        let number = self.sealed_bytes;
+        self.sealed_bytes += (packet.len() + TAG_BYTES) as u64;
+        Header { kind: Kind::Packet, channel: self.channel, number }.write(into);
+        let start = into.len();
+        into.resize(start + packet.len() + TAG_BYTES, 0);
+        let sealed = self.noise.write_message(number, packet, &mut into[start..]);
+        sealed.expect("the transport's largest packet fits a message of Noise");
+    }
+
+    /// Returns the packet, which it puts in `scratch`.
+    pub fn open<'a>(
+        &self,
+        header: Header,
+        body: &[u8],
+        scratch: &'a mut [u8],
+    ) -> Result<&'a [u8], Fault> {
+        let length = self.noise.read_message(header.number, body, scratch)?;
+        Ok(&scratch[..length])
+    }
+}
+
+fn prologue(channel: ChannelId, preface: Preface) -> Vec<u8> {
+    [&b"driftline channel"[..], &channel.0.to_le_bytes(), &preface.to_vec()].concat()
+}
+
+fn write(noise: &mut HandshakeState, payload: &impl Serialize) -> Result<Vec<u8>, Fault> {
+    let payload = postcard::to_stdvec(payload).expect("a handshake's payload can be encoded");
+    let mut message = vec![0; payload.len() + NOISE_BYTES];
+    let length = noise.write_message(&payload, &mut message)?;
+    message.truncate(length);
+    Ok(message)
+}
+
+fn read<T: DeserializeOwned>(noise: &mut HandshakeState, message: &[u8]) -> Result<T, Fault> {
+    let mut payload = vec![0; message.len()];
+    let length = noise.read_message(message, &mut payload)?;
+    postcard::from_bytes(&payload[..length]).map_err(|_| Fault::Malformed("a malformed handshake"))
+}
+
+/// Returns the peer's certificates, if they vouch for the static key that the handshake has used.
+fn check(
+    terms: &Terms,
+    noise: &HandshakeState,
+    us: &Introduction,
+    peer: NodeId,
+    name: &str,
+) -> Result<Vec<CertificateDer<'static>>, Fault> {
+    let key = noise.get_remote_static().expect("each message of IK is bound to its sender's key");
+    Ok(terms.endorsement.clone().check(&us.trust, name, peer.0, key)?)
+}

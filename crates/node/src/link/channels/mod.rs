@@ -1,0 +1,457 @@
+//! Channels: links that are carried in sealed datagrams, as every direct link is where UDP passes.
+//!
+//! `driftline_transport` decides what is sent and when, within the node's one budget. This gives it a
+//! socket and keys. `dials.rs` and `callers.rs` are the two sides of the handshake.
+
+mod callers;
+mod dials;
+mod header;
+mod keys;
+mod port;
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use driftline_arbiter::{Entry, complain};
+use driftline_core::NodeId;
+use driftline_mesh::Time;
+use driftline_transport::{
+    Backlog, Event, Limits, Opening, PACKET_BYTES_MAX, PACKET_BYTES_MIN, Rejected, Source,
+    Transmit, Transport,
+};
+use rustc_hash::FxHashMap;
+use rustls::pki_types::CertificateDer;
+use tracing::debug;
+
+use self::callers::Callers;
+use self::dials::Dials;
+use self::header::{ChannelId, Header, Kind};
+pub(super) use self::keys::Call;
+use self::keys::{Keyring, Keys, SEAL_BYTES};
+pub(crate) use self::port::Port;
+use self::port::{Arrival, BUFFER_BYTES, Intake};
+use super::fault::Fault;
+use super::handshake::Introduction;
+use crate::control::ChannelUsage;
+use crate::liveness::{from_mesh, to_mesh};
+use crate::peers::Peers;
+
+/// After this much the loop does its other work, and then comes back to send more.
+const TURN_BYTES: usize = 256 << 10;
+/// A small packet costs about as much time as this many bytes.
+const PACKET_COST_BYTES: usize = 1 << 10;
+
+pub(super) struct Channels {
+    /// `None` only while its datagrams are being taken in.
+    intake: Option<Intake>,
+    port: Port,
+    transport: Transport,
+    receive_bytes: usize,
+    /// When the mesh's clock began, which the transport shares.
+    origin: Instant,
+    keyring: Keyring,
+    dials: Dials,
+    callers: Callers,
+    open: FxHashMap<NodeId, Box<Channel>>,
+    owners: FxHashMap<ChannelId, NodeId>,
+    /// Sealed goodbyes that wait for the budget.
+    goodbyes: FxHashMap<NodeId, (SocketAddr, Vec<u8>)>,
+    /// Room for one packet on its way in, and one on its way out.
+    opened: Vec<u8>,
+    unsealed: Vec<u8>,
+    has_more_to_send: bool,
+    bad_datagrams: u64,
+    stale_datagrams: u64,
+}
+
+/// A channel whose other end has proved who it is.
+struct Channel {
+    keys: Keys,
+    address: SocketAddr,
+    /// If the peer dialled, the answer to its hello, until a packet shows that the answer has arrived.
+    welcome: Option<Vec<u8>>,
+}
+
+/// A channel that could be the link to `peer`, if the mesh agrees.
+pub(super) struct Greeted {
+    pub peer: NodeId,
+    /// Set if it dialled us.
+    pub caller: Option<Entry>,
+    pub candidate: Box<Candidate>,
+}
+
+pub(super) struct Candidate {
+    pub call: Call,
+    channel: Channel,
+    side: Side,
+}
+
+enum Side {
+    /// A hello that was sent at this time would have had its welcome just now, if neither had waited.
+    Dialler {
+        hello_sent: Instant,
+    },
+    Answerer {
+        hello: Header,
+        arrived: Instant,
+    },
+}
+
+/// What a datagram has brought.
+pub(super) enum Heard<'a> {
+    /// The next of the peer's stream.
+    Bytes(NodeId, &'a [u8]),
+    Goodbye(NodeId),
+    Welcome(Box<Greeted>),
+}
+
+impl Candidate {
+    pub fn chain(&self) -> &[CertificateDer<'static>] {
+        &self.channel.keys.chain
+    }
+}
+
+impl Channels {
+    /// `secret` is the private half of the key in this node's entry.
+    pub fn new(port: Port, secret: [u8; 32], origin: Instant, members: usize) -> io::Result<Self> {
+        let receive_bytes = port.receive_bytes()?;
+        Ok(Self {
+            intake: Some(Intake::default()),
+            port,
+            transport: Transport::new(Limits { members, receive_bytes }),
+            receive_bytes,
+            origin,
+            keyring: Keyring::new(secret),
+            dials: Dials::default(),
+            callers: Callers::default(),
+            open: FxHashMap::default(),
+            owners: FxHashMap::default(),
+            goodbyes: FxHashMap::default(),
+            opened: vec![0; BUFFER_BYTES],
+            unsealed: Vec::new(),
+            has_more_to_send: false,
+            bad_datagrams: 0,
+            stale_datagrams: 0,
+        })
+    }
+
+    pub fn set_members(&mut self, members: usize) {
+        self.transport.set_limits(Limits { members, receive_bytes: self.receive_bytes });
+    }
+
+    /// Dials until `open` or `stop_dialling`.
+    pub fn dial(&mut self, peer: NodeId, call: Call) {
+        self.forget(peer);
+        self.dials.begin(peer, call);
+        self.hasten_dial(peer);
+    }
+
+    /// Has a dial send its next datagram without waiting out its back-off.
+    pub fn hasten_dial(&mut self, peer: NodeId) {
+        if self.dials.order(peer).is_some() {
+            self.transport.dial(self.now(), to_mesh(peer));
+        }
+    }
+
+    /// What this peer is being dialled for.
+    pub fn dial_order(&self, peer: NodeId) -> Option<Call> {
+        self.dials.order(peer)
+    }
+
+    pub fn stop_dialling(&mut self, peer: NodeId) {
+        if self.dials.end(peer) {
+            self.transport.close(to_mesh(peer));
+        }
+    }
+
+    /// Makes this the peer's channel, and welcomes the peer if it dialled.
+    pub fn open(&mut self, peer: NodeId, candidate: Candidate, is_stalled: bool) {
+        let Candidate { channel, side, .. } = candidate;
+        self.forget(peer);
+        self.keyring.spend(peer, &channel.keys);
+        let packet_bytes = channel.keys.packet_bytes.clamp(PACKET_BYTES_MIN, PACKET_BYTES_MAX);
+        self.owners.insert(channel.keys.channel, peer);
+        self.open.insert(peer, Box::new(channel));
+        let hello_sent = match side {
+            Side::Dialler { hello_sent } => Some(self.time(hello_sent)),
+            Side::Answerer { hello, arrived } => self.welcome(hello, arrived).and(None),
+        };
+        let opening = Opening { packet_bytes, hello_sent, is_stalled };
+        self.transport.open(self.now(), to_mesh(peer), opening);
+    }
+
+    /// Ends the peer's channel, if it has one, and tells it so.
+    pub fn hang_up(&mut self, peer: NodeId) {
+        let Some(channel) = self.open.get_mut(&peer) else { return };
+        let mut goodbye = (channel.address, Vec::new());
+        channel.keys.seal(&[], &mut goodbye.1);
+        self.forget(peer);
+        self.goodbyes.insert(peer, goodbye);
+        self.transport.say_goodbye(self.now(), to_mesh(peer));
+    }
+
+    /// Of the peer's open channel.
+    pub fn chain(&self, peer: NodeId) -> &[CertificateDer<'static>] {
+        self.open.get(&peer).map_or(&[], |channel| &channel.keys.chain)
+    }
+
+    /// Whether the peer has been welcomed, and nothing shows that it knows.
+    pub fn is_unconfirmed(&self, peer: NodeId) -> bool {
+        self.open.get(&peer).is_some_and(|channel| channel.welcome.is_some())
+    }
+
+    /// The peers whose channels have sealed more than this under one key.
+    pub fn worn(&self, sealed_bytes_max: u64) -> Vec<NodeId> {
+        let worn = self.open.iter().filter(|(_, it)| it.keys.sealed_bytes > sealed_bytes_max);
+        worn.map(|(&peer, _)| peer).collect()
+    }
+
+    pub fn offer(&mut self, peer: NodeId, backlog: Backlog) {
+        self.transport.offer(self.now(), to_mesh(peer), backlog);
+    }
+
+    /// Takes packets that were sent in some other way out of the budget.
+    pub fn debit(&mut self, packets: u32) {
+        self.transport.debit(self.now(), packets);
+    }
+
+    pub fn on_readable(&mut self) {
+        self.intake.iter_mut().for_each(Intake::on_readable);
+    }
+
+    /// Since when a datagram has waited to be read.
+    pub fn waiting_since(&self) -> Option<Instant> {
+        self.intake.as_ref()?.waiting_since()
+    }
+
+    /// Since when a hello has waited for `greet`.
+    pub fn greeting_since(&self) -> Option<Instant> {
+        self.callers.waiting_since()
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.has_more_to_send || self.waiting_since().or(self.greeting_since()).is_some()
+    }
+
+    /// When to call `transmit` again.
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.transport.next_deadline().map(|time| self.origin + time.since(Time(0)))
+    }
+
+    /// Takes in one run of datagrams, and says whether there was one.
+    pub fn receive(
+        &mut self,
+        us: &Introduction,
+        peers: &Peers,
+        mut hear: impl FnMut(Heard),
+    ) -> bool {
+        let Some(mut intake) = self.intake.take() else { return false };
+        let has_run = intake.next(&self.port).is_some_and(|(arrival, datagrams)| {
+            let now = Instant::now();
+            for datagram in datagrams {
+                let taken = self.on_datagram(now, arrival, datagram, us, peers, &mut hear);
+                taken.unwrap_or_else(|fault| self.on_dropped(arrival, &fault));
+            }
+            true
+        });
+        self.intake = Some(intake);
+        has_run
+    }
+
+    /// Checks the hello that has waited longest. It costs as much as a hundred packets.
+    pub fn greet(&mut self, us: &Introduction) -> Option<Greeted> {
+        let (hello, body, arrival) = self.callers.pop()?;
+        let packet_bytes = |caller: &Entry| packet_bytes(&self.port, caller);
+        let answered = self.keyring.answer(us, hello.channel, &body, packet_bytes);
+        let it = answered.inspect_err(|fault| self.on_dropped(arrival, fault)).ok()?;
+        let channel =
+            Channel { keys: it.keys, address: it.caller.address, welcome: Some(it.welcome) };
+        let side = Side::Answerer { hello, arrived: arrival.at };
+        let candidate = Box::new(Candidate { call: it.call, channel, side });
+        Some(Greeted { peer: it.caller.id, caller: Some(it.caller), candidate })
+    }
+
+    /// Sends what the budget allows. Call it last in a turn, so that answers ride on acknowledgements.
+    pub fn transmit(&mut self, us: &Introduction, peers: &Peers, source: &mut impl Source) {
+        let (mut now, mut cost) = (self.now(), 0);
+        while cost < TURN_BYTES
+            && let Some(transmit) = self.transport.poll_transmit(now, source, &mut self.unsealed)
+        {
+            cost += self.unsealed.len().max(PACKET_COST_BYTES);
+            match transmit {
+                Transmit::Packet(peer) => {
+                    let channel = self.open.get_mut(&from_mesh(peer));
+                    let Channel { keys, address, .. } = &mut **channel.expect("it was opened here");
+                    let length = self.unsealed.len() + SEAL_BYTES;
+                    self.port.post(*address, length, |into| keys.seal(&self.unsealed, into));
+                    self.unsealed.clear();
+                }
+                Transmit::Hello(peer) => {
+                    cost += TURN_BYTES / 8;
+                    self.call(from_mesh(peer), us, peers);
+                }
+                Transmit::Goodbye(peer) => {
+                    let goodbye = self.goodbyes.remove(&from_mesh(peer));
+                    goodbye.into_iter().for_each(|(to, datagram)| self.port.send(to, &datagram));
+                }
+            }
+            // Sending may have cost this thread its core, and the wait would pass for the network's.
+            now = self.now();
+        }
+        self.port.flush();
+        self.has_more_to_send = cost >= TURN_BYTES;
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.transport.poll_event()
+    }
+
+    pub fn usage(&self) -> ChannelUsage {
+        let stats = self.transport.stats();
+        ChannelUsage {
+            open: self.open.len() as u64,
+            sent_packets: stats.sent_packets,
+            lost_packets: stats.lost_packets,
+            timeouts: stats.timeouts,
+            bad_datagrams: self.bad_datagrams,
+            stale_datagrams: self.stale_datagrams,
+            budget_packets: stats.budget_packets,
+            waiting_peers: stats.waiting_peers,
+        }
+    }
+
+    fn on_datagram(
+        &mut self,
+        now: Instant,
+        arrival: Arrival,
+        datagram: &[u8],
+        us: &Introduction,
+        peers: &Peers,
+        hear: &mut impl FnMut(Heard),
+    ) -> Result<(), Fault> {
+        let (header, body) =
+            Header::read(datagram).ok_or(Fault::Malformed("a datagram of no known kind"))?;
+        match header.kind {
+            Kind::Packet => self.on_packet([now, arrival.at], header, body, hear)?,
+            Kind::Test => {
+                self.callers.admit(us.me.id, body, arrival, peers)?;
+                let echo = Header { kind: Kind::Echo, number: 0, ..header };
+                self.port.send(arrival.from, &echo.with_body(body));
+                self.debit(1);
+            }
+            Kind::Echo => {
+                let peer = self.dials.on_echo(header.channel)?;
+                self.hasten_dial(peer);
+            }
+            Kind::Hello if self.owners.contains_key(&header.channel) => {
+                self.welcome(header, arrival.at).ok_or(Fault::Stale)?;
+            }
+            Kind::Hello => self.callers.push(us.me.id, header, body, arrival, peers)?,
+            Kind::Welcome => {
+                let it = self.dials.on_welcome(us, header, body)?;
+                let hello_sent = now.min(it.hello_sent + (now - arrival.at));
+                let channel = Channel { keys: it.keys, address: it.address, welcome: None };
+                let candidate = Box::new(Candidate {
+                    call: it.call,
+                    channel,
+                    side: Side::Dialler { hello_sent },
+                });
+                let greeted = Greeted { peer: it.peer, caller: None, candidate };
+                hear(Heard::Welcome(Box::new(greeted)));
+            }
+        }
+        Ok(())
+    }
+
+    fn on_packet(
+        &mut self,
+        times: [Instant; 2],
+        header: Header,
+        body: &[u8],
+        hear: &mut impl FnMut(Heard),
+    ) -> Result<(), Fault> {
+        let [now, arrived] = times.map(|instant| self.time(instant));
+        let &peer = self.owners.get(&header.channel).ok_or(Fault::Stale)?;
+        let channel = self.open.get_mut(&peer).ok_or(Fault::Stale)?;
+        let packet = channel.keys.open(header, body, &mut self.opened)?;
+        channel.welcome = None;
+        if packet.is_empty() {
+            self.forget(peer);
+            hear(Heard::Goodbye(peer));
+            return Ok(());
+        }
+        let deliver = |bytes: &[u8]| hear(Heard::Bytes(peer, bytes));
+        let taken = self.transport.on_packet(now, arrived, to_mesh(peer), packet, deliver);
+        taken.map_err(|rejected| match rejected {
+            Rejected::NoChannel | Rejected::Replayed => Fault::Stale,
+            Rejected::Malformed(what) => Fault::Malformed(what),
+        })
+    }
+
+    fn on_dropped(&mut self, arrival: Arrival, fault: &Fault) {
+        if fault.is_routine() {
+            self.stale_datagrams += 1;
+        } else {
+            self.bad_datagrams += 1;
+            complain!(
+                bad = self.bad_datagrams,
+                "dropped a datagram from {}: {fault}",
+                arrival.from
+            );
+        }
+    }
+
+    /// Sends the next test or hello of a dial.
+    fn call(&mut self, peer: NodeId, us: &Introduction, peers: &Peers) {
+        let Some(entry) = peers.find(peer) else { return };
+        let packet_bytes = || packet_bytes(&self.port, entry);
+        match self.dials.next_datagram(&mut self.keyring, us, entry, packet_bytes) {
+            Ok(datagram) => self.port.send(entry.address, &datagram),
+            Err(fault) => debug!("cannot dial node {peer}: {fault}"),
+        }
+    }
+
+    /// Answers the hello of an open channel, unless its dialler is known to have had the answer.
+    fn welcome(&mut self, hello: Header, arrived: Instant) -> Option<()> {
+        let channel = self.open.get(self.owners.get(&hello.channel)?)?;
+        let number = hello.number.saturating_add(arrived.elapsed().as_micros() as u64);
+        let header = Header { kind: Kind::Welcome, number, ..hello };
+        self.port.send(channel.address, &header.with_body(channel.welcome.as_ref()?));
+        self.debit(1);
+        Some(())
+    }
+
+    /// Drops the peer's channel, dial or goodbye without a word.
+    fn forget(&mut self, peer: NodeId) {
+        if let Some(channel) = self.open.remove(&peer) {
+            self.owners.remove(&channel.keys.channel);
+        }
+        self.dials.end(peer);
+        self.goodbyes.remove(&peer);
+        self.transport.close(to_mesh(peer));
+    }
+
+    fn now(&self) -> Time {
+        self.time(Instant::now())
+    }
+
+    fn time(&self, instant: Instant) -> Time {
+        Time(0) + instant.saturating_duration_since(self.origin)
+    }
+}
+
+impl Drop for Channels {
+    /// The peers of a node that stops would otherwise have to wait for its silence.
+    fn drop(&mut self) {
+        for channel in self.open.values_mut() {
+            self.port.post(channel.address, SEAL_BYTES, |into| channel.keys.seal(&[], into));
+        }
+        self.port.flush();
+    }
+}
+
+/// The largest packet that this node's route to the peer carries, as far as the kernel knows.
+fn packet_bytes(port: &Port, peer: &Entry) -> usize {
+    port.datagram_bytes(peer.address).unwrap_or(0).saturating_sub(SEAL_BYTES)
+}

@@ -1,0 +1,164 @@
+//! Joins the links that are on channels to their queues and their frames, and tells the mesh how they fare.
+
+use std::time::{Duration, Instant};
+
+use driftline_core::NodeId;
+use driftline_mesh as mesh;
+use driftline_transport::{Backlog, Event, PACKET_BYTES_MIN, Source};
+use rustc_hash::FxHashMap;
+use tracing::debug;
+
+use super::channels::{Call, Greeted, Heard};
+use super::fault::Fault;
+use super::handshake::{Errand, Offer};
+use super::session::TURN_BYTES;
+use super::{Candidate, Carrier, Link, Links, Open, decode};
+use crate::liveness::{from_mesh, to_mesh};
+use crate::peers::Peers;
+
+/// About what TCP's and TLS's handshakes and the greetings take, in both directions.
+const PACKETS_OF_A_TCP_DIAL: u64 = 10;
+/// AES-GCM's margin of safety shrinks as one key seals more, so a link starts afresh after this much.
+const SEALED_BYTES_MAX: u64 = 1 << 38;
+
+struct Queues<'a>(&'a mut FxHashMap<NodeId, Link>);
+
+impl Source for Queues<'_> {
+    fn pull(&mut self, peer: mesh::NodeId, wanted: usize, into: &mut Vec<u8>) -> Option<Backlog> {
+        let queue = &mut self.0.get_mut(&from_mesh(peer))?.queue;
+        queue.pop(wanted.clamp(PACKET_BYTES_MIN, TURN_BYTES), |pieces| into.extend(pieces));
+        queue.backlog()
+    }
+}
+
+impl Links {
+    pub fn on_datagram_event(&mut self) {
+        self.channels.on_readable();
+    }
+
+    /// How long the loop may sleep for the sake of the channels' timers. Nearly all of those are
+    /// called off, and an alarm that had been set for one would ring all the same.
+    pub fn sleep_max(&self) -> Option<Duration> {
+        self.channels.next_deadline().map(|at| at.saturating_duration_since(Instant::now()))
+    }
+
+    /// Takes in one run of datagrams, and says whether there was one.
+    pub fn read_datagrams(&mut self, peers: &mut Peers) -> bool {
+        let (mut ended, mut welcomes) = (Vec::<(NodeId, Fault)>::new(), Vec::new());
+        let (mut senders, inputs_before) = (std::mem::take(&mut self.senders), self.inputs.len());
+        let has_read = self.channels.receive(&self.pending.us, peers, |heard| match heard {
+            Heard::Bytes(from, bytes) => {
+                let open = self.links.get_mut(&from).and_then(|link| link.open.as_mut());
+                if let Some(Open { carrier: Carrier::Channel(reassembly), .. }) = open
+                    && ended.iter().all(|&(peer, _)| peer != from)
+                {
+                    let fed = reassembly.feed(bytes, &mut |frame| {
+                        self.inputs.push_back(decode(from, frame)?);
+                        Ok(())
+                    });
+                    ended.extend(fed.err().map(|fault| (from, fault)));
+                    senders.extend((senders.last() != Some(&from)).then_some(from));
+                }
+            }
+            Heard::Goodbye(from) => ended.push((from, Fault::Closed)),
+            Heard::Welcome(greeted) => welcomes.push(greeted),
+        });
+        senders.drain(..).for_each(|from| self.follow_reading(from, inputs_before));
+        self.senders = senders;
+        ended.into_iter().for_each(|(peer, fault)| self.on_broken(peer, &fault));
+        welcomes.into_iter().for_each(|greeted| self.on_channel_greeted(*greeted, peers));
+        if has_read {
+            self.follow_inquiries(peers);
+            self.liveness.catch_up();
+        }
+        has_read
+    }
+
+    /// Sends what the channels may. It comes last in a turn of the loop.
+    pub fn send_datagrams(&mut self, peers: &Peers) {
+        let by_others =
+            self.liveness.datagrams_sent() + self.pending.attempts_made * PACKETS_OF_A_TCP_DIAL;
+        if let packets @ 1.. = by_others - std::mem::replace(&mut self.debited_packets, by_others) {
+            self.channels.debit(packets.try_into().unwrap_or(u32::MAX));
+        }
+        self.channels.transmit(&self.pending.us, peers, &mut Queues(&mut self.links));
+        while let Some(event) = self.channels.poll_event() {
+            self.on_channel_event(event);
+        }
+        self.fall_back(peers);
+    }
+
+    pub(super) fn dial_directly(&mut self, peer: NodeId, call: Call, peers: &Peers) {
+        self.channels.dial(peer, call);
+        // It is the TCP dial that keeps asking other nodes how to reach a peer that is unknown.
+        if peers.find(peer).is_none() || self.fallback.take_earned() {
+            self.dial(peer, None, errand(call), peers);
+        } else {
+            self.liveness.with(|mesh, now| mesh.on_dial_queued(now, to_mesh(peer)));
+        }
+    }
+
+    /// Checks one hello, and says whether any waited.
+    pub(super) fn greet_caller(&mut self, peers: &mut Peers) -> bool {
+        let has_caller = self.channels.greeting_since().is_some();
+        if let Some(greeted) = self.channels.greet(&self.pending.us) {
+            self.on_channel_greeted(greeted, peers);
+        }
+        has_caller
+    }
+
+    pub fn retire_worn_keys(&mut self) {
+        for peer in self.channels.worn(SEALED_BYTES_MAX) {
+            self.on_broken(peer, &Fault::Stale);
+        }
+    }
+
+    fn on_channel_greeted(&mut self, greeted: Greeted, peers: &mut Peers) {
+        let Greeted { peer, caller, candidate } = greeted;
+        let epoch = candidate.call.epoch;
+        let offer = Box::new(Offer { peer, epoch, relay: None, caller, frames: Vec::new() });
+        let number = self.pending.next_number();
+        self.on_offer(number, Candidate::Channel(candidate), offer, peers);
+    }
+
+    fn on_channel_event(&mut self, event: Event) {
+        debug!(?event, "the transport has news");
+        let (peer, stalled_since) = match event {
+            Event::Overrun => {
+                self.fallback.on_overrun(Instant::now());
+                return self.liveness.with(|mesh, now| mesh.on_overrun(now));
+            }
+            Event::Unanswered(peer) => {
+                if !self.pending.is_dialling_directly(from_mesh(peer)) {
+                    self.fallback.on_unanswered(from_mesh(peer));
+                }
+                return self.liveness.with(|mesh, now| mesh.on_dial_unanswered(now, peer));
+            }
+            Event::Stalled { peer, since } => (peer, Some(since)),
+            Event::Flowing(peer) => (peer, None),
+        };
+        let Some(Link { open: Some(open), .. }) = self.links.get_mut(&from_mesh(peer)) else {
+            return;
+        };
+        open.stalled_since = stalled_since.map(|since| self.liveness.instant(since));
+        self.liveness.with(|mesh, now| match stalled_since {
+            Some(since) => mesh.on_link_stalled(now, peer, open.epoch, since),
+            None => mesh.on_link_flowing(now, peer, open.epoch),
+        });
+    }
+
+    fn fall_back(&mut self, peers: &Peers) {
+        while !self.fallback.is_empty()
+            && let Some(peer) =
+                self.fallback.next(Instant::now(), |it| self.suspected.contains(&it))
+        {
+            if let Some(call) = self.channels.dial_order(peer) {
+                self.dial(peer, None, errand(call), peers);
+            }
+        }
+    }
+}
+
+fn errand(Call { epoch, is_tested }: Call) -> Errand {
+    Errand::Link { epoch, is_tested }
+}
