@@ -21,7 +21,7 @@ crate::tests! {
     a_large_write_and_a_move_share_a_narrow_link,
     a_cut_between_two_nodes_is_gone_round,
     a_one_way_cut_is_gone_round,
-    a_cut_of_tcp_alone_is_gone_round,
+    a_cut_of_links_alone_is_gone_round,
     a_one_way_cut_of_large_packets_is_gone_round,
     a_cut_of_large_packets_is_gone_round_while_small_ones_flow,
     a_first_link_is_made_round_a_cut,
@@ -144,8 +144,8 @@ fn a_one_way_cut_is_gone_round() {
     is_gone_round(between(true), Traffic::All);
 }
 
-fn a_cut_of_tcp_alone_is_gone_round() {
-    is_gone_round(between(false), Traffic::Tcp);
+fn a_cut_of_links_alone_is_gone_round() {
+    is_gone_round(between(false), Traffic::Links);
 }
 
 fn a_one_way_cut_of_large_packets_is_gone_round() {
@@ -172,7 +172,7 @@ fn a_cut_of_large_packets_is_gone_round_while_small_ones_flow() {
 }
 
 fn a_first_link_is_made_round_a_cut() {
-    for traffic in [Traffic::All, Traffic::Tcp, Traffic::Large] {
+    for traffic in [Traffic::All, Traffic::Links, Traffic::Large] {
         let rig = start(3);
         rig.0.cut(&between(false), traffic).unwrap();
         let began = Instant::now();
@@ -323,7 +323,7 @@ fn an_idle_stream_fails_on_both_sides_when_there_is_no_way_round() {
 }
 
 fn a_cut_of_data_alone_fails_on_both_sides_when_there_is_no_way_round() {
-    for traffic in [Traffic::Tcp, Traffic::Large] {
+    for traffic in [Traffic::Links, Traffic::Large] {
         let rig = start(3);
         let pair = Pair::between(&rig, 0, 1);
         rig.0.cut(&Cut::Apart { victims: vec![0], one_way: false }, traffic).unwrap();
@@ -333,7 +333,7 @@ fn a_cut_of_data_alone_fails_on_both_sides_when_there_is_no_way_round() {
 
 /// Among six, each of the two has enough peers to go by the hubs.
 fn a_cut_of_data_alone_fails_an_idle_stream_too() {
-    for (nodes, traffic) in [(3, Traffic::Tcp), (6, Traffic::Large)] {
+    for (nodes, traffic) in [(3, Traffic::Links), (6, Traffic::Large)] {
         let rig = start(nodes);
         let others = (2..nodes).flat_map(|it| [0, 1].map(|end| Pair::between(&rig, end, it)));
         let (_others, pair) = (Vec::from_iter(others), Pair::between(&rig, 0, 1));

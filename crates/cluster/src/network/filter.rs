@@ -12,16 +12,17 @@ use crate::block::Block;
 use crate::error::{ClusterError, Doing};
 
 const TABLE: &str = "driftline";
-/// The smallest IP packet that a wrong MTU loses: more than the 1,280 bytes that every path must
-/// carry, and less than Ethernet's 1,500.
-pub const LARGE_PACKET_BYTES_MIN: usize = 1401;
+/// The smallest IP packet that a wrong MTU loses. Links shrink their packets to about 1,100 bytes
+/// when larger ones vanish, so a higher limit would cut nothing.
+pub const LARGE_PACKET_BYTES_MIN: usize = 1001;
 
 /// Which packets a cut loses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Traffic {
     All,
-    /// As under a firewall's rule. Datagrams pass.
-    Tcp,
+    /// All that a link could use: TCP, the datagrams of links, and the large ones that test a path for
+    /// them. Heartbeats pass.
+    Links,
     /// Those of `LARGE_PACKET_BYTES_MIN` or more, as under a wrong MTU that nothing reports.
     Large,
 }
@@ -49,7 +50,7 @@ pub(crate) struct Filter {
 
 impl Filter {
     pub(super) fn install(block: &Block) -> Result<Self, ClusterError> {
-        let kinds = [Traffic::All, Traffic::Tcp, Traffic::Large];
+        let kinds = [Traffic::All, Traffic::Links, Traffic::Large];
         let rules = kinds.map(|traffic| rules(traffic, &block.cidr())).concat();
         nft(&format!("table ip {TABLE} {{\n{rules}}}"))?;
         let netlink = Netlink::open(TABLE).doing("reach the packet filter")?;
@@ -82,7 +83,10 @@ impl Filter {
 fn rules(traffic: Traffic, cluster: &str) -> String {
     let spared = match traffic {
         Traffic::All => String::new(),
-        Traffic::Tcp => "ip protocol != tcp accept".to_owned(),
+        // The datagrams of links have the first bit of their payload set.
+        Traffic::Links => format!(
+            "meta l4proto udp @th,64,8 < 0x80 meta length < {LARGE_PACKET_BYTES_MIN} accept"
+        ),
         Traffic::Large => format!("meta length < {LARGE_PACKET_BYTES_MIN} accept"),
     };
     format!(
@@ -202,8 +206,8 @@ mod tests {
         let listener = TcpListener::bind((block.node(1), 0)).unwrap();
         let patience = Duration::from_millis(200);
         b.set_read_timeout(Some(patience)).unwrap();
-        let passes = |packet_bytes: usize| {
-            let payload = vec![0; packet_bytes - 28];
+        let passes = |packet_bytes: usize, byte| {
+            let payload = vec![byte; packet_bytes - 28];
             a.send_to(&payload, b.local_addr().unwrap()).unwrap();
             b.recv(&mut [0]).is_ok()
         };
@@ -216,14 +220,16 @@ mod tests {
         let large = LARGE_PACKET_BYTES_MIN;
         let between = Cut::Between { victim: 0, other: 1, one_way: false };
         for cut in [between, Cut::Apart { victims: vec![1], one_way: false }] {
-            for (traffic, expected) in
-                [(Traffic::Tcp, [true, true, false]), (Traffic::Large, [true, false, true])]
-            {
+            for (traffic, expected) in [
+                (Traffic::Links, [true, false, false, false]),
+                (Traffic::Large, [true, true, false, true]),
+            ] {
                 filter.cut(&cut, traffic, &block).unwrap();
-                let passed = [passes(large - 1), passes(large), connects()];
+                let passed =
+                    [passes(large - 1, 0), passes(large - 1, 0xd0), passes(large, 0), connects()];
                 assert_eq!(passed, expected, "{traffic:?} {cut:?}");
                 filter.heal(&cut, traffic, &block).unwrap();
-                assert!(passes(large) && connects(), "{traffic:?} {cut:?} healed");
+                assert!(passes(large, 0xd0) && connects(), "{traffic:?} {cut:?} healed");
             }
         }
     }

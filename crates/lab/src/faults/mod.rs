@@ -259,7 +259,7 @@ fn blows(plan: &FaultPlan, victims: &[(u32, Option<u32>)]) -> Vec<Blow> {
     let one_way = plan.one_way;
     let traffic = match plan.traffic {
         Traffic::All => driftline_cluster::Traffic::All,
-        Traffic::Tcp => driftline_cluster::Traffic::Tcp,
+        Traffic::Links => driftline_cluster::Traffic::Links,
         Traffic::Large => driftline_cluster::Traffic::Large,
     };
     let apart = |victims| Blow::Cut(Cut::Apart { victims, one_way }, traffic);

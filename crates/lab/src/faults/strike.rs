@@ -18,7 +18,7 @@ use crate::workload::FaultKind;
 /// Up to this, losing packets is no fault, and excuses only delay.
 const SLOW_LOSS_PERCENT_MAX: f64 = 5.0;
 /// What surely crosses a wrong MTU in one packet, with room for every header.
-const SMALL_FRAME_BYTES: u32 = 1_000;
+const SMALL_FRAME_BYTES: u32 = 600;
 
 /// What is done, and to which nodes.
 #[derive(Clone, Debug, PartialEq)]
@@ -158,7 +158,7 @@ impl Blow {
             victims => format!("{} nodes", victims.len()),
         };
         let only = match self {
-            Self::Cut(_, Traffic::Tcp) => ", for TCP alone",
+            Self::Cut(_, Traffic::Links) => ", for links alone",
             Self::Cut(_, Traffic::Large) => ", for large packets alone",
             _ => "",
         };
@@ -195,7 +195,7 @@ impl Blow {
         };
         match traffic {
             Traffic::All => Fault::Cut { from, to, one_way },
-            Traffic::Tcp => Fault::DataCut { from, to, one_way, passes: 0 },
+            Traffic::Links => Fault::DataCut { from, to, one_way, passes: 0 },
             Traffic::Large => Fault::DataCut { from, to, one_way, passes: SMALL_FRAME_BYTES },
         }
     }

@@ -138,7 +138,8 @@ pub enum FaultKind {
 pub enum Traffic {
     #[default]
     All,
-    Tcp,
+    #[serde(alias = "tcp")]
+    Links,
     /// As under a wrong MTU.
     Large,
 }
