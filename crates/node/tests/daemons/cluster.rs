@@ -1,7 +1,7 @@
 //! Starts daemons, and drives their processes through the control API.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::FromRawFd;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::thread::{self, JoinHandle};
@@ -318,17 +318,6 @@ impl Cluster {
             Report::Ended(outcome) => Some(outcome.clone()),
             _ => None,
         })
-    }
-
-    /// Breaks every connection between two nodes from under them, and says how many ends it hit.
-    pub fn break_links(&self, a: usize, b: usize) -> usize {
-        let pair = [a, b].map(|index| Some(self.nodes[index].identity.address.ip()));
-        let ip = |address: std::io::Result<socket2::SockAddr>| -> Option<IpAddr> {
-            address.ok()?.as_socket().as_ref().map(SocketAddr::ip)
-        };
-        let links =
-            sockets().filter(|socket| [ip(socket.local_addr()), ip(socket.peer_addr())] == pair);
-        links.filter(|socket| socket.shutdown(std::net::Shutdown::Both).is_ok()).count()
     }
 
     fn expect<T>(&mut self, process: ProcessId, pick: impl Fn(&Report) -> Option<T>) -> T {

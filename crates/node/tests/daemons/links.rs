@@ -3,9 +3,11 @@
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use driftline_core::{Duty, NodeId, PROTOCOL_VERSION};
 use driftline_mesh::DEADLINE;
+use driftline_node::Identity;
 use driftline_pki::{Authority, Credentials, server_name};
 use rustls::{ClientConnection, StreamOwned};
 use socket2::{Domain, Socket, Type};
@@ -16,6 +18,7 @@ use crate::streams::{assert_all_arrives, flowing};
 
 const HELLO: u8 = 0;
 const RELAY: u8 = 4;
+const GUEST: NodeId = NodeId(7);
 
 type Tls = StreamOwned<ClientConnection, TcpStream>;
 
@@ -28,22 +31,22 @@ fn connect(address: SocketAddr) -> TcpStream {
 /// Says hello to node 0, as the node `name` would for its link of that number.
 fn hello(cluster: &Cluster, credentials: &Credentials, name: &str, version: u32, link: u32) -> Tls {
     let (socket, rest) = (connect(cluster.nodes[0].identity.address), (0u32, link, None::<NodeId>));
-    greet(cluster, socket, (credentials, name, version), (HELLO, rest))
+    greet(&cluster.nodes[0].identity, socket, (credentials, name, version), GUEST, (HELLO, rest))
 }
 
-/// Sends node 0 a greeting of that kind, which has `rest` after its sender and its receiver.
+/// Sends a greeting of that kind, which has `rest` after its sender and its receiver.
 fn greet(
-    cluster: &Cluster,
+    to: &Identity,
     socket: TcpStream,
     (credentials, name, version): (&Credentials, &str, u32),
+    id: NodeId,
     (kind, rest): (u8, impl serde::Serialize),
 ) -> Tls {
-    let to = &cluster.nodes[0].identity;
     let config = Arc::new(credentials.client_config().unwrap());
     let client = ClientConnection::new(config, server_name(&to.name).unwrap()).unwrap();
     let mut tls = StreamOwned::new(client, socket);
     let entry = (
-        NodeId(7),
+        id,
         name,
         "zone",
         to.address,
@@ -60,6 +63,17 @@ fn greet(
 fn is_welcomed(tls: &mut Tls) -> bool {
     let mut answer = [0; 9];
     tls.read_exact(&mut answer).is_ok() && answer[8] == 1
+}
+
+/// Has node `a` drop its link to node `b`, and whatever is on its way, without warning. It dials `a` as
+/// `b` would for a far later link, and hangs up.
+pub fn break_link(cluster: &Cluster, a: usize, b: usize) {
+    static LINKS: AtomicU32 = AtomicU32::new(1000);
+    let [to, from] = [a, b].map(|node| &cluster.nodes[node].identity);
+    let credentials = cluster.authority.issue(&from.name, &[]).unwrap();
+    let rest = (0u32, LINKS.fetch_add(1000, Ordering::Relaxed), None::<NodeId>);
+    let us = (&credentials, &*from.name, PROTOCOL_VERSION);
+    assert!(is_welcomed(&mut greet(to, connect(to.address), us, from.id, (HELLO, rest))));
 }
 
 fn assert_dropped(mut connection: impl Read) {
@@ -86,15 +100,12 @@ fn broken_links_cost_only_time() {
     let streams = [100, 300_000].map(|size| flowing(&mut cluster, size, 0, 1));
     for round in 0..30 {
         let resets = cluster.usage(0).links.resets;
-        eventually("a link to break", || {
-            cluster.break_links(round % 2, 1 - round % 2);
-            let links = cluster.usage(0).links;
-            // Breaking its handshakes sends the link round by node 2, and it must not hide there.
-            if links.resets == resets && !links.detours.is_empty() {
-                cluster.break_links(round % 2, 2);
-            }
-            (links.resets > resets).then_some(())
+        let has_channel = |cluster: &mut Cluster, node| cluster.usage(node).links.channels.open > 0;
+        eventually("a channel", || {
+            (0..2).all(|node| has_channel(&mut cluster, node)).then_some(())
         });
+        break_link(&cluster, round % 2, 1 - round % 2);
+        eventually("a link to break", || (cluster.usage(0).links.resets > resets).then_some(()));
         std::thread::sleep(std::time::Duration::from_millis(round as u64));
     }
     for stream in streams {
@@ -178,7 +189,13 @@ fn a_known_nodes_handshake_may_be_slow_and_outlasts_a_crowd() {
 
     let guest = cluster.authority.issue("guest", &[]).unwrap();
     let (us, rest) = ((&guest, "guest", PROTOCOL_VERSION), (0u32, 0u32, None::<NodeId>));
-    assert!(is_welcomed(&mut greet(&cluster, socket.into(), us, (HELLO, rest))));
+    assert!(is_welcomed(&mut greet(
+        &cluster.nodes[0].identity,
+        socket.into(),
+        us,
+        GUEST,
+        (HELLO, rest)
+    )));
 }
 
 #[test]
@@ -192,7 +209,7 @@ fn a_node_relays_only_for_members_only_to_members_and_only_so_many() {
         // Callers from unknown addresses are admitted only so fast.
         std::thread::sleep(std::time::Duration::from_millis(6));
         let us = (credentials, "guest", PROTOCOL_VERSION);
-        let mut tls = greet(&cluster, connect(relay), us, (RELAY, target));
+        let mut tls = greet(&cluster.nodes[0].identity, connect(relay), us, GUEST, (RELAY, target));
         is_welcomed(&mut tls).then_some(tls)
     };
     assert!(ask(&theirs, target).is_none() && ask(&ours, NodeId(99)).is_none());

@@ -72,7 +72,8 @@ fn a_link_that_breaks_under_a_flood_comes_back() {
     // After each break, all of these writes are queued again at once.
     let streams: Vec<_> = (0..20).map(|_| flowing(&mut cluster, WRITE_BYTES_MAX, 0, 1)).collect();
     for _ in 0..5 {
-        eventually("a link to break", || (cluster.break_links(0, 1) > 0).then_some(()));
+        eventually("a link", || (cluster.usage(0).links.channels.open > 0).then_some(()));
+        crate::links::break_link(&cluster, 0, 1);
         sleep(Duration::from_millis(200));
     }
     for stream in streams {
