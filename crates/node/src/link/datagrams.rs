@@ -85,14 +85,13 @@ impl Links {
         while let Some(event) = self.channels.poll_event() {
             self.on_channel_event(event);
         }
-        self.fall_back(peers);
     }
 
     pub(super) fn dial_directly(&mut self, peer: NodeId, call: Call, peers: &Peers) {
         self.channels.dial(peer, call);
         // It is the TCP dial that keeps asking other nodes how to reach a peer that is unknown.
-        if peers.find(peer).is_none() || self.fallback.take_earned() {
-            self.dial(peer, None, errand(call), peers);
+        if peers.find(peer).is_none() || self.is_udp_doubted {
+            self.fall_back(peer, peers);
         } else {
             self.liveness.with(|mesh, now| mesh.on_dial_queued(now, to_mesh(peer)));
         }
@@ -125,13 +124,9 @@ impl Links {
         debug!(?event, "the transport has news");
         let (peer, stalled_since) = match event {
             Event::Overrun => {
-                self.fallback.on_overrun(Instant::now());
                 return self.liveness.with(|mesh, now| mesh.on_overrun(now));
             }
             Event::Unanswered(peer) => {
-                if !self.pending.is_dialling_directly(from_mesh(peer)) {
-                    self.fallback.on_unanswered(from_mesh(peer));
-                }
                 return self.liveness.with(|mesh, now| mesh.on_dial_unanswered(now, peer));
             }
             Event::Stalled { peer, since } => (peer, Some(since)),
@@ -147,18 +142,15 @@ impl Links {
         });
     }
 
-    fn fall_back(&mut self, peers: &Peers) {
-        while !self.fallback.is_empty()
-            && let Some(peer) =
-                self.fallback.next(Instant::now(), |it| self.suspected.contains(&it))
+    /// Has a TCP dial race the hello to this peer, if one is out, in case it is UDP that does not pass.
+    ///
+    /// An unanswered hello is no reason for it, since a full network or a starved peer is likelier. It
+    /// waits until the mesh, which allows for both, looks for another route.
+    pub(super) fn fall_back(&mut self, peer: NodeId, peers: &Peers) {
+        if let Some(Call { epoch, is_tested }) = self.channels.dial_order(peer)
+            && !self.pending.is_dialling_directly(peer)
         {
-            if let Some(call) = self.channels.dial_order(peer) {
-                self.dial(peer, None, errand(call), peers);
-            }
+            self.dial(peer, None, Errand::Link { epoch, is_tested }, peers);
         }
     }
-}
-
-fn errand(Call { epoch, is_tested }: Call) -> Errand {
-    Errand::Link { epoch, is_tested }
 }

@@ -14,7 +14,7 @@ use driftline_transport::PACKET_BYTES_MIN;
 use ring::rand::{self, SystemRandom};
 use rustc_hash::FxHashMap;
 
-use super::header::{ChannelId, Header, Kind, Preface};
+use super::header::{ChannelId, Header, Kind, Preface, read_words};
 use super::keys::{Call, Hello, Keyring, Keys, SEAL_BYTES};
 use crate::link::fault::Fault;
 use crate::link::handshake::Introduction;
@@ -44,8 +44,9 @@ pub(super) struct Welcomed {
     pub address: SocketAddr,
     pub call: Call,
     pub keys: Keys,
-    /// When the answered hello left, plus how long it waited at the peer.
+    /// When the answered hello left, and how long it waited at the peer.
     pub hello_sent: Instant,
+    pub hello_held: Duration,
 }
 
 impl Dials {
@@ -118,6 +119,7 @@ impl Dials {
         Header { channel, number, .. }: Header,
         body: &[u8],
     ) -> Result<Welcomed, Fault> {
+        let ([held], body) = read_words(body).ok_or(Fault::Malformed("a short welcome"))?;
         let attempt = self.attempts.get_mut(&channel).filter(|attempt| attempt.hello.is_some());
         let Attempt { peer, address, began, ref mut hello, .. } = *attempt.ok_or(Fault::Stale)?;
         let dial = self.dials.get_mut(&peer).expect("an attempt ends with its dial");
@@ -127,7 +129,8 @@ impl Dials {
             self.attempts.remove(&channel);
         }
         let hello_sent = began + Duration::from_micros(number).min(began.elapsed());
-        Ok(Welcomed { peer, address, call: dial.call, keys: keys?, hello_sent })
+        let hello_held = Duration::from_micros(held).min(hello_sent.elapsed());
+        Ok(Welcomed { peer, address, call: dial.call, keys: keys?, hello_sent, hello_held })
     }
 }
 

@@ -5,7 +5,7 @@
 //! | test | Zero. | A `Preface`, and padding. |
 //! | echo | Zero. | That of the test. |
 //! | hello | When it was sent, in microseconds since the dial's first. | A `Preface`, and Noise's first message. |
-//! | welcome | That of the hello, plus how long the hello waited. | Noise's second message. |
+//! | welcome | That of the hello. | How long the hello waited, and Noise's second message. |
 //! | packet | The nonce. | One of the transport's packets, sealed. An empty one is a goodbye. |
 
 use driftline_core::{NodeId, PROTOCOL_VERSION};
@@ -81,7 +81,7 @@ impl Preface {
     }
 }
 
-fn read_words<const N: usize>(bytes: &[u8]) -> Option<([u64; N], &[u8])> {
+pub(super) fn read_words<const N: usize>(bytes: &[u8]) -> Option<([u64; N], &[u8])> {
     let words = bytes.as_chunks().0.first_chunk::<N>()?;
     Some((words.map(u64::from_le_bytes), &bytes[size_of_val(words)..]))
 }

@@ -11,7 +11,7 @@ mod port;
 
 use std::io;
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use driftline_arbiter::{Entry, complain};
 use driftline_core::NodeId;
@@ -88,14 +88,8 @@ pub(super) struct Candidate {
 }
 
 enum Side {
-    /// A hello that was sent at this time would have had its welcome just now, if neither had waited.
-    Dialler {
-        hello_sent: Instant,
-    },
-    Answerer {
-        hello: Header,
-        arrived: Instant,
-    },
+    Dialler { hello_sent: Instant, hello_held: Duration },
+    Answerer { hello: Header, arrived: Instant },
 }
 
 /// What a datagram has brought.
@@ -154,6 +148,11 @@ impl Channels {
         }
     }
 
+    /// The mesh has refused the peer's hello, perhaps because this node's own dial stands.
+    pub fn on_refused(&mut self, peer: NodeId) {
+        self.transport.on_crossed(to_mesh(peer));
+    }
+
     /// What this peer is being dialled for.
     pub fn dial_order(&self, peer: NodeId) -> Option<Call> {
         self.dials.order(peer)
@@ -173,11 +172,14 @@ impl Channels {
         let packet_bytes = channel.keys.packet_bytes.clamp(PACKET_BYTES_MIN, PACKET_BYTES_MAX);
         self.owners.insert(channel.keys.channel, peer);
         self.open.insert(peer, Box::new(channel));
-        let hello_sent = match side {
-            Side::Dialler { hello_sent } => Some(self.time(hello_sent)),
-            Side::Answerer { hello, arrived } => self.welcome(hello, arrived).and(None),
+        let (hello_sent, hello_held) = match side {
+            Side::Dialler { hello_sent, hello_held } => (Some(self.time(hello_sent)), hello_held),
+            Side::Answerer { hello, arrived } => {
+                self.welcome(hello, arrived);
+                (None, Duration::ZERO)
+            }
         };
-        let opening = Opening { packet_bytes, hello_sent, is_stalled };
+        let opening = Opening { packet_bytes, hello_sent, hello_held, is_stalled };
         self.transport.open(self.now(), to_mesh(peer), opening);
     }
 
@@ -350,12 +352,13 @@ impl Channels {
             Kind::Hello => self.callers.push(us.me.id, header, body, arrival, peers)?,
             Kind::Welcome => {
                 let it = self.dials.on_welcome(us, header, body)?;
-                let hello_sent = now.min(it.hello_sent + (now - arrival.at));
+                let (hello_sent, hello_held) =
+                    (it.hello_sent, it.hello_held + arrival.at.elapsed());
                 let channel = Channel { keys: it.keys, address: it.address, welcome: None };
                 let candidate = Box::new(Candidate {
                     call: it.call,
                     channel,
-                    side: Side::Dialler { hello_sent },
+                    side: Side::Dialler { hello_sent, hello_held },
                 });
                 let greeted = Greeted { peer: it.peer, caller: None, candidate };
                 hear(Heard::Welcome(Box::new(greeted)));
@@ -415,9 +418,9 @@ impl Channels {
     /// Answers the hello of an open channel, unless its dialler is known to have had the answer.
     fn welcome(&mut self, hello: Header, arrived: Instant) -> Option<()> {
         let channel = self.open.get(self.owners.get(&hello.channel)?)?;
-        let number = hello.number.saturating_add(arrived.elapsed().as_micros() as u64);
-        let header = Header { kind: Kind::Welcome, number, ..hello };
-        self.port.send(channel.address, &header.with_body(channel.welcome.as_ref()?));
+        let held = (arrived.elapsed().as_micros() as u64).to_le_bytes();
+        let body = [&held, &channel.welcome.as_ref()?[..]].concat();
+        self.port.send(channel.address, &Header { kind: Kind::Welcome, ..hello }.with_body(&body));
         self.debit(1);
         Some(())
     }
