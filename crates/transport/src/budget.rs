@@ -59,7 +59,7 @@ impl Class {
 impl Budget {
     pub fn new(members: usize) -> Self {
         Self {
-            shares: std::array::from_fn(|_| Share::new(members)),
+            shares: sharers(members).map(Share::new),
             leases: VecDeque::new(),
             debt: 0.0,
             debt_counted: LONG_AGO,
@@ -69,7 +69,9 @@ impl Budget {
     }
 
     pub fn set_members(&mut self, members: usize) {
-        self.shares.iter_mut().for_each(|share| share.set_members(members));
+        for (share, members) in self.shares.iter_mut().zip(sharers(members)) {
+            share.set_members(members);
+        }
     }
 
     pub fn share(&self, class: Class) -> &Share {
@@ -117,6 +119,7 @@ impl Budget {
             .share(class)
             .gauge()
             .timeout(Some(TIMEOUT_MIN))
+            .min(TIMEOUT_FIRST)
             .div_f64(self.leases_max().min(1.0));
         self.leases.push_back((now + lease.min(PAUSE_MAX), peer));
     }
@@ -164,6 +167,11 @@ impl Budget {
 
     fn leases_max(&self) -> f64 {
         let packets = self.share(Class::Slow).packets().min(self.share(Class::New).packets());
-        (packets / 2.0).min(LEASES_MAX)
+        packets.min(LEASES_MAX)
     }
+}
+
+/// Among how many each part's resting size is divided. Dials get less, since a first round trip shows no queue.
+fn sharers(members: usize) -> [usize; 3] {
+    [members, members, 4 * members]
 }

@@ -240,9 +240,10 @@ impl Channel {
         };
         let round_trip = self.path.round_trip().unwrap_or_default();
         self.window.on_sent(now, range.end - range.start, self.outgoing.flight().bytes, round_trip);
+        let is_anxious = is_probe || is_repeat || self.flow != Flow::Flowing;
         let is_urgent = match self.sends_at() {
             Some(_) => permit.is_last,
-            None => permit.is_tight || is_probe || is_repeat || self.has_unsent(),
+            None => permit.is_tight || is_anxious || self.has_unsent(),
         };
         self.put(now, if is_urgent { Kind::Urgent } else { Kind::Data }, range, shared, into);
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use driftline_mesh::Time;
 
 use crate::limits::*;
-use crate::path::{Estimate, Sample};
+use crate::path::{self, Estimate, Sample};
 
 /// Losing more than one packet in this many is congestion even if no queue shows, as behind a policer.
 const RANDOM_LOSS_PACKETS: u64 = 7;
@@ -17,7 +17,9 @@ const UNLUCKY_LOSSES: u64 = 5;
 
 pub(crate) struct Gauge {
     answers: Estimate,
+    /// Smoothed, and the latest. A queue can fill faster than an average follows.
     round_trip: Duration,
+    latest: Option<Duration>,
     jitter: Duration,
     last: Reading,
     /// The last that plainly stood in a queue.
@@ -49,12 +51,16 @@ impl Gauge {
     pub fn new() -> Self {
         let none = Reading { at: LONG_AGO, round_trip: Duration::ZERO, queued: Duration::ZERO };
         let (answers, round_trip, jitter) = Default::default();
-        Self { answers, round_trip, jitter, last: none, queue: none }
+        Self { answers, round_trip, latest: None, jitter, last: none, queue: none }
     }
 
     /// How long to wait for an answer on a path, given the timeout by that path's `own` findings.
     pub fn timeout(&self, own: Option<Duration>) -> Duration {
-        self.answers.timeout().max(own).unwrap_or(TIMEOUT_FIRST)
+        self.answers
+            .timeout()
+            .max(own)
+            .max(self.latest.map(path::timeout_after))
+            .unwrap_or(TIMEOUT_FIRST)
     }
 
     pub fn round_trip(&self) -> Duration {
@@ -81,6 +87,7 @@ impl Gauge {
             self.answers.add(sample.took);
         }
         let Some(round_trip) = sample.round_trip else { return };
+        self.latest = Some(round_trip);
         self.round_trip = (7 * self.round_trip + round_trip.min(TIMEOUT_MAX)) / 8;
         let Some(queued) = sample.queued else { return };
         let reading = Reading { at: now, round_trip, queued };

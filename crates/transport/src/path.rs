@@ -84,8 +84,7 @@ impl Path {
 
     /// How long to wait for an answer, by what this path alone has shown.
     pub fn timeout(&self) -> Option<Duration> {
-        let by_the_latest = self.round_trip()? * 5 / 4 + TIMEOUT_MIN;
-        Some(by_the_latest.min(TIMEOUT_MAX)).max(self.answers.timeout())
+        self.round_trip().map(timeout_after).max(self.answers.timeout())
     }
 
     /// Whether the echo shows that a packet which was missing has come after all.
@@ -175,6 +174,10 @@ impl Estimate {
             },
         };
     }
+}
+
+pub(crate) fn timeout_after(round_trip: Duration) -> Duration {
+    (round_trip * 5 / 4 + TIMEOUT_MIN).min(TIMEOUT_MAX)
 }
 
 /// The low bits of a time, which are enough to measure a round trip.

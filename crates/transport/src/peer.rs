@@ -24,6 +24,7 @@ pub(crate) struct Dial {
     /// When the second left.
     repeated: Option<Time>,
     is_reported: bool,
+    is_crossed: bool,
 }
 
 impl Peer {
@@ -88,6 +89,11 @@ impl Dial {
         let is_repeat = self.repeated.is_some_and(|repeated| answered >= repeated);
         let retry = self.retry.filter(|retry| is_repeat && !retry.was_cut());
         retry.map_or(0, |retry| retry.timeouts().into())
+    }
+
+    /// Returns whether it is the first time. Two nodes that refuse each other must not go on for ever.
+    pub fn on_crossed(&mut self) -> bool {
+        !std::mem::replace(&mut self.is_crossed, true)
     }
 
     pub fn on_sent(&mut self, now: Time, budget: &Budget) {

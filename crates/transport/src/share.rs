@@ -38,6 +38,8 @@ pub(crate) struct Share {
     reviewed: Option<Time>,
     cut: Time,
     overflowed: Time,
+    /// When a cut last had a cause that no filter can have.
+    proven: Time,
     /// How many packets have arrived since the last cut without meeting a queue.
     streak: f64,
     /// The last peers to meet congestion, and when any other was last heard.
@@ -59,6 +61,7 @@ impl Share {
             reviewed: None,
             cut: LONG_AGO,
             overflowed: LONG_AGO,
+            proven: LONG_AGO,
             streak: f64::INFINITY,
             suspects: [None; SUSPECTS],
             other_heard: LONG_AGO,
@@ -85,6 +88,12 @@ impl Share {
 
     pub fn is_congested(&self, now: Time) -> bool {
         now < self.cut + CONGESTION_MEMORY
+    }
+
+    /// Whether a full network is what holds its channels up. A wrong MTU loses packets too, but makes no
+    /// queue and lets no repeat through, and the mesh must not excuse that.
+    pub fn is_overrun(&self, now: Time) -> bool {
+        now < self.proven + CONGESTION_MEMORY && self.is_tight()
     }
 
     /// From when a channel that has `own` packets in flight may begin a run, unless that takes an
@@ -142,6 +151,10 @@ impl Share {
             }
             Some(excess) if !is_suspect => self.on_delay(now, excess, arrived),
             _ => self.grow(now, sample, arrived, is_suspect),
+        }
+        let has_queued = sample.queued.is_some_and(|queued| queued > thresholds.noise);
+        if self.cut == now && (has_queued || arrived > 0) {
+            self.proven = now;
         }
         is_overflow
     }
@@ -207,7 +220,8 @@ impl Share {
 
     /// What a cut starts from. Cutting a part of the window that is not used would change nothing.
     fn used_packets(&self) -> f64 {
-        self.packets.min(2.0 * f64::from(self.peak.max(RUN_PACKETS)))
+        let used = 2.0 * f64::from(self.peak.max(RUN_PACKETS));
+        self.packets.min(used.max(self.resting * LOW))
     }
 }
 

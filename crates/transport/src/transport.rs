@@ -29,6 +29,8 @@ pub struct Transport {
     /// Peers that may have a reply to send, and that may owe an acknowledgement.
     replies: VecDeque<NodeId>,
     acks: VecDeque<NodeId>,
+    /// Peers whose hellos are to be answered by one.
+    crossed: VecDeque<NodeId>,
     events: VecDeque<Event>,
     overrun_told: Time,
 }
@@ -64,6 +66,7 @@ impl Transport {
             run: None,
             replies: VecDeque::new(),
             acks: VecDeque::new(),
+            crossed: VecDeque::new(),
             events: VecDeque::new(),
             overrun_told: LONG_AGO,
         }
@@ -77,6 +80,12 @@ impl Transport {
     /// Asks for hellos to be sent until `open` or `close`, in place of any channel to the peer.
     pub fn dial(&mut self, now: Time, peer: NodeId) {
         self.replace(now, peer, Peer::Dialling(Dial::default()));
+    }
+
+    /// The peer's hello has been refused, because this node's dial is the one that stands. If that is
+    /// still under way, its hello goes at once, as the answer. The peer would otherwise keep asking.
+    pub fn on_crossed(&mut self, peer: NodeId) {
+        self.crossed.push_back(peer);
     }
 
     /// Begins a channel, in place of any dial or other channel to the peer.
@@ -158,6 +167,8 @@ impl Transport {
             // Bare acknowledgements come last, since any other packet to the peer makes one needless.
             let (peer, transmit) = if let Some(peer) = self.replies.pop_front() {
                 (peer, self.answer(now, peer, false, source, into))
+            } else if let Some(peer) = self.crossed.pop_front() {
+                (peer, self.answer_hello(now, peer))
             } else if let Some((peer, run)) = self.next_turn(now) {
                 (peer, self.take_turn(now, peer, run, source, into))
             } else {
@@ -266,7 +277,8 @@ impl Transport {
             }
         };
         self.shared.budget.on_sent(now, class, peer);
-        let is_overrun = has_waited && self.shared.budget.is_congested(now);
+
+        let is_overrun = has_waited && self.shared.budget.share(class).is_overrun(now);
         if is_overrun && now >= self.overrun_told + OVERRUN_GAP {
             self.overrun_told = now;
             self.events.push_back(Event::Overrun);
@@ -290,6 +302,14 @@ impl Transport {
             channel.answer(now, &mut self.shared, into);
             self.shared.budget.debit(now, 1);
             Transmit::Packet(peer)
+        })
+    }
+
+    fn answer_hello(&mut self, now: Time, peer: NodeId) -> Option<Transmit> {
+        let (Peer::Dialling(dial), _) = self.peers.get_mut(&peer)? else { return None };
+        dial.on_crossed().then(|| {
+            dial.on_sent(now, &self.shared.budget);
+            Transmit::Hello(peer)
         })
     }
 
