@@ -38,6 +38,8 @@ crate::tests! {
     a_small_write_passes_a_large_one_on_a_narrow_link,
     loss_and_a_long_round_trip_only_delay,
     starved_nodes_make_links_and_lose_nothing,
+    a_filter_on_tcp_or_a_wrong_mtu_needs_no_detour,
+    a_full_network_only_delays_and_is_not_flooded,
 }
 
 const FLOWS_AGAIN_WITHIN: Duration = Duration::from_secs(2);
@@ -181,8 +183,10 @@ fn a_first_link_is_made_round_a_cut() {
     }
 }
 
-fn drop_all_udp() {
-    let rule = "table ip firewall { chain in { type filter hook input priority 0; ip protocol udp drop; }; }";
+fn drop_all(packets: &str) {
+    let rule = format!(
+        "table ip firewall {{ chain in {{ type filter hook input priority 0; {packets} drop; }}; }}"
+    );
     assert!(Command::new("nft").arg(rule).status().unwrap().success());
 }
 
@@ -204,7 +208,7 @@ fn hold_main_loop(daemon: u32, span: Duration) {
 fn a_main_loop_may_stand_still_where_no_datagram_passes() {
     let rig = start(3);
     let pair = Pair::between(&rig, 0, 1);
-    drop_all_udp();
+    drop_all("ip protocol udp");
     hold_main_loop(rig.0.node(1).pid.unwrap(), Duration::from_secs(6));
     pair.exchange(MESSAGE_BYTES);
     assert_nothing_was_lost(&rig);
@@ -213,7 +217,7 @@ fn a_main_loop_may_stand_still_where_no_datagram_passes() {
 fn links_keep_nodes_in_touch_where_no_datagram_passes() {
     let rig = start(3);
     let idle = Pair::between(&rig, 0, 1);
-    drop_all_udp();
+    drop_all("ip protocol udp");
     thread::sleep(2 * FAILS_WITHIN);
     idle.exchange(MESSAGE_BYTES);
     Pair::between(&rig, 1, 2).lasts();
@@ -423,4 +427,43 @@ fn starved_nodes_make_links_and_lose_nothing() {
         }
     });
     assert_nothing_was_lost(&rig);
+}
+
+fn a_filter_on_tcp_or_a_wrong_mtu_needs_no_detour() {
+    for packets in ["ip protocol tcp", "ip length > 1400"] {
+        let rig = start(2);
+        let pair = Pair::between(&rig, 0, 1);
+        drop_all(packets);
+        pair.flows_again();
+        pair.lasts();
+        pair.exchange(100_000);
+        assert_eq!((links(&rig, 0).channels.open, links(&rig, 0).resets), (1, 0), "{packets}");
+    }
+}
+
+/// Every pair has packets to send at once, and together they are many times what the queue holds.
+fn a_full_network_only_delays_and_is_not_flooded() {
+    const NODES: usize = 24;
+    let network = Some(Network::enter(Duration::ZERO).unwrap());
+    let plan = Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into());
+    let rig = Rig(Cluster::start(Plan { network, ..plan }).unwrap());
+    let run = |program: &str, words: &str| {
+        let output = Command::new(program).args(words.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        output.stdout
+    };
+    run("ip", "link set lo mtu 1500 gso_max_segs 1");
+    let ends = (0..NODES).flat_map(|near| (0..near).map(move |far| (near, far)));
+    let pairs: Vec<_> = ends.map(|(near, far)| Pair::between(&rig, near, far)).collect();
+    run("tc", "qdisc add dev lo root handle 1: tbf rate 120mbit burst 100k mpu 1500 limit 100k");
+    run("tc", "qdisc add dev lo parent 1:1 pfifo limit 4000");
+    thread::scope(|scope| {
+        pairs.iter().for_each(|pair| drop(scope.spawn(|| pair.exchange(60_000))));
+    });
+    assert_nothing_was_lost(&rig);
+    let queues: serde_json::Value =
+        serde_json::from_slice(&run("tc", "-s -j qdisc show dev lo")).unwrap();
+    let [dropped, passed] = ["drops", "packets"].map(|it| queues[0][it].as_u64().unwrap());
+    eprintln!("{dropped} packets were dropped, and {passed} passed");
+    assert!(dropped * 20 < passed);
 }

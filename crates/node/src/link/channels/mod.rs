@@ -458,3 +458,6 @@ impl Drop for Channels {
 fn packet_bytes(port: &Port, peer: &Entry) -> usize {
     port.datagram_bytes(peer.address).unwrap_or(0).saturating_sub(SEAL_BYTES)
 }
+
+#[cfg(test)]
+mod tests;
