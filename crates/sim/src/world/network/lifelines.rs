@@ -136,7 +136,7 @@ fn follow_lifeline(
         env.lifelines.all.extract_if(pair..=pair, |_, it| now > it.used + IDLE).for_each(drop);
     }
     if env.lifelines.between(from, to).is_none() && may_dial() {
-        let due = [connect(env, from, to)?; 2];
+        let due = [connect(env, from, to)? + env.latency_between(from, to); 2];
         env.lifelines.all.insert((from, to), Lifeline { is_accepted: false, used: now, due });
     }
     let pair = env.lifelines.between(from, to)?;
@@ -150,8 +150,7 @@ fn follow_lifeline(
     }
     let lifeline = env.lifelines.all.get_mut(&pair)?;
     let due = &mut lifeline.due[usize::from(pair.0 != from)];
-    let waits = if lifeline.is_accepted { 0 } else { latency };
-    *due = (*due + waits).max(now + delay + latency);
+    *due = (*due).max(now + delay + latency);
     Some(*due)
 }
 
