@@ -3,7 +3,10 @@
 use std::sync::mpsc;
 
 use driftline_core::Mark;
-use driftline_sim::{FIRST_LENDING, FIRST_LONG, FIRST_SIEGE, FIRST_VIGIL, Trace, run_seed, sweep};
+use driftline_sim::{
+    FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Trace,
+    run_seed, sweep,
+};
 
 #[test]
 fn seeds_pass_and_take_every_rare_path() {
@@ -46,8 +49,17 @@ fn sharers_that_borrow_pass() {
 }
 
 #[test]
+fn seeds_pass_on_channels() {
+    for (first, count) in [(0, 500), (FIRST_VIGIL, 300), (FIRST_STRAINED, 500), (FIRST_SIEGE, 300)]
+    {
+        let summary = sweep(FIRST_ON_CHANNELS + first..FIRST_ON_CHANNELS + first + count, |_| ());
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
+}
+
+#[test]
 fn a_seed_run_twice_gives_the_same_trace() {
-    for seed in 0..20 {
+    for seed in (0..20).chain(FIRST_ON_CHANNELS..FIRST_ON_CHANNELS + 10) {
         assert!(trace(seed) == trace(seed), "seed {seed} does not replay");
     }
     assert!(trace(0) != trace(1));

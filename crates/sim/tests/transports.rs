@@ -1,6 +1,9 @@
 //! The short form of `cargo xtask transport`. All times are simulated.
 
-use driftline_sim::{MS, SECOND, Shape, TransportReport, run_transports};
+use driftline_mesh::PeerEvent;
+use driftline_sim::{
+    Capacity, MS, Meshes, SECOND, Setup, Shape, Trace, TransportReport, run_transports,
+};
 
 fn run(name: &str, seconds: u64) -> TransportReport {
     let shape = Shape::named(name).unwrap();
@@ -51,4 +54,29 @@ fn one_stream_fills_a_long_path_and_keeps_the_queue_of_a_narrow_one_short() {
 #[test]
 fn a_seed_run_twice_gives_the_same_report() {
     assert_eq!(run("bulk-long-lossy", 3), run("bulk-long-lossy", 3));
+}
+
+/// Every node opens a link to every other at once, and then sends each a write, again and again. The
+/// network gives each node as many packets a second as `full` does, and its queue holds as long.
+#[test]
+fn meshes_behind_a_full_queue_lose_nobody_and_break_no_link() {
+    let machines = 90;
+    let zones = (0..machines as u32).map(|machine| machine % 3).collect();
+    let mut m = Meshes::new(&Setup { zones, ..Setup::plain(machines) }, Trace::default());
+    m.share_queue(Capacity {
+        packets_per_second: 12_000,
+        bytes_per_second: u64::MAX,
+        queue_packets: 1_200,
+    });
+    m.run(3 * SECOND).unwrap();
+    let pairs =
+        || (0..machines).flat_map(|a| (1..machines).map(move |step| (a, (a + step) % machines)));
+    for _ in 0..8 {
+        pairs().for_each(|(from, to)| m.send(from, to, 4_096).unwrap());
+        m.run(SECOND).unwrap();
+    }
+    m.run(25 * SECOND).unwrap();
+    assert!(pairs().all(|(from, to)| m.waited(from, to).is_none()));
+    let breaks = m.events.iter().filter(|it| matches!(it.3, PeerEvent::Lost | PeerEvent::Reset));
+    assert_eq!(breaks.count(), 0);
 }

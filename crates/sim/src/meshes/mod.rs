@@ -17,6 +17,7 @@ use self::contract::{Contract, Note};
 pub use self::random::run_mesh_seed;
 pub use self::scale::{ScaleReport, run_mesh_scale};
 use crate::failure::Checked;
+use crate::queue::{Capacity, Queue};
 use crate::time::Micros;
 use crate::world::env::{Env, Event, Life};
 use crate::world::network::{Delivery, Network, Packets};
@@ -82,7 +83,7 @@ impl Meshes {
         self.network.supersede(&mut self.env, machine, dead);
     }
 
-    /// Tells one machine that its links have overrun a queue, which this network does not model.
+    /// Tells one machine that its links have overrun a queue, whether or not there is one.
     pub fn report_overrun(&mut self, machine: Machine) {
         self.network.report_overrun(&mut self.env, machine);
     }
@@ -90,6 +91,11 @@ impl Meshes {
     /// Tells one machine that its heartbeat thread has waited for a core for that share of the time.
     pub fn report_wait(&mut self, machine: Machine, share: f32) {
         self.network.report_wait(&mut self.env, machine, share);
+    }
+
+    /// From now on all datagrams pass through one queue.
+    pub fn share_queue(&mut self, capacity: Capacity) {
+        self.env.bottleneck = Some((capacity, Queue::default()));
     }
 
     /// From now on only links and lifelines carry anything by TCP.

@@ -16,7 +16,7 @@ use self::maintenance::{Next, Operator};
 use self::nemesis::Hazard;
 use self::profile::Profile;
 pub use self::profile::{
-    FIRST_LENDING, FIRST_LONG, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Weather,
+    FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Weather,
 };
 use self::program::{Deed, Op, Program};
 use crate::failure::{Checked, Failure};
@@ -40,7 +40,7 @@ pub struct Outcome {
 
 /// Everything that happens follows from the seed.
 pub fn run_seed(seed: u64, trace: Trace) -> Outcome {
-    let mut rng = Rng::with_seed(seed).fork();
+    let mut rng = Rng::with_seed(seed % FIRST_ON_CHANNELS).fork();
     let profile = Profile::draw(seed, &mut rng);
     let mut world = World::new(profile.setup.clone(), trace);
     world.note(format_args!("{profile:?}"));

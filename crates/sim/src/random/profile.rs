@@ -23,6 +23,8 @@ pub const FIRST_SIEGE: u64 = 3_000_000_000;
 pub const FIRST_LONG: u64 = 4_000_000_000;
 /// The seeds from here on are of each of the kinds above in turn, with sharers that borrow.
 pub const FIRST_LENDING: u64 = 5_000_000_000;
+/// The seeds from here on are those from zero once more, with channels for their direct links in place of TCP.
+pub const FIRST_ON_CHANNELS: u64 = 10_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -63,6 +65,11 @@ pub(super) struct Profile {
 
 impl Profile {
     pub fn draw(seed: u64, rng: &mut Rng) -> Self {
+        if seed >= FIRST_ON_CHANNELS {
+            let mut profile = Self::draw(seed % FIRST_ON_CHANNELS, rng);
+            profile.setup.conditions.channels = true;
+            return profile;
+        }
         if seed >= FIRST_LENDING {
             let kinds = [0, FIRST_VIGIL, FIRST_STRAINED, FIRST_SIEGE, FIRST_LONG];
             return Self::draw(kinds[seed as usize % kinds.len()], rng).with_loans(seed);
@@ -206,6 +213,7 @@ fn draw_conditions(rng: &mut Rng, weather: Weather) -> Conditions {
         latency: rng.u64(1..=latency)..=latency,
         hiccups: [0.0, 0.01, 0.1][rng.usize(..3)],
         hiccup: latency..=slowest,
+        channels: false,
         datagram_loss: [0.0, 0.0, 0.02, 0.1][rng.usize(..4)],
         large_bytes: [0, 64, 1024, 64 << 10][rng.usize(..4)],
         large_delay: 1..=spread(rng, 100..=slowest),

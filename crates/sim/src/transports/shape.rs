@@ -1,5 +1,6 @@
 //! The networks and loads that the transport is run on.
 
+use crate::queue::Capacity;
 use crate::time::{MS, Micros, SECOND};
 
 /// A network, the nodes on it, and what they send.
@@ -37,9 +38,7 @@ pub struct Shape {
 pub struct Bottleneck {
     /// Which of them, if any, a packet from one node to another must pass.
     pub queue_of: fn(usize, usize) -> Option<usize>,
-    pub packets_per_second: u64,
-    pub bytes_per_second: u64,
-    pub queue_packets: usize,
+    pub capacity: Capacity,
 }
 
 /// 300 nodes that each carry the load of one node of the peak.
@@ -62,15 +61,7 @@ const CALM: Shape = Shape {
     duration: 30 * SECOND,
 };
 
-/// One queue for the whole network.
-const ONE_QUEUE: Bottleneck = Bottleneck {
-    queue_of: |_, _| Some(0),
-    packets_per_second: 40_000,
-    bytes_per_second: u64::MAX,
-    queue_packets: 4_000,
-};
-
-const FULL: Shape = Shape { name: "full", bottleneck: Some(ONE_QUEUE), ..CALM };
+const FULL: Shape = Shape { name: "full", bottleneck: one_queue(4_000), ..CALM };
 const STEADY: Shape = Shape { storms: &[0], ..CALM };
 
 /// One bulk stream, with a few small writes beside it.
@@ -89,14 +80,21 @@ const PAIR: Shape = Shape {
 const fn ports(megabits: u64, queue_packets: usize) -> Bottleneck {
     Bottleneck {
         queue_of: |_, to| Some(to),
-        packets_per_second: u64::MAX,
-        bytes_per_second: megabits * 125_000,
-        queue_packets,
+        capacity: Capacity {
+            packets_per_second: u64::MAX,
+            bytes_per_second: megabits * 125_000,
+            queue_packets,
+        },
     }
 }
 
-const fn queue_of(queue_packets: usize) -> Option<Bottleneck> {
-    Some(Bottleneck { queue_packets, ..ONE_QUEUE })
+/// One queue for the whole network.
+const fn one_queue(queue_packets: usize) -> Option<Bottleneck> {
+    Some(Bottleneck { queue_of: |_, _| Some(0), capacity: packets(40_000, queue_packets) })
+}
+
+const fn packets(packets_per_second: u64, queue_packets: usize) -> Capacity {
+    Capacity { packets_per_second, bytes_per_second: u64::MAX, queue_packets }
 }
 
 const fn between_zones(from: usize, to: usize, _: Micros) -> Micros {
@@ -107,17 +105,15 @@ pub const SHAPES: &[Shape] = &[
     CALM,
     FULL,
     Shape { name: "full-twice", writes_per_second: 120.0, duration: 90 * SECOND, ..FULL },
-    Shape { name: "shallow", bottleneck: queue_of(200), ..FULL },
-    Shape { name: "shallow-twice", bottleneck: queue_of(200), writes_per_second: 120.0, ..FULL },
+    Shape { name: "shallow", bottleneck: one_queue(200), ..FULL },
+    Shape { name: "shallow-twice", bottleneck: one_queue(200), writes_per_second: 120.0, ..FULL },
     Shape { name: "small-packets", packet_bytes: 1_400, ..FULL },
     Shape { name: "2000-nodes", nodes: 2_000, peers: 50, writes_per_second: 18.0, ..FULL },
     Shape {
         name: "one-uplink",
         bottleneck: Some(Bottleneck {
             queue_of: |from, to| ((from < 30) != (to < 30)).then_some(usize::from(to < 30)),
-            packets_per_second: 1_500,
-            queue_packets: 500,
-            ..ONE_QUEUE
+            capacity: packets(1_500, 500),
         }),
         victims: 30,
         ..STEADY

@@ -5,6 +5,7 @@ use fastrand::Rng;
 
 use super::network::{Lifelines, Step};
 use super::setup::Conditions;
+use crate::queue::{Capacity, Queue};
 use crate::time::{Agenda, Micros, SECOND, spread};
 
 /// A place for a node. It keeps its zone and its cuts when its node is restarted.
@@ -30,6 +31,10 @@ pub(crate) enum Packet {
     Datagram,
     /// Of a link, for so many bytes of payload.
     Segment {
+        bytes: usize,
+    },
+    /// A datagram of a link, which filters on either stop.
+    Sealed {
         bytes: usize,
     },
 }
@@ -118,6 +123,8 @@ pub(crate) struct Env {
     pub core: SharedCore,
     /// The hosts whose heartbeat threads are slow, with the time that each takes to send a datagram.
     pub slow_senders: Vec<(HostId, Micros)>,
+    /// A queue that every datagram must pass.
+    pub bottleneck: Option<(Capacity, Queue)>,
 }
 
 /// One core, on which all heartbeat threads take their datagrams in order of arrival.
@@ -146,6 +153,7 @@ impl Env {
             starved,
             core: SharedCore::default(),
             slow_senders: Vec::new(),
+            bottleneck: None,
         }
     }
 
@@ -218,11 +226,25 @@ impl Env {
                 let fits = large == 0 || bytes <= SMALL_PACKET_BYTES_MAX;
                 links == 0 && fits && self.hosts[to].life != Life::Dark
             }
+            Packet::Sealed { bytes } => {
+                datagrams == 0 && self.passes(from, to, Packet::Segment { bytes })
+            }
         }
     }
 
     pub fn latency_between(&mut self, from: HostId, to: HostId) -> Micros {
         self.latency() + self.impairment(from, to).delay
+    }
+
+    /// How long a datagram takes that no cut stops, unless it is lost.
+    pub fn carry_datagram(&mut self, from: HostId, to: HostId) -> Option<Micros> {
+        let queued = match &mut self.bottleneck {
+            Some((capacity, queue)) => queue.pass(*capacity, self.now, SMALL_PACKET_BYTES_MAX)?,
+            None => 0,
+        };
+        let is_lost =
+            self.conditions.datagram_loss > 0.0 && self.rng.f32() < self.conditions.datagram_loss;
+        (!is_lost && !self.loses(from, to)).then(|| queued + self.latency_between(from, to))
     }
 
     /// Whether an impairment loses this one packet.

@@ -26,6 +26,8 @@ pub struct Conditions {
     /// The share of packets that take a `hiccup` instead.
     pub hiccups: f32,
     pub hiccup: RangeInclusive<Micros>,
+    /// Direct links are channels, as in the daemon. Otherwise all take TCP, as where UDP is blocked.
+    pub channels: bool,
     /// The share of datagrams that are lost.
     pub datagram_loss: f32,
     /// A frame with more payload than this is large, and may be overtaken.
@@ -68,6 +70,7 @@ impl Default for Conditions {
             latency: MS..=MS,
             hiccups: 0.0,
             hiccup: MS..=MS,
+            channels: true,
             datagram_loss: 0.0,
             large_bytes: 64 << 10,
             large_delay: MS..=MS,

@@ -2,10 +2,13 @@
 //!
 //! Each side has its own idea of whether it is open. A side that has left answers with a reset, a
 //! cut holds frames until a retransmission after the healing, and a break loses whatever had not
-//! arrived.
+//! arrived. A channel uses only its sides and the ends of its wires: see `channels.rs`.
 
-use driftline_mesh::{Epoch, STALL};
+use std::time::Duration;
 
+use driftline_mesh::{Epoch, STALL, Time};
+
+use super::stream::Stream;
 use super::wire::{Item, Wire};
 use super::{Payload, Step};
 use crate::time::{MS, Micros, SECOND, spread};
@@ -29,6 +32,14 @@ pub(super) struct Connection<F> {
     begun: Micros,
     /// How many more packets a side may send without hearing from the other.
     window: u32,
+    /// What each side writes, if this is a channel. The fields below are only for channels too.
+    streams: Option<Box<[Stream<F>; 2]>>,
+    /// When the hello left that is being answered, and how long it and its welcome have waited to be read.
+    pub hello: (Time, Duration),
+    /// A packet has shown that the welcome has arrived.
+    pub is_confirmed: bool,
+    /// A channel whose hello must wait until padding has been there and back.
+    pub needs_test: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -68,7 +79,32 @@ impl<F: Payload> Connection<F> {
             severed: false,
             begun: env.now,
             window: env.rng.u32(0..10),
+            streams: None,
+            hello: (Time(0), Duration::ZERO),
+            is_confirmed: false,
+            needs_test: matches!(purpose, Purpose::Link { tested: true, .. }),
         }
+    }
+
+    pub fn into_channel(self) -> Self {
+        Self { streams: Some(Box::new([Stream::new(), Stream::new()])), ..self }
+    }
+
+    pub fn is_channel(&self) -> bool {
+        self.streams.is_some()
+    }
+
+    pub fn stream(&mut self, side: usize) -> &mut Stream<F> {
+        &mut self.streams.as_mut().expect("only a channel has streams")[side]
+    }
+
+    /// A channel has delivered an item. Other lanes may still overtake a large one, as on any link.
+    pub fn hand_in(&mut self, env: &mut Env, side: usize, item: Item<F>) {
+        let large = matches!(item, Item::Frame(_)) && item.bytes() > env.conditions.large_bytes;
+        let delay =
+            if large { spread(&mut env.rng, env.conditions.large_delay.clone()) } else { 0 };
+        let due = self.wires[side].push(item, env.now + delay, large);
+        env.plan(due, Step::Arrive { connection: self.id, side });
     }
 
     pub fn side_of(&self, host: HostId) -> usize {
@@ -109,6 +145,9 @@ impl<F: Payload> Connection<F> {
 
     /// Whether the arriving item gets to the other side's main loop now. If not, plans what comes next.
     pub fn lets_arrive(&mut self, env: &mut Env, side: usize, bytes: usize) -> bool {
+        if self.is_channel() {
+            return env.hosts[self.hosts[1 - side]].life == Life::Up;
+        }
         let is_gone = self.sides[side] == Side::Closed;
         let acknowledged = is_gone || self.passes(env, 1 - side, 0);
         let passes = self.passes(env, side, bytes) && (acknowledged || self.window > 0);
@@ -139,7 +178,9 @@ impl<F: Payload> Connection<F> {
 
     /// What the kernel had taken may still arrive, and then the news of the closing.
     pub fn close(&mut self, env: &mut Env, side: usize) {
-        if std::mem::replace(&mut self.sides[side], Side::Closed) == Side::Closed {
+        if std::mem::replace(&mut self.sides[side], Side::Closed) == Side::Closed
+            || self.is_channel()
+        {
             return;
         }
         let wire = &mut self.wires[side];

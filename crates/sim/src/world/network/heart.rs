@@ -180,10 +180,10 @@ impl Heart {
 }
 
 fn send_by_udp(env: &mut Env, from: HostId, to: HostId, datagram: Datagram) {
-    let is_lost =
-        env.conditions.datagram_loss > 0.0 && env.rng.f32() < env.conditions.datagram_loss;
-    if env.passes(from, to, Packet::Datagram) && !is_lost && !env.loses(from, to) {
-        let at = env.now + env.latency_between(from, to);
+    if env.passes(from, to, Packet::Datagram)
+        && let Some(takes) = env.carry_datagram(from, to)
+    {
+        let at = env.now + takes;
         let step = match env.core.cost {
             0 => Step::Datagram { from, to, datagram },
             _ => Step::Enqueue { from, to, datagram },

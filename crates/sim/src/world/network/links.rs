@@ -27,12 +27,21 @@ impl<F: Payload> Network<F> {
         let relay =
             |route| if let Route::Via(node) = route { Some(host_of(env, node)) } else { None };
         match order {
+            Order::Dial { peer, route: Route::Direct, epoch, tested }
+                if env.conditions.channels =>
+            {
+                let peer = host_of(env, peer);
+                self.dial_channel(env, [host, peer], Purpose::Link { epoch, tested });
+                self.tell(env, host, peer, Mesh::on_dial_queued);
+            }
             Order::Dial { peer, route, epoch, tested } => {
                 let (hosts, relay) = ([host, host_of(env, peer)], relay(route));
+                self.fall_back(env, hosts);
                 self.dial(env, hosts, relay, Purpose::Link { epoch, tested }, 0);
             }
             Order::Test { peer, route } => {
                 let (hosts, relay) = ([host, host_of(env, peer)], relay(route));
+                self.fall_back(env, hosts);
                 self.dial(env, hosts, relay, Purpose::Test, 0);
             }
             Order::Open { peer, connection, is_padded, .. } => {
@@ -40,7 +49,12 @@ impl<F: Payload> Network<F> {
             }
             Order::Refuse { connection } => {
                 let connection = connection as usize;
-                self.hang_up(env, connection, self.connections[connection].side_of(host));
+                match self.connections[connection].side_of(host) {
+                    1 if self.connections[connection].is_channel() => {
+                        self.refuse_hello(env, connection)
+                    }
+                    side => self.hang_up(env, connection, side),
+                }
             }
             Order::Close { peer, event } => {
                 self.drop_link(env, host, host_of(env, peer));
@@ -152,7 +166,7 @@ impl<F: Payload> Network<F> {
         self.connections[id].keep_inspecting(env, side);
     }
 
-    fn dial(
+    pub(super) fn dial(
         &mut self,
         env: &mut Env,
         hosts: [HostId; 2],
@@ -169,7 +183,13 @@ impl<F: Payload> Network<F> {
     }
 
     /// A test has come back to its dialler, or a greeting has come to either side.
-    fn shake_hands(&mut self, env: &mut Env, connection: usize, side: usize, item: &Item<F>) {
+    pub(super) fn shake_hands(
+        &mut self,
+        env: &mut Env,
+        connection: usize,
+        side: usize,
+        item: &Item<F>,
+    ) {
         let Connection { hosts, relay, purpose, .. } = self.connections[connection];
         let (host, peer) = (hosts[side], hosts[1 - side]);
         let route = relay.map_or(Route::Direct, |relay| Route::Via(id(env, relay)));
@@ -182,6 +202,9 @@ impl<F: Payload> Network<F> {
                 self.push(env, connection, host, Item::Greeting)
             }
             (Purpose::Link { epoch, tested }, _) => {
+                if side == 1 && relay.is_some() {
+                    self.give_way(env, host, peer, epoch);
+                }
                 self.tell(env, host, peer, |mesh, now, peer| {
                     let (connection, dialled) = (connection as u64, side == 0);
                     mesh.on_greeting(
@@ -198,25 +221,31 @@ impl<F: Payload> Network<F> {
         assert!(link.open.replace(id).is_none(), "the mesh opened a second link");
         let (dials, queue) = (std::mem::take(&mut link.dials), std::mem::take(&mut link.queue));
         for other in dials.into_iter().filter(|&other| other != id) {
-            self.connections[other].close(env, 0);
+            self.close(env, other, 0);
         }
         let connection = &mut self.connections[id];
         let side = connection.side_of(host);
         assert!(connection.sides[side] == Side::Greeting, "the mesh opened a closed connection");
         connection.sides[side] = Side::Open;
-        let welcome = (side == 1).then_some(Item::Greeting);
+        let welcome = (side == 1 && !connection.is_channel()).then_some(Item::Greeting);
+        if connection.is_channel() {
+            self.open_channel(env, id, side, is_padded);
+        }
         let opening = welcome.into_iter().chain(is_padded.then_some(Item::Vanguard));
         for item in opening.chain(queue.into_iter().map(Item::Frame)) {
-            connection.push(env, side, item);
+            self.push(env, id, host, item);
         }
     }
 
     /// Closes one side of a connection. If that was a dial, it starts again.
     fn hang_up(&mut self, env: &mut Env, id: usize, side: usize) {
         let Connection { hosts, relay, purpose, sides, .. } = self.connections[id];
-        self.connections[id].close(env, side);
+        self.close(env, id, side);
         if let (0, Side::Greeting, Purpose::Link { .. }) = (side, sides[side], purpose) {
             self.link(hosts[0], hosts[1]).dials.retain(|&dial| dial != id);
+            if self.connections[id].is_channel() {
+                return self.dial_channel(env, hosts, purpose);
+            }
             let delay = env.rng.u64(REDIAL);
             self.dial(env, hosts, relay, purpose, delay);
         }

@@ -2,11 +2,13 @@
 //!
 //! It carries any kind of frame, so that the mesh can also be tested without a core.
 
+mod channels;
 mod connection;
 mod filters;
 mod heart;
 mod lifelines;
 mod links;
+mod stream;
 mod wire;
 
 use std::collections::BTreeMap;
@@ -15,6 +17,7 @@ use std::sync::Arc;
 use driftline_core::Relaying;
 use driftline_mesh::{Carriage, Datagram, Mesh, NodeId, PeerEvent, Roster, Time};
 
+use self::channels::{Letter, Port};
 use self::connection::{Connection, Side};
 pub use self::filters::Frames;
 pub(crate) use self::filters::Treatment;
@@ -35,6 +38,7 @@ pub(crate) trait Payload {
 
 pub(crate) struct Network<F> {
     hearts: Vec<Heart>,
+    ports: Vec<Port>,
     /// What each host's link layer has for each peer.
     links: BTreeMap<(HostId, HostId), Link<F>>,
     connections: Vec<Connection<F>>,
@@ -63,6 +67,10 @@ pub(crate) enum Step {
     Segment(Box<Segment>),
     /// The heartbeat thread wakes the main loop for orders.
     Ring(HostId),
+    /// A datagram of a channel reaches its host.
+    Letter(Box<Letter>),
+    /// A main loop lets its transport send.
+    Transmit(HostId),
     Connect(usize),
     /// The next thing on one side's wire may have arrived.
     Arrive {
@@ -99,6 +107,7 @@ impl<F: Payload> Network<F> {
     pub fn new() -> Self {
         Self {
             hearts: Vec::new(),
+            ports: Vec::new(),
             links: BTreeMap::new(),
             connections: Vec::new(),
             filters: Vec::new(),
@@ -110,6 +119,7 @@ impl<F: Payload> Network<F> {
     /// Starts the mesh of the next host.
     pub fn boot(&mut self, env: &mut Env, roster: Arc<Roster>) {
         self.hearts.push(Heart::new(env, self.hearts.len(), roster));
+        self.ports.push(Port::new(env));
     }
 
     /// Starts the mesh of a host afresh, which is sound only if no other has had a session with it.
@@ -191,6 +201,8 @@ impl<F: Payload> Network<F> {
                 return Some(host);
             }
             Step::Ring(_) => {}
+            Step::Letter(letter) => return self.on_letter(env, *letter),
+            Step::Transmit(host) => self.transmit(env, host),
             Step::Connect(connection) => self.connect(env, connection),
             Step::Arrive { connection, side } => return self.arrive(env, connection, side),
             Step::Inspect { connection, side } => {
@@ -210,7 +222,10 @@ impl<F: Payload> Network<F> {
                 return Some((peer, Delivery::Event(event)));
             }
         }
-        let (connection, side, frame) = self.arrived.take()?;
+        let Some((connection, side, frame)) = self.arrived.take() else {
+            self.transmit(env, host);
+            return None;
+        };
         let Connection { hosts, sides, .. } = self.connections[connection];
         if sides[side] != Side::Open {
             return None;
@@ -226,6 +241,7 @@ impl<F: Payload> Network<F> {
             self.inspect(env, open, self.connections[open].side_of(host));
         }
         self.hearts[host].wake(env);
+        self.ports[host].wake(env, host);
         self.stir(env);
     }
 
@@ -237,6 +253,9 @@ impl<F: Payload> Network<F> {
 
     /// The host has died. If its kernel lives, that ends the connections that it relayed.
     pub fn bury(&mut self, env: &mut Env, host: HostId) {
+        if env.hosts[host].life == Life::Killed {
+            self.send_last_goodbyes(env, host);
+        }
         self.links.extract_if((host, 0)..(host + 1, 0), |_, _| true).for_each(drop);
         for connection in &mut self.connections {
             if connection.hosts.contains(&host) {
@@ -313,13 +332,20 @@ impl<F: Payload> Network<F> {
     fn drop_link(&mut self, env: &mut Env, host: HostId, peer: HostId) {
         let Some(link) = self.links.remove(&(host, peer)) else { return };
         for connection in link.dials.into_iter().chain(link.open) {
-            let connection = &mut self.connections[connection];
-            connection.close(env, connection.side_of(host));
+            self.close(env, connection, self.connections[connection].side_of(host));
         }
     }
 
+    fn close(&mut self, env: &mut Env, connection: usize, side: usize) {
+        self.leave_channel(env, connection, side);
+        self.connections[connection].close(env, side);
+    }
+
     fn push(&mut self, env: &mut Env, connection: usize, from: HostId, item: Item<F>) {
-        let connection = &mut self.connections[connection];
-        connection.push(env, connection.side_of(from), item);
+        let side = self.connections[connection].side_of(from);
+        match self.connections[connection].is_channel() {
+            true => self.write_to_channel(env, connection, side, item),
+            false => self.connections[connection].push(env, side, item),
+        }
     }
 }

@@ -65,7 +65,7 @@ impl<F: Payload> Item<F> {
         }
     }
 
-    fn lane(&self) -> Option<u64> {
+    pub fn lane(&self) -> Option<u64> {
         match self {
             Self::Frame(frame) => Some(frame.lane()),
             Self::Carried(_) => Some(CARRIED),

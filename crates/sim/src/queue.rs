@@ -1,0 +1,35 @@
+//! A queue in the network, which drops the packets that it has no room for.
+
+use std::collections::VecDeque;
+
+use crate::time::Micros;
+
+const NANOS_PER_SECOND: u64 = 1_000_000_000;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    pub packets_per_second: u64,
+    pub bytes_per_second: u64,
+    pub queue_packets: usize,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Queue {
+    /// When each of its packets leaves, in nanoseconds.
+    departures: VecDeque<u64>,
+}
+
+impl Queue {
+    /// Returns how long the packet takes to pass, unless it is dropped.
+    pub fn pass(&mut self, capacity: Capacity, now: Micros, bytes: usize) -> Option<Micros> {
+        while self.departures.pop_front_if(|leaves| *leaves <= now * 1_000).is_some() {}
+        if self.departures.len() >= capacity.queue_packets {
+            return None;
+        }
+        let by_size = bytes as u64 * NANOS_PER_SECOND / capacity.bytes_per_second;
+        let takes = by_size.max(NANOS_PER_SECOND / capacity.packets_per_second);
+        let leaves = self.departures.back().map_or(now * 1_000, |&last| last) + takes;
+        self.departures.push_back(leaves);
+        Some(leaves / 1_000 - now)
+    }
+}
