@@ -73,6 +73,8 @@ fn of_a_search_through_the_directory() {
         s.until("both run", |s| s.can_act(reader.process) && s.can_act(writer.process));
         s.strike(Fault::PowerLoss(0));
         s.strike(Fault::PowerLoss(1));
+        // The redirect that is on its way would spare the writer the search.
+        s.lose(frames(Frames::ANY).from(1).to(3));
         let write = s.start_write(writer, 16);
         Box::new(move |s| s.poll(write).is_some())
     }

@@ -144,11 +144,11 @@ fn a_refusal_does_not_wait_for_each_dead_desk_in_turn() {
     let due = s.now() + PROMISED;
     s.close(worker).unwrap();
     s.run(3 * SECOND);
-    s.hold(frames("seek").to(3));
+    // The question never reaches the new desk.
+    s.strike(Fault::Cut { from: vec![1], to: vec![3], one_way: true, traffic: Traffic::Links });
     s.heal(crash);
     s.run(PROMPT);
     s.strike(Fault::PowerLoss(3));
-    s.release_all();
     assert_eq!(s.within(due - s.now(), connect), Err(CallError::ConnectionRefused));
     s.finish();
 }
@@ -166,6 +166,7 @@ fn an_accept_that_is_cancelled_in_a_thaw_swallows_no_connection() {
         s.stop_after(frames("wake-sharer"));
         s.strike(Fault::PowerLoss(1));
         s.lose(frames("wake-sharer"));
+        s.lose(frames(Frames::ANY).from(1));
         s.run(PROMPT);
         s.release_all();
         // Only a sharer that waits is told of the second connection.

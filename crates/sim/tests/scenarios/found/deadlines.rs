@@ -99,13 +99,14 @@ fn a_writer_that_moves_during_a_cut_is_told_as_soon_as_one_that_stays() {
 #[test]
 #[should_panic(expected = "did not end within")]
 fn a_cut_that_heals_for_an_instant_does_not_put_an_error_off() {
-    for gap in (10..=100).step_by(10) {
+    let gaps = |length| (10..=100).step_by(10).map(move |gap| (length, gap));
+    for (length, gap) in (1_500..2_000).step_by(50).flat_map(gaps) {
         let mut s = Scenario::new(2);
         let (writer, _reader) = s.pipe(0, 1);
         s.run(SECOND);
         let (due, cut) = (s.now() + PROMISED, s.strike(Fault::cut(0, 1)));
         let write = s.start_write(writer, 8);
-        s.run(1_500 * MS);
+        s.run(length * MS);
         s.heal(cut);
         s.run(gap * MS);
         s.strike(Fault::cut(0, 1));
