@@ -8,6 +8,7 @@ mod cores;
 mod lie;
 mod local;
 mod meshes;
+mod transports;
 
 use std::io::Write;
 use std::time::Duration;
@@ -22,6 +23,7 @@ pub use driftline_arbiter::fuzzing::arbiter;
 pub use driftline_node::fuzzing::{control, datagram, link};
 pub use local::local;
 pub use meshes::mesh;
+pub use transports::transport;
 
 /// What a frame or a datagram decodes to must survive being sent on.
 pub fn frame(bytes: &[u8]) {
