@@ -38,7 +38,7 @@ pub(crate) struct Share {
     reviewed: Option<Time>,
     cut: Time,
     overflowed: Time,
-    /// When a cut last had a cause that no filter can have.
+    /// When a cut last came with a queue.
     proven: Time,
     /// How many packets have arrived since the last cut without meeting a queue.
     streak: f64,
@@ -91,7 +91,7 @@ impl Share {
     }
 
     /// Whether a full network is what holds its channels up. A wrong MTU loses packets too, but makes no
-    /// queue and lets no repeat through, and the mesh must not excuse that.
+    /// queue, and the mesh must not excuse that.
     pub fn is_overrun(&self, now: Time) -> bool {
         now < self.proven + CONGESTION_MEMORY && self.is_tight()
     }
@@ -153,7 +153,7 @@ impl Share {
             _ => self.grow(now, sample, arrived, is_suspect),
         }
         let has_queued = sample.queued.is_some_and(|queued| queued > thresholds.noise);
-        if self.cut == now && (has_queued || arrived > 0) {
+        if self.cut == now && has_queued {
             self.proven = now;
         }
         is_overflow
