@@ -524,9 +524,8 @@ fn frames_that_wait_behind_a_tiny_queue_lose_nobody() {
     (0..10).for_each(frames_behind_a_tiny_queue);
 }
 
-/// An open defect, asserted to fail: a run of bad luck looks like a cut.
+/// A run of bad luck must not look like a cut.
 #[test]
-#[should_panic(expected = "a node behind a tiny queue was lost")]
 fn frames_that_wait_behind_a_tiny_queue_lose_nobody_in_a_thousand_runs() {
     (10..1_000).for_each(frames_behind_a_tiny_queue);
 }
