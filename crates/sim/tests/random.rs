@@ -50,14 +50,32 @@ fn sharers_that_borrow_pass() {
 
 #[test]
 fn seeds_pass_on_channels() {
-    for (first, count) in [(0, 500), (FIRST_VIGIL, 300), (FIRST_STRAINED, 500), (FIRST_SIEGE, 300)]
-    {
+    for (first, count) in [
+        (0, 500),
+        (FIRST_VIGIL, 300),
+        (FIRST_STRAINED, 500),
+        (FIRST_SIEGE, 300),
+        (FIRST_LONG, 50),
+        (FIRST_LENDING, 200),
+    ] {
         let summary = sweep(FIRST_ON_CHANNELS + first..FIRST_ON_CHANNELS + first + count, |_| ());
-        assert!(summary.failures.iter().all(|it| it.0 == UNEXPLAINED_LOSS), "{summary}");
+        assert!(
+            summary.failures.iter().all(|it| [UNEXPLAINED_LOSS, LATE_OPENING].contains(&it.0)),
+            "{summary}"
+        );
     }
 }
 
 const UNEXPLAINED_LOSS: u64 = 13_000_000_169;
+const LATE_OPENING: u64 = 15_000_000_031;
+
+/// An open defect, asserted to fail: after four crashes within a second, an opening takes over five.
+#[test]
+#[should_panic(expected = "something hung")]
+fn an_opening_after_several_crashes_ends_in_time() {
+    let summary = sweep(LATE_OPENING..LATE_OPENING + 1, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+}
 
 /// An open defect, asserted to fail: a node loses its power while another is paused and the arbiter is down,
 /// and the checker finds no cause for the loss that a stream then shows.
