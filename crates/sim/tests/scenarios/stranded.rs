@@ -182,3 +182,51 @@ fn the_bytes_of_a_sharer_whose_machine_stays_off_are_freed_when_it_is_declared_d
     assert!((0..MACHINES).all(|it| it == away || s.usage(it).buffered_bytes == 0));
     s.finish();
 }
+
+/// As an unmodified program's stage does, which cannot be told to try again.
+#[test]
+fn a_sharer_that_closes_when_it_is_cut_off_leaves_its_bytes_to_the_others_or_for_recovery() {
+    for (borrows, is_overtaken) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut s, pipe, away) = two_sharers(0);
+        s.close(pipe.writer).unwrap();
+        let (from, max) = (pipe.elsewhere.descriptor, 8);
+        let request =
+            if borrows { Request::Borrow { from, max } } else { Request::Read { from, max } };
+        let read = s.start(pipe.elsewhere.process, request);
+        s.stop_after(frames("claim"));
+        let cut = s.strike(isolation(away, MACHINES));
+        assert_eq!(s.within(PROMISED, read), Err(CallError::CutOff));
+        s.close(pipe.elsewhere).unwrap();
+        if is_overtaken {
+            assert_eq!(s.read(pipe.at_holder, 64), Ok(16));
+        }
+        s.run(SECOND);
+        s.heal(cut);
+        s.run(PROMISED);
+        let End { process, descriptor } = pipe.at_holder;
+        match s.call(process, Request::Recover(descriptor)) {
+            Ok(Reply::SetAside { chunks, maybe_delivered: false }) if is_overtaken => {
+                assert_eq!(chunks.concat().len(), 8)
+            }
+            Err(CallError::WouldBlock) if !is_overtaken => {
+                assert_eq!(s.read(pipe.at_holder, 64), Ok(24))
+            }
+            other => panic!("{borrows}, {is_overtaken}: {other:?}"),
+        }
+        s.finish();
+    }
+}
+
+#[test]
+fn a_straggler_gets_the_bytes_that_another_has_borrowed_and_given_back() {
+    let (mut s, pipe, away) = two_sharers(0);
+    let (borrower, other) = (pipe.elsewhere, s.share(pipe.elsewhere, away));
+    s.endure(Fault::Pause(away), LONG);
+    s.run(PROMISED);
+    s.close(pipe.at_holder).unwrap();
+    let End { process, descriptor } = borrower;
+    assert_eq!(bytes(s.call(process, Request::Borrow { from: descriptor, max: 64 })), 24);
+    s.call(process, Request::GiveBack { to: descriptor, bytes: 24 }).unwrap();
+    s.close(borrower).unwrap();
+    drains(s, other, "24 bytes, Lost").unwrap();
+}
