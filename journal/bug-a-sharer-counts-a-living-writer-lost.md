@@ -12,10 +12,11 @@ The sharer also asks the holder about it, on attaching and once a second, and dr
 
 **What no fix can do.** During its cut that sharer sees just what it would if the writer had died, which must be reported within 5 s. So a wait for a loss still returns then.
 
-**Left.** `run` reports a loss as soon as that wait returns, and exits with 125 though every byte arrives. A stage could look at the status again before it reports a lost writer, but that says the same until the cut heals.
-It would have to wait for the holder's word, which no call shows. That was not tried.
+**`run`** reported a loss as soon as that wait returned, and exited with 125 though every byte arrived. A stage now waits for a *confirmed* loss: one that the holder has counted, or its own parting from the stream.
 
-**Tests.** `late::a_loss_that_only_a_sharer_has_counted_does_not_spoil_a_clean_end`, `late::a_sharers_status_shows_no_loss_of_a_writer_that_goes_on` and
+**Left.** A library's wait for a loss still returns. To drop the sharer's own count would cure that, but would make the same wait late when the writer has died.
+
+**Tests.** `late::a_sharers_wait_for_a_confirmed_loss_outlasts_a_writer_that_goes_on`, `late::a_loss_that_only_a_sharer_has_counted_does_not_spoil_a_clean_end`, `late::a_sharers_status_shows_no_loss_of_a_writer_that_goes_on` and
 `late::a_new_holder_does_not_take_back_the_loss_of_a_dead_writer`. Expected to fail: `late::a_sharers_wait_for_a_loss_outlasts_a_writer_that_goes_on`.
 
 **Cost.** The protocol has changed.

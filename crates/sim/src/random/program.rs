@@ -135,9 +135,13 @@ impl Program<'_> {
             (_, Ok(Reply::Ready(ready))) => match *ready.first()? {
                 (of, Interest::Readable) => (Op::Read, of, 0.8),
                 (of, Interest::Writable) => (Op::Write, of, 0.8),
-                (of, Interest::Loss | Interest::Broken | Interest::Recalled) => {
-                    (Op::Status, of, 0.8)
-                }
+                (
+                    of,
+                    Interest::Loss
+                    | Interest::ConfirmedLoss
+                    | Interest::Broken
+                    | Interest::Recalled,
+                ) => (Op::Status, of, 0.8),
             },
             _ => return None,
         };

@@ -274,13 +274,24 @@ fn a_sharers_status_shows_no_loss_of_a_writer_that_goes_on() {
     s.finish();
 }
 
-/// An open defect, asserted to fail: `run` takes the end of such a wait for a loss, and never looks again.
+/// An open defect, asserted to fail. The sharer sees just what it would if the writer had died.
 #[test]
 #[should_panic(expected = "the wait has returned for a living writer")]
 fn a_sharers_wait_for_a_loss_outlasts_a_writer_that_goes_on() {
+    wait_outlasts_a_writer_that_goes_on(Interest::Loss);
+}
+
+/// That is the wait by which a stage reports a loss to `run`.
+#[test]
+fn a_sharers_wait_for_a_confirmed_loss_outlasts_a_writer_that_goes_on() {
+    wait_outlasts_a_writer_that_goes_on(Interest::ConfirmedLoss);
+}
+
+fn wait_outlasts_a_writer_that_goes_on(interest: Interest) {
     let mut s = Scenario::new(6);
     let pipe = s.shared_pipe();
-    let loss = s.watch_for_loss(pipe.elsewhere);
+    let End { process, descriptor } = pipe.elsewhere;
+    let loss = s.start(process, Request::Wait(vec![(descriptor, interest)]));
     let pause = s.strike(Fault::Pause(1));
     s.run(3 * SECOND);
     let cut = s.strike(isolation(s.machine_of(pipe.elsewhere.process), 6));
@@ -289,6 +300,8 @@ fn a_sharers_wait_for_a_loss_outlasts_a_writer_that_goes_on() {
     s.heal(cut);
     s.write(pipe.writer, 24).unwrap();
     assert_eq!(s.poll(loss), None, "the wait has returned for a living writer");
+    s.strike(Fault::PowerLoss(1));
+    s.within(PROMISED, loss).unwrap();
 }
 
 /// The standby that takes over suspects nobody at first, though the writer is dead.
