@@ -35,3 +35,5 @@ The simulator's finale plays that operator only in such runs. The added wait of 
 | Never take "gone" for final | Every stream that ended while its node forgot it would leave its stragglers cut off for ever |
 
 Tests: `stranded::`, and `passed_readers::they_outlast_the_restart_of_a_node_that_their_message_has_left_in_a_cut`.
+
+One cost was found by the simulator. A frozen process can be passed a straggler, whose search for its stream takes 300 ms, and a move with news of a loss was called off after 200 ms. The move now waits for that search.
