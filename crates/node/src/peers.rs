@@ -5,6 +5,7 @@
 //! new link shows that it has a good certificate again.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -21,6 +22,8 @@ use crate::liveness::to_mesh;
 
 /// Longer than the core remembers anything about a silent node.
 const UNLISTED_FOR_MAX: Duration = Duration::from_secs(15 * 60);
+/// So many forgotten nodes keep their names.
+const FORGOTTEN_MAX: usize = 4_096;
 
 #[derive(Default)]
 pub(crate) struct Peers {
@@ -34,6 +37,8 @@ pub(crate) struct Peers {
     /// The unlisted nodes whose entries are only a third node's word. They can be dialled, but get no
     /// key for heartbeats: the third node may have put in one of its own, to outlast its revocation.
     hearsay: FxHashSet<NodeId>,
+    /// The names of the nodes that have been forgotten, the latest first. An operator may yet declare one dead.
+    forgotten: VecDeque<(NodeId, String)>,
     /// What the heartbeat thread has yet to be told: the nodes that are new, and those forgotten.
     pub changes: Vec<(NodeId, Option<Arc<Entry>>)>,
     pub names: Names,
@@ -108,9 +113,19 @@ impl Peers {
         let forgotten = self.unlisted.extract_if(|&node, (_, used)| {
             used.get().elapsed() >= UNLISTED_FOR_MAX && !is_in_use(node)
         });
-        self.changes.extend(forgotten.map(|(node, _)| (node, None)));
+        for (node, (entry, _)) in forgotten {
+            self.changes.push((node, None));
+            self.forgotten.push_front((node, entry.name.clone()));
+        }
+        self.forgotten.truncate(FORGOTTEN_MAX);
         self.never_listed.retain(|node| self.unlisted.contains_key(node));
         self.hearsay.retain(|node| self.unlisted.contains_key(node));
+    }
+
+    /// The node's name, though it may have left long ago.
+    pub fn last_name(&self, node: NodeId) -> Option<&str> {
+        let forgotten = || self.forgotten.iter().find(|it| it.0 == node).map(|it| it.1.as_str());
+        self.find(node).map(|entry| entry.name.as_str()).or_else(forgotten)
     }
 
     /// Notes a node that has introduced itself over a link.

@@ -6,6 +6,7 @@ mod certs;
 mod check;
 mod config;
 mod cordon;
+mod declare_dead;
 mod demo;
 mod door;
 mod down;
@@ -58,6 +59,7 @@ pub enum Command {
     Cordon(cordon::Cordon),
     Drain(drain::Drain),
     Uncordon(cordon::Uncordon),
+    DeclareDead(declare_dead::DeclareDead),
     Join(join::Args),
     Leave(drain::Leave),
     Door(door::Args),
@@ -105,6 +107,7 @@ impl Command {
             Self::Share(args) => args.run(&dir()?),
             Self::Cordon(args) => args.run(&dir()?),
             Self::Drain(args) => args.run(&dir()?),
+            Self::DeclareDead(args) => args.run(&dir()?),
             Self::Uncordon(args) => args.run(&dir()?),
             Self::Join(args) => args.run(&dir()?),
             Self::Leave(args) => args.run(&dir()?),

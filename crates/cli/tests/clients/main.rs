@@ -14,6 +14,7 @@ mod tokio_relay;
 
 mod asynchronous;
 mod blocking;
+mod declaring;
 mod endings;
 mod examples;
 mod hand;
@@ -63,6 +64,7 @@ fn main() -> std::io::Result<()> {
         hostile::TESTS,
         losses::TESTS,
         salvaging::TESTS,
+        declaring::TESTS,
         moves::TESTS,
         python::TESTS,
         security::certificates::TESTS,

@@ -107,6 +107,10 @@ pub enum Request {
     KillFrom(String),
     /// Replies `Pass`, with which the holder of this key can call other nodes as the client's user.
     Pass(PublicKey),
+    /// Replies `Missed`.
+    Missed,
+    /// Has the node keep and await nothing more on account of these runs of other nodes. Replies `Done`.
+    DeclareDead(Vec<NodeId>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,9 +126,15 @@ pub enum Response {
     Launched(ProcessId),
     Moved(MoveOutcome),
     Drain(DrainReport),
-    Door { process: ProcessId, address: SocketAddr },
+    Door {
+        process: ProcessId,
+        address: SocketAddr,
+    },
     Killed(Killing),
     Pass(Box<IssuedPass>),
+    /// The runs of nodes that have left the roster, and on whose account this one keeps or awaits
+    /// something. It knows no name for one that had left before it started.
+    Missed(Vec<(NodeId, Option<String>)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Instant;
 
-use driftline_core::{Duty, Mark, ProcessId, Shares, Time};
+use driftline_core::{Duty, Input, Mark, ProcessId, Shares, Time};
 use driftline_pki::AdminProof;
 use tracing::debug;
 
@@ -161,6 +161,17 @@ impl Daemon {
             Request::Cordon => self.take_duty(Duty::Cordoned, false)?,
             Request::Drain { close_doors } => self.take_duty(Duty::Draining, close_doors)?,
             Request::Uncordon => self.take_duty(Duty::Open, false)?,
+            Request::Missed => {
+                let named = |node| (node, self.peers.last_name(node).map(str::to_owned));
+                Response::Missed(self.core.missed_nodes().into_iter().map(named).collect())
+            }
+            Request::DeclareDead(nodes) => {
+                for node in nodes {
+                    tracing::warn!(%node, name = self.peers.last_name(node), "a node is declared dead");
+                    self.give(Input::DeclaredDead(node));
+                }
+                Response::Done
+            }
             Request::DrainReport => Response::Drain(self.drain_report()),
             Request::Fetch { process, ticket } => {
                 if let Some(client) = self.control.release(asker) {
