@@ -1,5 +1,7 @@
 //! The system calls that no safe wrapper among our dependencies offers. All `unsafe` is here.
 
+mod last_datagrams;
+
 use std::io;
 use std::mem::zeroed;
 use std::os::fd::AsRawFd;
@@ -8,6 +10,8 @@ use std::time::Duration;
 
 use rustix::process::Pid;
 use socket2::SockAddr;
+
+pub(crate) use self::last_datagrams::LastDatagrams;
 
 /// By default glibc gives every large buffer back to the kernel, and faults the next one in again.
 pub(crate) fn keep_freed_memory(bytes: i32) {

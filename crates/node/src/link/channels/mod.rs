@@ -5,6 +5,7 @@
 
 mod callers;
 mod dials;
+mod goodbyes;
 mod header;
 mod keys;
 mod port;
@@ -26,6 +27,7 @@ use tracing::debug;
 
 use self::callers::Callers;
 use self::dials::Dials;
+use self::goodbyes::Goodbyes;
 use self::header::{ChannelId, Header, Kind};
 pub(super) use self::keys::Call;
 use self::keys::{Keyring, Keys, SEAL_BYTES};
@@ -55,8 +57,9 @@ pub(super) struct Channels {
     callers: Callers,
     open: FxHashMap<NodeId, Box<Channel>>,
     owners: FxHashMap<ChannelId, NodeId>,
-    /// Sealed goodbyes that wait for the budget.
-    goodbyes: FxHashMap<NodeId, (SocketAddr, Vec<u8>)>,
+    goodbyes: Goodbyes,
+    /// The channels whose goodbyes wait for the budget.
+    leaving: FxHashMap<NodeId, ChannelId>,
     /// Room for one packet on its way in, and one on its way out.
     opened: Vec<u8>,
     unsealed: Vec<u8>,
@@ -109,7 +112,7 @@ impl Candidate {
 impl Channels {
     /// `secret` is the private half of the key in this node's entry.
     pub fn new(port: Port, secret: [u8; 32], origin: Instant, members: usize) -> io::Result<Self> {
-        let receive_bytes = port.receive_bytes()?;
+        let (receive_bytes, goodbyes) = (port.receive_bytes()?, Goodbyes::start(port.ip())?);
         Ok(Self {
             intake: Some(Intake::default()),
             port,
@@ -121,7 +124,8 @@ impl Channels {
             callers: Callers::default(),
             open: FxHashMap::default(),
             owners: FxHashMap::default(),
-            goodbyes: FxHashMap::default(),
+            goodbyes,
+            leaving: FxHashMap::default(),
             opened: vec![0; BUFFER_BYTES],
             unsealed: Vec::new(),
             has_more_to_send: false,
@@ -166,10 +170,13 @@ impl Channels {
 
     /// Makes this the peer's channel, and welcomes the peer if it dialled.
     pub fn open(&mut self, peer: NodeId, candidate: Candidate, is_stalled: bool) {
-        let Candidate { channel, side, .. } = candidate;
+        let Candidate { mut channel, side, .. } = candidate;
         self.forget(peer);
         self.keyring.spend(peer, &channel.keys);
         let packet_bytes = channel.keys.packet_bytes.clamp(PACKET_BYTES_MIN, PACKET_BYTES_MAX);
+        let mut sealed = Vec::new();
+        channel.keys.seal(&[], &mut sealed);
+        self.goodbyes.on_opened(channel.keys.channel, (channel.address, sealed.into()));
         self.owners.insert(channel.keys.channel, peer);
         self.open.insert(peer, Box::new(channel));
         let (hello_sent, hello_held) = match side {
@@ -185,11 +192,9 @@ impl Channels {
 
     /// Ends the peer's channel, if it has one, and tells it so.
     pub fn hang_up(&mut self, peer: NodeId) {
-        let Some(channel) = self.open.get_mut(&peer) else { return };
-        let mut goodbye = (channel.address, Vec::new());
-        channel.keys.seal(&[], &mut goodbye.1);
+        let Some(id) = self.open.get(&peer).map(|channel| channel.keys.channel) else { return };
         self.forget(peer);
-        self.goodbyes.insert(peer, goodbye);
+        self.leaving.insert(peer, id);
         self.transport.say_goodbye(self.now(), to_mesh(peer));
     }
 
@@ -294,8 +299,8 @@ impl Channels {
                     self.call(from_mesh(peer), us, peers);
                 }
                 Transmit::Goodbye(peer) => {
-                    let goodbye = self.goodbyes.remove(&from_mesh(peer));
-                    goodbye.into_iter().for_each(|(to, datagram)| self.port.send(to, &datagram));
+                    let left = self.leaving.remove(&from_mesh(peer));
+                    left.into_iter().for_each(|channel| self.say_goodbye(channel));
                 }
             }
             // Sending may have cost this thread its core, and the wait would pass for the network's.
@@ -375,7 +380,13 @@ impl Channels {
         hear: &mut impl FnMut(Heard),
     ) -> Result<(), Fault> {
         let [now, arrived] = times.map(|instant| self.time(instant));
-        let &peer = self.owners.get(&header.channel).ok_or(Fault::Stale)?;
+        let Some(&peer) = self.owners.get(&header.channel) else {
+            // The first goodbye may be lost, or still waiting. A goodbye itself gets no answer.
+            if Header::BYTES + body.len() > SEAL_BYTES {
+                self.say_goodbye(header.channel);
+            }
+            return Err(Fault::Stale);
+        };
         let channel = self.open.get_mut(&peer).ok_or(Fault::Stale)?;
         let packet = channel.keys.open(header, body, &mut self.opened)?;
         channel.welcome = None;
@@ -425,13 +436,20 @@ impl Channels {
         Some(())
     }
 
+    fn say_goodbye(&mut self, closed: ChannelId) {
+        if let Some((to, datagram)) = self.goodbyes.of_closed(closed) {
+            self.port.send(*to, datagram);
+        }
+    }
+
     /// Drops the peer's channel, dial or goodbye without a word.
     fn forget(&mut self, peer: NodeId) {
         if let Some(channel) = self.open.remove(&peer) {
             self.owners.remove(&channel.keys.channel);
+            self.goodbyes.on_closed(channel.keys.channel);
         }
         self.dials.end(peer);
-        self.goodbyes.remove(&peer);
+        self.leaving.remove(&peer);
         self.transport.close(to_mesh(peer));
     }
 
@@ -441,16 +459,6 @@ impl Channels {
 
     fn time(&self, instant: Instant) -> Time {
         Time(0) + instant.saturating_duration_since(self.origin)
-    }
-}
-
-impl Drop for Channels {
-    /// The peers of a node that stops would otherwise have to wait for its silence.
-    fn drop(&mut self) {
-        for channel in self.open.values_mut() {
-            self.port.post(channel.address, SEAL_BYTES, |into| channel.keys.seal(&[], into));
-        }
-        self.port.flush();
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::time::{Instant, SystemTime};
@@ -75,6 +75,10 @@ impl Port {
         let source = &mut SourceFd(&socket.as_raw_fd());
         registry.register(source, Source::Channels.into(), Interest::READABLE)?;
         Ok(Self { socket: socket.into(), state, address, output: Vec::new(), run: (address, 0) })
+    }
+
+    pub(super) fn ip(&self) -> IpAddr {
+        self.address.ip()
     }
 
     /// How many bytes of datagrams can wait in the socket. The kernel keeps as much for their overhead.

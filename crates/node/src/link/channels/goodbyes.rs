@@ -1,0 +1,102 @@
+//! Each channel's goodbye, sealed in advance so that it can be sent when the keys are gone, or the daemon is.
+//!
+//! When a daemon is killed, the kernel closes its TCP connections, and its peers know at once. Nothing does
+//! that for datagrams, so a crash would take as long to notice as a loss of power. A second process
+//! therefore waits for the daemon's end and sends the goodbyes.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+
+use rustc_hash::FxHashMap;
+
+use super::header::ChannelId;
+use crate::sys::LastDatagrams;
+
+/// Of closed channels, the goodbyes of between this many and twice as many are kept.
+const CLOSED_MAX: usize = 512;
+
+/// Its receiver, and the datagram.
+type Goodbye = (SocketAddr, Box<[u8]>);
+
+pub(super) struct Goodbyes {
+    open: LastDatagrams,
+    /// The newer and the older.
+    closed: [FxHashMap<u64, Goodbye>; 2],
+}
+
+impl Goodbyes {
+    /// Those of the open channels are sent from `ip` when this is dropped, or the daemon dies.
+    pub fn start(ip: IpAddr) -> io::Result<Self> {
+        Ok(Self { open: LastDatagrams::start(ip)?, closed: Default::default() })
+    }
+
+    pub fn on_opened(&mut self, channel: ChannelId, goodbye: Goodbye) {
+        self.open.table().insert(channel.0, goodbye);
+    }
+
+    pub fn on_closed(&mut self, channel: ChannelId) {
+        if self.closed[0].len() >= CLOSED_MAX {
+            self.closed[1] = std::mem::take(&mut self.closed[0]);
+        }
+        self.closed[0].extend(self.open.table().remove_entry(&channel.0));
+    }
+
+    pub fn of_closed(&self, channel: ChannelId) -> Option<&Goodbye> {
+        self.closed.iter().find_map(|table| table.get(&channel.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv4Addr, UdpSocket};
+    use std::os::unix::process::{CommandExt, ExitStatusExt};
+    use std::process::Command;
+    use std::time::Duration;
+
+    use rustix::process::{Signal, kill_current_process_group};
+
+    use super::*;
+
+    /// Opens channels 1 and 2 to the peer, and closes the first.
+    fn two_channels(to: SocketAddr) -> Goodbyes {
+        let mut goodbyes = Goodbyes::start(to.ip()).unwrap();
+        for id in [1, 2] {
+            goodbyes.on_opened(ChannelId(id.into()), (to, [id].into()));
+        }
+        goodbyes.on_closed(ChannelId(1));
+        goodbyes
+    }
+
+    fn hears_only_the_open_one(end: impl FnOnce(SocketAddr)) {
+        let (peer, mut heard) = (UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap(), [0]);
+        peer.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        end(peer.local_addr().unwrap());
+        peer.recv(&mut heard).unwrap();
+        assert_eq!(heard, [2]);
+        peer.set_nonblocking(true).unwrap();
+        assert!(peer.recv(&mut heard).is_err());
+    }
+
+    #[test]
+    fn a_node_that_stops_says_goodbye_and_remembers_those_of_closed_channels() {
+        hears_only_the_open_one(|peer| {
+            let goodbyes = two_channels(peer);
+            assert_eq!([1, 2].map(|id| goodbyes.of_closed(ChannelId(id)).is_some()), [true, false]);
+        });
+    }
+
+    /// The test runs itself once more, as the node.
+    #[test]
+    fn a_node_that_is_killed_with_its_whole_group_says_goodbye() {
+        if let Ok(peer) = std::env::var("GOODBYES_PEER") {
+            let _goodbyes = two_channels(peer.parse().unwrap());
+            kill_current_process_group(Signal::KILL).unwrap();
+        }
+        hears_only_the_open_one(|peer| {
+            let mut node = Command::new(std::env::current_exe().unwrap());
+            node.arg("a_node_that_is_killed_with_its_whole_group").process_group(0);
+            let ended = node.env("GOODBYES_PEER", peer.to_string()).output().unwrap();
+            assert_eq!(ended.status.signal(), Some(libc::SIGKILL));
+        });
+    }
+}
