@@ -138,7 +138,7 @@ A pinned seed gets another run with every change of the core or the mesh, and th
 | --- | --- | --- |
 | 3090004700 | A writer has lost its holder and turns to a starved standby. Only that can say that no reader is left. | `a_write_that_has_turned_to_a_starved_standby_fails_in_time` |
 | 3071600618 | An idle stream leads to a starved node, across a wrong MTU. | `a_wrong_mtu_towards_a_starved_node_shows_on_an_idle_stream_in_time` |
-| 3090004936 | A link is not given up while its far node is starved. When its wrong MTU heals, TCP has backed off by over 5 s. | `a_write_goes_on_soon_after_a_wrong_mtu_and_a_starvation_have_healed` |
+| 3090004936 | A link is not given up while its far node is starved. When its wrong MTU heals, TCP has backed off by over 5 s. A channel backs off by 0.4 s at most, so the scenario now passes. | `a_write_goes_on_soon_after_a_wrong_mtu_and_a_starvation_have_healed` |
 | 3071601927 | An opening waits for a loss, and moves just after it. Its new node puts the wait down to slowness, and tries for another 3.8 s. | `an_opening_does_not_wait_anew_for_a_deaf_standby_that_keeps_the_name` |
 | 3071602898 | A reader's node dies in its move to a starved standby, which drops its copy before it runs the reader. | It is [fixed](bug-a-reader-is-lost-with-the-node-that-it-has-left.md). |
 | 2077002978 | The two nodes had had a wrong MTU with no way round for 4.2 s, so the error was due. The checker seems to count only the stream's age of 1.4 s. | None: three scripts of that story passed. |
