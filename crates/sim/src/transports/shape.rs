@@ -118,6 +118,28 @@ pub const SHAPES: &[Shape] = &[
         victims: 30,
         ..STEADY
     },
+    Shape {
+        name: "machines",
+        nodes: 1_000,
+        peers: 100,
+        writes_per_second: 100.0,
+        duration: 15 * SECOND,
+        storms: &[0],
+        jitter: 2 * MS,
+        bottleneck: Some(Bottleneck {
+            queue_of: |from, to| (from / 50 != to / 50).then_some(from / 50),
+            capacity: packets(6_000, 1_000),
+        }),
+        ..CALM
+    },
+    Shape { name: "full-starved", starvation: |_| 300 * MS, writes_per_second: 120.0, ..FULL },
+    Shape {
+        name: "full-long-lossy",
+        latency: between_zones,
+        loss_percent: 2,
+        writes_per_second: 120.0,
+        ..FULL
+    },
     Shape { name: "steady", ..STEADY },
     Shape {
         name: "one-narrow-peer",
