@@ -34,6 +34,13 @@ The guard question and three functions that derived second rounds were deleted.
 | A destination said twice that a reader had not come. The second word passed for that reader's close. | none |
 | A reader at a stalled holder told the salvage of a later one that it was gone. | none |
 
+The next 70,000 stories found three more, which have no scenario either. A standby that came back just as its holder won was added to the heirs, and the true heir was demoted before the other knew of that (3005406).
+A node with two copies gave both the answer to one's canvass, and the other took a living reader for closed (2012617). And a reader at a holder that had just woken told a salvage that it was gone (2013332, 3014915);
+it now attaches anew first, which a holder that has been succeeded cannot answer.
+
+**Still open** (2006472). A handover is held up by a cut, a second standby is nominated meanwhile, and the arbiter forgets. When the handover arrives, its receiver is outbid and dismisses the sender, which is
+the node that the nominee asks to yield. The bytes then go to `recover`, though no node has died.
+
 **The invariant.** The simulator used to excuse a single copy from the first cut to the end of the run. Now, at each of a holder's steps, every saved and unread write has two living copies, or the holder has asked for one, or it has
 had under 5 s to notice. That found one more case at once: a standby that died while it was being demoted was never replaced, for as long as the verdict failed to come.
 

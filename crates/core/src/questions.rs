@@ -40,6 +40,25 @@ impl Questions {
         moves: &Moves,
         question: Question,
     ) {
+        // Its holder may have been succeeded by the copy that was salvaged, and not know it yet. Such
+        // a holder cannot answer a new attach, so the question is then held.
+        if let Some(lost) = question.salvages {
+            endpoints.references.update(cx, question.party.reference, |it, cx| {
+                if it.tether.inbox == lost && it.tether.is_attached() {
+                    it.attach(cx);
+                }
+            });
+        }
+        self.answer(cx, endpoints, moves, question);
+    }
+
+    fn answer(
+        &mut self,
+        cx: &mut Context,
+        endpoints: &mut Endpoints,
+        moves: &Moves,
+        question: Question,
+    ) {
         let Question { inbox, party, address, salvages, serial } = question;
         let is_undecided = salvages.and_then(|lost| {
             let references = &mut endpoints.references;
@@ -75,7 +94,7 @@ impl Questions {
     }
 
     pub fn tick(&mut self, cx: &mut Context, endpoints: &mut Endpoints, moves: &Moves) {
-        take(&mut self.0).into_iter().for_each(|held| self.put(cx, endpoints, moves, held));
+        take(&mut self.0).into_iter().for_each(|held| self.answer(cx, endpoints, moves, held));
     }
 
     /// The node will ask again, or is lost.
