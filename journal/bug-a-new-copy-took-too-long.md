@@ -1,6 +1,6 @@
 # A new copy took far longer than five seconds
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** The holder of 200 FIFOs with 100 MiB unread died, on links of 100 Mbit/s. When their standby died 7 s later, about a quarter of them lost their bytes.
 
@@ -18,7 +18,7 @@ one node must send, and what any must receive, after one death. The default is 3
 **Measured.** Five real nodes on three cores, each sending at 100 Mbit/s through `tc`. Of 200 writes of 512 KiB, 63 were saved. After `kill -9` of the holder the last stream had its second copy within 3.3, 3.4 and 3.5 s
 in three runs, polled every 0.4 s, and a second crash at 5 or 7 s lost nothing. What each of the two changes gains by itself was not measured on real nodes.
 
-**Tests.** `recopying::`.
+**Tests.** `recopying::`. `queues_that_were_full_before_they_were_shared_are_copied_in_time` is expected to fail.
 
 **Cost, and what is left.** A node's shared streams hold 32 MiB between them, where they could fill its budget of 256 MiB. The bound is soft, so that nothing deadlocks: each stream may hold 4 KiB, or one write for a reader that waits.
 Nor does it refuse a queue that becomes shared when it is full, or that follows its readers here.

@@ -39,7 +39,7 @@ A node with two copies gave both the answer to one's canvass, and the other took
 it now attaches anew first, which a holder that has been succeeded cannot answer.
 
 **Still open** (2006472). A handover is held up by a cut, a second standby is nominated meanwhile, and the arbiter forgets. When the handover arrives, its receiver is outbid and dismisses the sender, which is
-the node that the nominee asks to yield. The bytes then go to `recover`, though no node has died.
+the node that the nominee asks to yield. The bytes then go to `recover`, though no node has died. `regrouping::a_nominee_outlasts_a_forgotten_verdict_and_a_handover_that_comes_late` is expected to fail.
 
 **The invariant.** The simulator used to excuse a single copy from the first cut to the end of the run. Now, at each of a holder's steps, every saved and unread write has two living copies, or the holder has asked for one, or it has
 had under 5 s to notice. That found one more case at once: a standby that died while it was being demoted was never replaced, for as long as the verdict failed to come.

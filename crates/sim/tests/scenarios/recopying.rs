@@ -101,3 +101,24 @@ fn a_holder_that_waits_for_a_verdict_makes_a_copy_though_its_stream_is_no_longer
     assert_eq!(s.node(0).single_copies(), 0);
     s.finish();
 }
+
+/// An open defect, asserted to fail: nothing bounds the bytes that were taken before a pipe was shared.
+#[test]
+#[should_panic(expected = "still have one copy")]
+fn queues_that_were_full_before_they_were_shared_are_copied_in_time() {
+    let mut s = scaled();
+    let readers = Vec::from_iter((0..60).map(|_| {
+        let (writer, reader) = s.pipe(0, 0);
+        s.write(writer, WRITE).unwrap();
+        reader
+    }));
+    readers.iter().for_each(|&reader| _ = s.share(reader, 0));
+    let standby = s.mirrors()[0];
+    let away = s.other_than(&[0, standby]);
+    readers.iter().for_each(|&reader| _ = s.share(reader, away));
+    s.run(2 * SECOND);
+    s.strike(Fault::Slow(standby, SLOW));
+    s.strike(Fault::PowerLoss(0));
+    s.run(PROMISED);
+    assert_eq!(s.node(standby).single_copies(), 0, "some streams still have one copy");
+}

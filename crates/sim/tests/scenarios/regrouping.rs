@@ -219,3 +219,31 @@ fn a_standby_that_inherits_is_not_deposed_by_an_earlier_win_of_the_holder() {
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
     s.finish();
 }
+
+/// An open defect, asserted to fail. The receiver of the late handover is outbid and dismisses its
+/// sender, which then cannot yield to the nominee. The bytes can only be recovered, though no node has died.
+#[test]
+#[should_panic(expected = "left: Err(Lost)")]
+fn a_nominee_outlasts_a_forgotten_verdict_and_a_handover_that_comes_late() {
+    let (mut s, pipe) = saved();
+    s.close(pipe.at_standby).unwrap();
+    // The first standby is the better one, and stays through the swap.
+    s.set_duty(s.machine_of(pipe.elsewhere.process), Duty::Draining);
+    s.run(2 * SECOND);
+    s.lose(frames("handover"));
+    s.start_close(pipe.at_holder);
+    s.stop_on(Mark::Swapped);
+    let cut = s.strike(Fault::Partition(vec![0]));
+    let outage = s.strike(Fault::ArbiterCut(s.machine_of(pipe.elsewhere.process)));
+    s.stop_on(Mark::StandbyWon);
+    s.strike(Fault::ArbiterForgets);
+    s.heal(outage);
+    s.run(LONG);
+    s.release_all();
+    s.lose(frames("succeeded"));
+    s.heal(cut);
+    s.run(2 * SECOND);
+    s.release_all();
+    s.run(PROMISED);
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+}
