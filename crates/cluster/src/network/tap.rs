@@ -22,6 +22,7 @@ use crate::error::{ClusterError, Doing};
 
 const DEVICE: &str = "delay";
 const QUEUES: usize = 4;
+const NICENESS: i32 = -20;
 /// The largest that a tap device takes, which is a little under loopback's own.
 pub(super) const MTU_MAX: usize = 65_000;
 /// A frame must be addressed to the device, or the kernel takes it for another machine's.
@@ -40,7 +41,11 @@ pub(super) fn start(
     for _ in 0..QUEUES {
         let queue = open_queue().doing("make a tap device to delay packets (/dev/net/tun)")?;
         let shaper = Arc::clone(shaper);
-        let carry = move || carry(&queue, &shaper).expect("the device lives as long as we do");
+        let carry = move || {
+            // These threads are the wire. If they waited for a core, it would hold heartbeats for seconds.
+            rustix::process::setpriority_process(None, NICENESS).ok();
+            carry(&queue, &shaper).expect("the device lives as long as we do");
+        };
         thread::Builder::new().name("delay".into()).spawn(carry).doing("start a thread")?;
     }
     // The packets come back with loopback addresses, which the kernel would take for forgeries.
