@@ -33,7 +33,8 @@ pub fn of_writes<'a>(delivery: &'a Delivery) -> impl Iterator<Item = WriteFact> 
             last_hop: false,
             meets_move: ends.any(|end| meets_move(model, end, wait)),
             redirects: write.result.and_then(Result::ok).unwrap_or(0),
-            touch: touches.during(wait),
+            // A write that was read and never saved was still waiting for its receipt when a fault struck.
+            touch: touches.during(if write.is_saved() { wait } else { span(write.due, NEVER) }),
         }
     })
 }

@@ -223,3 +223,18 @@ fn violations_are_counted_by_promise_and_only_the_first_few_kept() {
     assert_eq!(Vec::from_iter(report.by_promise), [(15, 1), (20, 1_000)]);
     assert_eq!((report.violation_count, report.violations.len()), (1_001, 11));
 }
+
+#[test]
+fn a_crash_touches_a_write_that_was_read_and_still_awaited_its_receipt() {
+    let report = passes(|s| {
+        let (writer, reader) = s.pipe(0, 1);
+        let (saved, unsaved) = (s.write(writer), s.record());
+        s.begin_write(writer, unsaved, &[]);
+        s.read(reader, &[saved, unsaved]);
+        s.wait(100);
+        s.crash(0);
+        s.gets(reader, Err(Failure::WriterLost));
+    });
+    let touches = Vec::from_iter(report.writes.iter().map(|write| write.touch));
+    assert_eq!(touches, [None, Some(Touch::End)]);
+}

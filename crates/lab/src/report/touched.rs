@@ -57,7 +57,7 @@ impl<'a> Classifier<'a> {
     /// A relay that waits for a dead stage reads nothing, so a pipeline is touched as a whole.
     pub fn touch(&self, slot: Slot, write: &WriteFact) -> Option<Touch> {
         let chained = self.run.workload.groups[slot.group].kind == GroupKind::Pipeline;
-        write.touch.or_else(|| self.of_slot(slot, write.due, write.read).filter(|_| chained))
+        write.touch.or_else(|| self.of_slot(slot, write.due, write.delivered()).filter(|_| chained))
     }
 
     fn of_slot(&self, slot: Slot, due: Nanos, read: Option<Nanos>) -> Option<Touch> {
