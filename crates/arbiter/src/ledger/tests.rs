@@ -121,6 +121,15 @@ fn a_restarted_member_lets_newcomers_in_and_holds_names_for_a_lease() {
 }
 
 #[test]
+#[should_panic(expected = "the name was given away")]
+fn a_keeper_that_returns_within_its_lease_finds_its_name_free() {
+    let mut ledger = Ledger::new(7);
+    register(&mut ledger, 1, 1, true);
+    pass(&mut ledger, RECLAIM_TICKS + 1);
+    assert_eq!(ask(&mut ledger, 1, 2, keep()), Answer::Unavailable, "the name was given away");
+}
+
+#[test]
 fn a_node_outside_the_roster_keeps_nothing() {
     let mut ledger = first();
     assert_eq!(ask(&mut ledger, 1, 1, keep()), Answer::Unavailable);
