@@ -6,55 +6,45 @@ What is left of those that are open or partly fixed is in the [README](../README
 ## Open
 
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
-- [A duplicate reads past the bytes that are kept for its original](bug-a-duplicate-reads-past-kept-bytes.md)
 - [An opening that failed counts as a lost writer](bug-a-failed-opening-counts-as-a-lost-writer.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
-- [Saved bytes die with a holder that has gone on alone](bug-a-holder-that-goes-on-alone-dies.md)
+- [A new arbiter holds free names for less than a lease](bug-a-new-arbiter-holds-names-for-less-than-a-lease.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
+- [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
 - [A holder that wakes gives up the ends that wait at its standby](bug-a-waking-holder-gives-up-ends-that-wait-at-its-standby.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [`receive` returns more of a byte stream than was asked for](bug-receive-returns-more-than-was-asked.md)
-- [`run` waits in silence on a node that reaches no other](bug-run-waits-in-silence-on-an-isolated-node.md)
 - [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
 
 ## Partly fixed
 
 - [A brief pause started an endless storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md)
-- [A clean end hid the bytes of a read that was cut off](bug-a-clean-end-hid-a-refused-reads-bytes.md)
 - [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
-- [A Python text file, and `readlines`, forgot what they had taken when a read failed](bug-a-python-file-forgot-what-it-had-read.md)
-- [After an interrupt, a recipe outlives the deletion of its target](bug-a-recipe-outlives-the-deletion-of-its-target.md)
+- [A new copy took far longer than five seconds](bug-a-new-copy-took-too-long.md)
+- [Make took a stale or half-made target for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
-- [A sharer that moved during a long cut lost its saved bytes](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md)
-- [A `run` that waits after a drain heeds neither signals nor losses](bug-a-waiting-run-heeds-nothing.md)
-- [The winner of an election dies with the only copy](bug-a-winner-dies-with-the-only-copy.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
 - [The benches of the end-to-end tests starved each other](bug-benches-of-the-tests-starved-each-other.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
-- [A library program's crash looked like a clean close](bug-crash-looks-like-a-clean-close.md)
-- [A loss could look like a clean end through Python's `fileno()`](bug-fileno-hid-a-loss.md)
 - [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A path that passes only heartbeats went unnoticed while it was idle](bug-idle-path-goes-unnoticed.md)
 - [A shared stream's last reader lost its saved bytes just after a move](bug-last-reader-away-from-both-copies.md)
 - [A move changed an `eventfd`, an `epoll` and pairs of sockets](bug-move-changed-counters-and-sockets.md)
-- [A move changed what the kernel held for a program](bug-move-changed-kernel-state.md)
-- [A move cut sleeps short, lost signals, and let a shell run ahead](bug-move-cut-sleeps-and-lost-signals.md)
-- [A move dropped what a thread had set for itself](bug-move-dropped-a-threads-settings.md)
 - [Errors beside a wrong MTU are needless or late](bug-needless-errors-beside-a-wrong-mtu.md)
+- [NFS hid from a moved stage what it had done itself](bug-nfs-hid-a-moved-stages-own-changes.md)
+- [Ordinary programs never moved](bug-ordinary-programs-never-moved.md)
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
-- [`run` gave up a stand-in whose name had lapsed](bug-run-gave-up-a-stand-in-whose-name-had-lapsed.md)
 - [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
-- [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
-- [Stages tore the records of a FIFO](bug-stages-tore-the-records-of-a-fifo.md)
-- [The stand-in of `run` was put beside a writer](bug-the-stand-in-was-put-beside-a-writer.md)
+- [Stages lost each other's temporary files](bug-stages-lost-each-others-temporary-files.md)
+- [Suspicion fed the overload, and living nodes were given up](bug-suspicion-fed-the-overload.md)
 
 ## Fixed
 
@@ -62,13 +52,18 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A brief pause has a slow opening refused](bug-a-brief-pause-refuses-a-slow-opening.md)
 - [A write to a closed pipe waited for as long as a filter lasted](bug-a-broken-pipe-waits-for-a-mirror.md)
 - [A write got `BrokenPipe`, and a straggler read it](bug-a-broken-write-is-read-by-a-straggler.md)
+- [A call waited for a verdict in silence](bug-a-call-waited-for-a-verdict-in-silence.md)
 - [A cancelled accept took a connection](bug-a-cancelled-accept-took-a-connection.md)
+- [Two errors in a row were timed as one of 7.6 s](bug-a-cascade-was-timed-as-one-error.md)
+- [A clean end hid the bytes of a read that was cut off](bug-a-clean-end-hid-a-refused-reads-bytes.md)
+- [A timer that had been cleared ran, and broke the Python library](bug-a-cleared-timer-broke-the-python-library.md)
 - [A name that had been closed was still in use after an election at the arbiter](bug-a-closed-name-was-in-use-after-an-election.md)
 - [A program that had closed its output could not move](bug-a-closed-output-kept-a-stage-from-moving.md)
 - [A garbage collection made a Python call fail, and lost good streams](bug-a-collection-broke-a-python-call.md)
 - [`move` and `kill` waited for a paused node that they did not need](bug-a-command-waited-for-a-bystander.md)
 - [A connect waits for a listener whose move is in doubt](bug-a-connect-waits-for-a-listener-in-doubt.md)
 - [A new connection was lost when its first frames overtook its grant](bug-a-connection-overtook-its-grant.md)
+- [A `sendfile` from stdin lost bytes, or hung, on older kernels](bug-a-copy-from-stdin-lost-bytes-on-older-kernels.md)
 - [A standby that was cut off outbid a starved holder](bug-a-cut-off-standby-outbid-a-starved-holder.md)
 - [A standby that was cut off took over a FIFO that had no reader yet](bug-a-cut-off-standby-takes-an-unread-fifo.md)
 - [A cut that had a way round refused every move of an unmodified program](bug-a-cut-with-a-way-round-refused-moves.md)
@@ -76,6 +71,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A dead sharer blocked the drain of every node with a copy of its stream](bug-a-dead-sharer-blocks-every-drain.md)
 - [A holder that knew itself deposed first looked for heirs](bug-a-deposed-holder-looks-for-heirs.md)
 - [A door dropped saved bytes](bug-a-door-drops-saved-bytes.md)
+- [A doubt freed the saved bytes of a reading end in a message](bug-a-doubt-freed-a-passed-ends-bytes.md)
 - [A drain of the node of `run` dropped saved writes from its output](bug-a-drain-dropped-lines-of-runs-output.md)
 - [A drain dropped the last copy of a paused reader's bytes](bug-a-drain-drops-a-dormant-copy.md)
 - [A drain left both copies of a shared stream in one zone](bug-a-drain-left-both-copies-in-one-zone.md)
@@ -83,6 +79,8 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [On tokio, a dropped `abort` or `spawn` closed its streams cleanly](bug-a-dropped-abort-or-spawn-closed-cleanly.md)
 - [A reader that was being duplicated waited for a verdict on its own node](bug-a-duplicate-at-home-needs-a-verdict.md)
 - [A duplicate or a passed end could not recover the bytes of a salvage](bug-a-duplicate-cannot-recover-a-salvage.md)
+- [A duplicate reads past the bytes that are kept for its original](bug-a-duplicate-reads-past-kept-bytes.md)
+- [A failed dump killed the program on a processor without `XSAVE`](bug-a-failed-dump-killed-the-program-without-xsave.md)
 - [A failover undid an attach whose tombstone had gone](bug-a-failover-undoes-an-attach-whose-tombstone-has-gone.md)
 - [A FIFO ended cleanly after the loss of an earlier stage, or a killed program](bug-a-fifo-ended-cleanly-after-a-lost-stage.md)
 - [A Python stream with a `fileno()` never got its saved bytes after one refusal](bug-a-fileno-ended-at-a-refusal.md)
@@ -97,6 +95,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A full stderr kept `run` from coming back after a drain](bug-a-full-stderr-stranded-run.md)
 - [A holder with no verdict left its saved bytes to a standby that was dead](bug-a-holder-leaves-its-bytes-to-a-dead-standby.md)
 - [A holder outbid the node that its reader was moving to](bug-a-holder-outbids-the-target-of-its-reader.md)
+- [Saved bytes die with a holder that has gone on alone](bug-a-holder-that-goes-on-alone-dies.md)
 - [A holder that was back made a salvage of a living stream](bug-a-holder-that-is-back-salvages-a-living-stream.md)
 - [A holder waited for ever for a reader that had not been sent](bug-a-holder-waits-for-an-unsent-reader.md)
 - [A holder's question went unanswered, and its inbox was never freed](bug-a-holders-question-goes-unanswered.md)
@@ -127,6 +126,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A passed end waited for a verdict beside its holder](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md)
 - [A worker that polled `accept` starved, and a connection was never refused](bug-a-polling-worker-starved.md)
 - [A program that used up the memory had its node killed](bug-a-program-had-its-node-killed-for-memory.md)
+- [A Python text file, and `readlines`, forgot what they had taken when a read failed](bug-a-python-file-forgot-what-it-had-read.md)
 - [A read that was closed during a long cut left its bytes to `recover`](bug-a-read-closed-during-a-cut-keeps-its-grant.md)
 - [A sharer lost its saved bytes with the node that it had just left](bug-a-reader-is-lost-with-the-node-that-it-has-left.md)
 - [A reader waited for ever at a deposed holder](bug-a-reader-waits-at-a-deposed-holder.md)
@@ -143,6 +143,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [An arbiter that was slower than 300 ms was never heard](bug-a-slow-arbiter-was-never-heard.md)
 - [A slow connection trusted a closed listener](bug-a-slow-connection-trusted-a-closed-listener.md)
 - [A stage that had lost its `run` took its loan along](bug-a-stage-that-lost-its-run-took-its-loan-along.md)
+- [A stage was not like a child of its caller](bug-a-stage-was-no-child-of-its-caller.md)
 - [A stale address puts an error off](bug-a-stale-address-puts-an-error-off.md)
 - [A standby waited for ever for the consent of a dead node](bug-a-standby-awaits-the-consent-of-a-dead-node.md)
 - [A standby freed the name of a FIFO that lived on](bug-a-standby-frees-the-name-of-a-living-fifo.md)
@@ -156,6 +157,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A straggler was dismissed while its last grant was in doubt](bug-a-straggler-is-dismissed-without-its-grant.md)
 - [A straggler kept a move from ending](bug-a-straggler-keeps-a-move-from-ending.md)
 - [A reader that was back from a cut missed an inbox that had moved on](bug-a-straggler-misses-an-inbox-that-moved-on.md)
+- [A sharer that moved during a long cut lost its saved bytes](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md)
 - [A straggler took bytes that were written long after it was given up](bug-a-straggler-took-later-bytes.md)
 - [A writer in a straggler's message closed cleanly](bug-a-stragglers-parcel-closes-cleanly.md)
 - [A mirror behind a filter was not replaced](bug-a-stuck-mirror-is-not-replaced.md)
@@ -163,7 +165,9 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A target that gave way never ran the process, and a drain said "safe"](bug-a-target-that-gave-way-never-ran.md)
 - [On tokio, a refused `send` could never be made again, and a saved one could fail](bug-a-tokio-send-shared-the-fate-of-other-writes.md)
 - [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
+- [A `run` that waits after a drain heeds neither signals nor losses](bug-a-waiting-run-heeds-nothing.md)
 - [A holder that woke refused calls for an outage that was over](bug-a-waking-holder-refuses-for-an-old-outage.md)
+- [The winner of an election dies with the only copy](bug-a-winner-dies-with-the-only-copy.md)
 - [A worker of `serve` took half an upload for the whole](bug-a-worker-took-a-cut-upload-for-whole.md)
 - [A write that waited behind others ignored its timeout](bug-a-write-behind-others-ignored-its-timeout.md)
 - [A writer was lost with a holder that had only just got its queue](bug-a-writer-forgets-the-node-that-swapped.md)
@@ -203,6 +207,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Commands and the guide said what was not so](bug-commands-say-what-is-not-so.md)
 - [`config check` passed a key that was not its certificate's](bug-config-check-passed-a-wrong-key.md)
 - [Copies were offered to earlier runs of nodes that had restarted](bug-copies-were-offered-to-dead-nodes.md)
+- [A library program's crash looked like a clean close](bug-crash-looks-like-a-clean-close.md)
 - [A deposed holder reported a living writer as lost](bug-deposed-holder-reports-a-living-writer.md)
 - [Dismissed mirrors kept each other for ever](bug-dismissed-mirrors-keep-each-other.md)
 - [A door held messages that no quota counted](bug-door-held-messages-outside-the-quota.md)
@@ -215,6 +220,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Two ends that left a dying node never met](bug-ends-that-left-a-dying-node-never-met.md)
 - [Ends waited for a node that both had left](bug-ends-wait-for-a-node-that-both-have-left.md)
 - [A stream's ends on other nodes were not counted where it is held](bug-far-ends-are-not-counted-at-the-holder.md)
+- [A loss could look like a clean end through Python's `fileno()`](bug-fileno-hid-a-loss.md)
 - [A peer's reservation could overflow the budget](bug-forged-reservation-overflowed-the-budget.md)
 - [A peer's forged simulated process could panic a node](bug-forged-simulated-process-panicked-a-node.md)
 - [A question that the arbiter has forgotten costs a shared stream its saved bytes](bug-forgotten-question-loses-saved-bytes.md)
@@ -231,6 +237,10 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [One user's many ends of one stream aborted the node that held it](bug-many-ends-of-one-stream-aborted-a-node.md)
 - [Thousands of FIFOs were lost with their standbys' node](bug-many-fifos-lost-with-their-standby.md)
 - [The mesh lost living peers in rare sequences of faults](bug-mesh-lost-living-peers.md)
+- [A move changed what the kernel held for a program](bug-move-changed-kernel-state.md)
+- [A move ended `O_ASYNC`, broke `mremap`, repeated a stop and changed files in `$TMPDIR`](bug-move-changed-signals-mappings-and-attributes.md)
+- [A move cut sleeps short, lost signals, and let a shell run ahead](bug-move-cut-sleeps-and-lost-signals.md)
+- [A move dropped what a thread had set for itself](bug-move-dropped-a-threads-settings.md)
 - [A move dropped POSIX locks on mapped files](bug-move-dropped-posix-locks.md)
 - [A move killed the program](bug-move-killed-the-program.md)
 - [A move lifted a Landlock sandbox](bug-move-lifted-landlock.md)
@@ -243,6 +253,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [What a node remembered of an inbox misled references, or stayed for ever](bug-old-memories-mislead-and-leak.md)
 - [One sharer's death reset a door's connection](bug-one-sharer-resets-a-doors-connection.md)
 - [One user could use up root's fanotify groups](bug-one-user-used-up-roots-fanotify-groups.md)
+- [One user's stage could use up everybody's inotify instances](bug-one-user-used-up-roots-inotify-instances.md)
 - [Openings by name waited too long, or were refused for the wrong reason](bug-openings-waited-or-were-refused-wrongly.md)
 - [Other programs' writes could stall a stage's moves and signals](bug-others-writes-stall-a-warden.md)
 - [Overload and one crash lost a shared stream](bug-overload-and-a-crash-lose-a-stream.md)
@@ -260,18 +271,23 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Renewing certificates silenced heartbeats](bug-renewed-certificates-silenced-heartbeats.md)
 - [A restarted node was taken for dead for good](bug-restarted-node-taken-for-dead.md)
 - [`run` changed the meaning of a line](bug-run-changes-the-meaning-of-a-line.md)
+- [`run` gave up a stand-in whose name had lapsed](bug-run-gave-up-a-stand-in-whose-name-had-lapsed.md)
+- [`run` waits in silence on a node that reaches no other](bug-run-waits-in-silence-on-an-isolated-node.md)
 - [The side that could not serve won the election](bug-side-that-cannot-serve-wins.md)
 - [A `SIGCONT` made a moving program act twice, and gave its user root's file](bug-sigcont-woke-a-moving-program.md)
 - [A signal that comes as a Python read returns loses its bytes](bug-signal-as-a-read-returns-loses-its-bytes.md)
 - [Six planted bugs escaped their scenarios](bug-six-planted-bugs-escaped.md)
+- [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)
 - [A stage's buffers took 16 MiB that no quota counted](bug-stage-buffers-passed-the-quota.md)
 - [A stage could trace a tool that had the node's terminal, and CRIU could trace root's init](bug-stage-could-trace-the-nodes-helpers.md)
+- [Stages tore the records of a FIFO](bug-stages-tore-the-records-of-a-fifo.md)
 - [A standby with no reader won, and dropped the saved bytes](bug-standby-without-a-reader-wins.md)
 - [Two nodes that were not in each other's rosters could not meet](bug-strangers-could-not-dial-each-other.md)
 - [Strangers could have work done at a raised priority](bug-strangers-ran-at-a-raised-priority.md)
 - [Five tests failed with no defect behind them](bug-tests-failed-by-chance.md)
 - [The arbiter's tests of partitions failed on a crowded machine](bug-tests-in-namespaces-were-starved.md)
 - [The audit took a mailbox's slow poll for a late error](bug-the-audit-took-a-slow-poll-for-a-late-error.md)
+- [The stand-in of `run` was put beside a writer](bug-the-stand-in-was-put-beside-a-writer.md)
 - [The test of a hail of ignored signals failed by chance](bug-the-test-of-a-hail-of-signals-failed-by-chance.md)
 - [A program on tokio that awaited a call outside its `select!` stood still for 10 s in a move](bug-tokio-call-deadlocks-with-a-move.md)
 - [Two tombstones led to each other, and stayed for ever](bug-tombstones-that-lead-to-each-other.md)
@@ -280,3 +296,4 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A writer's crash was reported late if the standby crashed too](bug-two-crashes-delayed-an-error.md)
 - [Two heirs and a renewed question could leave two holders](bug-two-heirs-could-leave-two-holders.md)
 - [The watchdog aborted a node that was only starved](bug-watchdog-aborted-a-starved-node.md)
+- [What a stage left running was killed](bug-what-a-stage-left-running-was-killed.md)
