@@ -38,12 +38,41 @@ Under real meshes, 90 nodes that all dialled each other behind one queue still h
 When two dials cross, one hello is refused, and it was repeated until the other node's own turn came. Hellos also timed out before the queue had let them through. Answering a refused hello with one's own,
 a timeout that follows the latest round trip, and a quarter of the window for dials took that to none. The three were not measured apart.
 
+## Where it stands
+
+With all of that, 26 of the networks had been used for tuning. The last three rows were added afterwards. Every write between living nodes finished in each.
+
+| network | writes/s | dropped | queue, ms | longest silence of heartbeats, s |
+| --- | --: | --: | --: | --: |
+| `full`: two thirds of the capacity, and two storms | 15,035 | 0.1% | 12 | 1.0 |
+| `full-twice` | 31,766 | 0.0% | 16 | 0.5 |
+| `shallow-twice` | 28,445 | 3.0% | 4 | 1.5 |
+| `2000-nodes`, with 20 packets a second for each | 40,113 | **5.5%** | 41 | **5.4** |
+| `one-uplink` | 13,603 | **12%** | 195 | 2.2 |
+| `machines`: 1,000 nodes behind 20 queues | 80,147 | 0.7% | 18 | 1.6 |
+| `full-starved` | 26,789 | 0.0% | 9 | 0.5 |
+| `full-long-lossy` | 25,975 | 0.0% | 20 | 1.5 |
+
+At two packets a write the one queue would pass 20,000 writes a second. It passes more because writes that wait share packets.
+In `one-uplink` the 99th percentile of healthy pairs is 7.6 s, since their first dials wait behind the others. In `2000-nodes` the silence is longer than the mesh's deadline.
+One stream gets 115 MB/s of a gigabit, 107 at 5% loss, and 22 of 25 MB/s across 80 ms. 500 senders overflow no socket.
+
+Under the cores, the same 5,000 fresh seeds of each kind (from 41,000,000 within it) failed this often. With counts so small, that shows no difference.
+
+| | plain | vigils | strained | sieges |
+| --- | --: | --: | --: | --: |
+| TCP | 0 | 0 | 2 | 6 |
+| channels | 0 | 0 | 0 | 6 |
+
+Before the last changes to the mesh and the transport, 22 of 10,000 sieges had failed on channels, where 7 to 9 did on TCP. Most were errors that came late when a cut met a pause or a starved node.
+
 ## Wrong guesses
 
-- **That the shortest round trip is a path's length.** Nodes that start together fill the queue before any has measured anything, and then hold it there: row 1 stands at 80 ms with a target of 20. Those few that had seen the queue empty yielded to the rest, and their writes waited 32 s.
+- **That the shortest round trip is a path's length.** Nodes that start together fill the queue before any has measured anything, and then hold it there: row 1 stands at 80 ms with a target of 20. The slowest writes waited 32 s, probably at the few nodes that had seen the queue empty and so yielded to the rest.
 - **That priorities could be deadlines,** with bulk counted as if it had come a second later. Once the line is seconds long that is no priority at all, and a repeat at its end tells of the loss too late.
 - **That a hello is as good as TCP's handshake.** It proves only one direction. Under a one-way cut its receiver opened a dead channel, and refused every detour. A dial after a break therefore sends padding there and back first, and a channel that has never been heard from gives way to a detour.
 - **That it should give way to any TCP dial, and that an unanswered hello should start one.** A peer that is only starved then has its link reset. TCP is tried once the mesh looks for other routes.
 - **That a channel which replaces a stuck link has no stall to report.** Its frames then waited behind a wrong MTU for ever.
-- **That nothing is lost without a connection.** A killed daemon's peers heard nothing, and its crash took as long to notice as a loss of power. Two scenarios failed on that.
+- **That losses and a wait for the budget mean a full network.** A wrong MTU makes both, and the mesh then held back its search for a relay. It is now told only when a queue shows too.
+- **That nothing is lost without a connection.** A killed daemon's peers heard nothing, and its crash took as long to notice as a loss of power. Two scenarios failed on that. A second process now sends goodbyes that were sealed in advance.
 
