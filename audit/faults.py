@@ -112,7 +112,7 @@ def _leaky_cut(*kinds):
 
 def _walled_in(it):
     """One node's data reaches nobody, though its heartbeats do, and there is no way round."""
-    it.hold(LONG + 2, only=it.dice.choice(["tcp", "large"]), **it.harm("isolate", it.victim()))
+    it.hold(LONG + 2, only=it.dice.choice(["links", "large"]), **it.harm("isolate", it.victim()))
 
 
 def _wrong_mtu(it):
@@ -307,7 +307,7 @@ PLOTS = {
     "cut": _cut,
     "quick-restart": _one_node("kill", seconds=lambda dice: dice.uniform(0, 1)),
     "borderline": _one_node("pause", "isolate", "mute", "deafen", seconds=lambda dice: dice.uniform(3, 4.6)),
-    "firewall": _leaky_cut("tcp", "udp"),
+    "firewall": _leaky_cut("links", "udp"),
     "black-hole": _leaky_cut("large"),
     "lossy": _leaky_cut("some"),
     "off-the-roster": _off_the_roster,

@@ -22,14 +22,17 @@ MEMBERS = [f"a{index}" for index in range(3)]
 EVERYONE = NODES + MEMBERS
 #: Lets every user in, with the least quota that a node accepts.
 QUOTAS = ["--users=everyone", "--quota-memory=16MiB"]
+#: Links shrink their packets to about 1,100 bytes when larger ones vanish, so a higher limit would cut nothing.
+_LARGE = "ip length > 1000"
 #: Which packets a cut drops: all, or what a wrong firewall, a wrong MTU or a bad cable would.
 _PACKETS = {
-    None: "",
-    "tcp": "ip protocol tcp",
-    "udp": "ip protocol udp",
-    "large": "ip length > 1500",
-    "some": "numgen random mod 100 < 30",
-    "few": "numgen random mod 100 < 5",
+    None: [""],
+    # The datagrams of links have the first bit of their payload set, and large ones test a path for them.
+    "links": ["ip protocol tcp", "meta l4proto udp @th,64,8 >= 0x80", _LARGE],
+    "udp": ["ip protocol udp"],
+    "large": [_LARGE],
+    "some": ["numgen random mod 100 < 30"],
+    "few": ["numgen random mod 100 < 5"],
 }
 #: On x86-64, which CRIU needs anyway.
 _SETRESUID = 117
@@ -173,7 +176,9 @@ class Machines:
     def drop(self, pairs, only=None):
         """Drops packets from the first to the second of each pair of lists, all at once. Returns what to `heal`."""
         rules = [
-            f"ip saddr {_group(one)} ip daddr {_group(other)} {_PACKETS[only]} drop" for one, other in pairs
+            f"ip saddr {_group(one)} ip daddr {_group(other)} {packets} drop"
+            for one, other in pairs
+            for packets in _PACKETS[only]
         ]
         return self._add_chain("input", rules)
 

@@ -12,6 +12,8 @@ HARMLESS = 1.5
 _RESPITE = 1.0
 
 #: One node that was dead or could reach no other, or two that could reach others but not each other.
+#: The size from which a write surely cannot cross a cut of that kind. Older records say "tcp" for "links".
+STOPPED_BYTES = {"links": 0, "tcp": 0, "large": 1500}
 #: It may have been so from `began` to `ended`. The promised five seconds run from `struck`.
 Outage = collections.namedtuple("Outage", "nodes began struck ended dead")
 
@@ -23,7 +25,7 @@ class Timeline:
         whole = [it for it in faults if it.only is None]
         self._sure = _stretches(whole, lambda it: (it.struck, it.healing))
         self._sure_for_data = _stretches(
-            [it for it in faults if it.only in (None, "tcp", "large")], lambda it: (it.struck, it.healing)
+            [it for it in faults if it.only in (None, *STOPPED_BYTES)], lambda it: (it.struck, it.healing)
         )
         #: All that may cost a stream. A cut with a way round is not among them.
         self.outages = [

@@ -4,12 +4,11 @@ import math
 
 from ..cells import CELL
 from ..model import DEADLINE, PROMPTLY, Finding
+from ..timeline import STOPPED_BYTES
 
 _BENIGN = (None, "OK", "END", "NONE", "DRY", "TIMED_OUT")
 #: All that overload may answer.
 _RETRYABLE = ("OVERLOADED", "BACKLOG_FULL", "ARBITER_UNAVAILABLE")
-#: The size from which a write surely cannot cross a cut of that kind.
-_STOPPED_BYTES = {"tcp": 0, "large": 1500}
 
 
 def check(played, harm):
@@ -42,7 +41,7 @@ def error_delays(played, harm):
 def loss(played, harm, hold):
     """From when all of the other side was dead or cut off, for five seconds; and whether only data was."""
     starts = [(max(it.struck, hold.t), None) for it in played.faults]
-    for fault in (it for it in played.faults if it.only in _STOPPED_BYTES):
+    for fault in (it for it in played.faults if it.only in STOPPED_BYTES):
         writers = (it for it in played.streams[hold.stream] if it.writes and (it is hold or not hold.writes))
         firsts = [_first_stopped_write(played, it, fault) for it in writers]
         starts.append((max([hold.t, *firsts]), "E"))
@@ -58,7 +57,7 @@ def calls_owed_an_error(hold, since):
 
 def _first_stopped_write(played, hold, fault):
     writes = (it for it in hold.calls if it.op == "write" and it.began > fault.struck)
-    stopped = (it for it in writes if it.writes[0][2] * CELL > _STOPPED_BYTES[fault.only])
+    stopped = (it for it in writes if it.writes[0][2] * CELL > STOPPED_BYTES[fault.only])
     return math.inf if played.actors[hold.actor].outside else next((it.began for it in stopped), math.inf)
 
 
@@ -141,7 +140,7 @@ def _deadline(played, harm, hold):
 
 def _unnoticed(played, hold, since, told):
     """The error is due five seconds after the fault, though nothing was stuck until `since`."""
-    struck = max(it.struck for it in played.faults if it.only in _STOPPED_BYTES and it.struck <= since)
+    struck = max(it.struck for it in played.faults if it.only in STOPPED_BYTES and it.struck <= since)
     due = max(struck, hold.t) + DEADLINE
     if any(it.began < due - PROMPTLY and due < min(it.ended, told) for it in hold.calls):
         text = f"{hold.stream}: {hold.actor} was not told within five seconds of the fault"
