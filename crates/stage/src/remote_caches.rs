@@ -11,6 +11,7 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -22,7 +23,7 @@ use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
 use driftline_node::program::{Context, Program};
 use driftline_node::users::Owner;
-use rustix::fs::{Mode, OFlags, ResolveFlags, open, openat2};
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, open, openat2, statx};
 use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use rustix::process::geteuid;
 
@@ -34,6 +35,7 @@ use crate::{Paths, files_in_use};
 /// one `Result<(), String>` to that.
 pub const KIND: &str = "refresh";
 const REMOTE_KINDS: [&[u8]; 4] = [b"nfs", b"nfs4", b"cifs", b"smb3"];
+const AS_PATH: OFlags = OFlags::PATH.union(OFlags::CLOEXEC);
 /// A thread that waits for a dead server outlasts its process, so no quota counts it.
 const THREADS_OF_A_USER_MAX: usize = 1024;
 
@@ -61,8 +63,8 @@ pub(crate) fn drop_all(
         by_device.extend(mounts.map(|(device, point)| (device, (process, point))));
     }
     let in_use = LazyCell::new(|| files_in_use::list(machines_proc));
-    by_device.into_values().try_for_each(|(process, point)| {
-        drop_one(process, &point, &in_use, owner).map_err(|error| {
+    by_device.into_iter().try_for_each(|(device, (process, point))| {
+        drop_one(process, &point, &device, &in_use, owner).map_err(|error| {
             let why = format!(
                 "this machine's caches of {} cannot be dropped ({error}), and would hide what other \
                  nodes write; run the node as root, or mount that with actimeo=0,lookupcache=positive",
@@ -76,21 +78,34 @@ pub(crate) fn drop_all(
 fn drop_one(
     process: &Path,
     point: &Path,
+    device: &[u8],
     in_use: &BTreeSet<PathBuf>,
     owner: &Owner,
 ) -> io::Result<()> {
-    let flags = OFlags::PATH | OFlags::CLOEXEC;
-    let root = open(process.join("root"), flags, Mode::empty())?;
-    let resolve = ResolveFlags::IN_ROOT | ResolveFlags::NO_SYMLINKS;
+    let root = open(process.join("root"), AS_PATH, Mode::empty())?;
     // A server may deny root the way to a mount inside another.
-    let mount =
-        match with_file_rights(owner, || openat2(root, point, flags, Mode::empty(), resolve)) {
-            Err(rustix::io::Errno::ACCESS | rustix::io::Errno::NOENT) => return Ok(()),
-            opened => opened?,
-        };
+    let Some(mount) = with_file_rights(owner, || open_mount(&root, point, device))? else {
+        return Ok(());
+    };
     with_file_rights(owner, || files_in_use::renew(&mount, point, in_use));
     let picked = fspick(mount, "", FsPickFlags::FSPICK_CLOEXEC | FsPickFlags::FSPICK_EMPTY_PATH)?;
     Ok(fsconfig_reconfigure(picked)?)
+}
+
+/// `None` if the mount is out of reach, or another covers it.
+///
+/// A user with a mount namespace can put any of the machine's file systems at that place, and some, such as
+/// `cgroup2` and `devpts`, go back to their default options when root reconfigures them.
+fn open_mount(root: &OwnedFd, point: &Path, device: &[u8]) -> io::Result<Option<OwnedFd>> {
+    let resolve = ResolveFlags::IN_ROOT | ResolveFlags::NO_SYMLINKS;
+    let mount = match openat2(root, point, AS_PATH, Mode::empty(), resolve) {
+        Err(rustix::io::Errno::ACCESS | rustix::io::Errno::NOENT) => return Ok(None),
+        opened => opened?,
+    };
+    let found =
+        statx(&mount, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    let found = format!("{}:{}", found.stx_dev_major, found.stx_dev_minor);
+    Ok((found.as_bytes() == device).then_some(mount))
 }
 
 /// The device and the place of each.
@@ -192,5 +207,15 @@ mod tests {
         assert!(point("nfs server:/ rw,acregmax=0,acdirmax=0").is_some());
         assert_eq!(point("nfs server:/ rw,acregmax=0,acdirmax=0,lookupcache=pos"), None);
         assert_eq!(point("ext4 /dev/sda1 rw"), None);
+    }
+
+    #[test]
+    fn a_file_system_that_stands_in_the_listed_ones_place_is_left_alone() {
+        let root = open("/", AS_PATH, Mode::empty()).unwrap();
+        let device = fs::metadata("/proc").unwrap().dev();
+        let listed = format!("{}:{}", rustix::fs::major(device), rustix::fs::minor(device));
+        let is_opened =
+            |point: &str| open_mount(&root, point.as_ref(), listed.as_bytes()).unwrap().is_some();
+        assert!(is_opened("/proc") && !is_opened("/dev"));
     }
 }
