@@ -4,9 +4,11 @@
 
 use std::iter::successors;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::PROMISED;
+use super::allowances::Allowance;
+use super::delivery::{Delivery, claims_arrive_by};
 use crate::call::Failure;
 use crate::id::Nanos;
 use crate::model::{Asks, Got, Kind, Model, Read, Stream};
@@ -54,15 +56,37 @@ pub fn resumed_reads(model: &Model, stream: &Stream) -> FxHashMap<(usize, Nanos)
     resumed
 }
 
-/// Whether the read was refused for want of a verdict after it had waited, and its sharer never
-/// read on to the end. Only then can bytes that were on their way to it have stayed unread.
-pub fn may_have_left_bytes(stream: &Stream, read: &Read) -> bool {
-    let own = || {
-        stream.reads.iter().filter(|it| it.hold == read.hold && matches!(it.asks, Asks::Bytes(_)))
+/// What may have stayed unread of the bytes that were on their way to reads refused for want of a verdict.
+///
+/// That is one grant for each sharer, however often it has tried again. It is nothing that the sharer
+/// has read past, unless it was recovered, and nothing at all if the sharer read on to the end.
+pub fn left_in_a_wait(delivery: &Delivery) -> Vec<Allowance> {
+    let Delivery { model, stream, .. } = delivery;
+    let (mut kept, mut ended) = (Vec::new(), FxHashSet::default());
+    for read in &stream.reads {
+        let Asks::Bytes(max) = read.asks else { continue };
+        match read.got {
+            Got::Failed(Failure::ArbiterUnavailable) if read.during.to > read.during.from => {
+                keep(&mut kept, read, max.into());
+            }
+            Got::End | Got::Failed(Failure::WriterLost) => _ = ended.insert(read.hold),
+            _ => {}
+        }
+    }
+    let has_recovery = stream
+        .reads
+        .iter()
+        .any(|it| it.asks == Asks::SetAside && !matches!(it.got, Got::Failed(_)));
+    let allowance = |Kept { refused, asked, left }| {
+        let own = delivery.taken.iter().filter(|it| it.read.hold == refused && !has_recovery);
+        let read_past = own.map(|it| stream.writes[it.write].during.from).max();
+        Allowance {
+            open: span(asked.from, claims_arrive_by(model, &model.holds[refused], asked.to)),
+            left,
+            read_past: read_past.unwrap_or(0).saturating_sub(model.skew),
+        }
     };
-    read.got == Got::Failed(Failure::ArbiterUnavailable)
-        && read.during.to > read.during.from
-        && !own().any(|it| matches!(it.got, Got::End | Got::Failed(Failure::WriterLost)))
+    kept.into_iter().filter(|it| !ended.contains(&it.refused)).map(allowance).collect()
 }
 
 fn keep(kept: &mut Vec<Kept>, read: &Read, size: u64) {

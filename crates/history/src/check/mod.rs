@@ -1,6 +1,7 @@
 //! Holds a history against the promises. Each module below owns some of them.
 
 mod adrift;
+mod allowances;
 mod causes;
 mod copies;
 mod deadlines;

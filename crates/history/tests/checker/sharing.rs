@@ -306,3 +306,65 @@ fn they_go_to_a_neighbour_that_has_read_past_them() {
         records.into_iter().for_each(|record| s.read(neighbour, &[record]));
     });
 }
+
+#[test]
+fn an_end_is_clean_though_part_of_a_write_is_kept_for_a_refused_read() {
+    planted(EarlyEnd, |s, bug| {
+        let [writer, other, _] = shared(s);
+        let refused = s.share(other, 4);
+        let read = s.begin_read(refused);
+        let record = s.write(writer);
+        s.strike(isolate(4));
+        s.wait(4_400);
+        s.end(read, Err(Failure::CutOff));
+        s.gets(other, data(&[part(record, 32, 64)]));
+        s.close(writer);
+        s.gets(other, if bug { Ok(Reply::End) } else { Err(Failure::WriterLost) });
+    });
+}
+
+#[test]
+fn only_one_of_two_sharers_is_told_of_a_refused_reads_bytes() {
+    planted(EarlyEnd, |s, bug| {
+        let [writer, one, other] = shared(s);
+        let refused = s.share(one, 4);
+        overtake(s, writer, one, refused);
+        s.close(writer);
+        s.gets(one, Err(Failure::WriterLost));
+        s.gets(other, if bug { Ok(Reply::End) } else { Err(Failure::WriterLost) });
+    });
+}
+
+/// The standby dies while the arbiter is down, and `sharer` is refused so many times.
+fn refuse_for_want_of_a_verdict(s: &mut Script, sharer: End, times: usize) {
+    let outage = s.strike(Fault::ArbiterOut(Nodes::All));
+    s.crash(3);
+    s.wait(4_400);
+    for _ in 0..times {
+        let read = s.begin(sharer.process, Request::Read { from: sharer.descriptor, max: 64 });
+        s.wait(100);
+        s.end(read, Err(Failure::ArbiterUnavailable));
+    }
+    s.heal(outage);
+    s.wait(100);
+}
+
+#[test]
+fn a_sharer_reads_past_the_bytes_of_its_read_that_a_waiting_stream_refused() {
+    planted(Gap, |s, bug| {
+        let [writer, refused, _] = shared(s);
+        let records = [s.write(writer), s.write(writer)];
+        refuse_for_want_of_a_verdict(s, refused, 1);
+        s.read(refused, &records[bug.into()..]);
+    });
+}
+
+#[test]
+fn each_retry_of_a_read_that_a_waiting_stream_refused_takes_more_bytes() {
+    planted(Gap, |s, bug| {
+        let [writer, refused, other] = shared(s);
+        let records = [(); 3].map(|()| s.write(writer));
+        refuse_for_want_of_a_verdict(s, refused, 2);
+        s.read(other, &records[1 + usize::from(bug)..]);
+    });
+}
