@@ -23,7 +23,7 @@ At first a straggler was refused for ever if one copy's node stayed dead, even b
 
 **What no fix can do.** A program that stops at that error does not get the bytes, and one that reads a kernel descriptor must: a pipe cannot say "later", and to wait would hang if both copies are dead.
 For the first 5 s its node sees the same in both cases. So it must end the input in both, or break guarantee 13 in one. The refused read has taken nothing, so any other sharer gets the bytes.
-`fifos::a_sharer_that_is_cut_off_from_both_copies_gets_its_bytes_afterwards` shows it on real nodes, and is expected to fail.
+`fifos::a_sharer_that_is_cut_off_from_both_copies_is_told_so_and_leaves_the_bytes_to_another` shows on real nodes that it is told, and that another sharer gets the bytes.
 
 **Tests.** In `surviving_copy::`: `a_last_reader_gets_its_bytes_though_the_node_that_it_has_just_moved_to_is_cut_off`, `a_last_reader_waits_for_its_queue_to_cross_a_slow_link`,
 `a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cut_off` and `a_reading_end_that_was_just_passed_gets_its_bytes_during_a_cut`. In `stragglers::`:
@@ -34,6 +34,6 @@ If the move is refused, or the sender keeps its own end, a copy has been sent in
 Programs see a new error. If both copies have died and their machines stay off, a sharer gets `CutOff` at every read, and never `Lost`. So it does if one stays off and the stream has ended on the other
 before the sharer is back, since that node no longer knows whether the queue had gone to the silent one.
 The first has no cure: a machine that is off looks like one that is cut off, and `Lost` would cost the bytes of that one. For the second a node would have to remember every stream that has ended on it.
-`stragglers::a_straggler_is_lost_for_good_once_its_stream_has_ended` is expected to fail.
+`stranded::a_straggler_is_lost_for_good_once_its_stream_has_ended` showed that, and now passes.
 
 **Since then** the node on which a stream ends remembers that, and an operator can declare nodes dead: [a sharer that has lost its stream](a-sharer-that-has-lost-its-stream.md).

@@ -307,13 +307,23 @@ fn sharers_that_read_through_kernel_pipes_get_whole_records() {
     assert_eq!(readers.map(|it| it.finish().expect(0, &[])).concat().len(), 1000);
 }
 
+/// Starts a sharer whose command begins with `word`, with both `run` and its stage on `node`.
+fn read_jobs_on(rig: &Rig, node: &str, word: &str, script: &str) -> Job {
+    let mut command = rig.command("run --verbose --stdin-fifo jobs");
+    command.env("DRIFTLINE_SOCKET", format!("cluster/sockets/{node}.clients")).arg(script);
+    let job = Job::start(&mut command);
+    job.await_said(&["started on"], 1);
+    if rig.stage(word)["node"] != node {
+        rig.ok(&format!("{} --to {node}", rig.move_command(word)));
+    }
+    job
+}
+
 /// Two nodes that are paused look like two that are dead, and then the program is due its end.
 #[test]
-#[should_panic(expected = "its input ended before the saved bytes")]
-fn a_sharer_that_is_cut_off_from_both_copies_gets_its_bytes_afterwards() {
+fn a_sharer_that_is_cut_off_from_both_copies_is_told_so_and_leaves_the_bytes_to_another() {
     let rig = Rig::new();
-    let idle = rig.start("--stdin-fifo jobs", "exec sleep 600");
-    idle.await_said(&["started on"], 1);
+    let idle = read_jobs_on(&rig, "n0", "exec", "exec sleep 600");
     rig.start("--stdout-fifo jobs", "printf saved").finish().expect(0, &[]);
     let has_copy = |node: &Value| {
         let stream = rig.list("streams jobs").remove(0);
@@ -322,12 +332,7 @@ fn a_sharer_that_is_cut_off_from_both_copies_gets_its_bytes_afterwards() {
     };
     let (copies, others): (Vec<_>, Vec<_>) = rig.list("nodes").into_iter().partition(has_copy);
     let away = others[0]["name"].as_str().unwrap();
-    let mut command = rig.command("run --verbose --stdin-fifo jobs");
-    command.env("DRIFTLINE_NODE", away).arg("until [ -e go ]; do sleep 0.1; done; cat");
-    let reader = Job::start(&mut command);
-    if rig.stage("until")["node"] != away {
-        rig.ok(&format!("{} --to {away}", rig.move_command("until")));
-    }
+    let reader = read_jobs_on(&rig, away, "until", "until [ -e go ]; do sleep 0.1; done; cat");
     assert!(!has_copy(&others[0]));
 
     let pids = copies.iter().map(|it| Pid::from_raw(it["pid"].as_i64().unwrap() as i32).unwrap());
@@ -335,5 +340,11 @@ fn a_sharer_that_is_cut_off_from_both_copies_gets_its_bytes_afterwards() {
     rig.write("go", "");
     reader.await_said(&["out of reach"], 1);
     pids.for_each(|pid| kill_process(pid, Signal::CONT).unwrap());
-    assert_eq!(reader.finish().expect(125, &[]), "saved", "its input ended before the saved bytes");
+    assert_eq!(reader.finish().expect(125, &[]), "");
+    // The waking holder may grant the refused read, and gets the bytes back when it asks after that.
+    eventually("the bytes are queued", || {
+        rig.list("streams jobs").iter().any(|it| it["queued_bytes"] == 5)
+    });
+    assert_eq!(rig.start("--stdin-fifo jobs", "cat").finish().stdout, b"saved");
+    idle.signal(Signal::TERM);
 }
