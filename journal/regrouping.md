@@ -23,6 +23,8 @@ The guard question and three functions that derived second rounds were deleted.
 - The copy that an abdicating holder keeps was at first looked up by the successor that it expected. With two standbys the other could inherit. The node then yielded and kept the copy, which won later, and bytes were read twice.
   A sweep found that in one of 10,000 sieges (3210006160), minutes after it had been merged. The estate now names the copy by its ticket.
 - The standby that inherits at first bid with the questions in its own ledger. Its holder could have won those already, and it then took itself for deposed (3230016563). The abdication now carries a new question.
+- A nominee could yield to its own successor, on the old ground that the holder which it had outbid would drop its copy on losing again. Under the new rule that copy stays, and it went on beside the successor
+  (story 3037915, one in 80,000). A nominee now yields to nobody. No model has both yields and nominations, so none showed this.
 - The checker first excused a wait whenever any copy's node was alone. One of its own tests showed that an isolated standby then excused a hang of the whole stream. It now excuses only a lone holder.
 
 **What the varied stories found.** They add FIFOs, passed ends, loans, drains, a live writer and a failing arbiter. When 30,000 plain stories passed, 6 of 30,000 varied ones still failed. Four of those lay with the copies:

@@ -208,10 +208,11 @@ impl Estates {
     /// A standby has won one round, at the address `winner`, and can get no second verdict.
     pub fn on_succeeded(&self, cx: &mut Context, inbox: InboxId, winner: Address) -> Consent {
         let estate = self.0.get(&inbox).filter(|it| it.address.next_term(winner.node) == winner);
-        let Some(estate) = estate else { return Consent::Withheld };
+        let Some(estate) = estate.filter(|it| !it.is_of_a_nominee()) else {
+            return Consent::Withheld;
+        };
         estate.ask_others_to_resign(cx, inbox, winner.node);
-        // A holder that this one had outbid has lost to the winner as well, and drops its copy for that.
-        consent_of(estate.others(winner.node).filter(|standby| standby.ticket != Ticket::NONE))
+        consent_of(estate.others(winner.node))
     }
 
     pub fn on_yield(&mut self, inbox: InboxId, node: NodeId, ticket: Ticket) {
@@ -236,10 +237,16 @@ impl Estates {
 impl Estate {
     fn consent_to_inherit(&self, node: NodeId, ticket: Ticket) -> Consent {
         let is_standby = self.standbys.iter().any(|it| (it.node, it.ticket) == (node, ticket));
-        match self.is_unclaimed && is_standby && ticket != Ticket::NONE {
+        match self.is_unclaimed && is_standby && !self.is_of_a_nominee() {
             true => consent_of(self.others(node)),
             false => Consent::Withheld,
         }
+    }
+
+    /// Every copy that a nominee has outbid stays until a win is final. The nominee does not know them
+    /// all, and so can vouch for none.
+    fn is_of_a_nominee(&self) -> bool {
+        self.standbys.iter().any(|standby| standby.ticket == Ticket::NONE)
     }
 
     fn others(&self, node: NodeId) -> impl Iterator<Item = &Standby> {
@@ -249,18 +256,14 @@ impl Estate {
     fn ask_others_to_resign(&self, cx: &mut Context, inbox: InboxId, node: NodeId) {
         let heir = self.address.next_term(node);
         for &Standby { node, ticket, .. } in self.others(node) {
-            if ticket != Ticket::NONE {
-                cx.send(node, Message::ToMirror { inbox, ticket, body: ToMirror::Resign(heir) });
-            }
+            cx.send(node, Message::ToMirror { inbox, ticket, body: ToMirror::Resign(heir) });
         }
     }
 }
 
-/// A holder that was outbid has no ticket, and so cannot be asked to resign.
 fn consent_of<'a>(rivals: impl Iterator<Item = &'a Standby>) -> Consent {
     rivals.fold(Consent::Given, |consent, rival| {
-        let is_hopeless = rival.is_past_asking || rival.ticket == Ticket::NONE;
-        if is_hopeless || consent == Consent::Withheld {
+        if rival.is_past_asking || consent == Consent::Withheld {
             Consent::Withheld
         } else {
             Consent::Pending

@@ -247,3 +247,25 @@ fn a_nominee_outlasts_a_forgotten_verdict_and_a_handover_that_comes_late() {
     s.run(PROMISED);
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
 }
+
+/// The nominee's own standby is nominated in its turn, and can get no further verdict. The first holder
+/// has lost twice, but its copy stays until a win is final.
+#[test]
+fn a_nominee_cannot_yield_for_the_holder_that_it_has_outbid() {
+    let (mut s, pipe) = saved();
+    let cut = s.strike(isolation(0, MACHINES));
+    s.stop_on(Mark::StandbyWon);
+    s.stop_after(frames("seed"));
+    let pause = s.strike(Fault::Pause(pipe.standby));
+    s.stop_on(Mark::StandbyWon);
+    s.strike(Fault::ArbiterCut(s.holder().0));
+    s.heal(pause);
+    s.run(LONG);
+    let first = s.read(pipe.elsewhere, 64).unwrap_or_default();
+    s.lose(frames("went-on"));
+    s.heal(cut);
+    s.run(2 * PROMISED);
+    let second = s.read(pipe.at_holder, 64).unwrap_or_default();
+    assert_eq!(first + second, 24);
+    s.finish();
+}
