@@ -6,54 +6,55 @@ Another is an independent recorder, which is not in this repository and shares n
 
 ## The promises
 
-The verdicts are those of the runs at `af89768a`, and of the known issues at `35aedd31`: 28 promises held, 26 are broken, and 16 are not checked. *Broken* means that a run at that commit or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
-*Not checked* means that no recorder does; the checklist names the tests of those.
+The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at `d735b974`: 34 promises held, 16 are broken, 3 are narrowed, and 17 are not checked. *Broken* means that one of those runs or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
+*Narrowed* means that a guide now states an exception, which used to be a known issue or is not in the promise. *Not checked* means that no recorder does; the checklist names the tests of those.
+The outside recorder does not check 57 to 61 or 67, so their verdicts are still those of `af89768a`.
 
 | | promise | verdict | how |
 | --: | --- | --- | --- |
-| 1 | A saved write is delivered. | **broken** | An unmodified program, or one that reads through `fileno()`, that is cut off from both copies cannot read on after `CutOff`. The [winner of an election can die with the only copy](bug-a-winner-dies-with-the-only-copy.md). The saved output of a `run` that waits for its drained node is lost [with its stand-in](bug-the-stand-in-was-put-beside-a-writer.md). And see 5, 6 and 12. After a forgotten verdict the bytes are only offered to `recover` (limit C). |
+| 1 | A saved write is delivered. | **broken** | [A new copy can take over 5 s](bug-a-new-copy-took-too-long.md), and a second crash meanwhile loses the bytes. No run met it. An unmodified program, or one that reads through `fileno()`, cannot read on after `CutOff` (limit G). After a forgotten verdict the bytes are only offered to `recover` (limit C). |
 | 2 | No write is saved on one node. | held | |
-| 3 | Saved bytes, one error, then the end. | **broken** | One crash can take [a writer and the stand-in](bug-the-stand-in-was-put-beside-a-writer.md) that has its saved bytes. Through Python's `fileno()`, a starved thread that writes can take the one error, and [the reader beside it sees an end](bug-fileno-hid-a-loss.md). No run met these. |
-| 4 | Saved bytes outlive one crash in a move. | **broken** | If a cut strikes just as a queue goes to another node, [one node can have the only copy](bug-a-winner-dies-with-the-only-copy.md), and die. No run met it. |
-| 5 | What is read is a prefix. | **broken** | After `CutOff`, [a duplicate reads past the bytes that are kept for its original](bug-a-duplicate-reads-past-kept-bytes.md): they come out of order, or never if the original is closed. A script shows both. |
-| 6 | A clean end only after every close. | **broken** | Sharers can [reach a clean end](bug-a-clean-end-hid-a-refused-reads-bytes.md) while bytes are kept for one that is cut off. See also 62. |
-| 7 | Order among writers. | **broken** | An unmodified program's write that lies in over 256 pages is [saved in parts](bug-stages-tore-the-records-of-a-fifo.md), and another writer's bytes can come between. It held for the libraries in every run. |
-| 8 | Each byte to exactly one sharer. | **broken** | As 5 and 6: if the descriptor that was cut off is closed and not read again, no read gives its bytes. No read gave a byte twice. |
+| 3 | Saved bytes, one error, then the end. | held | For Python programs that outlive their own failure, see 62. |
+| 4 | Saved bytes outlive one crash in a move. | held | The [winner that died with the only copy](bug-a-winner-dies-with-the-only-copy.md) is fixed. |
+| 5 | What is read is a prefix. | held | The [duplicate that read past kept bytes](bug-a-duplicate-reads-past-kept-bytes.md) is fixed. |
+| 6 | A clean end only after every close. | held | The [clean end that hid a refused read's bytes](bug-a-clean-end-hid-a-refused-reads-bytes.md) is fixed. See also 62. |
+| 7 | Order among writers. | narrowed | An unmodified program's write of over 1 MiB, or of over 64 KiB to an inherited pipe, is saved in parts. It held for the libraries in every run. |
+| 8 | Each byte to exactly one sharer. | held | Within limit H. |
 | 9 | Each connection to exactly one sharer. | held | |
-| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU or a cut on a holder whose standby is starved, and some wrong MTUs with a further fault. A stalled sharer holds up a connection that Python has accepted ahead, and a read for 2 s. One run had such an error at a wrong MTU. |
+| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU or a cut on a holder whose standby is starved, and some wrong MTUs with a further fault. A stalled sharer holds up a connection that Python has accepted ahead, and a read for 2 s. |
 | 11 | Streams go on across moves. | held | The [loss beside a starved node](bug-a-starved-node-loses-a-moved-end.md) is fixed. |
-| 12 | The old node's death harms nothing. | **broken** | A last reader that [moves while it is cut off from both copies](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md) loses its saved bytes if the old node restarts before the healing. No run met it. |
-| 13 | An error within 5 s. | **broken** | After a second fault or one that changes, on a starved node, and for a wrong MTU or a filter on a congested or slow path, or beside slow hubs. The late errors of the runs were waits for a verdict, which are limit C. |
-| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. So can the writers of pipes that carry each other's readers, for minutes, and thousands of shared streams that lose one holder, for 17 s. A sharer whose copies stay off gets `CutOff` for ever. `run` waits in silence on a node that reaches no other. |
+| 12 | The old node's death harms nothing. | held | A sharer that is cut off from both copies is [now refused a move](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md). |
+| 13 | An error within 5 s. | **broken** | After a second fault or one that changes, on a starved node, and for a wrong MTU or a filter on a congested or slow path, or beside slow hubs. |
+| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. So can the writers of pipes that carry each other's readers, for minutes, and thousands of shared streams that lose one holder, for 17 s. The [silent wait for a verdict](bug-a-call-waited-for-a-verdict-in-silence.md) is fixed. |
 | 15 | No error without a relevant fault. | **broken** | A tiny flooded queue; heavy loss where UDP is blocked; a cut whose only relay stalls; hundreds of starved nodes; a failed opening that counts as a lost writer; perhaps a brief cut just after a failover; [a few fresh seeds](bug-some-fresh-seeds-fail.md). No run met these. |
-| 16 | No byte reaches the wrong stream. | held | The [name that a fresh seed gave away](bug-a-moving-listener-has-no-keeper.md) is fixed. One older seed of that kind passes without having been shown to be cured. |
+| 16 | No byte reaches the wrong stream. | held | For names see 30. |
 | 17 | An error is final. | held | `CutOff` and `ArbiterUnavailable` are refusals, and are not final. |
-| 18 | A write is whole or nothing. | **broken** | As 7: such a write is saved in parts even below 1 MiB. It held for the libraries in every run. |
-| 19 | A move is whole or nothing, and never runs twice. | held | For unmodified programs see 43. |
+| 18 | A write is whole or nothing. | held | An unmodified program's writes are whole only up to the sizes under 7. |
+| 19 | A move is whole or nothing, and never runs twice. | **broken** | On starved cores [a moving process was once lost](bug-a-starved-arbiter-forgot-a-moves-question.md), when its target crashed as a member of the arbiter restarted. No process ran twice. For unmodified programs see 43. |
 | 20 | Delays and refusals only under faults or overload. | **broken** | Drains that wait, a second move of a program with shared memory, calls that wait while thousands of streams fail over, and late reads and openings in a few fresh seeds. |
-| 21 | A fault never costs a right answer. | **broken** | As 1, 5 and 6. And a sharer's wait for a loss, or `run`, can report a writer that goes on. No run had a byte twice or changed. |
+| 21 | A fault never costs a right answer. | **broken** | As 1, 19 and 30. And a sharer's wait for a loss can [report a writer that goes on](bug-a-sharer-counts-a-living-writer-lost.md). No run had a byte twice or changed. |
 | 22 | An old or empty disk does no harm. | held | By its effects only. |
 | 23 | Saved data is never lost. | **broken** | As 1. |
 | 24 | What is no fault loses no stream. | **broken** | As 15, but for the failed opening. No run met it. |
-| 25 | A wrong MTU is gone round, or noticed in 5 s. | **broken** | As 10 and 13. An idle path is now tested. |
+| 25 | A wrong MTU is gone round, or noticed in 5 s. | **broken** | As 10 and 13. A channel passes the recorder's MTU of 1,400 bytes in smaller packets, so these runs say nothing about one below 1,024. |
 | 26 | The outcome of `move` is true. | held | |
 | 27 | Verdicts are write-once. | held | By its effects only. |
 | 28 | Streams go on without the arbiter. | held | The [closed name that was in use after a member's death](bug-a-closed-name-was-in-use-after-an-election.md) is fixed. |
 | 29 | Members need no repair. | held | A member on a full disk waits for room. |
-| 30 | A name leads to one endpoint, and is free after the last. | held | See 28. No name had two owners. |
+| 30 | A name leads to one endpoint, and is free after the last. | **broken** | [A second endpoint can take a name](bug-a-new-arbiter-holds-names-for-less-than-a-lease.md) if most members restart while its nodes are away for over 4 s. No run met it. |
 | 31 | A dead node comes back. | held | |
 | 32 | No daemon ends by itself. | held | The [member that ended on a full disk](bug-a-member-on-a-full-disk-never-rested.md) is fixed. |
-| 33 | A call that fails has had no effect. | **broken** | A Python read that a signal's handler ends just as it returns: on 3.10, and on later versions if it is called from C or with `*arguments`. A program's own `io.TextIOWrapper` forgets the start of a line at a timeout. And see 6. |
+| 33 | A call that fails has had no effect. | narrowed | [The guide](../docs/client.md) excepts a Python read that a signal's handler ends just as it returns, and a program's own `io.TextIOWrapper`. No refused write was read in any run. |
 | 34 | `close` is saved, and a kill is a loss. | held | |
-| 35 | Messages are whole, and passed descriptors work. | held | A reading end that is passed on during a cut now keeps its bytes. But see 1. |
+| 35 | Messages are whole, and passed descriptors work. | held | The [passed end that lost its bytes to a refused move](bug-a-doubt-freed-a-passed-ends-bytes.md) is fixed. |
 | 36 | A crashed sharer's bytes can be recovered. | held | The [salvage of a stream that lived on](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md) is no longer a known issue. |
 | 37 | A move replays a step. | held | |
-| 38 | Futures are safe to drop; `fileno()` shows a loss. | **broken** | As 3. No recorder checks this. |
+| 38 | Futures are safe to drop; `fileno()` shows a loss. | not checked | See [the loss that `fileno()` hid](bug-fileno-hid-a-loss.md). |
 | 39 | Descriptors and replies. | not checked | |
-| 40 | `run` gives a shell's bytes and status. | **broken** | Stages that share a FIFO can get [parts of records](bug-stages-tore-the-records-of-a-fifo.md), as under 7. A `run` that [gives up its stand-in](bug-run-gave-up-a-stand-in-whose-name-had-lapsed.md) loses its output, and see 21. The recorders' pipelines are simple, and held. |
-| 41 | A lost stage gives status 125. | **broken** | A `run` that [waits for its drained node](bug-a-waiting-run-heeds-nothing.md) reports a lost stage only once that is back. No run met it. |
+| 40 | `run` gives a shell's bytes and status. | **broken** | A script that keeps [a fixed name under an unshared `TMPDIR`](bug-stages-lost-each-others-temporary-files.md) does not find its caller's file. The recorders' pipelines are simple, and held. |
+| 41 | A lost stage gives status 125. | held | The [`run` that heeded nothing](bug-a-waiting-run-heeds-nothing.md) while its node was drained is fixed. |
 | 42 | A stage's stream acts as a pipe. | not checked | Its one stated exception, `cmp -s`, is left for static programs. |
-| 43 | A moved program keeps its state. | **broken** | The kernel's own count of its processor time, its start time and other records; a repeated event of an `epoll` or stop of a child; some attributes of files in `$TMPDIR`; the unread error of a pair of sockets; an ignored signal that a move meets within microseconds. No recorder checks these. |
+| 43 | A moved program keeps its state. | **broken** | On NFS, `stat` can show [a file's old size and times](bug-nfs-hid-a-moved-stages-own-changes.md). [The guide](../docs/run.md) also excepts the kernel's own records, such as the start time. No recorder checks these. |
 | 44 | The jobserver's tokens. | not checked | |
 | 45 | `serve` serves each connection once. | held | The workers now outlive the death of the node of `serve`. They are [still replaced](bug-serve-dies-with-its-first-node.md), and their connections reset, if it is paused or cut off for over 4.4 s, or dies while the arbiter is down. |
 | 46 | A drained node can be switched off. | held | |
@@ -72,11 +73,11 @@ The verdicts are those of the runs at `af89768a`, and of the known issues at `35
 | 59 | `connect` returns once accepted. | held | The backlog is not checked. |
 | 60 | Only cycles are closed as cycles. | held | Chains and cycles are not checked. A tangle is closed late, as 14 says. |
 | 61 | Calls that do not block. | held | The [borrower that was never woken](bug-a-borrower-never-saw-the-end-as-readable.md) is fixed. |
-| 62 | A program that fails is lost to its peers. | **broken** | Kills held. In Python, a stream that a stored exception drops ends cleanly. So does the answer of an asyncio handler that fails under TLS, or before its first write. |
+| 62 | A program that fails is lost to its peers. | narrowed | Kills held. [The guide](../docs/client.md) lists how a Python program that outlives its own failure can still end a stream cleanly. |
 | 63 | Links, detours and partitions. | **broken** | Two nodes that are cut apart lose each other if their only relay stalls for seconds. No run met it. |
-| 64 | Signals, and a line means what it does to bash. | **broken** | After Ctrl-C [a recipe of `make` can run on](bug-a-recipe-outlives-the-deletion-of-its-target.md), for up to ten minutes if make's node has been drained and stopped. This table used to say held, but no recorder checks it. |
+| 64 | Signals, and a line means what it does to bash. | **broken** | After Ctrl-C of `make`, [a fragment can pass for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md) if its program works the name out for itself. No recorder checks it. |
 | 65 | A stage takes only what it reads. | not checked | |
-| 66 | A program dies before it sees its input end. | held | But its output then depends on the stand-in, as 1 says. |
+| 66 | A program dies before it sees its input end. | held | |
 | 67 | Listings end during any fault. | held | |
 | 68 | `bench`, `check` and `down`. | not checked | |
 | 69 | All that a program started is killed. | not checked | |
@@ -163,6 +164,21 @@ It has 8 nodes and 3 members of the arbiter. "Mixed" draws from all its faults, 
 | `af89768a` | 70, pauses | 24,426 | 720 | 4 | passed |
 | `af89768a` | 70, restarts of the arbiter | 30,887 | 782 | 8 | passed |
 | `af89768a` | 70, pairs | 23,880 | 683 | 8 | passed |
+
+### An outside recorder
+
+It has 8 nodes in 4 zones and 3 members, reads on after a refusal, calls `recover`, and takes a silent wait for a verdict for a broken promise. Whoever ran it had written none of the code.
+Its status is 0 if all held, 1 if a promise broke, 2 for no verdict, and 3 for misses only within limit B or C. The seed fixes the faults, and not the timing.
+Each node keeps two jobs going, of the kinds under *load*, and asks for 1.5 moves a second. *Starved* counts the half seconds in which a daemon waited over 0.2 s for a processor; the recorder calls a round overloaded from about four for each of its seconds.
+All builds are release builds without link-time optimization. No round was repeated.
+
+| commit | seed | seconds | load | faults | saved writes | moves | starved | status |
+| --- | --: | --: | --- | --- | --: | --: | --: | --- |
+| `6bbb84aa` | 201 | 300 | passed ends | 21 one-way cuts | 27,395 | 2,815 | 990 | 0 |
+| `6bbb84aa` | 202 | 270 | FIFOs with one or two readers | 19 one-way cuts | 35,280 | 2,564 | 2,728 | **1,** overloaded: an opening took 5.12 s (14); 2 errors beside a healthy copy (10) |
+| `6bbb84aa` | 203 | 240 | shared pipes, with and without a backlog | 17 one-way cuts | 86,716 | 2,368 | 2,364 | 0, overloaded |
+| `6bbb84aa` | 204 | 240 | backlogs, FIFOs with one reader, stalled readers | 16 partitions, wrong MTUs and pauses | 58,681 | 2,182 | 1,223 | 0, overloaded |
+| `da323e69` | 205 | 210 | all kinds | 12: wrong MTUs, no TCP, no UDP, loss, slow links, cuts with a way round | 72,351 | 2,380 | 2,646 | 0, overloaded, at idle priority |
 
 ### The project's recorder
 
@@ -359,6 +375,17 @@ No byte came twice, changed or on the wrong stream. The only bytes out of order,
 - The bytes that only `recover` gave were on their way to a sharer that was cut off or paused. Another sharer got an error, and recovered them as maybe delivered before the healing. So they were not lost, and no end hid them.
 - The holder of 20,000 FIFOs is the [known issue](bug-a-brief-pause-started-an-endless-failover-storm.md) that each stream fails over by itself.
 
+**The audit from `6bbb84aa` on** began with the loads and faults at which `b43c8858` had failed in the same recorder: 5 passed ends had lost their saved bytes, 39 errors were late, and 3 calls had waited in silence.
+None of those came back. The rounds were shorter, though: the passed ends met 21 cuts here, and 58 there. Two rounds at a time were too many for seven cores. Seed 202 failed, and lost no byte:
+
+- The two errors were those of a FIFO's writers, whose only reader was cut off with the holder. A second reader began to open it 1.3 s into the cut, and got `Lost`. The recorder counts that one as a reader that was left,
+  but nobody had the other end open, so the errors were owed (13). That is a false alarm, and the error beside a healthy copy at `af89768a` had the same shape.
+- The opening was of a FIFO whose holder and only reader were cut off. Its process was in a move of its own from 3.1 to 4.7 s after the call began, and had `Lost` 0.4 s after that. That fits limit A, which the recorder grants only to a move that meets the fault.
+
+From `da323e69` on, direct links are [datagrams](../docs/transport.md), and the recorder was written for TCP. It takes a node that passes no TCP, or no packet of over 1,400 bytes, for cut off, and so excuses that node's errors, though it demands none.
+Its status therefore proves little about those two faults. The record of seed 205 shows that neither cuts a node off: in each such fault of 9.5 s, the node's programs saved 278 to 573 writes, 45 to 90 of them of over 1,400 bytes, and 25 to 27 moves to or from it completed.
+The record was then checked again with neither counting as a cut. That left three findings, all openings by name that a node without TCP refused with `ArbiterUnavailable`. Those are right, as the arbiter is reached by TCP.
+
 ## Other hardships
 
 Each was tried by hand on a few real nodes, at `bf66d97` or soon after.
@@ -388,10 +415,10 @@ Ninety scripts, which are not in this repository, each show a bug of `ea31892` o
 The one that still fails calls `splice` from a file into a stage's output. That fails loudly, and [the guide now says so](bug-commands-say-what-is-not-so.md).
 Some pass because a move, a drain or a connection is now refused. A script tries one case, so several of these bugs are still only [partly fixed](bugs.md#partly-fixed).
 
-## After the last audit
+## After the audit of `af89768a`
 
-One small change of the Python library and one of the audit's own rules came after `af89768a`, and only the tests have run on them. The simulator's [last sweep](bug-some-fresh-seeds-fail.md#the-sweep-at-af89768a) came too late for the table:
-one of its seeds gives a name two owners, so promises 16 and 30 are in doubt as well.
+One small change of the Python library and one of the audit's own rules came after `af89768a`, and only the tests ran on them. The simulator's [sweep](bug-some-fresh-seeds-fail.md#the-sweep-at-af89768a) came too late for that audit:
+one of its seeds gave a name two owners.
 
 The end-to-end tests need the whole machine. At `6939d771`, beside a load of over 200, 13 of their 71 failed. On 18 cores, 4 failed at `25748f63` beside other work, 2 at `84a9e1ca`, and 2 at `21df2413`.
 Those that were read were late or needless errors and slow recoveries, as on [starved nodes](bug-a-starved-node-reports-a-loss-late.md). On all 32 cores `84a9e1ca` passed them, and `fff912e0` failed 2. They now [take turns](bug-benches-of-the-tests-starved-each-other.md).
