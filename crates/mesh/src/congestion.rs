@@ -62,6 +62,16 @@ impl Congestion {
         self.overrun = now;
     }
 
+    /// This node's links overran a queue at that time, so frames for any peer may be waiting for its budget.
+    pub fn on_own_overrun(&mut self, time: Time) {
+        self.overrun = self.overrun.max(time);
+    }
+
+    /// Frames may take seconds, in the network or in either node, even if probes are quick.
+    pub fn delays_frames(&self, now: Time) -> bool {
+        self.is_recent(now) || now.since(self.overrun) < CONGESTION_MEMORY
+    }
+
     /// Such a queue may drop most packets of any size.
     pub fn is_overrun(&self, now: Time) -> bool {
         self.is_present(now) && now.since(self.overrun) < CONGESTION_MEMORY

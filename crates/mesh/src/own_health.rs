@@ -13,8 +13,9 @@ pub(crate) struct OwnHealth {
     pub is_swamped: bool,
     /// The main loop has lagged within the last second.
     pub has_lagged: bool,
-    /// Its links have lately overrun a queue.
+    /// Its links have lately overrun a queue, and when they last did.
     pub is_overrun: bool,
+    pub overrun: Time,
     pub has_witness: bool,
     /// No node at all has answered lately.
     pub is_isolated: bool,
