@@ -5,11 +5,19 @@ Status: partly fixed
 **How it showed.** The full tests found it at `fff912e0`, on 32 cores that ran nothing else and were slower than earlier ones. In `campaigns::kills_between_seal_and_settled` one watch for a loss took 7.6 s, and in
 `benching::waits_are_split_by_what_a_fault_touched_and_plotted` a write that no fault had touched was not delivered. On 18 cores `21df2413` fails two such tests as well.
 
-**Cause.** About two dozen tests each start a whole cluster in the same moment, and some 200 threads then wait for a core. That this caused those two failures is likely, but neither was traced.
+**Cause.** About two dozen tests each start a whole cluster in the same moment, and some 200 threads then wait for a core. Both failures came back when four copies of each workload
+shared three cores, with a debug build of `b43c8858`. Six of eight runs of the first had an error after over 5.5 s, the latest after 10.2 s, and seven of sixteen of the second had such a write.
 
-**Fix.** The tests take turns, one bench for every five cores. No test's workload, faults, seed, limits or assertions changed.
+- **The late error.** The first test delays packets, through threads of the harness. Those ran at ordinary priority beside etcd and the arbiter, which have the highest. They waited for a core for over half of
+  662 sampled windows, and the heartbeat threads in none. So the wire itself held packets, which no fault recorded. The nodes' main loops were as starved, and some logged a loss 3 s or more after it was due.
+- **The write.** It had been read, and its writer was killed before the receipt came. The report counted it as undelivered, since it was never saved, but looked for faults only until it was read.
+  Starvation widened that gap from microseconds to tens of milliseconds. No byte was lost.
+
+**Fix.** The wire's threads have the highest priority. A write that was never saved counts as touched by any later fault (`a_crash_touches_a_write_that_was_read_and_still_awaited_its_receipt`).
+The tests still take turns, one bench for every five cores. No test's workload, faults, seed, limits or assertions changed.
 Other test binaries run beside them only [on other cores](tests-in-lanes.md).
 
-**What is left.** This mends the tests, and not the system: [a starved node still reports a loss late](bug-a-starved-node-reports-a-loss-late.md). That has expected failures of its own.
+**What is left.** [A starved node still reports a loss late](bug-a-starved-node-reports-a-loss-late.md). That has expected failures of its own.
+The campaign also had errors without a cause, and moves that were given up though their killed target had never held the process. Neither was traced.
 
 **Cost.** The tests take longer, and no longer meet starved nodes by chance.

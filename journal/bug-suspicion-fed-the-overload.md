@@ -57,6 +57,14 @@ on a network that carried 133 for each, so the mesh alone kept the queue full.
 | Nine drops within the deadline | Repeated heartbeats made 3% of loss look like many drops, and a death was reported late. |
 | **The share of heartbeats that were missed before a later one was answered, beside an overrun or a delay** | Chosen. The dead answer nothing later. |
 
+## Needless failovers
+
+With the finished transport, three such runs lost no node that their logs show, and yet 78 to 1,177 writes failed. Those that were looked at were all of shared pipes. Frames waited seconds for a node's budget while
+its probes were answered at once, so copies held elections against living rivals, several in a row, and the writer ended as lost. Why it did was not traced.
+
+A move already waits for a node that is congested and not suspected, and now an election does too. A peer counts as congested while the links of either node overrun a queue. And since a full network leaves
+no room for rounds, it takes two unanswered probes there to suspect a peer.
+
 ## Tests
 
 `crates/sim/tests/scenarios/mesh_overload.rs`. Two that were expected to fail now pass: `frames_that_wait_behind_a_tiny_queue_lose_nobody_in_a_thousand_runs` and `idle_nodes_whose_one_way_round_is_starved_lose_nobody`.
@@ -65,5 +73,6 @@ on a network that carried 133 for each, so the mesh alone kept the queue full.
 
 - While a third of a node's heartbeats are dropped, it reports a death after 12 s or more. While the network is merely full, a death is in time, but a large cluster is slow to find a detour or a filter.
 - An acknowledgement needs the peer's main loop, so the clock of a stalled link follows that loop. To stop the clock whenever the peer lagged was simpler, but a wrong MTU towards a starved node was then never reported.
+- `tessel-tenth.toml` on one core, a quarter of its need, logged 26 losses of living nodes within 3 s in one run, and none in three more of 170 s. That was not traced.
 - If other programs make a network drop half of all packets from one moment to the next, some nodes get hardly an answer before the deadline, and cannot tell that from being cut off.
   `nor_does_it_if_other_programs_fill_it_from_one_moment_to_the_next` is expected to fail.

@@ -315,6 +315,11 @@ impl Scenario {
         self.world.filter(frames, Treatment::Hold);
     }
 
+    /// Tells the machine's mesh that its links have overrun a queue.
+    pub fn report_overrun(&mut self, machine: Machine) {
+        self.world.report_overrun(machine);
+    }
+
     /// From now on these frames vanish, though their link stays open.
     pub fn lose(&mut self, frames: Frames) {
         self.world.filter(frames, Treatment::Drop);

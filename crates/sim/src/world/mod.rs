@@ -343,6 +343,10 @@ impl World {
         !self.faults.is_empty()
     }
 
+    pub(crate) fn report_overrun(&mut self, machine: Machine) {
+        self.network.report_overrun(&mut self.env, self.tenants[machine]);
+    }
+
     pub(crate) fn filter(&mut self, frames: Frames, treatment: Treatment) {
         self.network.filter(frames, treatment);
         self.recording.tampered(self.env.now, frames);

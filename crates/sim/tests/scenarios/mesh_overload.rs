@@ -1,9 +1,12 @@
 //! The mesh without a core, where suspicion could feed the overload that caused it.
 
 use driftline_mesh::PeerEvent::Lost;
-use driftline_sim::{Fault, Impairment, MS, Machine, Meshes, Micros, SECOND, Traffic};
+use driftline_sim::{
+    Fault, Frames, Impairment, MS, Machine, Meshes, Micros, SECOND, Scenario, Traffic,
+};
 
 use crate::mesh::{cluster, confine, has_lost, others, run, witnesses};
+use crate::support::{Script, frames};
 
 /// One node, which is no witness, and all the others watch each other.
 fn star(machines: usize) -> (Meshes, Machine) {
@@ -125,4 +128,21 @@ fn a_death_behind_a_full_queue_is_reported_in_time() {
         run(&mut m, 5 * SECOND);
         assert!(m.machines().all(|it| it == centre || has_lost(&m, it, centre)), "phase {phase}");
     }
+}
+
+/// The held frames stand for those that wait for their node's budget, while probes pass at once.
+#[test]
+fn a_holder_that_waits_for_a_full_network_keeps_its_shared_stream() {
+    let mut s = Scenario::new(5);
+    let pipe = s.shared_pipe();
+    s.hold(frames(Frames::ANY).from(0).to(pipe.standby));
+    for _ in 0..10 {
+        s.report_overrun(0);
+        s.run(SECOND);
+        assert_eq!((s.holder().0, s.mirrors()), (0, vec![pipe.standby]));
+    }
+    s.release_all();
+    s.write(pipe.writer, 24).unwrap();
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+    s.finish();
 }
