@@ -94,7 +94,14 @@ fn processes() {
         let threads = std::fs::read_dir(Path::new(&children).parent()?).ok()?.flatten();
         let lists =
             threads.filter_map(|it| std::fs::read_to_string(it.path().join("children")).ok());
-        (lists.map(|list| list.split_whitespace().count()).sum::<usize>() == 1).then_some(())
+        // The child that tells peers of the daemon's death is no user's program.
+        let is_a_program = |pid: &&str| {
+            std::fs::read(format!("/proc/{pid}/comm"))
+                .ok()
+                .is_none_or(|it| it != b"driftline-bye\n")
+        };
+        let programs = lists.map(|list| list.split_whitespace().filter(is_a_program).count());
+        (programs.sum::<usize>() == 1).then_some(())
     });
 }
 
