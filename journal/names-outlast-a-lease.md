@@ -35,3 +35,6 @@ A second reader did not accept that, since a fault may cost time and never a rig
 
 **Tests.** `a_newcomer_waits_for_a_returning_node_or_for_a_lease` and `a_silent_keeper_has_its_name_for_a_whole_lease` in the ledger;
 `faults::an_arbiter_on_empty_disks_holds_names_for_a_lease_though_a_newcomer_is_first` on etcd; `naming::a_keeper_that_is_paused_within_its_lease_keeps_its_name` in the simulator.
+
+**Later.** Without eviction, openings try a dead keeper for their whole patience, and that uncovered another defect: the time that a process spent prepared on a move's target was not counted, so an
+opening ended after 5.0 to 5.3 s (seeds 9684, 11000000749 and 15000000031). It now counts. Calls' own timeouts still leave that time out, and so can end late.

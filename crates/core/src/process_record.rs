@@ -173,6 +173,15 @@ impl Process {
         self.exit.is_some()
     }
 
+    /// Counts the time from `since` to `now` against its openings, which owe an answer within five seconds.
+    pub fn age_openings(&mut self, since: Time, now: Time) {
+        for pending in self.calls.values_mut() {
+            if let Task::Opening(opening) = &mut pending.task {
+                opening.started = opening.started.rebased(now, since);
+            }
+        }
+    }
+
     /// Puts its calls' times on another clock. In a move they count from the seal, as if no time
     /// passed on the way: a call may run out of time late, but never early.
     pub fn rebase(&mut self, from: Time, to: Time) {

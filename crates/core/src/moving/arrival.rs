@@ -48,6 +48,7 @@ enum Phase {
     Ready,
     /// From here on the target may not discard the process alone.
     Prepared {
+        since: Time,
         seal: Box<Seal>,
         doubt: Option<Doubt>,
         /// It has told a source in doubt that it may commit.
@@ -181,7 +182,7 @@ impl Arrival {
                 self.step(cx, MoveStep::Prepared);
                 self.send(cx, ToSource::Prepared);
                 seal.cargo.announce_prepared(cx, self.source, &seal.peers);
-                self.phase = Phase::Prepared { seal, doubt: None, holding: false };
+                self.phase = Phase::Prepared { seal, since: cx.now, doubt: None, holding: false };
             }
             (Phase::Prepared { .. }, ToTarget::Seal(_)) => self.send(cx, ToSource::Prepared),
             (Phase::Prepared { .. }, ToTarget::Commit) => self.run(cx, processes, false),
@@ -394,11 +395,12 @@ impl Arrival {
 
     fn run(&mut self, cx: &mut Context, processes: &mut Processes, announce: bool) {
         let expected = self.expected();
-        let Phase::Prepared { mut seal, .. } = replace(&mut self.phase, Phase::Over) else {
+        let Phase::Prepared { mut seal, since, .. } = replace(&mut self.phase, Phase::Over) else {
             return;
         };
         seal.cargo.charge_to(self.account);
         let names = seal.cargo.names().collect();
+        seal.cargo.process.age_openings(since, cx.now);
         let unsettled = seal.cargo.install(cx, processes, self.source, self.process, announce);
         release(cx, names);
         cx.effects.push(Effect::Run { id: self.id, process: self.process });
