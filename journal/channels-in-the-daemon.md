@@ -53,6 +53,19 @@ So on a calm network channels are slower: the wait by a fifth, with 7% more CPU,
 
 A write of 4 MiB and a move on links of 1 Mbit/s take the same time on both, 118 and 120 s in one run each. With 24 nodes that all send to each other through 10,000 packets a second, 1.7% of packets were dropped and nothing was lost.
 
+### Poor links
+
+The workloads of `workloads/faults`, one run of each, all six at once on six shared cores. The channels are those of about `538c88c8`. None broke a promise or refused a move.
+
+| | p99 of all writes, ms: TCP | channels | MB/s in all: TCP | channels |
+| --- | --: | --: | --: | --: |
+| `lossy-links.toml` | 263 | 92 | 12.3 | **6.2** |
+| `long-links.toml` | 1,408 | **1,725** | 1.75 | 1.66 |
+| `narrow-links.toml` | 7,680 | **16,117** | 0.027 | 0.027 |
+
+An earlier round failed: channels lost streams in all three, with 283, 584 and 638 errors without a cause, and one reader got `CutOff` in place of saved bytes. TCP had 60 such errors on the long links.
+The same cores then also ran 300 other nodes, and the thread that is the lab's wire had no priority yet, so it may have starved. That was not traced, and both the code and the load differed between the rounds.
+
 ### Behind the full network
 
 Three runs, on a machine that was overloaded by other work.
