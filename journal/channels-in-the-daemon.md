@@ -79,8 +79,13 @@ Three runs, on a machine that was overloaded by other work.
 The flood is gone, but all three runs fail. In the two whose logs were kept no node was given up, and every failed write was to a pipe with 16 readers.
 Frames waited for the budget for longer than the core gives a silent standby, so it held elections with no fault, and a writer was parted from its stream.
 
+With no election against a node that is only congested (`2ae3f899`), two runs of three held, with 1 to 2% dropped and no write failed. The third failed: 204 writes, 11 moves, and promises 1, 5 and 6.
+In it the bench had seen no overloaded node, so it stopped 15 s after the load, while writes were still being saved. One that held had been seen as overloaded, and had needed 22 s. No node logged a warning.
+So the backlog was probably cut short and not lost, but that is not proven.
+
 ## Still open
 
+- The bench does not count waiting for the budget as overload.
 - Why a needless election can end in an error at all.
 - A link that has fallen back to TCP stays there until it is next closed.
 - A certificate chain too long for one datagram of the route leaves its node on TCP. Those that `driftline certs` issues fit in 1,024 bytes.
