@@ -25,7 +25,7 @@ The outside recorder does not check 57 to 61 or 67, so their verdicts are still 
 | 11 | Streams go on across moves. | held | The [loss beside a starved node](bug-a-starved-node-loses-a-moved-end.md) is fixed. |
 | 12 | The old node's death harms nothing. | held | A sharer that is cut off from both copies is [now refused a move](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md). |
 | 13 | An error within 5 s. | **broken** | After a second fault or one that changes, on a starved node, and for a wrong MTU or a filter on a congested or slow path, or beside slow hubs. |
-| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. So can the writers of pipes that carry each other's readers, for minutes, and thousands of shared streams that lose one holder, for 17 s. The [silent wait for a verdict](bug-a-call-waited-for-a-verdict-in-silence.md) is fixed. |
+| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. So can the writers of pipes that carry each other's readers, for minutes, and thousands of shared streams that lose one holder, for 17 s. A sharer can get `CutOff` for ever though its holder's node lives (seed 207). The [silent wait for a verdict](bug-a-call-waited-for-a-verdict-in-silence.md) is fixed. |
 | 15 | No error without a relevant fault. | **broken** | A tiny flooded queue; heavy loss where UDP is blocked; a cut whose only relay stalls; hundreds of starved nodes; a failed opening that counts as a lost writer; perhaps a brief cut just after a failover; [a few fresh seeds](bug-some-fresh-seeds-fail.md). No run met these. |
 | 16 | No byte reaches the wrong stream. | held | For names see 30. |
 | 17 | An error is final. | held | `CutOff` and `ArbiterUnavailable` are refusals, and are not final. |
@@ -179,6 +179,7 @@ All builds are release builds without link-time optimization. No round was repea
 | `6bbb84aa` | 203 | 240 | shared pipes, with and without a backlog | 17 one-way cuts | 86,716 | 2,368 | 2,364 | 0, overloaded |
 | `6bbb84aa` | 204 | 240 | backlogs, FIFOs with one reader, stalled readers | 16 partitions, wrong MTUs and pauses | 58,681 | 2,182 | 1,223 | 0, overloaded |
 | `da323e69` | 205 | 210 | all kinds | 12: wrong MTUs, no TCP, no UDP, loss, slow links, cuts with a way round | 72,351 | 2,380 | 2,646 | 0, overloaded, at idle priority |
+| `d735b974` | 207 | 270 | FIFOs, backlogs, passed ends, listeners | 32: racks, and pairs of a node's fault with another's or the arbiter's | 91,000 | 2,555 | 444 | **1:** 2 sharers got `CutOff` without end (14, 20); 2 ends came with an error (10). 1 stream's bytes only `recover` gave (limit C) |
 
 ### The project's recorder
 
@@ -385,6 +386,15 @@ None of those came back. The rounds were shorter, though: the passed ends met 21
 From `da323e69` on, direct links are [datagrams](../docs/transport.md), and the recorder was written for TCP. It takes a node that passes no TCP, or no packet of over 1,400 bytes, for cut off, and so excuses that node's errors, though it demands none.
 Its status therefore proves little about those two faults. The record of seed 205 shows that neither cuts a node off: in each such fault of 9.5 s, the node's programs saved 278 to 573 writes, 45 to 90 of them of over 1,400 bytes, and 25 to 27 moves to or from it completed.
 The record was then checked again with neither counting as a cut. That left three findings, all openings by name that a node without TCP refused with `ArbiterUnavailable`. Those are right, as the arbiter is reached by TCP.
+
+Seed 207 had three findings:
+
+- **Two sharers never got their final error.** An empty FIFO's holder could send nothing for 6.5 s, and its standby lost power a second into that. The holder left the stream after 4.2 s. Both sharers, of which one was on the holder's own node,
+  then got `CutOff` at every read. One still did 107 s after the healing, in a healthy cluster; the other had died with a later node. Every saved byte had been read. Limit J does not cover this, as the holder's node never died.
+  A guess is that the sharers cannot rule out that the standby won and handed the stream on. `declare-dead` was not tried.
+- A sharer died in a read, and took 768 bytes with it, as 8 allows. All writers closed, and the two other sharers got `WriterLost` before their end. The last sentence of limit H now asks for that.
+  The recorder is older than that sentence, and takes it for one sharer's death breaking the stream for the others (10).
+- 259,840 bytes came only from `recover`, after a copy was killed as two members restarted. That is limit C.
 
 ## Other hardships
 
