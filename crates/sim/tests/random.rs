@@ -59,30 +59,63 @@ fn seeds_pass_on_channels() {
         (FIRST_LENDING, 200),
     ] {
         let summary = sweep(FIRST_ON_CHANNELS + first..FIRST_ON_CHANNELS + first + count, |_| ());
-        assert!(
-            summary.failures.iter().all(|it| [UNEXPLAINED_LOSS, LATE_OPENING].contains(&it.0)),
-            "{summary}"
-        );
+        assert!(summary.failures.iter().all(|it| it.0 == UNEXPLAINED_LOSS), "{summary}");
     }
 }
 
 const UNEXPLAINED_LOSS: u64 = 13_000_000_169;
-const LATE_OPENING: u64 = 15_000_000_031;
 
-/// An open defect, asserted to fail: after four crashes within a second, an opening takes over five.
+/// The caller moves again and again while the name leads to a dead node.
 #[test]
-#[should_panic(expected = "something hung")]
 fn an_opening_after_several_crashes_ends_in_time() {
-    let summary = sweep(LATE_OPENING..LATE_OPENING + 1, |_| ());
-    assert!(summary.failures.is_empty(), "{summary}");
+    assert_passes(15_000_000_031);
 }
 
-/// An open defect, asserted to fail: a node loses its power while another is paused and the arbiter is down,
-/// and the checker finds no cause for the loss that a stream then shows.
+/// An open defect, asserted to fail: the opener moves after it has waited for 3.4 s, and tries for 2.8 s more.
+#[test]
+#[should_panic(expected = "something hung")]
+fn an_opening_that_moves_just_before_a_loss_ends_in_time() {
+    assert_passes(10_000_008_170);
+}
+
+/// The caller moves again and again while the name leads to a dead node.
+#[test]
+fn a_connect_that_keeps_moving_ends_in_time() {
+    assert_passes(11_000_000_749);
+}
+
+/// An open defect, asserted to fail: a writer exits while it duplicates its descriptor, and its node loses
+/// its power. The reader counts two lost writers, though the duplicate was cancelled.
 #[test]
 #[should_panic(expected = "an error had no cause")]
 fn a_power_loss_beside_a_pause_explains_every_loss() {
-    let summary = sweep(UNEXPLAINED_LOSS..UNEXPLAINED_LOSS + 1, |_| ());
+    assert_passes(UNEXPLAINED_LOSS);
+}
+
+/// An open defect, asserted to fail: a write waits for 4.3 s behind a wrong MTU, and for 1.6 s after that
+/// has healed.
+#[test]
+#[should_panic(expected = "a loss was reported late")]
+fn a_write_behind_a_wrong_mtu_on_a_lossy_path_ends_in_time() {
+    assert_passes(13_000_000_597);
+}
+
+/// An open defect, asserted to fail: a reader stays frozen for 5.7 s, as its target is cut off and starved.
+#[test]
+#[should_panic(expected = "a loss was reported late")]
+fn a_reader_that_is_frozen_for_a_starved_target_hears_of_a_loss_in_time() {
+    assert_passes(13_000_000_917);
+}
+
+/// An open defect, asserted to fail: a path that loses a tenth of its packets is taken for blocked.
+#[test]
+#[should_panic(expected = "nothing central")]
+fn a_lossy_path_starts_no_election() {
+    assert_passes(10_000_002_595);
+}
+
+fn assert_passes(seed: u64) {
+    let summary = sweep(seed..seed + 1, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
 }
 
