@@ -63,6 +63,14 @@ fn a_target_that_is_begun_again_after_an_interrupt_is_not_up_to_date() {
     }
 }
 
+#[test]
+fn nor_is_one_that_the_recipe_names_only_as_an_argument() {
+    interrupt_late(
+        &Rig::new(),
+        &format!("{AWAIT_DELETION}; sleep 1; sh -c 'touch out; exec sleep 600'"),
+    );
+}
+
 /// Expected to fail: nothing ties that file to the recipe.
 #[test]
 #[should_panic(expected = "a fragment is left")]
@@ -88,6 +96,40 @@ fn nor_is_an_old_target_that_is_first_written_after_it() {
     eventually("it writes", || fs::read(rig.path().join("out")).unwrap() == b"half\n");
     kill_process(node, Signal::CONT).unwrap();
     assert!(job.finish().stderr.contains("marked as out of date") && !is_up_to_date(&rig));
+}
+
+/// So do the tools that start a build anew whenever a source is saved.
+#[test]
+fn a_source_that_is_saved_just_before_an_interrupt_is_left_alone() {
+    let rig = Rig::new();
+    let source = rig.path().join("source");
+    let modified = || fs::metadata(&source).and_then(|it| it.modified()).ok();
+    for saved_as in ["source", "draft"] {
+        let job = start_make(&rig, "cat source; sleep 600");
+        eventually("it sleeps", || rig.calls("sleep 600").len() == 1);
+        rig.write(saved_as, "edited");
+        fs::rename(rig.path().join(saved_as), &source).unwrap();
+        let saved_at = modified();
+        interrupt(&job);
+        let said = job.finish().stderr;
+        assert_eq!(modified(), saved_at, "{said}");
+    }
+}
+
+/// Expected to fail: a file does not show who has written it.
+#[test]
+#[should_panic(expected = "the source is renamed")]
+fn so_is_one_that_is_saved_while_the_interrupt_is_held_up() {
+    let rig = Rig::new();
+    let node = daemon_of(&rig, "n0");
+    let job = start_make(&rig, "cat source; sleep 600");
+    eventually("it sleeps", || rig.calls("sleep 600").len() == 1);
+    kill_process(node, Signal::STOP).unwrap();
+    interrupt(&job);
+    bash(&rig, "sleep 1; echo edited >draft; mv draft source").finish().expect(0, &[]);
+    kill_process(node, Signal::CONT).unwrap();
+    job.finish();
+    assert!(rig.path().join("source").exists(), "the source is renamed");
 }
 
 #[test]
