@@ -65,6 +65,9 @@ its probes were answered at once, so copies held elections against living rivals
 A move already waits for a node that is congested and not suspected, and now an election does too. A peer counts as congested while the links of either node overrun a queue. And since a full network leaves
 no room for rounds, it takes two unanswered probes there to suspect a peer.
 
+Three runs then dropped 1 to 2% of their packets. In two no write failed. The third logged no lost node, but failed: 204 writes, and violations of promises 1, 5 and 6. No node had been short of CPU in it, so the bench saw no overload
+and ended the run 15 s after the load, with streams still at work. That would explain those findings, but it has not been shown.
+
 ## Tests
 
 `crates/sim/tests/scenarios/mesh_overload.rs`. Two that were expected to fail now pass: `frames_that_wait_behind_a_tiny_queue_lose_nobody_in_a_thousand_runs` and `idle_nodes_whose_one_way_round_is_starved_lose_nobody`.
