@@ -176,3 +176,14 @@ A sweep from 100,000,000 was ended by a time limit before it had named its failu
 | 101017553 | A dormant standby released the name, kept it in its ledger, and inherited after a new FIFO had it. | It takes over as displaced. | `a_dormant_copy_that_takes_over_does_not_take_its_name_back` |
 | 101004667 | A dormant nominee never learnt that the holder which it had outbid had won after all. No byte was at risk. | It wakes when that node answers. | none |
 | 101010586 | A dormant standby of a dead holder ignored that its readers had closed, since they showed a permit that it never got. | It heeds them. | none |
+
+## While shared streams were being mended
+
+| tree | seeds | failed | named a saved byte |
+| --- | --: | --: | --- |
+| `b43c8858` | 47,500 | 16 | not counted |
+| shortly before `589de4d7` | about 95,000 | 35 | 3. Two are fixed. 3230011353 looks like a false alarm, and is not traced |
+| about `c0384b39` | 60,000 | 29 | 2240001484: an end had been given up in a message, and bytes were saved after that. It is not settled |
+
+None repeated or skipped a byte, and no name had two owners. Most failures were sieges with late errors, or openings by name of 5.3 to 6.5 s, [one cause of which](names-outlast-a-lease.md) has been fixed since.
+No large sweep has run after the last fixes.
