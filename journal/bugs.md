@@ -18,10 +18,12 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [`receive` returns more of a byte stream than was asked for](bug-receive-returns-more-than-was-asked.md)
 - [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
+- [The offset of a file on stdin is shared only at the end](bug-stdins-offset-is-shared-only-at-the-end.md)
 
 ## Partly fixed
 
 - [A brief pause started an endless storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md)
+- [Under `ulimit -f` a stage's output was repeated](bug-a-limit-on-file-size-repeated-output.md)
 - [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
 - [A new copy took far longer than five seconds](bug-a-new-copy-took-too-long.md)
 - [Make took a stale or half-made target for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md)
@@ -221,6 +223,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Ends waited for a node that both had left](bug-ends-wait-for-a-node-that-both-have-left.md)
 - [A stream's ends on other nodes were not counted where it is held](bug-far-ends-are-not-counted-at-the-holder.md)
 - [A loss could look like a clean end through Python's `fileno()`](bug-fileno-hid-a-loss.md)
+- [Some fixed seeds fail on channels](bug-fixed-seeds-fail-on-channels.md)
 - [A peer's reservation could overflow the budget](bug-forged-reservation-overflowed-the-budget.md)
 - [A peer's forged simulated process could panic a node](bug-forged-simulated-process-panicked-a-node.md)
 - [A question that the arbiter has forgotten costs a shared stream its saved bytes](bug-forgotten-question-loses-saved-bytes.md)
