@@ -161,10 +161,11 @@ fn a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node() {
     let mut job = rig.start("", "cat");
     rig.await_blocked("cat", libc::SYS_read);
     let nodes = ["n0", "n1"].map(|name| daemon_of(&rig, name));
+    // A search of all processes can take a second, by which the nodes would give each other up.
+    let cat = rig.processes().into_iter().find(|it| it.command.trim() == "cat").unwrap();
+    let status = format!("/proc/{}/status", cat.pid);
     nodes.iter().for_each(|&node| kill_process(node, Signal::STOP).unwrap());
-    eventually("it is stopped", || {
-        rig.processes().iter().any(|it| it.command.trim() == "cat" && it.stopped)
-    });
+    eventually("it is stopped", || fs::read_to_string(&status).unwrap().contains("State:\tT"));
     nodes.iter().for_each(|&node| kill_process(node, Signal::CONT).unwrap());
     job.feed(b"one\n");
     assert_eq!(job.finish().expect(0, &[]), "one\n");
