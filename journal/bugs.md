@@ -16,6 +16,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A holder that wakes gives up the ends that wait at its standby](bug-a-waking-holder-gives-up-ends-that-wait-at-its-standby.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
+- [Some fixed seeds fail on channels](bug-fixed-seeds-fail-on-channels.md)
 - [`receive` returns more of a byte stream than was asked for](bug-receive-returns-more-than-was-asked.md)
 - [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
 - [The offset of a file on stdin is shared only at the end](bug-stdins-offset-is-shared-only-at-the-end.md)
@@ -223,7 +224,6 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [Ends waited for a node that both had left](bug-ends-wait-for-a-node-that-both-have-left.md)
 - [A stream's ends on other nodes were not counted where it is held](bug-far-ends-are-not-counted-at-the-holder.md)
 - [A loss could look like a clean end through Python's `fileno()`](bug-fileno-hid-a-loss.md)
-- [Some fixed seeds fail on channels](bug-fixed-seeds-fail-on-channels.md)
 - [A peer's reservation could overflow the budget](bug-forged-reservation-overflowed-the-budget.md)
 - [A peer's forged simulated process could panic a node](bug-forged-simulated-process-panicked-a-node.md)
 - [A question that the arbiter has forgotten costs a shared stream its saved bytes](bug-forgotten-question-loses-saved-bytes.md)
