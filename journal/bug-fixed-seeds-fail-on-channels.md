@@ -20,3 +20,5 @@ Seven against none looks like a cost of channels, but the fixed seeds pass on TC
 | --- | --- | --- |
 | 3,000 sieges from 3300000000 | 3300000125, 3300002174 (late losses), 3300000682 (a shutdown that waits), 3300002076 (`Unknown` with no cause) | 13300000843, 13300000868, 13300000950, 13300001412, 13300002950 (late losses) |
 | 3,000 vigils from 1300000000 | 1300001840 (a late opening) | none |
+
+At `6c6cb959` the 13,702 were run again. The five open ones fail still, and so does 10000003811, in which a move to a machine that has just lost its power and restarted waits 4.8 s before its freeze, and ends after 5.07 s.

@@ -29,3 +29,8 @@ The kernel had no `netem`, so delay and reordering were not tried.
 - It wakes only when the pipe is written or closed, so a living daemon gets no false goodbye.
 - Its goodbyes can be missed, and peers then notice as they would a loss of power. Nothing starts it again if it is killed. The kernel, when out of memory, kills all processes that share the victim's memory.
   And the unit's `KillMode=mixed` has systemd kill it once the daemon is dead, in a race with its sending. The last two were not tried.
+
+## Links stay on TCP
+
+Under moves, a block of UDP for 1.1 s was enough to put some links on TCP, and after one of 1.5 s all ten were there. In another run four busy links of five were still on TCP three minutes later.
+They are outside the budget meanwhile, and `status` calls the cluster healthy. Only `driftline_channels` shows it.
