@@ -92,8 +92,7 @@ fn a_power_loss_beside_a_pause_explains_every_loss() {
     assert_passes(UNEXPLAINED_LOSS);
 }
 
-/// An open defect, asserted to fail: a write waits for 4.3 s behind a wrong MTU, and for 1.6 s after that
-/// has healed.
+/// An open defect, asserted to fail: a write still waits for seconds after a wrong MTU has healed.
 #[test]
 #[should_panic(expected = "a loss was reported late")]
 fn a_write_behind_a_wrong_mtu_on_a_lossy_path_ends_in_time() {
@@ -112,6 +111,13 @@ fn a_reader_that_is_frozen_for_a_starved_target_hears_of_a_loss_in_time() {
 #[should_panic(expected = "nothing central")]
 fn a_lossy_path_starts_no_election() {
     assert_passes(10_000_002_595);
+}
+
+/// An open defect, asserted to fail: a move takes over five seconds to end.
+#[test]
+#[should_panic(expected = "something hung")]
+fn a_move_on_channels_ends_in_time() {
+    assert_passes(10_000_003_811);
 }
 
 fn assert_passes(seed: u64) {
