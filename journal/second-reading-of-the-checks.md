@@ -48,6 +48,8 @@
 | Tests of leftovers, `$TMPDIR`, the jobserver, torn writes, and drains without a stand-in | Accepted. Each keeps its assertions, or has a wider successor. |
 | A stage that is cut off leaves its bytes to another sharer | Accepted. The second one's status goes unchecked. |
 | A file gets a fixed time, a recipe a trap, and a count of programs leaves the daemon's own child out | Accepted. No assertion is weaker. |
+| A test of the lease finds its process before it pauses the nodes | Accepted. The pause still outlasts the lease, and a longer one may rightly cost the stage. That this caused its failures is not proved. |
+| Five seeds on channels are expected to fail | They are open defects. In 10000002595 loss of packets alone starts an election. The sweep on TCP shows none of them. |
 | Tests run in lanes | Accepted. Plots and seeds are the same. |
 
 ## Guarantees
