@@ -55,7 +55,7 @@ It costs each of the two machines its cached lookups on the shared mounts, once 
 - A parent hears that the lease has stopped its child. On that news `script` stops itself, and stays so. The freezer of cgroups would not show, but not every stage has a cgroup.
   No test.
 - A Ctrl-Z that comes while the lease has run out is undone by the warden's own `SIGCONT`. No test.
-  To hold the user's signals back until the lease is granted cured that in one trial by hand, where two without it failed. But a test of it failed twice on busy cores, for a reason that was not found, so it was left out.
+  To hold the user's signals back until the lease is granted cured that in one trial by hand, where two without it failed. But a test of it failed twice on busy cores, for a reason that was not found, so it was left out. It is in `6d582723`.
 - `interrupts::a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node` lost its stage in 2 of 3 runs on busy cores. Two nodes that were both paused for 4.2 s went on, and after 5 s they gave each other up.
   The test pauses them for 3.5 s and a scan of `/proc`, so a slow scan may be the cause. That is not proved. The test now finds its process before the pause.
 - If a whole machine is suspended, warden and recipe wake together, and the recipe can write until the warden has run. Only the file server could prevent that. No test.

@@ -79,3 +79,5 @@ and ended the run 15 s after the load, with streams still at work. That would ex
 - `tessel-tenth.toml` on one core, a quarter of its need, logged 26 losses of living nodes within 3 s in one run, and none in three more of 170 s. That was not traced.
 - If other programs make a network drop half of all packets from one moment to the next, some nodes get hardly an answer before the deadline, and cannot tell that from being cut off.
   `nor_does_it_if_other_programs_fill_it_from_one_moment_to_the_next` is expected to fail.
+
+`1e51263b` lets a bench go on draining a backlog that no recorded overload explains. It changes what a failing run is allowed, and has had no second reading, so it was left out.

@@ -90,3 +90,5 @@ So the backlog was probably cut short and not lost, but that is not proven.
 - A link that has fallen back to TCP stays there until it is next closed.
 - A certificate chain too long for one datagram of the route leaves its node on TCP. Those that `driftline certs` issues fit in 1,024 bytes.
 - The header and the handshake have no fuzz target. A test damages each byte of real ones, and cuts them at each length.
+
+At `e0b585d8`, three runs each in turn with `b43c8858` gave a p99 of 2.49, 2.30 and 2.03 ms for writes that meet a move, against 2.55, 2.02 and 1.75. Earlier, `3cc41742` had 2.26 against 1.92 for `ea31892`.
