@@ -22,8 +22,9 @@ const AT_ONCE: usize = 4;
 fn effects(rig: &Rig, directory: &str, script: &str) -> BTreeMap<String, String> {
     let path = rig.path().join(directory);
     fs::create_dir(&path).unwrap();
-    let ended =
-        bash(rig, &format!("unset TMPDIR; cd {directory}; seq 30000 >rows\n{script}")).finish();
+    // `gzip` records the time of its input, so that too must be the same each time.
+    let make_rows = "seq 30000 >rows; touch -d @1500000000 rows";
+    let ended = bash(rig, &format!("unset TMPDIR; cd {directory}; {make_rows}\n{script}")).finish();
     let files = fs::read_dir(&path).unwrap().map(|it| it.unwrap().path()).filter(|it| it.is_file());
     let files = files.map(|it| (it.display().to_string(), text(&fs::read(it).unwrap())));
     let mut effects = BTreeMap::from_iter(files);

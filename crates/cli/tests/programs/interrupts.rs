@@ -9,6 +9,8 @@ use super::{Job, Rig};
 use crate::sandbox::eventually;
 
 const APPEND: &str = "while :; do echo line >>out; sleep 0.02; done";
+/// Left to itself, bash ignores an interrupt that comes while its child is exiting.
+const DIE_OF_AN_INTERRUPT: &str = "trap 'trap - INT; kill -INT $$$$' INT";
 const AWAIT_DELETION: &str =
     "n=$$(echo tuo | rev); echo >$$n; while [ -e $$n ]; do sleep 0.01; done";
 
@@ -55,7 +57,8 @@ fn interrupt_late(rig: &Rig, recipe: &str) {
 fn a_target_that_is_begun_again_after_an_interrupt_is_not_up_to_date() {
     let rig = Rig::new();
     rig.write("script", APPEND);
-    for recipe in [APPEND, "sh script", &format!("{AWAIT_DELETION}; sleep 600 >$$n")] {
+    let inline = format!("{DIE_OF_AN_INTERRUPT}; {APPEND}");
+    for recipe in [&inline, "sh script", &format!("{AWAIT_DELETION}; sleep 600 >$$n")] {
         interrupt_late(&rig, recipe);
     }
 }
