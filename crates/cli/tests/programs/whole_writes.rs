@@ -1,7 +1,8 @@
 //! A write of up to 1 MiB is saved whole, however the kernel brings it to the node.
 
+use super::builds::bash;
 use super::signals::compile_with;
-use super::{Job, Rig};
+use super::{Job, Rig, numbers};
 
 /// `writer LETTER RECORDS PIECES BYTES` writes records of so many pieces of so many bytes, none of which
 /// begins at a page. It makes its own system calls.
@@ -80,4 +81,23 @@ fn a_writer_that_is_killed_leaves_no_part_of_a_write() {
         crate::sandbox::eventually("the writer has died", || rig.calls(&line).is_empty());
         assert_eq!(job.finish().stdout.len() % (pieces * bytes), 0, "{line}");
     }
+}
+
+/// The kernel ends a write to a FUSE file at that limit, and the program then writes the rest again.
+#[test]
+fn a_limit_on_the_size_of_files_repeats_no_byte() {
+    let rig = Rig::new();
+    rig.write("rows", &numbers(30_000));
+    let ended = bash(&rig, "ulimit -f 8; driftline run 'dd if=rows bs=100000'").finish();
+    assert!(ended.expect(0, &[]) == numbers(30_000), "it has {} bytes", ended.stdout.len());
+}
+
+/// Expected to fail: the kernel takes a FUSE file for a file.
+#[test]
+#[should_panic(expected = "the limit is not for pipes")]
+fn nor_does_it_limit_an_output_that_is_opened_to_append() {
+    let rig = Rig::new();
+    let ended =
+        bash(&rig, "ulimit -f 8; driftline run 'head -c 99999 /dev/zero >>/dev/stdout'").finish();
+    assert_eq!(ended.status, 0, "the limit is not for pipes");
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::holdings::field;
 use super::trace::Thread;
 use crate::leash::{Call, FromWarden, Inquiry, Leash};
 use crate::system_call::SystemCall;
@@ -44,7 +45,16 @@ fn identify(inquiry: &Inquiry) -> Call {
     if size <= inquiry.part_bytes || size > inquiry.whole_bytes_max {
         return Call::Ordinary;
     }
+    // The kernel will not bring the bytes beyond that limit, and will tell the program so.
+    if file_bytes_max(thread).is_some_and(|max| inquiry.offset.saturating_add(size as u64) > max) {
+        return Call::Ordinary;
+    }
     gather(thread, &buffers, size).map_or(Call::Ordinary, Call::LongerWrite)
+}
+
+/// What `ulimit -f` has set, if anything.
+fn file_bytes_max(thread: Thread) -> Option<u64> {
+    field(&thread.text("limits"), "Max file size")?.parse().ok()
 }
 
 /// The thread may have yet to fall asleep after its request.

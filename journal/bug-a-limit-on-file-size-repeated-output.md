@@ -1,0 +1,19 @@
+# Under `ulimit -f` a stage's output was repeated
+
+Status: partly fixed
+
+**How it showed.** Under `ulimit -f 1`, a stage that had at most 10 MB to write delivered 22.5 MB. Found by running stages under each kind of limit, and comparing with bash.
+
+**Cause.** To the kernel a FUSE output is a file, so it ends each write at the limit. The warden took such a request for the first part of a longer write, and all of that was saved.
+The program was told the short count, and wrote the rest again.
+
+**Fix.** The warden reads the thread's limit, and joins no write that would pass it (`warden/inquiry.rs`). That costs one read of `/proc` for each write that is joined.
+
+**Test.** `whole_writes::a_limit_on_the_size_of_files_repeats_no_byte`.
+
+## Open
+
+A pipe has no such limit. Here a write that is longer than the limit is short. An output that was opened with `O_APPEND` has an offset that grows, so its writer gets `SIGXFSZ` in the end, as any writer does under a limit of 0.
+The kernel checks before FUSE is asked. Not to pass the limit on would lift it for real files too. `--buffered-writes` has real pipes.
+
+Expected to fail: `whole_writes::nor_does_it_limit_an_output_that_is_opened_to_append`.
