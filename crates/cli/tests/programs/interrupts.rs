@@ -63,6 +63,14 @@ fn a_target_that_is_begun_again_after_an_interrupt_is_not_up_to_date() {
     }
 }
 
+#[test]
+fn nor_is_one_that_the_recipe_names_only_as_an_argument() {
+    interrupt_late(
+        &Rig::new(),
+        &format!("{AWAIT_DELETION}; sleep 1; sh -c 'touch out; exec sleep 600'"),
+    );
+}
+
 /// Expected to fail: nothing ties that file to the recipe.
 #[test]
 #[should_panic(expected = "a fragment is left")]
@@ -90,6 +98,40 @@ fn nor_is_an_old_target_that_is_first_written_after_it() {
     assert!(job.finish().stderr.contains("marked as out of date") && !is_up_to_date(&rig));
 }
 
+/// So do the tools that start a build anew whenever a source is saved.
+#[test]
+fn a_source_that_is_saved_just_before_an_interrupt_is_left_alone() {
+    let rig = Rig::new();
+    let source = rig.path().join("source");
+    let modified = || fs::metadata(&source).and_then(|it| it.modified()).ok();
+    for saved_as in ["source", "draft"] {
+        let job = start_make(&rig, "cat source; sleep 600");
+        eventually("it sleeps", || rig.calls("sleep 600").len() == 1);
+        rig.write(saved_as, "edited");
+        fs::rename(rig.path().join(saved_as), &source).unwrap();
+        let saved_at = modified();
+        interrupt(&job);
+        let said = job.finish().stderr;
+        assert_eq!(modified(), saved_at, "{said}");
+    }
+}
+
+/// Expected to fail: a file does not show who has written it.
+#[test]
+#[should_panic(expected = "the source is renamed")]
+fn so_is_one_that_is_saved_while_the_interrupt_is_held_up() {
+    let rig = Rig::new();
+    let node = daemon_of(&rig, "n0");
+    let job = start_make(&rig, "cat source; sleep 600");
+    eventually("it sleeps", || rig.calls("sleep 600").len() == 1);
+    kill_process(node, Signal::STOP).unwrap();
+    interrupt(&job);
+    bash(&rig, "sleep 1; echo edited >draft; mv draft source").finish().expect(0, &[]);
+    kill_process(node, Signal::CONT).unwrap();
+    job.finish();
+    assert!(rig.path().join("source").exists(), "the source is renamed");
+}
+
 #[test]
 fn what_a_recipe_writes_as_it_handles_the_interrupt_is_kept() {
     let rig = Rig::new();
@@ -112,18 +154,65 @@ fn a_lost_recipe_does_not_act_again_when_its_node_wakes() {
     assert!(!rig.path().join("out").exists());
 }
 
-/// With its caller's node paused too, nobody gives it up.
+fn two_nodes() -> Rig {
+    Rig::with(|sandbox| sandbox.command("up --detach --nodes 2"))
+}
+
+fn is_cat_stopped(rig: &Rig) -> bool {
+    rig.processes().iter().any(|it| it.command.trim() == "cat" && it.stopped)
+}
+
+/// Until the lease of a stage with `cat` in it has run out. With its caller's node paused too, nobody gives it up.
+fn pause_both(rig: &Rig, meanwhile: impl FnOnce()) {
+    rig.await_blocked("cat", libc::SYS_read);
+    let names = if rig.stage("driftline")["node"] == "n0" { ["n0", "n1"] } else { ["n1", "n0"] };
+    let [callers, stages] = names.map(|name| daemon_of(rig, name));
+    [callers, stages].iter().for_each(|&node| kill_process(node, Signal::STOP).unwrap());
+    eventually("it is stopped", || is_cat_stopped(rig));
+    kill_process(callers, Signal::CONT).unwrap();
+    meanwhile();
+    kill_process(stages, Signal::CONT).unwrap();
+}
+
 #[test]
 fn a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node() {
-    let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 2"));
+    let rig = two_nodes();
     let mut job = rig.start("", "cat");
-    rig.await_blocked("cat", libc::SYS_read);
-    let nodes = ["n0", "n1"].map(|name| daemon_of(&rig, name));
-    nodes.iter().for_each(|&node| kill_process(node, Signal::STOP).unwrap());
-    eventually("it is stopped", || {
-        rig.processes().iter().any(|it| it.command.trim() == "cat" && it.stopped)
-    });
-    nodes.iter().for_each(|&node| kill_process(node, Signal::CONT).unwrap());
+    pause_both(&rig, || ());
     job.feed(b"one\n");
     assert_eq!(job.finish().expect(0, &[]), "one\n");
+}
+
+#[test]
+fn but_not_if_its_user_has_stopped_it_meanwhile() {
+    let rig = two_nodes();
+    let mut job = rig.start("", "cat");
+    pause_both(&rig, || {
+        job.signal(Signal::TSTP);
+        let status = format!("/proc/{}/status", job.child.id());
+        eventually("run stops", || fs::read_to_string(&status).unwrap().contains("State:\tT"));
+    });
+    // Both nodes have been heard from, many times over, once this has run.
+    rig.start("", "seq 3 | sleep 1").finish();
+    eventually("it stays stopped", || is_cat_stopped(&rig));
+    job.signal(Signal::CONT);
+    job.feed(b"one\n");
+    assert_eq!(job.finish().expect(0, &[]), "one\n");
+}
+
+/// Expected to fail. On such news `script` stops itself, and nobody continues it.
+#[test]
+#[should_panic(expected = "it hears only of the exit")]
+fn a_parent_does_not_hear_that_its_child_was_stopped_for_that_pause() {
+    let rig = two_nodes();
+    rig.write(
+        "parent.py",
+        "import os, signal, subprocess
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+subprocess.call('cat')
+print(signal.sigwaitinfo([signal.SIGCHLD]).si_code == os.CLD_EXITED)",
+    );
+    let job = rig.start("", "python3 parent.py");
+    pause_both(&rig, || ());
+    assert_eq!(job.finish().expect(0, &[]), "True\n", "it hears only of the exit");
 }

@@ -10,7 +10,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use super::Warden;
-use crate::leash::{FromWarden, LEASE};
+use crate::leash::{FromWarden, LEASE, ToWarden};
 
 pub(super) enum Lease {
     Until(Instant),
@@ -47,6 +47,11 @@ impl Lease {
         if let Self::Expired(stopped) = std::mem::replace(self, next) {
             stopped.into_iter().rev().for_each(|pid| super::cell::send(pid, libc::SIGCONT));
         }
+    }
+
+    /// A user's `SIGCONT` would end our stop, and our own would end the user's.
+    pub fn defers(&self, order: &ToWarden) -> bool {
+        matches!((self, order), (Self::Expired(_), ToWarden::Signal(_) | ToWarden::Inspect))
     }
 
     /// The target of a move would not know that the stop is ours to end.

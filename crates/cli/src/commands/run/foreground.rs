@@ -39,7 +39,7 @@ pub struct Foreground(Arc<Link>);
 struct Link {
     socket: UnixStream,
     on_signal: OnceLock<Box<dyn Fn(i32) + Send + Sync>>,
-    interrupted_after: OnceLock<SystemTime>,
+    interrupted_at: OnceLock<SignalTime>,
     is_released: OnceLock<()>,
 }
 
@@ -47,8 +47,8 @@ struct Link {
 pub struct Outcome {
     /// None if a stage or some bytes were lost, of which the user has been told.
     pub status: Option<u8>,
-    /// A time before an interrupt that the child has not dealt with.
-    pub interrupted_after: Option<SystemTime>,
+    /// The time of an interrupt that the child has not dealt with.
+    pub interrupted_at: Option<SignalTime>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,7 +65,14 @@ enum FromChild {
 #[derive(Serialize, Deserialize)]
 struct Forwarded {
     signal: i32,
-    sent_after: SystemTime,
+    time: SignalTime,
+}
+
+/// The two times between which a signal was sent.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct SignalTime {
+    pub earliest: SystemTime,
+    pub latest: SystemTime,
 }
 
 /// Does `work` in a child, and returns only in the parent. The process must have one thread.
@@ -86,8 +93,8 @@ pub fn split(work: impl FnOnce(&Foreground) -> Option<u8>) -> Result<Outcome> {
             let signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
             let socket = UnixStream::from(ours);
             socket.set_nonblocking(true)?;
-            let (takes_signals, interrupted_after, status) = Default::default();
-            Parent { child, socket, signals, quiet_at, takes_signals, interrupted_after, status }
+            let (takes_signals, interrupted_at, status) = Default::default();
+            Parent { child, socket, signals, quiet_at, takes_signals, interrupted_at, status }
                 .wait()
         }
         ForkResult::Child => {
@@ -116,9 +123,9 @@ impl Foreground {
         self.tell(&FromChild::TakesSignals);
     }
 
-    /// A time before the first of the signals by which a user ends a command, if one has come.
-    pub fn interrupted_after(&self) -> Option<SystemTime> {
-        self.0.interrupted_after.get().copied()
+    /// The time of the first of the signals by which a user ends a command, if one has come.
+    pub fn interrupted_at(&self) -> Option<SignalTime> {
+        self.0.interrupted_at.get().copied()
     }
 
     pub fn note_interrupt_handled(&self) {
@@ -138,13 +145,13 @@ impl Foreground {
     }
 
     fn listen(socket: UnixStream) -> Self {
-        let (on_signal, interrupted_after, is_released) = Default::default();
-        let link = Arc::new(Link { socket, on_signal, interrupted_after, is_released });
+        let (on_signal, interrupted_at, is_released) = Default::default();
+        let link = Arc::new(Link { socket, on_signal, interrupted_at, is_released });
         let foreground = Self(link.clone());
         thread::spawn(move || {
-            while let Some(Forwarded { signal, sent_after }) = receive(&link.socket) {
+            while let Some(Forwarded { signal, time }) = receive(&link.socket) {
                 if ENDING.contains(&signal) {
-                    link.interrupted_after.get_or_init(|| sent_after);
+                    link.interrupted_at.get_or_init(|| time);
                 }
                 link.on_signal.get().into_iter().for_each(|on_signal| on_signal(signal));
             }
@@ -169,7 +176,7 @@ struct Parent {
     /// No signal that has yet to be read was sent before this.
     quiet_at: SystemTime,
     takes_signals: bool,
-    interrupted_after: Option<SystemTime>,
+    interrupted_at: Option<SignalTime>,
     status: Option<u8>,
 }
 
@@ -190,8 +197,8 @@ impl Parent {
             }
             self.forward_signals()?;
         }
-        let interrupted_after = self.interrupted_after.filter(|_| !is_handled);
-        Ok(Outcome { status: self.status, interrupted_after })
+        let interrupted_at = self.interrupted_at.filter(|_| !is_handled);
+        Ok(Outcome { status: self.status, interrupted_at })
     }
 
     fn sleep(&self) -> Result<()> {
@@ -220,17 +227,16 @@ impl Parent {
     fn forward_signals(&mut self) -> Result<()> {
         let now = SystemTime::now();
         while let Some(info) = self.signals.read_signal()? {
-            let (signal, sent_after) = (info.ssi_signo.cast_signed(), self.quiet_at);
+            let signal = info.ssi_signo.cast_signed();
+            let time = SignalTime { earliest: self.quiet_at, latest: SystemTime::now() };
             if signal == SIGCONT {
                 kill(self.child, Signal::SIGCONT).ok();
             } else if ENDING.contains(&signal) {
-                self.interrupted_after.get_or_insert(sent_after);
+                self.interrupted_at.get_or_insert(time);
             }
             match signal {
                 SIGCHLD => {}
-                _ if self.takes_signals => {
-                    drop(send(&self.socket, &Forwarded { signal, sent_after }))
-                }
+                _ if self.takes_signals => drop(send(&self.socket, &Forwarded { signal, time })),
                 SIGTSTP => kill(self.child, Signal::SIGSTOP)?,
                 _ => die_of(signal),
             }

@@ -18,6 +18,7 @@ use std::{io, process};
 use anyhow::Result;
 use driftline_stage::Activity;
 
+use super::foreground::SignalTime;
 use super::words;
 use crate::output;
 
@@ -27,18 +28,30 @@ const SCRIPT_BYTES_MAX: u64 = 64 << 10;
 /// Older than any prerequisite. Make has meanings of its own for the very first seconds.
 const LONG_AGO: Duration = Duration::from_secs(24 * 60 * 60);
 
-/// The recipe must be stopped or dead. The interrupt came after `since`.
-pub fn invalidate(recipe: &OsStr, activity: &Activity, since: SystemTime) {
-    let since = by_the_file_systems_clock(since).unwrap_or(since) - CLOCK_TICK;
-    for path in candidates(recipe, activity) {
+/// The files among which a recipe's target may be.
+struct Candidates {
+    all: BTreeSet<PathBuf>,
+    /// Those that it has open for writing, or names as outputs.
+    outputs: BTreeSet<PathBuf>,
+}
+
+/// The recipe must be stopped or dead.
+pub fn invalidate(recipe: &OsStr, activity: &Activity, interrupt: SignalTime) {
+    let SignalTime { earliest, latest } = by_the_file_systems_clock(interrupt).unwrap_or(interrupt);
+    let Candidates { all, outputs } = candidates(recipe, activity);
+    for path in all {
+        // Any other file may be a source, and its being saved may be the very reason for the interrupt.
+        let since =
+            if outputs.contains(&path) { earliest - CLOCK_TICK } else { latest + CLOCK_TICK };
         if let Err(error) = invalidate_if_written(&path, since) {
             output::error(&error.context(format!("{} may be half made", path.display())));
         }
     }
 }
 
-fn candidates(recipe: &OsStr, activity: &Activity) -> BTreeSet<PathBuf> {
+fn candidates(recipe: &OsStr, activity: &Activity) -> Candidates {
     let mut names = words::paths_in(recipe.as_bytes());
+    let mut outputs = words::outputs_in(recipe.as_bytes());
     let mut directories = BTreeSet::from_iter(activity.directories.iter().map(PathBuf::from));
     directories.extend(names.iter().filter(|it| it.is_dir()).cloned().chain([".".into()]));
     let files = |names: &BTreeSet<PathBuf>| {
@@ -50,8 +63,9 @@ fn candidates(recipe: &OsStr, activity: &Activity) -> BTreeSet<PathBuf> {
     let is_small = |path: &PathBuf| path.metadata().is_ok_and(|it| it.len() <= SCRIPT_BYTES_MAX);
     for script in files(&names).into_iter().filter(is_small).flat_map(fs::read) {
         names.extend(words::paths_in(&script));
+        outputs.extend(words::outputs_in(&script));
     }
-    files(&names)
+    Candidates { all: files(&names), outputs: files(&outputs) }
 }
 
 /// The kernel's own files look new at each glance, and the build's log is written by make itself.
@@ -97,7 +111,9 @@ fn has_changed_before(file: &Metadata, time: SystemTime) -> bool {
 }
 
 /// A file server has a clock of its own.
-fn by_the_file_systems_clock(time: SystemTime) -> Result<SystemTime> {
+fn by_the_file_systems_clock(time: SignalTime) -> Result<SignalTime> {
+    let age_min = time.latest.elapsed().unwrap_or_default();
     let now = tempfile::tempfile_in(".")?.metadata()?.modified()?;
-    Ok(now - time.elapsed().unwrap_or_default())
+    let age_max = time.earliest.elapsed().unwrap_or_default();
+    Ok(SignalTime { earliest: now - age_max, latest: now - age_min })
 }

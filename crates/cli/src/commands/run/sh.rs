@@ -77,8 +77,8 @@ fn conclude(line: &OsStr, outcome: &Outcome) -> u8 {
         thread::sleep(LOSS_KNOWN_WITHIN);
         128 + SIGKILL as u8
     });
-    if let Some(since) = outcome.interrupted_after {
-        fragments::invalidate(line, &Activity::default(), since);
+    if let Some(time) = outcome.interrupted_at {
+        fragments::invalidate(line, &Activity::default(), time);
     }
     driftline_stage::fatal_signal(status).into_iter().for_each(die_of);
     status

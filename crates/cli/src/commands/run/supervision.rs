@@ -129,9 +129,9 @@ impl Supervision<'_> {
     }
 
     fn on_inspected(&self, activity: &Activity, progress: &mut Progress) {
-        let interrupted = self.recipe.zip(self.foreground.interrupted_after());
-        if let (Some((recipe, since)), false) = (interrupted, progress.has_inspected) {
-            fragments::invalidate(recipe, activity, since);
+        let interrupted = self.recipe.zip(self.foreground.interrupted_at());
+        if let (Some((recipe, time)), false) = (interrupted, progress.has_inspected) {
+            fragments::invalidate(recipe, activity, time);
             self.foreground.note_interrupt_handled();
             progress.has_inspected = true;
             progress.held_signals.drain(..).chain([SIGCONT]).for_each(|it| self.crew.signal(it));
