@@ -111,6 +111,15 @@ fn a_script_finds_its_callers_temporary_file_by_a_fixed_name() {
     assert_eq!(bash(&rig, script).finish().status, 0, "it finds the file");
 }
 
+/// Expected to fail: the offset goes back to the caller once, when the stage's first process exits.
+#[test]
+#[should_panic(expected = "where bash has")]
+fn what_a_stage_leaves_running_moves_the_offset_of_a_file_on_stdin() {
+    let idiom = "mkfifo go; exec <rows
+        { run 'exec 3<&0; { cat go; head -n 1 <&3; } &'; : >go; } | cat; head -n 1";
+    assert_eq!(differences(&Rig::new(), "0", "", idiom), "");
+}
+
 #[test]
 fn what_a_workers_program_leaves_running_outlives_its_connection() {
     let rig = Rig::new();
