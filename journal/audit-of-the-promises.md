@@ -6,13 +6,13 @@ Another is an independent recorder, which is not in this repository and shares n
 
 ## The promises
 
-The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at `d735b974`: 34 promises held, 16 are broken, 3 are narrowed, and 17 are not checked. *Broken* means that one of those runs or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
+The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at `e0b585d8`: 35 promises held, 15 are broken, 3 are narrowed, and 17 are not checked. *Broken* means that one of those runs or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
 *Narrowed* means that a guide now states an exception, which used to be a known issue or is not in the promise. *Not checked* means that no recorder does; the checklist names the tests of those.
 The outside recorder does not check 57 to 61 or 67, so their verdicts are still those of `af89768a`.
 
 | | promise | verdict | how |
 | --: | --- | --- | --- |
-| 1 | A saved write is delivered. | **broken** | [A new copy can take over 5 s](bug-a-new-copy-took-too-long.md), and a second crash meanwhile loses the bytes. No run met it. An unmodified program, or one that reads through `fileno()`, cannot read on after `CutOff` (limit G). After a forgotten verdict the bytes are only offered to `recover` (limit C). |
+| 1 | A saved write is delivered. | **broken** | [A new copy can take over 5 s](bug-a-new-copy-took-too-long.md), and a second crash meanwhile loses the bytes. A verdict that is forgotten [during a swap](regrouping.md) leaves them to `recover`, and [two fresh seeds](bug-some-fresh-seeds-fail.md) and [a run behind a full network](bug-suspicion-fed-the-overload.md) are not settled. No round of the recorder met these. An unmodified program, or one that reads through `fileno()`, cannot read on after `CutOff` (limit G). After a forgotten verdict the bytes are only offered to `recover` (limit C). |
 | 2 | No write is saved on one node. | held | |
 | 3 | Saved bytes, one error, then the end. | held | For Python programs that outlive their own failure, see 62. |
 | 4 | Saved bytes outlive one crash in a move. | held | The [winner that died with the only copy](bug-a-winner-dies-with-the-only-copy.md) is fixed. |
@@ -25,8 +25,8 @@ The outside recorder does not check 57 to 61 or 67, so their verdicts are still 
 | 11 | Streams go on across moves. | held | The [loss beside a starved node](bug-a-starved-node-loses-a-moved-end.md) is fixed. |
 | 12 | The old node's death harms nothing. | held | A sharer that is cut off from both copies is [now refused a move](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md). |
 | 13 | An error within 5 s. | **broken** | After a second fault or one that changes, on a starved node, and for a wrong MTU or a filter on a congested or slow path, or beside slow hubs. |
-| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. So can the writers of pipes that carry each other's readers, for minutes, and thousands of shared streams that lose one holder, for 17 s. A sharer can get `CutOff` for ever though its holder's node lives (seed 207). The [silent wait for a verdict](bug-a-call-waited-for-a-verdict-in-silence.md) is fixed. |
-| 15 | No error without a relevant fault. | **broken** | A tiny flooded queue; heavy loss where UDP is blocked; a cut whose only relay stalls; hundreds of starved nodes; a failed opening that counts as a lost writer; perhaps a brief cut just after a failover; [a few fresh seeds](bug-some-fresh-seeds-fail.md). No run met these. |
+| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. So can the writers of pipes that carry each other's readers, for minutes, and thousands of shared streams that lose one holder, for 17 s. A sharer can get `CutOff` for ever though its holder's node lives (seeds 207 and 208). The [silent wait for a verdict](bug-a-call-waited-for-a-verdict-in-silence.md) is fixed. |
+| 15 | No error without a relevant fault. | **broken** | A network that suddenly drops half of all packets; heavy loss where UDP is blocked; hundreds of starved nodes; a failed opening that counts as a lost writer; perhaps a brief cut just after a failover; [a few fresh seeds](bug-some-fresh-seeds-fail.md). No run met these. |
 | 16 | No byte reaches the wrong stream. | held | For names see 30. |
 | 17 | An error is final. | held | `CutOff` and `ArbiterUnavailable` are refusals, and are not final. |
 | 18 | A write is whole or nothing. | held | An unmodified program's writes are whole only up to the sizes under 7. |
@@ -51,7 +51,7 @@ The outside recorder does not check 57 to 61 or 67, so their verdicts are still 
 | 37 | A move replays a step. | held | |
 | 38 | Futures are safe to drop; `fileno()` shows a loss. | not checked | See [the loss that `fileno()` hid](bug-fileno-hid-a-loss.md). |
 | 39 | Descriptors and replies. | not checked | |
-| 40 | `run` gives a shell's bytes and status. | **broken** | A script that keeps [a fixed name under an unshared `TMPDIR`](bug-stages-lost-each-others-temporary-files.md) does not find its caller's file. The recorders' pipelines are simple, and held. |
+| 40 | `run` gives a shell's bytes and status. | **broken** | A script that keeps [a fixed name under an unshared `TMPDIR`](bug-stages-lost-each-others-temporary-files.md) does not find its caller's file. The [offset of a file on stdin](bug-stdins-offset-is-shared-only-at-the-end.md) is shared late, and [`ulimit -f` applies to outputs](bug-a-limit-on-file-size-repeated-output.md). The recorders' pipelines are simple, and held. |
 | 41 | A lost stage gives status 125. | held | The [`run` that heeded nothing](bug-a-waiting-run-heeds-nothing.md) while its node was drained is fixed. |
 | 42 | A stage's stream acts as a pipe. | not checked | Its one stated exception, `cmp -s`, is left for static programs. |
 | 43 | A moved program keeps its state. | **broken** | On NFS, `stat` can show [a file's old size and times](bug-nfs-hid-a-moved-stages-own-changes.md). [The guide](../docs/run.md) also excepts the kernel's own records, such as the start time. No recorder checks these. |
@@ -74,7 +74,7 @@ The outside recorder does not check 57 to 61 or 67, so their verdicts are still 
 | 60 | Only cycles are closed as cycles. | held | Chains and cycles are not checked. A tangle is closed late, as 14 says. |
 | 61 | Calls that do not block. | held | The [borrower that was never woken](bug-a-borrower-never-saw-the-end-as-readable.md) is fixed. |
 | 62 | A program that fails is lost to its peers. | narrowed | Kills held. [The guide](../docs/client.md) lists how a Python program that outlives its own failure can still end a stream cleanly. |
-| 63 | Links, detours and partitions. | **broken** | Two nodes that are cut apart lose each other if their only relay stalls for seconds. No run met it. |
+| 63 | Links, detours and partitions. | held | Two nodes whose only relay stalls are no longer a known issue. |
 | 64 | Signals, and a line means what it does to bash. | **broken** | After Ctrl-C of `make`, [a fragment can pass for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md) if its program works the name out for itself. No recorder checks it. |
 | 65 | A stage takes only what it reads. | not checked | |
 | 66 | A program dies before it sees its input end. | held | |
@@ -179,7 +179,9 @@ All builds are release builds without link-time optimization. No round was repea
 | `6bbb84aa` | 203 | 240 | shared pipes, with and without a backlog | 17 one-way cuts | 86,716 | 2,368 | 2,364 | 0, overloaded |
 | `6bbb84aa` | 204 | 240 | backlogs, FIFOs with one reader, stalled readers | 16 partitions, wrong MTUs and pauses | 58,681 | 2,182 | 1,223 | 0, overloaded |
 | `da323e69` | 205 | 210 | all kinds | 12: wrong MTUs, no TCP, no UDP, loss, slow links, cuts with a way round | 72,351 | 2,380 | 2,646 | 0, overloaded, at idle priority |
+| `d735b974` | 206 | 620 | all kinds | 64: every kind, and pairs | 280,607 | 6,712 | 833 | 0 |
 | `d735b974` | 207 | 270 | FIFOs, backlogs, passed ends, listeners | 32: racks, and pairs of a node's fault with another's or the arbiter's | 91,000 | 2,555 | 444 | **1:** 2 sharers got `CutOff` without end (14, 20); 2 ends came with an error (10). 1 stream's bytes only `recover` gave (limit C) |
+| `d735b974` | 208 | 190 | FIFOs, backlogs, passed ends | 24: a cut or a pause, and then another node's death | 63,573 | 1,646 | 768 | **1:** 1 sharer got `CutOff` without end (14, 20); 1 end came with an error (10); 1 process vanished (19) |
 
 ### The project's recorder
 
@@ -395,6 +397,13 @@ Seed 207 had three findings:
 - A sharer died in a read, and took 768 bytes with it, as 8 allows. All writers closed, and the two other sharers got `WriterLost` before their end. The last sentence of limit H now asks for that.
   The recorder is older than that sentence, and takes it for one sharer's death breaking the stream for the others (10).
 - 259,840 bytes came only from `recover`, after a copy was killed as two members restarted. That is limit C.
+
+Seed 208 aimed at the first of these, and met it in another form. Between them, the two rounds had it in 2 of their 7 one-way cuts with a loss of power.
+
+- A sharer was cut off with the holder of a pipe that had a backlog. The standby won, handed the stream on, and lost power. The other sharers read every saved byte, and the stream ended cleanly.
+  The first sharer still got `CutOff` 119 s after the healing, though it had meanwhile spent 30 s on the node where the stream ended.
+- A sharer died in a read, with 256 bytes, and the other got `WriterLost`, as above.
+- The process that vanished is a false alarm. Its daemon was killed 0.2 s after starting it, and its first call, 3 s later, failed as it should. The recorder looks back only 1 s for such a death.
 
 ## Other hardships
 
