@@ -6,13 +6,13 @@ Another is an independent recorder, which is not in this repository and shares n
 
 ## The promises
 
-The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at `e0b585d8`: 35 promises held, 15 are broken, 3 are narrowed, and 17 are not checked. *Broken* means that one of those runs or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
+The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at `e0b585d8`: 34 promises held, 16 are broken, 3 are narrowed, and 17 are not checked. *Broken* means that one of those runs or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
 *Narrowed* means that a guide now states an exception, which used to be a known issue or is not in the promise. *Not checked* means that no recorder does; the checklist names the tests of those.
 The outside recorder does not check 57 to 61 or 67, so their verdicts are still those of `af89768a`.
 
 | | promise | verdict | how |
 | --: | --- | --- | --- |
-| 1 | A saved write is delivered. | **broken** | [A new copy can take over 5 s](bug-a-new-copy-took-too-long.md), and a second crash meanwhile loses the bytes. A verdict that is forgotten [during a swap](regrouping.md) leaves them to `recover`, and [two fresh seeds](bug-some-fresh-seeds-fail.md) and [a run behind a full network](bug-suspicion-fed-the-overload.md) are not settled. No round of the recorder met these. An unmodified program, or one that reads through `fileno()`, cannot read on after `CutOff` (limit G). After a forgotten verdict the bytes are only offered to `recover` (limit C). |
+| 1 | A saved write is delivered. | **broken** | [A new copy can take over 5 s](bug-a-new-copy-took-too-long.md), and a second crash meanwhile loses the bytes. A verdict that is forgotten [during a swap](regrouping.md) leaves them to `recover`, and [two fresh seeds](bug-some-fresh-seeds-fail.md) and [a run behind a full network](bug-suspicion-fed-the-overload.md) are not settled. No round of the recorder met these, but see 35. An unmodified program, or one that reads through `fileno()`, cannot read on after `CutOff` (limit G). After a forgotten verdict the bytes are only offered to `recover` (limit C). |
 | 2 | No write is saved on one node. | held | |
 | 3 | Saved bytes, one error, then the end. | held | For Python programs that outlive their own failure, see 62. |
 | 4 | Saved bytes outlive one crash in a move. | held | The [winner that died with the only copy](bug-a-winner-dies-with-the-only-copy.md) is fixed. |
@@ -46,7 +46,7 @@ The outside recorder does not check 57 to 61 or 67, so their verdicts are still 
 | 32 | No daemon ends by itself. | held | The [member that ended on a full disk](bug-a-member-on-a-full-disk-never-rested.md) is fixed. |
 | 33 | A call that fails has had no effect. | narrowed | [The guide](../docs/client.md) excepts a Python read that a signal's handler ends just as it returns, and a program's own `io.TextIOWrapper`. No refused write was read in any run. |
 | 34 | `close` is saved, and a kill is a loss. | held | |
-| 35 | Messages are whole, and passed descriptors work. | held | The [passed end that lost its bytes to a refused move](bug-a-doubt-freed-a-passed-ends-bytes.md) is fixed. |
+| 35 | Messages are whole, and passed descriptors work. | **broken** | An end that reaches a node which can hear but not send may give `Lost` in place of its saved bytes (seed 211). The [passed end that lost its bytes to a refused move](bug-a-doubt-freed-a-passed-ends-bytes.md) is fixed. |
 | 36 | A crashed sharer's bytes can be recovered. | held | The [salvage of a stream that lived on](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md) is no longer a known issue. |
 | 37 | A move replays a step. | held | |
 | 38 | Futures are safe to drop; `fileno()` shows a loss. | not checked | See [the loss that `fileno()` hid](bug-fileno-hid-a-loss.md). |
@@ -182,6 +182,10 @@ All builds are release builds without link-time optimization. No round was repea
 | `d735b974` | 206 | 620 | all kinds | 64: every kind, and pairs | 280,607 | 6,712 | 833 | 0 |
 | `d735b974` | 207 | 270 | FIFOs, backlogs, passed ends, listeners | 32: racks, and pairs of a node's fault with another's or the arbiter's | 91,000 | 2,555 | 444 | **1:** 2 sharers got `CutOff` without end (14, 20); 2 ends came with an error (10). 1 stream's bytes only `recover` gave (limit C) |
 | `d735b974` | 208 | 190 | FIFOs, backlogs, passed ends | 24: a cut or a pause, and then another node's death | 63,573 | 1,646 | 768 | **1:** 1 sharer got `CutOff` without end (14, 20); 1 end came with an error (10); 1 process vanished (19) |
+| `e0b585d8` | 209 | 330 | all kinds | 27, drawn from every kind, and pairs | 192,402 | 3,546 | 0 | 0 |
+| `e0b585d8` | 210 | 330 | all kinds | 20, of the kinds of seed 205 | 213,408 | 3,885 | 7 | 0 |
+| `e0b585d8` | 211 | 330 | passed ends | 24 one-way cuts | 51,889 | 3,240 | 0 | **1:** the receivers of 2 passed pipes never got their saved bytes (23) |
+| `e0b585d8` | 212 | 330 | shared pipes, backlogs, FIFOs | 27 one-way cuts, partitions, pauses and restarts of the arbiter | 269,039 | 3,369 | 63 | 0 |
 
 ### The project's recorder
 
@@ -379,7 +383,7 @@ No byte came twice, changed or on the wrong stream. The only bytes out of order,
 - The holder of 20,000 FIFOs is the [known issue](bug-a-brief-pause-started-an-endless-failover-storm.md) that each stream fails over by itself.
 
 **The audit from `6bbb84aa` on** began with the loads and faults at which `b43c8858` had failed in the same recorder: 5 passed ends had lost their saved bytes, 39 errors were late, and 3 calls had waited in silence.
-None of those came back. The rounds were shorter, though: the passed ends met 21 cuts here, and 58 there. Two rounds at a time were too many for seven cores. Seed 202 failed, and lost no byte:
+None of those came back in seeds 201 to 204, but see seed 211. The rounds were shorter, though: the passed ends met 21 cuts here, and 58 there. Two rounds at a time were too many for seven cores. Seed 202 failed, and lost no byte:
 
 - The two errors were those of a FIFO's writers, whose only reader was cut off with the holder. A second reader began to open it 1.3 s into the cut, and got `Lost`. The recorder counts that one as a reader that was left,
   but nobody had the other end open, so the errors were owed (13). That is a false alarm, and the error beside a healthy copy at `af89768a` had the same shape.
@@ -388,6 +392,7 @@ None of those came back. The rounds were shorter, though: the passed ends met 21
 From `da323e69` on, direct links are [datagrams](../docs/transport.md), and the recorder was written for TCP. It takes a node that passes no TCP, or no packet of over 1,400 bytes, for cut off, and so excuses that node's errors, though it demands none.
 Its status therefore proves little about those two faults. The record of seed 205 shows that neither cuts a node off: in each such fault of 9.5 s, the node's programs saved 278 to 573 writes, 45 to 90 of them of over 1,400 bytes, and 25 to 27 moves to or from it completed.
 The record was then checked again with neither counting as a cut. That left three findings, all openings by name that a node without TCP refused with `ArbiterUnavailable`. Those are right, as the arbiter is reached by TCP.
+Seed 210, on quiet cores, passes that stricter check too. Under the wrong MTU its slowest small writes on that node took 2.1 to 3.8 s.
 
 Seed 207 had three findings:
 
@@ -404,6 +409,14 @@ Seed 208 aimed at the first of these, and met it in another form. Between them, 
   The first sharer still got `CutOff` 119 s after the healing, though it had meanwhile spent 30 s on the node where the stream ended.
 - A sharer died in a read, with 256 bytes, and the other got `WriterLost`, as above.
 - The process that vanished is a false alarm. Its daemon was killed 0.2 s after starting it, and its first call, 3 s later, failed as it should. The recorder looks back only 1 s for such a death.
+
+The four rounds at `e0b585d8` ran side by side, on eight quiet cores each. Every error that they timed came within 4.6 s. Seed 211 failed twice in the same way, for 6,144 bytes each, and no node died:
+
+- A pipe's reading end was sent in a message to a node that could hear but no longer send. The message arrived, and its sender's write failed as unknown. The receiver read the end, got `CutOff` until the healing, and then `Lost`, from `recover` too.
+- The sender had kept its own descriptor, since its write had failed, and never read it. The queue followed the sender's moves, and outlived the receiver's `Lost` by 0.9 s, until the sender ended.
+- So the likely cause, which was not traced in the code, is that the holder kept nothing for the passed end because another sharer was left. The sender could then have read the bytes, which was not tried.
+  It may therefore be no more than a sharer that is cut off while another stays. But the only process that read got none of the saved bytes, so the round stands as failed.
+  Each receiver also had a move refused in the cut, as in the losses at `b43c8858`. Whether that matters is not known.
 
 ## Other hardships
 
