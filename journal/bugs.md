@@ -18,6 +18,7 @@ What is left of those that are open or partly fixed is in the [README](../README
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [Some fixed seeds fail on channels](bug-fixed-seeds-fail-on-channels.md)
 - [`receive` returns more of a byte stream than was asked for](bug-receive-returns-more-than-was-asked.md)
+- [Some varied stories end with `Lost` in place of their saved bytes](bug-some-varied-stories-lose-their-bytes.md)
 - [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
 - [The offset of a file on stdin is shared only at the end](bug-stdins-offset-is-shared-only-at-the-end.md)
 
