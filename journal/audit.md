@@ -33,7 +33,7 @@ and shares no code or format with it. The first two sections describe it as it i
 
 `scripts/audit --seed N` starts 12 nodes and 3 arbiter members as the README does for real machines, in namespaces of its own. Each of 48
 rounds has a fresh cast of 60 programs. Dice give each a library: Python, blocking Rust, or tokio, whose actors drop their futures all the
-time and cannot move (`crates/audit`). They use pipes (idle, stalled, local, polled, interrupted by signals, with a duplicate, with many writers, with many readers), half-closed sockets,
+time and cannot move (`lab/audit`). They use pipes (idle, stalled, local, polled, interrupted by signals, with a duplicate, with many writers, with many readers), half-closed sockets,
 descriptors in messages, two FIFOs, a datagram socket, a shared listener and two outbound doors, one to a slow server, under about 12 moves a second. Beside them run
 plain TCP clients and a server, 3 shell pipelines under `driftline run`, and a shell echo service under `driftline serve`. Each call is
 appended to a file before and after it is made. `--user` runs the cast under a quota. `scripts/test` plays three rounds. The seed fixes the faults and the placement, but not the timing.

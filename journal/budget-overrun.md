@@ -25,4 +25,4 @@ says with `Ready` how much room it has, and the source calls the move off if its
 source that has sealed cannot resume without a doubt.
 
 **Left open.** Several arrivals at once can each count the same free bytes for their growth. A program's own state is checked against its user's quota,
-and not against the budget. The audit's floods were not run again with the trace after the cure; `crates/sim/tests/scenarios/flooding.rs` has both cases.
+and not against the budget. The audit's floods were not run again with the trace after the cure; `lab/sim/tests/scenarios/flooding.rs` has both cases.

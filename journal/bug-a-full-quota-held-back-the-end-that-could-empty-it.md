@@ -12,6 +12,6 @@ At first that let a user hold far more than the quota, in two ways. An inbox cou
 so a write of 253 of those was small. Now an inbox with anything set aside makes no exception, and only living ends are left out of the size.
 
 **Tests.** `a_write_that_carries_the_only_reader_of_what_fills_the_quota_ends`, `an_account_that_is_full_can_pass_all_the_ends_that_could_empty_it`,
-`small_writes_that_are_set_aside_do_not_pile_up_beyond_the_quota` and `ends_that_are_over_do_not_make_a_large_write_small`, in `crates/sim/tests/scenarios/quotas.rs`.
+`small_writes_that_are_set_aside_do_not_pile_up_beyond_the_quota` and `ends_that_are_over_do_not_make_a_large_write_small`, in `lab/sim/tests/scenarios/quotas.rs`.
 
 **Cost.** A user can pass `quota-memory` by about 1 KiB for each reading end, as they already could for each writing end: 8 MiB in all, at the defaults, for each copy.

@@ -17,7 +17,7 @@ the sample of any tangle is small enough to be told from that of a chain.
 A chain of over 32 pipes was still freed, with its saved bytes, if its first pipe was read and sent to its far end about once a second. Old news of a depth then kept ahead of the reader, and met the same
 inboxes again and again. So a way now knows an inbox by its readers. Each pass makes a new reader, and only in a true cycle do they stay the same.
 
-**Tests.** `a_long_chain_of_passed_pipes_is_no_cycle`, `a_chain_whose_pipes_are_used_again_is_no_cycle`, `a_long_cycle_is_freed`, `a_tangle_of_cycles_is_freed` and `a_large_tangle_is_freed_too`, in `crates/sim/tests/scenarios/found/parcels.rs`;
+**Tests.** `a_long_chain_of_passed_pipes_is_no_cycle`, `a_chain_whose_pipes_are_used_again_is_no_cycle`, `a_long_cycle_is_freed`, `a_tangle_of_cycles_is_freed` and `a_large_tangle_is_freed_too`, in `lab/sim/tests/scenarios/found/parcels.rs`;
 `a_way_round_any_number_of_inboxes_is_found_and_a_straight_one_never`, in `crates/core/src/stream.rs`.
 
 **Cost.** The message `Stored` has changed. A cycle of more than about eight inboxes is freed later, after up to some six seconds for each of them, and a tangle of over 40 after up to twenty. A seat is 12 bytes larger.

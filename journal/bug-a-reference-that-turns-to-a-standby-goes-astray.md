@@ -17,7 +17,7 @@ A reference that loses its holder turns to the standby, at the address that the 
 
 A standby that is starved of CPU has [a file of its own](bug-a-starved-standby-takes-over-too-late.md).
 
-**Tests.** `surviving_copy::a_standby_bids_at_once_for_a_writer_that_has_given_the_holder_up` and `a_message_is_not_readdressed_to_a_standby`. The second cause is pinned only by a seed, in `crates/sim/tests/random.rs`.
+**Tests.** `surviving_copy::a_standby_bids_at_once_for_a_writer_that_has_given_the_holder_up` and `a_message_is_not_readdressed_to_a_standby`. The second cause is pinned only by a seed, in `lab/sim/tests/random.rs`.
 `a_writer_finds_a_standby_that_was_changed_during_the_holders_fault` shows the last.
 
 **Cost.** A reference is 8 bytes larger, and such a ping has 9 KiB.

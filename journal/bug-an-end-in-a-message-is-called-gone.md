@@ -9,6 +9,6 @@ A question about such a reference that was answered between the two got `Gone`, 
 
 **Fix.** A question is held while such an event is queued. To handle the events before the held questions of a tick would have left out a question that is itself queued.
 
-**Tests.** `an_end_in_a_message_outlives_the_old_holder_of_that_message` and `a_passed_reader_outlives_a_needless_election`, in `crates/sim/tests/scenarios/found/parcels.rs`.
+**Tests.** `an_end_in_a_message_outlives_the_old_holder_of_that_message` and `a_passed_reader_outlives_a_needless_election`, in `lab/sim/tests/scenarios/found/parcels.rs`.
 
 **Cost.** None.

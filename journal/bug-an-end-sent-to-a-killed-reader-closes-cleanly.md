@@ -9,6 +9,6 @@ read the half answer and then a clean end.
 
 **Fix.** They are lost if the reader was. That also holds if the inbox ends before its standby has confirmed the loss.
 
-**Tests.** `a_writer_that_was_sent_to_a_process_that_is_killed_is_lost_and_not_closed` and the two after it, in `crates/sim/tests/scenarios/found/parcels.rs`.
+**Tests.** `a_writer_that_was_sent_to_a_process_that_is_killed_is_lost_and_not_closed` and the two after it, in `lab/sim/tests/scenarios/found/parcels.rs`.
 
 **Cost.** None.

@@ -11,4 +11,4 @@ Once the node has stopped, nobody can tell it. To report success beforehand woul
 a healthy program. To start the program again on the target, only to hear the answer, would run its exit twice. So the drain waits, as it does for any client that cannot move, and names
 the process. The wait ends when the reader reads or leaves, and `driftline kill` ends it with a loss.
 
-**Test.** `a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain`, in `crates/sim/tests/scenarios/draining.rs`, is expected to fail.
+**Test.** `a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain`, in `lab/sim/tests/scenarios/draining.rs`, is expected to fail.

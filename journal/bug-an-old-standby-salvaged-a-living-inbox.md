@@ -9,6 +9,6 @@ so it made a salvage. A reference turns to a salvage if it names the node that m
 
 **Fix.** A node makes no salvage of an inbox that it holds at a later address. It already ignored the other outcomes of such an old election.
 
-**Test.** `an_old_standby_makes_no_salvage_beside_the_living_inbox` in `crates/sim/tests/scenarios/surviving_copy.rs`.
+**Test.** `an_old_standby_makes_no_salvage_beside_the_living_inbox` in `lab/sim/tests/scenarios/surviving_copy.rs`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ A report gives an endless time as `null`, which `jq` takes to be less than any n
 
 **Fix.** Files without `Finished` are refused; `check --dump` still prints them. The campaigns' limits need a sample, and a maximum that is a number.
 
-**Test.** `a_history_that_lacks_its_last_event_is_not_passed` in `crates/history/tests/files.rs`.
+**Test.** `a_history_that_lacks_its_last_event_is_not_passed` in `lab/history/tests/files.rs`.
 
 **Cost.** The history of a run that was itself killed can no longer be judged.

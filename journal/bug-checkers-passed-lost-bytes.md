@@ -2,7 +2,7 @@
 
 Status: partly fixed
 
-**How it showed.** Forty histories that break a promise were written by hand, and all passed: 31 in `crates/history` and 9 in `audit/`. In one a FIFO's only reader lost
+**How it showed.** Forty histories that break a promise were written by hand, and all passed: 31 in `lab/history` and 9 in `audit/`. In one a FIFO's only reader lost
 1,000 saved records to one pause. The product did just that on real nodes, and no test noticed.
 
 **Cause.** Saved bytes were owed before a clean end and before a lost writer, but not before any other error, so whatever excused the error excused the bytes.
@@ -24,7 +24,7 @@ so its only write on record was to the next stream, and it counted as misrouted.
 The new excuses were then narrowed. The wait for a verdict had covered both sides of a cut, and a reader beside its holder. A forgotten verdict had excused the bytes
 of a stream that needed none. The known loss after a move had covered a gap, and a reader that had moved to the standby.
 
-**Tests.** `crates/history/tests/checker/strictness.rs` and `audit/strictness.py`.
+**Tests.** `lab/history/tests/checker/strictness.rs` and `audit/strictness.py`.
 
 **What the checkers still let through.** After a forgotten verdict, only a further crash excuses a `recover` that fails, but any on a node that the stream depends on does. A run with a small budget counts as overloaded throughout, so it checks no wait.
 A crashed keeper's name may be stale for 11 s. The audit does not know which inbox is which stream's, so it counts the copies of all that were held beside a reader.

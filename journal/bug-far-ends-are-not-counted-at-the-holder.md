@@ -14,6 +14,6 @@ If as many messages wait in the throttle, and a node reports an end that died be
 what they do when a link has broken, so nothing is missed. A first attempt dropped any message that found the queue full. With every inbox throttled and room for six messages, 62 of 1,000 seeds failed, most
 because what a node repeated never fitted. So the messages of living ends still wait, and only the quotas of their own nodes bound those.
 
-**Tests.** `ends_on_other_nodes_count_where_their_stream_is_held` and `messages_that_wait_for_a_crowded_inbox_are_bounded_and_nothing_is_missed`, in `crates/sim/tests/scenarios/crowded.rs`.
+**Tests.** `ends_on_other_nodes_count_where_their_stream_is_held` and `messages_that_wait_for_a_crowded_inbox_are_bounded_and_nothing_is_missed`, in `lab/sim/tests/scenarios/crowded.rs`.
 
 **Cost.** Two new messages. At the defaults, a user's streams whose readers are on one node can have 131,072 ends in all. An administrator's stream has no such limit, whoever joins it.

@@ -2,7 +2,7 @@
 
 Status: open
 
-Most of CI's fixed seeds run on the model of TCP, though the daemons use channels. At `20a02488` the same 13,702 were run on channels: 0 to 10,000, and those of `crates/sim/tests/random.rs`.
+Most of CI's fixed seeds run on the model of TCP, though the daemons use channels. At `20a02488` the same 13,702 were run on channels: 0 to 10,000, and those of `lab/sim/tests/random.rs`.
 Seven failed, and none for a byte that was lost, repeated or skipped. Each has a test in that file. Those that are open are expected to fail.
 
 | seed | what the trace shows | state |

@@ -32,7 +32,7 @@ To knock at every peer then would add to that queue, and risk healthy streams, s
 Only a main loop accepts a knock's connection, so a sole relay that already stalls for seconds when the cut comes was no way round (`idle_nodes_whose_one_way_round_is_starved_lose_nobody`).
 To have a relay report its lag would let any starved node put a due error off. It now passes knocks on by UDP while it lags, which helps only a pair that it really joins.
 
-**Tests.** `crates/sim/tests/scenarios/idle_paths.rs`, `mesh_links::a_node_without_udp_and_one_without_tcp_lose_each_other_while_idle`, the rule "filtered in time" of the meshes' random runs,
+**Tests.** `lab/sim/tests/scenarios/idle_paths.rs`, `mesh_links::a_node_without_udp_and_one_without_tcp_lose_each_other_while_idle`, the rule "filtered in time" of the meshes' random runs,
 and on real nodes `networks::a_cut_of_data_alone_fails_an_idle_stream_too`. The checker of histories now counts from the fault alone.
 The campaign `cuts/with-no-way-round`, which broke promise 13 some 33 times, then passed in its one run: the latest of 9,039 errors came after 4.53 s.
 

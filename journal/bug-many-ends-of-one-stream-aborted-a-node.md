@@ -10,7 +10,7 @@ Status: fixed
 
 A limit on seats was not built: one low enough would refuse honest crowds. Delaying a node's own messages too was tried, with every inbox throttled in the simulator. Writes were then saved on one node only, so those never wait. With that, 4,000 such seeds show only delays.
 
-**Test.** `crates/sim/tests/scenarios/crowded.rs`.
+**Test.** `lab/sim/tests/scenarios/crowded.rs`.
 
 **Cost.** A user's streams of 1,000 ends carry at most 20,000 messages a second on one node, and those of 10,000 ends 2,000. Administrators' are throttled from 4,096 ends. Under a flood, news of a loss on such a stream waits its turn too.
 

@@ -14,7 +14,7 @@ writes in inboxes, declined writes that waited in outboxes, and mirrors of anoth
 - A waiting write that would use up the room for the largest write is refused whole, and its library tries again.
 - Mirrors still make an account tight, but no longer stop it.
 
-**Tests.** Those from `pipelines_go_on_though_large_writes_fill_the_quota_of_their_middle_stages` on, in `crates/sim/tests/scenarios/quotas.rs`.
+**Tests.** Those from `pipelines_go_on_though_large_writes_fill_the_quota_of_their_middle_stages` on, in `lab/sim/tests/scenarios/quotas.rs`.
 
 **Still open.** If each `b` has read part of a write near 4 MiB and must write as much before it reads on, and the writers' copies are on the same node, they can still fill the quota between them. Bytes
 that are saved cannot be refused, so no rule with a hard limit lets every such pipeline through. It should fail with `EDQUOT`, but a node cannot tell it from a

@@ -70,7 +70,7 @@ and ended the run 15 s after the load, with streams still at work. That would ex
 
 ## Tests
 
-`crates/sim/tests/scenarios/mesh_overload.rs`. Two that were expected to fail now pass: `frames_that_wait_behind_a_tiny_queue_lose_nobody_in_a_thousand_runs` and `idle_nodes_whose_one_way_round_is_starved_lose_nobody`.
+`lab/sim/tests/scenarios/mesh_overload.rs`. Two that were expected to fail now pass: `frames_that_wait_behind_a_tiny_queue_lose_nobody_in_a_thousand_runs` and `idle_nodes_whose_one_way_round_is_starved_lose_nobody`.
 
 ## Cost, and what is left
 

@@ -26,7 +26,7 @@ The home's bad run is unexplained, and slowed the writes too. The busiest node i
 
 ## Hops and losses
 
-In the simulator (`crates/sim/examples/tradeoffs.rs`): 48 nodes and 12 workers. Each node in turn loses power, and ten connections a second follow for 20 s.
+In the simulator (`lab/sim/examples/tradeoffs.rs`): 48 nodes and 12 workers. Each node in turn loses power, and ten connections a second follow for 20 s.
 
 | | desks | home |
 | --- | --- | --- |

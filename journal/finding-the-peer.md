@@ -34,7 +34,7 @@ The `rebalance` row decides nothing: on three other seeds push itself gave 37, 1
 
 ## Hops and losses
 
-In the simulator, by `crates/sim/examples/tradeoffs.rs` (copy it into a checkout of the commit). A pipe's ends are both away from its birth node.
+In the simulator, by `lab/sim/examples/tradeoffs.rs` (copy it into a checkout of the commit). A pipe's ends are both away from its birth node.
 
 | | push | chains | home | relay |
 | --- | --- | --- | --- | --- |

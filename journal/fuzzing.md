@@ -9,7 +9,7 @@ changes one number in a frame that a node is about to receive. It may also drop,
 The other targets feed parsers directly, past TLS. Those that read a stream must give the same messages however it is
 cut up.
 
-The targets are plain functions in `crates/fuzzing`, so `cargo test` replays the corpus with no C++ compiler.
+The targets are plain functions in `lab/fuzzing`, so `cargo test` replays the corpus with no C++ compiler.
 `scripts/fuzz TARGET` runs libFuzzer and packs the corpus again. Each corpus is one archive, since thousands of tiny
 files would swamp the repository.
 

@@ -5,7 +5,7 @@ seed can reach. Both happened here.
 
 **Options.** Compared by reasoning. Switches in the core would need one build, but would put every bug into the product. A general
 mutation tester would make thousands of builds, mostly of changes that nobody would write. So `cargo xtask planted` applies chosen
-edits (`crates/xtask/planted.toml`) to a copy of the workspace, one at a time. A bug counts as caught only if a test's assertion fails,
+edits (`lab/xtask/planted.toml`) to a copy of the workspace, one at a time. A bug counts as caught only if a test's assertion fails,
 and the same scenario or seed passes without the bug. An edit that no longer applies or builds is an error. The price is that edits go
 stale as the core changes; a test that takes under a second says when.
 
@@ -13,7 +13,7 @@ All 65 took 5 minutes, with five workers on a busy machine of 32 cores.
 
 ## The 28 rules that close a known hole
 
-A rule with several parts has a bug for each. The scenarios are in `crates/sim/tests/scenarios`. Where the core closes the hole in
+A rule with several parts has a bug for each. The scenarios are in `lab/sim/tests/scenarios`. Where the core closes the hole in
 another way, the bug takes that way out: an open claim delays the seal instead of travelling in it, a shared inbox swaps instead of
 sealing, a cancelled read waits for its claim, and verdicts are retired by era.
 

@@ -1,7 +1,7 @@
 # No copy goes until a successor has two
 
 **The problem.** One cut and one death could lose a shared stream's saved bytes. Random seeds hardly ever showed it, since a death must fall within a few round trips of a failover.
-Stories that aim their faults at those steps (`crates/sim/tests/stories`) did. Every case on the side of the copies was the same: one copy went while the other had not yet made a second.
+Stories that aim their faults at those steps (`lab/sim/tests/stories`) did. Every case on the side of the copies was the same: one copy went while the other had not yet made a second.
 
 | a copy went because | now |
 | --- | --- |

@@ -25,7 +25,7 @@ more is known of them. Why `rebalance` is worse was not found, and seal and comm
 
 ## What it costs
 
-In the simulator (`crates/sim/examples/tradeoffs.rs`), with a fault between each two hops of a move. `x` is a lost process, and the seal is sent just before the fifth place.
+In the simulator (`lab/sim/examples/tradeoffs.rs`), with a fault between each two hops of a move. `x` is a lost process, and the seal is sent just before the fifth place.
 
 | from the freeze on | seal and commit | seal alone |
 | --- | --- | --- |

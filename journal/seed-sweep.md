@@ -57,7 +57,7 @@ All the failures of the first half are the same at `16aec8c`. Every seed that wa
 | sieges | 3,000,000,000 | 14,000 | 12,000 | 20 |
 | long faults, restarts of the arbiter | 4,000,000,000 | 1,400 | 1,200 | 1 |
 
-A further 202 violations matched [the known failures](../crates/history/src/check/known.rs). Each seed counts by the failure that it reports. Those in bold were
+A further 202 violations matched [the known failures](../lab/history/src/check/known.rs). Each seed counts by the failure that it reports. Those in bold were
 once pinned in the tests.
 
 | promise | what | failed | seeds |
@@ -94,7 +94,7 @@ cargo xtask sim --from 2010000000 --seeds 200000    # slow links, starved nodes,
 ```
 
 They ran in chunks on 320 cores, for four minutes. 4,232,000 have a result. The other chunks were ended by the watchdog, at a seed whose
-check ran on and on, or had not finished. 1,223 failed, and 1,663 further violations matched [the known failures](../crates/history/src/check/known.rs).
+check ran on and on, or had not finished. 1,223 failed, and 1,663 further violations matched [the known failures](../lab/history/src/check/known.rs).
 **No byte was repeated, reordered, changed or silently lost.** Any change to the core gives a seed another run, so replay these at that commit.
 
 | failures | what | example | state |

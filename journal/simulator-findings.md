@@ -2,7 +2,7 @@
 
 The core had never run before the simulator ran it. Seeds are given as they were when each bug was found: any
 change to the core or to the world gives a seed another run. So each bug that a short script could reach has a
-scenario in `crates/sim/tests/scenarios/found`, which was seen to fail without its fix. A dash means that only
+scenario in `lab/sim/tests/scenarios/found`, which was seen to fail without its fix. A dash means that only
 seeds cover it. This is about the core with countdowns; [seed-sweep.md](seed-sweep.md) is about the present one.
 
 | seeds run | failed | |

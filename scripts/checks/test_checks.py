@@ -54,7 +54,7 @@ class Lanes(unittest.TestCase):
     def test_a_new_crate_gets_a_lane_unless_it_bans_the_clock(self):
         self.assertTrue(Suite(ROOT / "crates/unheard-of", "test", "new").has_deadlines)
         self.assertIn(lane_of("new"), CORES)
-        self.assertFalse(Suite(ROOT / "crates/sim", "test", "new").has_deadlines)
+        self.assertFalse(Suite(ROOT / "lab/sim", "test", "new").has_deadlines)
 
 
 class Lints(unittest.TestCase):

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use anyhow::{Result, ensure};
+use driftline_bench::{PipelinePlan, spawn_pipeline};
 use driftline_cluster::{Cluster, ClusterDir, Plan};
-use driftline_lab::{PipelinePlan, spawn_pipeline};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_driftline");
 const PATIENCE: Duration = Duration::from_secs(60);

@@ -79,7 +79,7 @@ impl Certificates {
 
 /// What `bench` and `machine` show each other.
 pub fn bench_credentials(pki: &Path) -> Result<Credentials> {
-    let paths = CredentialPaths::in_directory(pki, driftline_lab::BENCH_CERTIFICATE_NAME);
+    let paths = CredentialPaths::in_directory(pki, driftline_bench::BENCH_CERTIFICATE_NAME);
     let advice =
         || format!("`driftline certs --out {} bench` makes what is missing", pki.display());
     Credentials::load(&paths).with_context(advice)

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use driftline_lab::{BenchOptions, MachinesOptions, Scale, bench};
+use driftline_bench::{BenchOptions, MachinesOptions, Scale, bench};
 
 use crate::options::{Arbiter, Format, bench_credentials, this_binary};
 

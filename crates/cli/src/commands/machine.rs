@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use driftline_bench::{AgentOptions, serve_benches};
 use driftline_cluster::ClusterDir;
-use driftline_lab::{AgentOptions, serve_benches};
 
 use crate::options::{bench_credentials, this_binary};
 use crate::output;

@@ -80,7 +80,7 @@ pub enum Command {
     #[command(name = driftline_node::clients::USHER_ARGUMENT, hide = true)]
     Usher,
     /// What a node starts as a stage of a workload that asks for real processes
-    #[command(name = driftline_lab::REAL_PROCESS_ARGUMENT, hide = true)]
+    #[command(name = driftline_bench::REAL_PROCESS_ARGUMENT, hide = true)]
     BenchProcess,
 }
 
@@ -122,7 +122,7 @@ impl Command {
             Self::Config(args) => args.run(),
             Self::Completions(args) => args.run(),
             Self::Manual(args) => args.run(),
-            Self::BenchProcess => Ok(driftline_lab::run_real_process()?),
+            Self::BenchProcess => Ok(driftline_bench::run_real_process()?),
             Self::Usher => Ok(driftline_node::clients::usher()?),
             Self::Warden => Ok(driftline_stage::attend()?),
         }

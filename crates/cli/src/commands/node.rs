@@ -109,7 +109,7 @@ impl Args {
             dir.open_to_all()?;
         }
         let mut programs = Programs::default();
-        driftline_lab::register(&mut programs, dir.path());
+        driftline_bench::register(&mut programs, dir.path());
         driftline_stage::register(&mut programs, self.paths());
         if self.simulated_only {
             programs.forbid_real_programs();

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use driftline_lab::report::{Curves, plot};
+use driftline_bench::report::{Curves, plot};
 use serde::Deserialize;
 
 /// Draw the reports of `bench --json` as SVG, on stdout

@@ -5,9 +5,9 @@ use std::collections::hash_map::{Entry, HashMap};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::value_parser;
+use driftline_bench::{PipelinePlan, spawn_pipeline};
 use driftline_cluster::ClusterDir;
 use driftline_core::ProcessId;
-use driftline_lab::{PipelinePlan, spawn_pipeline};
 use rand::seq::SliceRandom;
 use serde::Serialize;
 

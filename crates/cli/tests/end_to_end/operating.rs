@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use driftline_bench::{Tally, tally};
 use driftline_cluster::ClusterDir;
-use driftline_lab::{Tally, tally};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 

@@ -5,9 +5,9 @@ use std::io::Write;
 use std::process::Stdio;
 use std::time::Duration;
 
+use driftline_bench::tally;
 use driftline_cluster::ClusterDir;
 use driftline_core::MoveOutcome;
-use driftline_lab::tally;
 use driftline_node::control::{Request, Response};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};

@@ -6,9 +6,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use driftline_bench::{PipelinePlan, Tally, tally};
 use driftline_cluster::{Cluster, ClusterDir, Plan};
 use driftline_core::ProcessId;
-use driftline_lab::{PipelinePlan, Tally, tally};
 use driftline_mesh::DEADLINE;
 use rand::seq::IteratorRandom;
 

@@ -1,4 +1,4 @@
-//! This actor's part, and its access to the round's record and flags; see `audit/record.py`.
+//! This actor's part, and its access to the round's record and flags; see `lab/audit/record.py`.
 
 use std::fs::File;
 use std::io::Write;

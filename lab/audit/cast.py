@@ -11,7 +11,7 @@ from .record import wait_until
 from .service import Service
 
 _PROGRAM = [sys.executable, "-S", "-c", "import audit.actor; audit.actor.main()"]
-#: The roles that crates/audit can play too.
+#: The roles that lab/audit can play too.
 _IN_RUST = {
     "writer",
     "idle writer",

@@ -1,7 +1,7 @@
-//! What `audit/` needs of Rust. It judges nothing, and knows nothing of the project's checker.
+//! What `lab/audit/` needs of Rust. It judges nothing, and knows nothing of the project's checker.
 //!
 //! ```text
-//! driftline-audit act PART                     play a part, as `audit/actor.py` does in Python
+//! driftline-audit act PART                     play a part, as `lab/audit/actor.py` does in Python
 //! driftline-audit ask SOCKET SECONDS REQUEST   one control request and its reply, both in JSON
 //! ```
 

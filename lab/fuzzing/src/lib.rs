@@ -13,9 +13,9 @@ mod transports;
 use std::io::Write;
 use std::time::Duration;
 
+use driftline_bench::workload::Workload;
 use driftline_core::Frame;
 use driftline_history::Event;
-use driftline_lab::workload::Workload;
 use driftline_mesh::Datagram;
 
 pub use cores::cores;

@@ -1,4 +1,4 @@
-//! Which call an actor makes next, and how it is recorded: the roles of `audit/tasks.py` that need
+//! Which call an actor makes next, and how it is recorded: the roles of `lab/audit/tasks.py` that need
 //! one stream at a time. It holds no endpoint, so that it serves both forms of the library.
 
 use std::time::Duration;

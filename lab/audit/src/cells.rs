@@ -1,4 +1,4 @@
-//! The cells that `audit/cells.py` describes.
+//! The cells that `lab/audit/cells.py` describes.
 
 pub const CELL: usize = 16;
 

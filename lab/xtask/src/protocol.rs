@@ -11,18 +11,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-const LOCK: &str = "xtask/protocol.lock";
-const VERSION_FILE: &str = "core/src/wire/mod.rs";
+const LOCK: &str = "lab/xtask/protocol.lock";
+const VERSION_FILE: &str = "crates/core/src/wire/mod.rs";
 const VERSION_IS: &str = "pub const PROTOCOL_VERSION: u32 = ";
 /// All that is serialisable there travels: on a link, to the arbiter, in a tunnel, or in a move.
 const SOURCES: &[&str] = &[
-    "arbiter/src",
-    "core/src",
-    "lab/src/process",
-    "local/src",
-    "mesh/src",
-    "node/src",
-    "stage/src",
+    "crates/arbiter/src",
+    "crates/core/src",
+    "lab/bench/src/process",
+    "crates/local/src",
+    "crates/mesh/src",
+    "crates/node/src",
+    "crates/stage/src",
 ];
 
 #[derive(PartialEq, Eq)]
@@ -37,27 +37,27 @@ pub fn update() -> Result<()> {
     let mut now = Formats::in_source()?;
     let locked = Formats::locked();
     if now.digests != locked.digests && now.version <= locked.version {
-        let (path, raised) = (crates().join(VERSION_FILE), locked.version + 1);
+        let (path, raised) = (workspace().join(VERSION_FILE), locked.version + 1);
         let [old, new] = [now.version, raised].map(|version| format!("{VERSION_IS}{version};"));
         fs::write(&path, fs::read_to_string(&path)?.replace(&old, &new))?;
         now.version = raised;
     }
     let lines = now.digests.iter().map(|(name, digest)| format!("{name} {digest}\n"));
     let head = format!("# Written by `cargo xtask protocol`.\nversion {}\n", now.version);
-    fs::write(crates().join(LOCK), head + &lines.collect::<String>())?;
+    fs::write(workspace().join(LOCK), head + &lines.collect::<String>())?;
     println!("protocol {}; changed: {:?}", now.version, now.changed_since(&locked));
     Ok(())
 }
 
 impl Formats {
     fn in_source() -> Result<Self> {
-        let text = fs::read_to_string(crates().join(VERSION_FILE))?;
+        let text = fs::read_to_string(workspace().join(VERSION_FILE))?;
         let version = text.split_once(VERSION_IS).and_then(|(_, rest)| rest.split_once(';'));
         let version = version.context("the protocol's version has moved")?.0.parse()?;
         let mut digests = BTreeMap::<_, u32>::new();
         for source in SOURCES {
-            let krate = source.split('/').next().unwrap_or_default();
-            for file in files(&crates().join(source))? {
+            let krate = source.split('/').nth(1).unwrap_or_default();
+            for file in files(&workspace().join(source))? {
                 for (name, digest) in serialisable(&fs::read_to_string(file)?) {
                     // Two modules may each have a type of one name.
                     let sum = digests.entry(format!("{krate}::{name}")).or_default();
@@ -70,7 +70,7 @@ impl Formats {
 
     /// What is not a name and a number is passed over, such as the marks of a merge's conflict.
     fn locked() -> Self {
-        let text = fs::read_to_string(crates().join(LOCK)).unwrap_or_default();
+        let text = fs::read_to_string(workspace().join(LOCK)).unwrap_or_default();
         let pairs = text.lines().filter_map(|line| line.split_once(' '));
         let mut digests: BTreeMap<_, _> = pairs
             .filter_map(|(name, number)| Some((name.to_owned(), number.parse().ok()?)))
@@ -117,8 +117,8 @@ fn files(directory: &Path) -> Result<Vec<PathBuf>> {
     Ok(found)
 }
 
-fn crates() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("..")
+fn workspace() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
 }
 
 #[cfg(test)]

@@ -18,7 +18,7 @@ use self::plot::{Plot, Sweep};
 
 #[derive(Args)]
 pub struct Planted {
-    /// The bugs to plant, by name [default: all of crates/xtask/planted.toml]
+    /// The bugs to plant, by name [default: all of lab/xtask/planted.toml]
     names: Vec<String>,
     /// How many seeds the random simulator gets to catch a bug that names no scenario.
     #[arg(long, default_value_t = 100_000)]

@@ -2,7 +2,7 @@
 //!
 //! An entry excuses nothing. What matches one is still a violation, and `bench` and `check` still
 //! fail on it. Only the project's own sweeps and tests go on past it, and they say how often they did.
-//! Each entry has a scenario of the same name in `crates/sim/tests/scenarios/known.rs`, which is
+//! Each entry has a scenario of the same name in `lab/sim/tests/scenarios/known.rs`, which is
 //! asserted to fail in just this way. So an entry cannot outlive its defect.
 
 use super::copies::holder_faults;

@@ -29,7 +29,7 @@ impl Plot {
     pub fn prepare(workspace: &Path, number: usize) -> Result<Self> {
         let root = workspace.join(format!("target/planted/{number}"));
         fs::create_dir_all(&root)?;
-        for name in ["Cargo.toml", "Cargo.lock", "crates"] {
+        for name in ["Cargo.toml", "Cargo.lock", "crates", "lab"] {
             mirror(&workspace.join(name), &root.join(name))
                 .with_context(|| format!("copying {name}"))?;
         }
@@ -53,7 +53,7 @@ impl Plot {
         if text.contains(&format!("test result: ok. {} passed", tests.len())) {
             return Ok(None);
         }
-        let mut panic = text.lines().skip_while(|line| !line.contains("panicked at crates/sim/"));
+        let mut panic = text.lines().skip_while(|line| !line.contains("panicked at lab/sim/"));
         let Some(why) = panic.nth(1) else { bail!("no assertion of {tests:?} failed:\n{text}") };
         Ok(Some(why.to_owned()))
     }

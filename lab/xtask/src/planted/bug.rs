@@ -46,7 +46,7 @@ impl Bug {
         let found: Vec<_> = solid.windows(old.len()).filter(is_old).collect();
         let [run] = found[..] else {
             bail!(
-                "{}: `{}` occurs {} times in {}; bring crates/xtask/planted.toml up to date",
+                "{}: `{}` occurs {} times in {}; bring lab/xtask/planted.toml up to date",
                 self.name,
                 self.old,
                 found.len(),
@@ -73,7 +73,7 @@ mod tests {
             if let Some((module, test)) = bug.test.as_ref().map(|it| it.rsplit_once("::").unwrap())
             {
                 let file = module.replace("::", "/");
-                let path = workspace().join(format!("crates/sim/tests/scenarios/{file}.rs"));
+                let path = workspace().join(format!("lab/sim/tests/scenarios/{file}.rs"));
                 let exists = fs::read_to_string(path).unwrap().contains(&format!("fn {test}()"));
                 assert!(exists, "{}: there is no {module}::{test}", bug.name);
             }

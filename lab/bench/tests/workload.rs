@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use driftline_lab::workload::{Destination, NodeRange, Workload};
+use driftline_bench::workload::{Destination, NodeRange, Workload};
 
 const START: &str = "nodes = 4\nduration_s = 5\n[[group]]\nname = 'a'\n";
 
@@ -79,7 +79,7 @@ fn rates_are_multiplied_and_a_control_has_no_moves() {
     let text = format!("{START}kind = 'rpc'\nrate = 10\n[[move]]\nrate = 2\n[[move]]");
     let workload: Workload = text.parse().unwrap();
     let scaled = |writes, moves| {
-        workload.clone().scaled(driftline_lab::Scale { writes, moves, until_s: None })
+        workload.clone().scaled(driftline_bench::Scale { writes, moves, until_s: None })
     };
 
     let faster = scaled(0.5, 3.0).unwrap();
@@ -92,7 +92,7 @@ fn rates_are_multiplied_and_a_control_has_no_moves() {
 #[test]
 fn a_surge_of_moves_ends_on_time() {
     let workload: Workload = format!("{START}kind = 'rpc'\n[[move]]\nrate = 10").parse().unwrap();
-    let surge = driftline_lab::Scale { writes: 1.0, moves: 4.0, until_s: Some(2.0) };
+    let surge = driftline_bench::Scale { writes: 1.0, moves: 4.0, until_s: Some(2.0) };
     let workload = workload.scaled(surge).unwrap();
     let times: Vec<_> = (0..).map_while(|it| workload.firing_s(&workload.moves[0], it)).collect();
     assert!(times.is_sorted());
