@@ -13,6 +13,7 @@ mod destination;
 mod inbound;
 mod outbound;
 mod pool;
+pub mod proxy;
 
 use std::time::Duration;
 
