@@ -49,6 +49,18 @@ fn even_in_files_and_directories_that_others_have_kept_in_use() {
 }
 
 #[test]
+fn or_that_another_has_only_mapped() {
+    let site = Site::new();
+    let mut stage = site.start(CHANGES);
+    stage.move_to("a");
+    let code = "import ctypes, os; it = os.open('d/grown', 0); ctypes.CDLL(None).mmap(0, 1, 1, 1, it, 0); \
+                os.close(it); print('ready'); input()";
+    let _bystander = site.keep_running_on("a", &format!("exec python3 -uc \"{code}\""));
+    ["b", "a"].into_iter().for_each(|node| stage.move_to(node));
+    stage.finish();
+}
+
+#[test]
 fn what_is_only_in_the_sources_cache_arrives_too() {
     let code = "
 log, size = os.open('log', os.O_CREAT | os.O_APPEND | os.O_WRONLY), open('mapped', 'w').write('....')

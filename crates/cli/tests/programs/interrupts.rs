@@ -1,6 +1,7 @@
 //! Make must not be left with a fragment of a target, whatever has cut its recipe short.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
@@ -154,19 +155,70 @@ fn a_lost_recipe_does_not_act_again_when_its_node_wakes() {
     assert!(!rig.path().join("out").exists());
 }
 
-/// With its caller's node paused too, nobody gives it up.
-#[test]
-fn a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node() {
-    let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 2"));
-    let mut job = rig.start("", "cat");
+fn two_nodes() -> Rig {
+    Rig::with(|sandbox| sandbox.command("up --detach --nodes 2"))
+}
+
+/// Tells whether the stage's `cat` is in a state, as its letter in `/proc`.
+fn state_of_cat(rig: &Rig) -> impl Fn(char) -> bool + use<> {
     rig.await_blocked("cat", libc::SYS_read);
-    let nodes = ["n0", "n1"].map(|name| daemon_of(&rig, name));
-    // A search of all processes can take a second, by which the nodes would give each other up.
     let cat = rig.processes().into_iter().find(|it| it.command.trim() == "cat").unwrap();
     let status = format!("/proc/{}/status", cat.pid);
+    move |letter| fs::read_to_string(&status).unwrap().contains(&format!("State:\t{letter}"))
+}
+
+/// With its caller's node paused too, nobody gives the stage up.
+fn pause_until_cat_is_held(rig: &Rig, meanwhile: impl FnOnce()) {
+    let nodes = ["n0", "n1"].map(|name| daemon_of(rig, name));
+    // A search of all processes can take a second, by which the nodes would give each other up.
+    let is_in_state = state_of_cat(rig);
     nodes.iter().for_each(|&node| kill_process(node, Signal::STOP).unwrap());
-    eventually("it is stopped", || fs::read_to_string(&status).unwrap().contains("State:\tT"));
+    meanwhile();
+    eventually("it is held", || is_in_state('t'));
     nodes.iter().for_each(|&node| kill_process(node, Signal::CONT).unwrap());
+}
+
+#[test]
+fn a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node() {
+    let rig = two_nodes();
+    let mut job = rig.start("", "cat");
+    pause_until_cat_is_held(&rig, || {});
+    job.feed(b"one\n");
+    assert_eq!(job.finish().expect(0, &[]), "one\n");
+}
+
+#[test]
+fn a_long_write_that_such_a_pause_has_interrupted_is_saved_once() {
+    let (rig, rows) = (two_nodes(), super::numbers(3_000_000));
+    rig.write("rows", &rows);
+    let job = rig.start("", "dd if=rows bs=99M & cat; wait");
+    rig.await_blocked("dd if=rows bs=99M", libc::SYS_write);
+    pause_until_cat_is_held(&rig, || {});
+    assert!(job.finish().expect(0, &[]) == rows);
+}
+
+/// On such news `script` stops itself.
+#[test]
+fn no_parent_hears_that_such_a_pause_has_stopped_its_child() {
+    let rig = two_nodes();
+    let parent = "import os; child = os.spawnlp(os.P_NOWAIT, 'cat', 'cat')\n\
+                  print(os.waitpid(child, os.WUNTRACED | os.WCONTINUED)[1])";
+    rig.write("parent.py", parent);
+    let job = rig.start("", "python3 parent.py");
+    pause_until_cat_is_held(&rig, || {});
+    assert_eq!(job.finish().expect(0, &[]), "0\n");
+}
+
+#[test]
+fn a_ctrl_z_during_such_a_pause_lasts_until_the_user_ends_it() {
+    let rig = two_nodes();
+    let mut job = rig.start("", "cat");
+    let is_in_state = state_of_cat(&rig);
+    pause_until_cat_is_held(&rig, || job.signal(Signal::TSTP));
+    eventually("it is stopped", || is_in_state('T'));
+    thread::sleep(Duration::from_secs(1));
+    assert!(is_in_state('T'), "it has gone on");
+    job.signal(Signal::CONT);
     job.feed(b"one\n");
     assert_eq!(job.finish().expect(0, &[]), "one\n");
 }

@@ -198,14 +198,9 @@ impl Cell {
         Ok(self.children()?.iter().any(|child| !is_tool(child) && Some(*child) != self.keeper))
     }
 
-    /// Returns the processes that were not stopped already.
-    pub fn stop_all(&self) -> BTreeSet<i32> {
-        let mut running = BTreeSet::new();
-        visit_descendants(getpid(), self.keeper, |pid| {
-            running.extend((Thread(pid).state() != Some('T')).then_some(pid));
-            send(pid, libc::SIGSTOP);
-        });
-        running
+    /// Visits each process of the program once, until no new one is found.
+    pub fn visit_processes(&self, visit: impl FnMut(i32)) {
+        visit_descendants(getpid(), self.keeper, visit);
     }
 
     pub fn kill_all(&self) {

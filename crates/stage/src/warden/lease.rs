@@ -2,22 +2,31 @@
 //!
 //! Peers give up a node that is silent for over four seconds, though its daemon may be only paused. Make
 //! then deletes the target of a recipe there, and a user may run the line again. So the program runs only
-//! while the node renews its lease. Once that has run out it is stopped, until the node has reached the
+//! while the node renews its lease. Once that has run out it is held, until the node has reached the
 //! client again. If the client has given it up, the node kills it instead.
+//!
+//! The hold is that of a move. A parent would hear of a `SIGSTOP`, and the `SIGCONT` after it would also
+//! end a stop that the user has asked for.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::time::{Duration, Instant};
 
-use super::Warden;
+use super::holdings::field;
+use super::trace::Thread;
+use super::{Warden, cell};
 use crate::leash::{FromWarden, LEASE};
 
 pub(super) enum Lease {
     Until(Instant),
-    /// The program has yet to be stopped.
+    /// The program has yet to be held.
     Lapsed,
-    /// With the processes that were stopped for it.
-    Expired(BTreeSet<i32>),
+    Expired {
+        /// A move holds the program too, so a new lease must not release it.
+        is_moving: bool,
+        /// The processes that a debugger traces, and that only a signal could stop.
+        stopped: BTreeSet<i32>,
+    },
     /// The stage has ended for its client, and what it has left running answers to nobody.
     Unlimited,
 }
@@ -38,20 +47,13 @@ impl Lease {
         match self {
             Self::Until(end) => Some(end.saturating_duration_since(Instant::now())),
             Self::Lapsed => Some(Duration::ZERO),
-            Self::Expired(_) | Self::Unlimited => None,
+            Self::Expired { .. } | Self::Unlimited => None,
         }
     }
 
-    /// Lets the program go on, if it was stopped.
-    pub fn replace(&mut self, next: Self) {
-        if let Self::Expired(stopped) = std::mem::replace(self, next) {
-            stopped.into_iter().rev().for_each(|pid| super::cell::send(pid, libc::SIGCONT));
-        }
-    }
-
-    /// The target of a move would not know that the stop is ours to end.
+    /// The target of a move would let the program go on.
     pub fn check_movable(&self) -> io::Result<()> {
-        let Self::Expired(_) = self else { return Ok(()) };
+        let Self::Expired { .. } = self else { return Ok(()) };
         Err(io::Error::other(
             "its node has been silent, and has yet to reach its client; try again",
         ))
@@ -66,9 +68,47 @@ impl Warden {
             self.hear_node()?;
         }
         if self.lease.time_left() != Some(Duration::ZERO) {
+            // A process may have finished a `fork` before it stopped.
+            self.hold_if_expired();
             return Ok(());
         }
-        self.lease = Lease::Expired(self.cell.stop_all());
+        let is_moving = self.threads.is_holding();
+        self.lease = Lease::Expired { is_moving, stopped: BTreeSet::new() };
+        self.hold_if_expired();
         self.tell(&FromWarden::LeaseExpired)
+    }
+
+    /// Lets the program go on, if only the old lease has held it.
+    pub(super) fn replace_lease(&mut self, next: Lease) -> io::Result<()> {
+        let Lease::Expired { is_moving, stopped } = std::mem::replace(&mut self.lease, next) else {
+            return Ok(());
+        };
+        stopped.into_iter().for_each(|pid| cell::send(pid, libc::SIGCONT));
+        if is_moving { Ok(()) } else { self.release() }
+    }
+
+    /// Lets the program go on after a move, as soon as it has a lease.
+    pub(super) fn release_if_leased(&mut self) -> io::Result<()> {
+        let Lease::Expired { is_moving, .. } = &mut self.lease else { return self.release() };
+        *is_moving = false;
+        Ok(())
+    }
+
+    /// Waits for no thread, since one that is in a call on a FUSE file stops only once the node answers.
+    fn hold_if_expired(&mut self) {
+        let Lease::Expired { stopped, .. } = &mut self.lease else { return };
+        let ours = std::process::id().to_string();
+        self.cell.visit_processes(|pid| {
+            let mut threads = Thread(pid).siblings();
+            threads.retain(|thread| thread.state() != Some('Z'));
+            self.threads.hold(&threads);
+            let has_debugger = |thread: &Thread| {
+                field(&thread.text("status"), "TracerPid:")
+                    .is_some_and(|it| it != "0" && it != ours)
+            };
+            if threads.iter().any(has_debugger) && stopped.insert(pid) {
+                cell::send(pid, libc::SIGSTOP);
+            }
+        });
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
-pub(super) struct Mapping<'a> {
+pub(crate) struct Mapping<'a> {
     pub range: Range<u64>,
     pub access: &'a str,
     pub offset: u64,

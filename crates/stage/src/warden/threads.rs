@@ -148,6 +148,10 @@ impl Threads {
         self.held().map(plan).collect::<io::Result<_>>().map(Lot)
     }
 
+    pub fn is_holding(&self) -> bool {
+        self.is_holding
+    }
+
     pub fn all_held(&self) -> Vec<Thread> {
         self.held().map(|(thread, _)| thread).collect()
     }
