@@ -83,6 +83,40 @@ fn a_writer_that_is_killed_leaves_no_part_of_a_write() {
     }
 }
 
+/// `ring CODE PIECES` gives an io_uring one operation from its input to its output, with so many pieces of
+/// ten bytes, and prints the result on stderr.
+const RING: &str = r#"
+#include <linux/io_uring.h>
+#include <sys/mman.h>
+#include <sys/uio.h>
+int main(int count, char **words) {
+    struct io_uring_params layout = {0};
+    struct iovec list[1024];
+    int code = atoi(words[1]), pieces = atoi(words[2]), ring = syscall(SYS_io_uring_setup, 1, &layout), ends[2];
+    if (ring < 0 || pipe(ends)) return perror("setup"), 1;
+    char *queues = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQ_RING);
+    struct io_uring_sqe *entry = mmap(0, sizeof *entry, PROT_READ | PROT_WRITE, MAP_SHARED, ring, IORING_OFF_SQES);
+    for (int i = 0; i < pieces; i++) list[i] = (struct iovec){"123456789\n", 10};
+    *entry = (struct io_uring_sqe){.opcode = code, .fd = 1, .off = -1, .addr = (long)list, .len = pieces};
+    if (code == IORING_OP_SPLICE) entry->fd = ends[1], entry->splice_off_in = -1, fcntl(0, F_SETFL, O_DIRECT);
+    ++*(unsigned *)(queues + layout.sq_off.tail);
+    syscall(SYS_io_uring_enter, ring, 1, 1, IORING_ENTER_GETEVENTS, 0, 0);
+    fprintf(stderr, "%d\n", ((struct io_uring_cqe *)(queues + layout.cq_off.cqes))->res);
+    return fcntl(0, F_SETFL, 0);
+}
+"#;
+
+#[test]
+fn what_an_io_uring_could_tear_or_lose_is_refused_whole() {
+    let (rig, writev, splice) = (Rig::new(), 2, 30);
+    compile_with(&rig, "ring", RING, &[]);
+    let line =
+        format!("unset LD_PRELOAD; ./ring {writev} 300; ./ring {writev} 1; ./ring {splice} 2; cat");
+    let ended = bash(&rig, &format!("echo input | driftline -c '{line}'")).finish();
+    assert_eq!(ended.stderr, format!("-{}\n10\n-{}", libc::EOPNOTSUPP, libc::EINVAL));
+    assert_eq!(ended.expect(0, &[]), "123456789\ninput\n");
+}
+
 /// The kernel ends a write to a FUSE file at that limit, and the program then writes the rest again.
 #[test]
 fn a_limit_on_the_size_of_files_repeats_no_byte() {

@@ -19,6 +19,7 @@ use crate::system_call::SystemCall;
 const LOOK_EVERY: Duration = Duration::from_micros(20);
 /// Where its user time is in a thread's `stat`, counting from the end of its name.
 const USER_TICKS_FIELD: usize = 11;
+const FLAGS_FIELD: usize = 6;
 /// A thread that has run its own code for this long waits for no request, as the node has closed the file.
 const USER_TICKS_MAX: u64 = 3;
 
@@ -26,21 +27,32 @@ const USER_TICKS_MAX: u64 = 3;
 const X86_WRITE: i64 = 4;
 const X86_WRITEV: i64 = 146;
 const X86_COPIES: [i64; 3] = [187, 239, 313];
+/// The last three are those of a 32-bit x86 program.
+const READS: [i64; 6] = [libc::SYS_read, libc::SYS_readv, libc::SYS_preadv2, 3, 145, 378];
 
 pub(super) fn answer(inquiry: Inquiry, leash: &Leash) -> io::Result<()> {
     let open = |name| File::open(format!("/proc/{0}/task/{0}/{name}", inquiry.thread));
     let files = ["wchan", "syscall"].map(open);
-    let files: Vec<_> = files.iter().flatten().map(AsFd::as_fd).collect();
-    leash.send_now(&FromWarden::Identified(inquiry, identify(&inquiry)), &files)
+    let (call, files) =
+        (identify(&inquiry), Vec::from_iter(files.iter().flatten().map(AsFd::as_fd)));
+    // The node would judge the thread's next request by a call that has not made it.
+    let files = if matches!(call, Call::Hidden) { &[] } else { &files[..] };
+    leash.send_now(&FromWarden::Identified(inquiry, call), files)
 }
 
 fn identify(inquiry: &Inquiry) -> Call {
     let thread = Thread(inquiry.thread);
-    let Some(SystemCall { number, arguments }) = await_call(thread) else { return Call::Ordinary };
-    if super::calls::is_copy(number) || X86_COPIES.contains(&number) {
+    // A worker of an io_uring shows the call in which its program was when the worker began.
+    if statistic(thread, FLAGS_FIELD).is_none_or(|it| it & libc::PF_IO_WORKER as u64 != 0) {
+        return Call::Hidden;
+    }
+    let Some(SystemCall { number, arguments }) = await_call(thread) else { return Call::Hidden };
+    if READS.contains(&number) {
+        return Call::Ordinary;
+    } else if super::calls::is_copy(number) || X86_COPIES.contains(&number) {
         return Call::Copy;
     }
-    let buffers = buffers(thread, number, arguments).unwrap_or_default();
+    let Some(buffers) = buffers(thread, number, arguments) else { return Call::Hidden };
     let size = buffers.iter().fold(0_usize, |sum, it| sum.saturating_add(it.iov_len));
     if size <= inquiry.part_bytes || size > inquiry.whole_bytes_max {
         return Call::Ordinary;
@@ -65,14 +77,14 @@ fn await_call(thread: Thread) -> Option<SystemCall> {
         if !shown.starts_with("running") {
             return SystemCall::parse(&shown);
         }
-        let ticks = user_ticks(thread)?;
+        let ticks = statistic(thread, USER_TICKS_FIELD)?;
         (ticks < *first_ticks.get_or_insert(ticks) + USER_TICKS_MAX).then_some(())?;
         std::thread::sleep(LOOK_EVERY);
     }
 }
 
-fn user_ticks(thread: Thread) -> Option<u64> {
-    thread.text("stat").rsplit(')').next()?.split_whitespace().nth(USER_TICKS_FIELD)?.parse().ok()
+fn statistic(thread: Thread, field: usize) -> Option<u64> {
+    thread.text("stat").rsplit(')').next()?.split_whitespace().nth(field)?.parse().ok()
 }
 
 /// `None` unless the call is a write.
