@@ -7,13 +7,14 @@ from dataclasses import dataclass, replace
 from .steps import Step
 
 # The cores of each lane, in the order in which lanes start: the longest first. The numbers come from
-# journal/tests-in-lanes.md. `end_to_end` runs one bench for every five of its cores.
+# journal/tests-in-lanes.md. `benches` runs one bench for every five of its cores.
 CORES = {
-    "end_to_end": 12,
+    "benches": 12,
     "programs": 10,
     "clients": 10,
     "arbiter": 6,
     "audit": 6,
+    "end_to_end": 6,
     "rehearsal": 4,
     "daemons": 4,
     "rest": 4,

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
 use anyhow::{Result, ensure};
-use driftline_bench::{PipelinePlan, spawn_pipeline};
+use driftline::sample::{PipelinePlan, spawn_pipeline};
 use driftline_cluster::{Cluster, ClusterDir, Plan};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_driftline");
@@ -66,7 +66,7 @@ fn populate(cluster: &Cluster, streams: usize) -> Result<()> {
         spawn_pipeline(
             &places,
             clients,
-            PipelinePlan { rate: 0.0, record_bytes: 64, state_bytes: 0 },
+            PipelinePlan { rate: 0, record_bytes: 64, state_bytes: 0 },
         )?;
         Ok(())
     };

@@ -1,6 +1,6 @@
 //! Flags that several commands share.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -75,14 +75,6 @@ impl Certificates {
     pub fn paths(self) -> CredentialPaths {
         CredentialPaths { cacert: self.cacert, cert: self.cert, key: self.key }
     }
-}
-
-/// What `bench` and `machine` show each other.
-pub fn bench_credentials(pki: &Path) -> Result<Credentials> {
-    let paths = CredentialPaths::in_directory(pki, driftline_bench::BENCH_CERTIFICATE_NAME);
-    let advice =
-        || format!("`driftline certs --out {} bench` makes what is missing", pki.display());
-    Credentials::load(&paths).with_context(advice)
 }
 
 /// The binary that runs now, from which a local cluster's nodes start too.

@@ -16,7 +16,6 @@ mod progress;
 mod random;
 pub mod report;
 mod site;
-mod spawn;
 mod trend;
 pub mod workload;
 mod yardstick;
@@ -26,6 +25,5 @@ pub use machines::{
     AgentOptions, CERTIFICATE_NAME as BENCH_CERTIFICATE_NAME, MachinesOptions,
     serve as serve_benches,
 };
-pub use process::{REAL_PROCESS_ARGUMENT, Tally, register, run_real_process};
-pub use spawn::{PipelinePlan, SpawnError, spawn_pipeline, tally};
+pub use process::{REAL_PROCESS_ARGUMENT, register, run_real_process};
 pub use workload::Scale;

@@ -17,6 +17,7 @@ const VERSION_IS: &str = "pub const PROTOCOL_VERSION: u32 = ";
 /// All that is serialisable there travels: on a link, to the arbiter, in a tunnel, or in a move.
 const SOURCES: &[&str] = &[
     "crates/arbiter/src",
+    "crates/cli/src/sample",
     "crates/core/src",
     "lab/bench/src/process",
     "crates/local/src",

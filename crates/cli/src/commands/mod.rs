@@ -1,9 +1,7 @@
 //! The list of commands. Each one's help is the comment on its `Args`.
 
 mod arbiter;
-mod bench;
 mod certs;
-mod check;
 mod config;
 mod cordon;
 mod declare_dead;
@@ -14,13 +12,11 @@ mod drain;
 mod events;
 mod join;
 mod kill;
-mod machine;
 mod manual;
 mod r#move;
 mod node;
 mod nodes;
 mod page;
-mod plot;
 mod ps;
 mod run;
 mod serve;
@@ -35,6 +31,7 @@ use anyhow::Result;
 use clap::Subcommand;
 
 pub use self::run::sh::is_for_a_shell;
+use crate::lab::{Lab, Unparsed};
 use crate::options::WhichCluster;
 
 #[derive(Subcommand)]
@@ -63,10 +60,14 @@ pub enum Command {
     Join(join::Args),
     Leave(drain::Leave),
     Door(door::Args),
-    Bench(bench::Args),
-    Machine(machine::Args),
-    Plot(plot::Args),
-    Check(check::Args),
+    /// Run a workload on a cluster of its own, check every byte, and report
+    Bench(Unparsed),
+    /// Lend this machine to `driftline bench --machines`, as one zone of its nodes
+    Machine(Unparsed),
+    /// Draw the reports of `bench --json` as SVG, on stdout
+    Plot(Unparsed),
+    /// Check a recorded history against the promises
+    Check(Unparsed),
     Node(node::Args),
     Arbiter(arbiter::Args),
     Certs(certs::Args),
@@ -79,13 +80,10 @@ pub enum Command {
     /// What a node starts to become a user's program
     #[command(name = driftline_node::clients::USHER_ARGUMENT, hide = true)]
     Usher,
-    /// What a node starts as a stage of a workload that asks for real processes
-    #[command(name = driftline_bench::REAL_PROCESS_ARGUMENT, hide = true)]
-    BenchProcess,
 }
 
 impl Command {
-    pub fn run(self, cluster: &WhichCluster) -> Result<()> {
+    pub fn run(self, cluster: &WhichCluster, lab: Lab) -> Result<()> {
         let (own, dir) = (&cluster.dir(), || cluster.running());
         match self {
             Self::Demo(args) => args.run(),
@@ -112,17 +110,13 @@ impl Command {
             Self::Join(args) => args.run(&dir()?),
             Self::Leave(args) => args.run(&dir()?),
             Self::Door(args) => args.run(&dir()?),
-            Self::Bench(args) => args.run(),
-            Self::Machine(args) => args.run(own),
-            Self::Plot(args) => args.run(),
-            Self::Check(args) => args.run(),
-            Self::Node(args) => args.run(own),
+            Self::Bench(_) | Self::Machine(_) | Self::Plot(_) | Self::Check(_) => (lab.run)(),
+            Self::Node(args) => args.run(own, lab),
             Self::Arbiter(args) => args.run(),
             Self::Certs(args) => args.run(),
             Self::Config(args) => args.run(),
             Self::Completions(args) => args.run(),
             Self::Manual(args) => args.run(),
-            Self::BenchProcess => Ok(driftline_bench::run_real_process()?),
             Self::Usher => Ok(driftline_node::clients::usher()?),
             Self::Warden => Ok(driftline_stage::attend()?),
         }

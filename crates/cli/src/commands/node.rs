@@ -101,7 +101,7 @@ pub struct Args {
 }
 
 impl Args {
-    pub fn run(self, dir: &ClusterDir) -> Result<()> {
+    pub fn run(self, dir: &ClusterDir, lab: crate::Lab) -> Result<()> {
         driftline_stage::check_kernel()?;
         let log = self.logging.start()?;
         dir.create()?;
@@ -109,7 +109,8 @@ impl Args {
             dir.open_to_all()?;
         }
         let mut programs = Programs::default();
-        driftline_bench::register(&mut programs, dir.path());
+        crate::sample::register(&mut programs);
+        (lab.register)(&mut programs, dir.path());
         driftline_stage::register(&mut programs, self.paths());
         if self.simulated_only {
             programs.forbid_real_programs();

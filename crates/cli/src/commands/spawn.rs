@@ -5,7 +5,6 @@ use std::collections::hash_map::{Entry, HashMap};
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::value_parser;
-use driftline_bench::{PipelinePlan, spawn_pipeline};
 use driftline_cluster::ClusterDir;
 use driftline_core::ProcessId;
 use rand::seq::SliceRandom;
@@ -13,12 +12,13 @@ use serde::Serialize;
 
 use crate::options::Format;
 use crate::output::Row;
+use crate::sample::{PipelinePlan, spawn_pipeline};
 use crate::shown_id::ShownId;
 use crate::survey;
 
 /// Start a simulated pipeline, to watch and to move
 ///
-/// A source writes numbered records, relays pass them on, and each stage verifies every byte. It
+/// A source writes records, relays pass them on, and each stage verifies every byte. It
 /// runs until the cluster stops or one of its stages is lost.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -59,11 +59,8 @@ impl Args {
             nodes.shuffle(&mut rand::rng());
             nodes = nodes.into_iter().cycle().take(self.stages.into()).collect();
         }
-        let plan = PipelinePlan {
-            rate: self.rate.into(),
-            record_bytes: self.size,
-            state_bytes: self.state,
-        };
+        let plan =
+            PipelinePlan { rate: self.rate, record_bytes: self.size, state_bytes: self.state };
         let ids = start(dir, &nodes, plan)?;
         let stage = |(position, (id, node)): (usize, (&ProcessId, String))| Stage {
             id: ShownId(id.0),

@@ -119,7 +119,7 @@ fn assert_still_verifies(rig: &Rig, sink: ProcessId) {
         client(rig, node).processes(TIMEOUT).unwrap().iter().any(|process| process.id == sink)
     };
     let node = (0..NODES).find(has_it).expect("a simulated pipeline has ended");
-    let tally = || driftline_bench::tally(&mut client(rig, node), sink).unwrap();
+    let tally = || driftline::sample::tally(&mut client(rig, node), sink).unwrap();
     let before = tally().records;
     let after = eventually("more records", || Some(tally()).filter(|it| it.records > before));
     assert_eq!(after.wrong, 0);

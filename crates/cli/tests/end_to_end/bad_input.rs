@@ -24,21 +24,6 @@ fn unknown_nodes_and_processes() {
 }
 
 #[test]
-fn malformed_files() {
-    let sandbox = Sandbox::new();
-    sandbox
-        .write("typo.toml", "nodes = 2\nduration_s = 1\n[[group]]\nname = 'a'\nknid = 'pipeline'");
-    sandbox.write(
-        "range.toml",
-        "nodes = 2\nduration_s = 1\ngroup = [{name = 'a', kind = 'pipeline', on = [0, 7]}]",
-    );
-    sandbox.fails("bench typo.toml", 1, &["line 5", "knid", "FORMAT.md"]);
-    sandbox.fails("bench range.toml", 1, &["`on`"]);
-    sandbox.fails("bench missing.toml", 1, &["missing.toml", "No such file"]);
-    sandbox.fails("check typo.toml", 1, &["not a history", "--history"]);
-}
-
-#[test]
 fn an_authority_whose_certificate_was_moved_away_keeps_its_key() {
     let sandbox = Sandbox::new();
     sandbox.ok("certs --out pki alpha");

@@ -1,45 +1,12 @@
 //! However a command that runs a cluster ends, it leaves no process and no temporary file.
 
-use std::fs;
+use rustix::process::Signal;
 
-use rustix::process::{Pid, Signal};
-
-use crate::sandbox::{Process, Sandbox, eventually};
-
-/// Once it is under way, a node and the etcd member beside it stand still.
-const PAUSED_WORKLOAD: &str = r#"
-    nodes = 4
-    warmup_s = 0
-    duration_s = 600
-    group = [{ name = "pipes", kind = "pipeline", count = 4, rate = 100 }]
-    fault = [{ kind = "pause", on = [0, 0] }]
-"#;
-
-/// Signals the command's process group, as a terminal does, once `under_way` holds.
-fn leaves_nothing(arguments: &str, under_way: impl Fn(&Sandbox) -> bool) {
-    for signal in [Signal::INT, Signal::KILL] {
-        let sandbox = Sandbox::new();
-        sandbox.write("paused.toml", PAUSED_WORKLOAD);
-        let mut child = sandbox.start(arguments);
-        eventually("it is under way", || under_way(&sandbox));
-        rustix::process::kill_process_group(Pid::from_child(&child), signal).unwrap();
-        child.wait().unwrap();
-
-        eventually("its processes are gone", || sandbox.processes().is_empty());
-        let names = fs::read_dir(sandbox.path()).unwrap().map(|entry| entry.unwrap().file_name());
-        let left: Vec<_> =
-            names.filter(|name| name != "paused.toml" && name != "cluster").collect();
-        assert!(left.is_empty(), "{signal:?} left {left:?}");
-    }
-}
-
-fn is_etcd(process: &Process) -> bool {
-    process.command.split(' ').next().is_some_and(|program| program.ends_with("etcd"))
-}
+use crate::sandbox::{Sandbox, eventually, is_etcd, leaves_nothing};
 
 #[test]
 fn up_with_a_paused_node() {
-    leaves_nothing("up --nodes 4 --arbiter etcd", |sandbox| {
+    leaves_nothing("up --nodes 4 --arbiter etcd", "", |sandbox| {
         let listed = sandbox.run("nodes");
         let ready = crate::sandbox::text(&listed.stdout).matches(" up ").count() == 4;
         if ready {
@@ -52,15 +19,8 @@ fn up_with_a_paused_node() {
 
 #[test]
 fn demo() {
-    leaves_nothing("demo --duration 10m", |sandbox| {
+    leaves_nothing("demo --duration 10m", "", |sandbox| {
         sandbox.processes().iter().any(|process| process.command.contains("--name n5"))
-    });
-}
-
-#[test]
-fn bench_with_a_paused_etcd() {
-    leaves_nothing("bench paused.toml", |sandbox| {
-        sandbox.processes().iter().any(|process| is_etcd(process) && process.stopped)
     });
 }
 

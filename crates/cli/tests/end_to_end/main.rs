@@ -1,15 +1,10 @@
 //! Tests of the real binary, with real node processes.
 
 mod bad_input;
-mod benched;
-mod benching;
-mod campaigns;
 mod cleanup;
-mod faults;
-mod machines;
 mod maintaining;
 mod operating;
-mod reporting;
+#[allow(dead_code, reason = "it is shared with the other tests of the binaries")]
 mod sandbox;
 mod seeing;
 mod serving;

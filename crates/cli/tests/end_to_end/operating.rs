@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use driftline_bench::{Tally, tally};
+use driftline::sample::{Tally, tally};
 use driftline_cluster::ClusterDir;
 use rustix::process::Signal;
 use serde_json::{Value, json};

@@ -5,15 +5,14 @@ use std::fs;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::{Condvar, Mutex};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use crate::benched::Benched;
-
+/// The lab's tests share this file, and run the lab's binary.
+pub const BINARY: &str = env!(concat!("CARGO_BIN_EXE_", env!("CARGO_PKG_NAME")));
 /// For what takes moments, on a machine that may be very busy.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -41,7 +40,7 @@ impl Sandbox {
 
     /// As an interactive shell would start it: in a process group of its own, and ignoring no signal.
     pub fn command(&self, arguments: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_driftline"));
+        let mut command = Command::new(BINARY);
         command.args(arguments.split_whitespace()).current_dir(self.path()).process_group(0);
         command.env("TMPDIR", self.path()).env("DRIFTLINE_DIR", self.path().join("cluster"));
         // A script that runs these tests in the background ignores SIGINT, and `nohup` ignores SIGHUP.
@@ -87,22 +86,6 @@ impl Sandbox {
     #[track_caller]
     pub fn list(&self, arguments: &str) -> Vec<Value> {
         serde_json::from_value(self.json(arguments)).unwrap()
-    }
-
-    /// Makes a run in which no promise broke, but for known failures. While that is kept, `history`
-    /// here leads to its history.
-    #[track_caller]
-    pub fn bench(&self, workload: &str, flags: &str) -> Benched {
-        self.write("workload.toml", workload);
-        let mut run = Benched::new();
-        std::os::unix::fs::symlink(&run.history, self.path().join("history")).unwrap();
-        let _turn = Turn::await_free_cores();
-        let output =
-            self.run(&format!("bench workload.toml --quiet --history history {flags} --json"));
-        let said = format!("{}{}", text(&output.stdout), text(&output.stderr));
-        run.report = serde_json::from_slice(&output.stdout).expect(&said);
-        run.assert_only_known_failures(output.status, &said);
-        run
     }
 
     /// Expects this exit code, nothing on stdout, and each of `phrases` on stderr.
@@ -168,27 +151,24 @@ pub fn text(bytes: &[u8]) -> String {
     String::from_utf8_lossy(bytes).into_owned()
 }
 
-/// Leave to run a bench. Each is a whole cluster that is held to real deadlines, and two dozen at once
-/// starve each other. Starved nodes have tests of their own.
-struct Turn;
+/// Signals the command's process group, as a terminal does, once `under_way` holds.
+pub fn leaves_nothing(arguments: &str, workload: &str, under_way: impl Fn(&Sandbox) -> bool) {
+    for signal in [Signal::INT, Signal::KILL] {
+        let sandbox = Sandbox::new();
+        sandbox.write("workload.toml", workload);
+        let mut child = sandbox.start(arguments);
+        eventually("it is under way", || under_way(&sandbox));
+        rustix::process::kill_process_group(Pid::from_child(&child), signal).unwrap();
+        child.wait().unwrap();
 
-static TURNS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
-
-impl Turn {
-    const CORES: usize = 5;
-
-    fn await_free_cores() -> Self {
-        let most = (std::thread::available_parallelism().unwrap().get() / Self::CORES).max(1);
-        let (taken, freed) = &TURNS;
-        *freed.wait_while(taken.lock().unwrap(), |taken| *taken >= most).unwrap() += 1;
-        Self
+        eventually("its processes are gone", || sandbox.processes().is_empty());
+        let names = fs::read_dir(sandbox.path()).unwrap().map(|entry| entry.unwrap().file_name());
+        let left: Vec<_> =
+            names.filter(|name| name != "workload.toml" && name != "cluster").collect();
+        assert!(left.is_empty(), "{signal:?} left {left:?}");
     }
 }
 
-impl Drop for Turn {
-    fn drop(&mut self) {
-        let (taken, freed) = &TURNS;
-        *taken.lock().unwrap() -= 1;
-        freed.notify_one();
-    }
+pub fn is_etcd(process: &Process) -> bool {
+    process.command.split(' ').next().is_some_and(|program| program.ends_with("etcd"))
 }

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::process::Stdio;
 use std::time::Duration;
 
-use driftline_bench::tally;
+use driftline::sample::tally;
 use driftline_cluster::ClusterDir;
 use driftline_core::MoveOutcome;
 use driftline_node::control::{Request, Response};

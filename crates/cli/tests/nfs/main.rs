@@ -2,9 +2,6 @@
 //!
 //! These start the kernel's NFS server, which is the whole machine's. So only `scripts/test-in-vm` runs them.
 
-#[allow(dead_code, reason = "the sandbox needs it, and nothing here runs a benchmark")]
-#[path = "../end_to_end/benched.rs"]
-mod benched;
 #[allow(dead_code, reason = "it is shared with the other tests of the binary")]
 #[path = "../end_to_end/sandbox.rs"]
 mod sandbox;

@@ -3,9 +3,6 @@
 //! They are a binary of their own so that they never run beside the tests of faults. Each stage has
 //! a session of its own, and a kernel that shares the CPU out by session gives it as much as all our nodes together.
 
-#[allow(dead_code, reason = "the sandbox needs it, and nothing here runs a benchmark")]
-#[path = "../end_to_end/benched.rs"]
-mod benched;
 mod builds;
 mod carried;
 mod confinement;

@@ -131,7 +131,6 @@ impl Harness<'_> {
                     self.rig.ledger.abandoned.extend(writes.into_iter().map(|due| (slot, due)));
                 }
             }
-            News::Tally(_) => {}
         }
     }
 

@@ -61,41 +61,18 @@ pub enum Mail {
     Stop(Nanos),
     /// To a sink: read as fast as you can.
     LiftLimits,
-    /// Answered with `News::Tally`.
-    Tally,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum News {
     /// The process holds all its streams.
-    Running {
-        member: u32,
-    },
+    Running { member: u32 },
     /// A launcher has spawned this member as a real process, which cannot speak for itself.
-    Spawned {
-        member: u32,
-        child: ProcessId,
-    },
+    Spawned { member: u32, child: ProcessId },
     /// These writes will never be made, because their stream failed first.
-    Abandoned {
-        label: u32,
-        writes: Vec<Due>,
-    },
+    Abandoned { label: u32, writes: Vec<Due> },
     /// The launcher of this member's instance, or this worker, gave up.
-    LaunchFailed {
-        member: u32,
-        reason: String,
-    },
-    Tally(Tally),
-}
-
-/// What a process has read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
-    pub records: u64,
-    pub bytes: u64,
-    /// Records that were damaged or out of order. Where a history is kept, its checker judges that.
-    pub wrong: u64,
+    LaunchFailed { member: u32, reason: String },
 }
 
 impl Brief {

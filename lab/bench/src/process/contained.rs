@@ -45,3 +45,69 @@ impl<P: Program> Program for Contained<P> {
         self.0.save(into)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use driftline_arbiter::{CERTIFICATE_NAME, Embedded};
+    use driftline_history::Records;
+    use driftline_node::Config;
+    use driftline_node::control::{Client, Event, Incoming, Request};
+
+    use crate::process::{Arrivals, Brief, Part};
+    use crate::random::Random;
+
+    const TIMEOUT: Duration = Duration::from_secs(30);
+
+    /// A peer can place a process with any brief, and it is made just as this one is.
+    #[test]
+    fn a_simulated_process_with_a_forged_state_dies_alone() {
+        let (authority, directory) = (driftline_pki::Authority::generate(), tempfile::tempdir());
+        let (authority, directory) = (authority.unwrap(), directory.unwrap());
+        let (anywhere, control) = (([127, 0, 0, 1], 0).into(), directory.path().join("alpha"));
+        let arbiter = Embedded::start(anywhere, &authority.issue(CERTIFICATE_NAME, &[]).unwrap());
+        let config = Config {
+            name: "alpha".into(),
+            zone: String::new(),
+            listen: anywhere,
+            control: control.clone(),
+            arbiter: vec![arbiter.as_ref().unwrap().address()],
+            credentials: authority.issue("alpha", &[]).unwrap(),
+            budget_bytes: Config::BUDGET_BYTES_DEFAULT,
+            shared_bytes: Config::SHARED_BYTES_DEFAULT,
+            users: Default::default(),
+            drain_timeout: Duration::ZERO,
+            spin: Duration::ZERO,
+        };
+        let node = std::thread::spawn(move || {
+            let mut programs = Default::default();
+            crate::register(&mut programs, directory.path());
+            driftline_node::run(config, programs)
+        });
+        let connect =
+            || node.is_finished().then_some(None).or(Client::connect(&control).ok().map(Some));
+        let mut client = std::iter::repeat_with(connect).flatten().next().flatten().unwrap();
+        client.call(Request::Subscribe, TIMEOUT).unwrap();
+
+        let mut arrivals = Arrivals::new(Random::new(1), vec![(u32::MAX, 1.0)], 1, false);
+        arrivals.load(0, 1e6, None);
+        let brief = Brief {
+            member: 0,
+            label: 0,
+            records: Records::new(1),
+            state_bytes: 0,
+            state_seed: 1,
+            read_max: 1,
+            part: Part::Writer,
+            arrivals: Some(Box::new(arrivals)),
+            pace: None,
+            real: None,
+        };
+        client.send(Request::Launch(brief.launch("forged".into())));
+        let is_killed = |it| matches!(it, Incoming::Event(Event::Killed(_)));
+        while !is_killed(client.wait(TIMEOUT).unwrap().expect("it lives on")) {}
+        client.call(Request::Stop, TIMEOUT).unwrap();
+        node.join().unwrap().unwrap();
+    }
+}

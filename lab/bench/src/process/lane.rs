@@ -106,19 +106,12 @@ impl Lane {
     }
 
     /// Verifies and names every byte of `chunks`, and gives `finished` each record that they end.
-    pub fn parse(
-        &mut self,
-        records: Records,
-        chunks: &[Bytes],
-        now: Nanos,
-        mut finished: impl FnMut(Record),
-    ) -> Vec<Piece> {
+    pub fn parse(&mut self, records: Records, chunks: &[Bytes], now: Nanos) -> Vec<Piece> {
         let forwards = self.forwards && !is(self.output, State::Over);
         let mut pieces = Vec::new();
         for chunk in chunks {
             self.parser.feed(records, chunk, &mut pieces, |record| {
                 self.queue.extend(forwards.then_some((record, now)));
-                finished(record);
             });
         }
         pieces

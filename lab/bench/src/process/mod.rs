@@ -30,7 +30,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use arrivals::{Arrivals, Surge};
-pub use brief::Tally;
 pub(crate) use brief::{Brief, Due, Mail, News, Part};
 pub(crate) use launcher::Blueprint;
 pub(crate) use pace::Pace;

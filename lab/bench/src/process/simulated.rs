@@ -15,7 +15,7 @@ use super::lane::{Lane, Step};
 use super::pace::Leave;
 use super::purpose::{Caller, Purpose};
 use super::scribe::Scribe;
-use super::{Brief, Due, Mail, News, Part, Tally, ballast, decode};
+use super::{Brief, Due, Mail, News, Part, ballast, decode};
 use crate::clock::{instant, now};
 
 /// More than a process may hold.
@@ -36,7 +36,6 @@ struct State {
     /// Lanes that are over, but whose last read may yet bring bytes that must be verified.
     parting: Vec<Lane>,
     acceptor: Option<Box<Acceptor>>,
-    tally: Tally,
     records_made: u64,
     exiting: bool,
     /// When the timer is set for. Timers do not move.
@@ -79,12 +78,6 @@ impl Program for Simulated {
 
     fn arrived(&mut self, cx: &mut Context) {
         let (state, mut caller) = self.split(cx);
-        if let Some(arrivals) = &mut state.brief.arrivals
-            && !caller.scribe.is_recording()
-        {
-            // Without a history, the nodes need not share a clock.
-            arrivals.restart(now());
-        }
         state.advance_all(&mut caller);
     }
 
@@ -94,7 +87,7 @@ impl Program for Simulated {
         let now = now();
         let pieces = match (purpose, &result) {
             (Purpose::Read { lane }, Ok(Reply::Data { chunks, .. })) => {
-                state.parse(lane, chunks, now, caller.scribe.is_recording())
+                state.parse(lane, chunks, now)
             }
             _ => Vec::new(),
         };
@@ -144,13 +137,11 @@ impl State {
             Part::Worker { name } => Some(Box::new(Acceptor::new(name.clone()))),
             _ => None,
         };
-        let tally = Tally::default();
         Ok(Self {
             brief,
             lanes,
             parting: Vec::new(),
             acceptor,
-            tally,
             records_made: 0,
             exiting: false,
             timer: None,
@@ -161,27 +152,17 @@ impl State {
         self.lanes.binary_search_by_key(&lane, Lane::key)
     }
 
-    fn parse(
-        &mut self,
-        lane: Descriptor,
-        chunks: &[Bytes],
-        now: Nanos,
-        recorded: bool,
-    ) -> Vec<Piece> {
+    fn parse(&mut self, lane: Descriptor, chunks: &[Bytes], now: Nanos) -> Vec<Piece> {
         let lane = match self.find(lane) {
             Ok(index) => Some(&mut self.lanes[index]),
             Err(_) => self.parting.iter_mut().find(|parting| parting.key() == lane),
         };
         let Some(lane) = lane else { return Vec::new() };
         let bytes: usize = chunks.iter().map(Bytes::len).sum();
-        self.tally.bytes += bytes as u64;
         if let Some(pace) = &mut self.brief.pace {
             pace.charge(now, bytes);
         }
-        lane.parse(self.brief.records, chunks, now, |record| {
-            self.tally.wrong += u64::from(!recorded && record.id != RecordId(self.tally.records));
-            self.tally.records += 1;
-        })
+        lane.parse(self.brief.records, chunks, now)
     }
 
     fn completed(
@@ -247,7 +228,6 @@ impl State {
             (Mail::Stop(at), Some(arrivals), _) => arrivals.stop(at),
             (Mail::Stop(_), _, Some(acceptor)) => acceptor.stop(caller),
             (Mail::LiftLimits, ..) => self.brief.pace = None,
-            (Mail::Tally, ..) => caller.tell(&News::Tally(self.tally)),
             (Mail::Load { .. } | Mail::Probe(_) | Mail::Stop(_), ..) => {}
         }
     }

@@ -6,7 +6,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use driftline_bench::{PipelinePlan, Tally, tally};
 use driftline_cluster::{Cluster, ClusterDir, Plan};
 use driftline_core::ProcessId;
 use driftline_mesh::DEADLINE;
@@ -15,11 +14,12 @@ use rand::seq::IteratorRandom;
 use self::screen::Screen;
 use super::{r#move, spawn};
 use crate::options::this_binary;
+use crate::sample::{PipelinePlan, Tally, tally};
 
 const NODES: usize = 6;
 const PIPELINES: usize = 4;
 const STAGES: usize = 3;
-const LOAD: PipelinePlan = PipelinePlan { rate: 1000.0, record_bytes: 4096, state_bytes: 64 << 10 };
+const LOAD: PipelinePlan = PipelinePlan { rate: 1000, record_bytes: 4096, state_bytes: 64 << 10 };
 /// Slow enough for the eye to follow a move.
 const BEAT: Duration = Duration::from_millis(120);
 

@@ -312,6 +312,11 @@ fn a_user_benches_a_listener_on_nodes_of_their_own() {
         format!("[[group]]\nname = 'door'\nkind = 'listener'\nsinks = 4\nrate = 20\n{sizes}");
     std::fs::write(directory.join("w.toml"), format!("nodes = 3\nduration_s = 1\n{group}"))
         .unwrap();
+    // Only a build of the whole workspace makes this.
+    super::within_reach(
+        &rig,
+        &std::path::Path::new(super::DRIFTLINE).with_file_name("driftline-lab"),
+    );
     let mut bench = BOB.command(&rig, &["bench", "w.toml"]);
     let output = bench.current_dir(&directory).env("TMPDIR", &directory).output().unwrap();
     assert_says(String::from_utf8_lossy(&output.stdout), "served, 0 failed");

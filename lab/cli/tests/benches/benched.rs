@@ -2,9 +2,12 @@
 
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
+use std::sync::{Condvar, Mutex};
 use std::{fs, thread};
 
 use serde_json::Value;
+
+use crate::sandbox::{Sandbox, text};
 
 /// Reads like the report. The history goes with it, unless the test is failing: a run with real
 /// faults cannot be had again.
@@ -47,5 +50,48 @@ impl Drop for Benched {
         } else {
             let _ = fs::remove_file(&self.history);
         }
+    }
+}
+
+impl Sandbox {
+    /// Makes a run in which no promise broke, but for known failures. While that is kept, `history`
+    /// here leads to its history.
+    #[track_caller]
+    pub fn bench(&self, workload: &str, flags: &str) -> Benched {
+        self.write("workload.toml", workload);
+        let mut run = Benched::new();
+        std::os::unix::fs::symlink(&run.history, self.path().join("history")).unwrap();
+        let _turn = Turn::await_free_cores();
+        let output =
+            self.run(&format!("bench workload.toml --quiet --history history {flags} --json"));
+        let said = format!("{}{}", text(&output.stdout), text(&output.stderr));
+        run.report = serde_json::from_slice(&output.stdout).expect(&said);
+        run.assert_only_known_failures(output.status, &said);
+        run
+    }
+}
+
+/// Leave to run a bench. Each is a whole cluster that is held to real deadlines, and two dozen at once
+/// starve each other. Starved nodes have tests of their own.
+struct Turn;
+
+static TURNS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
+
+impl Turn {
+    const CORES: usize = 5;
+
+    fn await_free_cores() -> Self {
+        let most = (std::thread::available_parallelism().unwrap().get() / Self::CORES).max(1);
+        let (taken, freed) = &TURNS;
+        *freed.wait_while(taken.lock().unwrap(), |taken| *taken >= most).unwrap() += 1;
+        Self
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let (taken, freed) = &TURNS;
+        *taken.lock().unwrap() -= 1;
+        freed.notify_one();
     }
 }

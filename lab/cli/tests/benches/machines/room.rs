@@ -119,7 +119,7 @@ fn shell(sandbox: &Sandbox, network: Option<&Child>, script: &str) -> Command {
         command.args(["--user", "--net", "--preserve-credentials", "-t", &holder.id().to_string()]);
     }
     let path = format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap());
-    command.args(["sh", "-ec", script, env!("CARGO_BIN_EXE_driftline")]);
+    command.args(["sh", "-ec", script, crate::sandbox::BINARY]);
     command.current_dir(sandbox.path()).env("TMPDIR", sandbox.path()).env("PATH", path);
     command.stdin(Stdio::null());
     command

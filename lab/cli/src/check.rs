@@ -5,10 +5,9 @@ use std::path::PathBuf;
 use std::{fmt, io};
 
 use anyhow::{Result, ensure};
+use driftline::options::Format;
 use driftline_history::{FileError, check_files, dump};
 use serde::Serialize;
-
-use crate::options::Format;
 
 /// Check a recorded history against the promises
 ///

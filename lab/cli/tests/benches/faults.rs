@@ -111,7 +111,7 @@ fn without_the_privilege_for_a_fault_nothing_runs() {
     sandbox.write("workload.toml", include_str!("workloads/partitions.toml"));
     // A user who is unknown in its own namespace has no privilege, and can make no further one.
     let mut command = Command::new("unshare");
-    command.args(["--user", env!("CARGO_BIN_EXE_driftline"), "bench"]);
+    command.args(["--user", crate::sandbox::BINARY, "bench"]);
     let output = command.arg(sandbox.path().join("workload.toml")).output().unwrap();
     assert_eq!(output.status.code(), Some(1));
     assert!(text(&output.stderr).contains("run as root"), "{}", text(&output.stderr));

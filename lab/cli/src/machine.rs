@@ -4,11 +4,12 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use driftline::options::this_binary;
+use driftline::output;
 use driftline_bench::{AgentOptions, serve_benches};
 use driftline_cluster::ClusterDir;
 
-use crate::options::{bench_credentials, this_binary};
-use crate::output;
+use crate::bench_credentials;
 
 /// Lend this machine to `driftline bench --machines`, as one zone of its nodes
 ///

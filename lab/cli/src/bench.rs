@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
+use driftline::options::{Arbiter, Format, this_binary};
 use driftline_bench::{BenchOptions, MachinesOptions, Scale, bench};
 
-use crate::options::{Arbiter, Format, bench_credentials, this_binary};
+use crate::bench_credentials;
 
 /// Run a workload on a cluster of its own, check every byte, and report
 ///

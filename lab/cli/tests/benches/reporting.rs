@@ -75,7 +75,7 @@ fn clients_queue_when_the_harness_is_out_of_descriptors() {
     sandbox.write("workload.toml", workload);
     let mut command = std::process::Command::new("sh");
     command.args(["-c", r#"ulimit -n 300 && exec "$0" bench workload.toml --json"#]);
-    command.arg(env!("CARGO_BIN_EXE_driftline")).current_dir(sandbox.path());
+    command.arg(crate::sandbox::BINARY).current_dir(sandbox.path());
     let output = command.env("TMPDIR", sandbox.path()).output().unwrap();
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(report["violations"], 0, "{}", report["evidence"]);

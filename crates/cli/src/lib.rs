@@ -1,0 +1,76 @@
+//! The `driftline` command. Each subcommand is a file under `commands/`.
+//!
+//! Data goes to stdout and everything else to stderr. The exit code is 0 for success, 1 for failure
+//! and 2 for wrong usage; `run` exits as a shell does.
+
+mod commands;
+mod crew;
+mod forecast;
+mod lab;
+mod logging;
+mod maintenance;
+mod monitor;
+pub mod options;
+pub mod output;
+mod picture;
+pub mod sample;
+mod settings;
+mod shown_id;
+mod survey;
+mod switchboard;
+mod users;
+mod web;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser};
+
+pub use self::lab::Lab;
+
+/// Moves processes between machines while their pipes, sockets and connections keep working.
+#[derive(Parser)]
+#[command(name = "driftline", version, max_term_width = 100)]
+#[command(after_help = "Examples:
+  driftline demo                     Watch pipelines keep flowing while their stages move
+  driftline up --nodes 8 --detach    Start a cluster on this machine
+  driftline run 'ls | sort | wc'     Run a pipeline on it, a stage a node
+  driftline ps                       See what runs where
+  driftline down                     Stop it")]
+struct Cli {
+    #[command(flatten)]
+    cluster: options::WhichCluster,
+    /// The process that started this one as part of a local cluster, and that it must not outlive.
+    #[arg(long, global = true, hide = true)]
+    supervisor: Option<u32>,
+    #[command(subcommand)]
+    command: Option<commands::Command>,
+}
+
+pub fn main(lab: Lab) -> ExitCode {
+    let Cli { cluster, supervisor, command } = match settings::arguments() {
+        Ok(arguments) => Cli::parse_from(arguments),
+        Err(error) => {
+            output::error(&error);
+            return ExitCode::from(2);
+        }
+    };
+    // Not left to clap, which takes a set DRIFTLINE_DIR for an argument and then shows no help.
+    let Some(command) = command else {
+        output::note(Cli::command().render_help());
+        return ExitCode::from(2);
+    };
+    driftline_cluster::allow_many_files();
+    let tied = supervisor.map_or(Ok(()), driftline_cluster::die_with_supervisor);
+    exit_code(tied.map_err(Into::into).and_then(|()| command.run(&cluster, lab)))
+}
+
+/// Reports the error, if there is one.
+pub fn exit_code(result: anyhow::Result<()>) -> ExitCode {
+    match result {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output::error(&error);
+            ExitCode::FAILURE
+        }
+    }
+}
