@@ -6,7 +6,7 @@ Another is an independent recorder, which is not in this repository and shares n
 
 ## The promises
 
-The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at `e0b585d8`: 34 promises held, 16 are broken, 3 are narrowed, and 17 are not checked. *Broken* means that one of those runs or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
+The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at `e0b585d8`: 34 promises held, 16 are broken, 3 are narrowed, and 17 are not checked. *Broken* means that one of those runs or a [known issue](../docs/known-issues.md) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
 *Narrowed* means that a guide now states an exception, which used to be a known issue or is not in the promise. *Not checked* means that no recorder does; the checklist names the tests of those.
 The outside recorder does not check 57 to 61 or 67, so their verdicts are still those of `af89768a`.
 

@@ -1,7 +1,7 @@
 # The bugs
 
 Each file says how the bug showed, what caused it, what was done, which test shows it and what the fix cost.
-What is left of those that are open or partly fixed is in the [README](../README.md#known-issues).
+What is left of those that are open or partly fixed is in the [README](../docs/known-issues.md).
 
 ## Open
 
