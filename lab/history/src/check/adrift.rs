@@ -36,7 +36,9 @@ pub fn hit_adrift(case: &Case, hold: &Hold, window: Span) -> bool {
     let during = voyage(case, hold).within(window.widened(PROMISED, 0));
     hold.adrift
         && !during.is_empty()
-        && case.remembered(hold, during, |case| was_near_a_fault(case, hold, during))
+        && case.remembered((hold, &case.streams[hold.stream]), during, |case| {
+            was_near_a_fault(case, hold, during)
+        })
 }
 
 /// When a fault can reach a hold that is adrift.
@@ -67,8 +69,11 @@ fn was_near_a_fault(case: &Case, hold: &Hold, during: Span) -> bool {
         || users.clone().any(|(stream, user)| {
             lasts(&copies::maybe_off_holder(case, stream, user.process, user.during))
         })
-        || users.any(|(it, user)| copies::may_have_failed(case, it, user.process, user.during))
-            && case.allows(Limit::CopiesFailed)
+        || users.any(|(it, user)| {
+            case.remembered((it, user.process), user.during, |case| {
+                copies::may_have_failed(case, it, user.process, user.during)
+            })
+        }) && case.allows(Limit::CopiesFailed)
 }
 
 /// The hold's keepers, and its own stream with those in whose messages it or their readers lay.

@@ -263,7 +263,10 @@ fn failures<'a>(
             ..failure(it.disturbance(), None)
         }));
         let pauses = faults.pauses(node, during).map(|pause| pause.maybe.within(during)).collect();
-        let silent = maybe_cut_from(faults, user, node, during).or(&pauses);
+        let silent = match user.nodes_in(during).any(|it| were_parted(it, node)) {
+            true => maybe_cut_from(faults, user, node, during).or(&pauses),
+            false => pauses,
+        };
         failures.extend(joined(&silent).map(|during| failure(during, None)));
         for other in copies.iter().filter(|it| it.node != node) {
             let both = during.within(needed(other));

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::ops::Deref;
 
 use super::Breach;
-use crate::model::{Hold, Model};
+use crate::model::Model;
 use crate::span::Span;
 
 /// The limits of `docs/guarantees.md` that a history can show. G concerns unmodified programs, which
@@ -60,14 +60,16 @@ impl<'a> Case<'a> {
         self.barred & limit.bit() == 0
     }
 
-    /// What `search` finds for this hold and span. It is run only once for all the rules that ask.
-    pub fn remembered(
+    /// What `search` finds for this span and these two parts of the model. It is run only once for all
+    /// the rules that ask.
+    pub fn remembered<A, B>(
         &self,
-        hold: &Hold,
+        (first, second): (&A, &B),
         during: Span,
         search: impl FnOnce(&Self) -> bool,
     ) -> bool {
-        let key = (std::ptr::from_ref(hold).addr(), during.from, during.to, self.barred);
+        let parts = [std::ptr::from_ref(first).addr(), std::ptr::from_ref(second).addr()];
+        let key = (parts, during.from, during.to, self.barred);
         let searches = || self.model.searches.lock().expect("nothing panics with the lock");
         let known = searches().get(&key).copied();
         let (found, invoked) = known.unwrap_or_else(|| {

@@ -32,14 +32,25 @@ const PROMPT: Nanos = SECOND;
 
 pub fn awaiting_verdict(model: &Model, stream: &Stream, window: Span) -> Spans {
     let mut known = FxHashMap::default();
-    without_verdict(model, stream, window, |at| {
-        *known.entry(at).or_insert_with(|| may_have_bytes(model, stream, at))
+    without_verdict(model, stream, window, |bidder| {
+        waits_of(model, stream, bidder, |at| {
+            *known.entry(at).or_insert_with(|| may_have_bytes(model, stream, at))
+        })
     })
 }
 
 /// When the stream may have needed a verdict and had none, whether or not it could wait for one.
 pub fn lacking_verdict(model: &Model, stream: &Stream, window: Span) -> Spans {
-    without_verdict(model, stream, window, |_| true)
+    without_verdict(model, stream, window, |bidder| {
+        let key = std::ptr::from_ref(bidder).addr();
+        let table = || model.waits.lock().expect("nothing panics with the lock");
+        let known = table().get(&key).cloned();
+        known.unwrap_or_else(|| {
+            let waits = waits_of(model, stream, bidder, |_| true);
+            table().insert(key, waits.clone());
+            waits
+        })
+    })
 }
 
 /// A read that is open five seconds into a wait, beside saved bytes, gets either those or a refusal. If
@@ -109,50 +120,60 @@ pub fn check(delivery: &Delivery) -> Verdict {
     Ok(())
 }
 
-/// `counts` says whether a failure at some time may have started a wait.
+/// The waits in `window` of all the copies that were there.
 fn without_verdict(
     model: &Model,
     stream: &Stream,
     window: Span,
+    waits_of: impl FnMut(&Tenure) -> Spans,
+) -> Spans {
+    if model.faults.is_empty() || !stream.is_shared() {
+        return Spans::NONE;
+    }
+    let waits = copies(stream).filter(|it| it.during.meets(window)).map(waits_of);
+    waits.fold(Spans::NONE, |all, it| all.or(&it)).within(window)
+}
+
+fn copies(stream: &Stream) -> impl Iterator<Item = &Tenure> {
+    stream.tenures.iter().filter(|it| matches!(it.duty, Duty::Holder | Duty::Standby))
+}
+
+/// `counts` says whether a failure at some time may have started a wait.
+fn waits_of(
+    model: &Model,
+    stream: &Stream,
+    bidder: &Tenure,
     mut counts: impl FnMut(Nanos) -> bool,
 ) -> Spans {
     let mut waits = Spans::NONE;
-    if model.faults.is_empty() || !stream.is_shared() {
-        return waits;
+    // A standby that has won waits for its second verdict as the holder, and a holder that was
+    // outbid as a standby.
+    let own = copies(stream).filter(|it| it.node == bidder.node).map(|it| it.during.widened(0, 1));
+    let Some(own) = own.collect::<Spans>().meeting(bidder.during).next() else { return waits };
+    let mut unanswered = unanswered(model, bidder.node, own);
+    // A holder that reaches no other node can make no new copy, and so may not ask for a verdict.
+    if bidder.duty == Duty::Holder {
+        unanswered = unanswered.or(&model.faults.alone(bidder.node).within(bidder.during));
     }
-    let copies =
-        || stream.tenures.iter().filter(|it| matches!(it.duty, Duty::Holder | Duty::Standby));
-    for bidder in copies().filter(|it| it.during.meets(window)) {
-        // A standby that has won waits for its second verdict as the holder, and a holder that was
-        // outbid as a standby.
-        let own = copies().filter(|it| it.node == bidder.node).map(|it| it.during.widened(0, 1));
-        let Some(own) = own.collect::<Spans>().meeting(bidder.during).next() else { continue };
-        let mut unanswered = unanswered(model, bidder.node, own);
-        // A holder that reaches no other node can make no new copy, and so may not ask for a verdict.
-        if bidder.duty == Duty::Holder {
-            unanswered = unanswered.or(&model.faults.alone(bidder.node).within(bidder.during));
-        }
-        // A holder counts on a recruit from the moment that it sends the seed, which may never arrive.
-        let rivals = copies().chain(stream.tenures_as(Duty::Recruit));
-        for rival in rivals.filter(|it| it.node != bidder.node && !unanswered.is_empty()) {
-            for failure in failures(model, stream, bidder.node, own, rival).iter() {
-                if unanswered.meets(failure.widened(0, PROMISED))
-                    && has_reader_away(model, stream, failure.from)
-                    && counts(failure.from)
-                {
-                    let asked = unanswered.meeting(failure.widened(0, PROMISED));
-                    // A question that was forgotten meanwhile stays so.
-                    let is_forgotten =
-                        |it: Span| it.length() >= MEMORY || model.faults.arbiter_forgot(it);
-                    let asked =
-                        asked.map(|it| if is_forgotten(it) { span(it.from, NEVER) } else { it });
-                    waits =
-                        waits.or(&asked.map(|it| it.within(span(failure.from, own.to))).collect());
-                }
+    // A holder counts on a recruit from the moment that it sends the seed, which may never arrive.
+    let rivals = copies(stream).chain(stream.tenures_as(Duty::Recruit));
+    for rival in rivals.filter(|it| it.node != bidder.node && !unanswered.is_empty()) {
+        for failure in failures(model, stream, bidder.node, own, rival).iter() {
+            if unanswered.meets(failure.widened(0, PROMISED))
+                && has_reader_away(model, stream, failure.from)
+                && counts(failure.from)
+            {
+                let asked = unanswered.meeting(failure.widened(0, PROMISED));
+                // A question that was forgotten meanwhile stays so.
+                let is_forgotten =
+                    |it: Span| it.length() >= MEMORY || model.faults.arbiter_forgot(it);
+                let asked =
+                    asked.map(|it| if is_forgotten(it) { span(it.from, NEVER) } else { it });
+                waits = waits.or(&asked.map(|it| it.within(span(failure.from, own.to))).collect());
             }
         }
     }
-    waits.within(window)
+    waits
 }
 
 /// When `node` may have had no verdict on a question that it had from before.

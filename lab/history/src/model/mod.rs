@@ -33,7 +33,7 @@ use crate::call::{Direction, Failure, Request, Status};
 use crate::event::Seconds;
 use crate::id::{Descriptor, Nanos, StreamId};
 use crate::record::{Piece, Record, RecordId};
-use crate::span::{NEVER, Span, span};
+use crate::span::{NEVER, Span, Spans, span};
 
 /// Tables refer to each other's rows by number.
 #[derive(Default)]
@@ -56,10 +56,12 @@ pub struct Model {
     written: OnceLock<FxHashMap<RecordId, (Nanos, StreamId)>>,
     /// What costly searches have found, and which limits each invoked. Many rules ask the same.
     pub searches: Mutex<FxHashMap<Search, (bool, u8)>>,
+    /// When each copy may have lacked a verdict, by the address of its tenure.
+    pub waits: Mutex<FxHashMap<usize, Spans>>,
 }
 
-/// The address of a hold, a span of time, and the limits that were barred.
-type Search = (usize, Nanos, Nanos, u8);
+/// The addresses of what it is about, a span, and the limits that are barred.
+type Search = ([usize; 2], Nanos, Nanos, u8);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Kind {
