@@ -7,10 +7,10 @@ use super::limits::{Case, Limit};
 use super::naming::may_be_astray;
 use super::verdicts::{ERA, undecided, unheard};
 use super::{PROMISED, Verdict, breach};
-use crate::call::Request;
+use crate::call::{Direction, Request};
 use crate::event::{Fault, MoveOutcome, MoveRefusal, Seconds};
 use crate::id::Node;
-use crate::model::{Ask, Attempt, Kind, Model, Strike};
+use crate::model::{Ask, Attempt, Duty, Kind, Model, Strike};
 use crate::report::Broken;
 use crate::span::{NEVER, SECOND, Span, Spans, span};
 
@@ -249,6 +249,7 @@ fn is_explained(
         MoveRefusal::PeerUnreachable | MoveRefusal::NotQuiet => {
             let in_trouble = |needs: Dependencies| !needs.troubles().is_empty() || needs.hindrances().meets(lately);
             on_the_way() || in_trouble(everything(model, ask)) || may_be_astray(model, ask.process, during)
+                || refusal == MoveRefusal::PeerUnreachable && awaits_a_dead_copy(model, ask)
         }
         MoveRefusal::Cordoned => faults.has_maintenance(ask.target, Fault::Cordon, during),
         MoveRefusal::RestoreFailed if may_hold_earlier_move(model, ask) => true,
@@ -259,6 +260,24 @@ fn is_explained(
                 || refusal == MoveRefusal::SaveFailed && is_strained(node)
         }),
     }
+}
+
+/// Limit J. The process reads a shared stream that has no holder left, and a machine that crashed with
+/// one of its copies is still off. Nobody can tell that from a cut, in which a sharer must not move.
+fn awaits_a_dead_copy(model: &Model, ask: &Ask) -> bool {
+    let holds = model.holds_of(&model.processes.all[ask.process].holds);
+    let open = holds.filter(|it| span(it.asked, it.closed).meets(ask.during));
+    let read =
+        open.filter(|it| it.direction == Direction::Read).map(|it| &model.streams[it.stream]);
+    read.filter(|stream| stream.is_shared()).any(|stream| {
+        let mut copies = stream.tenures_as(Duty::Holder).chain(stream.tenures_as(Duty::Standby));
+        !stream.tenures_as(Duty::Holder).any(|holder| holder.during.meets(ask.during))
+            && copies.any(|copy| {
+                model.faults.crash(copy.node, copy.during.from).is_some_and(|crash| {
+                    crash.maybe.from <= copy.during.to && crash.maybe.meets(ask.during)
+                })
+            })
+    })
 }
 
 /// A node takes no second copy of a process while a fault keeps from it how an earlier move ended.

@@ -15,12 +15,14 @@ use super::verdicts::in_doubt;
 use super::{Breach, PROMISED, Verdict, copies};
 use crate::call::Failure;
 use crate::id::Nanos;
-use crate::model::{Asks, Duty, Got, Hold, Model, Read, Strike, Write};
+use crate::model::{Asks, Duty, Got, Hold, Model, Read, Strike, Tenure, Write};
 use crate::report::Broken;
-use crate::span::{SECOND, Span, Spans, span};
+use crate::span::{MILLISECOND, SECOND, Span, Spans, span};
 
 /// A queue has followed its last reader within this.
 const FOLLOWING: Nanos = SECOND;
+/// The two records of a standby that becomes a plain mirror are no further apart than this.
+const DEMOTING: Nanos = MILLISECOND;
 
 pub fn check(case: &Case, delivery: &Delivery) -> Verdict {
     let mut told = FxHashSet::default();
@@ -161,8 +163,16 @@ fn faults_while_away(model: &Model, reader: &Hold, window: Span) -> impl Iterato
     let faults =
         faults.or(&pauses(model, owner, window).within(window)).or(&alone(model, owner, window));
     let faults = faults.or(&copies::maybe_off_heirs(model, stream, owner, window));
+    // A demotion can pass a wrong MTU. What is left is a plain mirror, which may serve nobody.
+    let was_demoted = |standby: &Tenure| {
+        let end = Span::at(standby.during.to).widened(DEMOTING, DEMOTING);
+        let mut mirrors = stream.tenures_as(Duty::Mirror);
+        standby.during.to < window.to
+            && mirrors.any(|it| it.node == standby.node && end.meets(Span::at(it.during.from)))
+    };
     let has_copy = |node, at| {
-        let mut copies = stream.tenures_as(Duty::Holder).chain(stream.tenures_as(Duty::Standby));
+        let standbys = stream.tenures_as(Duty::Standby).filter(|it| !was_demoted(it));
+        let mut copies = stream.tenures_as(Duty::Holder).chain(standbys);
         copies.any(|it| it.node == node && it.during.meets(Span::at(at)))
     };
     let is_away = |fault: &Span| owner.nodes_in(*fault).any(|it| !has_copy(it, fault.from));

@@ -217,6 +217,26 @@ fn a_move_between_two_healthy_nodes_is_slow() {
 }
 
 #[test]
+fn a_move_is_refused_for_dead_copies_that_its_process_does_not_await() {
+    // A writer is owed nothing, and a reader whose stream has a holder can tell that of its move.
+    for is_writer in [false, true] {
+        planted(RefusalWithoutCause, |s, bug| {
+            let (writer, reader) = s.pipe(0, 1);
+            s.copies(reader, 2, 3);
+            s.share(reader, 5);
+            s.crash(2);
+            match bug && !is_writer {
+                true => s.took(3, Role::Holder(reader.stream())),
+                false => _ = s.crash(3),
+            }
+            s.wait(20_000);
+            let process = if bug && is_writer { writer.process } else { reader.process };
+            s.ask(process, 4).end(s, MoveOutcome::Refused(MoveRefusal::PeerUnreachable));
+        });
+    }
+}
+
+#[test]
 fn a_move_is_refused_or_left_unconfirmed_for_a_bystanders_crash() {
     use MoveOutcome::{Refused, Unconfirmed};
     for (outcome, broken, victim) in [

@@ -539,6 +539,30 @@ mod after_one_fault_or_none {
         caught(|s, bug| _ = cut_off_alone(s, if bug { Failure::Lost } else { Failure::CutOff }));
     }
 
+    #[test]
+    fn a_last_reader_is_refused_as_cut_off_beside_a_standby_that_was_never_demoted() {
+        for drops_its_copy in [false, true] {
+            caught(|s, bug| {
+                let [writer, reader, other] = shared(s);
+                s.write(writer);
+                s.close(writer);
+                s.close(other);
+                s.took(1, Role::Standby(reader.stream()));
+                s.wait(1_100);
+                s.strike(isolate(1));
+                s.wait(1_000);
+                if !bug {
+                    s.took(1, Role::Mirror(reader.stream()));
+                }
+                if !bug || drops_its_copy {
+                    s.on(Node(1), What::Placement(Placement::Left(Role::Standby(reader.stream()))));
+                }
+                s.wait(3_400);
+                s.gets(reader, Err(Failure::CutOff));
+            });
+        }
+    }
+
     /// Its refused read had asked for two records, and the other sharer has read past `overtaken`.
     fn reads_behind_another(s: &mut Script, is_refused: bool, overtaken: usize) {
         let [writer, reader, other] = shared(s);
