@@ -16,7 +16,7 @@ A sharer that reaches no copy is refused the move, unless the copies that it kno
 last attached, and keeps the bytes if one of them is gone.
 
 **Ignorance is never final.** A dead copy counts as a silent one, and a reference remembers every node that it has named since a holder last answered. A former holder keeps a trail to the next, and the node where a stream
-with stragglers ended keeps that fact, so most stragglers still get their `Lost`. A node keeps 16,384 trails.
+with stragglers ended keeps that fact, so most stragglers still get their `Lost`. [A trail is kept for as long as it may be needed](trails.md).
 
 **An operator can declare a node dead,** which ends all of these waits.
 

@@ -418,6 +418,8 @@ The four rounds at `e0b585d8` ran side by side, on eight quiet cores each. Every
   It may therefore be no more than a sharer that is cut off while another stays. But the only process that read got none of the saved bytes, so the round stands as failed.
   Each receiver also had a move refused in the cut, as in the losses at `b43c8858`. Whether that matters is not known.
 
+Since then the simulator has shown [such a loss](bug-an-end-in-a-failed-message-lost-its-bytes.md), and [both kinds of endless `CutOff`](trails.md#a-straggler-at-a-dead-end). All but that of seed 207, which is limit J, are fixed.
+
 ## Other hardships
 
 Each was tried by hand on a few real nodes, at `bf66d97` or soon after.

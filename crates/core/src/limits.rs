@@ -24,6 +24,9 @@ pub struct Limits {
     pub window_bytes: u64,
     /// An inbox takes no more while it holds this much.
     pub inbox_bytes: u64,
+    /// Of so many shared inboxes, and as many readers, a node remembers where they went. Past that it
+    /// keeps only the trails that may still be needed.
+    pub trails: usize,
 }
 
 impl Limits {
@@ -38,6 +41,7 @@ impl Default for Limits {
             references_max: 100_000,
             window_bytes: 256 << 10,
             inbox_bytes: 1 << 20,
+            trails: 1 << 14,
         }
     }
 }

@@ -61,6 +61,7 @@ impl Cluster {
             references_max: 12,
             window_bytes: 512,
             inbox_bytes: 1 << 10,
+            trails: 0,
         };
         let limits = if cramped { tiny } else { Limits::default() };
         let (now, era) = (Time(0), Era { generation: 1, number: 0 });

@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
 use crate::ledger::Ledger;
-use crate::recent::Recent;
 use crate::stream::{Address, Party};
+use crate::trails::Trails;
 use crate::wire::{Floor, Message, ToInbox, ToReference};
 
 #[derive(Default)]
@@ -24,7 +24,7 @@ pub(super) struct Absent {
     parked: BTreeMap<InboxId, Vec<Parked>>,
     tombstones: BTreeMap<InboxId, Tombstone>,
     /// Where each shared inbox went from here. An address of this node means that it has ended here.
-    trails: Recent<InboxId, Address>,
+    pub trails: Trails<InboxId, Address>,
 }
 
 #[derive(Clone, Copy)]

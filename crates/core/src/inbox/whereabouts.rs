@@ -219,9 +219,11 @@ impl Holder {
         }
     }
 
-    /// One whose node is dead may have left it in time, so it is for its destination to say.
+    /// One whose node is dead may have left it in time, so it is for its destination to say. That
+    /// cannot speak for one in a message, which goes wherever its receiver has moved since.
     fn follow_stragglers(&mut self, cx: &mut Context) {
         let orphans = self.ledger.stragglers().filter(|(_, seat)| is_on_dead_node(cx, seat));
+        let orphans = orphans.filter(|(_, seat)| seat.epoch.keeper == Keeper::Owner);
         let moved = orphans.filter_map(|(reference, seat)| {
             Some((
                 Party { reference, epoch: seat.epoch },

@@ -66,9 +66,7 @@ impl Processes {
         for listener in process.descriptors.values().filter_map(Description::listener) {
             listeners.unshare(cx, listener, Parting::ForGood);
         }
-        for reference in references.ids_owned_by(id) {
-            references.update(cx, reference, |reference, cx| reference.disown(cx));
-        }
+        references.disown_all(cx, id);
     }
 
     pub fn on_done(&mut self, cx: &mut Context, caller: Caller, result: Result<Reply, CallError>) {

@@ -12,15 +12,15 @@ use std::collections::BTreeMap;
 use crate::call::Direction;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
-use crate::recent::Recent;
 use crate::stream::{Address, Epoch, Party, Successor};
+use crate::trails::Trails;
 use crate::wire::{Message, ToInbox, ToReference};
 
 #[derive(Default)]
 pub(super) struct Forwards {
     forwards: BTreeMap<ReferenceId, Forward>,
     /// The last epoch that each reader used on this node, and where it went.
-    trails: Recent<ReferenceId, (Epoch, Successor)>,
+    pub trails: Trails<ReferenceId, (Epoch, Successor)>,
 }
 
 pub(super) struct Forward {

@@ -10,6 +10,7 @@ const LIMITS: Limits = Limits {
     references_max: 1000,
     window_bytes: 16 << 10,
     inbox_bytes: 64 << 10,
+    trails: 1 << 10,
 };
 const MACHINES: usize = 4;
 const PIPES: usize = 24;

@@ -40,4 +40,5 @@ mod stragglers;
 mod stranded;
 mod support;
 mod surviving_copy;
+mod trails;
 mod writing;

@@ -175,3 +175,96 @@ fn they_outlast_the_restart_of_a_node_that_their_message_has_left_in_a_cut() {
         assert_eq!(gets_saved_bytes(s, reader), Ok(()), "{is_at_holder}");
     }
 }
+
+/// Who moves after the end has got its seat, and before its message arrives.
+#[derive(Clone, Copy, Debug)]
+enum Mover {
+    Nobody,
+    Sender,
+    Receiver,
+}
+
+/// The receiver's node can hear but not send, so it gets the message and cannot say so.
+fn passed_to_a_mute_node(
+    seed: u64,
+    mover: Mover,
+    befall: fn(&mut Scenario, End, CallId),
+) -> Result<(), String> {
+    let mut s = with_seed(seed, MACHINES);
+    let (sender, receiver) = s.pipe(0, 1);
+    let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else {
+        panic!("no pipe")
+    };
+    let [reader, writer] = [reader, writer].map(|it| End { descriptor: it.descriptor, ..sender });
+    s.write(writer, 24).unwrap();
+    if seed % 2 == 1 {
+        s.share(reader, 0);
+    }
+    s.lose(frames("write"));
+    let sending = s.start_pass(sender, 8, vec![reader.descriptor]);
+    s.run(PROMPT);
+    match mover {
+        Mover::Nobody => {}
+        Mover::Sender => assert_eq!(s.move_to(sender.process, 2), MoveOutcome::Completed),
+        Mover::Receiver => assert_eq!(s.move_to(receiver.process, 2), MoveOutcome::Completed),
+    }
+    s.run(seed % 3 * SECOND);
+    let mute = s.machine_of(receiver.process);
+    s.release_and_reset();
+    s.stop_before(frames("write").to(mute));
+    let to = Vec::from_iter((0..MACHINES).filter(|&it| it != mute));
+    let cut = s.strike(Fault::Cut { from: vec![mute], to, one_way: true, traffic: Traffic::All });
+    s.release_all();
+    let passed = receive(&mut s, receiver);
+    befall(&mut s, sender, sending);
+    s.run(LONG);
+    s.heal(cut);
+    s.run(PROMISED);
+    gets_saved_bytes(s, passed).map_err(|got| format!("{mover:?}: {got}"))
+}
+
+fn holds_whoever_moves(befall_sender: fn(&mut Scenario, End, CallId)) {
+    for mover in [Mover::Nobody, Mover::Sender, Mover::Receiver] {
+        holds_for_every_seed(|seed| passed_to_a_mute_node(seed, mover, befall_sender));
+    }
+}
+
+#[test]
+fn they_are_kept_for_a_receiver_whose_message_has_failed_as_unknown() {
+    holds_whoever_moves(|s, _, sending| assert_eq!(s.result(sending), Err(CallError::Unknown)));
+}
+
+#[test]
+fn they_are_kept_for_a_receiver_whose_sender_is_killed_before_its_receipt() {
+    holds_whoever_moves(|s, sender, _| _ = s.strike(Fault::Kill(sender.process)));
+}
+
+#[test]
+fn they_are_kept_for_a_receiver_whose_senders_node_restarts_before_its_receipt() {
+    holds_whoever_moves(|s, sender, _| s.endure(Fault::Crash(s.machine_of(sender.process)), LONG));
+}
+
+/// The carrying stream has taken the message, but waits for a verdict before it may keep the end in it.
+#[test]
+fn they_are_kept_with_a_message_that_fails_as_unknown_in_a_wait_for_a_verdict() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, MACHINES);
+        let carrier = s.shared_pipe();
+        s.write(carrier.writer, 8).unwrap();
+        let outage = s.strike(Fault::ArbiterDown);
+        s.strike(Fault::PowerLoss(carrier.standby));
+        let sender = carrier.writer;
+        let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else {
+            panic!("no pipe")
+        };
+        s.write(End { descriptor: writer.descriptor, ..sender }, 24).unwrap();
+        let sending = s.start_pass(sender, 8, vec![reader.descriptor]);
+        assert_eq!(s.result(sending), Err(CallError::Unknown));
+        s.run(LONG);
+        s.heal(outage);
+        s.run(PROMISED);
+        assert_eq!(s.read(carrier.elsewhere, 8), Ok(8));
+        let reader = receive(&mut s, carrier.elsewhere);
+        gets_saved_bytes(s, reader)
+    });
+}

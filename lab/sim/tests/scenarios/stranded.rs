@@ -28,6 +28,11 @@ fn a_sharer_that_is_cut_off_is_refused_a_move_and_gets_its_bytes_afterwards() {
 /// A long cut strikes as the last reader is sealed. Returns the cut, and the move's source.
 fn moved_in_a_cut(seed: u64, holder_dies: bool) -> (Scenario, SharedPipe, FaultId, Machine) {
     let (mut s, pipe, away) = two_sharers(seed);
+    let cut = moved_in(&mut s, &pipe, holder_dies);
+    (s, pipe, cut, away)
+}
+
+pub fn moved_in(s: &mut Scenario, pipe: &SharedPipe, holder_dies: bool) -> FaultId {
     let moving = s.start_move(pipe.elsewhere.process, 1);
     s.stop_at(MoveStep::Sealed { buffered: 0 });
     let cut = s.strike(division(&[0, s.mirrors()[0]], MACHINES));
@@ -38,7 +43,7 @@ fn moved_in_a_cut(seed: u64, holder_dies: bool) -> (Scenario, SharedPipe, FaultI
     s.run(LONG);
     assert_eq!(s.outcome(moving), MoveOutcome::Completed);
     s.run(LONG);
-    (s, pipe, cut, away)
+    cut
 }
 
 /// The copies ask after it where it was, long after that node has given up on telling them.
@@ -84,7 +89,10 @@ fn a_straggler_is_lost_for_good_once_its_stream_has_ended() {
 /// The last reader and the writer's machine are cut off. Meanwhile both copies that the reader knew
 /// are drained. Returns their machines too.
 fn handed_on_in_a_cut(seed: u64) -> (Scenario, End, FaultId, [Machine; 2]) {
-    let mut s = with_seed(seed, 7);
+    handed_on_in(with_seed(seed, 7))
+}
+
+pub fn handed_on_in(mut s: Scenario) -> (Scenario, End, FaultId, [Machine; 2]) {
     let pipe = s.shared_pipe();
     s.write(pipe.writer, 24).unwrap();
     let cut = s.strike(division(&[1, s.machine_of(pipe.elsewhere.process)], 7));
@@ -229,4 +237,98 @@ fn a_straggler_gets_the_bytes_that_another_has_borrowed_and_given_back() {
     s.call(process, Request::GiveBack { to: descriptor, bytes: 24 }).unwrap();
     s.close(borrower).unwrap();
     drains(s, other, "24 bytes, Lost").unwrap();
+}
+
+fn mute(s: &mut Scenario, machine: Machine) -> [FaultId; 2] {
+    let to = Vec::from_iter((0..s.machines()).filter(|&it| it != machine));
+    let cut = Fault::Cut { from: vec![machine], to, one_way: true, traffic: Traffic::All };
+    [cut, Fault::ArbiterCut(machine)].map(|fault| s.strike(fault))
+}
+
+/// Reads again after each `CutOff`, for as long as service may take to come back.
+fn read_on(s: &mut Scenario, reader: End) -> Result<usize, CallError> {
+    let limit = s.now() + PROMISED;
+    loop {
+        match s.read(reader, 64) {
+            Err(CallError::CutOff) if s.now() < limit => s.run(PROMPT),
+            result => return result,
+        }
+    }
+}
+
+/// It is cut off with the holder. The standby wins, hands the stream on and dies, so no trail leads there.
+#[test]
+fn a_straggler_finds_out_that_its_stream_has_gone_on_beyond_a_dead_node() {
+    for has_ended in [false, true] {
+        holds_for_every_seed(|seed| {
+            let mut s = with_seed(seed, 8);
+            let pipe = s.shared_pipe();
+            s.write(pipe.writer, 24).unwrap();
+            let cuts = mute(&mut s, 0);
+            s.run(LONG);
+            s.close(pipe.at_standby).unwrap();
+            s.run(2 * SECOND);
+            s.endure(Fault::PowerLoss(pipe.standby), LONG);
+            assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+            if has_ended {
+                [pipe.writer, pipe.elsewhere].into_iter().for_each(|it| s.close(it).unwrap());
+            }
+            s.run(SECOND);
+            cuts.into_iter().for_each(|cut| s.heal(cut));
+            s.run(PROMISED);
+            match read_on(&mut s, pipe.at_holder) {
+                Err(CallError::Lost) => drains(s, pipe.at_holder, "0 bytes, Lost"),
+                other => Err(format!("{has_ended}: {other:?}")),
+            }
+        });
+    }
+}
+
+/// Limit J. The holder has left a write to its standby, which may have saved it and handed it on.
+#[test]
+fn sharers_are_cut_off_until_the_standby_that_their_holder_gave_way_to_is_declared_dead() {
+    let mut s = Scenario::new(MACHINES);
+    let pipe = s.shared_pipe();
+    let cuts = mute(&mut s, 0);
+    s.start_write(pipe.writer, 8);
+    s.run(500 * MS);
+    s.endure(Fault::PowerLoss(pipe.standby), LONG);
+    cuts.into_iter().for_each(|cut| s.heal(cut));
+    s.run(PROMISED);
+    let sharers = [pipe.at_holder, pipe.elsewhere];
+    assert_eq!(sharers.map(|it| read_on(&mut s, it)), [const { Err(CallError::CutOff) }; 2]);
+    s.declare_the_dead();
+    assert_eq!(sharers.map(|it| read_on(&mut s, it)), [const { Err(CallError::Lost) }; 2]);
+    s.finish();
+}
+
+/// The holder never hears that the reader has arrived, and so demotes the standby on its node.
+#[test]
+fn a_sharer_whose_nodes_standby_was_demoted_behind_a_wrong_mtu_is_only_put_off() {
+    for reads_again in [true, false] {
+        let (mut s, pipe, away) = two_sharers(0);
+        let (source, target) = (s.other_than(&[0, 1, away, s.mirrors()[0]]), 0);
+        assert_eq!(s.move_to(pipe.at_holder.process, source), MoveOutcome::Completed);
+        s.run(2 * SECOND);
+        s.lose(frames("attach").from(target));
+        s.start_move(pipe.at_holder.process, target);
+        s.next("the arrival", |notice| *notice == Notice::Running(pipe.at_holder.process));
+        assert!(s.mirrors().contains(&target));
+        let to = Vec::from_iter((0..MACHINES).filter(|&it| it != target));
+        let wrong_mtu =
+            s.strike(Fault::Cut { from: vec![target], to, one_way: true, traffic: Traffic::Large });
+        s.run(BRIEF);
+        assert!(!s.mirrors().contains(&target));
+        let cut = s.strike(isolation(target, MACHINES));
+        assert_eq!(s.read(pipe.at_holder, 64), Err(CallError::CutOff));
+        s.release_and_reset();
+        [wrong_mtu, cut].into_iter().for_each(|fault| s.heal(fault));
+        s.close(pipe.elsewhere).unwrap();
+        s.run(PROMISED);
+        match reads_again {
+            true => assert_eq!(s.drain(pipe.at_holder), "24 bytes, Lost"),
+            false => s.close(pipe.at_holder).unwrap(),
+        }
+        s.finish();
+    }
 }

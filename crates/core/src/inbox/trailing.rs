@@ -1,0 +1,41 @@
+//! The inboxes' part in the review of trails.
+
+use super::Inboxes;
+use crate::id::InboxId;
+use crate::stream::Address;
+use crate::wire::{Lead, Review};
+
+impl Inboxes {
+    pub fn trails(&self) -> usize {
+        self.absent.trails.len()
+    }
+
+    pub fn trail(&self, inbox: InboxId) -> Option<Address> {
+        self.absent.trail(inbox)
+    }
+
+    pub fn review_trails(&mut self, kept: usize) -> Vec<Review> {
+        let due = self.absent.trails.review(kept).into_iter();
+        due.map(|(place, inbox, to)| Review { place, lead: Lead::Inbox(inbox, to) }).collect()
+    }
+
+    pub fn forget_trail(&mut self, place: u64) {
+        self.absent.trails.forget(place);
+    }
+
+    pub fn has_salvaged(&self, inbox: InboxId) -> bool {
+        self.salvages.contains_key(&inbox)
+    }
+
+    /// It is held here for good, at `least` or later, and every copy knows that each reader has this address.
+    pub fn is_known_to_its_readers(&self, inbox: InboxId, least: Address) -> bool {
+        self.holders.get(&inbox).is_some_and(|holder| {
+            let rank = holder.address.rank();
+            let mut readers = holder.ledger.seats.values().filter(|seat| seat.reading().is_some());
+            rank >= least.rank()
+                && readers.all(|seat| seat.knows >= rank)
+                && holder.replication.has_agreed_addresses()
+                && !holder.replication.is_provisional()
+        })
+    }
+}
