@@ -1,12 +1,12 @@
 # All of `serve` died with its first node
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** When the node of the first address died, `serve` exited, and its other doors and all its workers went with it.
 
 **Cause.** `serve` is a process on that node, and its workers die with it.
 
-**Fix.** It becomes a process on another node of its machine, opens every address again, and starts new workers.
+**First fix.** It becomes a process on another node of its machine, opens every address again, and starts new workers.
 The first attempt worked only under `up`. Elsewhere a node that is dead still seemed to take a connection, by way of a tunnel, so `serve` asked it for a door and gave up.
 Now each address is tried on every node that answers, and one that none can open is reported and does not take the others with it.
 
@@ -23,11 +23,9 @@ not even that of new workers. Those that are started together now get a pipe of 
 
 **An error at the exit.** After `SIGTERM`, `serve` sometimes reported that its own exit had cut the workers' standard error short, or failed because a worker had just been lost. Neither counts any more.
 
-**Still open.** The workers outlive a long pause of that node, but when it is back, `serve` finds its own ends of their lines lost, takes that for their loss, and drops the deputy's ends.
-A fix must have the deputy give those ends back, and tell which of the two was given up, while a thread replaces any deputy that it cannot reach. It has not been tried.
-`serve::a_connection_that_does_not_use_the_node_of_serve_outlives_a_long_pause_of_that` is expected to fail.
+**What the deputy left open.** The workers outlived a long pause of that node, but when it was back, `serve` found its own ends of their lines lost, took that for their loss, and dropped the deputy's ends.
 
-**Tests.** In `crates/cli/tests/programs`, `serve::serve_goes_on_through_another_node_when_its_own_dies` and the tests of the deputy after it, `serve::standard_error_is_shown_again_after_the_node_of_serve_was_given_up`, and `serve::serve_reports_no_error_of_its_own_exit`.
+**Fix.** `serve` is no longer a process of any node, and has no deputy. It makes a [service](services.md), whose workers outlive their leader and report to the next.
+What tells `kill -9` of `serve` from the death of a node is now a control connection, whose end only a living node can see.
 
-**Cost.** With doors on several nodes, `ps` shows `serve` twice, it sends its deputy a byte a second, and the workers' standard error is a shared stream, whose writes take two round trips and wait for the arbiter after either node has died.
-If the node of `serve` is only paused or cut off, for over 4.4 s, or dies while the arbiter is down, its workers are still replaced.
+**Tests.** In `crates/cli/tests/programs`, `serve::a_connection_that_does_not_use_the_node_of_serve_outlives_a_long_pause_of_that`, and `serve::serve_goes_on_through_another_node_when_its_own_dies` with those after it.

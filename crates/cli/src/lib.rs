@@ -14,6 +14,7 @@ pub mod options;
 pub mod output;
 mod picture;
 pub mod sample;
+mod services;
 mod settings;
 mod shown_id;
 mod survey;

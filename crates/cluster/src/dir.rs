@@ -6,6 +6,7 @@
 //! pki/              the authority, and each node's certificate and key
 //! sockets/NAME      a node's control socket, and beside it NAME.clients, its socket for programs
 //! logs/NAME.log
+//! state/NAME/       a node's copies of services, unless it was given another place
 //! arbiter/NAME/     an etcd member's data
 //! ```
 
@@ -27,6 +28,7 @@ const PKI: &str = "pki";
 const SOCKETS: &str = "sockets";
 const LOGS: &str = "logs";
 const ARBITER: &str = "arbiter";
+const STATE: &str = "state";
 
 /// A Unix socket's path holds 107 bytes, and ours go up to 35 bytes deeper than the directory.
 const PATH_BYTES_MAX: usize = 72;
@@ -66,6 +68,10 @@ impl ClusterDir {
 
     pub(crate) fn log(&self, name: &str) -> PathBuf {
         self.logs().join(format!("{name}.log"))
+    }
+
+    pub fn state(&self, name: &str) -> PathBuf {
+        self.0.join(STATE).join(name)
     }
 
     pub fn pki(&self) -> PathBuf {
@@ -144,7 +150,7 @@ impl ClusterDir {
     /// Another user's link would turn what we write, remove and open up on a place of their choice.
     /// The kernel refuses to follow one only if `fs.protected_symlinks` is set, and only in `/tmp`.
     fn check_links(&self) -> Result<(), ClusterError> {
-        let parts = [LOCK, PKI, SOCKETS, LOGS, ARBITER].map(|part| self.0.join(part));
+        let parts = [LOCK, PKI, SOCKETS, LOGS, ARBITER, STATE].map(|part| self.0.join(part));
         if parts.iter().any(|path| passes_foreign_link(path, &mut { LINKS_MAX })) {
             return Err(self.bad("another user has put a symbolic link in it, or on the way to it"));
         }
@@ -190,7 +196,7 @@ impl Tenancy {
         }
         let pid = std::process::id().to_string();
         lock.set_len(0).and_then(|()| lock.write_all(pid.as_bytes())).doing("write the lock")?;
-        for part in [PKI, SOCKETS, LOGS, ARBITER] {
+        for part in [PKI, SOCKETS, LOGS, ARBITER, STATE] {
             let _ = fs::remove_dir_all(dir.0.join(part));
             make_private(&dir.0.join(part))?;
         }
@@ -221,7 +227,7 @@ impl Tenancy {
 
 impl Drop for Tenancy {
     fn drop(&mut self) {
-        for part in [PKI, SOCKETS, ARBITER] {
+        for part in [PKI, SOCKETS, ARBITER, STATE] {
             let _ = fs::remove_dir_all(self.dir.0.join(part));
         }
         if let Some(janitor) = &mut self.janitor {

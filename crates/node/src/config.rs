@@ -22,6 +22,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where to make the control socket. The socket for clients is made beside it.
     pub control: PathBuf,
+    /// Where it keeps its copies of services. It is made when the first comes.
+    pub state_dir: PathBuf,
     /// The embedded arbiter, or every member.
     pub arbiter: Vec<SocketAddr>,
     pub credentials: Credentials,
@@ -64,6 +66,7 @@ impl Config {
             ("zone", self.zone != new.zone),
             ("listen", self.listen != new.listen),
             ("dir", self.control != new.control),
+            ("state-dir", self.state_dir != new.state_dir),
             ("arbiter", self.arbiter != new.arbiter),
             ("drain-timeout", self.drain_timeout != new.drain_timeout),
             ("budget", self.budget_bytes != new.budget_bytes),

@@ -35,6 +35,11 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     Ok(TcpListener::from_std(socket.into()))
 }
 
+/// The kernel keeps these ports for root, and the node may be root.
+pub(crate) fn is_privileged(port: u16) -> bool {
+    (1..1024).contains(&port)
+}
+
 /// Whether a connection that was begun has been made.
 pub(crate) fn is_connected(stream: &TcpStream) -> io::Result<bool> {
     if let Some(error) = stream.take_error()? {

@@ -21,6 +21,7 @@ const SAME_PERSONALITY: libc::c_ulong = 0xffff_ffff;
 
 /// The default leaves a program with the limits and priorities of its node.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Attributes {
     umask: u32,
     /// The soft and the hard limit, by the kernel's number for the resource.

@@ -25,6 +25,8 @@ use std::rc::Rc;
 
 pub use attributes::Attributes;
 use driftline_node::program::Programs;
+use driftline_node::service::WORKER_KIND;
+use hosted::Stage;
 pub use kernel::check_kernel;
 pub use paths::Paths;
 pub use plan::{
@@ -40,15 +42,16 @@ pub const WARDEN_ARGUMENT: &str = "warden";
 
 pub fn register(programs: &mut Programs, paths: Paths) {
     let site = Rc::new(site::Site { paths, ..Default::default() });
-    let (same_site, its_site) = (site.clone(), site.clone());
+    let its_site = site.clone();
     programs.offer(
         remote_caches::KIND,
         move |client| remote_caches::Refresh::launch(&client, its_site.clone()),
         |_| Err("it never moves".to_owned()),
     );
-    programs.offer(
-        KIND,
-        move |plan| hosted::Stage::launch(plan, site.clone()),
-        move |state| hosted::Stage::restore(state, same_site.clone()),
-    );
+    let here = |make: fn(_, _) -> _| {
+        let site = site.clone();
+        move |bytes| make(bytes, site.clone())
+    };
+    programs.offer(KIND, here(Stage::launch), here(Stage::restore));
+    programs.offer(WORKER_KIND, here(Stage::launch_worker), here(Stage::restore));
 }

@@ -5,7 +5,7 @@ import re
 
 from ..model import DEADLINE, PROMPTLY, Finding
 
-_PLACED = re.compile(r"(?:stage|worker) (\d+) .* (?:started on|moved from \w+ to) (\w+)")
+_PLACED = re.compile(r"(?:stage|worker) (\d+) .* (?:started on|is on|moved from \w+ to) (\w+)")
 _LOST_MOVING = re.compile(r"(?:stage|worker) (\d+) .* was lost while it moved from node (\w+)")
 
 

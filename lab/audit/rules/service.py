@@ -7,8 +7,8 @@ from ..model import DEADLINE, Finding
 from ..service import WORKERS
 from .pipelines import outages_of
 
-_STARTED = re.compile(r"worker (\d+) .* started on")
-_ENDED = re.compile(r"error: worker (\d+) .* was lost")
+_STARTED = re.compile(r"worker (\d+) .* (?:started|is) on")
+_ENDED = re.compile(r"worker (\d+) .* (?:was lost|has retired)")
 #: No node is given up for a shorter silence than this.
 _LOSING = 3.0
 
@@ -20,13 +20,16 @@ def check(played, harm):
             yield Finding("accepted-twice", played.over, f"serve: {count} workers had connection {name}")
     for visit in service.visits:
         yield from _visit(played, harm, visit)
-    # When its own node dies it starts again, with new workers.
-    since = max((t for t, line in service.said if "starting again" in line), default=0)
-    said = [line for t, line in service.said if t > since]
-    workers = [{it[1] for line in said if (it := kind.search(line))} for kind in (_STARTED, _ENDED)]
-    is_whole = service.status is None and len(workers[0] - workers[1]) == WORKERS
+    # A worker that was only cut off reports again, and another then retires.
+    workers = set()
+    for _, line in service.said:
+        if started := _STARTED.search(line):
+            workers.add(started[1])
+        elif ended := _ENDED.search(line):
+            workers.discard(ended[1])
+    is_whole = service.status is None and len(workers) == WORKERS
     if not is_whole and not _has_no_home(played, played.over):
-        text = f"serve had the status {service.status} and the workers {workers[0] - workers[1]} at the end"
+        text = f"serve had the status {service.status} and the workers {workers} at the end"
         yield Finding("needless-error", played.over, text)
 
 

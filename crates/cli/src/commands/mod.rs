@@ -20,6 +20,7 @@ mod page;
 mod ps;
 mod run;
 mod serve;
+mod service;
 mod share;
 mod spawn;
 mod status;
@@ -49,6 +50,7 @@ pub enum Command {
     Run(run::Args),
     Sh(run::sh::Args),
     Serve(serve::Args),
+    Service(service::Args),
     Spawn(spawn::Args),
     Move(r#move::Args),
     Kill(kill::Args),
@@ -68,7 +70,7 @@ pub enum Command {
     Plot(Unparsed),
     /// Check a recorded history against the promises
     Check(Unparsed),
-    Node(node::Args),
+    Node(Box<node::Args>),
     Arbiter(arbiter::Args),
     Certs(certs::Args),
     Config(config::Args),
@@ -99,6 +101,7 @@ impl Command {
             Self::Run(args) => args.run(&dir()?),
             Self::Sh(args) => args.run(cluster),
             Self::Serve(args) => args.run(&dir()?),
+            Self::Service(args) => args.run(&dir()?),
             Self::Spawn(args) => args.run(&dir()?),
             Self::Move(args) => args.run(&dir()?),
             Self::Kill(args) => args.run(&dir()?),

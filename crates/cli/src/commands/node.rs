@@ -51,6 +51,9 @@ pub struct Args {
         value_name = "IP:PORT,..."
     )]
     arbiter: Vec<SocketAddr>,
+    /// Where it keeps its copies of services. Give one that outlives a reboot [default: DIR/state/NAME]
+    #[arg(long, env = "DRIFTLINE_STATE_DIR", value_name = "DIR")]
+    state_dir: Option<PathBuf>,
     /// The memory for bytes in streams. Past it each stream carries one write at a time, so leave
     /// room for that
     #[arg(long, env = "DRIFTLINE_BUDGET", default_value_t = ByteSize(Config::BUDGET_BYTES_DEFAULT), value_name = "SIZE")]
@@ -132,6 +135,7 @@ impl Args {
         Ok(Config {
             zone: self.zone.unwrap_or_else(|| self.name.clone()),
             control: dir.socket(&self.name),
+            state_dir: self.state_dir.unwrap_or_else(|| dir.state(&self.name)),
             name: self.name,
             listen: self.listen,
             arbiter: self.arbiter,

@@ -2,41 +2,63 @@
 
 use std::ffi::OsString;
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::{env, io};
+use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+use std::{env, io, thread};
 
-use anyhow::{Context, Result, bail};
-use driftline_client::{Framing, Listener};
+use anyhow::{Result, bail};
 use driftline_cluster::ClusterDir;
-use driftline_core::{NodeId, ProcessId};
-use driftline_local::socket_beside;
-use driftline_node::control::{Client, Request, Response};
-use driftline_stage::{Input, Plan};
+use driftline_core::Duty;
+use driftline_node::control::service::{
+    Definition, Desired, DoorSpec, DoorState, Key, Spec, Status, WORKERS_MAX, check_name,
+};
+use driftline_stage::Input;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use crate::crew::{self, Crew, News, stdio};
-use crate::{output, survey};
+use crate::services::{self, COPIES_MIN, Log, POLL, creation};
+use crate::{crew, output, survey};
 
-/// The connections that may wait for a worker at each door.
-const BACKLOG: u32 = 4096;
+/// A service that is starting is given up when nothing has got ready for this long...
+const START_PATIENCE: Duration = Duration::from_secs(60);
+/// ...or when so many workers have failed, and none is ready.
+const FAILURES_MAX: u32 = 3;
+/// A service starts on so many nodes of this machine, if there are, so that one can take over another's port.
+const HOMES_MIN: usize = 3;
+const TITLE_CHARS_MAX: usize = 200;
+/// How long this command goes on without any node on its machine, as when the only one restarts.
+const ABSENCE_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Put unmodified workers on many nodes behind real TCP ports
 ///
 /// Each worker takes one connection at a time, and runs COMMAND with it as stdin and stdout. It can
 /// be moved in the middle of that. Once all is ready, the addresses are printed, one a line.
+///
+/// The cluster replaces lost workers and reopens doors. The service ends with this command, unless it
+/// is detached. `driftline service` lists, scales and removes it.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   driftline serve --listen 127.0.0.1:7000 --workers 4 -- tr a-z A-Z
-  driftline serve --listen 127.0.0.1:8080 --workers 16 --churn 10 -- python3 examples/http_worker.py")]
+  driftline serve --listen 127.0.0.1:8080 --workers 16 --churn 10 -- python3 examples/http_worker.py
+  driftline serve --name web --detach --listen beta=0.0.0.0:8080 --listen gamma=0.0.0.0:8080 \\
+      -- python3 examples/http_worker.py")]
 pub struct Args {
-    /// An address of this machine; each is opened by another of its nodes. Port 0 takes a free one
-    #[arg(long, required = true, value_name = "IP:PORT")]
-    listen: Vec<SocketAddr>,
-    /// How many connections are served at once; the others wait
-    #[arg(long, default_value = "4", value_name = "N")]
-    workers: NonZeroUsize,
+    /// A door. Without NODE it is an address of this machine, whose nodes take
+    /// turns. Port 0 takes a free one, and keeps it
+    #[arg(long, required = true, value_name = "[NODE=]IP:PORT")]
+    listen: Vec<Listen>,
+    /// How many workers there are
+    #[arg(long, default_value = "4", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(WORKERS_MAX)))]
+    workers: u32,
+    /// What `driftline service` calls it [default: the program's name and a number]
+    #[arg(long)]
+    name: Option<String>,
+    /// Exit once it is ready, and leave it running: it then outlives any one machine
+    #[arg(short, long)]
+    detach: bool,
     #[command(flatten)]
     options: crew::Options,
     /// The program and its arguments
@@ -44,164 +66,220 @@ pub struct Args {
     command: Vec<OsString>,
 }
 
+#[derive(Clone)]
+struct Listen(Option<String>, SocketAddr);
+
+/// A service that this command has started.
+struct Started<'a> {
+    key: Key,
+    desired: Desired,
+    homes: Vec<String>,
+    log: Log<'a>,
+    is_interrupted: Arc<AtomicBool>,
+}
+
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
-        let Self { mut listen, workers, options, mut command } = self;
-        let title = command.join(" ".as_ref()).to_string_lossy().into_owned();
-        let program = locate(&command.remove(0));
-        let mut homes = dir.live_here(survey::TIMEOUT)?;
-        let open = survey::open_nodes(dir)?;
-        homes.sort_by_key(|home| !open.contains(home));
-        let mut crew = Crew::join(dir, &homes, "worker", options)?;
-        crew.catch(&[SIGHUP, SIGINT, SIGTERM])?;
-        let plan = crew.plan(program.into(), command, Input::Listener)?;
-        let mut service = Service::new(&crew, dir, None)?;
-        for (address, home) in listen.iter_mut().zip(homes.iter().cycle()) {
-            *address = service.open_door(dir, home, *address)?;
+        let program = locate(&self.command[0]);
+        let name = self.name.clone().unwrap_or_else(|| invent_name(&program));
+        check_name(&name).map_err(anyhow::Error::msg)?;
+        let key = Key { owner: rustix::process::geteuid().as_raw(), name };
+        let spec = self.spec(dir, program)?;
+        let earlier = if self.name.is_some() { services::look_up(dir, &key)? } else { None };
+        if earlier.as_ref().is_some_and(|it| !it.desired.is_removed) {
+            bail!("there is a service `{}` already; remove it, or choose another name", key.name);
         }
-        service.hire(&mut crew, &title, &plan, workers.get())?;
-        crew.brief_a_deputy(service.other_sockets(&crew, dir)).join().expect("it does not panic");
-        crew.keep_a_deputy(service.other_sockets(&crew, dir));
+        let id = services::next_stamp(earlier.map_or(0, |it| it.desired.id));
+        let desired = Desired { id, is_removed: false, version: id, workers: self.workers };
+        let homes = spec.homes.clone();
+        let definition = Definition { name: key.name.clone(), desired, spec };
+        definition.check().map_err(anyhow::Error::msg)?;
 
-        let mut started = 0;
-        loop {
-            match crew.next() {
-                News::Started => {
-                    started += 1;
-                    if started == workers.get() {
-                        listen.iter().try_for_each(output::line)?;
-                    }
+        let is_interrupted = Arc::<AtomicBool>::default();
+        for signal in
+            [SIGHUP, SIGINT, SIGTERM].into_iter().filter(|&it| !crew::ATTRIBUTES.ignores(it))
+        {
+            signal_hook::flag::register(signal, is_interrupted.clone())?;
+        }
+        for (index, home) in homes.iter().enumerate() {
+            // The leader starts a controller on any further home that fails here.
+            creation::create(dir, home, &definition)
+                .or_else(|error| if index == 0 { Err(error) } else { Ok(()) })?;
+            if !self.detach {
+                creation::tie(dir, home, &key, id);
+            }
+        }
+        let mut log = Log::new(dir, key.clone(), self.options.verbose, homes.clone());
+        log.is_caller = !self.detach;
+        let mut service = Started { key, desired, homes, log, is_interrupted };
+        let goes_on = service.attend(self.detach);
+        if !matches!(goes_on, Ok(true)) {
+            creation::untie(dir, service.homes, &service.key, service.desired);
+        }
+        goes_on.map(drop)
+    }
+
+    fn spec(&self, dir: &ClusterDir, program: PathBuf) -> Result<Spec> {
+        let mut homes = homes(dir)?;
+        let doors = place_doors(dir, &self.listen, &homes)?;
+        let has_door = |home: &String| doors.iter().any(|door| door.node == *home);
+        homes.sort_by_key(|home| !has_door(home));
+        let fewest = if doors.iter().any(|door| door.fails_over) { HOMES_MIN } else { 1 };
+        homes.truncate(homes.iter().filter(|home| has_door(home)).count().max(fewest));
+        let plan =
+            self.options.plan(program.into(), self.command[1..].to_vec(), Input::Listener)?;
+        Ok(Spec {
+            title: self
+                .command
+                .join(" ".as_ref())
+                .to_string_lossy()
+                .chars()
+                .take(TITLE_CHARS_MAX)
+                .collect(),
+            plan: plan.to_stored(),
+            is_server: false,
+            doors,
+            homes,
+            is_tied: !self.detach,
+            churn: self.options.churn.map_or(0, u32::from),
+        })
+    }
+}
+
+impl Started<'_> {
+    /// Says whether the service is to go on without this command.
+    fn attend(&mut self, detaches: bool) -> Result<bool> {
+        let Some(status) = self.await_ready()? else { return Ok(false) };
+        status.doors.iter().try_for_each(|door| output::line(door.address))?;
+        let name = self.key.name.clone();
+        if detaches {
+            output::note(format_args!(
+                "driftline: `{name}` goes on; `driftline service remove {name}` ends it"
+            ));
+        } else if self.follow()? {
+            output::note(format_args!("driftline: the service `{name}` has been removed"));
+        }
+        Ok(detaches)
+    }
+
+    /// None if a signal came first.
+    fn await_ready(&mut self) -> Result<Option<Status>> {
+        let (mut most, mut progress_at) = (0, Instant::now());
+        let mut status = Status::default();
+        while !self.is_interrupted.load(Ordering::Relaxed) {
+            match self.log.poll(&mut io::stderr())? {
+                Some((desired, _)) if self.is_ended_by(desired) => {
+                    bail!("the service `{}` was removed or replaced as it started", self.key.name)
                 }
-                News::Ended(..) | News::TaskDone => {
-                    while let Err(error) = service.hire(&mut crew, &title, &plan, workers.get()) {
-                        if crew.node().nodes().is_ok() {
-                            return Err(error.context("cannot replace the worker"));
-                        }
-                        let lost = format!("cannot go on without node {}", crew.node().name());
-                        service = service.reopen(&mut crew, dir, &listen).context(lost)?;
-                        crew.keep_a_deputy(service.other_sockets(&crew, dir));
-                    }
-                    crew.brief_a_deputy(service.other_sockets(&crew, dir));
-                }
-                News::Signal(_) => {
-                    // The line to a worker that has just been lost cannot close in good order.
-                    crew.exit().ok();
-                    return Ok(());
+                Some((desired, Some(new))) if desired.id == self.desired.id => {
+                    (self.desired, status) = (desired, new)
                 }
                 _ => {}
             }
+            let ready = status.workers.iter().filter(|it| it.is_ready).count();
+            let open = status.doors.iter().filter(|it| it.state == DoorState::Open).count();
+            if let Some((door, DoorState::Failed(why))) = status
+                .doors
+                .iter()
+                .map(|it| (it, &it.state))
+                .find(|it| matches!(it.1, DoorState::Failed(_)))
+            {
+                bail!("{why} (on {})", door.node);
+            } else if ready == 0 && status.failures >= FAILURES_MAX {
+                bail!("its workers keep failing");
+            } else if status.copies.len() >= COPIES_MIN
+                && open == status.doors.len()
+                && ready >= self.desired.workers as usize
+            {
+                return Ok(Some(status));
+            } else if ready + open > most {
+                (most, progress_at) = (ready + open, Instant::now());
+            } else if progress_at.elapsed() > START_PATIENCE {
+                bail!("it did not get ready: {}", obstacle(&status, ready));
+            }
+            thread::sleep(POLL);
         }
+        Ok(None)
+    }
+
+    /// Says whether it was removed. Otherwise a signal came.
+    fn follow(&mut self) -> Result<bool> {
+        let mut heard_at = Instant::now();
+        while !self.is_interrupted.load(Ordering::Relaxed) {
+            match self.log.poll(&mut io::stderr()) {
+                Ok(Some((it, _))) if self.is_ended_by(it) => return Ok(true),
+                Ok(_) => heard_at = Instant::now(),
+                Err(error) if heard_at.elapsed() > ABSENCE_PATIENCE => {
+                    return Err(
+                        error.context(format!("lost sight of the service `{}`", self.key.name))
+                    );
+                }
+                Err(_) => {}
+            }
+            let pause = if self.log.has_leader() { POLL } else { 5 * POLL };
+            thread::sleep(if self.log.is_busy { POLL / 10 } else { pause });
+        }
+        self.log.poll(&mut io::stderr()).ok();
+        Ok(false)
+    }
+
+    fn is_ended_by(&self, news: Desired) -> bool {
+        (news.id, news.is_removed) > (self.desired.id, false)
     }
 }
 
-/// What this command has on its own node, and its doors.
-struct Service {
-    home: NodeId,
-    name: String,
-    listener: Listener,
-    doors: Vec<Door>,
+impl FromStr for Listen {
+    type Err = std::net::AddrParseError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let (node, address) = text.split_once('=').map_or((None, text), |it| (Some(it.0), it.1));
+        Ok(Self(node.map(String::from), address.parse()?))
+    }
 }
 
-struct Door {
-    node: String,
-    address: SocketAddr,
-    process: ProcessId,
-    /// The door stays open as long as this does.
-    client: Client,
+fn obstacle(status: &Status, ready: usize) -> String {
+    if status.copies.len() < COPIES_MIN {
+        "it must be on the disks of two nodes that admit you; their logs say why it is not".into()
+    } else if let Some(door) = status.doors.iter().find(|it| it.state != DoorState::Open) {
+        format!("{} has not opened its door; is it up and open, and does it admit you?", door.node)
+    } else {
+        format!("only {ready} workers take connections; does the program listen on that port?")
+    }
 }
 
-impl Service {
-    /// With the listener that the workers have, and its name, if any have outlived a node of this command's.
-    fn new(crew: &Crew, dir: &ClusterDir, old: Option<(Listener, String)>) -> Result<Self> {
-        let node = crew.node().clone();
-        let (listener, name) = match old {
-            Some(old) => old,
-            None => {
-                let name = format!("serve {}", node.process());
-                (node.listen(&name, Framing::Bytes, BACKLOG)?, name)
-            }
-        };
-        let home = dir.client(node.name())?.info(survey::TIMEOUT)?.identity.id;
-        // This ends with the node, whose death may take no worker along.
-        crew.task(move || {
-            node.wait(&[], None).ok();
-            Ok(())
-        });
-        Ok(Self { home, name, listener, doors: Vec::new() })
+/// The nodes of this machine that take a new service. A cordoned one does only if none is open.
+fn homes(dir: &ClusterDir) -> Result<Vec<String>> {
+    let asked = dir.visit(dir.live_here(survey::TIMEOUT)?, |client| client.info(survey::TIMEOUT));
+    let mut homes: Vec<_> =
+        asked.into_iter().filter_map(|it| Some(it.answer.ok()?.identity)).collect();
+    homes.retain(|home| !home.duty.is_leaving());
+    if homes.iter().any(|home| home.duty == Duty::Open) {
+        homes.retain(|home| home.duty == Duty::Open);
     }
+    if homes.is_empty() {
+        bail!(
+            "this machine's node is being drained; use another machine, or `driftline uncordon` it"
+        );
+    }
+    Ok(homes.into_iter().map(|home| home.name).collect())
+}
 
-    /// Returns the address that the door has got.
-    fn open_door(
-        &mut self,
-        dir: &ClusterDir,
-        home: &str,
-        listen: SocketAddr,
-    ) -> Result<SocketAddr> {
-        let mut client = dir.client(home)?;
-        let request = Request::OpenInboundDoor { listen, name: self.name.clone() };
-        match client.call(request, survey::TIMEOUT)? {
-            Response::Door { process, address } => {
-                client.call(Request::Tie(process), survey::TIMEOUT)?;
-                self.doors.push(Door { node: home.to_owned(), address, process, client });
-                Ok(address)
-            }
-            other => bail!("{home} sent {other:?} for a door; do versions match?"),
+fn place_doors(dir: &ClusterDir, listens: &[Listen], homes: &[String]) -> Result<Vec<DoorSpec>> {
+    let (roster, mut turns) = (survey::roster(dir, &homes[0])?, homes.iter().cycle());
+    let place = |Listen(node, listen): &Listen| {
+        if let Some(name) = node.as_ref().filter(|&name| roster.iter().all(|it| it.name != *name)) {
+            return Err(survey::no_such_node(name));
         }
-    }
+        let chosen = node.as_ref().or_else(|| turns.next()).cloned().unwrap_or_default();
+        Ok(DoorSpec { node: chosen, listen: *listen, fails_over: node.is_none() })
+    };
+    listens.iter().map(place).collect()
+}
 
-    /// Starts as many workers as `wanted` lacks.
-    fn hire(&self, crew: &mut Crew, title: &str, plan: &Plan, wanted: usize) -> Result<()> {
-        let places = crew.places(wanted - crew.living())?;
-        if places.is_empty() {
-            return Ok(());
-        }
-        // The standard error of earlier workers is lost with them, if this node has been given up.
-        let (complaints, errors) = crew.pipe_from_members()?;
-        crew.task(|| stdio::drain(complaints, io::stderr(), |_| ()));
-        for place in places {
-            let streams = vec![errors.duplicate()?.into(), self.listener.duplicate()?.into()];
-            crew.launch(title, plan, streams, place)?;
-        }
-        Ok(())
-    }
-
-    /// Where a deputy may be. Only a connection at another node's door could outlive this node.
-    fn other_sockets(&self, crew: &Crew, dir: &ClusterDir) -> Vec<PathBuf> {
-        let others = self.doors.iter().filter(|door| door.node != crew.node().name());
-        others.map(|door| socket_beside(&dir.socket(&door.node))).collect()
-    }
-
-    /// For when this command's own node has died. An address that only that node could open does
-    /// not take the others with it.
-    fn reopen(self, crew: &mut Crew, dir: &ClusterDir, listen: &[SocketAddr]) -> Result<Self> {
-        let (dead, mut doors) = (crew.node().name().to_owned(), self.doors);
-        let listener = crew.rejoin(self.home, &self.name)?;
-        let how = if listener.is_some() { "going on" } else { "starting again" };
-        output::warning(format_args!("{how} through node {}", crew.node().name()));
-        // Each port is free once this returns. That of a dead node is so already.
-        for mut door in doors.extract_if(.., |door| listener.is_none() || door.node == dead) {
-            door.client.call(Request::Kill(door.process), survey::TIMEOUT).ok();
-        }
-        let mut service = Self { doors, ..Self::new(crew, dir, listener.zip(Some(self.name)))? };
-        let homes = dir.live_here(survey::TIMEOUT)?;
-        for (index, &address) in listen.iter().enumerate() {
-            if service.doors.iter().any(|door| door.address == address) {
-                continue;
-            }
-            let mut homes = homes.iter().cycle().skip(index).take(homes.len());
-            let mut problem = None;
-            let opens = |home: &String| {
-                service.open_door(dir, home, address).map_err(|it| problem = Some(it)).is_ok()
-            };
-            if let (false, Some(problem)) = (homes.any(opens), problem) {
-                output::error(&problem.context(format!("{address} stays closed")));
-            }
-        }
-        if service.doors.is_empty() {
-            bail!("no other node can open any of its addresses");
-        }
-        Ok(service)
-    }
+fn invent_name(program: &Path) -> String {
+    let name = program.file_name().unwrap_or_default().to_string_lossy();
+    let name: String = name.chars().filter(char::is_ascii_alphanumeric).take(32).collect();
+    format!("{name}-{:06x}", rand::random::<u32>() >> 8)
 }
 
 /// Exits as a shell would if there is no such program, which is better than failing each connection.

@@ -49,22 +49,6 @@ impl Home {
         })
     }
 
-    /// Becomes a new process, on another node of this machine.
-    pub fn rejoin(&mut self) -> Result<()> {
-        match self.sockets.join()? {
-            Found::Joined(node, socket) => (self.node, self.socket) = (node, socket),
-            Found::Leaving(name) => bail!("node {name} is being drained"),
-        }
-        self.streams = Arc::default();
-        Ok(())
-    }
-
-    /// Goes on as a process that it has on another node already, and which shares its streams.
-    pub fn hand_to(&mut self, node: Node, socket: PathBuf) {
-        self.streams.forget(&self.node);
-        (self.node, self.socket) = (node, socket);
-    }
-
     pub fn make_portable(&self, stream: Stream) -> Portable {
         self.streams.add(&self.node, stream)
     }

@@ -1,10 +1,9 @@
-//! The stages that `run` or `serve` has launched: where each is, what it reports, and its moves.
+//! The stages that `run` has launched: where each is, what it reports, and its moves.
 //!
 //! This command is one Driftline process, and its stages die with it.
 
 mod caller;
 mod churn;
-mod deputy;
 mod failover;
 mod home;
 mod isolation;
@@ -25,17 +24,15 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, Result};
-use driftline_client::{Direction, Endpoint, Framing, Listener, Node, Stream};
+use driftline_client::{Direction, Endpoint, Framing, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
 use driftline_stage::{Activity, Exit, Input, Order, Plan, Report};
 use rand::seq::SliceRandom;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
-use signal_hook::iterator::Signals;
 
 pub use self::caller::ATTRIBUTES;
 use self::churn::Churn;
-use self::deputy::Office;
 use self::home::Home;
 use self::isolation::Probe;
 pub use self::portable::Portable;
@@ -64,7 +61,7 @@ pub struct Options {
     // freezes a program: even `sleep` stood for 101 to 131 ms at the median. Turn it on to try a
     // program out. See `journal/unmodified-programs.md`.
     #[arg(long, value_name = "N")]
-    churn: Option<NonZeroU32>,
+    pub churn: Option<NonZeroU32>,
     /// Use plain kernel pipes: faster and needing no root, but a write returns before it is saved
     // It spares each write its round trip: 25,000 writes of 4 KiB took 0.29 s instead of 5.15 s,
     // but a pipeline of `gzip` 3.45 s instead of 3.52 s (`docs/performance.md`, at `f4da910`). Off,
@@ -74,15 +71,30 @@ pub struct Options {
     pub buffered_writes: bool,
     /// Say on stderr where each program starts, and each move
     #[arg(short, long)]
-    verbose: bool,
+    pub verbose: bool,
+}
+
+impl Options {
+    /// To run a program in this command's directory and environment.
+    pub fn plan(&self, program: OsString, arguments: Vec<OsString>, input: Input) -> Result<Plan> {
+        let directory: PathBuf = env::current_dir().context("cannot find the current directory")?;
+        Ok(Plan {
+            program,
+            arguments,
+            environment: env::vars_os().collect(),
+            directory: directory.into(),
+            attributes: ATTRIBUTES.clone(),
+            callers_tmpdir: env::var_os("TMPDIR"),
+            input,
+            buffered: self.buffered_writes,
+            ..Plan::default()
+        })
+    }
 }
 
 pub struct Crew {
     home: Home,
-    deputy: Office,
-    /// The roster lists a dead node until its lease has run out.
-    dead_homes: Vec<NodeId>,
-    options: Options,
+    pub options: Options,
     /// What a member is called.
     noun: &'static str,
     members: Vec<Member>,
@@ -90,7 +102,6 @@ pub struct Crew {
     /// Each reason for refusing a move is told once.
     refusals: BTreeSet<String>,
     has_told_of_slow_writes: bool,
-    is_exiting: Arc<AtomicBool>,
     post: Sender<Event>,
     events: Receiver<Event>,
     probe: Probe,
@@ -158,15 +169,12 @@ impl Crew {
         let (members, refusals, churn) = (Vec::new(), BTreeSet::new(), Churn::new(options.churn));
         Ok(Self {
             home,
-            deputy: Office::default(),
-            dead_homes: Vec::new(),
             options,
             noun,
             members,
             churn,
             refusals,
             has_told_of_slow_writes: false,
-            is_exiting: Arc::default(),
             post,
             events,
             probe: Probe::new(),
@@ -187,37 +195,6 @@ impl Crew {
         self.home.local_node(|| !was_told_to_end())
     }
 
-    /// Has a deputy on one of the nodes with these `sockets` share every stream. Until the thread has
-    /// ended, or if none can, members will be lost with this command's own node.
-    pub fn brief_a_deputy(&self, sockets: Vec<PathBuf>) -> thread::JoinHandle<()> {
-        self.deputy.fill(&self.home, sockets)
-    }
-
-    /// From now on, and while this command's own node lives, replaces a deputy that has been lost.
-    pub fn keep_a_deputy(&self, sockets: Vec<PathBuf>) {
-        self.deputy.keep_filled(&self.home, sockets);
-    }
-
-    /// For when this command's own node has died. It goes on as its deputy, and returns a share of its
-    /// members' listener, which is called `name`. Otherwise it joins another node, and they are lost.
-    pub fn rejoin(&mut self, dead: NodeId, name: &str) -> Result<Option<Listener>> {
-        self.dead_homes.push(dead);
-        if let Some((node, socket)) = self.deputy.vacate() {
-            if let Ok(listener) = node.join_listener(name) {
-                self.home.hand_to(node, socket);
-                return Ok(Some(listener));
-            }
-            self.home.streams.forget(&node);
-        }
-        self.members.iter_mut().for_each(|member| member.line = None);
-        self.home.rejoin().map(|()| None)
-    }
-
-    /// How many members have not ended.
-    pub fn living(&self) -> usize {
-        self.members.iter().filter(|member| member.line.is_some()).count()
-    }
-
     pub fn pipe_from_members(&self) -> Result<(Portable, Stream)> {
         let (reader, writer) = self.home.node.pipe()?;
         Ok((self.home.make_portable(reader), writer))
@@ -236,28 +213,11 @@ impl Crew {
     /// member, since all is lost with it.
     pub fn places(&self, count: usize) -> Result<Vec<NodeId>> {
         let mut nodes: Vec<_> = self.home.node.nodes()?.into_iter().map(NodeId).collect();
-        nodes.retain(|node| !self.dead_homes.contains(node));
         let spare = usize::from(nodes.len() > count);
         nodes.get_mut(1..).unwrap_or_default().shuffle(&mut rand::rng());
         let mut places: Vec<_> = nodes.into_iter().skip(spare).cycle().take(count).collect();
         places.reverse();
         Ok(places)
-    }
-
-    /// To run a program in this command's directory and environment.
-    pub fn plan(&self, program: OsString, arguments: Vec<OsString>, input: Input) -> Result<Plan> {
-        let directory: PathBuf = env::current_dir().context("cannot find the current directory")?;
-        Ok(Plan {
-            program,
-            arguments,
-            environment: env::vars_os().collect(),
-            directory: directory.into(),
-            attributes: ATTRIBUTES.clone(),
-            callers_tmpdir: env::var_os("TMPDIR"),
-            input,
-            buffered: self.options.buffered_writes,
-            ..Plan::default()
-        })
     }
 
     /// `streams` are those that [`Plan`] lists after the socket.
@@ -301,32 +261,16 @@ impl Crew {
         Ok(())
     }
 
-    /// Ends this command's process, and with it the members and the streams of its tasks.
-    pub fn exit(&self) -> driftline_client::Result<()> {
-        self.is_exiting.store(true, Ordering::SeqCst);
-        self.node().exit()
-    }
-
-    /// Its failure counts as a loss, unless `exit` is why.
+    /// Its failure counts as a loss.
     pub fn task(&self, work: impl FnOnce() -> Result<()> + Send + 'static) {
-        let (post, is_exiting) = (self.post.clone(), self.is_exiting.clone());
+        let post = self.post.clone();
         thread::spawn(move || {
-            if let Err(error) = work()
-                && !is_exiting.load(Ordering::SeqCst)
-            {
+            if let Err(error) = work() {
                 output::error(&error);
                 post.send(Event::News(News::Loss)).ok();
             }
             post.send(Event::News(News::TaskDone)).ok();
         });
-    }
-
-    /// Turns these signals into news, except those that this command was started to ignore.
-    pub fn catch(&self, signals: &[i32]) -> Result<()> {
-        let mut caught = Signals::new(signals.iter().filter(|&&it| !ATTRIBUTES.ignores(it)))?;
-        let announce = self.signal_announcer();
-        thread::spawn(move || caught.forever().for_each(announce));
-        Ok(())
     }
 
     /// Turns each signal that it is given into news.
@@ -355,16 +299,7 @@ impl Crew {
         self.members.iter().for_each(|member| member.order(Order::Signal(signal)));
     }
 
-    /// Makes the moves that fall due meanwhile.
-    pub fn next(&mut self) -> News {
-        loop {
-            if let Some(news) = self.next_within(Duration::MAX) {
-                return news;
-            }
-        }
-    }
-
-    /// As `next`, for a command that holds nothing but [`Portable`]s, and so can leave a drained node.
+    /// Makes the moves that fall due meanwhile, and leaves a node that is drained.
     pub fn next_through_drains(&mut self) -> Result<News> {
         loop {
             self.home.follow_drains();

@@ -28,6 +28,7 @@ mod rig;
 mod rolling;
 mod salvaging;
 mod security;
+mod services;
 
 use libtest_mimic::{Arguments, Trial};
 
@@ -56,6 +57,10 @@ fn main() -> std::io::Result<()> {
     arguments.test_threads.get_or_insert(6);
     let all = [
         rolling::TESTS,
+        services::faults::TESTS,
+        services::deadlines::TESTS,
+        services::endings::TESTS,
+        services::drains::TESTS,
         networks::TESTS,
         asynchronous::TESTS,
         blocking::TESTS,
@@ -77,6 +82,7 @@ fn main() -> std::io::Result<()> {
         security::reports::TESTS,
         security::reserves::TESTS,
         security::scarcity::TESTS,
+        security::services::TESTS,
         security::siege::TESTS,
         security::stalls::TESTS,
         security::stolen::TESTS,

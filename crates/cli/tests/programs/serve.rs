@@ -152,8 +152,11 @@ fn lose_the_first_node(rig: &Rig, flags: &str) -> (Job, [String; 2], TcpStream) 
     socket.write_all(b"x").unwrap();
     socket.read_exact(&mut [0]).unwrap();
     rig.signal_node("n0", Signal::KILL);
-    server.await_said(&["going on through node n1"], 1);
-    eventually("the first door is open again", || TcpStream::connect(&doors[0]).is_ok());
+    let is_reopened = |it: &serde_json::Value| {
+        it["node"] != "n0"
+            && it["command"].as_str().unwrap().starts_with(&format!("door {}", doors[0]))
+    };
+    eventually("the first door is open again", || rig.list("ps").iter().any(is_reopened));
     (server, doors, socket)
 }
 
@@ -181,11 +184,13 @@ fn it_does_so_on_a_machine_whose_nodes_have_no_supervisor() {
 }
 
 #[test]
-fn it_starts_again_with_new_workers_if_all_its_doors_were_on_that_node() {
+fn it_goes_on_though_all_its_doors_were_on_that_node() {
     let rig = Rig::new();
     let (server, address) = serve(&rig, "--workers 1", &["cat"]);
     rig.signal_node("n0", Signal::KILL);
-    server.await_said(&["worker 2", "started on"], 1);
+    eventually("another node has the door", || {
+        rig.list("service list")[0]["doors"][0]["node"].as_str().is_some_and(|it| it != "n0")
+    });
     assert_eq!(exchange(&address, "again"), "again");
     stop(server);
 }
@@ -219,24 +224,24 @@ fn serve_ends_though_the_node_of_its_second_door_is_paused() {
 }
 
 #[test]
-fn a_deputy_is_appointed_again_once_its_node_is_back() {
+fn a_controller_is_started_again_once_its_node_is_back() {
     let rig = Rig::new();
     let (server, _) = serve(&rig, "--listen 127.0.0.2:0 --workers 1", &["cat"]);
-    let has_a_deputy = || {
-        let is_serve = |command: &str| command.contains(" serve ");
+    let has_a_controller = || {
+        let is_serve = |command: &str| command.starts_with("service ");
         rig.list("ps")
             .iter()
             .any(|it| it["node"] == "n1" && is_serve(it["command"].as_str().unwrap()))
     };
-    assert!(has_a_deputy());
+    assert!(has_a_controller());
     rig.signal_node("n1", Signal::KILL);
     eventually("the node is back", || rig.command("join n1").output().unwrap().status.success());
-    eventually("there is a deputy again", has_a_deputy);
+    eventually("there is a controller again", has_a_controller);
     stop(server);
 }
 
 #[test]
-fn a_paused_deputy_does_not_hold_up_the_replacement_of_workers() {
+fn a_paused_controller_does_not_hold_up_the_replacement_of_workers() {
     let rig = Rig::new();
     let (server, _) = serve(&rig, "--listen 127.0.0.2:0 --workers 1", &["cat"]);
     if rig.stage("cat")["node"] != "n1" {
@@ -305,9 +310,7 @@ print('held'); sys.stdin.read()
     holder.finish().expect(0, &[]);
 }
 
-/// Expected to fail: `serve` takes the loss of its own end of a worker's line for that of the worker.
 #[test]
-#[should_panic(expected = "the connection goes on")]
 fn a_connection_that_does_not_use_the_node_of_serve_outlives_a_long_pause_of_that() {
     let rig = Rig::new();
     let (mut server, _) = serve(&rig, "--listen 127.0.0.2:0 --workers 1", &["cat"]);

@@ -10,6 +10,7 @@ pub(crate) mod fuzzing;
 mod pipe;
 mod rights;
 mod server;
+pub mod service;
 
 use std::net::SocketAddr;
 
@@ -76,8 +77,8 @@ pub enum Request {
     Move { process: ProcessId, target: NodeId },
     /// Replies `Done`.
     Kill(ProcessId),
-    /// Replies `Done`, and kills the process when this client goes, however that happens.
-    Tie(ProcessId),
+    /// Replies `Service`.
+    Service(service::Request),
     /// Replies `Done`. From now on these users, and no others, may see, move and kill it too.
     Share { process: ProcessId, with: Vec<Who> },
     /// Joins each TCP connection to `listen` to the listener `name`. Replies `Door`.
@@ -135,6 +136,7 @@ pub enum Response {
     /// The runs of nodes that have left the roster, and on whose account this one keeps or awaits
     /// something. It knows no name for one that had left before it started.
     Missed(Vec<(NodeId, Option<String>)>),
+    Service(service::Response),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use driftline_core::ProcessId;
 
 use super::Request;
+use crate::tcp::is_privileged;
 
 /// Administrators may do everything.
 pub(crate) enum Right {
@@ -16,9 +17,6 @@ pub(crate) enum Right {
     Admin,
 }
 
-/// The kernel keeps the ports below this for root, and the node may be root.
-const FIRST_FREE_PORT: u16 = 1024;
-
 impl Request {
     pub(crate) fn right(&self) -> Right {
         match *self {
@@ -30,12 +28,12 @@ impl Request {
             Self::Processes { .. } | Self::Inboxes { .. } | Self::References { .. } => Right::User,
             // The node at the far end judges the user for itself.
             Self::Reach(_) | Self::Pass(_) => Right::User,
-            Self::OpenInboundDoor { listen, .. } => match listen.port() {
-                1..FIRST_FREE_PORT => Right::Admin,
-                _ => Right::User,
-            },
+            Self::OpenInboundDoor { listen, .. } if is_privileged(listen.port()) => Right::Admin,
+            Self::OpenInboundDoor { .. } => Right::User,
+            // The daemon goes on to check whose the service is.
+            Self::Service(_) => Right::User,
             Self::Move { process, .. } | Self::Kill(process) => Right::Manager(process),
-            Self::Tie(process) | Self::Share { process, .. } => Right::Owner(process),
+            Self::Share { process, .. } => Right::Owner(process),
             // These run inside the node, or reach the network in its name.
             Self::Launch(_) | Self::Message { .. } | Self::OpenOutboundDoor { .. } => Right::Admin,
             Self::Cordon | Self::Drain { .. } | Self::Uncordon | Self::DrainReport => Right::Admin,

@@ -72,6 +72,7 @@ impl Daemon {
     pub(super) fn announce(&mut self, duty: Duty) {
         info!("this node is {} now", duty.name());
         self.arbiter.announce(duty);
+        self.services.is_leaving.set(duty.is_leaving());
         let under_way = self.evacuation.take();
         self.evacuation = duty.is_leaving().then(|| under_way.unwrap_or_else(Evacuation::new));
     }
@@ -231,6 +232,7 @@ fn explain(anchor: Anchor) -> &'static str {
     match anchor {
         Anchor::Door => "a door stays on its node; `--close-doors` closes it",
         Anchor::Connection => "a TCP connection stays at its door until it closes",
+        Anchor::Service => "a service stays until enough other nodes have saved a copy of it",
         Anchor::Client => "this program is not movable, and stays until it exits",
     }
 }

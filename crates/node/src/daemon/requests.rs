@@ -13,7 +13,7 @@ use crate::Identity;
 use crate::control::{
     Asker, Departing, Info, MemberHealth, NodeUsage, Notice, Refusal, Request, Response, Right,
 };
-use crate::door::{Destination, InboundDoor, OutboundDoor};
+use crate::door::{Destination, InboundDoor, OutboundDoor, Route};
 use crate::host::Newborn;
 use crate::users::{Owner, Source, Use, Work};
 
@@ -101,7 +101,10 @@ impl Daemon {
             }
             Request::Prove(proof) => return self.on_proof(asker, &caller, &proof).map(|()| None),
             Request::Pass(holder) => self.issue_pass(&caller, holder)?,
-            Request::KillFrom(node) => Response::Killed(self.host.kill_from(&node)),
+            Request::KillFrom(node) => {
+                self.services.forget_from(&node);
+                Response::Killed(self.host.kill_from(&node))
+            }
             Request::Reach(name) => {
                 self.reach(asker, &caller, &name);
                 return Ok(None);
@@ -146,9 +149,8 @@ impl Daemon {
                 self.open_outbound_door(asker, caller, &name, allow)?;
                 return Ok(None);
             }
-            Request::Tie(process) => {
-                self.control.tie(asker, caller, process);
-                Response::Done
+            Request::Service(request) => {
+                Response::Service(self.on_service_request(asker, caller, request)?)
             }
             Request::Share { process, with } => {
                 self.host.share(process, with)?;
@@ -276,10 +278,9 @@ impl Daemon {
         name: &str,
     ) -> Result<Response, Refusal> {
         let name = self.resolve_for_door(&caller, name)?;
-        let bound = InboundDoor::bind(listen, name.clone(), self.doors.inbound.clone());
-        let (door, address) = bound.map_err(|source| {
-            Refusal::Failed(crate::Error::Listen { address: listen, source }.to_string())
-        })?;
+        let route = Route { name: name.clone(), is_service: false, tells_peers: false };
+        let open = |listener| InboundDoor::new(listener, route.into(), self.doors.clone());
+        let (door, address) = InboundDoor::bind(listen).and_then(open).map_err(Refusal::Failed)?;
         let command = format!("door {address} to {name}");
         let newborn = Newborn::pinned(caller, command, Box::new(door), None);
         Ok(Response::Door { process: self.launch(newborn)?, address })

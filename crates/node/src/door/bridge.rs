@@ -295,7 +295,7 @@ impl Bridge {
     }
 
     /// What is saved still goes out, but a writer that lives on is no longer waited for.
-    fn doom(&mut self, cx: &mut Context) {
+    pub fn doom(&mut self, cx: &mut Context) {
         if let (false, Outward::Reading(call)) = (self.is_doomed, &self.outward) {
             cx.cancel(*call);
         }

@@ -2,18 +2,16 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
-use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Instant;
 
-use driftline_arbiter::complain;
-use driftline_core::{CallError, CallId, Framing, Opened, Reply, Request};
+use driftline_core::{CallError, CallId, Reply};
 use mio::net::{TcpListener, TcpStream};
-use tracing::{debug, warn};
+use tracing::warn;
 
-use super::bridge::{self, Bridge};
-use super::{Pool, RETRY, Share};
+use super::visitor::{Route, Visitor};
+use super::{Doors, RETRY, Share, bridge};
 use crate::program::{Anchor, Context, Program};
 use crate::sys;
 use crate::tcp::{self, unless_blocked};
@@ -27,8 +25,8 @@ const UNACCEPTED_MAX: usize = 64;
 
 pub(crate) struct InboundDoor {
     listener: TcpListener,
-    name: String,
-    pool: Pool,
+    route: Rc<Route>,
+    doors: Rc<Doors>,
     /// Connections that have left the kernel's backlog, and that the node has no time for yet.
     taken: VecDeque<(TcpStream, SocketAddr, Share)>,
     connected_at: Instant,
@@ -37,16 +35,24 @@ pub(crate) struct InboundDoor {
 }
 
 impl InboundDoor {
-    pub fn bind(listen: SocketAddr, name: String, pool: Pool) -> io::Result<(Self, SocketAddr)> {
-        let listener = tcp::listen(listen)?;
-        // Connections inherit it, and so are reset even if the node dies before it has seen them.
-        tcp::set_reset_on_close(&listener, true)?;
-        let address = listener.local_addr()?;
-        let (taken, connected_at) = (VecDeque::new(), Instant::now());
-        Ok((
-            Self { listener, name, pool, taken, connected_at, was_refused: Rc::default() },
-            address,
-        ))
+    pub fn bind(listen: SocketAddr) -> Result<TcpListener, String> {
+        let bind = || {
+            let listener = tcp::listen(listen)?;
+            // Connections inherit it, and so are reset even if the node dies before it has seen them.
+            tcp::set_reset_on_close(&listener, true).map(|()| listener)
+        };
+        bind().map_err(|source| crate::Error::Listen { address: listen, source }.to_string())
+    }
+
+    /// It holds `route` for exactly as long as it is open.
+    pub fn new(
+        listener: TcpListener,
+        route: Rc<Route>,
+        doors: Rc<Doors>,
+    ) -> Result<(Self, SocketAddr), String> {
+        let address = listener.local_addr().map_err(|error| error.to_string())?;
+        let (taken, connected_at, was_refused) = (VecDeque::new(), Instant::now(), Rc::default());
+        Ok((Self { listener, route, doors, taken, connected_at, was_refused }, address))
     }
 
     /// Returns when to look again, unless no connection waits. At the node's limits, they wait in
@@ -55,18 +61,17 @@ impl InboundDoor {
         let again = self.empty_backlog(cx);
         // A refusal can take seconds, so those that are to be refused must not wait for it in turns.
         let is_crowded = Rc::strong_count(&self.was_refused) > UNACCEPTED_MAX;
-        if is_crowded && self.pool.is_strained() && !self.was_refused.get() {
+        if is_crowded && self.doors.inbound.is_strained() && !self.was_refused.get() {
             return Some(Instant::now() + RETRY);
         }
-        if self.pool.has_served(self.connected_at) {
+        if self.doors.inbound.has_served(self.connected_at) {
             self.connected_at = Instant::now();
             let count = self.taken.len().min(CONNECTS_PER_ROUND);
             for (socket, client, share) in self.taken.drain(..count) {
-                let command = format!("connection {client} to {}", self.name);
-                let (name, outside) = (self.name.clone(), Some((socket, share)));
-                let was_refused = Rc::clone(&self.was_refused);
-                let visitor = Box::new(Visitor::Connecting { name, outside, was_refused });
-                cx.spawn_pinned(Vec::new(), command, visitor);
+                let command = format!("connection {client} to {}", self.route.name);
+                let (doors, route) = (self.doors.clone(), Route::clone(&self.route));
+                let visitor = Visitor::new(doors, route, (socket, share), self.was_refused.clone());
+                cx.spawn_pinned(Vec::new(), command, Box::new(visitor));
             }
         }
         if self.taken.is_empty() { again } else { Some(Instant::now()) }
@@ -82,7 +87,8 @@ impl InboundDoor {
         for _ in 0..CONNECTS_PER_ROUND.saturating_sub(self.taken.len()).max(excess) {
             let later = Some(Instant::now() + RETRY);
             let users = &cx.tenants.users;
-            let Some(share) = self.pool.take(users.account_of(cx.owner), users.quota) else {
+            let Some(share) = self.doors.inbound.take(users.account_of(cx.owner), users.quota)
+            else {
                 return later;
             };
             let Ok(accepted) = unless_blocked(self.listener.accept()) else { return later };
@@ -102,7 +108,7 @@ impl Program for InboundDoor {
 
     fn start(&mut self, cx: &mut Context) {
         if let Err(error) = cx.watch(&self.listener) {
-            warn!("cannot open the door to `{}`: {error}", self.name);
+            warn!("cannot open the door to `{}`: {error}", self.route.name);
             cx.abort();
         }
     }
@@ -118,63 +124,5 @@ impl Program for InboundDoor {
 
     fn timer(&mut self, cx: &mut Context, _: u64) {
         self.ready(cx);
-    }
-}
-
-/// One connection from outside.
-enum Visitor {
-    Connecting { name: String, outside: Option<(TcpStream, Share)>, was_refused: Rc<Cell<bool>> },
-    Joined(Bridge),
-}
-
-impl Program for Visitor {
-    fn anchor(&self) -> Option<Anchor> {
-        Some(Anchor::Connection)
-    }
-
-    fn start(&mut self, cx: &mut Context) {
-        match self {
-            Self::Connecting { name, outside: Some((socket, _)), .. }
-                if cx.watch(socket).is_ok() =>
-            {
-                cx.call(Request::Connect { name: name.clone() });
-            }
-            _ => cx.abort(),
-        }
-    }
-
-    fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
-        if let Self::Connecting { was_refused, .. } = self {
-            was_refused.set(result.is_err());
-        }
-        match self {
-            Self::Joined(bridge) => bridge.completed(cx, call, result),
-            Self::Connecting { name, outside, .. } => match (outside.take(), result) {
-                // A message is read whole, so each connection could hold megabytes that no quota counts.
-                (_, Ok(Reply::Opened(Opened { framing: Some(Framing::Messages), .. }))) => {
-                    complain!("reset a connection to `{name}`: a door carries bytes, not messages");
-                    cx.abort();
-                }
-                (Some(outside), Ok(Reply::Opened(opened))) => {
-                    *self = Self::Joined(Bridge::start(cx, outside, opened.descriptor, None, None));
-                }
-                (_, result) => {
-                    debug!("reset a connection to `{name}`: {result:?}");
-                    cx.abort();
-                }
-            },
-        }
-    }
-
-    fn ready(&mut self, cx: &mut Context) {
-        if let Self::Joined(bridge) = self {
-            bridge.pump(cx);
-        }
-    }
-
-    fn timer(&mut self, cx: &mut Context, key: u64) {
-        if let Self::Joined(bridge) = self {
-            bridge.timer(cx, key);
-        }
     }
 }

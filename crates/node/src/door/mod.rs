@@ -14,13 +14,17 @@ mod inbound;
 mod outbound;
 mod pool;
 pub mod proxy;
+mod visitor;
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 pub use destination::Destination;
 pub use driftline_local::{dial_request, dial_result};
 pub(crate) use inbound::InboundDoor;
 pub(crate) use outbound::OutboundDoor;
+pub(crate) use visitor::Route;
 
 use self::pool::{Pool, Share};
 
@@ -30,15 +34,18 @@ const CHUNK_BYTES_MAX: usize = 128 << 10;
 /// How long to wait before trying again what the node's limits prevented.
 const RETRY: Duration = Duration::from_millis(20);
 
-pub(crate) struct Pools {
+/// What all the doors of a node have in common.
+pub(crate) struct Doors {
     pub inbound: Pool,
     pub outbound: Pool,
+    /// This node can save no write, and has given up the nodes that it used.
+    pub is_cut_off: Cell<bool>,
 }
 
-impl Pools {
+impl Doors {
     /// Four fifths of each are for the ways in.
-    pub fn new(bytes: usize, descriptors: usize) -> Self {
+    pub fn new(bytes: usize, descriptors: usize) -> Rc<Self> {
         let fifths = |count| Pool::new(bytes / 5 * count, descriptors / 5 * count);
-        Self { inbound: fifths(4), outbound: fifths(1) }
+        Rc::new(Self { inbound: fifths(4), outbound: fifths(1), is_cut_off: false.into() })
     }
 }

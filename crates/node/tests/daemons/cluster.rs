@@ -144,6 +144,7 @@ impl Cluster {
             zone: format!("z{}", index % 4),
             listen: (Ipv4Addr::new(127, 254, self.subnet, 1 + index as u8), 0).into(),
             control: self.directory.path().join(&name),
+            state_dir: self.directory.path().join("state").join(&name),
             arbiter: vec![self.arbiter.address()],
             credentials: self.authority.issue(&name, &[]).unwrap(),
             budget_bytes: self.budget_bytes,

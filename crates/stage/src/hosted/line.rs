@@ -1,47 +1,61 @@
-//! A stage's socket to the client that launched it: orders in, reports out.
+//! Whom a stage reports to, and takes its orders from: the client that launched it, or its service.
 
-use std::collections::VecDeque;
-
-use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
+use driftline_core::{CallError, CallId, Reply};
 use driftline_node::program::Context;
+use driftline_node::service::{Membership, ToWorker};
 use serde::{Deserialize, Serialize};
 
-use crate::numbered::Sequence;
+use super::client_line::{ClientLine, HungUp};
+use super::turn::LINE_AGAIN;
 use crate::{Order, Report};
 
-const SOCKET: Descriptor = Descriptor(0);
-/// For a client that does not read them. The latest are kept, as the last one matters most.
-const REPORTS_MAX: usize = 256;
-
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Line {
-    hearing: Option<CallId>,
-    orders: Sequence,
-    /// The call that writes the first report.
-    telling: Option<CallId>,
-    reports: VecDeque<Report>,
+#[derive(Serialize, Deserialize)]
+pub(super) enum Line {
+    Client(ClientLine),
+    Service(Box<Membership>),
 }
 
-pub(super) struct HungUp;
+impl Default for Line {
+    fn default() -> Self {
+        Self::Client(ClientLine::default())
+    }
+}
 
 impl Line {
     pub fn tell(&mut self, report: Report) {
-        if self.reports.len() == REPORTS_MAX {
-            self.reports.remove(1);
+        let service = match self {
+            Self::Client(line) => return line.tell(report),
+            Self::Service(service) => service,
+        };
+        match report {
+            Report::Here { node, name, frozen } => service.on_here(node, name, frozen),
+            Report::Listening => service.on_ready(),
+            Report::Leaving => service.on_leaving(),
+            Report::Stayed(why) => service.on_stayed(why),
+            Report::Loss(how) => service.on_loss(how),
+            Report::Failed(why) => service.on_ended(why),
+            Report::Exited(it) => service.on_ended(format!("it exited with status {}", it.status)),
+            // That includes `Alive`: a worker that was given up goes on, and reports to the next leader.
+            _ => {}
         }
-        self.reports.push_back(report);
     }
 
     pub fn has_told_all(&self) -> bool {
-        self.reports.is_empty()
+        match self {
+            Self::Client(line) => line.has_told_all(),
+            Self::Service(service) => service.has_told_all(),
+        }
     }
 
     pub fn is_telling(&self, is_it: impl Fn(&Report) -> bool) -> bool {
-        self.reports.iter().any(is_it)
+        matches!(self, Self::Client(line) if line.is_telling(is_it))
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
-        [self.hearing, self.telling].contains(&Some(call))
+        match self {
+            Self::Client(line) => line.awaits(call),
+            Self::Service(service) => service.awaits(call),
+        }
     }
 
     pub fn completed(
@@ -49,26 +63,23 @@ impl Line {
         call: CallId,
         result: Result<Reply, CallError>,
     ) -> Result<Option<Order>, HungUp> {
-        self.hearing.take_if(|it| *it == call);
-        self.telling.take_if(|it| *it == call);
-        let Some(result) = self.orders.decode(result) else { return Ok(None) };
-        match result {
-            Ok(Reply::Data { chunks, .. }) => Ok(postcard::from_bytes(&chunks.concat()).ok()),
-            Ok(Reply::Saved { .. }) => {
-                self.reports.pop_front();
-                Ok(None)
-            }
-            Err(CallError::Overloaded) => Ok(None),
-            _ => Err(HungUp),
+        match self {
+            Self::Client(line) => line.completed(call, result),
+            Self::Service(service) => match service.completed(call, result) {
+                Some(ToWorker::Move(target)) => Ok(Some(Order::Move(target))),
+                Some(ToWorker::Retire) => Ok(Some(Order::Retire)),
+                Some(ToWorker::Abort) => Err(HungUp),
+                Some(ToWorker::Shown(_)) | None => Ok(None),
+            },
         }
     }
 
     pub fn pump(&mut self, cx: &mut Context) {
-        self.hearing.get_or_insert_with(|| cx.call(Request::Read { from: SOCKET, max: 1 }));
-        if let (None, Some(report)) = (self.telling, self.reports.front()) {
-            let data = postcard::to_stdvec(report).expect("reports can be encoded").into();
-            let write = Request::Write { to: SOCKET, data, pass: Vec::new(), chained: false };
-            self.telling = Some(cx.call(write));
+        match self {
+            Self::Client(line) => line.pump(cx),
+            Self::Service(service) => {
+                service.pump(cx).into_iter().for_each(|at| cx.set_timer(LINE_AGAIN, at))
+            }
         }
     }
 }

@@ -72,6 +72,7 @@ mod tests {
             zone: String::new(),
             listen: anywhere,
             control: control.clone(),
+            state_dir: directory.path().join("state"),
             arbiter: vec![arbiter.as_ref().unwrap().address()],
             credentials: authority.issue("alpha", &[]).unwrap(),
             budget_bytes: Config::BUDGET_BYTES_DEFAULT,

@@ -12,6 +12,7 @@ pub mod quotas;
 pub mod reports;
 pub mod reserves;
 pub mod scarcity;
+pub mod services;
 pub mod siege;
 pub mod stalls;
 pub mod stolen;

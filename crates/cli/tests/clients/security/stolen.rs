@@ -23,19 +23,24 @@ crate::tests! {
 }
 
 /// A node with a directory of its own, as on another machine, and without `--allow-root`.
-struct Remote {
-    dir: ClusterDir,
+pub(super) struct Remote {
+    pub dir: ClusterDir,
     id: NodeId,
     _running: Running,
 }
 
 impl Remote {
-    fn start(rig: &Rig, name: &str, certs: &[&str]) -> Self {
-        let (pki, dir) =
-            (ClusterDir::new(rig.0.dir()).pki(), ClusterDir::new(&rig.0.dir().join(name)));
+    pub fn start(rig: &Rig, name: &str, certs: &[&str]) -> Self {
+        let pki = ClusterDir::new(rig.0.dir()).pki();
         ROOT.runs(rig, &[&["certs", "--out", pki.to_str().unwrap(), name], certs].concat())
             .unwrap();
-        let flags = format!("{USERS} --dir {}", dir.path().display());
+        Self::start_again(rig, name, USERS)
+    }
+
+    pub fn start_again(rig: &Rig, name: &str, users: &str) -> Self {
+        let (pki, dir) =
+            (ClusterDir::new(rig.0.dir()).pki(), ClusterDir::new(&rig.0.dir().join(name)));
+        let flags = format!("{users} --dir {}", dir.path().display());
         let _running = rig.run(0, by_hand(rig, name, &pki, &flags).stderr(Stdio::null()));
         let id = eventually("it joins", || dir.client(name).ok()?.info(PATIENCE).ok()).identity.id;
         eventually("all know it", || (0..NODES).all(|node| lists(rig, node, id)).then_some(()));

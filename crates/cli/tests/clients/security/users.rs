@@ -144,7 +144,6 @@ fn another_users_processes_can_be_neither_seen_nor_touched() {
         for request in [
             Request::Move { process, target: id_of(&rig, 2) },
             Request::Kill(process),
-            Request::Tie(process),
             Request::Share { process, with: vec![Who::Everyone] },
         ] {
             let missing = Refusal::NoSuchProcess { process, went_to: None };

@@ -109,6 +109,7 @@ impl Victim {
             zone: String::new(),
             listen: anywhere,
             control: path.clone(),
+            state_dir: path.with_extension("state"),
             arbiter: vec![arbiter.address()],
             credentials: authority.issue("alpha", &[]).unwrap(),
             budget_bytes: crate::Config::BUDGET_BYTES_DEFAULT,

@@ -1,0 +1,155 @@
+//! Services as commands see them: every node's copy put together, and changes made to all of them.
+
+pub mod creation;
+mod log;
+
+use std::collections::BTreeMap;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail};
+use driftline_cluster::ClusterDir;
+use driftline_node::control::service::{Desired, Key, Replica, Request, Response, Status};
+use driftline_node::control::{self, Client, ClientError};
+
+pub use self::log::Log;
+use crate::survey;
+
+pub const POLL: Duration = Duration::from_millis(50);
+/// A change counts once it is on so many disks.
+pub const COPIES_MIN: usize = 2;
+/// A node that is silent for longer is left out, since every service is on several.
+const ANSWER_WITHIN: Duration = Duration::from_secs(2);
+const SAVE_PATIENCE: Duration = Duration::from_secs(20);
+
+/// All that the nodes which answered know of one name.
+pub struct Service {
+    pub key: Key,
+    pub desired: Desired,
+    /// By node. Some may be behind.
+    pub replicas: Vec<(String, Replica)>,
+}
+
+impl Service {
+    pub fn leader(&self) -> Option<(&str, &Status)> {
+        let leaders =
+            self.current().filter_map(|(node, it)| Some((node.as_str(), it.status.as_ref()?)));
+        // One that is cut off does not know that it has been replaced.
+        leaders.max_by_key(|(_, status)| status.copies.len())
+    }
+
+    /// Without the copies of earlier services of the name.
+    pub fn current(&self) -> impl Iterator<Item = &(String, Replica)> {
+        self.replicas.iter().filter(|(_, it)| it.desired.id == self.desired.id)
+    }
+}
+
+/// `NAME` is the caller's own, and `~UID/NAME` another user's.
+pub fn key_of(text: &str) -> Result<Key, String> {
+    let theirs = text.strip_prefix('~').and_then(|it| it.split_once('/'));
+    let (owner, name) = match theirs {
+        Some((uid, name)) => (uid.parse().map_err(|_| "write another user's as ~UID/NAME")?, name),
+        None => (rustix::process::geteuid().as_raw(), text),
+    };
+    driftline_node::control::service::check_name(name)?;
+    Ok(Key { owner, name: name.to_owned() })
+}
+
+/// Later than `last`, and than any change that a node which is down may have, if clocks agree.
+pub fn next_stamp(last: u64) -> u64 {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    now.max(last.saturating_add(1))
+}
+
+pub fn ask(client: &mut Client, request: Request) -> Result<Response, ClientError> {
+    match client.call(control::Request::Service(request), ANSWER_WITHIN)? {
+        control::Response::Service(response) => Ok(response),
+        _ => Err(client.unexpected()),
+    }
+}
+
+/// The nodes that may be up.
+pub fn listed_nodes(dir: &ClusterDir) -> Result<Vec<String>> {
+    let mut members = survey::members(dir, &[])?;
+    members.retain(|member| !member.departed);
+    Ok(survey::names(&members))
+}
+
+/// Services that have been removed are listed too. Nodes that do not answer are left out, as every
+/// service is on several.
+pub fn survey(dir: &ClusterDir, nodes: Vec<String>, only: Option<&Key>) -> Result<Vec<Service>> {
+    let list = |client: &mut Client| match ask(client, Request::List(only.cloned()))? {
+        Response::Replicas(replicas) => Ok(replicas),
+        _ => Err(client.unexpected()),
+    };
+    let (mut all, mut failure, mut has_answer) = (BTreeMap::<_, Service>::new(), None, false);
+    for asked in dir.visit(nodes, list) {
+        has_answer |= asked.answer.is_ok();
+        for replica in asked.answer.map_err(|it| _ = failure.get_or_insert(it)).unwrap_or_default()
+        {
+            let (key, desired) = (replica.key.clone(), replica.desired);
+            let new = || Service { key: key.clone(), desired, replicas: Vec::new() };
+            let service = all.entry(key.clone()).or_insert_with(new);
+            service.desired = service.desired.max(desired);
+            service.replicas.push((asked.name.clone(), replica));
+        }
+    }
+    match failure {
+        Some(error) if !has_answer => Err(error.into()),
+        _ => Ok(all.into_values().collect()),
+    }
+}
+
+/// It may have been removed.
+pub fn look_up(dir: &ClusterDir, key: &Key) -> Result<Option<Service>> {
+    Ok(survey(dir, listed_nodes(dir)?, Some(key))?.pop())
+}
+
+pub fn find(dir: &ClusterDir, key: &Key) -> Result<Service> {
+    let missing =
+        || format!("there is no service `{}`; `driftline service list` lists them", key.name);
+    look_up(dir, key)?.filter(|it| !it.desired.is_removed).with_context(missing)
+}
+
+/// Every node is told, so that one which was down cannot start the service again on the others.
+pub fn remove(dir: &ClusterDir, key: &Key, desired: Desired) -> Result<()> {
+    let desired = Desired { version: next_stamp(desired.version), ..desired.removed() };
+    change(dir, listed_nodes(dir)?, key, desired)
+}
+
+/// Returns once it is on the disks of all of these nodes that answer, or of enough of them.
+pub fn change(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) -> Result<()> {
+    let told = dir.visit(nodes, |client| ask(client, Request::Change(key.clone(), desired)));
+    let (told, failed): (Vec<_>, Vec<_>) = told.into_iter().partition(|it| it.answer.is_ok());
+    if let (true, Some(failed)) = (told.is_empty(), failed.into_iter().next()) {
+        failed.answer?;
+    }
+    let (mut nodes, began): (Vec<_>, _) =
+        (told.into_iter().map(|it| it.name).collect(), Instant::now());
+    loop {
+        let replicas =
+            survey(dir, nodes.clone(), Some(key))?.pop().map(|it| it.replicas).unwrap_or_default();
+        let saved = replicas.iter().filter(|(_, it)| it.is_saved && it.desired >= desired).count();
+        let is_busy = |it: &Replica| {
+            (it.desired.is_removed && it.is_running) || !(it.is_saved || it.problem.is_some())
+        };
+        let is_late = began.elapsed() > SAVE_PATIENCE;
+        if saved >= COPIES_MIN && (is_late || !replicas.iter().any(|(_, it)| is_busy(it))) {
+            return Ok(());
+        }
+        if is_late {
+            let problem = replicas
+                .iter()
+                .find_map(|(node, it)| Some(format!("; {node}: {}", it.problem.as_ref()?)));
+            bail!(
+                "the change is on {saved} disks, and could be lost with a machine{}",
+                problem.unwrap_or_default()
+            );
+        }
+        // The leader makes further copies on nodes that were not asked.
+        nodes.extend(replicas.into_iter().filter_map(|(_, it)| it.status).flat_map(|it| it.copies));
+        nodes.sort();
+        nodes.dedup();
+        thread::sleep(POLL);
+    }
+}

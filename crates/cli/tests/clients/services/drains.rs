@@ -1,0 +1,39 @@
+//! The nodes of a service are drained.
+
+use super::*;
+
+crate::tests! {
+    a_drain_closes_the_door_and_waits_and_the_door_comes_back,
+}
+
+fn a_drain_closes_the_door_and_waits_and_the_door_comes_back() {
+    let rig = start(5, ArbiterKind::Embedded);
+    let doors = serve(&rig, &[0, 1], 3);
+    let before = settled(&rig, 3, 2);
+    let open = connect(doors[0]).unwrap();
+    echo(&open, b"before").unwrap();
+
+    let mut drain = rig.run(0, &mut driftline(&rig, "drain --close-doors n0"));
+    eventually("the door closes", || connect(doors[0]).err());
+    echo(&open, b"during").unwrap();
+    serves(doors[1]);
+    assert!(drain.0.try_wait().unwrap().is_none());
+    drop(open);
+    drain.finish();
+    ok(&rig, "uncordon n0");
+    settled(&rig, 3, 2);
+    serves(doors[0]);
+
+    // The nodes that have its only copies can be drained together, and switched off for good.
+    let copies: Vec<_> = before["copies"].as_array().unwrap().iter().map(index).take(3).collect();
+    ok(
+        &rig,
+        &format!(
+            "drain --close-doors {}",
+            copies.iter().map(|it| format!("n{it} ")).collect::<String>()
+        ),
+    );
+    copies.into_iter().for_each(|node| rig.0.kill(node));
+    assert_eq!(list(&rig)[0]["copies"].as_array().unwrap().len(), 2);
+    assert_eq!(count_workers(&rig), 3);
+}

@@ -1,0 +1,104 @@
+//! However a connection or a service ends, saved bytes arrive, and only a whole answer ends cleanly.
+
+use std::io::{BufRead, BufReader, ErrorKind};
+use std::process::Stdio;
+
+use super::*;
+
+crate::tests! {
+    a_slow_worker_reads_all_of_an_upload_whose_door_has_died,
+    a_removal_resets_half_an_answer,
+    its_caller_shows_all_of_stderr_once_though_the_leader_dies,
+    one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends,
+}
+
+fn serve_script(rig: &Rig, flags: &str, script: &str) -> SocketAddr {
+    let words =
+        format!("serve --name {NAME} -d --workers 1 --listen n0=127.0.0.1:0 {flags} -- python3 -c");
+    rig.run(0, driftline(rig, &words).arg(script).current_dir(rig.0.dir()))
+        .finish()
+        .trim()
+        .parse()
+        .unwrap()
+}
+
+/// Flags, and the start of a program that has one connection as the descriptors `source` and `sink`.
+const KINDS: [(&str, &str); 1] = [("", "source, sink = 0, 1")];
+
+fn a_slow_worker_reads_all_of_an_upload_whose_door_has_died() {
+    const SLOW: &str = "
+import contextlib, os, sys, time
+os.write(sink, b'a')
+while not os.path.exists('go'): time.sleep(0.05)
+with contextlib.suppress(OSError): os.write(sink, b'b')
+time.sleep(6)
+count, ending = 0, 'a clean end'
+try:
+    while data := os.read(source, 4096): count += len(data)
+except ConnectionError: ending = 'a reset'
+sys.stderr.write(f'read {count} and {ending}\\n')
+";
+    for (flags, start_of_it) in KINDS {
+        let rig = start(3, ArbiterKind::Embedded);
+        let mut socket =
+            connect(serve_script(&rig, flags, &format!("{start_of_it}{SLOW}"))).unwrap();
+        socket.read_exact(&mut [0]).and_then(|()| socket.write_all(&[0; 200_000])).unwrap();
+        // Nothing tells a TCP client when its bytes are saved.
+        std::thread::sleep(Duration::from_secs(2));
+        rig.0.kill(0);
+        std::fs::write(rig.0.dir().join("go"), "").unwrap();
+        let log =
+            || String::from_utf8(driftline(&rig, "service logs echo").output().ok()?.stdout).ok();
+        let said = eventually("its count", || log().filter(|it| it.contains("read ")));
+        assert_eq!(said, "read 200000 and a reset\n", "{flags}");
+    }
+}
+
+fn a_removal_resets_half_an_answer() {
+    let rig = start(3, ArbiterKind::Embedded);
+    for (flags, start_of_it) in KINDS {
+        let script =
+            format!("{start_of_it}\nimport os; os.write(sink, b'half'); os.read(source, 1)");
+        let mut socket = connect(serve_script(&rig, flags, &script)).unwrap();
+        socket.read_exact(&mut [0; 4]).unwrap();
+        ok(&rig, "service remove echo");
+        assert_eq!(
+            socket.read(&mut [0]).map_err(|it| it.kind()),
+            Err(ErrorKind::ConnectionReset),
+            "{flags}"
+        );
+    }
+}
+
+fn its_caller_shows_all_of_stderr_once_though_the_leader_dies() {
+    const LINES: usize = 1_000_000;
+    let rig = start(5, ArbiterKind::Embedded);
+    let mut serve =
+        driftline(&rig, "serve --listen 127.0.0.1:0 --listen 127.0.0.1:0 --workers 1 -- sh -c");
+    let mut serve = rig.run(0, serve.arg(format!("seq {LINES} >&2")).stderr(Stdio::piped()));
+    let doors = BufReader::new(serve.0.stdout.take().unwrap()).lines().take(2);
+    let doors = Vec::from_iter(doors.map(|it| it.unwrap().parse().unwrap()));
+    let leader = index(&list(&rig)[0]["leader"]);
+    let _socket = connect(doors[usize::from(leader == 0)]).unwrap();
+    let mut lines = BufReader::new(serve.0.stderr.take().unwrap()).lines();
+    for number in 1..=LINES {
+        assert_eq!(lines.next().unwrap().unwrap(), number.to_string());
+        if number == LINES / 4 {
+            rig.0.kill(leader);
+        }
+    }
+}
+
+fn one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let mut serve = rig.run(0, &mut driftline(&rig, "serve --listen n0=127.0.0.1:7000 -- cat"));
+    serve.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    rig.0.kill(0);
+    drop(serve);
+    rig.0.restart(0).unwrap();
+    eventually("it ends", || {
+        assert!(TcpStream::connect("127.0.0.1:7000").is_err());
+        std::thread::sleep(Duration::from_millis(100));
+        (list(&rig).is_empty() && count_workers(&rig) == 0).then_some(())
+    });
+}

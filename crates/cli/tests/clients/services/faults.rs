@@ -1,0 +1,147 @@
+//! A service outlives any machine, and never has too many workers for long.
+
+use std::fs;
+use std::time::Instant;
+
+use driftline_cluster::{Cut, Traffic};
+
+use super::*;
+
+crate::tests! {
+    it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk,
+    a_leader_that_is_cut_off_starts_nothing_and_the_surplus_retires,
+    it_survives_a_crash_of_every_node_and_of_the_arbiter,
+    a_node_that_was_down_undoes_neither_a_scaling_nor_a_removal,
+    it_is_scaled_and_a_worker_too_many_finishes_its_connection,
+}
+
+fn it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk() {
+    let rig = start(5, ArbiterKind::Embedded);
+    let doors = serve(&rig, &[0, 1], 10);
+    let leader = index(&settled(&rig, 10, 2)["leader"]);
+    let (lost_door, other_door) = (doors[leader], doors[1 - leader]);
+    let [lost, kept] = [lost_door, other_door].map(|door| connect(door).unwrap());
+    echo(&lost, b"a").unwrap();
+    // It may have got a worker on the node that is about to die.
+    let on_leader = || {
+        let all = Client::connect(&rig.0.node(leader).socket).unwrap().processes(PATIENCE).unwrap();
+        all.into_iter().find(|it| it.command == "cat" && it.pid.is_some())
+    };
+    echo(&kept, b"b").unwrap();
+    while let Some(busy) = on_leader() {
+        ok(&rig, &format!("move {} --to n4", busy.id));
+    }
+
+    rig.0.kill(leader);
+    let began = Instant::now();
+    assert_eq!(echo(&lost, b"c").unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    serves(other_door);
+    assert!(began.elapsed() < Duration::from_secs(5), "{:?}", began.elapsed());
+    eventually("the workers are replaced", || {
+        let count = count_workers(&rig);
+        assert!(count <= 10, "{count} workers");
+        (count == 10).then_some(())
+    });
+    settled(&rig, 10, 1);
+    echo(&kept, b"d").unwrap();
+
+    wipe_disk(&rig, leader);
+    rig.0.restart(leader).unwrap();
+    settled(&rig, 10, 2);
+    serves(lost_door);
+}
+
+fn a_leader_that_is_cut_off_starts_nothing_and_the_surplus_retires() {
+    let rig = start(5, ArbiterKind::Etcd);
+    let doors = serve(&rig, &[0, 1], 5);
+    let leader = index(&settled(&rig, 5, 2)["leader"]);
+    let cut = Cut::Apart { victims: vec![leader], one_way: false };
+    rig.0.cut(&cut, Traffic::All).unwrap();
+    // One worker is behind the cut, and is replaced on this side of it.
+    let count = || Some(count_workers(&rig)).inspect(|&it| assert!(it <= 6, "{it} workers"));
+    eventually("the replacement", || count().filter(|&it| it == 6));
+    serves(doors[1 - leader]);
+    rig.0.heal(&cut, Traffic::All).unwrap();
+    eventually("the retirement", || count().filter(|&it| it == 5));
+    settled(&rig, 5, 2);
+    doors.into_iter().for_each(serves);
+}
+
+fn it_survives_a_crash_of_every_node_and_of_the_arbiter() {
+    let rig = start(4, ArbiterKind::Etcd);
+    let printed = ok(
+        &rig,
+        "serve --name echo --detach --listen n0=127.0.0.1:0 --listen n3=127.0.0.1:7003 -- cat",
+    );
+    ok(&rig, "service scale echo 3");
+    rig.0.kill_all();
+    // The arbiter starts empty whatever is on its members' disks, and one node has lost its own.
+    wipe_disk(&rig, 3);
+    std::thread::scope(|scope| {
+        let rig = &rig;
+        (0..4).for_each(|node| _ = scope.spawn(move || rig.0.restart(node).unwrap()));
+    });
+    settled(&rig, 3, 2);
+    printed.lines().for_each(|door| serves(door.parse().unwrap()));
+
+    // A new generation of the arbiter has an election, and no worker is lost or doubled by it.
+    let open = connect(printed.lines().next().unwrap().parse().unwrap()).unwrap();
+    echo(&open, b"before").unwrap();
+    rig.0.kill_arbiter();
+    rig.0.restart_arbiter().unwrap();
+    ok(&rig, "service scale echo 4");
+    assert_eq!(eventually("one more", || Some(count_workers(&rig)).filter(|&it| it > 3)), 4);
+    settled(&rig, 4, 2);
+    echo(&open, b"after").unwrap();
+}
+
+fn a_node_that_was_down_undoes_neither_a_scaling_nor_a_removal() {
+    let rig = start(4, ArbiterKind::Embedded);
+    let doors = serve(&rig, &[0, 1], 6);
+    let leader = index(&settled(&rig, 6, 2)["leader"]);
+    let file =
+        ClusterDir::new(rig.0.dir()).state(&format!("n{leader}")).join("services/0.echo.msgpack");
+    let old_disk = fs::read(&file).unwrap();
+    let come_back_with_old_disk = || {
+        rig.0.kill(leader);
+        fs::write(&file, &old_disk).unwrap();
+        rig.0.restart(leader).unwrap();
+    };
+    ok(&rig, "service scale echo 2");
+    settled(&rig, 2, 2);
+    come_back_with_old_disk();
+    settled(&rig, 2, 2);
+
+    ok(&rig, "service remove echo");
+    eventually("its workers end", || (count_workers(&rig) == 0).then_some(()));
+    come_back_with_old_disk();
+    eventually("it hears of the removal", || {
+        assert_eq!(count_workers(&rig), 0);
+        // Only a service that has not been removed has a command.
+        (!fs::read(&file).unwrap().windows(3).any(|it| it == b"cat")).then_some(())
+    });
+    assert_eq!(list(&rig).len(), 0);
+    eventually("its door closes", || connect(doors[leader]).err());
+
+    serve(&rig, &[0, 1], 1).into_iter().for_each(serves);
+}
+
+fn it_is_scaled_and_a_worker_too_many_finishes_its_connection() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let door = serve(&rig, &[0], 1)[0];
+    let again = driftline(&rig, "serve --name echo --listen 127.0.0.1:0 -- cat").output().unwrap();
+    assert!(String::from_utf8_lossy(&again.stderr).contains("already") && !again.status.success());
+    ok(&rig, "service scale echo 3");
+    let open = [(); 3].map(|()| connect(door).unwrap());
+    open.iter().for_each(|it| echo(it, b"all at once").unwrap());
+
+    ok(&rig, "service scale echo 0");
+    let are_retiring =
+        |it: Value| it["workers"].as_array().unwrap().iter().all(|it| it["state"] == "retiring");
+    eventually("they retire", || list(&rig).pop().is_some_and(are_retiring).then_some(()));
+    open.into_iter().for_each(|it| echo(&it, b"still served").unwrap());
+    settled(&rig, 0, 1);
+    let waiting = connect(door).unwrap();
+    ok(&rig, "service scale echo 1");
+    echo(&waiting, b"it has waited for a worker").unwrap();
+}

@@ -1,0 +1,107 @@
+//! Services and doors, through crashes, cuts, restarts and drains. Each test has a network of its own.
+
+pub mod deadlines;
+pub mod drains;
+pub mod endings;
+pub mod faults;
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::process::Command;
+use std::time::Duration;
+
+use driftline_cluster::{ArbiterKind, Cluster, ClusterDir, Network, Plan};
+use driftline_node::control::Client;
+use serde_json::Value;
+
+use crate::rig::{PATIENCE, Rig, eventually};
+
+const NAME: &str = "echo";
+
+fn start(nodes: usize, arbiter: ArbiterKind) -> Rig {
+    let network = Some(Network::enter(Duration::ZERO).unwrap());
+    let plan = Plan::new(nodes, env!("CARGO_BIN_EXE_driftline").into());
+    Rig(Cluster::start(Plan { network, arbiter, ..plan }).unwrap())
+}
+
+fn driftline(rig: &Rig, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_driftline"));
+    command.args(arguments.split_whitespace()).env("DRIFTLINE_DIR", rig.0.dir()).current_dir("/");
+    command
+}
+
+#[track_caller]
+fn ok(rig: &Rig, arguments: &str) -> String {
+    let output = driftline(rig, arguments).output().unwrap();
+    assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Workers that run `cat`, behind a door on each of these nodes.
+fn serve(rig: &Rig, doors: &[usize], workers: usize) -> Vec<SocketAddr> {
+    let listen = |node| format!("--listen n{node}=127.0.0.1:{} ", 7000 + node);
+    let doors: String = doors.iter().map(listen).collect();
+    let printed =
+        ok(rig, &format!("serve --name {NAME} --detach {doors} --workers {workers} -- cat"));
+    printed.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+fn list(rig: &Rig) -> Vec<Value> {
+    serde_json::from_str(&ok(rig, "service list --json")).unwrap()
+}
+
+/// The service, once it has all its workers and no more, three copies, and so many open doors.
+#[track_caller]
+fn settled(rig: &Rig, workers: usize, open_doors: usize) -> Value {
+    let count = |it: &Value| it.as_array().unwrap().len();
+    eventually("the service settles", || {
+        let service = list(rig).pop()?;
+        let open = service["doors"].as_array()?.iter().filter(|it| it["state"] == "open").count();
+        let is_whole = service["ready"] == workers && service["desired"] == workers;
+        let has_no_more = count(&service["workers"]) == workers && count_workers(rig) == workers;
+        (is_whole && has_no_more && count(&service["copies"]) >= 3 && open == open_doors)
+            .then_some(service)
+    })
+}
+
+/// As the nodes themselves have them, and not as the leader believes.
+fn count_workers(rig: &Rig) -> usize {
+    let on = |node| {
+        let all = Client::connect(&rig.0.node(node).socket).ok()?.processes(PATIENCE).ok()?;
+        Some(all.into_iter().filter(|it| it.command == "cat").map(|it| it.id))
+    };
+    (0..rig.0.size()).filter_map(on).flatten().collect::<std::collections::BTreeSet<_>>().len()
+}
+
+fn index(name: &Value) -> usize {
+    name.as_str().unwrap()[1..].parse().unwrap()
+}
+
+fn wipe_disk(rig: &Rig, node: usize) {
+    std::fs::remove_dir_all(ClusterDir::new(rig.0.dir()).state(&format!("n{node}"))).unwrap();
+}
+
+fn connect(door: SocketAddr) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect(door)?;
+    socket.set_read_timeout(Some(PATIENCE / 2)).map(|()| socket)
+}
+
+fn echo(mut socket: &TcpStream, bytes: &[u8]) -> io::Result<()> {
+    let mut answer = vec![0; bytes.len()];
+    socket.write_all(bytes).and_then(|()| socket.read_exact(&mut answer))?;
+    assert!(answer == bytes, "the echo differs");
+    Ok(())
+}
+
+#[track_caller]
+fn serves(door: SocketAddr) {
+    echo(&connect(door).unwrap(), b"hello").unwrap();
+}
+
+/// Moves every process with this command from one node to another.
+fn move_all(rig: &Rig, command: &str, from: usize, to: usize) {
+    let all = Client::connect(&rig.0.node(from).socket).unwrap().processes(PATIENCE).unwrap();
+    for worker in all.iter().filter(|it| it.command.starts_with(command)) {
+        ok(rig, &format!("move {} --to n{to}", worker.id));
+    }
+}

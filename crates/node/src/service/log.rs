@@ -1,0 +1,63 @@
+//! A service's log, in the memory of the node that leads it.
+
+use std::collections::VecDeque;
+
+use super::LogLine;
+
+const BYTES_MAX: usize = 1 << 20;
+
+pub(super) struct Log {
+    lines: VecDeque<LogLine>,
+    bytes: usize,
+    /// The number of the first line that is kept.
+    start: u64,
+    /// A line is kept until the service's caller has shown it. Otherwise the oldest make room.
+    has_caller: bool,
+}
+
+impl Log {
+    pub fn new(has_caller: bool) -> Self {
+        Self { lines: VecDeque::new(), bytes: 0, start: 0, has_caller }
+    }
+
+    /// Returns the line's number.
+    pub fn note(&mut self, line: LogLine) -> u64 {
+        let number = self.start + self.lines.len() as u64;
+        self.bytes += line.bytes();
+        self.lines.push_back(line);
+        while self.is_full() && !self.has_caller {
+            self.drop_oldest();
+        }
+        number
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes > BYTES_MAX
+    }
+
+    pub fn start(&self) -> u64 {
+        self.start
+    }
+
+    /// The lines from this number on, and the number of the first.
+    pub fn read(&mut self, from: u64, is_caller: bool) -> (u64, Vec<LogLine>) {
+        while is_caller && self.has_caller && self.start < from && !self.lines.is_empty() {
+            self.drop_oldest();
+        }
+        let skipped = from.saturating_sub(self.start).min(self.lines.len() as u64);
+        let mut bytes = 0;
+        let fits = |line: &&LogLine| {
+            bytes += line.bytes();
+            bytes - line.bytes() <= BYTES_MAX
+        };
+        (
+            self.start + skipped,
+            self.lines.range(skipped as usize..).take_while(fits).cloned().collect(),
+        )
+    }
+
+    fn drop_oldest(&mut self) {
+        self.bytes -= self.lines.pop_front().map_or(0, |line| line.bytes());
+        self.start += 1;
+    }
+}

@@ -1,0 +1,200 @@
+//! Services: workers behind doors, kept running by the cluster itself. `docs/services.md` says what users get.
+//!
+//! A service is on the disks of its doors' nodes, and of enough others to make three. Each of those runs
+//! a `controller` for it, a process of the service's user, which opens that node's doors (`ports`). The
+//! one that holds a name at the arbiter is the `leader`. It keeps the copies up (`followers`), and starts,
+//! moves and retires the workers (`worker_pool`). A `worker` outlives its leader, and reports to the next.
+//!
+//! The arbiter stores nothing of a service, since it keeps nothing on disk.
+
+mod channel;
+mod controller;
+mod election;
+mod followers;
+mod isolation;
+mod leader;
+mod log;
+mod output;
+mod placement;
+mod ports;
+mod protocol;
+mod replicas;
+mod store;
+mod worker;
+mod worker_pool;
+
+use std::cell::{Cell, RefCell};
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use driftline_core::ProcessId;
+use mio::Waker;
+
+use self::controller::Controller;
+use self::protocol::Start;
+pub use self::protocol::ToWorker;
+use self::replicas::Replicas;
+use self::store::Store;
+pub use self::worker::{Membership, WORKER_KIND, WorkerSpec};
+use crate::Identity;
+use crate::control::Refusal;
+use crate::control::service::*;
+use crate::door::Doors;
+use crate::program::{Launch, Programs};
+use crate::users::Owner;
+
+/// A client creates a service by launching this kind on each of its homes, with [`creation`]. It gives
+/// each the writing end of a pipe, which is closed once the controller runs, or has said why it cannot.
+pub const CONTROLLER_KIND: &str = "controller";
+
+/// What the daemon and its controllers share.
+pub(crate) struct Services {
+    doors: Rc<Doors>,
+    replicas: RefCell<Replicas>,
+    /// The node is being drained, so the controllers leave once other nodes have their copies.
+    pub is_leaving: Cell<bool>,
+    /// For the daemon to close: their controllers have ended.
+    pub unwanted_doors: RefCell<Vec<ProcessId>>,
+    /// The connections at the doors have yet to be told.
+    pub has_just_been_cut_off: Cell<bool>,
+    /// Only nodes that run a controller keep this copy of it. None means that it has changed.
+    roster: RefCell<Option<Rc<[Identity]>>>,
+    wants_roster: Cell<bool>,
+    /// How often this node has given up another.
+    losses: Cell<u64>,
+}
+
+/// A service on this node's disk whose controller does not run.
+pub(crate) struct Dormant {
+    pub key: Key,
+    /// It has yet to be looked up.
+    pub owner: Owner,
+    pub is_on_kernels_word: bool,
+    pub came_through: Vec<String>,
+    desired: Desired,
+    spec: Arc<Spec>,
+}
+
+impl Dormant {
+    pub fn launch(&self) -> Launch {
+        let (name, spec) = (self.key.name.clone(), Spec::clone(&self.spec));
+        Start::FromDisk.launch(&Definition { name, desired: self.desired, spec })
+    }
+}
+
+impl Services {
+    pub fn load(directory: PathBuf, doors: Rc<Doors>, waker: Arc<Waker>) -> Rc<Self> {
+        let replicas = Replicas::load(Store::new(directory, waker)).into();
+        let (roster, wants_roster, losses) = Default::default();
+        let (is_leaving, unwanted_doors, has_just_been_cut_off) = Default::default();
+        Rc::new(Self {
+            doors,
+            replicas,
+            is_leaving,
+            unwanted_doors,
+            has_just_been_cut_off,
+            roster,
+            wants_roster,
+            losses,
+        })
+    }
+
+    pub fn register(self: &Rc<Self>, programs: &mut Programs) {
+        let services = self.clone();
+        let launch = move |arguments| Controller::launch(services.clone(), &arguments);
+        programs.offer(CONTROLLER_KIND, launch, |_| Err("a controller never moves".to_owned()));
+    }
+
+    /// For each turn of the daemon's loop.
+    pub fn attend(&self, losses: u64, roster: impl FnOnce() -> Rc<[Identity]>) {
+        self.losses.set(losses);
+        self.replicas.borrow_mut().save();
+        if self.wants_roster.take() {
+            self.roster.replace(Some(roster()));
+        }
+    }
+
+    pub fn on_roster(&self) {
+        let was_used = self.roster.take().is_some();
+        self.wants_roster
+            .set(was_used && self.replicas.borrow().iter().any(|it| it.1.running.is_some()));
+    }
+
+    /// Says what is desired of the service, if this node has a copy.
+    pub fn on_tied(&self, key: &Key, id: u64) -> Option<Desired> {
+        let mut replicas = self.replicas.borrow_mut();
+        let entry = replicas.get(key).filter(|entry| entry.desired().id == id)?;
+        entry.tied = Some(id);
+        Some(entry.desired())
+    }
+
+    pub fn dormant(&self, here: &str) -> Vec<Dormant> {
+        let replicas = self.replicas.borrow();
+        let idle = replicas.iter().filter(|(_, entry)| entry.running.is_none());
+        idle.filter_map(|(key, entry)| {
+            let live = entry.live()?;
+            Some(Dormant {
+                key: key.clone(),
+                owner: live.owner.clone().claimed_by(live.vouched_by.as_deref().unwrap_or(here)),
+                is_on_kernels_word: live.vouched_by.is_none(),
+                came_through: live.came_through.clone(),
+                desired: entry.desired(),
+                spec: live.spec.clone(),
+            })
+        })
+        .collect()
+    }
+
+    pub fn note_cannot_run(&self, key: &Key, why: String) {
+        if let Some(entry) = self.replicas.borrow_mut().get(key)
+            && entry.cannot_run.replace(why.clone()).is_none()
+        {
+            tracing::warn!(user = key.owner, "cannot run the service `{}`: {why}", key.name);
+        }
+    }
+
+    pub fn check_room(&self, key: &Key, is_service: bool) -> Result<(), Refusal> {
+        self.replicas.borrow().check_room(key, is_service)
+    }
+
+    pub fn list(&self, mut is_wanted: impl FnMut(&Key) -> bool) -> Vec<Replica> {
+        self.replicas.borrow().iter().filter(|it| is_wanted(it.0)).map(|it| it.1.view()).collect()
+    }
+
+    pub fn change(&self, key: &Key, desired: Desired) -> Result<(), String> {
+        check_name(&key.name).and_then(|()| desired.check())?;
+        self.replicas.borrow_mut().change(key, desired);
+        Ok(())
+    }
+
+    pub fn log(&self, key: &Key, from: u64, is_caller: bool) -> Option<(u64, Vec<LogLine>)> {
+        Some(self.replicas.borrow_mut().get(key)?.lead.as_mut()?.log.read(from, is_caller))
+    }
+
+    /// Deletes the copies that a stolen node could have planted. Their controllers are killed as any process is.
+    pub fn forget_from(&self, node: &str) {
+        let mut replicas = self.replicas.borrow_mut();
+        let is_its =
+            |live: &store::Live| live.came_through.iter().any(|it| it.eq_ignore_ascii_case(node));
+        let planted = replicas.iter().filter(|(_, entry)| entry.live().is_some_and(is_its));
+        let planted: Vec<_> = planted.map(|(key, _)| key.clone()).collect();
+        planted.iter().for_each(|key| replicas.forget(key));
+    }
+
+    /// None until the daemon's next turn, if it has just changed or was not wanted before.
+    fn roster(&self) -> Option<Rc<[Identity]>> {
+        let roster = self.roster.borrow().clone();
+        self.wants_roster.set(roster.is_none());
+        roster
+    }
+}
+
+/// The arguments of a controller that creates a service.
+pub fn creation(definition: &Definition) -> bytes::Bytes {
+    Start::New.launch(definition).arguments
+}
+
+fn encode(value: &impl serde::Serialize) -> bytes::Bytes {
+    postcard::to_stdvec(value).expect("plain data can be encoded").into()
+}

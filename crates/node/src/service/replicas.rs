@@ -1,0 +1,251 @@
+//! This node's copies of services: what is desired of each, whether that is on disk, and what its
+//! controller has to show. The daemon and the controllers share it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use tracing::error;
+
+use super::log::Log;
+use super::store::{Live, Record, Store};
+use super::{Desired, Key, Replica, Status};
+use crate::control::Refusal;
+
+/// For each user. Past it the oldest are forgotten.
+const REMOVALS_KEPT: usize = 1024;
+/// For each user. One stays on the disk while its controller cannot run, so no other quota bounds them.
+const SERVICES_MAX: usize = 128;
+/// For each user, so that none can make others wait long for the disk.
+const UNSAVED_MAX: usize = 16;
+const SAVE_RETRY: Duration = Duration::from_secs(1);
+
+pub(super) struct Replicas {
+    store: Store,
+    entries: BTreeMap<Key, Entry>,
+    /// Some entry may differ from its file, or the store may have an outcome.
+    has_work: bool,
+}
+
+pub(super) struct Entry {
+    record: Record,
+    saving: Saving,
+    cannot_save: Option<String>,
+    /// The identifier of the service whose controller runs. It may be one that has been replaced.
+    pub running: Option<u64>,
+    /// That of the service whose caller is a client of this node.
+    pub tied: Option<u64>,
+    pub cannot_run: Option<String>,
+    pub lead: Option<Lead>,
+}
+
+enum Saving {
+    Done,
+    Due,
+    UnderWay,
+    Failed(String, Instant),
+}
+
+/// What only the leader's node has.
+pub(super) struct Lead {
+    pub status: Status,
+    pub log: Log,
+}
+
+impl Replicas {
+    pub fn load(store: Store) -> Self {
+        let entry = |record: Record| (record.key.clone(), Entry::new(record, Saving::Done));
+        Self { entries: store.load().into_iter().map(entry).collect(), store, has_work: false }
+    }
+
+    pub fn get(&mut self, key: &Key) -> Option<&mut Entry> {
+        self.entries.get_mut(key)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Key, &Entry)> {
+        self.entries.iter()
+    }
+
+    /// Whether the user may give this node one more name to keep: a service's, or else a removal's.
+    pub fn check_room(&self, key: &Key, is_service: bool) -> Result<(), Refusal> {
+        let others = || self.of_user(key.owner).filter(|it| it.0 != key).map(|it| it.1);
+        if is_service && others().filter(|it| it.live().is_some()).count() >= SERVICES_MAX {
+            Err(Refusal::Failed(format!(
+                "user {} has {SERVICES_MAX} services on this node",
+                key.owner
+            )))
+        } else if !self.entries.contains_key(key)
+            && others().filter(|it| !it.is_saved()).count() >= UNSAVED_MAX
+        {
+            Err(Refusal::Overloaded)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Takes in a whole copy for a controller that is starting. If that must not run, since another
+    /// does or the service has been removed or replaced, says what this node knows of the name.
+    pub fn admit(
+        &mut self,
+        key: &Key,
+        mut desired: Desired,
+        mut live: Live,
+    ) -> Result<(), Desired> {
+        if self.entries.contains_key(key) {
+            self.change(key, desired);
+        }
+        if let Some(Entry { record: ours, running, .. }) = self.entries.get(key) {
+            let is_over = ours.desired.is_removed && ours.desired.id == desired.id;
+            if running.is_some() || is_over || ours.desired.id > desired.id {
+                return Err(ours.desired);
+            }
+            desired = desired.max(ours.desired);
+            live.ports = ours.live.iter().flat_map(|it| it.ports.clone()).collect();
+        }
+        let entry = self.set(Record { key: key.clone(), desired, live: Some(live) });
+        (entry.running, entry.cannot_run) = (Some(desired.id), None);
+        Ok(())
+    }
+
+    /// Takes in what another node, or a user, says of the name, unless it is old news.
+    pub fn change(&mut self, key: &Key, news: Desired) {
+        let ours = self.entries.get(key).map(|entry| &entry.record);
+        let (desired, live) = match ours {
+            Some(ours) if news <= ours.desired => return,
+            _ if news.is_removed => (news, None),
+            Some(ours) if news.id == ours.desired.id => (news, ours.live.clone()),
+            // A later service has the name. Its spec can come only with a controller.
+            Some(ours) => (ours.desired.removed(), None),
+            None => return,
+        };
+        self.set(Record { key: key.clone(), desired, live });
+        if desired.is_removed {
+            self.trim_removals(key.owner);
+        }
+    }
+
+    pub fn set_ports(&mut self, key: &Key, ports: Vec<(usize, u16)>) {
+        let Some(Entry { record, .. }) = self.entries.get(key) else { return };
+        if let Some(live) = record.live.as_ref().filter(|live| live.ports != ports) {
+            self.set(Record { live: Some(Live { ports, ..live.clone() }), ..record.clone() });
+        }
+    }
+
+    /// Leaves no trace, so the service can come back here.
+    pub fn forget(&mut self, key: &Key) {
+        if self.entries.remove(key).is_some()
+            && let Err(error) = self.store.change((key.clone(), None))
+        {
+            error!("cannot delete the service `{}`: {error}", key.name);
+        }
+    }
+
+    /// Hears from the disk, and gives it what is due. Each entry has one write at most under way.
+    pub fn save(&mut self) {
+        if !self.has_work {
+            return;
+        }
+        while let Some(((key, written), result)) = self.store.next_outcome() {
+            let Some(entry) = self.entries.get_mut(&key) else { continue };
+            entry.saving = match result {
+                Ok(()) if written.as_ref() == Some(&entry.record) => Saving::Done,
+                Ok(()) => Saving::Due,
+                Err(error) => Saving::failed(&key, &error),
+            };
+        }
+        self.has_work = false;
+        for (key, entry) in &mut self.entries {
+            let is_due = |at: &Instant| *at <= Instant::now();
+            match &entry.saving {
+                Saving::Done => continue,
+                Saving::UnderWay => {}
+                Saving::Failed(_, at) if !is_due(at) => {}
+                Saving::Due | Saving::Failed(..) => {
+                    let begun = self.store.change((key.clone(), Some(entry.record.clone())));
+                    entry.saving =
+                        begun.map_or_else(|it| Saving::failed(key, &it), |()| Saving::UnderWay);
+                }
+            }
+            if let Saving::Failed(why, _) = &entry.saving {
+                entry.cannot_save = Some(why.clone());
+            }
+            self.has_work = true;
+        }
+    }
+
+    fn set(&mut self, record: Record) -> &mut Entry {
+        let new = || Entry::new(record.clone(), Saving::Due);
+        let entry = self.entries.entry(record.key.clone()).or_insert_with(new);
+        if entry.record != record && matches!(entry.saving, Saving::Done) {
+            (entry.saving, entry.cannot_save) = (Saving::Due, None);
+        }
+        (entry.record, self.has_work) = (record, true);
+        entry
+    }
+
+    fn of_user(&self, owner: u32) -> impl Iterator<Item = (&Key, &Entry)> + Clone {
+        let from_theirs = self.entries.range(Key { owner, name: String::new() }..);
+        from_theirs.take_while(move |(key, _)| key.owner == owner)
+    }
+
+    fn trim_removals(&mut self, owner: u32) {
+        let removed = self
+            .of_user(owner)
+            .filter(|(_, entry)| entry.record.live.is_none() && entry.running.is_none());
+        let oldest = removed.clone().min_by_key(|(_, entry)| entry.record.desired.version);
+        if let Some(key) = oldest.filter(|_| removed.count() > REMOVALS_KEPT).map(|it| it.0.clone())
+        {
+            self.forget(&key);
+        }
+    }
+}
+
+impl Entry {
+    fn new(record: Record, saving: Saving) -> Self {
+        Self {
+            record,
+            saving,
+            cannot_save: None,
+            running: None,
+            tied: None,
+            cannot_run: None,
+            lead: None,
+        }
+    }
+
+    pub fn desired(&self) -> Desired {
+        self.record.desired
+    }
+
+    pub fn live(&self) -> Option<&Live> {
+        self.record.live.as_ref()
+    }
+
+    pub fn is_saved(&self) -> bool {
+        matches!(self.saving, Saving::Done)
+    }
+
+    /// Why its last write failed, until one succeeds.
+    pub fn cannot_save(&self) -> Option<&String> {
+        self.cannot_save.as_ref().filter(|_| !self.is_saved())
+    }
+
+    pub fn view(&self) -> Replica {
+        Replica {
+            key: self.record.key.clone(),
+            desired: self.desired(),
+            is_saved: self.is_saved(),
+            is_running: self.running.is_some(),
+            problem: self.cannot_save().or(self.cannot_run.as_ref()).cloned(),
+            status: self.lead.as_ref().map(|lead| lead.status.clone()),
+            command: self.live().map(|it| it.spec.title.clone()).unwrap_or_default(),
+        }
+    }
+}
+
+impl Saving {
+    fn failed(key: &Key, error: &std::io::Error) -> Self {
+        let why = format!("cannot save the service `{}` in its state directory: {error}", key.name);
+        driftline_arbiter::complain!(user = key.owner, "{why}");
+        Self::Failed(why, Instant::now() + SAVE_RETRY)
+    }
+}

@@ -1,0 +1,74 @@
+//! A stage's socket to the client that launched it: orders in, reports out.
+
+use std::collections::VecDeque;
+
+use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
+use driftline_node::program::Context;
+use serde::{Deserialize, Serialize};
+
+use crate::numbered::Sequence;
+use crate::{Order, Report};
+
+const SOCKET: Descriptor = Descriptor(0);
+/// For a client that does not read them. The latest are kept, as the last one matters most.
+const REPORTS_MAX: usize = 256;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct ClientLine {
+    hearing: Option<CallId>,
+    orders: Sequence,
+    /// The call that writes the first report.
+    telling: Option<CallId>,
+    reports: VecDeque<Report>,
+}
+
+pub(super) struct HungUp;
+
+impl ClientLine {
+    pub fn tell(&mut self, report: Report) {
+        if self.reports.len() == REPORTS_MAX {
+            self.reports.remove(1);
+        }
+        self.reports.push_back(report);
+    }
+
+    pub fn has_told_all(&self) -> bool {
+        self.reports.is_empty()
+    }
+
+    pub fn is_telling(&self, is_it: impl Fn(&Report) -> bool) -> bool {
+        self.reports.iter().any(is_it)
+    }
+
+    pub fn awaits(&self, call: CallId) -> bool {
+        [self.hearing, self.telling].contains(&Some(call))
+    }
+
+    pub fn completed(
+        &mut self,
+        call: CallId,
+        result: Result<Reply, CallError>,
+    ) -> Result<Option<Order>, HungUp> {
+        self.hearing.take_if(|it| *it == call);
+        self.telling.take_if(|it| *it == call);
+        let Some(result) = self.orders.decode(result) else { return Ok(None) };
+        match result {
+            Ok(Reply::Data { chunks, .. }) => Ok(postcard::from_bytes(&chunks.concat()).ok()),
+            Ok(Reply::Saved { .. }) => {
+                self.reports.pop_front();
+                Ok(None)
+            }
+            Err(CallError::Overloaded) => Ok(None),
+            _ => Err(HungUp),
+        }
+    }
+
+    pub fn pump(&mut self, cx: &mut Context) {
+        self.hearing.get_or_insert_with(|| cx.call(Request::Read { from: SOCKET, max: 1 }));
+        if let (None, Some(report)) = (self.telling, self.reports.front()) {
+            let data = postcard::to_stdvec(report).expect("reports can be encoded").into();
+            let write = Request::Write { to: SOCKET, data, pass: Vec::new(), chained: false };
+            self.telling = Some(cx.call(write));
+        }
+    }
+}
