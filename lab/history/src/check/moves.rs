@@ -266,7 +266,8 @@ fn is_explained(
 /// one of its copies is still off. Nobody can tell that from a cut, in which a sharer must not move.
 fn awaits_a_dead_copy(model: &Model, ask: &Ask) -> bool {
     let holds = model.holds_of(&model.processes.all[ask.process].holds);
-    let open = holds.filter(|it| span(it.asked, it.closed).meets(ask.during));
+    let open =
+        holds.filter(|it| it.process == ask.process && span(it.asked, it.closed).meets(ask.during));
     let read =
         open.filter(|it| it.direction == Direction::Read).map(|it| &model.streams[it.stream]);
     read.filter(|stream| stream.is_shared()).any(|stream| {
