@@ -12,12 +12,14 @@ mod hosted;
 mod kernel;
 mod leash;
 pub mod numbered;
+mod parcel;
 mod paths;
 mod pipe_buffers;
 mod plan;
 mod preload;
 pub mod remote_caches;
 mod site;
+mod socket_calls;
 mod system_call;
 mod warden;
 

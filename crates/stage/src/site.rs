@@ -7,10 +7,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::Paths;
+use crate::hosted::Allowances;
 
 #[derive(Default)]
 pub(crate) struct Site {
     pub paths: Paths,
+    pub allowances: Allowances,
     /// What CRIU has found out about the kernel. It runs as each user, so none gets another's.
     pub findings: RefCell<HashMap<u32, Bytes>>,
     /// By user. Each thread that drops caches has a share, by which they are counted.

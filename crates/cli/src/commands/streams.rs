@@ -10,7 +10,8 @@ use crate::picture::streams::{self, Stream};
 ///
 /// A pipe is one stream, and a socket two. RECV-Q is saved and not yet read. SEND-Q is what writers
 /// still keep: writes in flight, and the second copy of unread ones. COPIES are the nodes that keep
-/// its unread bytes, the holder of its queue first. The fullest come first.
+/// its unread bytes, the holder of its queue first. The fullest come first. An end that is shown
+/// as socket:ID@NODE is the real socket of a connection that a stage made on NODE, and depends on it.
 #[derive(clap::Args)]
 #[command(after_help = "Why a stream is BLOCKED:
   slow-reader     its reader is not keeping up; look at what that process writes to

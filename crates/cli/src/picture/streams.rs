@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::Result;
 use driftline_cluster::ClusterDir;
-use driftline_core::{Blockage, Direction, EndView, InboxId, InboxView, NodeId, ReferenceView};
+use driftline_core::{
+    Blockage, Direction, EndView, InboxId, InboxView, NodeId, ProcessId, ReferenceView,
+};
+use driftline_node::program::Anchor;
 use serde::Serialize;
 
 use crate::output::{Row, or_dash};
@@ -35,15 +38,18 @@ pub struct End {
     pub process: Option<ShownId>,
     node: String,
     attached: bool,
+    /// It is the real socket of a connection that a stage has made. That is reset if this node dies.
+    terminates: bool,
 }
 
-/// A node's name, and what it has.
-type Answer = (String, (Vec<InboxView>, Vec<ReferenceView>));
+/// A node's name, and what it has. The processes are those that terminate stages' connections.
+type Answer = (String, (Vec<InboxView>, Vec<ReferenceView>, Vec<ProcessId>));
 
 struct Nodes {
     names: HashMap<NodeId, String>,
     /// The names of those that answered.
     heard: HashSet<String>,
+    anchors: HashSet<ProcessId>,
 }
 
 /// All that was said of one stream, and by whom.
@@ -69,9 +75,11 @@ pub fn take(dir: &ClusterDir, node: Option<&str>) -> Result<Vec<Stream>> {
             (answers, Some(wanted))
         }
     };
-    let nodes = Nodes { names, heard: answers.iter().map(|answer| answer.0.clone()).collect() };
+    let anchors = answers.iter().flat_map(|(_, (.., anchors))| anchors).copied().collect();
+    let nodes =
+        Nodes { names, anchors, heard: answers.iter().map(|answer| answer.0.clone()).collect() };
     let mut streams = BTreeMap::<_, Reports>::new();
-    for (node, (inboxes, references)) in &answers {
+    for (node, (inboxes, references, _)) in &answers {
         for inbox in inboxes {
             // It may have moved between the two answers.
             let known = &mut streams.entry(inbox.id).or_default().inbox;
@@ -91,7 +99,11 @@ pub fn take(dir: &ClusterDir, node: Option<&str>) -> Result<Vec<Stream>> {
 }
 
 fn ask(dir: &ClusterDir, names: Vec<String>) -> Vec<Answer> {
-    survey::answered(dir.visit(names, |it| Ok((it.inboxes(TIMEOUT)?, it.references(TIMEOUT)?))))
+    survey::answered(dir.visit(names, |it| {
+        let anchors = it.processes(TIMEOUT)?.into_iter();
+        let anchors = anchors.filter(|it| it.anchor == Some(Anchor::Sockets)).map(|it| it.id);
+        Ok((it.inboxes(TIMEOUT)?, it.references(TIMEOUT)?, anchors.collect()))
+    }))
 }
 
 /// Also says which streams `node` has a part in.
@@ -102,13 +114,13 @@ fn ask_around(
 ) -> (Vec<Answer>, HashSet<InboxId>) {
     let mut answers = ask(dir, vec![node.to_owned()]);
     let mut wanted = HashSet::new();
-    for (_, (inboxes, references)) in &answers {
+    for (_, (inboxes, references, _)) in &answers {
         wanted.extend(inboxes.iter().map(|it| it.id).chain(references.iter().map(|it| it.inbox)));
     }
     let mut asked = HashSet::from([node]);
     // Its ends lead to their holders, and those to the other ends.
     for _ in 0..2 {
-        let leads = answers.iter().flat_map(|(_, (inboxes, references))| {
+        let leads = answers.iter().flat_map(|(_, (inboxes, references, _))| {
             let ends = inboxes.iter().filter(|it| wanted.contains(&it.id)).flat_map(|it| &it.ends);
             let references = references.iter().filter(|it| wanted.contains(&it.inbox));
             ends.map(|end| end.node).chain(references.map(|it| it.holder))
@@ -126,9 +138,8 @@ impl Reports<'_> {
         let Some((holder, inbox)) = self.inbox else { return self.without_holder(id, nodes) };
         let end = |end: &EndView| {
             let found = self.references.binary_search_by_key(&end.reference, |it| it.1.id).ok();
-            let process =
-                found.and_then(|index| Some(ShownId(self.references[index].1.process?.0)));
-            End { process, node: nodes.name(end.node), attached: end.attached }
+            let process = found.and_then(|index| self.references[index].1.process);
+            nodes.end(process, nodes.name(end.node), end.attached)
         };
         let [writers, readers] = [Direction::Write, Direction::Read].map(|direction| {
             inbox.ends.iter().filter(|it| it.direction == direction).map(end).collect::<Vec<_>>()
@@ -167,10 +178,8 @@ impl Reports<'_> {
         let (_, waiting) = self.references.iter().find(|(_, reference)| !reference.failed)?;
         let holder = nodes.name(waiting.holder);
         let is_silent = !nodes.heard.contains(&holder);
-        let end = |&(node, reference): &(&str, &ReferenceView)| End {
-            process: reference.process.map(|process| ShownId(process.0)),
-            node: node.into(),
-            attached: reference.attached,
+        let end = |&(node, reference): &(&str, &ReferenceView)| {
+            nodes.end(reference.process, node.into(), reference.attached)
         };
         let [writers, readers] = [Direction::Write, Direction::Read].map(|direction| {
             self.references.iter().filter(|it| it.1.direction == direction).map(end).collect()
@@ -196,6 +205,11 @@ impl Reports<'_> {
 }
 
 impl Nodes {
+    fn end(&self, process: Option<ProcessId>, node: String, attached: bool) -> End {
+        let terminates = process.is_some_and(|it| self.anchors.contains(&it));
+        End { process: process.map(|it| ShownId(it.0)), node, attached, terminates }
+    }
+
     fn name(&self, node: NodeId) -> String {
         self.names.get(&node).cloned().unwrap_or_else(|| node.to_string())
     }
@@ -243,6 +257,9 @@ fn reason(blockage: Blockage) -> &'static str {
 fn describe(ends: &[End]) -> String {
     match ends {
         [] => "-".into(),
+        [End { process: Some(process), node, terminates: true, .. }] => {
+            format!("socket:{process}@{node}")
+        }
         [End { process: Some(process), node, .. }] => format!("{process}@{node}"),
         [End { node, .. }] => format!("?@{node}"),
         many => format!("{} sharers", many.len()),

@@ -22,6 +22,7 @@ mod sandbox;
 mod serve;
 mod shell;
 mod signals;
+mod sockets;
 mod state;
 mod whole_writes;
 

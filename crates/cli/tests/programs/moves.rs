@@ -1,7 +1,6 @@
 //! Moves of programs that are blocked, and moves that cannot be made.
 
 use std::io::Read;
-use std::os::unix::net::UnixListener;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -101,19 +100,12 @@ fn a_stage_with_a_tie_to_the_outside_stays_and_says_which() {
     let python = |code: &str| {
         format!("python3 -uc 'from socket import *; {code}; print(input()); print(input())'")
     };
-    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let address = server.local_addr().unwrap();
-    let connected = format!("cat 3<>/dev/tcp/127.0.0.1/{}", address.port());
-    refused(&connected, &["could not be saved", &format!("network connection to {address}")]);
     refused(&python("s = create_server((\"127.0.0.1\", 0))"), &["network socket at 127.0.0.1"]);
     refused(&python("s = socket(type=SOCK_DGRAM); s.bind((\"\", 0))"), &["network socket at"]);
     let listens = python("s = socket(AF_UNIX); s.bind(\"door\"); s.listen()");
     refused(&listens, &["listens on the Unix socket door"]);
     let hidden = python("s = socket(AF_UNIX, SOCK_DGRAM); s.bind(\"\\0ear\")");
     refused(&hidden, &["listens on the Unix socket @ear"]);
-    let _outside = UnixListener::bind(rig.path().join("outside")).unwrap();
-    let calls = python("s = socket(AF_UNIX); s.connect(\"outside\")");
-    refused(&calls, &["is connected to the Unix socket", "/outside"]);
     refused("mkfifo tokens; cat 3<>tokens", &["has the FIFO", "/tokens open"]);
     let writes =
         python("import fcntl; f = open(\"records\", \"w\"); fcntl.lockf(f, fcntl.LOCK_EX)");

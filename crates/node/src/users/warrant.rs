@@ -43,6 +43,11 @@ impl Warrant {
         self.cgroup.spawn(command)
     }
 
+    /// `None` for an administrator.
+    pub fn quota(&self) -> Option<Quota> {
+        self.quota
+    }
+
     /// The most memory that the program may have.
     pub fn memory_bytes_max(&self) -> Option<u64> {
         self.quota?.program_bytes

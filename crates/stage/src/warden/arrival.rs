@@ -72,6 +72,7 @@ impl Warden {
         for (index, file) in tree.linkable.values().enumerate() {
             given.push(file.make(index, &criu.images, &self.user)?);
         }
+        given.extend(self.restore_sockets(&tree.sockets)?);
         let nameless = self.scratch.as_ref().map(Scratch::nameless);
         file_table::mend(&criu.images, tree, nameless.as_deref())?;
         tree.splits.level(&criu.images, &tree.parked.places())?;

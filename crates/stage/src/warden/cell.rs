@@ -1,7 +1,7 @@
 //! The namespaces that keep a program's processes together, and the view of those processes.
 //!
-//! Three processes of ours stand behind a stage. The one that the node starts stays outside and
-//! waits. The *init* is the first process of the stage's user, pid, mount, IPC and UTS namespaces. It
+//! Three processes of ours stand behind a stage. The one that the node starts stays outside,
+//! and makes sockets for it. The *init* is the first process of the stage's user, pid, mount, IPC and UTS namespaces. It
 //! only watches the node's socket, and its exit makes the kernel kill everything inside, so nothing
 //! that the warden may be waiting for can keep a stage alive. The warden joins those namespaces, but
 //! not the user namespace if it can do without: it then keeps the rights of the node.
@@ -26,6 +26,7 @@ use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces}
 
 use super::holdings::field;
 use super::maker::Account;
+use super::sockets::Factory;
 use super::trace::Thread;
 use crate::leash::Leash;
 
@@ -44,6 +45,7 @@ pub(super) struct Cell {
     /// last as long as that does.
     to_keeper: Leash,
     keeper: Option<Pid>,
+    factory: Option<Factory>,
 }
 
 impl Cell {
@@ -61,9 +63,12 @@ impl Cell {
                     user_namespace: None,
                     to_keeper: Leash::new(socket),
                     keeper,
+                    factory: None,
                 }
             }
             Ok(init) => {
+                let (kind, flags) = (SocketType::SEQPACKET, SocketFlags::CLOEXEC);
+                let (wardens, ours) = socketpair(AddressFamily::UNIX, kind, flags, None)?;
                 // SAFETY: the process has one thread.
                 match unsafe { libc::fork() } {
                     -1 => return Err(io::Error::last_os_error()),
@@ -72,8 +77,11 @@ impl Cell {
                         user_namespace: init.user_namespace,
                         to_keeper: Leash::new(init.socket),
                         keeper: None,
+                        factory: Some(Factory(Leash::new(wardens))),
                     },
                     warden => {
+                        drop(wardens);
+                        Factory::serve(&Leash::new(ours)).ok();
                         retry_on_intr(|| waitpid(Pid::from_raw(warden), WaitOptions::empty())).ok();
                         end(init.pid);
                         std::process::exit(0);
@@ -91,6 +99,10 @@ impl Cell {
 
     pub fn has_namespaces(&self) -> bool {
         self.namespaces.is_ok()
+    }
+
+    pub fn factory(&self) -> io::Result<&Factory> {
+        self.factory.as_ref().ok_or_else(|| io::Error::other("this node may not make namespaces"))
     }
 
     /// Until the init or the keeper has stopped the program. The warden could not keep a FUSE device open
@@ -417,8 +429,13 @@ mod tests {
     #[test]
     fn without_namespaces_no_strangers_group_gets_a_signal() {
         let to_keeper = Leash::new(UnixStream::pair().unwrap().0.into());
-        let cell =
-            Cell { namespaces: Err(Errno::PERM), user_namespace: None, to_keeper, keeper: None };
+        let cell = Cell {
+            namespaces: Err(Errno::PERM),
+            user_namespace: None,
+            to_keeper,
+            keeper: None,
+            factory: None,
+        };
         let start = |script| {
             let mut shell = Command::new("sh");
             shell.args(["-c", script]).process_group(0);

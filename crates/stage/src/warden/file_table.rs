@@ -2,6 +2,7 @@
 //!
 //! The image is a series of protocol buffers, in which a later value wins over an earlier one.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -26,6 +27,8 @@ pub(super) fn mend(images: &Images, tree: &Tree, nameless: Option<&Path>) -> io:
         image => entries(&image?)?.into_iter().map(Remap::decode).collect::<Result<_, _>>()?,
     };
     let is_ghost = |id| remaps.iter().any(|it| it.file == id && it.kind == Some(GHOST));
+    let unopened = [tree.locked_names(), tree.sockets.names()].concat();
+    let unopened: BTreeSet<_> = unopened.iter().map(String::as_bytes).collect();
     let image = images.read(TABLE)?;
     let mut mended = image.get(..MAGIC_BYTES).unwrap_or_default().to_vec();
     for bytes in entries(&image)? {
@@ -36,7 +39,7 @@ pub(super) fn mend(images: &Images, tree: &Tree, nameless: Option<&Path>) -> io:
             (Some(regular), ..) => {
                 let flags = RegularFile::decode(&regular[..])?.flags.map(without_sigio);
                 RegularFile { flags, ..RegularFile::default() }.encode(regular)?;
-                mend_file(RegularFile::decode(&regular[..])?, tree, place.as_deref())
+                mend_file(RegularFile::decode(&regular[..])?, tree, &unopened, place.as_deref())
                     .encode(regular)?;
                 entry.encode_to_vec()
             }
@@ -57,12 +60,17 @@ pub(super) fn mend(images: &Images, tree: &Tree, nameless: Option<&Path>) -> io:
 }
 
 /// CRIU opens each external file anew, and seeks in it unless the position is all ones. Our FUSE files
-/// cannot seek, but for a file on standard input. A locked file must not be opened anew, and is not if its
-/// name looks like a path.
+/// cannot seek, but for a file on standard input. A locked file or a socket must be left `unopened`, and is
+/// if its name looks like a path.
 ///
 /// It makes a deleted file again beside its old name, and then under that name for a moment. Others
 /// could see both in a shared directory, and for good if the target died meanwhile.
-fn mend_file(file: RegularFile, tree: &Tree, place: Option<&Path>) -> RegularFile {
+fn mend_file(
+    file: RegularFile,
+    tree: &Tree,
+    unopened: &BTreeSet<&[u8]>,
+    place: Option<&Path>,
+) -> RegularFile {
     match file {
         RegularFile { external: Some(true), name: Some(name), flags, .. } => {
             if tree.linkable.keys().any(|it| it.as_bytes() == name) {
@@ -75,8 +83,7 @@ fn mend_file(file: RegularFile, tree: &Tree, place: Option<&Path>) -> RegularFil
             {
                 return RegularFile::default();
             }
-            let is_locked = tree.locked_names().iter().any(|it| it.as_bytes() == name);
-            let name = is_locked.then(|| [b"/", &name[..]].concat());
+            let name = unopened.contains(&name[..]).then(|| [b"/", &name[..]].concat());
             RegularFile { position: Some(u64::MAX), name, ..RegularFile::default() }
         }
         _ => {

@@ -7,21 +7,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, statx};
-use rustix::net::sockopt::{socket_domain, socket_type};
-use rustix::net::{
-    AddressFamily, SocketAddrAny, SocketAddrUnix, SocketType, getpeername, getsockname,
-};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::fork_wiped::ForkWiped;
 use super::linkable::Linkable;
 use super::mapping::{Mapping, hexadecimal};
 use super::sigio::Sigio;
+use super::sockets::Listing;
 use super::splits::Splits;
 use super::user::User;
 use crate::Paths;
@@ -74,6 +70,8 @@ pub(super) struct Holdings {
     pub deleted: BTreeMap<String, OwnedFd>,
     /// The process and the number of each `eventfd` of which the kernel does not say whether it is a semaphore.
     pub unsure_counters: Vec<(i32, i32)>,
+    /// They are judged only once it is held: a copy of one would keep it open behind the program's back.
+    pub sockets: Listing,
     pub sigio: Sigio,
     pub splits: Splits,
     pub fork_wiped: ForkWiped,
@@ -213,8 +211,10 @@ impl Rules<'_> {
         }
         if name.starts_with("pipe:") {
             return Ok(None);
-        } else if name.starts_with("socket:") {
-            return judge_socket(&duplicate(pid, number)?, &info);
+        } else if let Some(inode) = name.strip_prefix("socket:[") {
+            let inode = inode.trim_end_matches(']').parse().map_err(io::Error::other)?;
+            held.sockets.entry(inode).or_insert((pid, number));
+            return Ok(None);
         } else if field(&info, "eventfd-semaphore:") == Some("1") {
             return Ok(Some(USES_A_SEMAPHORE.to_owned()));
         } else if field(&info, "eventfd-count:").is_some_and(|digits| digits.len() > 8) {
@@ -391,21 +391,6 @@ fn only_here(verb: &str, path: &Path) -> String {
     )
 }
 
-/// Only a pair of Unix sockets without names can move. CRIU checks that both are in the stage.
-fn judge_socket(socket: &OwnedFd, info: &str) -> io::Result<Objection> {
-    let ours = getsockname(socket).ok().and_then(describe);
-    let theirs = getpeername(socket).ok().flatten().and_then(describe);
-    let tie = match (socket_domain(socket)?, ours, theirs) {
-        (AddressFamily::UNIX, None, None) => return judge_queue(socket, info),
-        (AddressFamily::UNIX, Some(name), _) => format!("listens on the Unix socket {name}"),
-        (AddressFamily::UNIX, _, Some(name)) => format!("is connected to the Unix socket {name}"),
-        (_, _, Some(address)) => format!("has a network connection to {address}"),
-        (_, Some(address), _) => format!("has a network socket at {address}"),
-        (_, None, None) => "has a socket to this machine's kernel".to_owned(),
-    };
-    Ok(Some(format!("{tie}, and a program's own sockets cannot move")))
-}
-
 /// CRIU adds such an entry anew, and every new entry waits for a hang-up. Files that are no more than a
 /// counter or a timer have none.
 fn has_spent_entry(process: &Path, info: &str) -> bool {
@@ -425,58 +410,10 @@ fn has_spent_entry(process: &Path, info: &str) -> bool {
     })
 }
 
-/// CRIU peeks at a socket's queue, which moves its place for peeking, and it
-/// restores an urgent byte as an ordinary one.
-fn has_unusual_state(socket: &OwnedFd, readiness: PollFlags) -> bool {
-    let (mut offset, mut size) = (-1_i32, size_of::<i32>() as libc::socklen_t);
-    // SAFETY: the kernel writes at most `size` bytes to `offset`.
-    unsafe {
-        let (socket, offset) = (socket.as_raw_fd(), (&raw mut offset).cast());
-        libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_PEEK_OFF, offset, &raw mut size)
-    };
-    offset >= 0 || readiness.contains(PollFlags::PRI)
-}
-
-/// Descriptors on their way escape every other check, and CRIU drops all that follows an empty message.
-fn judge_queue(socket: &OwnedFd, info: &str) -> io::Result<Objection> {
-    let mut watched = [PollFd::new(socket, PollFlags::IN | PollFlags::PRI | PollFlags::RDHUP)];
-    rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Timespec::default())))?;
-    if has_unusual_state(socket, watched[0].revents()) {
-        let why = "has an urgent byte waiting in a pair of sockets, or has set SO_PEEK_OFF on \
-                   one; it can move once it has read that, or closed the socket";
-        return Ok(Some(why.to_owned()));
-    }
-    // CRIU would take the error as it peeks at the queue, and the program would then read a clean end.
-    if watched[0].revents().contains(PollFlags::ERR) {
-        let why = "has an error waiting in a pair of sockets; it can move once it has read that, or \
-                   closed the socket";
-        return Ok(Some(why.to_owned()));
-    }
-    let has_any = watched[0].revents() == PollFlags::IN || rustix::io::ioctl_fionread(socket)? > 0;
-    let has_messages = has_any && socket_type(socket)? != SocketType::STREAM;
-    let has_descriptors = field(info, "scm_fds:").is_some_and(|count| count != "0");
-    Ok((has_messages || has_descriptors).then(|| {
-        "has messages or descriptors waiting in a pair of sockets; it can move once it has read them"
-            .to_owned()
-    }))
-}
-
 /// What CRIU calls an open file that it is not to open itself.
 pub(super) fn known_as(info: &str, inode: u64) -> String {
     let mount = field(info, "mnt_id:").and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
     format!("file[{mount:x}:{inode:x}]")
-}
-
-/// `None` for an address that names nothing.
-fn describe(address: SocketAddrAny) -> Option<String> {
-    if let Ok(address) = std::net::SocketAddr::try_from(address.clone()) {
-        return Some(address.to_string());
-    }
-    let address = SocketAddrUnix::try_from(address).ok()?;
-    let hidden =
-        address.abstract_name().filter(|it| !it.is_empty()).map(|name| [b"@", name].concat());
-    let name = hidden.or(address.path_bytes().map(<[u8]>::to_vec)).filter(|it| !it.is_empty())?;
-    Some(String::from_utf8_lossy(&name).into_owned())
 }
 
 /// The first word after `name`, in a file of `/proc` that has a line for each field.

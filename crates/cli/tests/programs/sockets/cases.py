@@ -1,0 +1,411 @@
+"""Programs with sockets of their own, and the servers outside the cluster that they talk to.
+
+`cases.py CASE FAMILY` runs the function CASE as a stage, and `cases.py CASE FAMILY peer` runs CASE_peer.
+Each asserts what it must see. A stage has the test act for it through `ask`.
+"""
+
+import errno
+import fcntl
+import hashlib
+import os
+import random
+import select
+import signal
+import socket
+import ssl
+import struct
+import sys
+import termios
+import threading
+import time
+from collections.abc import Callable
+from socket import IPPROTO_TCP, SOL_SOCKET
+from typing import Any
+
+ADDRESSES: dict[str, tuple[int, Any]] = {
+    "tcp": (socket.AF_INET, ("127.0.0.5", 7000)),
+    "tcp6": (socket.AF_INET6, ("::1", 7000)),
+    "mapped": (socket.AF_INET6, ("::ffff:127.0.0.1", 7000)),
+    "unix": (socket.AF_UNIX, "server.sock"),
+    "abstract": (socket.AF_UNIX, "\0server"),
+}
+FAMILY, ADDRESS = ADDRESSES[sys.argv[2]]
+SAVED_BYTES = 450_000
+
+
+def ask(what: str) -> str:
+    print(what, flush=True)
+    return sys.stdin.readline().strip()
+
+
+def is_answered() -> bool:
+    return bool(select.select([sys.stdin], [], [], 0)[0])
+
+
+def connect() -> socket.socket:
+    connection = socket.socket(FAMILY)
+    connection.connect(ADDRESS)
+    return connection
+
+
+def read_to_end(connection: socket.socket) -> tuple[bytes, str]:
+    data = bytearray()
+    try:
+        while part := connection.recv(1 << 16):
+            data += part
+    except ConnectionResetError:
+        return bytes(data), "reset"
+    return bytes(data), "clean"
+
+
+def echo(connection: socket.socket) -> None:
+    while data := connection.recv(1 << 16):
+        connection.sendall(data)
+    connection.close()
+
+
+def echo_all(listener: socket.socket) -> None:
+    while listener in select.select([listener, sys.stdin], [], [])[0]:
+        threading.Thread(target=echo, args=[listener.accept()[0]]).start()
+
+
+def assert_echoes(connection: socket.socket) -> None:
+    word = random.randbytes(8)
+    connection.sendall(word)
+    assert connection.recv(8) == word
+
+
+def fill(connection: socket.socket) -> bytes:
+    """Writes until all the buffers on the way are full, and returns what it wrote."""
+    sent = bytearray()
+    while select.select([], [connection], [], 0.3)[1]:
+        data = random.randbytes(50_000)
+        sent += data[: connection.send(data, socket.MSG_DONTWAIT)]
+    return bytes(sent)
+
+
+def until(holds: Callable[[], object]) -> None:
+    while not holds():
+        time.sleep(0.01)
+
+
+def stream() -> None:
+    connection, sent, received = connect(), hashlib.sha1(), hashlib.sha1()
+
+    def write() -> None:
+        print("move 20", flush=True)
+        while not is_answered():
+            data = random.randbytes(random.choice([1, 100, 70_000, 900_000]))
+            connection.sendall(data)
+            sent.update(data)
+        connection.shutdown(socket.SHUT_WR)
+
+    threading.Thread(target=write).start()
+    while data := connection.recv(random.choice([1, 4096, 1 << 20])):
+        received.update(data)
+    assert sent.digest() == received.digest()
+
+
+def full() -> None:
+    connection, sent = connect(), b""
+    for _ in range(2):
+        sent += fill(connection)
+        ask("move 2")
+    connection.shutdown(socket.SHUT_WR)
+    ask("move 2")
+    assert read_to_end(connection) == (sent, "clean")
+
+
+def fresh() -> None:
+    print("move 20", flush=True)
+    while not is_answered():
+        with connect() as connection:
+            assert_echoes(connection)
+            time.sleep(0.002)
+
+
+def tls() -> None:
+    context = ssl.create_default_context(cafile="certificate.pem")
+    plain = (socket.create_connection(("localhost", 7000)) for _ in range(100))
+    connections = [context.wrap_socket(it, server_hostname="localhost") for it in plain]
+    print("move 20", flush=True)
+    while not is_answered():
+        assert_echoes(random.choice(connections))
+    for connection in connections:
+        assert_echoes(connection)
+
+
+def tls_peer(listener: socket.socket) -> None:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain("certificate.pem", "key.pem")
+    echo_all(context.wrap_socket(listener, server_side=True))
+
+
+def look(connection: socket.socket) -> list[object]:
+    """Its names, its peer's credentials, its flags, and every option that is no measurement."""
+    seen: list[object] = [connection.getsockname(), connection.getpeername()]
+    seen += [fcntl.fcntl(connection, fcntl.F_GETFL), os.fstat(connection.fileno())[:6]]
+    options = [(SOL_SOCKET, it) for it in [2, 3, *range(5, 22), 29, 34, 35, 38, 39]]
+    options += [(IPPROTO_TCP, it) for it in [1, *range(3, 10), 13, 18, 25]] + [(0, 1), (0, 2)]
+    for level, name in options:
+        try:
+            seen.append((level, name, connection.getsockopt(level, name, 16)))
+        except OSError as error:
+            seen.append(error.errno)
+    return seen
+
+
+def set_options(connection: socket.socket) -> None:
+    for name, value in [(socket.SO_SNDBUF, 50_000), (socket.SO_RCVBUF, 60_000)]:
+        connection.setsockopt(SOL_SOCKET, name, value)
+    connection.setsockopt(SOL_SOCKET, socket.SO_RCVLOWAT, 2)
+    connection.setsockopt(SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 7))
+    connection.setsockopt(SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 90, 0))
+    if connection.family == socket.AF_UNIX:
+        connection.setsockopt(SOL_SOCKET, socket.SO_PASSCRED, 1)
+        return
+    for name in [socket.TCP_USER_TIMEOUT, socket.TCP_NOTSENT_LOWAT, socket.TCP_KEEPIDLE]:
+        connection.setsockopt(IPPROTO_TCP, name, 30_000)
+    connection.setsockopt(IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 7)
+
+
+def state() -> None:
+    connection, poller = connect(), select.epoll()
+    set_options(connection)
+    poller.register(connection, select.EPOLLIN)
+    before = look(connection)
+    for _ in range(2):
+        connection.sendall(b"unread")
+        assert poller.poll() == [(connection.fileno(), select.EPOLLIN)]
+        ask("move 1")
+        assert connection.recv(9, socket.MSG_DONTWAIT) == b"unread"
+        assert look(connection) == before, (look(connection), before)
+
+
+def read_urgent(connection: socket.socket) -> None:
+    select.select([], [], [connection])
+    assert connection.recv(1, socket.MSG_OOB) == b"!"
+    assert connection.recv(9) + connection.recv(9) == b"ab"
+
+
+def send_urgent(connection: socket.socket) -> None:
+    for byte, flags in [(b"a", 0), (b"!", socket.MSG_OOB), (b"b", 0)]:
+        connection.send(byte, flags)
+
+
+def urgent() -> None:
+    connection = connect()
+    for _ in range(2):
+        send_urgent(connection)
+        select.select([], [], [connection])
+        ask("stay an urgent byte")
+        read_urgent(connection)
+        ask("move 1")
+
+
+def urgent_peer(listener: socket.socket) -> None:
+    connection = listener.accept()[0]
+    for _ in range(2):
+        read_urgent(connection)
+        send_urgent(connection)
+    assert read_to_end(connection) == (b"", "clean")
+
+
+def closed() -> None:
+    with connect() as connection:
+        ask("move 1")
+        sent = fill(connection)
+    ask("move 2")
+    with open("part", "wb") as file:
+        file.write(sent)
+    os.rename("part", "sent")
+
+
+def closed_peer(listener: socket.socket) -> None:
+    until(lambda: os.path.exists("sent"))
+    with open("sent", "rb") as file:
+        os.remove("sent")
+        assert read_to_end(listener.accept()[0]) == (file.read(), "clean")
+
+
+def ended() -> None:
+    connection = connect()
+    connection.shutdown(socket.SHUT_WR)
+    select.select([connection], [], [])
+    ask("move 4")
+    assert read_to_end(connection) == (bytes(100_000), "clean")
+
+
+def ended_peer(listener: socket.socket) -> None:
+    with listener.accept()[0] as connection:
+        assert read_to_end(connection) == (b"", "clean")
+        connection.sendall(bytes(100_000))
+
+
+def crash() -> None:
+    connection = connect()
+    ask("move 1")
+    connection.sendall(b"half")
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def crash_peer(listener: socket.socket) -> None:
+    assert read_to_end(listener.accept()[0]) == (b"half", "reset")
+
+
+def reset() -> None:
+    connection = connect()
+    ask("move 1")
+    connection.sendall(b"unwanted")
+    assert read_to_end(connection) == (b"half", "reset")
+
+
+def reset_peer(listener: socket.socket) -> None:
+    with listener.accept()[0] as connection:
+        connection.recv(1)
+        connection.sendall(b"half")
+
+
+def broken() -> None:
+    connection = connect()
+    ask("move 1")
+    connection.sendall(b"x")
+    assert read_to_end(connection) == (b"", "clean")
+    try:
+        until(lambda: not connection.send(b"in vain"))
+    except OSError as error:
+        assert error.errno == errno.EPIPE
+
+
+def broken_peer(listener: socket.socket) -> None:
+    with listener.accept()[0] as connection:
+        connection.recv(1)
+
+
+def connect_through_a_doomed_node() -> socket.socket:
+    ask("isolate")
+    connection = connect()
+    ask("leave")
+    connection.sendall(b"x")
+    until(lambda: os.path.exists("sent"))
+    os.remove("sent")
+    return connection
+
+
+def lost() -> None:
+    connection = connect_through_a_doomed_node()
+    ask("kill")
+    connection.sendall(b"x")
+    time.sleep(1.5)
+    data, ending = read_to_end(connection)
+    assert (len(data), ending) == (SAVED_BYTES, "reset"), (len(data), ending)
+
+
+def lost_unseen() -> None:
+    connection = connect_through_a_doomed_node()
+    connection.shutdown(socket.SHUT_WR)
+    ask("kill")
+    read_to_end(connection)
+    os.mkdir("acted")
+
+
+def lost_peer(listener: socket.socket) -> None:
+    connection = listener.accept()[0]
+    connection.recv(1)
+    connection.sendall(bytes(SAVED_BYTES))
+    until(lambda: fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)) == bytes(4))
+    open("sent", "w").close()
+    sys.stdin.read()
+
+
+def refused() -> None:
+    connections: list[socket.socket] = []
+    for _ in range(2):
+        connections.append(connect())
+        for connection in connections:
+            connection.sendall(b"unread")
+            select.select([connection], [], [])
+        # Only CRIU objects to a file that has lost the name by which it was opened, and has another.
+        with open("first", "w"):
+            os.link("first", "second")
+            os.remove("first")
+            ask("stay CRIU failed")
+        os.remove("second")
+        for connection in connections:
+            assert connection.recv(9) == b"unread"
+            assert_echoes(connection)
+        ask("move 1")
+
+
+def shown() -> None:
+    ask("isolate")
+    with connect() as connection:
+        ask("look")
+        assert_echoes(connection)
+    ask("look")
+
+
+def credentials() -> None:
+    connection = connect()
+    ask("move 1")
+    connection.sendall(b"x")
+    assert connection.recv(12)[4:] == struct.pack("II", os.getuid(), os.getgid())
+    with open("/proc/self/status") as status:
+        assert sum(it.startswith("Cap") and int(it.split()[1], 16) == 0 for it in status) == 4
+
+
+def credentials_peer(listener: socket.socket) -> None:
+    listener.setsockopt(SOL_SOCKET, socket.SO_PASSCRED, 1)
+    connection = listener.accept()[0]
+    connection.setsockopt(SOL_SOCKET, socket.SO_PASSCRED, 1)
+    connection.sendall(connection.recvmsg(1, 64)[1][0][2])
+
+
+def hoard() -> None:
+    connections = [connect() for _ in range(100)]
+    ask("move 1")
+    ask("look")
+    while writable := select.select([], connections, [], 0.5)[1]:
+        for connection in writable:
+            connection.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+    ask("look")
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+def hoard_peer(listener: socket.socket) -> None:
+    connections = [listener.accept()[0] for _ in range(100)]
+    while not (ready := select.select([sys.stdin], connections, []))[0]:
+        for connection in ready[1]:
+            try:
+                connection.send(bytes(1 << 20), socket.MSG_DONTWAIT)
+            except OSError:
+                connections.remove(connection)
+
+
+def too_many() -> None:
+    connections = [connect() for _ in range(30)]
+    ask("stay quota")
+    for connection in connections:
+        assert_echoes(connection)
+    del connections[5:]
+    ask("move 1")
+    assert_echoes(connections[0])
+
+
+def be_peer(serve: Callable[[socket.socket], None]) -> None:
+    if ADDRESS == "server.sock" and os.path.exists(ADDRESS):
+        os.remove(ADDRESS)
+    os.umask(0)
+    listener = socket.socket(FAMILY)
+    listener.setsockopt(SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    listener.bind(ADDRESS)
+    listener.listen(128)
+    print("ready", flush=True)
+    serve(listener)
+
+
+lost_unseen_peer = lost_peer
+if sys.argv[3:]:
+    be_peer(globals().get(sys.argv[1] + "_peer", echo_all))
+else:
+    globals()[sys.argv[1]]()

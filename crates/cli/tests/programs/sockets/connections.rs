@@ -1,0 +1,154 @@
+//! Connections that a program makes to servers outside the cluster.
+
+use std::fs;
+use std::process::Command;
+
+use super::{Case, cluster, holds};
+use crate::shell::open_to_all as rig;
+use crate::{Rig, as_nobody};
+
+#[test]
+fn a_tcp_stream_is_whole_both_ways_through_twenty_moves() {
+    holds(&rig(), "stream", "tcp");
+}
+
+#[test]
+fn so_is_one_to_a_unix_server_of_the_machine() {
+    holds(&rig(), "stream", "unix");
+}
+
+#[test]
+fn so_are_a_hundred_tls_connections() {
+    let rig = rig();
+    let make = "req -x509 -newkey ed25519 -nodes -keyout key.pem -out certificate.pem \
+                -subj /CN=localhost -addext subjectAltName=DNS:localhost";
+    let mut openssl = Command::new("openssl");
+    let made = openssl.args(make.split_whitespace()).current_dir(rig.path()).output().unwrap();
+    assert!(made.status.success(), "{made:?}");
+    holds(&rig, "tls", "mapped");
+}
+
+#[test]
+fn connections_are_made_and_closed_between_moves() {
+    holds(&rig(), "fresh", "tcp6");
+}
+
+#[test]
+fn full_buffers_and_a_half_close_move() {
+    holds(&rig(), "full", "tcp unix");
+}
+
+#[test]
+fn they_also_do_on_nodes_that_are_not_root() {
+    let rig = Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
+    let mut case = Case::start(&rig, "--buffered-writes", "full tcp6");
+    case.attend();
+    case.finish(0);
+}
+
+#[test]
+fn names_credentials_options_and_unread_bytes_are_the_same_after_a_move() {
+    holds(&rig(), "state", "tcp tcp6 mapped unix abstract");
+}
+
+#[test]
+fn an_urgent_byte_never_joins_the_stream() {
+    holds(&rig(), "urgent", "tcp");
+}
+
+#[test]
+fn what_a_closed_socket_has_yet_to_send_moves_too() {
+    holds(&rig(), "closed", "tcp unix");
+}
+
+#[test]
+fn so_does_what_is_unread_in_a_connection_that_has_ended() {
+    holds(&rig(), "ended", "tcp unix");
+}
+
+#[test]
+fn a_servers_reset_and_its_close_reach_the_program() {
+    let rig = rig();
+    holds(&rig, "reset", "tcp unix");
+    holds(&rig, "broken", "tcp unix");
+}
+
+#[test]
+fn a_programs_crash_is_a_reset_for_its_server() {
+    let rig = rig();
+    let mut case = Case::start(&rig, "", "crash tcp");
+    case.attend();
+    case.finish(137);
+}
+
+#[test]
+fn the_death_of_the_terminating_node_is_a_reset_after_every_saved_byte() {
+    ["tcp", "unix"].into_iter().for_each(|family| holds(&cluster("--nodes 5"), "lost", family));
+}
+
+#[test]
+fn a_program_that_could_only_read_a_lost_unix_peer_as_a_clean_end_is_killed() {
+    let rig = cluster("--nodes 5");
+    let mut case = Case::start(&rig, "", "lost_unseen unix");
+    case.attend();
+    case.finish(125).expect(125, &["its connection to server.sock was lost"]);
+    assert!(!rig.path().join("acted").exists());
+}
+
+#[test]
+fn a_refused_move_leaves_new_and_carried_connections_as_they_were() {
+    holds(&rig(), "refused", "tcp unix");
+}
+
+#[test]
+fn so_does_one_that_the_quota_of_streams_refuses() {
+    holds(&cluster("--nodes 3 --quota-streams 100"), "too_many", "tcp");
+}
+
+#[test]
+fn a_server_sees_the_user_and_not_the_node_and_the_program_gains_no_capability() {
+    holds(&rig(), "credentials", "unix");
+}
+
+#[test]
+fn streams_and_drain_say_which_node_terminates_a_connection() {
+    let rig = cluster("--nodes 4");
+    let mut case = Case::start(&rig, "", "shown tcp");
+    case.attend();
+    let origin = case.node();
+    let mut drain = String::new();
+    crate::eventually("the drain has moved the stage", || {
+        let output = rig.run(&format!("drain {origin} --timeout 1s"));
+        drain = crate::text(&[output.stdout, output.stderr].concat());
+        assert!(!output.status.success(), "{drain}");
+        case.node() != origin && drain.contains("connection of `python3` to 127.0.0.5:7000")
+    });
+    assert!(drain.contains("stays on the machine where it was made"), "{drain}");
+    let streams = rig.list("streams");
+    let ends = streams.iter().map(|it| &it["writers"][0]).filter(|it| it["terminates"] == true);
+    assert_eq!(Vec::from_iter(ends.map(|it| &it["node"])), [&origin]);
+    case.go_on();
+    rig.ok(&format!("drain {origin} --timeout 60s"));
+    case.finish(0);
+}
+
+#[test]
+fn the_buffers_of_connections_stay_within_the_quota() {
+    let rig = cluster("--nodes 2 --quota-memory 16MiB");
+    let mebibytes = || -> Vec<u64> {
+        let of = |node: serde_json::Value| {
+            let status = fs::read_to_string(format!("/proc/{}/status", node["pid"])).unwrap();
+            let rest = status.split_once("RssAnon:").unwrap().1;
+            rest.split_whitespace().next().unwrap().parse::<u64>().unwrap() >> 10
+        };
+        rig.list("nodes").into_iter().map(of).collect()
+    };
+    let before = mebibytes();
+    let mut case = Case::start(&rig, "", "hoard unix");
+    case.attend();
+    case.go_on();
+    // With a whole chunk for each direction of each connection, they alone would take 50.
+    let after = mebibytes();
+    assert!(after.iter().zip(&before).all(|(now, then)| *now < then + 40), "{before:?} {after:?}");
+    case.finish(137);
+}

@@ -1,0 +1,219 @@
+//! The node's side of a program's own connections. `docs/sockets.md` says what users get.
+//!
+//! A program makes its connections itself, on the machine where it runs. When it leaves, an `anchor`
+//! stays there with those sockets, and on each later node the program has a *stand-in* for each: a kernel
+//! socket with the same addresses and options, whose *far end* the node has. A `relay` joins that to a
+//! stream, which leads to the anchor. The warden saves and makes the sockets, and this carries their bytes.
+
+mod allowance;
+mod anchor;
+mod handover;
+mod records;
+mod relay;
+mod socket;
+mod table;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::time::{Duration, Instant};
+
+use driftline_core::{CallError, CallId, Reply};
+use driftline_node::program::{Context, POSTPONED};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use self::allowance::Allowance;
+pub(crate) use self::allowance::Allowances;
+use self::handover::Handover;
+use self::relay::{Ending, Relay};
+use self::socket::Socket;
+use self::table::Table;
+use super::turn::{AGAIN, Turn};
+use crate::leash::{Leash, RelayId, SocketNews, SocketOrder, ToWarden};
+use crate::parcel;
+
+/// The kernel sends the rest of a closed connection well within this, even if it has to repeat a packet.
+const EMPTYING_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Sockets {
+    table: Table,
+    #[serde(skip)]
+    allowance: Allowance,
+    #[serde(skip)]
+    handover: Option<Handover>,
+    /// Those of moves that are off, whose calls have yet to complete.
+    #[serde(skip)]
+    undoing: Vec<Handover>,
+    /// For how many dumps the warden has the far ends, which are left alone meanwhile.
+    #[serde(skip)]
+    loans: u32,
+    /// The relays whose ends the warden has been asked to vouch for.
+    #[serde(skip)]
+    vouching: BTreeSet<RelayId>,
+    /// The connections that a dump has found closed, and when.
+    #[serde(skip)]
+    emptying: Option<(Vec<RelayId>, Instant)>,
+}
+
+impl Sockets {
+    /// The program is about to start, or to be restored.
+    pub fn begin(&mut self, cx: &mut Context, allowances: &Allowances) -> io::Result<()> {
+        self.allowance = allowances.of(&cx.warrant());
+        if self.table.relays.is_empty() {
+            return Ok(());
+        }
+        for relay in self.table.wake_all() {
+            relay.charge = Some(self.allowance.admit().map_err(io::Error::other)?);
+            relay.account();
+        }
+        if self.allowance.is_far_exceeded() {
+            return Err(io::Error::other(
+                "its user's connections would hold more than the target's --quota-memory allows",
+            ));
+        }
+        self.table.watch(cx)
+    }
+
+    pub fn has_connections(&self) -> bool {
+        !self.table.relays.is_empty()
+    }
+
+    /// Whether the program is to stay held, for a move that is about to be tried again.
+    pub fn is_handing_over(&self) -> bool {
+        self.handover.is_some()
+    }
+
+    /// Lends the warden what it needs for the dump that follows. A failure refuses that move.
+    pub fn lend(&mut self, leash: &Leash, attempt: u64) -> Result<(), String> {
+        let outcome = self.handover.as_ref().map_or(Some(Ok(Vec::new())), Handover::outcome);
+        let anchored = outcome.filter(|_| self.undoing.is_empty()).ok_or(POSTPONED)??;
+        if self.table.relays.is_empty() {
+            return Ok(());
+        }
+        let all = self.table.relays.iter();
+        let (relays, ends): (_, Vec<_>) =
+            all.filter_map(|(&id, relay)| Some((id, relay.socket.as_ref()?))).unzip();
+        let order = ToWarden::Sockets(SocketOrder::Lend { attempt, relays, anchored });
+        let lent = parcel::pack(&ends).and_then(|parcel| leash.send(&order, &[parcel.as_fd()]));
+        lent.map(|()| self.loans += 1).map_err(|it| format!("its sockets cannot be saved: {it}"))
+    }
+
+    pub fn on_departed(&mut self) {
+        self.handover.take().into_iter().for_each(Handover::on_departed);
+    }
+
+    pub fn on_stayed(&mut self) {
+        self.undoing.extend(self.handover.take());
+    }
+
+    /// No process of the program is left.
+    pub fn on_deserted(&mut self) {
+        self.table.wake_all().for_each(Relay::on_deserted);
+    }
+
+    /// `dump` is the one that is wanted, and `has_crashed` says how the program has ended, if it has.
+    pub fn hear(
+        &mut self,
+        (news, mut files): (SocketNews, Vec<OwnedFd>),
+        dump: u64,
+        has_crashed: bool,
+    ) -> io::Result<()> {
+        match news {
+            SocketNews::Made(relays) => {
+                for (id, end) in relays.into_iter().zip(parcel::unpack_last(files)?) {
+                    self.table.join(id, Socket::new(end, None)?)?;
+                }
+            }
+            SocketNews::Unanchored { attempt, sockets } if attempt == dump => {
+                self.on_stayed();
+                self.handover = Some(Handover::new(sockets, files.pop().ok_or(Errno::MFILE)?));
+            }
+            SocketNews::Saved { attempt, closed, copied } if attempt == dump => {
+                self.handover.iter_mut().for_each(|it| it.copied.clone_from(&copied));
+                self.emptying = Some((closed, Instant::now()));
+            }
+            SocketNews::Unanchored { .. } | SocketNews::Saved { .. } => {}
+            SocketNews::Returned => self.loans = self.loans.saturating_sub(1),
+            SocketNews::Killed { peer } => {
+                return Err(io::Error::other(format!(
+                    "its connection to {peer} was lost, which a Unix socket that is shut down for \
+                     writing cannot show"
+                )));
+            }
+            SocketNews::Vouched => {
+                let ending = if has_crashed { Ending::Reset } else { Ending::Clean };
+                for id in std::mem::take(&mut self.vouching) {
+                    self.table.unproved.remove(&id);
+                    self.table.wake(id).into_iter().for_each(|relay| relay.prove(ending));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless the warden has made a socket for each relay that needs one.
+    pub fn check_restored(&self) -> io::Result<()> {
+        match self.table.relays.values().any(Relay::lacks_socket) {
+            true => Err(io::Error::other("one of its connections was not restored")),
+            false => Ok(()),
+        }
+    }
+
+    pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) {
+        match self.handover.iter_mut().chain(&mut self.undoing).find(|it| it.awaits(call)) {
+            Some(handover) => handover.completed(call, result),
+            None => self.table.completed(call, result),
+        }
+    }
+
+    pub fn pump(&mut self, turn: &mut Turn) -> io::Result<()> {
+        if turn.frozen {
+            return Ok(());
+        }
+        self.emptying = None;
+        self.undoing.retain_mut(|it| !it.undo(turn.cx, &mut self.table));
+        if let Some(handover) = &mut self.handover {
+            handover.begin(turn.cx);
+            handover.go_on(turn.cx, &mut self.table, &self.allowance);
+        }
+        if self.handover.is_some() || self.loans > 0 {
+            return Ok(());
+        }
+        if turn.has_news {
+            self.table.poll()?;
+        }
+        self.table.exchange();
+        self.table.call(turn.cx);
+        let order = |order| turn.leash.send(&ToWarden::Sockets(order), &[]);
+        for (relay, is_reset) in self.table.closed_unix.drain(..) {
+            order(SocketOrder::Close { relay, is_reset })?;
+        }
+        if self.vouching.is_empty() && !self.table.unproved.is_empty() {
+            self.vouching = std::mem::take(&mut self.table.unproved);
+            order(SocketOrder::Vouch)?;
+        }
+        Ok(())
+    }
+
+    /// Takes the rest out of the connections that the program has closed, which no dump can carry. Says once
+    /// that is done, or has failed.
+    pub fn settle(&mut self, cx: &mut Context) -> Option<Result<(), String>> {
+        let Some((closed, since)) = &mut self.emptying else { return Some(Ok(())) };
+        closed.retain(|&id| self.allowance.is_far_exceeded() || !self.table.empty(id));
+        if closed.is_empty() {
+            Some(Ok(()))
+        } else if self.allowance.is_far_exceeded() {
+            Some(Err("it has closed connections that have too much still to send".to_owned()))
+        } else if since.elapsed() > EMPTYING_MAX {
+            Some(Err(
+                "it has passed a connection out of its stage, and can move once that has ended"
+                    .into(),
+            ))
+        } else {
+            cx.set_timer(AGAIN, *since + EMPTYING_MAX);
+            None
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The kernel socket of one relay. No call on it waits for the peer.
+
+use std::io::{IoSlice, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::time::Duration;
+
+use rustix::event::PollFlags;
+use rustix::io::{Errno, Result};
+use rustix::net::sockopt::{
+    set_socket_keepalive, set_socket_linger, set_socket_oobinline, set_tcp_cork, set_tcp_keepidle,
+    set_tcp_nodelay, socket_domain, socket_keepalive, socket_type,
+};
+use rustix::net::{
+    AddressFamily, RecvAncillaryBuffer, RecvFlags, ReturnFlags, SendAncillaryBuffer,
+    SendAncillaryMessage, SendFlags, SocketType, UCred, recvmsg, sendmsg,
+};
+
+use super::records::{Kind, Piece};
+use crate::socket_calls::{is_at_mark, set_number, state, tcp_info, unacknowledged_bytes};
+
+/// A peer that vanishes in silence must not hold a relay for ever.
+const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
+
+pub(super) struct Socket {
+    file: OwnedFd,
+    pub is_unix: bool,
+    pub has_messages: bool,
+    /// A Unix server may ask who has sent each message, and must not be told that it was the node.
+    sender: Option<UCred>,
+}
+
+impl Socket {
+    /// From now on even the node's death resets a TCP connection.
+    pub fn new(file: OwnedFd, sender: Option<UCred>) -> Result<Self> {
+        let is_unix = socket_domain(&file)? == AddressFamily::UNIX;
+        set_socket_oobinline(&file, true)?;
+        set_number(&file, libc::SOL_SOCKET, libc::SO_RCVLOWAT, 1).ok();
+        if is_unix {
+            // With these off, only a descriptor can be attached to what is read.
+            for name in
+                [libc::SO_PASSCRED, libc::SO_PASSSEC, libc::SO_PASSPIDFD, libc::SO_TIMESTAMP]
+            {
+                set_number(&file, libc::SOL_SOCKET, name, 0).ok();
+            }
+        } else {
+            set_socket_linger(&file, Some(Duration::ZERO))?;
+            set_tcp_cork(&file, false)?;
+            set_tcp_nodelay(&file, true)?;
+            if !socket_keepalive(&file)? {
+                set_tcp_keepidle(&file, KEEPALIVE_AFTER)?;
+                set_socket_keepalive(&file, true)?;
+            }
+        }
+        let has_messages = socket_type(&file)? != SocketType::STREAM;
+        Ok(Self { file, is_unix, has_messages, sender: sender.filter(|_| is_unix) })
+    }
+
+    pub fn send(&self, piece: &Piece) -> Result<usize> {
+        let mut flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+        flags.set(SendFlags::OOB, piece.kind == Kind::Urgent);
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
+        let mut extras = SendAncillaryBuffer::new(&mut space);
+        self.sender.map(|sender| extras.push(SendAncillaryMessage::ScmCredentials(sender)));
+        sendmsg(self, &[IoSlice::new(&piece.data)], &mut extras, flags)
+    }
+
+    /// `None` at the end. The socket must have been found to be `ready` for reading: a read ends before
+    /// an urgent byte only if it begins with another.
+    pub fn receive(&self, ready: PollFlags, buffer: &mut [u8]) -> Result<Option<(Kind, usize)>> {
+        let is_urgent = ready.contains(PollFlags::PRI) && is_at_mark(self);
+        let buffer = IoSliceMut::new(if is_urgent { &mut buffer[..1] } else { buffer });
+        let mut extras = RecvAncillaryBuffer::default();
+        let read = recvmsg(self, &mut [buffer], &mut extras, RecvFlags::DONTWAIT)?;
+        if self.is_unix && read.flags.contains(ReturnFlags::CTRUNC) {
+            return Err(Errno::NOTSUP);
+        } else if read.flags.contains(ReturnFlags::TRUNC) {
+            return Err(Errno::MSGSIZE);
+        }
+        Ok(match read.bytes {
+            0 if !self.has_messages || ready.contains(PollFlags::RDHUP) && self.is_empty() => None,
+            count if self.has_messages => Some((Kind::Message, count)),
+            count => Some((if is_urgent { Kind::Urgent } else { Kind::Bytes }, count)),
+        })
+    }
+
+    /// Whether all that was sent is in the peer's socket, or never will be.
+    pub fn has_delivered_all(&self) -> bool {
+        self.is_unix
+            || unacknowledged_bytes(self).unwrap_or(0) == 0
+            || tcp_info(self).tcpi_state == state::CLOSED
+    }
+
+    pub fn close(self, is_reset: bool) {
+        if !is_reset {
+            set_socket_linger(&self, None).ok();
+        }
+    }
+
+    fn is_empty(&self) -> bool {
+        rustix::io::ioctl_fionread(self).unwrap_or(0) == 0
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.file.as_fd()
+    }
+}

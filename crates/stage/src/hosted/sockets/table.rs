@@ -1,0 +1,168 @@
+//! The relays of a stage or of an anchor, and which of them have something to do.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::os::fd::OwnedFd;
+use std::time::{Duration, Instant};
+
+use driftline_core::{CallError, CallId, Reply, Request};
+use driftline_node::program::Context;
+use rustix::buffer::spare_capacity;
+use rustix::event::{Timespec, epoll};
+use serde::{Deserialize, Serialize};
+
+use super::allowance::CHUNK_BYTES_MAX;
+use super::relay::{Next, Relay};
+use super::socket::Socket;
+use crate::hosted::turn::LOOK;
+use crate::leash::RelayId;
+
+const LOOK_AFTER: Duration = Duration::from_millis(20);
+
+thread_local! {
+    static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES_MAX]);
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Table {
+    pub relays: BTreeMap<RelayId, Relay>,
+    last: RelayId,
+    calls: BTreeMap<CallId, RelayId>,
+    /// Those whose sockets have ended, perhaps by a crash.
+    #[serde(skip)]
+    pub unproved: BTreeSet<RelayId>,
+    /// Those whose Unix sockets have been closed, and whether each is to count as reset.
+    #[serde(skip)]
+    pub closed_unix: Vec<(RelayId, bool)>,
+    /// Those to which something has happened since they were last served.
+    #[serde(skip)]
+    ready: BTreeSet<RelayId>,
+    /// Those that become ready at `look_at`.
+    #[serde(skip)]
+    waiting: BTreeSet<RelayId>,
+    #[serde(skip)]
+    look_at: Option<Instant>,
+    #[serde(skip)]
+    poller: Option<OwnedFd>,
+}
+
+/// Makes the calls whose completions one relay is to get.
+pub(super) struct Caller<'a, 'b> {
+    pub cx: &'a mut Context<'b>,
+    calls: &'a mut BTreeMap<CallId, RelayId>,
+    relay: RelayId,
+}
+
+impl Caller<'_, '_> {
+    pub fn call(&mut self, request: Request) -> CallId {
+        let call = self.cx.call(request);
+        self.calls.insert(call, self.relay);
+        call
+    }
+}
+
+impl Table {
+    /// This must come before the first `join`. Most stages never need it.
+    pub fn watch(&mut self, cx: &mut Context) -> io::Result<()> {
+        if self.poller.is_none() {
+            let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
+            cx.watch(&poller)?;
+            self.poller = Some(poller);
+        }
+        Ok(())
+    }
+
+    pub fn insert(&mut self, relay: Relay) -> RelayId {
+        self.last = self.last.wrapping_add(1);
+        self.relays.insert(self.last, relay);
+        self.ready.insert(self.last);
+        self.last
+    }
+
+    pub fn join(&mut self, id: RelayId, socket: Socket) -> io::Result<()> {
+        use epoll::EventFlags as On;
+        let (poller, relay) =
+            self.poller.as_ref().zip(self.relays.get_mut(&id)).ok_or(rustix::io::Errno::INVAL)?;
+        epoll::add(poller, &socket, epoll::EventData::new_u64(id), On::IN | On::OUT | On::ET)?;
+        relay.socket = Some(socket);
+        Ok(())
+    }
+
+    /// It then counts as ready.
+    pub fn wake(&mut self, id: RelayId) -> Option<&mut Relay> {
+        self.relays.get_mut(&id).inspect(|_| _ = self.ready.insert(id))
+    }
+
+    pub fn wake_all(&mut self) -> impl Iterator<Item = &mut Relay> {
+        self.ready.extend(self.relays.keys());
+        self.relays.values_mut()
+    }
+
+    pub fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) {
+        if let Some(id) = self.calls.remove(&call)
+            && let Some(relay) = self.relays.get_mut(&id)
+        {
+            if relay.completed(call, result) { &mut self.waiting } else { &mut self.ready }
+                .insert(id);
+        }
+    }
+
+    /// Finds out which sockets have news, and whether it is time to look at those that wait.
+    pub fn poll(&mut self) -> io::Result<()> {
+        let Some(poller) = &self.poller else { return Ok(()) };
+        let mut events = Vec::with_capacity(self.relays.len() + 1);
+        rustix::io::retry_on_intr(|| {
+            epoll::wait(poller, spare_capacity(&mut events), Some(&Timespec::default()))
+        })?;
+        self.ready.extend(events.iter().map(|event| event.data.u64()));
+        if self.look_at.take_if(|at| *at <= Instant::now()).is_some() {
+            self.ready.append(&mut self.waiting);
+        }
+        Ok(())
+    }
+
+    /// Reads and writes the sockets of those that are ready. `call` must follow.
+    pub fn exchange(&mut self) {
+        for id in self.ready.clone() {
+            self.with_buffer(id, Relay::exchange);
+        }
+    }
+
+    /// See [`Relay::empty`]. Says whether that was all.
+    pub fn empty(&mut self, id: RelayId) -> bool {
+        self.ready.insert(id);
+        self.with_buffer(id, Relay::empty) != Next::Look
+    }
+
+    pub fn call(&mut self, cx: &mut Context) {
+        while let Some(id) = self.ready.pop_first() {
+            let Some(relay) = self.relays.get_mut(&id) else { continue };
+            relay.call(&mut Caller { cx, calls: &mut self.calls, relay: id });
+            self.unproved.extend(relay.awaits_proof().then_some(id));
+            if relay.is_done() {
+                self.relays.remove(&id);
+            }
+        }
+        if !self.waiting.is_empty() && self.look_at.is_none() {
+            cx.set_timer(LOOK, *self.look_at.insert(Instant::now() + LOOK_AFTER));
+        }
+    }
+
+    fn with_buffer(&mut self, id: RelayId, work: fn(&mut Relay, &mut [u8]) -> Next) -> Next {
+        let Some(relay) = self.relays.get_mut(&id) else { return Next::Event };
+        let next = BUFFER.with_borrow_mut(|buffer| work(relay, buffer));
+        match next {
+            Next::Event => {}
+            Next::Look => _ = self.waiting.insert(id),
+            Next::Closed { is_unix, is_reset } => {
+                self.closed_unix.extend(is_unix.then_some((id, is_reset)));
+            }
+        }
+        next
+    }
+}

@@ -1,0 +1,83 @@
+//! The calls on sockets that both halves of a stage need, and that `rustix` lacks.
+
+use std::io;
+use std::os::fd::{AsFd, AsRawFd};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+
+const SIOCATMARK: libc::Ioctl = 0x8905;
+
+/// The kernel's numbers for the states of TCP.
+pub(crate) mod state {
+    pub const ESTABLISHED: u8 = 1;
+    pub const SYN_SENT: u8 = 2;
+    pub const SYN_RECEIVED: u8 = 3;
+    pub const FIN_WAIT_1: u8 = 4;
+    pub const FIN_WAIT_2: u8 = 5;
+    pub const CLOSED: u8 = 7;
+    pub const CLOSE_WAIT: u8 = 8;
+    pub const LISTEN: u8 = 10;
+}
+
+/// Some options must be asked for with their exact size.
+pub(crate) fn option(socket: impl AsFd, level: i32, name: i32, size: usize) -> io::Result<Vec<u8>> {
+    let (mut value, mut size) = (vec![0_u8; size], size as libc::socklen_t);
+    let socket = socket.as_fd().as_raw_fd();
+    // SAFETY: the kernel writes at most `size` bytes.
+    check(unsafe { libc::getsockopt(socket, level, name, value.as_mut_ptr().cast(), &mut size) })?;
+    value.resize(size as usize, 0);
+    Ok(value)
+}
+
+pub(crate) fn set_option(socket: impl AsFd, level: i32, name: i32, value: &[u8]) -> io::Result<()> {
+    let (socket, size) = (socket.as_fd().as_raw_fd(), value.len() as libc::socklen_t);
+    // SAFETY: the kernel reads `size` bytes.
+    check(unsafe { libc::setsockopt(socket, level, name, value.as_ptr().cast(), size) })
+}
+
+pub(crate) fn number(socket: impl AsFd, level: i32, name: i32) -> io::Result<i32> {
+    let value = option(socket, level, name, size_of::<i32>())?;
+    Ok(i32::from_ne_bytes(value.try_into().unwrap_or_default()))
+}
+
+pub(crate) fn set_number(socket: impl AsFd, level: i32, name: i32, value: i32) -> io::Result<()> {
+    set_option(socket, level, name, &value.to_ne_bytes())
+}
+
+/// All zeros for a socket of another kind.
+pub(crate) fn tcp_info(socket: impl AsFd) -> libc::tcp_info {
+    let size = size_of::<libc::tcp_info>();
+    let mut bytes = option(socket, libc::SOL_TCP, libc::TCP_INFO, size).unwrap_or_default();
+    bytes.resize(size, 0);
+    // SAFETY: the structure is plain numbers, and there are enough bytes.
+    unsafe { bytes.as_ptr().cast::<libc::tcp_info>().read_unaligned() }
+}
+
+/// What has been written and is not yet acknowledged. A FIN counts as a byte.
+pub(crate) fn unacknowledged_bytes(socket: impl AsFd) -> io::Result<usize> {
+    ask(socket, libc::TIOCOUTQ).map(|count| count as usize)
+}
+
+/// Whether the next byte to be read is an urgent one.
+pub(crate) fn is_at_mark(socket: impl AsFd) -> bool {
+    ask(socket, SIOCATMARK).is_ok_and(|it| it != 0)
+}
+
+/// Unlike any other way to ask, this leaves a waiting error where it is.
+pub(crate) fn readiness(socket: impl AsFd) -> PollFlags {
+    let wanted = PollFlags::IN | PollFlags::OUT | PollFlags::PRI | PollFlags::RDHUP;
+    let mut watched = [PollFd::new(&socket, wanted)];
+    rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Timespec::default()))).ok();
+    watched[0].revents()
+}
+
+fn ask(socket: impl AsFd, request: libc::Ioctl) -> io::Result<i32> {
+    let mut answer = 0;
+    // SAFETY: both requests write one number.
+    check(unsafe { libc::ioctl(socket.as_fd().as_raw_fd(), request, &raw mut answer) })?;
+    Ok(answer)
+}
+
+fn check(result: i32) -> io::Result<()> {
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}

@@ -1,0 +1,182 @@
+//! Making sockets that have addresses which are not this machine's to give.
+//!
+//! A socket stays in the network in which it was made, whoever holds it. So the stand-ins are made in
+//! empty networks where every address is local, and which lead nowhere, while the program keeps its
+//! machine's. This runs in the process that waits outside the stage, since the warden could not come back
+//! from such a network, and since a server outside the stage has no process id that the program can see.
+
+use std::ffi::OsStr;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
+use std::{fs, io};
+
+use driftline_node::users::Warrant;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Gid, Mode, OFlags, Uid, open};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::sockopt::set_socket_reuseaddr;
+use rustix::net::{
+    AddressFamily, SocketFlags, SocketType, accept_with, bind, connect, listen, socket_with,
+};
+use rustix::process::{chroot, fchdir, getegid, geteuid};
+use rustix::thread::{UnshareFlags, set_thread_res_gid, unshare_unsafe};
+use serde::{Deserialize, Serialize};
+
+use super::description::{Description, Name};
+use super::netlink::Routing;
+use crate::leash::Leash;
+use crate::parcel;
+use crate::warden::maker::Account;
+use crate::warden::plumbing::mount_detached;
+
+const FLAGS: SocketFlags = SocketFlags::NONBLOCK.union(SocketFlags::CLOEXEC);
+/// With larger packets, a program that has chosen a small buffer would wait for timers.
+const PACKET_BYTES: u32 = 4096;
+const HANDSHAKE_PATIENCE: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };
+const SETTINGS: [(&str, &str); 5] = [
+    // No packet is ever late, so no port need rest.
+    ("ipv4/tcp_max_tw_buckets", "0"),
+    ("ipv4/tcp_slow_start_after_idle", "0"),
+    ("ipv4/tcp_no_metrics_save", "1"),
+    // What is in these buffers is copied at each move.
+    ("ipv4/tcp_rmem", "4096 262144 262144"),
+    ("ipv4/tcp_wmem", "4096 131072 131072"),
+];
+
+/// The warden's way to that process.
+pub(in crate::warden) struct Factory(pub Leash);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Order {
+    /// For each, a socket like that and then its far end.
+    StandIns(Vec<Description>),
+}
+
+impl Factory {
+    pub(super) fn make(&self, warrant: &Warrant, order: &Order) -> io::Result<Vec<OwnedFd>> {
+        self.0.send_now(&(warrant, order), &[])?;
+        let (result, files) = self.0.await_message::<Result<(), String>>()?;
+        result.map_err(io::Error::other).and_then(|()| parcel::unpack_last(files))
+    }
+
+    /// Until the warden has ended.
+    pub fn serve(warden: &Leash) -> io::Result<()> {
+        loop {
+            let ((warrant, order), _) = warden.await_message::<(Warrant, Order)>()?;
+            // The sockets' buffers then count as the program's memory.
+            let made = warrant.join_cgroup().and_then(|()| match order {
+                Order::StandIns(wanted) => stand_ins(&wanted),
+            });
+            let parcel = made.and_then(|sockets| parcel::pack(&sockets));
+            let result = parcel.as_ref().map(drop).map_err(io::Error::to_string);
+            warden.send_now(&result, &Vec::from_iter(parcel.iter().map(AsFd::as_fd)))?;
+        }
+    }
+}
+
+fn stand_ins(wanted: &[Description]) -> io::Result<Vec<OwnedFd>> {
+    enter_new_network()?;
+    let mut sockets = Vec::new();
+    for like in wanted {
+        let pair = || match like.local {
+            Name::Ip(_) => tcp_pair(like),
+            _ => in_empty_root(|| as_peer(like, || unix_pair(like))),
+        };
+        // Connections that were made on two machines can have the same addresses.
+        sockets.extend(pair().or_else(|_| enter_new_network().and_then(|()| pair()))?);
+    }
+    Ok(sockets)
+}
+
+fn enter_new_network() -> io::Result<()> {
+    let set = |name, value| fs::write(format!("/proc/sys/net/{name}"), value);
+    let enter = || {
+        // SAFETY: this flag leaves the table of descriptors alone.
+        unsafe { unshare_unsafe(UnshareFlags::NEWNET) }?;
+        SETTINGS.into_iter().try_for_each(|(name, value)| set(name, value))?;
+        let routing = Routing::open()?;
+        routing.bring_up_loopback(PACKET_BYTES)?;
+        if set("ipv6/ip_nonlocal_bind", "1").is_ok() {
+            routing.own_all(libc::AF_INET6).ok();
+        }
+        routing.own_all(libc::AF_INET)
+    };
+    enter().map_err(|it| io::Error::other(format!("cannot make a network namespace: {it}")))
+}
+
+fn tcp_pair(like: &Description) -> io::Result<[OwnedFd; 2]> {
+    let bound = |name: &Name, prepare: &dyn Fn(&OwnedFd) -> io::Result<()>| {
+        let address = name.address()?;
+        let socket = socket_with(address.address_family(), SocketType::STREAM, FLAGS, None)?;
+        set_socket_reuseaddr(&socket, true)?;
+        prepare(&socket)?;
+        bind(&socket, &address)?;
+        io::Result::Ok(socket)
+    };
+    let near = bound(&like.local, &|it| like.options.give_early(it))?;
+    let far = join(&near, bound(&like.peer.canonical(), &|_| Ok(()))?, &like.peer)?;
+    Ok([near, far])
+}
+
+/// The caller must be where both names are free.
+pub(super) fn unix_pair(like: &Description) -> io::Result<[OwnedFd; 2]> {
+    let [near, far] = [&like.local, &like.peer].map(|name| unix_socket(like.kind(), name));
+    let (mut near, mut far) = (near?, far?);
+    if like.kind() == SocketType::DGRAM {
+        connect(&near, &like.peer.address()?)?;
+        like.local.address().map_or(Ok(()), |address| connect(&far, &address))?;
+    } else if like.peer == Name::None {
+        near = join(&far, near, &like.local)?;
+    } else {
+        far = join(&near, far, &like.peer)?;
+    }
+    like.options.give_early(&near).map(|()| [near, far])
+}
+
+pub(super) fn unix_socket(kind: SocketType, name: &Name) -> io::Result<OwnedFd> {
+    let socket = socket_with(AddressFamily::UNIX, kind, FLAGS, None)?;
+    if let Name::Path(path) = name {
+        Path::new(OsStr::from_bytes(path)).parent().map_or(Ok(()), fs::create_dir_all)?;
+    }
+    name.address().map_or(Ok(()), |address| bind(&socket, &address))?;
+    Ok(socket)
+}
+
+/// Returns the end that `listener` has accepted.
+///
+/// The caller's `connect` is left unfinished. So if the program was stopped in a `connect` of its own, and
+/// makes that again, it is told of success and not that it is connected already.
+fn join(caller: &OwnedFd, listener: OwnedFd, name: &Name) -> io::Result<OwnedFd> {
+    listen(&listener, 1)?;
+    match connect(caller, &name.address()?) {
+        Ok(()) | Err(Errno::INPROGRESS) => {}
+        Err(error) => return Err(error.into()),
+    }
+    retry_on_intr(|| {
+        poll(&mut [PollFd::new(&listener, PollFlags::IN)], Some(&HANDSHAKE_PATIENCE))
+    })?;
+    Ok(accept_with(&listener, FLAGS)?)
+}
+
+/// Runs `work` with the user and the group that the socket's peer has. Only root can have another's.
+fn as_peer<T>(like: &Description, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let ([_, uid, gid], ours) = (like.credentials, getegid());
+    if !geteuid().is_root() || [uid, gid].contains(&u32::MAX) {
+        return work();
+    }
+    set_thread_res_gid(ours, Gid::from_raw(gid), ours)?;
+    let result = Account::of(Uid::from_raw(uid)).and_then(|_account| work());
+    set_thread_res_gid(ours, ours, ours)?;
+    result
+}
+
+/// Runs `work` where every path leads into a new file system, which ends with its last socket.
+pub(super) fn in_empty_root<T>(work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let enter = |root: &OwnedFd| fchdir(root).and_then(|()| chroot("."));
+    let ours = open("/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    enter(&mount_detached("tmpfs", &[])?)?;
+    let result = work();
+    enter(&ours).expect("it has just done the same");
+    result
+}

@@ -1,0 +1,107 @@
+//! The few requests to the kernel that saving and making sockets need.
+
+use std::io;
+use std::os::fd::OwnedFd;
+
+use bytes::Buf;
+use rustix::net::{
+    AddressFamily, Protocol, RecvFlags, SendFlags, SocketFlags, SocketType, netlink, socket_with,
+};
+
+const HEADER_BYTES: usize = 16;
+const LOOPBACK_INDEX: u32 = 1;
+/// A question about one Unix socket, the size of its answer, and the attribute with its peer.
+const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const UDIAG_SHOW_PEER: u32 = 4;
+const UNIX_DIAG_BYTES: usize = 16;
+const UNIX_DIAG_PEER: u16 = 2;
+
+/// Changes the network in which it was opened.
+pub(super) struct Routing(OwnedFd);
+
+/// Asks about the Unix sockets of the network in which it was opened.
+pub(super) struct Diagnostics(OwnedFd);
+
+impl Diagnostics {
+    pub fn open() -> io::Result<Self> {
+        open(Some(netlink::SOCK_DIAG)).map(Self)
+    }
+
+    /// The inode of the socket to which this one is connected, if a descriptor leads to that.
+    pub fn peer(&self, inode: u64) -> io::Result<Option<u64>> {
+        let peer = self.ask(inode, UDIAG_SHOW_PEER, UNIX_DIAG_PEER)?;
+        Ok(peer.map(|[peer, _]| peer.into()).filter(|&peer| peer != 0))
+    }
+
+    /// The start of one attribute. `None` too if the socket is in another network.
+    fn ask(&self, inode: u64, show: u32, wanted: u16) -> io::Result<Option<[u32; 2]>> {
+        let (any, family) = (u32::MAX, u32::from_ne_bytes([libc::AF_UNIX as u8, 0, 0, 0]));
+        let body = [family, any, inode as u32, show, any, any].map(u32::to_ne_bytes).concat();
+        let answer = match exchange(&self.0, &message(SOCK_DIAG_BY_FAMILY, 0, &body, &[])) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            answer => answer?,
+        };
+        let mut attributes = &answer[HEADER_BYTES + UNIX_DIAG_BYTES..];
+        while let (size @ 4.., kind) = (attributes.get_u16_ne() as usize, attributes.get_u16_ne()) {
+            if kind == wanted {
+                return Ok(Some([attributes.get_u32_ne(), attributes.get_u32_ne()]));
+            }
+            attributes.advance(size.next_multiple_of(4) - 4);
+        }
+        Ok(None)
+    }
+}
+
+impl Routing {
+    pub fn open() -> io::Result<Self> {
+        open(None).map(Self)
+    }
+
+    pub fn bring_up_loopback(&self, packet_bytes: u32) -> io::Result<()> {
+        let up = libc::IFF_UP as u32;
+        let link = [0, LOOPBACK_INDEX, up, up].map(u32::to_ne_bytes).concat();
+        self.ask(libc::RTM_NEWLINK, 0, &link, &[(libc::IFLA_MTU, packet_bytes)])
+    }
+
+    /// Every address of this family becomes the network's own.
+    pub fn own_all(&self, family: i32) -> io::Result<()> {
+        let (table, scope) = (libc::RT_TABLE_LOCAL, libc::RT_SCOPE_HOST);
+        let route = [family as u8, 0, 0, 0, table, libc::RTPROT_BOOT, scope, libc::RTN_LOCAL];
+        let (route, flags) = ([&route[..], &[0; 4]].concat(), libc::NLM_F_CREATE as u16);
+        self.ask(libc::RTM_NEWROUTE, flags, &route, &[(libc::RTA_OIF, LOOPBACK_INDEX)])
+    }
+
+    fn ask(&self, kind: u16, flags: u16, body: &[u8], attributes: &[(u16, u32)]) -> io::Result<()> {
+        let request = message(kind, flags | libc::NLM_F_ACK as u16, body, attributes);
+        exchange(&self.0, &request).map(drop)
+    }
+}
+
+fn open(protocol: Option<Protocol>) -> io::Result<OwnedFd> {
+    Ok(socket_with(AddressFamily::NETLINK, SocketType::RAW, SocketFlags::CLOEXEC, protocol)?)
+}
+
+/// The answer is followed by zeros.
+fn exchange(socket: &OwnedFd, request: &[u8]) -> io::Result<[u8; 512]> {
+    rustix::net::send(socket, request, SendFlags::empty())?;
+    let mut answer = [0; 512];
+    rustix::net::recv(socket, &mut answer, RecvFlags::empty())?;
+    let is_status = i32::from((&answer[4..]).get_u16_ne()) == libc::NLMSG_ERROR;
+    match (&answer[HEADER_BYTES..]).get_i32_ne() {
+        code @ ..0 if is_status => Err(io::Error::from_raw_os_error(-code)),
+        _ => Ok(answer),
+    }
+}
+
+fn message(kind: u16, flags: u16, body: &[u8], attributes: &[(u16, u32)]) -> Vec<u8> {
+    let flags = flags | libc::NLM_F_REQUEST as u16;
+    let mut bytes =
+        [&[0; 4][..], &kind.to_ne_bytes(), &flags.to_ne_bytes(), &[0; 8], body].concat();
+    for (kind, value) in attributes {
+        bytes.extend([8, *kind].map(u16::to_ne_bytes).concat());
+        bytes.extend(value.to_ne_bytes());
+    }
+    let length = bytes.len() as u32;
+    bytes[..4].copy_from_slice(&length.to_ne_bytes());
+    bytes
+}
