@@ -14,16 +14,28 @@ Status: partly fixed
 - *Ask `make -n`.* That runs `$(shell)` and remakes makefiles.
 - *Watch what the recipe writes.* Fanotify's modes that report names do not work on NFS in Linux 6.1. The other holds each file open while its event is queued, and NFS then cannot remove the directory.
 - *Search the tree for new files.* That cannot tell a recipe's file from an editor's.
-- *Take the files that the recipe names or has open.* Chosen. These were only weighed, and none of the others was built.
+- *Take the files that the recipe names or has open.* Built first, and replaced: see below.
 
-**Fix.** `driftline sh` first stops the recipe. Of the files that the line or a script in it names, or that it has open for writing, it takes those that were written since the interrupt. A new one is renamed, and an older one
+**First fix.** `driftline sh` first stops the recipe. Of the files that the line or a script in it names, or that it has open for writing, it takes those that were written since the interrupt. A new one is renamed, and an older one
 is backdated. Only then does the recipe get the signal, so what its handlers write is left alone. Nothing is deleted, since `gzip` or `sed -i` may have made the only copy just then.
 
 The kernel does not say when a signal was sent, and a starved process learns of it late. So the command notes every 50 ms that none has come, and counts from the last such note.
 
 **That look back harmed sources.** A source that was saved up to 60 ms before the interrupt was renamed or dated 1970, and make then took what depends on it for up to date. A tool that restarts a build at each save would do just that.
-Now only a file that the recipe has open for writing, or names after `>`, `-o` or `of=`, is judged from that note. Any other is judged from one tick of the clock after the command has seen the signal.
-To judge all files so would miss a recipe that appends in a loop.
+To look back only for the files after `>` or `-o` still took a source that was saved during a pause, and missed a target whose name the recipe worked out.
+
+**Fix.** The stage reports what it writes, twice a second and when it stops, leaves or exits (`warden/activity.rs`). Only those files are judged. No one source has them all:
+
+| source | misses |
+| --- | --- |
+| fanotify, by names | NFS, and nodes that are not root. |
+| The preloaded library | Static programs, Go's, and a cleared environment. |
+| The files that are open for writing | What is closed again. |
+| fanotify, by descriptors (not built) | Links, renames, and nodes that are not root. Its queue keeps NFS from removing a directory, and its synchronous form has no names either. |
+| A seccomp filter that reports (not built) | Nothing, but an ordinary user's program with a filter can never move. |
+
+To rename all new files, as before, would now break a repository: an interrupted `git commit` would keep its reference and lose its objects. So if an old file has changed too, a new one is only backdated,
+unless the recipe names it or make has deleted it once. A test of that failed at first because the names were sought in the recipe's files as they were after the interrupt, and the changed index was among them.
 
 **A hang that was not ours.** With ten tests on three cores, the recipe `while :; do echo line >>out; sleep 0.02; done` outlived its interrupt in 8 runs of 138. The first guesses were a race between `fork` and `exec`, and our stop.
 But bash 5.2 takes an interrupt for handled if its child then exits normally, as one does that had begun to exit. Without Driftline, on the same cores, it survived 63 of 500 plain interrupts, 71 of 500 that came during a stop,
@@ -33,8 +45,9 @@ and none of those 1,000 with a trap. So the test's recipe now has a trap.
 
 **How it showed.** A recipe's daemon was stopped for 13 s. Make was told of the loss and deleted the target, and the recipe wrote on.
 
-**Fix.** A program runs on a lease of 3.5 s, which its node renews twice a second. When that ends the warden stops it. It goes on only once a report has been saved at the client, which shows that it was not given up.
-`SIGSTOP` is used, and not the hold of a move: that gives up on a thread that waits for FUSE, as threads do while their daemon is paused.
+**Fix.** A program runs on a lease of 3.5 s, which its node renews twice a second. When that ends the warden holds it. It goes on only once a report has been saved at the client, which shows that it was not given up.
+It was first stopped by `SIGSTOP`. A parent heard of that, on which `script` stopped itself for good, and the warden's `SIGCONT` undid a Ctrl-Z. To hold the user's signals back cured only the second, and is in `6d582723`.
+Now it is held by `ptrace`, as for a move, but without waiting for the threads that sleep in FUSE. Only a process that a debugger traces still gets the signal.
 
 ## On NFS
 
@@ -47,15 +60,12 @@ It costs each of the two machines its cached lookups on the shared mounts, once 
 
 ## Open
 
-- A program that works its target's name out for itself, and opens and closes the file between the interrupt and the stop, is not noticed.
-  Expected to fail: `interrupts::nor_is_one_whose_name_the_recipe_works_out_and_that_it_has_closed`.
-- Nor is a target that is named only as an argument, if it is written and closed within 10 ms of the command's seeing the signal. No test.
-- A source that is saved between the interrupt and the stop is still renamed or backdated. That lasts seconds only if a node is paused or lost.
-  Expected to fail: `interrupts::so_is_one_that_is_saved_while_the_interrupt_is_held_up`.
-- A parent hears that the lease has stopped its child. On that news `script` stops itself, and stays so. The freezer of cgroups would not show, but not every stage has a cgroup.
-  No test.
-- A Ctrl-Z that comes while the lease has run out is undone by the warden's own `SIGCONT`. No test.
-  To hold the user's signals back until the lease is granted cured that in one trial by hand, where two without it failed. But a test of it failed twice on busy cores, for a reason that was not found, so it was left out. It is in `6d582723`.
+- A source that the recipe itself rewrites between the interrupt and the stop is backdated, with a message, so what depends on it can pass for up to date.
+  The recipe makes the same calls on an old target, which must be backdated, and only make knows which it is. To leave both alone is wrong for the target. To ask the caller before each write would not help:
+  the interrupt can still come between the answer and the write. Expected to fail: `interrupts::so_is_one_that_the_recipe_itself_rewrites_meanwhile`.
+- For the same reason, a target without prerequisites stays up to date if it is only backdated: its name is worked out, it is first made after the interrupt, and an old file changes too. Stderr names it. No test.
+- On NFS, or a node that is not root, nothing reports what a program without the library creates and closes. That is missed if the line does not name it.
+  Expected to fail: `interrupts::nor_is_one_there_whose_name_a_program_without_the_library_works_out`.
 - `interrupts::a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node` lost its stage in 2 of 3 runs on busy cores. Two nodes that were both paused for 4.2 s went on, and after 5 s they gave each other up.
   The test pauses them for 3.5 s and a scan of `/proc`, so a slow scan may be the cause. That is not proved. The test now finds its process before the pause.
 - If a whole machine is suspended, warden and recipe wake together, and the recipe can write until the warden has run. Only the file server could prevent that. No test.

@@ -16,9 +16,20 @@ Status: partly fixed
 is refused by every other node, and so starts and stays on the caller's. That needed no new message: a process whose placement is refused has always started beside its parent.
 Each own `$TMPDIR` now has another name. So a path that escapes from one is missing everywhere else, and `run` refuses a line that has such a path, with the reason.
 
-**Open.** The choice goes by the text of the line. A script that keeps a fixed name under `$TMPDIR` from one `run` to the next gets a fresh directory each time, unless the caller has set `TMPDIR` to a shared path.
-To close that, no stage could have a directory of its own unless its user asked for one. Expected to fail: `habits::a_script_finds_its_callers_temporary_file_by_a_fixed_name`.
+**Fixed names in scripts.** At first the choice went by the line alone, so `sh script` missed the caller's `${TMPDIR:-/tmp}/name` in silence.
 
-**Test.** In `crates/cli/tests/programs`: `idioms.txt`, `habits::a_line_that_names_the_tmpdir_of_another_stage_is_refused` and `files::a_line_that_names_a_temporary_file_of_its_callers_stays_with_that`.
+- *Give a stage its own directory only if its line asks.* Where `/tmp` is each machine's own, every unknown program would stay on its caller's node. And a script that counts on the documented directory
+  would run its `rm -r $TMPDIR/*` on `/` or on `/tmp`. Not built.
+- *Serve the directory through FUSE or an overlay,* which would see each lookup. Its files could not keep their inode numbers through a move. Not built.
+- *Read the scripts too, and check the choice while the stage runs.* Chosen. The preloaded library logs the names that are tried in the stage's own directory, and the warden lists what is left there.
+  The line fails if the caller has such a name, or if a file is left that was not made as `mkstemp` does. A script that also makes random names, as `libtool` does, is not kept on the caller's node, since that would be every recipe of many builds.
 
-**Cost.** Such a line does not move.
+If the caller has set `TMPDIR`, a line or script that says `$TMPDIR` now always means that directory. Before, it got its own for a file that did not exist yet, and lost what it wrote.
+
+**Open.** The check misses a failed lookup by a program without the library, since the kernel reports none. It also misses a name that exists only for a while, such as a lock by `mkdir` that two stages each take and remove.
+Both need a program whose use of the directory the search of scripts does not find. Such a program makes the same calls as one that counts on a directory of its own, so no choice is right for both.
+Expected to fail: `habits::so_does_one_that_such_a_script_only_looks_for_without_the_preloaded_library`.
+
+**Test.** In `crates/cli/tests/programs`: `idioms.txt`, `habits::a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line`, `habits::a_line_that_names_the_tmpdir_of_another_stage_is_refused` and `files::a_line_that_names_a_temporary_file_of_its_callers_stays_with_that`.
+
+**Cost.** Such a line does not move. A program that keeps a cache under a fixed name there, in a way that the search does not find, fails until its line asks for the caller's directory.

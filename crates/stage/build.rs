@@ -12,12 +12,15 @@ fn main() {
     println!("cargo::rustc-env=NOTES_MAX={NOTES_MAX}");
     println!("cargo::rerun-if-changed=src/preload.c");
     println!("cargo::rerun-if-changed=src/preload_calls.c");
+    println!("cargo::rerun-if-changed=src/preload_files.c");
     println!("cargo::rerun-if-changed=src/preload_next.h");
     println!("cargo::rerun-if-changed=src/preload.map");
     let library = PathBuf::from_iter([std::env::var_os("OUT_DIR").unwrap(), "preload.so".into()]);
     let mut compiler = cc::Build::new().warnings(false).debug(false).get_compiler().to_command();
     compiler.args(["-shared", "-nostdlib", "-fno-stack-protector", "-Os", "-s", "src/preload.c"]);
-    compiler.arg("src/preload_calls.c").arg(format!("-DNOTES_MAX={NOTES_MAX}"));
+    compiler
+        .args(["src/preload_calls.c", "src/preload_files.c"])
+        .arg(format!("-DNOTES_MAX={NOTES_MAX}"));
     if std::env::var("CARGO_CFG_TARGET_ARCH").is_ok_and(|it| it == "x86_64") {
         compiler.arg("-Wl,--version-script=src/preload.map");
     }

@@ -5,6 +5,7 @@
 //! process of its own, the program's parent, and does all that blocks: it starts, stops, dumps and
 //! restores the program, and kills it the moment that the node lets go of the `leash` between them.
 
+mod activity;
 mod attributes;
 mod files_in_use;
 mod host_name;
@@ -25,6 +26,7 @@ mod warden;
 
 use std::rc::Rc;
 
+pub use activity::{Activity, Change, NameUse, Observe, OutputFile};
 pub use attributes::Attributes;
 use driftline_node::program::Programs;
 use driftline_node::service::WORKER_KIND;
@@ -32,8 +34,8 @@ use hosted::Stage;
 pub use kernel::check_kernel;
 pub use paths::Paths;
 pub use plan::{
-    Activity, Exit, FileRange, FileState, Inherited, Input, NamedJobserver, OWN_TMPDIR_PREFIX,
-    Order, Plan, Report, StdinFile, fatal_signal,
+    Exit, FileRange, FileState, Inherited, Input, NamedJobserver, OWN_TMPDIR_PREFIX, Order, Plan,
+    Report, StdinFile, fatal_signal,
 };
 pub use warden::attend;
 

@@ -10,7 +10,7 @@
 //! files, the inode numbers of pipes and the use of resources (`warden/past.rs`).
 //!
 //! `preload_calls.c` lets a `splice` from a file reach an output, and keeps programs from an io_uring that they
-//! can do without.
+//! can do without. `preload_files.c` writes the log of `warden/file_log.rs`.
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};

@@ -134,7 +134,7 @@ pub enum News {
     Ended(usize, Option<Exit>),
     /// All that the members' first processes wrote has been copied.
     CaughtUp,
-    /// Answers [`Crew::inspect`].
+    /// See [`Report::Activity`].
     Activity(Activity),
     /// Bytes may be missing, and the user has been told.
     Loss,
@@ -290,9 +290,9 @@ impl Crew {
         });
     }
 
-    /// See [`Order::Inspect`].
+    /// Of the first member. See [`Order::Inspect`].
     pub fn inspect(&self) {
-        self.members.iter().for_each(|member| member.order(Order::Inspect));
+        self.members.iter().take(1).for_each(|member| member.order(Order::Inspect));
     }
 
     pub fn signal(&self, signal: i32) {

@@ -109,6 +109,26 @@ fn a_line_that_names_a_temporary_file_of_its_callers_stays_with_that() {
     );
 }
 
+#[test]
+fn so_does_one_whose_script_keeps_a_fixed_name_there() {
+    let apart = Apart::new();
+    apart.write("shared/note", "echo $1 >>${TMPDIR:-/tmp}/notes");
+    apart.write("shared/Makefile", "all:\n\t@sh note 3");
+    let script = "export TMPDIR=$PWD/local; cd shared; driftline run 'cd $TMPDIR; echo 1 >notes'
+        driftline run 'sh note 2'; make SHELL=driftline; cat $TMPDIR/notes";
+    assert_eq!(super::builds::bash(&apart, script).finish().expect(0, &[]), super::numbers(3));
+}
+
+#[test]
+fn a_compiler_keeps_no_stage_on_its_callers_node() {
+    let apart = Apart::new();
+    let mut job =
+        apart.start("--churn 20", "/usr/bin/cc -xc - -o shared/program && shared/program");
+    job.await_moves(3);
+    job.feed(b"int main() { return 7; }");
+    job.finish().expect(7, &[]);
+}
+
 /// The stage opens the shared file itself, and is served the local one.
 #[test]
 fn a_file_on_stdin_seeks_and_keeps_its_offset_through_moves() {
@@ -155,7 +175,8 @@ fn a_stage_keeps_all_that_is_in_its_tmpdir_and_in_shared_paths() {
         was=$(look); echo ready; cat; [ \"$was\" = \"$(look)\" ] || exit 3
         echo after >&6; echo two >>g; cat l - <&5; head -1 <&3; flock -n lock true || echo held";
     apart.write("shared/script", script);
-    let mut job = apart.start("--churn 20", "bash shared/script");
+    let mut run = as_nobody(&apart, "run --verbose --churn 20");
+    let mut job = Job::start(run.arg("bash shared/script").env_remove("TMPDIR"));
     assert_eq!(job.read_line(), "ready");
     job.await_moves(job.said(&["moved from"]).len() + 4);
     assert_eq!(job.finish().expect(0, &[]), "one\ntwo\nnameless\ntoken\nheld\n");

@@ -100,9 +100,7 @@ fn a_line_that_names_the_tmpdir_of_another_stage_is_refused() {
     assert!(!rig.path().join("ran").exists());
 }
 
-/// Expected to fail: nothing in the line shows that the script wants more than a directory of its own.
 #[test]
-#[should_panic(expected = "it finds the file")]
 fn a_script_finds_its_callers_temporary_file_by_a_fixed_name() {
     let rig = Rig::new();
     rig.write("script", "[ -e ${TMPDIR:-/tmp}/$1 ]");
@@ -111,9 +109,85 @@ fn a_script_finds_its_callers_temporary_file_by_a_fixed_name() {
     assert_eq!(bash(&rig, script).finish().status, 0, "it finds the file");
 }
 
-/// Expected to fail: the offset goes back to the caller once, when the stage's first process exits.
+/// No text shows what the script does, since the line works its name out.
 #[test]
-#[should_panic(expected = "where bash has")]
+fn a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line() {
+    let rig = Rig::new();
+    let run = |script: &str| {
+        rig.write("script", script);
+        let line = r#"unset TMPDIR; file=$(mktemp); trap "rm $file" EXIT; export NAME=${file##*/}
+            driftline run 'bash $(echo tpircs | rev)'"#;
+        bash(&rig, line).finish()
+    };
+    for missing in [
+        "[ -e ${TMPDIR:-/tmp}/$NAME ]",
+        "cd ${TMPDIR:-/tmp}; [ -r $NAME ]",
+        "cd ${TMPDIR:-/tmp}; sed p $NAME",
+        "echo more >>${TMPDIR:-/tmp}/$NAME; rm $TMPDIR/$NAME",
+        "mkdir -m 700 ${TMPDIR:-/tmp}/$NAME",
+    ] {
+        run(missing).expect(125, &["has missed /tmp/"]);
+    }
+    for leaving in
+        ["echo one >${TMPDIR:-/tmp}/$NAME.log", "umask 77; mkdir ${TMPDIR:-/tmp}/$NAME.d"]
+    {
+        run(leaving).expect(125, &["meant to leave in /tmp/"]);
+    }
+    let private =
+        "echo leaked >$(mktemp); touch $(mktemp -d)/leaked; seq 99999 | sort -S 9k | tail -n 1
+        touch $TMPDIR/$NAME.$$; rm $TMPDIR/$NAME.$$; echo 'int main() {}' | cc -xc -";
+    assert_eq!(run(private).expect(0, &[]), "99999\n");
+}
+
+/// Expected to fail: the kernel reports no failed lookup.
+#[test]
+#[should_panic(expected = "it is missed in silence")]
+fn so_does_one_that_such_a_script_only_looks_for_without_the_preloaded_library() {
+    let rig = Rig::new();
+    rig.write("script", "[ -e ${TMPDIR:-/tmp}/$1 ]");
+    let script = r#"unset TMPDIR; file=$(mktemp); trap "rm $file" EXIT
+        driftline run "LD_PRELOAD= sh \$(echo tpircs | rev) ${file##*/}""#;
+    assert_ne!(bash(&rig, script).finish().status, 1, "it is missed in silence");
+}
+
+#[test]
+fn a_stage_that_reads_a_file_on_stdin_together_with_another_process_fails() {
+    let rig = Rig::new();
+    let script = "seq 9 >rows; mkfifo began go; exec <rows
+        { cat began; head -n 1; : >go; } <&0 & driftline run ': >began; cat go; head -n 1'";
+    bash(&rig, script).finish().expect(125, &["another process has read", "/rows on stdin"]);
+    let later = "exec <rows; driftline run 'exec 3<&0; { cat go; head -n 1 <&3; } &>log &'; head -n 1; : >go";
+    bash(&rig, later).finish().expect(0, &["another process has read"]);
+}
+
+#[test]
+fn so_does_one_that_opens_the_file_to_which_its_output_goes() {
+    let unprivileged = Rig::with(|sandbox| super::as_nobody(sandbox, "up --detach --nodes 3"));
+    for (rig, flags) in
+        [unprivileged, super::shell::open_to_all()].into_iter().zip([MODES[1], MODES[0]])
+    {
+        let run = format!("{} run {flags}", driftline_as_nobody(&rig));
+        for line in [
+            "cat <rows >>rows",
+            "'cat rows' >>rows",
+            "'grep -h 1 ro* | cat' >>rows",
+            "'tail -f rows' >>rows",
+            "'echo one; echo two >>rows' >>rows",
+            "'echo one >&2; sed q rows' >other 2>>rows || { s=$?; cat rows >&2; exit $s; }",
+        ] {
+            let script = format!("seq 9 >rows; chmod 666 rows; {run} {line}");
+            bash(&rig, &script)
+                .finish()
+                .expect(125, &["/rows, and cannot tell that it is also its output"]);
+        }
+        let script = format!(
+            "seq 9 >rows; {run} cat <rows >>rows; {run} 'grep -q 1 rows' >>rows && cat rows"
+        );
+        assert_eq!(bash(&rig, &script).finish().expect(0, &[]), super::numbers(9));
+    }
+}
+
+#[test]
 fn what_a_stage_leaves_running_moves_the_offset_of_a_file_on_stdin() {
     let idiom = "mkfifo go; exec <rows
         { run 'exec 3<&0; { cat go; head -n 1 <&3; } &'; : >go; } | cat; head -n 1";

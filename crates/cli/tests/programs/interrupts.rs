@@ -1,9 +1,13 @@
 //! Make must not be left with a fragment of a target, whatever has cut its recipe short.
 
 use std::time::Duration;
-use std::{fs, thread};
+use std::{fs, panic, thread};
 
+use rustix::mount::{
+    MountFlags, MountPropagationFlags, UnmountFlags, mount, mount_change, unmount,
+};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::thread::UnshareFlags;
 
 use super::builds::bash;
 use super::{Job, Rig};
@@ -72,11 +76,68 @@ fn nor_is_one_that_the_recipe_names_only_as_an_argument() {
     );
 }
 
-/// Expected to fail: nothing ties that file to the recipe.
 #[test]
-#[should_panic(expected = "a fragment is left")]
 fn nor_is_one_whose_name_the_recipe_works_out_and_that_it_has_closed() {
     interrupt_late(&Rig::new(), &format!("{AWAIT_DELETION}; ln source $$n; sleep 600"));
+}
+
+#[test]
+fn nor_is_one_from_a_program_without_the_preloaded_library_or_from_a_line_that_has_ended() {
+    let rig = Rig::new();
+    for rest in ["env -i touch $$n; sleep 600", "env -i ln -s source $$n; sleep 600", "touch $$n"] {
+        interrupt_late(&rig, &format!("{AWAIT_DELETION}; {rest}"));
+    }
+}
+
+/// The kernel reports no names on a `ramfs`, as on NFS.
+fn on_unwatched_file_system(test: impl FnOnce(&Rig)) {
+    // SAFETY: these flags leave the table of descriptors shared.
+    unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+    mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC).unwrap();
+    let rig = Rig::with(|sandbox| {
+        mount("none", sandbox.path(), "ramfs", MountFlags::empty(), None).unwrap();
+        sandbox.command("up --detach --nodes 3")
+    });
+    let outcome = panic::catch_unwind(panic::AssertUnwindSafe(|| test(&rig)));
+    let path = rig.path().to_owned();
+    drop(rig);
+    unmount(&path, UnmountFlags::DETACH).unwrap();
+    fs::remove_dir(path).unwrap();
+    outcome.unwrap_or_else(|failure| panic::resume_unwind(failure));
+}
+
+#[test]
+fn nor_is_one_on_a_file_system_that_reports_no_names() {
+    on_unwatched_file_system(|rig| {
+        for step in
+            ["ln source $$n", "echo >$$n", "sed \"w $$n\" source", "cp source new; mv new $$n"]
+        {
+            interrupt_late(rig, &format!("{AWAIT_DELETION}; {step}; sleep 600"));
+        }
+        interrupt_late(rig, &format!("{AWAIT_DELETION}; env -i touch out; sleep 600"));
+    });
+}
+
+/// Expected to fail: neither the kernel nor the library reports that file.
+#[test]
+#[should_panic(expected = "a fragment is left")]
+fn nor_is_one_there_whose_name_a_program_without_the_library_works_out() {
+    on_unwatched_file_system(|rig| {
+        interrupt_late(
+            rig,
+            &format!("env -i sh -c '{AWAIT_DELETION}; ln source $$n'; sleep 600")
+                .replace("echo >$$n", "echo >new; mv new $$n"),
+        );
+    });
+}
+
+#[test]
+fn new_files_stay_in_place_if_an_old_one_may_refer_to_them() {
+    let rig = Rig::new();
+    rig.write("index", "");
+    let commit = "p=$$(echo trap | rev); echo new >$$p; echo $$p >>index";
+    interrupt_late(&rig, &format!("{AWAIT_DELETION}; {commit}; touch out; sleep 600"));
+    assert_eq!(bash(&rig, "cat $(cat index)").finish().expect(0, &[]), "new\n");
 }
 
 #[test]
@@ -117,9 +178,7 @@ fn a_source_that_is_saved_just_before_an_interrupt_is_left_alone() {
     }
 }
 
-/// Expected to fail: a file does not show who has written it.
 #[test]
-#[should_panic(expected = "the source is renamed")]
 fn so_is_one_that_is_saved_while_the_interrupt_is_held_up() {
     let rig = Rig::new();
     let node = daemon_of(&rig, "n0");
@@ -129,8 +188,18 @@ fn so_is_one_that_is_saved_while_the_interrupt_is_held_up() {
     interrupt(&job);
     bash(&rig, "sleep 1; echo edited >draft; mv draft source").finish().expect(0, &[]);
     kill_process(node, Signal::CONT).unwrap();
-    job.finish();
+    let said = job.finish().stderr;
     assert!(rig.path().join("source").exists(), "the source is renamed");
+    assert!(!said.contains("source"), "{said}");
+}
+
+/// Expected to fail: the recipe would do just the same to an old target.
+#[test]
+#[should_panic(expected = "the source is backdated")]
+fn so_is_one_that_the_recipe_itself_rewrites_meanwhile() {
+    let rig = Rig::new();
+    interrupt_late(&rig, &format!("{AWAIT_DELETION}; echo >>source; touch out; sleep 600"));
+    assert_eq!(bash(&rig, "[ source -nt Makefile ]").finish().status, 0, "the source is backdated");
 }
 
 #[test]

@@ -126,12 +126,19 @@ fn a_limit_on_the_size_of_files_repeats_no_byte() {
     assert!(ended.expect(0, &[]) == numbers(30_000), "it has {} bytes", ended.stdout.len());
 }
 
-/// Expected to fail: the kernel takes a FUSE file for a file.
 #[test]
-#[should_panic(expected = "the limit is not for pipes")]
 fn nor_does_it_limit_an_output_that_is_opened_to_append() {
     let rig = Rig::new();
     let ended =
         bash(&rig, "ulimit -f 8; driftline run 'head -c 99999 /dev/zero >>/dev/stdout'").finish();
+    assert_eq!(ended.status, 0, "the limit is not for pipes");
+}
+
+/// Expected to fail: the kernel takes a FUSE file for a file.
+#[test]
+#[should_panic(expected = "the limit is not for pipes")]
+fn nor_does_a_limit_of_zero_forbid_all_output() {
+    let rig = Rig::new();
+    let ended = bash(&rig, "driftline run 'ulimit -f 0; echo one'").finish();
     assert_eq!(ended.status, 0, "the limit is not for pipes");
 }

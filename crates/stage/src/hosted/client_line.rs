@@ -26,6 +26,12 @@ pub(super) struct HungUp;
 
 impl ClientLine {
     pub fn tell(&mut self, report: Report) {
+        let mut unsent = self.reports.iter_mut().skip(1);
+        let report = match (report, unsent.find(|it| matches!(it, Report::Activity(_)))) {
+            // These are large, so a client that does not read them must not make the node hold many.
+            (Report::Activity(later), Some(Report::Activity(it))) => return it.merge(later),
+            (report, _) => report,
+        };
         if self.reports.len() == REPORTS_MAX {
             self.reports.remove(1);
         }

@@ -1,45 +1,236 @@
-//! Finding where a stopped program may have been writing.
+//! Gathering what a program does to its caller's files. It is reported whenever the node renews the lease,
+//! before the program leaves or its exit is told, and when the client asks.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
-use std::{fs, io};
+use std::{fs, io, mem};
+
+use rustix::fs::{Access, AtFlags, CWD, accessat};
 
 use super::Warden;
-use crate::Activity;
+use super::changes::Changes;
+use super::fanotify::mark;
+use super::file_log::{self, Entry, FileLog};
+use super::reads::Reads;
+use super::scratch::Scratch;
+use super::stdin_file::Stdin;
 use crate::leash::FromWarden;
+use crate::{Activity, Change, NameUse, OutputFile, Plan};
 
 /// A process that waits for a disk stops only afterwards.
 const STOP_PATIENCE: Duration = Duration::from_millis(200);
-/// The node holds the report outside any quota.
-const PATHS_MAX: usize = 64;
+
+#[derive(Default)]
+pub(super) struct Observer {
+    follows_writes: bool,
+    /// The stage is on its caller's node, so every file there is the caller's.
+    is_anchored: bool,
+    /// The program's own `TMPDIR`, if the names in that are followed.
+    tmpdir: Option<PathBuf>,
+    log: Option<FileLog>,
+    changes: Option<Changes>,
+    /// Those that this machine has.
+    outputs: Vec<OutputFile>,
+    output_uses: Option<Reads>,
+    /// The files that it had open, or was about to change, at the last report.
+    unfinished: Vec<(PathBuf, Change)>,
+    reported_offset: Option<u64>,
+    /// What the next report is to have besides.
+    pending: Activity,
+}
+
+impl Observer {
+    /// The environment may come from another stage.
+    pub fn set_variables(&self, environment: &mut Vec<(OsString, OsString)>) {
+        environment.retain(|(name, _)| !name.as_bytes().starts_with(file_log::VARIABLE.as_bytes()));
+        let (writes, tmpdir) = (self.follows_writes, self.tmpdir.as_deref());
+        let unwatched = self.outputs.iter().filter(|_| self.output_uses.is_none());
+        let names = Vec::from_iter(unwatched.filter_map(|it| Path::new(&it.path).file_name()));
+        environment.extend(self.log.iter().flat_map(|log| log.variables(writes, tmpdir, &names)));
+    }
+}
 
 impl Warden {
-    pub(super) fn report_activity(&mut self) -> io::Result<()> {
-        let mut activity = Activity::default();
-        if self.cell.has_namespaces() {
+    /// Must come before the program starts or arrives.
+    pub(super) fn observe(&mut self, plan: &Plan) -> io::Result<()> {
+        // Without a pid namespace the kernel's reports would not tell the program from other processes.
+        let (wanted, scratch) = (&plan.observe, self.scratch.as_ref());
+        let tmpdir = self.own_tmpdir(plan).filter(|_| wanted.temporary_names);
+        let is_here = |it: &&OutputFile| is_inode(it.path.as_ref(), it.inode);
+        let outputs: Vec<_> = self
+            .user
+            .with_file_rights(|| wanted.output_files.iter().filter(is_here).cloned().collect());
+        let needs_log = wanted.writes || tmpdir.is_some() || !outputs.is_empty();
+        let log = scratch.filter(|_| needs_log).map(Scratch::file_log);
+        let changes = (scratch.filter(|_| wanted.writes))
+            .and_then(|_| Changes::watch(&self.directory, &self.paths, &self.user).ok());
+        self.observer = Observer {
+            follows_writes: wanted.writes,
+            is_anchored: plan.anchor(&self.paths).is_some(),
+            tmpdir,
+            log: log.map(FileLog::mount).transpose()?,
+            output_uses: scratch.and_then(|_| self.watch_outputs(&outputs)),
+            outputs,
+            unfinished: Vec::new(),
+            reported_offset: None,
+            pending: Activity {
+                is_partial: wanted.writes && changes.is_none(),
+                ..Activity::default()
+            },
+            changes,
+        };
+        Ok(())
+    }
+
+    /// Answers the client, which may have just stopped the program.
+    pub(super) fn inspect(&mut self) -> io::Result<()> {
+        if self.cell.has_namespaces() && self.root.is_some_and(|root| !root.exited) {
             self.wait_until(STOP_PATIENCE, |it| {
                 let threads = it.cell.living_threads()?;
                 Ok(threads.iter().all(|thread| matches!(thread.state(), Some('T' | 't'))))
             })?;
-            for pid in self.cell.processes()? {
-                // The kernel then hides what a set-user-ID program has open.
-                self.user.with_file_rights(|| note(pid, &mut activity));
+        }
+        self.observer.pending.inspections += 1;
+        self.report_activity()
+    }
+
+    /// The first process has ended with this status. One that was killed had no time to clean up.
+    pub(super) fn report_exit(&mut self, status: u8) -> io::Result<()> {
+        let tmpdir = self.observer.tmpdir.iter().filter(|_| status <= 128);
+        let left = tmpdir.flat_map(fs::read_dir).flatten().flatten().filter_map(|entry| {
+            let is_private = entry.metadata().ok()?.mode() & 0o77 == 0;
+            Some((entry.file_name(), if is_private { NameUse::LeftPrivate } else { NameUse::Left }))
+        });
+        self.observer.pending.temporary_names.extend(left);
+        self.report_activity()?;
+        (self.observer.follows_writes, self.observer.changes) = (false, None);
+        let holds_stdin_file = matches!(self.stdin, Stdin::Open(_));
+        self.tell(&FromWarden::Exited { status, holds_stdin_file })
+    }
+
+    pub(super) fn report_activity(&mut self) -> io::Result<()> {
+        let mut activity = Activity::default();
+        // An offset is final only if it is read after the last holder has gone.
+        let is_stdin_over = self.is_stdin_file_abandoned();
+        // While a program arrives, the only processes are CRIU's.
+        if self.root.is_some() {
+            activity.merge(self.gather_activity()?);
+        }
+        activity.merge(mem::take(&mut self.observer.pending));
+        if activity != Activity::default() {
+            self.tell(&FromWarden::Activity(activity))?;
+        }
+        if is_stdin_over {
+            self.stdin = Stdin::NoFile;
+            self.tell(&FromWarden::StdinFileClosed)?;
+        }
+        Ok(())
+    }
+
+    fn is_stdin_file_abandoned(&self) -> bool {
+        if !matches!(self.stdin, Stdin::Open(_)) || self.root.is_none_or(|root| !root.exited) {
+            return false;
+        }
+        let mut is_held = false;
+        self.cell.visit_processes(|pid| is_held |= self.stdin.is_held_by(pid));
+        !is_held
+    }
+
+    fn gather_activity(&mut self) -> io::Result<Activity> {
+        let (mut activity, observer) = (Activity::default(), &mut self.observer);
+        let offset = self.stdin.offset();
+        activity.stdin_offset = offset.filter(|&it| observer.reported_offset.replace(it) != offset);
+        let mut used = BTreeSet::new();
+        observer.output_uses.iter_mut().try_for_each(|it| it.take(|path| _ = used.insert(path)))?;
+        let (mut names, mut begun) = (BTreeSet::new(), Vec::new());
+        for (path, entry) in observer.log.iter().flat_map(FileLog::take) {
+            match (observer.tmpdir.as_ref().and_then(|it| path.strip_prefix(it).ok()), entry) {
+                (_, Entry::Opened) => _ = used.insert(path),
+                (Some(inside), _) => names.extend(name_use(inside, entry)),
+                (None, Entry::Missed) => {}
+                (None, Entry::Modified) => begun.push((path, Change::Modified)),
+                (None, Entry::Created | Entry::CreatedPrivate) => {
+                    begun.push((path, Change::Created))
+                }
             }
         }
-        self.tell(&FromWarden::Activity(activity))
+        activity.temporary_names.extend(names);
+        for path in used {
+            let is_it = |it: &&OutputFile| self.user.with_file_rights(|| is_inode(&path, it.inode));
+            activity.used_outputs.extend(observer.outputs.iter().filter(is_it).map(|it| it.number));
+        }
+        if observer.follows_writes {
+            activity.is_partial =
+                observer.changes.as_ref().is_some_and(Changes::may_have_overflowed);
+            activity.written = self.gather_writes(begun)?;
+        }
+        Ok(activity)
+    }
+
+    /// The library comes first, since only that knows whether a rename has replaced a file.
+    fn gather_writes(
+        &mut self,
+        mut begun: Vec<(PathBuf, Change)>,
+    ) -> io::Result<Vec<(OsString, Change)>> {
+        let mut done = self.observer.changes.as_ref().map_or(Ok(Vec::new()), Changes::take)?;
+        // The user must not learn what a set-user-ID program has open, or writes in a closed directory.
+        self.user.with_file_rights(|| {
+            let may_list = |it: &Path| accessat(CWD, it, Access::READ_OK, AtFlags::EACCESS).is_ok();
+            done.retain(|(path, _)| path.parent().is_some_and(may_list));
+            begun.retain_mut(|(path, _)| resolve_directory(path).map(|it| *path = it).is_some());
+            self.cell.visit_processes(|pid| {
+                begun.extend(open_for_writing(pid).map(|path| (path, Change::Modified)));
+            });
+        });
+        let earlier = mem::replace(&mut self.observer.unfinished, begun.clone());
+        let (created, others): (Vec<_>, Vec<_>) =
+            begun.into_iter().partition(|it| it.1 == Change::Created);
+        let all = [earlier, created, done, others].into_iter().flatten();
+        let is_callers = |path: &Path| {
+            (self.observer.is_anchored || self.paths.is_shared(path))
+                && !self.scratch.iter().any(|it| path.starts_with(it.path()))
+        };
+        let mut seen = BTreeSet::new();
+        let written = all.filter(|(path, _)| is_callers(path) && seen.insert(path.clone()));
+        Ok(written.map(|(path, change)| (path.into(), change)).collect())
+    }
+
+    /// `None` if there are none, or this node is not root.
+    fn watch_outputs(&self, outputs: &[OutputFile]) -> Option<Reads> {
+        let group = outputs.first().and_then(|_| self.user.on_account(Reads::open).ok())?;
+        for output in outputs {
+            let events = libc::FAN_ACCESS | libc::FAN_MODIFY;
+            self.user
+                .with_file_rights(|| mark(&group.events, output.path.as_ref(), 0, events))
+                .ok()?;
+        }
+        Some(group)
     }
 }
 
-fn note(pid: i32, Activity { written, directories }: &mut Activity) {
-    let target = |link| fs::read_link(link).ok().filter(|it| it.is_absolute()).map(OsString::from);
-    let entries = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+fn is_inode(path: &Path, inode: u64) -> bool {
+    path.metadata().is_ok_and(|found| found.is_file() && found.ino() == inode)
+}
+
+/// `inside` is a path from the top of `TMPDIR`.
+fn name_use(inside: &Path, entry: Entry) -> Option<(OsString, NameUse)> {
+    let mut parts = inside.components();
+    let Component::Normal(name) = parts.next()? else { return None };
+    let is_created = entry == Entry::Created && parts.next().is_none();
+    Some((name.into(), if is_created { NameUse::Created } else { NameUse::Probed }))
+}
+
+fn resolve_directory(path: &Path) -> Option<PathBuf> {
+    Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
+}
+
+fn open_for_writing(pid: i32) -> impl Iterator<Item = PathBuf> {
+    let links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
     // The mode of such a link is that in which the file was opened.
-    let is_written = |it: &fs::DirEntry| {
-        it.metadata().is_ok_and(|link| link.permissions().mode() & libc::S_IWUSR != 0)
-    };
-    let files = entries.filter(is_written).filter_map(|entry| target(entry.path()));
-    written.extend(files.take(PATHS_MAX - written.len()));
-    let directory = target(format!("/proc/{pid}/cwd").into());
-    directories.extend(directory.filter(|_| directories.len() < PATHS_MAX));
+    let written = links.filter(|it| it.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0));
+    written.flat_map(|link| fs::read_link(link.path())).filter(|path| path.is_absolute())
 }

@@ -1,7 +1,7 @@
 //! Which files a stage has read on the read-only file systems that `writes` cannot watch, such as a `ramfs`.
 //!
 //! fanotify cannot name the files of those by handles. A second group gets them as descriptors, which works
-//! on any mount. It hears only of the stage's own mounts, so its queue needs no fence.
+//! on any mount, and so `activity` uses one too. It hears only of the stage's own mounts, so its queue needs no fence.
 
 use std::fs;
 use std::io;
@@ -35,7 +35,7 @@ impl Reads {
 
     /// Gives `note` the path of each file that the stage has closed since the last call.
     pub fn take(&mut self, mut note: impl FnMut(PathBuf)) -> io::Result<()> {
-        let mut left = rustix::io::ioctl_fionread(&self.events)? as usize / EVENT_BYTES;
+        let mut left = super::fanotify::count_events(&self.events)?;
         let mut buffer = [0; EVENTS_AT_ONCE * EVENT_BYTES];
         while left > 0 {
             let asked = left.min(EVENTS_AT_ONCE) * EVENT_BYTES;

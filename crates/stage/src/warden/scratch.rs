@@ -59,6 +59,7 @@ impl Scratch {
             DirBuilder::new().mode(0o700).create(&directory)?;
             chown(directory, uid, gid)?;
         }
+        fs::create_dir(scratch.file_log())?;
         Ok(scratch)
     }
 
@@ -91,6 +92,10 @@ impl Scratch {
     /// Where the files that are open and have no name are made again after a move.
     pub fn nameless(&self) -> PathBuf {
         self.path.join("deleted")
+    }
+
+    pub fn file_log(&self) -> PathBuf {
+        self.path.join("file-log")
     }
 
     pub fn jobserver(&self) -> PathBuf {

@@ -30,22 +30,27 @@ impl Warden {
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let pid = self.spawn_program(plan, founder.0, streams, theirs)?;
         self.root = Some(Root { pid, group: founder.0, exited: false });
-        if plan.stdin_file.is_some() {
+        if plan.stdin_file.as_ref().is_some_and(|it| it.path != StdinFile::NOTHING) {
             let passed = Leash::new(ours).receive::<u8>()?.and_then(|(_, mut files)| files.pop());
             self.stdin = Stdin::Open(passed.ok_or(Errno::MFILE)?);
         }
         Ok(())
     }
 
-    fn environment(&self, plan: &Plan) -> Vec<(OsString, OsString)> {
-        let mut environment = plan.environment.clone();
-        preload::set(&mut environment, self.scratch.as_ref().map(Scratch::preload).as_deref());
+    /// `None` if the program is to use its caller's.
+    pub(super) fn own_tmpdir(&self, plan: &Plan) -> Option<PathBuf> {
         let is_here = |path: &OsString| {
             self.paths.is_shared(path.as_ref()) || plan.anchor(&self.paths).is_some()
         };
         let is_kept = plan.callers_tmpdir.as_ref().is_some_and(is_here);
-        let ours = self.scratch.as_ref().filter(|_| !is_kept).map(Scratch::tmpdir);
-        environment.extend(ours.map(|path| ("TMPDIR".into(), path.into())));
+        self.scratch.as_ref().filter(|_| !is_kept).map(Scratch::tmpdir)
+    }
+
+    fn environment(&self, plan: &Plan) -> Vec<(OsString, OsString)> {
+        let mut environment = plan.environment.clone();
+        preload::set(&mut environment, self.scratch.as_ref().map(Scratch::preload).as_deref());
+        environment.extend(self.own_tmpdir(plan).map(|path| ("TMPDIR".into(), path.into())));
+        self.observer.set_variables(&mut environment);
         if let Some((jobserver, scratch)) = plan.jobserver.as_ref().zip(self.scratch.as_ref()) {
             let ((before, after), path) = (&jobserver.flags, scratch.jobserver());
             let flags = format!("{before}{}{after}", path.display());

@@ -1,7 +1,7 @@
 //! A standard input that is a file: opening it for the program, and following its offset.
 //!
 //! The caller's shell shares that offset with its children, as in `{ head -n 1; cat; } <file`. So the
-//! warden keeps a descriptor for the same opening, and the client is told where the program has left it.
+//! warden keeps a descriptor for the same opening, and the client is told where the program is in it.
 
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom};
@@ -67,6 +67,10 @@ impl Stdin {
         });
         let is_it = |it: &_| matches!(self, Self::Open(file) if is_one_opening(own(file), *it));
         Some(StdinPlace { offset: self.offset()?, holder: descriptors.find(is_it) })
+    }
+
+    pub fn is_held_by(&self, pid: i32) -> bool {
+        self.place([pid].into_iter()).is_some_and(|place| place.holder.is_some())
     }
 
     /// The holder is another node's word, so it must be among the program's `processes`.

@@ -8,22 +8,20 @@
 //! What is written through a mapping is not reported until that ends; `holdings` finds those.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ffi::{CString, OsStr, OsString};
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
-use std::os::unix::ffi::OsStrExt;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
-use bytes::Buf;
-use rustix::fs::{
-    AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags, mkdirat, openat2, statx, unlinkat,
-};
-use rustix::io::Errno;
+use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, mkdirat, openat2, unlinkat};
 use rustix::thread::CapabilitySet;
 
+use super::fanotify::{
+    Event, Handle, Mount, link_to, mark, mounts, open_group, open_handle, path_of, read_events,
+};
 use super::plumbing::mount_detached;
 use super::reads::Reads;
 use super::user::User;
@@ -46,11 +44,6 @@ const RESOLVED_MAX: usize = 16_384;
 const CHANGES_MAX: usize = 4096;
 /// Prints the first of its arguments that its user can get at, and then fails. A single file can be a mount too.
 const FIRST_IN_REACH: &str = r#"for it; do if [ -r "$it" ] || [ -w "$it" ] || [ -x "$it" ]; then printf %s "$it"; exit 1; fi; done"#;
-/// File systems of these types hold no files of a program's.
-const KERNEL_FILE_SYSTEMS: &str = "autofs binfmt_misc bpf cgroup cgroup2 configfs debugfs devpts \
-    devtmpfs efivarfs fusectl hugetlbfs mqueue nfsd nsfs proc pstore rpc_pipefs securityfs \
-    selinuxfs sysfs tracefs";
-
 pub(super) struct Writes {
     /// Whatever is written under these is on the target too.
     portable: Vec<PathBuf>,
@@ -90,17 +83,6 @@ enum Change {
     Removed,
 }
 
-/// The id of a file system, and a `file_handle` in it.
-type Handle = (u64, Vec<u8>);
-
-#[derive(Clone)]
-struct Mount {
-    id: u64,
-    device: String,
-    point: PathBuf,
-    is_writable: bool,
-}
-
 impl Writes {
     /// `None` if every path is shared. `outside` has the roots of mount namespaces that are not the stage's.
     pub fn watch(
@@ -112,8 +94,11 @@ impl Writes {
         if paths.is_shared(Path::new("/")) {
             return Ok(None);
         }
-        let mut writes =
-            Self::new(user.on_account(open_group).and_then(Group::new), paths, scratch)?;
+        let mut writes = Self::new(
+            user.on_account(|| open_group(libc::FAN_UNLIMITED_QUEUE)).and_then(Group::new),
+            paths,
+            scratch,
+        )?;
         if let Ok(group) = &writes.group {
             let local = writes.mounts.iter().filter(|it| !writes.is_portable(&it.point));
             let local = local.filter(|it| it.is_writable || !writes.paths.is_same(&it.point));
@@ -154,17 +139,9 @@ impl Writes {
     /// Takes in a part of what the kernel has queued, which must be done now and then to bound the queue.
     pub fn read_some(&mut self) -> io::Result<()> {
         self.take_reads()?;
-        let (Ok(group), mut buffer) = (&self.group, vec![0; 64 << 10]) else { return Ok(()) };
-        let mut events = match rustix::io::read(&group.events, &mut buffer) {
-            Err(Errno::AGAIN) => &[],
-            size => &buffer[..size?],
-        };
-        self.is_behind = events.len() > buffer.len() / 2;
-        while !events.is_empty() {
-            let (event, rest) = events.split_at((&events[..]).get_u32_ne() as usize);
-            self.on_event(event);
-            events = rest;
-        }
+        let (Ok(group), mut events) = (&self.group, Vec::new()) else { return Ok(()) };
+        self.is_behind = read_events(&group.events, |event| events.extend(event))?;
+        events.into_iter().for_each(|event| self.on_event(event));
         Ok(())
     }
 
@@ -285,46 +262,26 @@ impl Writes {
         Ok(unmarked.filter(|it| !it.is_hidden()).cloned().collect())
     }
 
-    /// The layout is `fanotify_event_metadata`, and then records: a `fanotify_event_info_fid` and a
-    /// handle, for the directory with a name after it, and for the file.
-    fn on_event(&mut self, event: &[u8]) {
-        let (mask, pid) = ((&event[8..]).get_u64_ne(), (&event[20..]).get_i32_ne());
-        if pid == 0 {
-            return;
-        }
-        let (mut records, mut place, mut file) = (&event[24..], None, None);
-        while !records.is_empty() {
-            let (record, rest) = records.split_at((&records[2..]).get_u16_ne().into());
-            let (handle, name) = record[12..].split_at(8 + (&record[12..]).get_u32_ne() as usize);
-            let handle = ((&record[4..]).get_u64_ne(), handle.to_vec());
-            match record[0] {
-                libc::FAN_EVENT_INFO_TYPE_DFID_NAME => place = Some((handle, name)),
-                _ => file = Some(handle),
-            }
-            records = rest;
-        }
-        // A change to a file's count of links comes without a place, beside an event that has one.
-        let Some((directory, name)) = place else { return };
+    fn on_event(&mut self, Event { mask, pid, directory, name, file }: Event) {
         if self.group.as_ref().is_ok_and(|it| it.fences_id == directory.0) {
             self.is_moving = self.fences.pop_front().unwrap_or(self.is_moving);
             return;
         } else if self.changes.len() >= CHANGES_MAX {
             return;
         }
-        let name = OsStr::from_bytes(name.split(|&byte| byte == 0).next().unwrap_or_default());
         let is_change = mask & (MADE | REMOVED | CHANGED) != 0;
         let is_read = mask & READ != 0
             && !self.is_moving
             && pid.cast_unsigned() != std::process::id()
             && self.read.len() < READ_FILES_MAX
-            && self.is_unresolved(&directory, name);
+            && self.is_unresolved(&directory, &name);
         if !is_change && !is_read {
             return;
         }
         // A file system may be mounted in several places. If the directory is in none, it has been
         // removed since, which is an event of its own.
         let paths: Vec<PathBuf> = (self.open(&directory).filter_map(|it| path_of(&it)))
-            .map(|directory| directory.join(name).components().collect())
+            .map(|directory| directory.join(&name).components().collect())
             .collect();
         if let Some(path) = paths.first()
             && !paths.iter().any(|path| self.is_portable(path))
@@ -395,86 +352,6 @@ impl Group {
     }
 }
 
-impl Mount {
-    /// Whether its path leads to another, as after a later mount on a directory above it.
-    fn is_hidden(&self) -> bool {
-        let flags = AtFlags::NO_AUTOMOUNT | AtFlags::STATX_DONT_SYNC;
-        statx(CWD, &self.point, flags, StatxFlags::MNT_ID).is_ok_and(|it| it.stx_mnt_id != self.id)
-    }
-}
-
-fn mark(group: &OwnedFd, path: &Path, flags: u32, events: u64) -> io::Result<()> {
-    let (group, flags) = (group.as_raw_fd(), libc::FAN_MARK_ADD | flags);
-    let path = CString::new(path.as_os_str().as_bytes())?;
-    // SAFETY: the path ends in a zero, and outlives the call.
-    match unsafe { libc::fanotify_mark(group, flags, events, libc::AT_FDCWD, path.as_ptr()) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
-    }
-}
-
-fn open_group() -> io::Result<OwnedFd> {
-    let flags = libc::FAN_CLOEXEC | libc::FAN_NONBLOCK | libc::FAN_UNLIMITED_QUEUE;
-    // SAFETY: the call takes two numbers, and returns a new descriptor.
-    unsafe {
-        match libc::fanotify_init(flags | libc::FAN_REPORT_DFID_NAME_TARGET, 0) {
-            -1 => Err(io::Error::last_os_error()),
-            group => Ok(OwnedFd::from_raw_fd(group)),
-        }
-    }
-}
-
-fn open_handle(point: &Path, handle: &[u8]) -> Option<File> {
-    let mount = File::open(point).ok()?;
-    let flags = libc::O_PATH | libc::O_CLOEXEC;
-    // SAFETY: the handle is whole, as the kernel wrote it, and the call returns a new descriptor.
-    unsafe {
-        match libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), handle.as_ptr(), flags)
-        {
-            -1 => None,
-            file => Some(File::from_raw_fd(file as i32)),
-        }
-    }
-}
-
-/// `None` if the directory is not under the mount through which it was opened.
-fn path_of(directory: &File) -> Option<PathBuf> {
-    let path = fs::read_link(link_to(directory)).ok()?;
-    let identity = |it: fs::Metadata| (it.dev(), it.ino());
-    (identity(path.metadata().ok()?) == identity(directory.metadata().ok()?)).then_some(path)
-}
-
-fn link_to(file: &impl AsRawFd) -> PathBuf {
-    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
-}
-
-fn mounts() -> io::Result<Vec<Mount>> {
-    // A later mount hides an earlier one in the same place.
-    let mut mounts = BTreeMap::new();
-    for line in fs::read("/proc/self/mountinfo")?.split(|&byte| byte == b'\n') {
-        let words: Vec<_> = line.split(|&byte| byte == b' ').collect();
-        let Some(kind) = words.iter().skip_while(|&&word| word != b"-").nth(1) else { continue };
-        let is_kernels = KERNEL_FILE_SYSTEMS.split_whitespace().any(|it| it.as_bytes() == *kind);
-        let device = String::from_utf8_lossy(words[2]).into_owned();
-        let (point, is_writable) = (unescape(words[4]), words[5].starts_with(b"rw"));
-        let id = String::from_utf8_lossy(words[0]).parse().map_err(io::Error::other)?;
-        let mount = Mount { id, device, point, is_writable };
-        mounts.insert(mount.point.clone(), (!is_kernels).then_some(mount));
-    }
-    Ok(mounts.into_values().flatten().collect())
-}
-
-/// The kernel writes a blank in a path as a backslash and three octal digits.
-pub(crate) fn unescape(word: &[u8]) -> PathBuf {
-    let mut parts = word.split(|&byte| byte == b'\\');
-    let mut path = parts.next().unwrap_or_default().to_vec();
-    for (digits, rest) in parts.filter_map(|part| part.split_at_checked(3)) {
-        path.push(digits.iter().fold(0, |byte, digit| byte << 3 | digit & 7));
-        path.extend(rest);
-    }
-    OsStr::from_bytes(&path).into()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -482,7 +359,9 @@ mod tests {
     /// If it read until the queue was empty, others could keep a warden from its signals and its moves.
     #[test]
     fn a_long_queue_is_read_in_parts_and_only_as_far_as_the_fence_is_waited_for() {
-        let group = open_group().and_then(Group::new).expect("this test needs root");
+        let group = open_group(libc::FAN_UNLIMITED_QUEUE)
+            .and_then(Group::new)
+            .expect("this test needs root");
         let busy = mount_detached("tmpfs", &[]).unwrap();
         group.mark(&link_to(&busy), libc::FAN_MARK_FILESYSTEM, MADE | libc::FAN_ONDIR).unwrap();
         let flood = |names: std::ops::Range<u32>| {

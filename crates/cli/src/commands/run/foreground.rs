@@ -39,23 +39,17 @@ pub struct Foreground(Arc<Link>);
 struct Link {
     socket: UnixStream,
     on_signal: OnceLock<Box<dyn Fn(i32) + Send + Sync>>,
-    interrupted_at: OnceLock<SignalTime>,
+    interrupted_at: OnceLock<SystemTime>,
+    is_flushed: OnceLock<()>,
     is_released: OnceLock<()>,
-}
-
-/// What the parent is left with.
-pub struct Outcome {
-    /// None if a stage or some bytes were lost, of which the user has been told.
-    pub status: Option<u8>,
-    /// The time of an interrupt that the child has not dealt with.
-    pub interrupted_at: Option<SignalTime>,
 }
 
 #[derive(Serialize, Deserialize)]
 enum FromChild {
     /// Until then a signal has its usual effect, on both.
     TakesSignals,
-    InterruptHandled,
+    /// The parent is to forward the signals that it has got so far.
+    Flush,
     Status {
         status: Option<u8>,
         lives_on: bool,
@@ -63,20 +57,19 @@ enum FromChild {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Forwarded {
-    signal: i32,
-    time: SignalTime,
-}
-
-/// The two times between which a signal was sent.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct SignalTime {
-    pub earliest: SystemTime,
-    pub latest: SystemTime,
+enum FromParent {
+    Signal {
+        signal: i32,
+        not_before: SystemTime,
+    },
+    /// Answers `Flush`.
+    Flushed,
 }
 
 /// Does `work` in a child, and returns only in the parent. The process must have one thread.
-pub fn split(work: impl FnOnce(&Foreground) -> Option<u8>) -> Result<Outcome> {
+///
+/// There is no status if a stage or some bytes were lost, of which the user has been told.
+pub fn split(work: impl FnOnce(&Foreground) -> Option<u8>) -> Result<Option<u8>> {
     let (ours, theirs) =
         socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
     let heeded = FORWARDED.into_iter().filter(|&it| !crew::ATTRIBUTES.ignores(it));
@@ -93,9 +86,8 @@ pub fn split(work: impl FnOnce(&Foreground) -> Option<u8>) -> Result<Outcome> {
             let signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
             let socket = UnixStream::from(ours);
             socket.set_nonblocking(true)?;
-            let (takes_signals, interrupted_at, status) = Default::default();
-            Parent { child, socket, signals, quiet_at, takes_signals, interrupted_at, status }
-                .wait()
+            let (takes_signals, status) = Default::default();
+            Parent { child, socket, signals, quiet_at, takes_signals, status }.wait()
         }
         ForkResult::Child => {
             drop(ours);
@@ -123,13 +115,15 @@ impl Foreground {
         self.tell(&FromChild::TakesSignals);
     }
 
-    /// The time of the first of the signals by which a user ends a command, if one has come.
-    pub fn interrupted_at(&self) -> Option<SignalTime> {
+    /// The earliest time at which the first of the signals that end a command can have been sent.
+    pub fn interrupted_at(&self) -> Option<SystemTime> {
         self.0.interrupted_at.get().copied()
     }
 
-    pub fn note_interrupt_handled(&self) {
-        self.tell(&FromChild::InterruptHandled);
+    /// Waits until `interrupted_at` knows of any signal that was sent before the first call of this.
+    pub fn flush_signals(&self) {
+        self.tell(&FromChild::Flush);
+        self.0.is_flushed.wait();
     }
 
     /// Lets the caller go on with this status, while this process stays behind.
@@ -145,13 +139,17 @@ impl Foreground {
     }
 
     fn listen(socket: UnixStream) -> Self {
-        let (on_signal, interrupted_at, is_released) = Default::default();
-        let link = Arc::new(Link { socket, on_signal, interrupted_at, is_released });
+        let (on_signal, interrupted_at, is_flushed, is_released) = Default::default();
+        let link = Arc::new(Link { socket, on_signal, interrupted_at, is_flushed, is_released });
         let foreground = Self(link.clone());
         thread::spawn(move || {
-            while let Some(Forwarded { signal, time }) = receive(&link.socket) {
+            while let Some(message) = receive(&link.socket) {
+                let FromParent::Signal { signal, not_before } = message else {
+                    link.is_flushed.get_or_init(|| ());
+                    continue;
+                };
                 if ENDING.contains(&signal) {
-                    link.interrupted_at.get_or_init(|| time);
+                    link.interrupted_at.get_or_init(|| not_before);
                 }
                 link.on_signal.get().into_iter().for_each(|on_signal| on_signal(signal));
             }
@@ -176,20 +174,22 @@ struct Parent {
     /// No signal that has yet to be read was sent before this.
     quiet_at: SystemTime,
     takes_signals: bool,
-    interrupted_at: Option<SignalTime>,
     status: Option<u8>,
 }
 
 impl Parent {
-    fn wait(mut self) -> Result<Outcome> {
-        let (mut is_handled, mut is_over) = (false, false);
+    fn wait(mut self) -> Result<Option<u8>> {
+        let mut is_over = false;
         while !is_over {
             self.sleep()?;
             is_over = self.has_child_exited()?;
             while let Some(message) = receive(&self.socket) {
                 match message {
                     FromChild::TakesSignals => self.takes_signals = true,
-                    FromChild::InterruptHandled => is_handled = true,
+                    FromChild::Flush => {
+                        self.forward_signals()?;
+                        send(&self.socket, &FromParent::Flushed).ok();
+                    }
                     FromChild::Status { status, lives_on } => {
                         (self.status, is_over) = (status, is_over || lives_on);
                     }
@@ -197,8 +197,7 @@ impl Parent {
             }
             self.forward_signals()?;
         }
-        let interrupted_at = self.interrupted_at.filter(|_| !is_handled);
-        Ok(Outcome { status: self.status, interrupted_at })
+        Ok(self.status)
     }
 
     fn sleep(&self) -> Result<()> {
@@ -228,15 +227,13 @@ impl Parent {
         let now = SystemTime::now();
         while let Some(info) = self.signals.read_signal()? {
             let signal = info.ssi_signo.cast_signed();
-            let time = SignalTime { earliest: self.quiet_at, latest: SystemTime::now() };
+            let message = FromParent::Signal { signal, not_before: self.quiet_at };
             if signal == SIGCONT {
                 kill(self.child, Signal::SIGCONT).ok();
-            } else if ENDING.contains(&signal) {
-                self.interrupted_at.get_or_insert(time);
             }
             match signal {
                 SIGCHLD => {}
-                _ if self.takes_signals => drop(send(&self.socket, &Forwarded { signal, time })),
+                _ if self.takes_signals => drop(send(&self.socket, &message)),
                 SIGTSTP => kill(self.child, Signal::SIGSTOP)?,
                 _ => die_of(signal),
             }

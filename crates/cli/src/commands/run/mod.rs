@@ -3,8 +3,10 @@
 mod foreground;
 mod fragments;
 mod jobserver;
+mod output_files;
 mod pipeline;
 mod pipes;
+mod scripts;
 pub mod sh;
 mod shell;
 mod stdin_file;
@@ -76,8 +78,6 @@ impl Args {
         let stages = stages.into_iter().map(stage).collect();
         let stdin = stdin_fifo.map_or(Stdin::ReadAhead, Stdin::Fifo);
         let (environment, is_recipe) = (Vec::new(), false);
-        Ok(Pipeline { stages, environment, is_recipe, stdin, stdout_fifo, options }
-            .run(dir)?
-            .status)
+        Pipeline { stages, environment, is_recipe, stdin, stdout_fifo, options }.run(dir)
     }
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::IsTerminal;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex, PoisonError, mpsc};
 use std::{env, io, iter, thread};
 
@@ -35,6 +36,8 @@ pub struct Pipes {
     pub tasks: usize,
     /// For each of those, the stages' descriptors that lead to it.
     outlets: Vec<(Vec<i32>, Arc<Copied>)>,
+    /// The file of each of those, until `take_ended_outputs` has it.
+    outputs: Vec<(OwnedFd, Arc<Copied>)>,
     /// Standard input is read for as long as this is open.
     reading_stdin: Option<io::PipeWriter>,
 }
@@ -44,6 +47,7 @@ pub struct Pipes {
 struct Copied {
     bytes: Mutex<u64>,
     has_grown: Condvar,
+    has_begun: AtomicBool,
 }
 
 impl Copied {
@@ -146,13 +150,30 @@ impl Pipes {
     pub fn outlet(&mut self, crew: &Crew, numbers: &[i32], to: OwnedFd) -> Result<Stream> {
         let ((reader, writer), copied) = (crew.pipe_from_members()?, Arc::<Copied>::default());
         self.outlets.push((numbers.to_vec(), copied.clone()));
+        self.outputs.push((to.try_clone()?, copied.clone()));
         crew.task(move || {
-            let drained = stdio::drain(reader, to, |bytes| copied.add(bytes as u64));
+            let drained = stdio::drain(reader, to, |bytes| {
+                copied.has_begun.store(true, Ordering::SeqCst);
+                copied.add(bytes as u64);
+            });
             copied.add(u64::MAX);
             drained
         });
         self.tasks += 1;
         Ok(writer)
+    }
+
+    /// The outputs that the stages have closed. Their readers see the end only once these are dropped.
+    pub fn take_ended_outputs(&mut self) -> Vec<OwnedFd> {
+        self.outputs.extract_if(.., |(_, copied)| copied.is_all()).map(|(file, _)| file).collect()
+    }
+
+    /// Whether any byte has come from this descriptor of the stages'.
+    pub fn has_copied(&self, number: i32) -> bool {
+        let mut outlets = self.outlets.iter();
+        outlets.any(|(numbers, copied)| {
+            numbers.contains(&number) && copied.has_begun.load(Ordering::SeqCst)
+        })
     }
 
     /// Returns what waits until the caller has all that was saved by these exits.
@@ -182,6 +203,7 @@ impl Pipes {
     /// After that, this command's own complaints are heard only while a stage holds standard error.
     pub fn let_go_of_stderr(&self) -> Result<()> {
         if self.outlets.iter().any(|(numbers, copied)| numbers.contains(&2) && copied.is_all()) {
+            output::await_notes(|| false);
             dup2_stderr(open_nothing()?)?;
         }
         Ok(())

@@ -8,11 +8,9 @@ use std::time::Duration;
 use std::{env, process, thread};
 
 use anyhow::{Error, Result};
-use driftline_stage::Activity;
 use signal_hook::consts::SIGKILL;
 
-use super::foreground::{Outcome, die_of};
-use super::fragments;
+use super::foreground::die_of;
 use super::pipeline::{self, Pipeline, Stage, Stdin};
 use super::shell::Shell;
 use crate::crew;
@@ -59,27 +57,24 @@ impl Args {
             return Err(Error::new(error).context(format!("cannot run {program}")));
         };
         let pipeline = Pipeline {
-            stages: vec![Stage { line: line.clone(), program: program.into(), arguments }],
+            stages: vec![Stage { line, program: program.into(), arguments }],
             environment: vec![(INSIDE_VARIABLE.into(), "1".into())],
             is_recipe: true,
             stdin: Stdin::OnDemand,
             stdout_fifo: None,
             options,
         };
-        Ok(conclude(&line, &pipeline.run(&cluster.running()?)?))
+        Ok(conclude(pipeline.run(&cluster.running()?)?))
     }
 }
 
 /// Make deletes a half-made target only if the recipe's shell has died of a signal, so this may not return.
-fn conclude(line: &OsStr, outcome: &Outcome) -> u8 {
-    let status = outcome.status.unwrap_or_else(|| {
+fn conclude(status: Option<u8>) -> u8 {
+    let status = status.unwrap_or_else(|| {
         // The recipe may live on until its node has heard of the loss, and make its target again.
         thread::sleep(LOSS_KNOWN_WITHIN);
         128 + SIGKILL as u8
     });
-    if let Some(time) = outcome.interrupted_at {
-        fragments::invalidate(line, &Activity::default(), time);
-    }
     driftline_stage::fatal_signal(status).into_iter().for_each(die_of);
     status
 }

@@ -1,4 +1,4 @@
-//! A standard input that is a file. The first stage can seek in it, and the caller gets its offset back.
+//! A standard input that is a file. The first stage can seek in it, and the caller's offset follows the stage's.
 
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom};
@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use driftline_client::Stream;
 use driftline_stage::numbered::Message;
 use driftline_stage::{FileRange, FileState, Plan, StdinFile};
@@ -72,11 +72,19 @@ impl LentFile {
         self.server.iter().for_each(|server| _ = server.send((offset, bytes)));
     }
 
-    /// A stage that has not read the file must not undo what others have read meanwhile.
-    pub fn take_back(&self, offset: u64) -> io::Result<()> {
-        if offset != self.described.offset {
-            (&*self.file).seek(SeekFrom::Start(offset))?;
-        }
+    /// Moves the caller's offset as the stage has moved its own. Fails if another process has moved it too.
+    pub fn follow(&mut self, offset: u64) -> Result<()> {
+        let step = offset.wrapping_sub(std::mem::replace(&mut self.described.offset, offset));
+        // One call both moves and tests it, so of two commands that do this at once, one finds out.
+        ensure!(
+            step == 0
+                || (&*self.file)
+                    .seek(SeekFrom::Current(step.cast_signed()))
+                    .is_ok_and(|it| it == offset),
+            "another process has read {} on stdin while the stage did, so both have got the same \
+             bytes; to share an input, make it a pipe, as with `cat FILE |`",
+            self.described.path.display()
+        );
         Ok(())
     }
 

@@ -1,15 +1,16 @@
 //! Seeing the stages of a pipeline to their end.
 
-use std::collections::BTreeMap;
-use std::ffi::OsStr;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Error, Result};
-use driftline_stage::{Activity, Exit, remote_caches};
-use signal_hook::consts::{SIGCONT, SIGSTOP, SIGTSTP};
+use driftline_stage::{Activity, Exit, OutputFile, remote_caches};
+use signal_hook::consts::{SIGCONT, SIGKILL, SIGSTOP, SIGTSTP};
 
-use super::foreground::Foreground;
-use super::fragments;
+use super::foreground::{Foreground, OUR_FAILURE};
+use super::fragments::Fragments;
 use super::pipes::Pipes;
+use super::{output_files, temporary};
 use crate::crew::{Crew, ENDING, News};
 use crate::output;
 
@@ -19,8 +20,10 @@ pub struct Supervision<'a> {
     pub foreground: &'a Foreground,
     pub stages: usize,
     pub feeds_a_fifo: bool,
-    /// The line, if it is one of make's.
-    pub recipe: Option<&'a OsStr>,
+    pub is_recipe: bool,
+    /// For a recipe, until it has exited or been stopped for an interrupt.
+    pub fragments: Option<Fragments>,
+    pub output_files: Vec<OutputFile>,
 }
 
 #[derive(Default)]
@@ -34,21 +37,39 @@ struct Progress {
     ending: Option<u8>,
     /// The signals that a recipe is yet to get, while it is stopped.
     held_signals: Vec<i32>,
-    has_inspected: bool,
+    temporary_names: temporary::Names,
+    used_outputs: BTreeSet<i32>,
+    /// The user has been told that the result is not a shell's.
+    has_diverged: bool,
+    /// For each inspection that is yet to be answered, the outputs that end then.
+    ending_outputs: VecDeque<Vec<OwnedFd>>,
+}
+
+impl Progress {
+    fn diverge(&mut self, how: &Error) {
+        if !std::mem::replace(&mut self.has_diverged, true) {
+            output::error(how);
+        }
+    }
 }
 
 impl Supervision<'_> {
     /// Waits for every stage and task, and returns the exit status. The caller may have had that sooner.
     pub fn run(mut self) -> Result<Option<u8>> {
+        self.follow_stages().inspect_err(|_| self.invalidate_fragments(true))
+    }
+
+    fn follow_stages(&mut self) -> Result<Option<u8>> {
         let (mut progress, mut have_exited) = (Progress::default(), false);
         while (progress.ended < self.stages || self.pipes.tasks > 0) && progress.ending.is_none() {
             let news = self.crew.next_through_drains()?;
             self.on_news(news, &mut progress)?;
+            self.check_output_files(&mut progress);
             if progress.exits.len() == self.stages && !std::mem::replace(&mut have_exited, true) {
-                self.on_all_exited(&mut progress)?;
+                self.on_all_exited(&mut progress);
             }
             if self.foreground.is_released() {
-                self.pipes.let_go_of_stderr()?;
+                self.end_outputs(&mut progress)?;
             }
         }
         Ok(self.status(&progress))
@@ -66,26 +87,25 @@ impl Supervision<'_> {
             News::Ended(index, exit) => {
                 progress.exits.insert(index, exit);
                 progress.ended += 1;
+                self.pipes.stdin_file.take_if(|_| index == 0);
             }
             News::CaughtUp => {
+                self.check_output_files(progress);
                 self.pipes.give_back(progress.exits[&0].as_ref())?;
                 self.foreground.release(self.status(progress));
             }
             News::Loss => progress.has_loss = true,
             News::TaskDone => self.pipes.tasks -= 1,
             News::Signal(signal) => self.on_signal(signal, progress),
-            News::Activity(activity) => self.on_inspected(&activity, progress),
+            News::Activity(activity) => self.on_activity(&activity, progress),
         }
         Ok(())
     }
 
-    fn on_all_exited(&self, progress: &mut Progress) -> Result<()> {
-        let offset = progress.exits[&0].as_ref().and_then(|first| first.stdin_offset);
-        if let Some((file, offset)) = self.pipes.stdin_file.as_ref().zip(offset) {
-            file.take_back(offset).context("cannot seek in stdin")?;
-        }
+    fn on_all_exited(&mut self, progress: &mut Progress) {
+        self.invalidate_fragments(progress.exits[&0].is_none());
         // Under `run`, the caller is then left with what NFS itself promises. Make cannot work with that.
-        if let (Err(error), Some(_)) = (self.drop_remote_caches(), self.recipe) {
+        if let (Err(error), true) = (self.drop_remote_caches(), self.is_recipe) {
             output::error(&error);
             progress.has_loss = true;
         }
@@ -93,13 +113,12 @@ impl Supervision<'_> {
             let wait = self.pipes.until_copied(&Vec::from_iter(progress.exits.values().flatten()));
             self.crew.announce_after(wait, News::CaughtUp);
         }
-        Ok(())
     }
 
     /// So that the caller sees what the stages have done to shared files.
     fn drop_remote_caches(&self) -> Result<()> {
         // Only make is worth a wait for this machine's node to be restarted.
-        if !remote_caches::are_in_sight() || self.crew.is_remote() && self.recipe.is_none() {
+        if !remote_caches::are_in_sight() || self.crew.is_remote() && !self.is_recipe {
             return Ok(());
         }
         let (node, pid) = (self.crew.local_node()?, postcard::to_stdvec(&std::process::id())?);
@@ -118,7 +137,7 @@ impl Supervision<'_> {
             self.crew.signal(signal);
         } else if progress.exits.len() == self.stages {
             progress.ending = Some(128 + signal as u8);
-        } else if self.recipe.is_none() || progress.has_inspected {
+        } else if self.fragments.is_none() {
             self.crew.signal(signal);
         } else {
             // What a recipe writes once it has the signal is its own affair, as under any shell.
@@ -128,14 +147,55 @@ impl Supervision<'_> {
         }
     }
 
-    fn on_inspected(&self, activity: &Activity, progress: &mut Progress) {
-        let interrupted = self.recipe.zip(self.foreground.interrupted_at());
-        if let (Some((recipe, time)), false) = (interrupted, progress.has_inspected) {
-            fragments::invalidate(recipe, activity, time);
-            self.foreground.note_interrupt_handled();
-            progress.has_inspected = true;
+    fn on_activity(&mut self, activity: &Activity, progress: &mut Progress) {
+        if let Some((file, offset)) = self.pipes.stdin_file.as_mut().zip(activity.stdin_offset) {
+            file.follow(offset).unwrap_or_else(|error| progress.diverge(&error));
+        }
+        let checked = progress.temporary_names.check(&activity.temporary_names);
+        checked.unwrap_or_else(|error| progress.diverge(&error));
+        progress.used_outputs.extend(&activity.used_outputs);
+        self.fragments.iter_mut().for_each(|fragments| fragments.note(activity));
+        let answered = progress.ending_outputs.len().min(activity.inspections as usize);
+        progress.ending_outputs.drain(..answered);
+        if activity.inspections > 0 && !progress.held_signals.is_empty() {
+            self.invalidate_fragments(false);
             progress.held_signals.drain(..).chain([SIGCONT]).for_each(|it| self.crew.signal(it));
         }
+    }
+
+    fn invalidate_fragments(&mut self, is_lost: bool) {
+        let Some(fragments) = self.fragments.take() else { return };
+        self.foreground.flush_signals();
+        if let Some(interrupt) = self.foreground.interrupted_at() {
+            fragments.invalidate(interrupt, is_lost);
+        }
+    }
+
+    /// A stage that reads its own output might never end.
+    fn check_output_files(&mut self, progress: &mut Progress) {
+        let is_used_both_ways = |file: &mut OutputFile| {
+            progress.used_outputs.contains(&file.number) && self.pipes.has_copied(file.number)
+        };
+        for file in Vec::from_iter(self.output_files.extract_if(.., is_used_both_ways)) {
+            progress.diverge(&output_files::used_error(&file));
+            self.crew.signal(SIGKILL);
+        }
+    }
+
+    /// For when the caller has gone on. It may take the end of an output for the sign to read on in a file
+    /// on stdin, so that offset must be right first. Stderr is kept for as long as it can go wrong.
+    fn end_outputs(&mut self, progress: &mut Progress) -> Result<()> {
+        let ended = self.pipes.take_ended_outputs();
+        let is_stdin_held = progress.exits[&0].as_ref().is_some_and(|it| it.is_stdin_held);
+        if self.pipes.stdin_file.is_none() || !is_stdin_held {
+            progress.ending_outputs.clear();
+            return self.pipes.let_go_of_stderr();
+        }
+        if !ended.is_empty() {
+            progress.ending_outputs.push_back(ended);
+            self.crew.inspect();
+        }
+        Ok(())
     }
 
     fn status(&self, progress: &Progress) -> Option<u8> {
@@ -145,6 +205,9 @@ impl Supervision<'_> {
         let is_killed = statuses.iter().any(|&it| driftline_stage::fatal_signal(it).is_some());
         let is_whole = !progress.has_loss || (self.feeds_a_fifo && is_killed);
         let failed = statuses.into_iter().rfind(|&status| status != 0);
+        // Make deletes a target only if its recipe was killed.
+        let ours = if self.is_recipe { 128 + SIGKILL as u8 } else { OUR_FAILURE };
+        let failed = progress.has_diverged.then_some(ours).or(failed);
         is_whole.then(|| progress.ending.or(failed).unwrap_or(0))
     }
 }

@@ -3,34 +3,110 @@
 //! A stage's own `TMPDIR` moves with it, where the caller's is seldom on other machines. But nobody else
 //! sees it. So a stage that may share a temporary file with its caller, or with another line, gets the
 //! caller's directory, and runs on the caller's node unless that directory is shared.
+//!
+//! The choice goes by the text of the line and its scripts, and so can be wrong. A stage that has its own
+//! directory without having asked for it therefore reports the names that it uses there, and the command
+//! fails if one of them would have met a file of the caller's, or have been left for the caller.
 
+use std::collections::BTreeSet;
 use std::env;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
-use driftline_stage::{OWN_TMPDIR_PREFIX, Plan};
+use driftline_stage::{NameUse, OWN_TMPDIR_PREFIX, Plan};
 
 use super::words::{self, Variable};
 
 /// Besides `TMPDIR`.
 const PLACES: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
+/// How Python, Node.js, Ruby, Perl and PHP ask for the directory.
+const FUNCTIONS: [&str; 5] =
+    ["gettempdir", ".tmpdir()", "Dir.tmpdir", "Spec->tmpdir", "sys_get_temp_dir"];
+const RANDOM_NAMES: [&str; 5] = ["mktemp", "mkstemp", "mkostemp", "mkdtemp", "XXXXXX"];
+
+/// What a text shows of its use of the temporary directory.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Usage {
+    /// It counts on a `TMPDIR` though the caller has none, and so can only mean the stage's own.
+    Own,
+    /// It makes random names in the caller's directory, and would do as well in any other.
+    RandomNames,
+    FixedNames,
+}
+
+/// The names that stages have created in their own directories as if others could find them.
+#[derive(Default)]
+pub struct Names(BTreeSet<OsString>);
 
 /// The lines of a makefile pass files to each other as a matter of course, so more is assumed of those.
-pub fn arrange(plan: &mut Plan, line: &OsStr, is_recipe: bool) -> Result<()> {
+pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bool) -> Result<()> {
     let (line, tmpdir) = (line.as_bytes(), env::temp_dir());
-    let (is_set, paths) = (env::var_os("TMPDIR").is_some(), words::paths_in(line));
+    let (is_set, mut files) = (env::var_os("TMPDIR").is_some(), named_files(line, &tmpdir)?);
+    let uses = Vec::from_iter(words::variables_in(line).filter(|it| it.name == "TMPDIR"));
+    let line_wants_own = !is_set && uses.iter().any(|it| it.default.is_none());
+    let has_default =
+        uses.iter().any(|it| it.default.is_some_and(|it| Path::new(it).is_absolute()));
+    let has_mktemp = words::paths_in(line).iter().any(|word| word.ends_with("mktemp"));
+    let texts = scripts.iter().map(Vec::as_slice).chain([line]);
+    let usages = BTreeSet::from_iter(texts.filter_map(|text| usage_in(text, is_set)));
+
+    // Without a directory of its own, a script's `rm -r $TMPDIR/*` would remove what is not its to remove.
+    let wants_own = line_wants_own || (!is_recipe && usages.contains(&Usage::Own));
+    let has_fixed_names = usages.contains(&Usage::FixedNames);
+    let passes_names_on = is_recipe && (has_mktemp || !uses.is_empty());
+    if has_default || (!wants_own && (has_fixed_names || passes_names_on)) {
+        files.push(tmpdir.clone());
+    }
+    let prefers_callers =
+        is_set || is_recipe || has_mktemp || !usages.is_empty() || !files.is_empty();
+    plan.observe.temporary_names = !wants_own || has_fixed_names;
+    plan.callers_tmpdir =
+        (prefers_callers && !wants_own && !is_a_stages(&tmpdir)).then(|| tmpdir.into());
+    plan.callers_files.extend(files.into_iter().filter(|it| !is_a_stages(it)).map(Into::into));
+    Ok(())
+}
+
+impl Names {
+    /// Fails if it would have mattered that these names are not in the caller's directory.
+    pub fn check(&mut self, used: &[(OsString, NameUse)]) -> Result<()> {
+        for (name, how) in used {
+            let callers = env::temp_dir().join(name);
+            let fault = match how {
+                _ if callers.symlink_metadata().is_ok() => "has missed",
+                NameUse::Left => "has lost what it meant to leave in",
+                NameUse::LeftPrivate if self.0.contains(name) => {
+                    "has lost what it meant to leave in"
+                }
+                NameUse::Created => {
+                    self.0.insert(name.clone());
+                    continue;
+                }
+                NameUse::Probed | NameUse::LeftPrivate => continue,
+            };
+            bail!(
+                "a stage {fault} {}, since it had a $TMPDIR of its own; set TMPDIR to a directory \
+                 under the nodes' --shared-paths, or put `TMPDIR=${{TMPDIR:-/tmp}}` before its command",
+                callers.display()
+            );
+        }
+        Ok(())
+    }
+}
+
+/// The caller's temporary files that the line names outright.
+fn named_files(line: &[u8], tmpdir: &Path) -> Result<Vec<PathBuf>> {
     let is_temporary = |path: &PathBuf| {
-        let mut places = PLACES.iter().map(Path::new).chain([&*tmpdir]);
+        let mut places = PLACES.iter().map(Path::new).chain([tmpdir]);
         is_a_stages(path) || places.any(|place| path.starts_with(place) && path != place)
     };
-    // What a line calls `$TMPDIR/x` is its own to make, unless the caller has made it.
     let but_tmpdir = |it: Variable| env::var_os(it.name).filter(|_| it.name != "TMPDIR");
-    let mut files =
-        Vec::from_iter(words::paths_with(line, but_tmpdir).into_iter().filter(is_temporary));
-    files.extend(
-        paths.iter().filter(|it| is_temporary(it) && **it != tmpdir && it.exists()).cloned(),
+    let existing = words::paths_in(line)
+        .into_iter()
+        .filter(|it| is_temporary(it) && it != tmpdir && it.exists());
+    let files = Vec::from_iter(
+        words::paths_with(line, but_tmpdir).into_iter().filter(is_temporary).chain(existing),
     );
     if let Some(path) = files.iter().find(|path| is_a_stages(path)) {
         bail!(
@@ -39,21 +115,23 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, is_recipe: bool) -> Result<()> {
             path.display()
         );
     }
+    Ok(files)
+}
 
-    let uses = Vec::from_iter(words::variables_in(line).filter(|it| it.name == "TMPDIR"));
-    // To the caller's shell that would be the empty string, so it can only mean the stage's own.
-    let wants_own = !is_set && uses.iter().any(|it| it.default.is_none());
-    let has_default =
-        uses.iter().any(|it| it.default.is_some_and(|it| Path::new(it).is_absolute()));
-    let has_mktemp = paths.iter().any(|word| word.ends_with("mktemp"));
-    if has_default || (is_recipe && !wants_own && (has_mktemp || !uses.is_empty())) {
-        files.push(tmpdir.clone());
+/// `is_set` says whether the caller has a `TMPDIR`.
+fn usage_in(text: &[u8], is_set: bool) -> Option<Usage> {
+    let has = |text: &[u8], word: &str| memchr::memmem::find(text, word.as_bytes()).is_some();
+    let has_any = |words: &[&str]| words.iter().any(|word| has(text, word));
+    // A binary has no lines, so its strings count as one.
+    let is_binary = text.contains(&0);
+    let mut lines = text.split(|&byte| byte == b'\n' && !is_binary);
+    let has_variable = has(text, "TMPDIR");
+    let means_callers = has_any(&FUNCTIONS)
+        || has_variable && (is_set || lines.any(|line| has(line, "TMPDIR") && has(line, "/tmp")));
+    if means_callers {
+        return Some(if has_any(&RANDOM_NAMES) { Usage::RandomNames } else { Usage::FixedNames });
     }
-    let prefers_callers = is_set || is_recipe || has_mktemp || !files.is_empty();
-    plan.callers_tmpdir =
-        (prefers_callers && !wants_own && !is_a_stages(&tmpdir)).then(|| tmpdir.into());
-    plan.callers_files.extend(files.into_iter().filter(|it| !is_a_stages(it)).map(Into::into));
-    Ok(())
+    (has_variable && !has(text, "/tmp")).then_some(Usage::Own)
 }
 
 fn is_a_stages(path: &Path) -> bool {

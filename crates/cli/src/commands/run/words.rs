@@ -17,12 +17,6 @@ static VARIABLE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?-u)\$(?:(\w+)|\{(\w+)(?::?[-=]([^}]*))?\})").expect("the pattern is sound")
 });
 
-/// The word after `>`, `-o` or `of=`.
-static OUTPUT: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"(?-u)(?:>\|?|\s-o|\bof=)[ \t]*((?:"[^"]*"|'[^']*'|[^\s;&|()<>])+)"#)
-        .expect("the pattern is sound")
-});
-
 /// One use of a variable.
 pub struct Variable<'a> {
     pub name: &'a OsStr,
@@ -45,11 +39,6 @@ pub fn paths_in(text: &[u8]) -> BTreeSet<PathBuf> {
     paths_with(text, |variable| env::var_os(variable.name).or(variable.default.map(Into::into)))
 }
 
-/// Those of them that it plainly writes.
-pub fn outputs_in(text: &[u8]) -> BTreeSet<PathBuf> {
-    OUTPUT.captures_iter(text).flat_map(|found| paths_in(&found[1])).collect()
-}
-
 /// A variable that has no `value` stays as it is written.
 pub fn paths_with(text: &[u8], value: impl Fn(Variable) -> Option<OsString>) -> BTreeSet<PathBuf> {
     let text = VARIABLE.replace_all(text, |found: &Captures| {
@@ -67,12 +56,6 @@ pub fn paths_with(text: &[u8], value: impl Fn(Variable) -> Option<OsString>) -> 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn outputs_are_told_from_inputs() {
-        let line = br#"cc -oa x.c -o b y.c>>c 2> "d e" <z; dd if=w of=f"#;
-        assert_eq!(outputs_in(line), ["a", "b", "c", "d", "d e", "e", "f"].map(Into::into).into());
-    }
 
     #[test]
     fn paths_are_found_in_redirections_options_quotes_and_variables() {

@@ -1,0 +1,86 @@
+//! What a program does to files that its caller has a stake in, as its stage reports that to the client.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+
+use serde::{Deserialize, Serialize};
+
+/// The node holds a report outside any quota.
+const PATH_BYTES_MAX: usize = 256 << 10;
+
+/// What the client wants to hear of, besides the offset of a file on standard input.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Observe {
+    pub writes: bool,
+    /// The names that the program uses in its own `TMPDIR`, if it is given one.
+    pub temporary_names: bool,
+    pub output_files: Vec<OutputFile>,
+}
+
+/// A regular file to which the client copies the program's output with this number.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutputFile {
+    pub number: i32,
+    /// On the caller's machine.
+    pub path: OsString,
+    pub inode: u64,
+}
+
+/// What has happened since the last such report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    /// The caller's files that it may have changed, the earliest first.
+    pub written: Vec<(OsString, Change)>,
+    /// Names at the top of its own `TMPDIR`.
+    pub temporary_names: Vec<(OsString, NameUse)>,
+    /// It may have changed files that `written` lacks.
+    pub is_partial: bool,
+    /// The numbers of the `output_files` that it has used by their names.
+    pub used_outputs: BTreeSet<i32>,
+    /// Where it has moved to, in a standard input that is a file.
+    pub stdin_offset: Option<u64>,
+    /// How many of `Order::Inspect` this answers.
+    pub inspections: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// No file had that name.
+    Created,
+    /// It was written, replaced or removed, or nothing shows that it was new.
+    Modified,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum NameUse {
+    /// The program has looked for it, or created it as `mkstemp` and `mkdtemp` do.
+    Probed,
+    /// It has created it in any other way, and so expects that others may use the name too.
+    Created,
+    /// It was there when the program exited, and its mode lets only its owner in.
+    LeftPrivate,
+    Left,
+}
+
+impl Activity {
+    /// Adds what came later. The oldest paths are dropped if there are too many.
+    pub(crate) fn merge(&mut self, later: Self) {
+        self.written.extend(later.written);
+        self.temporary_names.extend(later.temporary_names);
+        keep_latest(&mut self.temporary_names);
+        self.is_partial |= later.is_partial | keep_latest(&mut self.written);
+        self.used_outputs.extend(later.used_outputs);
+        self.stdin_offset = later.stdin_offset.or(self.stdin_offset);
+        self.inspections = self.inspections.saturating_add(later.inspections);
+    }
+}
+
+/// Says whether any were dropped.
+fn keep_latest<T>(paths: &mut Vec<(OsString, T)>) -> bool {
+    let mut bytes = 0;
+    let last_dropped = paths.iter().rposition(|entry| {
+        bytes += entry.0.len() + size_of_val(entry);
+        bytes > PATH_BYTES_MAX
+    });
+    last_dropped.inspect(|&last| drop(paths.drain(..=last))).is_some()
+}
