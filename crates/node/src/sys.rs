@@ -78,6 +78,12 @@ pub(crate) fn link_user_keyring() -> io::Result<()> {
         .map(drop)
 }
 
+/// Descriptor 3. Only for when systemd has said that it passed one, and only once.
+pub(crate) fn first_inherited() -> std::os::fd::OwnedFd {
+    // SAFETY: it has been open since the process started, so nothing else has been given its number.
+    unsafe { std::os::fd::FromRawFd::from_raw_fd(3) }
+}
+
 /// Whoever drops a passed socket waits out its `SO_LINGER`, which the sender chose. A listener's
 /// connections inherit the refusal. It fails before Linux 6.16.
 pub(crate) fn refuse_passed_descriptors(socket: &impl AsRawFd) -> io::Result<()> {

@@ -20,8 +20,8 @@ use crate::{Cli, logging, monitor, users};
 /// Run one node in the foreground, for a cluster of real machines
 ///
 /// Commands on this machine find it through --dir. It logs to stderr.
-/// SIGHUP makes it read its file and its certificates again. SIGTERM closes its doors, drains it and
-/// then stops it; a second SIGTERM, or SIGINT, stops it at once.
+/// SIGHUP makes it read its file and its certificates again. SIGTERM drains it, leaves its doors'
+/// connections to the next daemon, and stops it; a second SIGTERM, or SIGINT, stops it at once.
 #[derive(clap::Args)]
 #[command(after_help = "Example:
   driftline node --name alpha --zone rack1 --listen 10.0.0.1:7400 \\

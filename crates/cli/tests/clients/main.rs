@@ -57,6 +57,7 @@ fn main() -> std::io::Result<()> {
     arguments.test_threads.get_or_insert(6);
     let all = [
         rolling::TESTS,
+        services::restarts::TESTS,
         services::faults::TESTS,
         services::deadlines::TESTS,
         services::endings::TESTS,

@@ -31,6 +31,10 @@ use crate::load::{Histogram, Load};
 use crate::program::{Anchor, Launch, Ticket};
 use crate::users::Who;
 
+/// Added to the name of a node's control socket, it names the socket through which a restarted node
+/// takes back its doors.
+pub const DOORS_SOCKET_SUFFIX: &str = ".doors";
+
 /// The words of an encoded reply that refuses a request.
 pub fn refusal_in(reply: &[u8]) -> String {
     match postcard::from_bytes(reply) {

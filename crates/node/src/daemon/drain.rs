@@ -21,6 +21,8 @@ const MOVES_AT_ONCE: usize = 16;
 const ROUND: Duration = Duration::from_millis(100);
 /// A program is frozen for each try, so one that cannot be saved is tried ever more seldom.
 const RETRY_MAX: Duration = Duration::from_secs(10);
+/// How much of SIGTERM's time is kept for parking the connections at doors.
+const HANDOVER_TIME: Duration = Duration::from_secs(10);
 const STRAGGLERS_NAMED: usize = 100;
 
 pub(super) struct Evacuation {
@@ -63,7 +65,7 @@ impl Daemon {
     pub(super) fn drain_and_stop(&mut self, timeout: Duration) {
         info!("draining for {timeout:?} at most, and then stopping; SIGTERM again stops at once");
         self.give(Input::Duty(Duty::Draining));
-        self.close_doors();
+        self.services.is_restarting.set(true);
         if let Some(evacuation) = &mut self.evacuation {
             self.stopping |= evacuation.termination.replace((Instant::now(), timeout)).is_some();
         }
@@ -109,6 +111,7 @@ impl Daemon {
             self.host.evacuate(process, target);
         }
         if let Some((since, timeout)) = evacuation.termination.filter(|_| is_due) {
+            self.hand_doors_over_if_due(now - since, timeout);
             self.stop_if_over(now - since, timeout);
         }
     }
@@ -147,6 +150,17 @@ impl Daemon {
         for (door, command) in doors {
             info!("closing the {command}");
             self.host.abort(door);
+        }
+    }
+
+    /// Connections stand still from now until the next daemon runs, so they are the last to leave. None
+    /// may ever run, so an outside that is behind with its reading is waited for too.
+    fn hand_doors_over_if_due(&mut self, waited: Duration, timeout: Duration) {
+        let is_owing = self.doors.inbound.is_owing() || self.doors.outbound.is_owing();
+        let is_late = waited >= timeout - HANDOVER_TIME.min(timeout / 2);
+        let is_due = is_late || (self.host.has_only_doors() && !is_owing);
+        if is_due && !self.doors.is_handing_over.replace(true) {
+            self.host.wake_all(Anchor::Door);
         }
     }
 

@@ -299,7 +299,7 @@ impl Daemon {
             "door {name} to {}",
             Vec::from_iter(allow.iter().map(Destination::to_string)).join(",")
         );
-        let door = Box::new(OutboundDoor::new(name, allow, self.doors.outbound.clone()));
+        let door = Box::new(OutboundDoor::new(name, allow, self.doors.clone()));
         self.launch(Newborn::pinned(caller, command, door, Some(asker))).map(drop)
     }
 

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes};
 use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request, Status};
 use mio::net::TcpStream;
+use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 
 use super::{CHUNK_BYTES_MAX, RETRY, Share};
@@ -45,8 +46,14 @@ pub(super) fn prepare(socket: &TcpStream) -> io::Result<()> {
 
 pub(super) struct Bridge {
     socket: TcpStream,
+    pub share: Share,
+    flow: Flow,
+}
+
+/// All of a bridge that can leave its node.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Flow {
     inside: Descriptor,
-    share: Share,
     inward: Inward,
     outward: Outward,
     /// Read from the inside, and not yet taken by TCP.
@@ -59,11 +66,12 @@ pub(super) struct Bridge {
 }
 
 /// From TCP to Driftline.
+#[derive(Clone, Serialize, Deserialize)]
 enum Inward {
     Idle,
     Writing(CallId, Bytes),
     /// The node was at its limit.
-    Waiting(Bytes, Instant),
+    Waiting(Bytes, #[serde(skip, default = "Instant::now")] Instant),
     Ended,
     /// Nobody reads any more. What comes is discarded, since the outside may read only once it has
     /// sent everything.
@@ -71,7 +79,7 @@ enum Inward {
 }
 
 /// What the outside has sent in vain since it last took a byte.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Discarded {
     bytes: usize,
     /// How long it had taken nothing, at the last look.
@@ -79,11 +87,11 @@ struct Discarded {
 }
 
 /// From Driftline to TCP.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Outward {
     Idle,
     Reading(CallId),
-    Waiting(Instant),
+    Waiting(#[serde(skip, default = "Instant::now")] Instant),
     Ended,
 }
 
@@ -97,10 +105,8 @@ impl Bridge {
         inward: Option<Bytes>,
     ) -> Self {
         cx.call(Request::Wait(vec![(inside, Interest::Broken)]));
-        let mut bridge = Self {
-            socket,
+        let flow = Flow {
             inside,
-            share,
             inward: Inward::Idle,
             outward: Outward::Idle,
             unsent: outward.into_iter().collect(),
@@ -108,6 +114,7 @@ impl Bridge {
             outside_failed: false,
             exiting: false,
         };
+        let mut bridge = Self { socket, share, flow };
         if let Some(data) = inward {
             bridge.write_inward(cx, data);
         }
@@ -115,21 +122,40 @@ impl Bridge {
         bridge
     }
 
+    /// The caller already watches the socket, and goes on to `pump`.
+    pub fn resume(cx: &mut Context, (socket, share): (TcpStream, Share), flow: Flow) -> Self {
+        if flow.outward == Outward::Ended {
+            cx.set_timer(HALF_CLOSED_TIMER, Instant::now() + HALF_CLOSED_GAP);
+        }
+        Self { socket, share, flow }
+    }
+
+    /// None if it is about to end.
+    pub fn flow(&self) -> Option<Flow> {
+        (!self.flow.exiting).then(|| self.flow.clone())
+    }
+
+    pub fn into_socket(self) -> TcpStream {
+        self.socket
+    }
+
     pub fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
         let retry_at = Instant::now() + RETRY;
-        if self.outward == Outward::Reading(call) {
-            self.outward = match result {
+        if self.flow.outward == Outward::Reading(call) {
+            self.flow.outward = match result {
                 Ok(Reply::Data { chunks, passed, .. }) => {
                     // Endpoints cannot cross TCP, and their peers must not wait on us.
                     for opened in passed {
                         cx.call(Request::Close(opened.descriptor));
                     }
                     // A chunk may be the last slice of a large write, all of which it would keep.
-                    self.unsent.extend(chunks.iter().map(|chunk| Bytes::copy_from_slice(chunk)));
+                    self.flow
+                        .unsent
+                        .extend(chunks.iter().map(|chunk| Bytes::copy_from_slice(chunk)));
                     Outward::Idle
                 }
                 Ok(Reply::End) => {
-                    self.outside_failed = self.socket.shutdown(Shutdown::Write).is_err();
+                    self.flow.outside_failed = self.socket.shutdown(Shutdown::Write).is_err();
                     cx.set_timer(HALF_CLOSED_TIMER, Instant::now() + HALF_CLOSED_GAP);
                     Outward::Ended
                 }
@@ -139,14 +165,14 @@ impl Bridge {
                 // Only `doom` cancels a read.
                 Err(CallError::Cancelled) => Outward::Idle,
                 _ => {
-                    self.is_doomed = true;
+                    self.flow.is_doomed = true;
                     Outward::Ended
                 }
             };
-        } else if let Inward::Writing(writing, data) = &self.inward
+        } else if let Inward::Writing(writing, data) = &self.flow.inward
             && *writing == call
         {
-            self.inward = match result {
+            self.flow.inward = match result {
                 Ok(_) => Inward::Idle,
                 Err(CallError::Overloaded | CallError::ArbiterUnavailable) => {
                     Inward::Waiting(data.clone(), retry_at)
@@ -158,22 +184,22 @@ impl Bridge {
                 }
             };
         } else if let Ok(Reply::Ready(_)) = result {
-            cx.call(Request::Status(self.inside));
+            cx.call(Request::Status(self.flow.inside));
         } else if let Ok(Reply::Status(Status { writing_lost: true, .. })) = result {
             self.doom(cx);
         } else if let Ok(Reply::Status(Status { broken: true, .. })) = result
-            && let (Inward::Idle, Outward::Ended) = (&self.inward, &self.outward)
+            && let (Inward::Idle, Outward::Ended) = (&self.flow.inward, &self.flow.outward)
             && self.has_delivered_all()
         {
             // An outside that has everything and never hangs up must not hold its share.
-            self.inward = Inward::Ended;
+            self.flow.inward = Inward::Ended;
         }
         self.pump(cx);
     }
 
     pub fn timer(&mut self, cx: &mut Context, key: u64) {
-        if key == HALF_CLOSED_TIMER && !self.exiting {
-            cx.call(Request::Status(self.inside));
+        if key == HALF_CLOSED_TIMER && !self.flow.exiting {
+            cx.call(Request::Status(self.flow.inside));
             cx.set_timer(HALF_CLOSED_TIMER, Instant::now() + HALF_CLOSED_GAP);
         }
         self.pump(cx);
@@ -181,33 +207,37 @@ impl Bridge {
 
     /// Does whatever can be done now.
     pub fn pump(&mut self, cx: &mut Context) {
-        if self.exiting {
+        if self.flow.exiting {
             return;
         }
         if self.pump_outward(cx).is_err() {
-            self.outside_failed = true;
-            self.unsent.clear();
-            self.outward = Outward::Ended;
+            self.flow.outside_failed = true;
+            self.flow.unsent.clear();
+            self.flow.outward = Outward::Ended;
             // The writer gets a broken pipe, as it would from TCP itself.
-            cx.call(Request::Shutdown(self.inside, Direction::Read));
+            cx.call(Request::Shutdown(self.flow.inside, Direction::Read));
         }
         if self.pump_inward(cx).is_err() {
             return cx.abort();
         }
-        let outward_done = self.outward == Outward::Ended;
-        let is_refusing = matches!(self.inward, Inward::Refused(_));
-        self.is_doomed |= outward_done && is_refusing;
-        let is_over = outward_done && (self.is_doomed || matches!(self.inward, Inward::Ended));
+        let outward_done = self.flow.outward == Outward::Ended;
+        let is_refusing = matches!(self.flow.inward, Inward::Refused(_));
+        self.flow.is_doomed |= outward_done && is_refusing;
+        let is_over =
+            outward_done && (self.flow.is_doomed || matches!(self.flow.inward, Inward::Ended));
         let is_finished = is_over && self.has_delivered_all();
-        if is_finished && self.is_doomed {
+        self.share
+            .set_owing(!self.flow.unsent.is_empty() || (outward_done && !self.has_delivered_all()));
+        if is_finished && self.flow.is_doomed {
             return cx.abort();
         } else if is_finished {
-            self.exiting = true;
+            self.flow.exiting = true;
             set_reset_on_close(&self.socket, false).ok();
             cx.call(Request::Exit);
             return;
         }
-        if matches!(self.inward, Inward::Waiting(..)) || matches!(self.outward, Outward::Waiting(_))
+        if matches!(self.flow.inward, Inward::Waiting(..))
+            || matches!(self.flow.outward, Outward::Waiting(_))
         {
             cx.set_timer(0, Instant::now() + RETRY);
         } else if is_over || is_refusing {
@@ -216,25 +246,25 @@ impl Bridge {
     }
 
     fn pump_outward(&mut self, cx: &mut Context) -> io::Result<()> {
-        while !self.unsent.is_empty() {
-            let slices: Vec<_> = self.unsent.iter().map(|chunk| IoSlice::new(chunk)).collect();
+        while !self.flow.unsent.is_empty() {
+            let slices: Vec<_> = self.flow.unsent.iter().map(|chunk| IoSlice::new(chunk)).collect();
             let Some(mut count) = unless_blocked(self.socket.write_vectored(&slices))? else {
                 return Ok(());
             };
-            while let Some(chunk) = self.unsent.pop_front_if(|chunk| chunk.len() <= count) {
+            while let Some(chunk) = self.flow.unsent.pop_front_if(|chunk| chunk.len() <= count) {
                 count -= chunk.len();
             }
-            if let Some(chunk) = self.unsent.front_mut() {
+            if let Some(chunk) = self.flow.unsent.front_mut() {
                 chunk.advance(count);
             }
         }
-        match self.outward {
+        match self.flow.outward {
             Outward::Waiting(at) if Instant::now() < at => {}
             Outward::Idle | Outward::Waiting(_) => {
                 let max = self.share.chunk_bytes() as u32;
-                let read = Request::Read { from: self.inside, max };
-                let timeout = self.is_doomed.then_some(Duration::ZERO);
-                self.outward = Outward::Reading(cx.call_within(read, timeout));
+                let read = Request::Read { from: self.flow.inside, max };
+                let timeout = self.flow.is_doomed.then_some(Duration::ZERO);
+                self.flow.outward = Outward::Reading(cx.call_within(read, timeout));
             }
             Outward::Reading(_) | Outward::Ended => {}
         }
@@ -244,22 +274,23 @@ impl Bridge {
     /// Fails once the outside has failed, and all that it sent has gone in, or if it only sends.
     fn pump_inward(&mut self, cx: &mut Context) -> io::Result<()> {
         let failed = || Err(io::ErrorKind::ConnectionReset.into());
-        match &self.inward {
+        match &self.flow.inward {
             Inward::Writing(..) => {}
             Inward::Waiting(_, at) if Instant::now() < *at => {}
             Inward::Waiting(data, _) => self.write_inward(cx, data.clone()),
             Inward::Ended | Inward::Refused(_) => {
-                if self.outside_failed {
+                if self.flow.outside_failed {
                     return failed();
                 } else if let Some(error) = self.socket.take_error()? {
-                    let is_done = matches!(self.inward, Inward::Ended) && self.has_delivered_all();
+                    let is_done =
+                        matches!(self.flow.inward, Inward::Ended) && self.has_delivered_all();
                     let keepalive = SockRef::from(&self.socket).tcp_keepalive_time()?;
                     if !is_done || !is_forgotten(&error, stalled_for(&self.socket), keepalive) {
                         return failed();
                     }
                     // It has closed in good order, and has been sent nothing in vain. Its kernel has
                     // merely forgotten the connection, so the inside gets a broken pipe and no loss.
-                    self.outward = Outward::Ended;
+                    self.flow.outward = Outward::Ended;
                 } else if self.discard()? && !self.has_delivered_all() {
                     return failed();
                 }
@@ -272,10 +303,10 @@ impl Bridge {
                         self.write_inward(cx, Bytes::copy_from_slice(data));
                     }
                     // The failed write took the error, so that this only looks like a clean end.
-                    _ if self.outside_failed => return failed(),
+                    _ if self.flow.outside_failed => return failed(),
                     Some(_) => {
-                        cx.call(Request::Shutdown(self.inside, Direction::Write));
-                        self.inward = Inward::Ended;
+                        cx.call(Request::Shutdown(self.flow.inside, Direction::Write));
+                        self.flow.inward = Inward::Ended;
                     }
                     None => {}
                 }
@@ -286,29 +317,29 @@ impl Bridge {
 
     fn write_inward(&mut self, cx: &mut Context, data: Bytes) {
         let write = Request::Write {
-            to: self.inside,
+            to: self.flow.inside,
             data: data.clone(),
             pass: Vec::new(),
             chained: false,
         };
-        self.inward = Inward::Writing(cx.call(write), data);
+        self.flow.inward = Inward::Writing(cx.call(write), data);
     }
 
     /// What is saved still goes out, but a writer that lives on is no longer waited for.
     pub fn doom(&mut self, cx: &mut Context) {
-        if let (false, Outward::Reading(call)) = (self.is_doomed, &self.outward) {
+        if let (false, Outward::Reading(call)) = (self.flow.is_doomed, &self.flow.outward) {
             cx.cancel(*call);
         }
-        self.is_doomed = true;
+        self.flow.is_doomed = true;
     }
 
     fn has_delivered_all(&self) -> bool {
-        self.unsent.is_empty() && sys::unacknowledged_bytes(&self.socket).unwrap_or(0) == 0
+        self.flow.unsent.is_empty() && sys::unacknowledged_bytes(&self.socket).unwrap_or(0) == 0
     }
 
     /// Drops what nobody reads, and says whether the outside goes on sending that and takes nothing.
     fn discard(&mut self) -> io::Result<bool> {
-        let Inward::Refused(discarded) = &mut self.inward else { return Ok(false) };
+        let Inward::Refused(discarded) = &mut self.flow.inward else { return Ok(false) };
         let stalled_for = stalled_for(&self.socket);
         if stalled_for < std::mem::replace(&mut discarded.stalled_for, stalled_for) {
             discarded.bytes = 0;

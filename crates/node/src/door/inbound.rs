@@ -3,15 +3,16 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::rc::Rc;
 use std::time::Instant;
 
-use driftline_core::{CallError, CallId, Reply};
+use driftline_core::{CallError, CallId, Reply, Request};
 use mio::net::{TcpListener, TcpStream};
 use tracing::warn;
 
-use super::visitor::{Route, Visitor};
-use super::{Doors, RETRY, Share, bridge};
+use super::visitor::Visitor;
+use super::{Doors, Label, RETRY, Route, Share, bridge, parking};
 use crate::program::{Anchor, Context, Program};
 use crate::sys;
 use crate::tcp::{self, unless_blocked};
@@ -25,11 +26,13 @@ const UNACCEPTED_MAX: usize = 64;
 
 pub(crate) struct InboundDoor {
     listener: TcpListener,
+    address: SocketAddr,
     route: Rc<Route>,
     doors: Rc<Doors>,
     /// Connections that have left the kernel's backlog, and that the node has no time for yet.
     taken: VecDeque<(TcpStream, SocketAddr, Share)>,
     connected_at: Instant,
+    has_handed_over: bool,
     /// Whether the last connection to be answered was refused. Each that waits for a sharer holds a clone.
     was_refused: Rc<Cell<bool>>,
 }
@@ -52,7 +55,19 @@ impl InboundDoor {
     ) -> Result<(Self, SocketAddr), String> {
         let address = listener.local_addr().map_err(|error| error.to_string())?;
         let (taken, connected_at, was_refused) = (VecDeque::new(), Instant::now(), Rc::default());
-        Ok((Self { listener, route, doors, taken, connected_at, was_refused }, address))
+        Ok((
+            Self {
+                listener,
+                address,
+                has_handed_over: false,
+                route,
+                doors,
+                taken,
+                connected_at,
+                was_refused,
+            },
+            address,
+        ))
     }
 
     /// Returns when to look again, unless no connection waits. At the node's limits, they wait in
@@ -66,15 +81,29 @@ impl InboundDoor {
         }
         if self.doors.inbound.has_served(self.connected_at) {
             self.connected_at = Instant::now();
-            let count = self.taken.len().min(CONNECTS_PER_ROUND);
-            for (socket, client, share) in self.taken.drain(..count) {
-                let command = format!("connection {client} to {}", self.route.name);
-                let (doors, route) = (self.doors.clone(), Route::clone(&self.route));
-                let visitor = Visitor::new(doors, route, (socket, share), self.was_refused.clone());
-                cx.spawn_pinned(Vec::new(), command, Box::new(visitor));
-            }
+            self.let_in(cx, self.taken.len().min(CONNECTS_PER_ROUND));
         }
         if self.taken.is_empty() { again } else { Some(Instant::now()) }
+    }
+
+    fn let_in(&mut self, cx: &mut Context, count: usize) {
+        for (socket, client, share) in self.taken.drain(..count) {
+            let command = format!("connection {client} to {}", self.route.name);
+            let (doors, route) = (self.doors.clone(), Route::clone(&self.route));
+            let visitor = Visitor::new(doors, route, (socket, share), self.was_refused.clone());
+            cx.spawn_pinned(Vec::new(), command, parking::wrap(&self.doors, visitor));
+        }
+    }
+
+    /// A service's port stays open for the next daemon, so that connections wait in its backlog.
+    fn hand_over(&mut self, cx: &mut Context) {
+        self.let_in(cx, self.taken.len());
+        if let (true, Ok(port)) =
+            (self.route.is_service, self.listener.as_fd().try_clone_to_owned())
+        {
+            self.doors.kept.borrow_mut().put(Label::Port(cx.owner.uid, self.address), port);
+        }
+        cx.call(Request::Exit);
     }
 
     /// A backlog that overflows drops packets, and the clients' kernels then wait for minutes or give
@@ -117,7 +146,11 @@ impl Program for InboundDoor {
     fn completed(&mut self, _: &mut Context, _: CallId, _: Result<Reply, CallError>) {}
 
     fn ready(&mut self, cx: &mut Context) {
-        if let Some(at) = self.accept(cx) {
+        if self.doors.is_handing_over.get() {
+            if !std::mem::replace(&mut self.has_handed_over, true) {
+                self.hand_over(cx);
+            }
+        } else if let Some(at) = self.accept(cx) {
             cx.set_timer(0, at);
         }
     }

@@ -13,7 +13,8 @@ use driftline_core::{CallError, CallId, Descriptor, Framing, Opened, Reply, Requ
 use mio::net::TcpStream;
 
 use super::bridge::{self, Bridge};
-use super::{Destination, Pool, RETRY, Share, destination};
+use super::parking::{self, Packed, Parkable};
+use super::{Destination, Doors, RETRY, Route, Share, destination};
 use crate::program::{Anchor, Context, Program};
 use crate::tcp;
 
@@ -27,7 +28,7 @@ const INSIDE: Descriptor = Descriptor(0);
 pub(crate) struct OutboundDoor {
     name: String,
     allowed: Rc<[Destination]>,
-    pool: Pool,
+    doors: Rc<Doors>,
     listener: Option<Descriptor>,
     accepting: Option<CallId>,
     /// The socket that each spawn is to hand over.
@@ -35,11 +36,11 @@ pub(crate) struct OutboundDoor {
 }
 
 impl OutboundDoor {
-    pub fn new(name: String, allowed: Vec<Destination>, pool: Pool) -> Self {
+    pub fn new(name: String, allowed: Vec<Destination>, doors: Rc<Doors>) -> Self {
         Self {
             name,
             allowed: allowed.into(),
-            pool,
+            doors,
             listener: None,
             accepting: None,
             spawning: Vec::new(),
@@ -48,7 +49,7 @@ impl OutboundDoor {
 
     fn on_accepted(&mut self, cx: &mut Context, Opened { descriptor, account, .. }: Opened) {
         let payer = account.unwrap_or_default();
-        let Some(share) = self.pool.take(payer, cx.tenants.users.quota) else {
+        let Some(share) = self.doors.outbound.take(payer, cx.tenants.users.quota) else {
             complain!(
                 user = payer.0,
                 "the door `{}` has no room for another connection",
@@ -59,7 +60,8 @@ impl OutboundDoor {
         let traveller =
             Traveller::Asking { request: Vec::new(), allowed: self.allowed.clone(), share };
         let command = format!("connection from {} for user {}", self.name, payer.0);
-        let spawn = cx.spawn_pinned(vec![descriptor], command, Box::new(traveller));
+        let spawn =
+            cx.spawn_pinned(vec![descriptor], command, parking::wrap(&self.doors, traveller));
         self.spawning.push((spawn, descriptor));
     }
 
@@ -108,6 +110,12 @@ impl Program for OutboundDoor {
                     }
                 }
             }
+        }
+    }
+
+    fn ready(&mut self, cx: &mut Context) {
+        if self.doors.is_handing_over.get() {
+            cx.abort();
         }
     }
 
@@ -210,6 +218,18 @@ impl Program for Traveller {
         if let Self::Dialling { .. } = self {
             self.leave(cx, &io::Error::from_raw_os_error(libc::ETIMEDOUT));
         }
+    }
+}
+
+impl Parkable for Traveller {
+    fn pack(&self) -> Option<(&Share, Packed)> {
+        let Self::Joined(bridge) = self else { return None };
+        Some((&bridge.share, Packed::Joined(Route::default(), bridge.flow()?)))
+    }
+
+    fn into_socket(self: Box<Self>) -> Option<TcpStream> {
+        let Self::Joined(bridge) = *self else { return None };
+        Some(bridge.into_socket())
     }
 }
 

@@ -22,6 +22,8 @@ struct Counts {
     connections: usize,
     by_user: FxHashMap<Account, usize>,
     of_users: usize,
+    /// Those whose outside has yet to take what the inside has written.
+    owing: usize,
     /// Since when the node has kept a connection waiting for its turn.
     waiting_since: Option<Instant>,
     is_strained: bool,
@@ -31,6 +33,7 @@ struct Counts {
 pub(super) struct Share {
     pool: Pool,
     payer: Account,
+    is_owing: bool,
 }
 
 impl Pool {
@@ -58,7 +61,7 @@ impl Pool {
     }
 
     pub(super) fn take(&self, payer: Account, quota: Quota) -> Option<Share> {
-        let mut counts = self.0.borrow_mut();
+        let counts = self.0.borrow();
         if counts.connections >= counts.connections_max {
             return None;
         }
@@ -70,15 +73,38 @@ impl Pool {
             {
                 return None;
             }
-            counts.by_user.insert(payer, theirs + 1);
+        }
+        drop(counts);
+        Some(self.take_regardless(payer))
+    }
+
+    pub(super) fn take_regardless(&self, payer: Account) -> Share {
+        let mut counts = self.0.borrow_mut();
+        if payer != Account::UNLIMITED {
+            *counts.by_user.entry(payer).or_default() += 1;
             counts.of_users += 1;
         }
         counts.connections += 1;
-        Some(Share { pool: self.clone(), payer })
+        Share { pool: self.clone(), payer, is_owing: false }
+    }
+
+    /// Whether the outside of any connection has yet to take what the inside has written.
+    pub fn is_owing(&self) -> bool {
+        self.0.borrow().owing > 0
     }
 }
 
 impl Share {
+    pub fn is_of(&self, pool: &Pool) -> bool {
+        Rc::ptr_eq(&self.pool.0, &pool.0)
+    }
+
+    pub fn set_owing(&mut self, is_owing: bool) {
+        let mut counts = self.pool.0.borrow_mut();
+        counts.owing += usize::from(is_owing);
+        counts.owing -= usize::from(std::mem::replace(&mut self.is_owing, is_owing));
+    }
+
     pub fn payer(&self) -> Account {
         self.payer
     }
@@ -94,6 +120,7 @@ impl Drop for Share {
     fn drop(&mut self) {
         let mut counts = self.pool.0.borrow_mut();
         counts.connections -= 1;
+        counts.owing -= usize::from(self.is_owing);
         if let Some(theirs) = counts.by_user.remove(&self.payer) {
             counts.by_user.extend((theirs > 1).then_some((self.payer, theirs - 1)));
             counts.of_users -= 1;

@@ -10,23 +10,14 @@ use mio::net::TcpStream;
 use tracing::debug;
 
 use super::bridge::Bridge;
-use super::{Doors, Share, proxy};
+use super::parking::{Packed, Parkable};
+use super::{Doors, Route, Share, proxy};
 use crate::program::{Anchor, Context, Program};
 
 /// How long a connection waits for a service that has no worker at all, as one is being replaced.
 /// That is within the five seconds in which it must be served or reset.
 const VACANCY_PATIENCE: Duration = Duration::from_secs(4);
 const CONNECT_GAP: Duration = Duration::from_millis(100);
-
-/// Where a door leads.
-#[derive(Clone)]
-pub(crate) struct Route {
-    /// Of the listener.
-    pub name: String,
-    pub is_service: bool,
-    /// Each connection starts with a [`proxy`] header.
-    pub tells_peers: bool,
-}
 
 pub(super) struct Visitor {
     doors: Rc<Doors>,
@@ -43,6 +34,8 @@ enum State {
 struct Connecting {
     outside: (TcpStream, Share),
     since: Instant,
+    /// Otherwise it waits for its next try.
+    is_calling: bool,
     /// Its door's.
     was_refused: Rc<Cell<bool>>,
 }
@@ -54,7 +47,8 @@ impl Visitor {
         outside: (TcpStream, Share),
         was_refused: Rc<Cell<bool>>,
     ) -> Self {
-        let connecting = Connecting { outside, since: Instant::now(), was_refused };
+        let connecting =
+            Connecting { outside, since: Instant::now(), is_calling: true, was_refused };
         Self { doors, route, state: State::Connecting(connecting) }
     }
 
@@ -77,7 +71,7 @@ impl Visitor {
                 if *is_service && connecting.since.elapsed() + CONNECT_GAP < VACANCY_PATIENCE =>
             {
                 cx.set_timer(0, Instant::now() + CONNECT_GAP);
-                State::Connecting(connecting)
+                State::Connecting(Connecting { is_calling: false, ..connecting })
             }
             result => {
                 debug!("reset a connection to `{name}`: {result:?}");
@@ -146,11 +140,53 @@ impl Program for Visitor {
     fn timer(&mut self, cx: &mut Context, key: u64) {
         match &mut self.state {
             State::Joined(bridge) => bridge.timer(cx, key),
-            State::Connecting(Connecting { since, .. }) => {
+            State::Connecting(Connecting { since, is_calling, .. }) => {
+                *is_calling = true;
                 let left = VACANCY_PATIENCE.saturating_sub(since.elapsed());
                 cx.call_within(Request::Connect { name: self.route.name.clone() }, Some(left));
             }
             State::Failed => {}
         }
     }
+}
+
+impl Parkable for Visitor {
+    fn pack(&self) -> Option<(&Share, Packed)> {
+        let route = self.route.clone();
+        match &self.state {
+            State::Connecting(it) => {
+                Some((&it.outside.1, Packed::Connecting(route, it.is_calling)))
+            }
+            State::Joined(bridge) => Some((&bridge.share, Packed::Joined(route, bridge.flow()?))),
+            State::Failed => None,
+        }
+    }
+
+    fn into_socket(self: Box<Self>) -> Option<TcpStream> {
+        match self.state {
+            State::Connecting(it) => Some(it.outside.0),
+            State::Joined(bridge) => Some(bridge.into_socket()),
+            State::Failed => None,
+        }
+    }
+}
+
+/// See [`super::parking::Unpack`]. A connection that has been joined is the same whichever side made it.
+pub(super) fn unpack(
+    doors: &Rc<Doors>,
+    cx: &mut Context,
+    packed: Packed,
+    outside: (TcpStream, Share),
+) -> Box<dyn Parkable> {
+    let (route, state) = match packed {
+        Packed::Joined(route, flow) => (route, State::Joined(Bridge::resume(cx, outside, flow))),
+        Packed::Connecting(route, is_calling) => {
+            let (since, was_refused) = (Instant::now(), Rc::default());
+            if !is_calling {
+                cx.set_timer(0, since);
+            }
+            (route, State::Connecting(Connecting { outside, since, is_calling, was_refused }))
+        }
+    };
+    Box::new(Visitor { doors: doors.clone(), route, state })
 }

@@ -134,7 +134,7 @@ impl Process {
     }
 
     pub fn pinned(owner: Rc<Owner>, command: String, program: Box<dyn Program>) -> Self {
-        Self::new(Passport::new(owner, String::new(), command), Body::Alive(program))
+        Self::new(Passport::new(owner, program.kind().to_owned(), command), Body::Alive(program))
     }
 
     pub fn can_run(&self) -> bool {

@@ -269,7 +269,8 @@ impl Running {
             services.replicas.borrow_mut().forget(&self.info.key);
             return false;
         }
-        !(is_released && is_leaving && self.ports.are_closed())
+        let may_go = (is_released && is_leaving) || services.doors.is_handing_over.get();
+        !(may_go && self.ports.are_closed())
     }
 
     /// None once the service has been removed or replaced.

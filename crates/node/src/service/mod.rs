@@ -54,6 +54,8 @@ pub(crate) struct Services {
     replicas: RefCell<Replicas>,
     /// The node is being drained, so the controllers leave once other nodes have their copies.
     pub is_leaving: Cell<bool>,
+    /// It is so on SIGTERM, which unlike `drain` does not ask that its ports stay closed.
+    pub is_restarting: Cell<bool>,
     /// For the daemon to close: their controllers have ended.
     pub unwanted_doors: RefCell<Vec<ProcessId>>,
     /// The connections at the doors have yet to be told.
@@ -87,11 +89,12 @@ impl Services {
     pub fn load(directory: PathBuf, doors: Rc<Doors>, waker: Arc<Waker>) -> Rc<Self> {
         let replicas = Replicas::load(Store::new(directory, waker)).into();
         let (roster, wants_roster, losses) = Default::default();
-        let (is_leaving, unwanted_doors, has_just_been_cut_off) = Default::default();
+        let (is_leaving, is_restarting, unwanted_doors, has_just_been_cut_off) = Default::default();
         Rc::new(Self {
             doors,
             replicas,
             is_leaving,
+            is_restarting,
             unwanted_doors,
             has_just_been_cut_off,
             roster,

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use driftline_core::{CallError, CallId, ProcessId, Reply};
 
 use super::{DoorState, DoorStatus, Services, Spec};
-use crate::door::{InboundDoor, Route};
+use crate::door::{InboundDoor, Label, Route};
 use crate::program::Context;
 use crate::tcp::is_privileged;
 
@@ -87,7 +87,7 @@ impl Ports {
             State::Closed { report, .. } => {
                 Some(report.clone()).filter(|it| *it == DoorState::Draining)
             }
-            State::Open { .. } if self.services.is_leaving.get() => Some(DoorState::Draining),
+            State::Open { .. } if self.is_drained() => Some(DoorState::Draining),
             State::Open { door, .. } => door.map(|_| DoorState::Open),
         };
         self.all.iter().filter_map(|port| Some((port.index, port.address, state(port)?))).collect()
@@ -125,7 +125,7 @@ impl Ports {
         let is_leaving = self.services.is_leaving.get();
         for at in 0..self.all.len() {
             let Port { address, is_wanted, ref state, .. } = self.all[at];
-            let ended = if is_leaving { DoorState::Draining } else { DoorState::Absent };
+            let ended = if self.is_drained() { DoorState::Draining } else { DoorState::Absent };
             let failed = |why| (State::closed(DoorState::Failed(why), RETRY), address);
             (self.all[at].state, self.all[at].address) = match state {
                 State::Open { route, .. } if route.strong_count() == 0 => {
@@ -141,12 +141,18 @@ impl Ports {
         }
     }
 
+    fn is_drained(&self) -> bool {
+        self.services.is_leaving.get() && !self.services.is_restarting.get()
+    }
+
     fn open(&self, cx: &mut Context, address: SocketAddr) -> Result<(State, SocketAddr), String> {
         if is_privileged(address.port()) && !cx.tenants.users.is_admin(cx.owner) {
             return Err(format!("port {} is for the node's administrators", address.port()));
         }
         cx.tenants.check_place(cx.owner, 0)?;
-        let (listener, shared) = (InboundDoor::bind(address)?, Rc::new(self.route.clone()));
+        let kept = self.services.doors.kept.borrow_mut().take(Label::Port(cx.owner.uid, address));
+        let listener = kept.map_or_else(|| InboundDoor::bind(address), |port| Ok(port.into()))?;
+        let shared = Rc::new(self.route.clone());
         let route = Rc::downgrade(&shared);
         let (door, address) = InboundDoor::new(listener, shared, self.services.doors.clone())?;
         let command = format!("door {address} to {}", self.route.name);

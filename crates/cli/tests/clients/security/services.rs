@@ -13,6 +13,7 @@ use super::stolen::Remote;
 use super::*;
 
 crate::tests! {
+    a_restart_keeps_more_connections_than_their_user_may_have_processes,
     another_user_can_neither_see_nor_change_it,
     it_stays_within_its_users_quotas,
     a_user_cannot_fill_a_nodes_disk_with_them,
@@ -174,4 +175,19 @@ fn a_node_takes_no_peers_word_for_an_administrator_even_after_a_restart() {
     });
     eventually("the refusal", is_refused);
     TcpStream::connect("127.0.0.1:1022").unwrap_err();
+}
+
+fn a_restart_keeps_more_connections_than_their_user_may_have_processes() {
+    let rig = Rig::with(USERS);
+    let node = ANN.node(&rig, 1);
+    let listener = node.listen("in", Framing::Bytes, 8).unwrap();
+    let open = Request::OpenInboundDoor { listen: (rig.0.node(0).ip, 0).into(), name: "in".into() };
+    let Ok(Response::Door { address, .. }) = ask(&mut ANN.control(&rig, 0), open) else { panic!() };
+    let all =
+        [(); 1000].map(|()| (TcpStream::connect(address).unwrap(), listener.accept().unwrap()));
+    crate::services::restarts::restart(&rig, 0);
+    for (outside, inside) in all {
+        inside.send(b"hers").and_then(|()| inside.close()).unwrap();
+        assert_eq!(std::io::read_to_string(outside).unwrap(), "hers");
+    }
 }

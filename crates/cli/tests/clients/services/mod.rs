@@ -4,6 +4,7 @@ pub mod deadlines;
 pub mod drains;
 pub mod endings;
 pub mod faults;
+pub mod restarts;
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
