@@ -34,8 +34,9 @@ const ABSENCE_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Put unmodified workers on many nodes behind real TCP ports
 ///
-/// Each worker takes one connection at a time, and runs COMMAND with it as stdin and stdout. It can
-/// be moved in the middle of that. Once all is ready, the addresses are printed, one a line.
+/// Each worker takes one connection at a time, and runs COMMAND with it as stdin and stdout. With
+/// --port, COMMAND is instead a server that listens for itself. Either can be moved in the middle of its
+/// connections. Once all is ready, the addresses are printed, one a line.
 ///
 /// The cluster replaces lost workers and reopens doors. The service ends with this command, unless it
 /// is detached. `driftline service` lists, scales and removes it.
@@ -43,6 +44,7 @@ const ABSENCE_PATIENCE: Duration = Duration::from_secs(30);
 #[command(after_help = "Examples:
   driftline serve --listen 127.0.0.1:7000 --workers 4 -- tr a-z A-Z
   driftline serve --listen 127.0.0.1:8080 --workers 16 --churn 10 -- python3 examples/http_worker.py
+  driftline serve --listen 0.0.0.0:8080 --port 8000 -- gunicorn --bind :8000 app:app
   driftline serve --name web --detach --listen beta=0.0.0.0:8080 --listen gamma=0.0.0.0:8080 \\
       -- python3 examples/http_worker.py")]
 pub struct Args {
@@ -50,6 +52,9 @@ pub struct Args {
     /// turns. Port 0 takes a free one, and keeps it
     #[arg(long, required = true, value_name = "[NODE=]IP:PORT")]
     listen: Vec<Listen>,
+    /// Each worker is a server that listens on this TCP port by itself, and takes many connections at once
+    #[arg(long, value_name = "PORT", value_parser = clap::value_parser!(u16).range(1..))]
+    port: Option<u16>,
     /// How many workers there are
     #[arg(long, default_value = "4", value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(WORKERS_MAX)))]
     workers: u32,
@@ -126,8 +131,8 @@ impl Args {
         homes.sort_by_key(|home| !has_door(home));
         let fewest = if doors.iter().any(|door| door.fails_over) { HOMES_MIN } else { 1 };
         homes.truncate(homes.iter().filter(|home| has_door(home)).count().max(fewest));
-        let plan =
-            self.options.plan(program.into(), self.command[1..].to_vec(), Input::Listener)?;
+        let input = self.port.map_or(Input::Listener, |port| Input::Server { port });
+        let plan = self.options.plan(program.into(), self.command[1..].to_vec(), input)?;
         Ok(Spec {
             title: self
                 .command
@@ -137,7 +142,7 @@ impl Args {
                 .take(TITLE_CHARS_MAX)
                 .collect(),
             plan: plan.to_stored(),
-            is_server: false,
+            is_server: self.port.is_some(),
             doors,
             homes,
             is_tied: !self.detach,

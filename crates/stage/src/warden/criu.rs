@@ -82,6 +82,7 @@ impl Criu {
         let mut command = self.complete(shell, "dump", deleted.values())?;
         // If it is killed, the children with which it tries out the kernel are found by their group.
         command.env("DRIFTLINE_UNIX_SOCKETS_ONLY", "1").process_group(0);
+        command.envs(super::sockets::has_own_filter().then_some(("DRIFTLINE_OWN_FILTER", "1")));
         for (identity, file) in deleted {
             command.env(format!("DRIFTLINE_MAPPED_{identity}"), file.as_raw_fd().to_string());
         }
@@ -92,9 +93,14 @@ impl Criu {
         Ok(command)
     }
 
+    /// For `restore`.
+    pub fn bare(&self) -> Command {
+        Command::new(&self.program)
+    }
+
     /// The processes come back parked, as they were dumped. Each page is freed once it is restored.
-    pub fn restore(&self, tree: &Tree, given: &[OwnedFd]) -> io::Result<Command> {
-        let criu = self.user.tool(&self.program, CapabilitySet::CHECKPOINT_RESTORE);
+    pub fn restore(&self, bare: Command, tree: &Tree, given: &[OwnedFd]) -> io::Result<Command> {
+        let criu = self.user.as_tool(bare, CapabilitySet::CHECKPOINT_RESTORE);
         let mut command = self.complete(criu, "restore", given.iter())?;
         command.args(["--restore-detached", "--auto-dedup"]);
         // As CRIU's child, such a process would get that signal when CRIU ends.

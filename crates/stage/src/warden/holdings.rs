@@ -17,7 +17,7 @@ use super::fork_wiped::ForkWiped;
 use super::linkable::Linkable;
 use super::mapping::{Mapping, hexadecimal};
 use super::sigio::Sigio;
-use super::sockets::Listing;
+use super::sockets::{Listing, has_own_filter, is_sandboxed};
 use super::splits::Splits;
 use super::user::User;
 use crate::Paths;
@@ -180,13 +180,17 @@ impl Rules<'_> {
         let uids = status.lines().find_map(|line| line.strip_prefix("Uid:")).unwrap_or_default();
         if field(status, "TracerPid:").is_some_and(|it| it != "0" && it != own_pid()) {
             Some("is being traced by a debugger".to_owned())
+        } else if has_own_filter() && is_sandboxed(status) {
+            Some(
+                "has a seccomp sandbox, which cannot move together with the node's own filter"
+                    .into(),
+            )
         } else if self.user.is_root() {
             None
         } else if uids.split_whitespace().any(|uid| uid != owner) {
             Some("runs as another user, as a set-user-ID program does".to_owned())
         } else {
-            let is_filtered = field(status, "Seccomp:").is_some_and(|mode| mode != "0");
-            is_filtered
+            is_sandboxed(status)
                 .then(|| "has a seccomp sandbox, with which only root's programs move".into())
         }
     }

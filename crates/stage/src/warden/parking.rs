@@ -11,7 +11,6 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 
 use super::calls::Rest;
-use super::holdings::field;
 use super::trace::{Registers, Thread};
 
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
@@ -92,7 +91,7 @@ pub(super) fn is_privileged(thread: Thread, [uid, gid]: [u32; 2]) -> bool {
 }
 
 pub(super) fn is_filtered(thread: Thread) -> bool {
-    field(&thread.text("status"), "Seccomp:").is_some_and(|it| it != "0")
+    super::sockets::is_sandboxed(&thread.text("status"))
 }
 
 /// The address of an instruction that makes a system call.

@@ -61,7 +61,7 @@ impl Warden {
 
     /// If its standard input is a file, the new process passes that back over `to_warden`.
     fn spawn_program(
-        &self,
+        &mut self,
         plan: &Plan,
         group: Pid,
         mut streams: Vec<OwnedFd>,
@@ -76,6 +76,7 @@ impl Warden {
         let reserve = |(number, stream): &(i32, OwnedFd)| fcntl_dupfd_cloexec(stream, *number);
         let _reserved = inherited.iter().map(reserve).collect::<Result<Vec<_>, _>>()?;
         let mut command = Command::new(&plan.program);
+        let promise = self.sockets.intercept(&mut command)?;
         command.args(&plan.arguments).env_clear().envs(self.environment(plan));
         command.process_group(group.as_raw_pid());
         command.stdin(input).stdout(output).stderr(errors);
@@ -105,13 +106,15 @@ impl Warden {
         };
         // SAFETY: the warden has one thread, so its child may do anything.
         unsafe { command.pre_exec(settle) };
-        command.spawn().map(|child| Pid::from_child(&child)).map_err(|error| {
+        let pid = command.spawn().map(|child| Pid::from_child(&child)).map_err(|error| {
             let opened =
                 plan.stdin_file.iter().filter(|it| plan.buffered && it.path != StdinFile::NOTHING);
             let with: String =
                 opened.map(|it| format!(" with {} as stdin", it.path.display())).collect();
             io::Error::other(format!("cannot start in {}{with}: {error}", plan.directory.display()))
-        })
+        })?;
+        drop(command);
+        self.sockets.hear_from(promise).map(|()| pid)
     }
 }
 

@@ -96,7 +96,12 @@ impl User {
 
     /// It gets nothing of the node's environment, nor of the user's.
     pub fn tool(&self, program: impl AsRef<OsStr>, capabilities: CapabilitySet) -> Command {
-        let (mut command, user) = (Command::new(program), self.clone());
+        self.as_tool(Command::new(program), capabilities)
+    }
+
+    /// For a command that has something to do while it still has the warden's rights.
+    pub fn as_tool(&self, mut command: Command, capabilities: CapabilitySet) -> Command {
+        let user = self.clone();
         command.env_clear().env("PATH", TOOLS).current_dir("/");
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
         // SAFETY: the warden has one thread, so its child may do anything.

@@ -10,6 +10,7 @@ mod anchor;
 mod handover;
 mod records;
 mod relay;
+mod server;
 mod socket;
 mod table;
 
@@ -18,7 +19,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::{Duration, Instant};
 
-use driftline_core::{CallError, CallId, Reply};
+use driftline_core::{CallError, CallId, Descriptor, Reply};
 use driftline_node::program::{Context, POSTPONED};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,7 @@ use self::allowance::Allowance;
 pub(crate) use self::allowance::Allowances;
 use self::handover::Handover;
 use self::relay::{Ending, Relay};
+use self::server::Server;
 use self::socket::Socket;
 use self::table::Table;
 use super::turn::{AGAIN, Turn};
@@ -39,6 +41,7 @@ const EMPTYING_MAX: Duration = Duration::from_secs(1);
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Sockets {
     table: Table,
+    server: Option<Server>,
     #[serde(skip)]
     allowance: Allowance,
     #[serde(skip)]
@@ -58,10 +61,24 @@ pub(super) struct Sockets {
 }
 
 impl Sockets {
+    /// `listener` is the one whose connections the program serves.
+    pub fn new(listener: Option<Descriptor>) -> Self {
+        Self { server: listener.map(Server::new), ..Self::default() }
+    }
+
+    pub fn is_server(&self) -> bool {
+        self.server.is_some()
+    }
+
+    /// Leaves all further connections to the listener's other sharers.
+    pub fn stop_accepting(&mut self) {
+        self.server.iter_mut().for_each(|server| server.is_stopped = true);
+    }
+
     /// The program is about to start, or to be restored.
     pub fn begin(&mut self, cx: &mut Context, allowances: &Allowances) -> io::Result<()> {
         self.allowance = allowances.of(&cx.warrant());
-        if self.table.relays.is_empty() {
+        if self.table.relays.is_empty() && self.server.is_none() {
             return Ok(());
         }
         for relay in self.table.wake_all() {
@@ -77,7 +94,7 @@ impl Sockets {
     }
 
     pub fn has_connections(&self) -> bool {
-        !self.table.relays.is_empty()
+        !self.table.relays.is_empty() || self.server.as_ref().is_some_and(Server::is_busy)
     }
 
     /// Whether the program is to stay held, for a move that is about to be tried again.
@@ -87,6 +104,7 @@ impl Sockets {
 
     /// Lends the warden what it needs for the dump that follows. A failure refuses that move.
     pub fn lend(&mut self, leash: &Leash, attempt: u64) -> Result<(), String> {
+        self.server.iter_mut().for_each(Server::on_frozen);
         let outcome = self.handover.as_ref().map_or(Some(Ok(Vec::new())), Handover::outcome);
         let anchored = outcome.filter(|_| self.undoing.is_empty()).ok_or(POSTPONED)??;
         if self.table.relays.is_empty() {
@@ -111,6 +129,7 @@ impl Sockets {
     /// No process of the program is left.
     pub fn on_deserted(&mut self) {
         self.table.wake_all().for_each(Relay::on_deserted);
+        self.server.iter_mut().for_each(|server| server.is_deserted = true);
     }
 
     /// `dump` is the one that is wanted, and `has_crashed` says how the program has ended, if it has.
@@ -135,6 +154,12 @@ impl Sockets {
                 self.emptying = Some((closed, Instant::now()));
             }
             SocketNews::Unanchored { .. } | SocketNews::Saved { .. } => {}
+            SocketNews::Blanks { is_v6 } => {
+                let server = self.server.as_mut().ok_or(Errno::INVAL)?;
+                server.on_blanks(is_v6, parcel::unpack_last(files)?);
+            }
+            SocketNews::Listening(it) => self.server.as_mut().ok_or(Errno::INVAL)?.on_listening(it),
+            SocketNews::Crashed => self.table.wake_all().for_each(Relay::on_crash),
             SocketNews::Returned => self.loans = self.loans.saturating_sub(1),
             SocketNews::Killed { peer } => {
                 return Err(io::Error::other(format!(
@@ -162,6 +187,9 @@ impl Sockets {
     }
 
     pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) {
+        if let Some(server) = self.server.as_mut().filter(|it| it.awaits(call)) {
+            return server.completed(call, result);
+        }
         match self.handover.iter_mut().chain(&mut self.undoing).find(|it| it.awaits(call)) {
             Some(handover) => handover.completed(call, result),
             None => self.table.completed(call, result),
@@ -184,6 +212,9 @@ impl Sockets {
         if turn.has_news {
             self.table.poll()?;
         }
+        self.server
+            .iter_mut()
+            .try_for_each(|it| it.pump(turn, &mut self.table, &self.allowance))?;
         self.table.exchange();
         self.table.call(turn.cx);
         let order = |order| turn.leash.send(&ToWarden::Sockets(order), &[]);

@@ -72,6 +72,9 @@ struct ToStream {
     ending: Option<Ending>,
     /// A write to the socket has taken its error, so that its end only looks clean.
     was_reset: bool,
+    /// Its end may be that of a crash. Until that end has come, any byte that is sent settles the
+    /// doubt, since a closed socket answers it with a reset.
+    is_suspect: bool,
     is_shut: bool,
     /// Waits for the stream's reader to go.
     watching: Option<CallId>,
@@ -125,6 +128,19 @@ impl Relay {
         relay
     }
 
+    /// For a connection that will never reach the program.
+    pub fn turned_away(stream: Descriptor) -> Self {
+        Self { is_lost: true, is_closed: true, ..Self::to_door(stream, &[]) }
+    }
+
+    /// Some process of the program has crashed. If this connection was its own, the end has come by now, or
+    /// waits behind unread bytes.
+    pub fn on_crash(&mut self) {
+        self.prove(Ending::Reset);
+        self.to_stream.is_suspect |=
+            self.socket.as_ref().is_some_and(|it| readiness(it).contains(PollFlags::IN));
+    }
+
     pub fn is_done(&self) -> bool {
         self.stream.is_none()
     }
@@ -140,6 +156,8 @@ impl Relay {
     pub fn prove(&mut self, ending: Ending) {
         if self.awaits_proof() {
             self.to_stream.ending = Some(ending);
+            self.is_lost |= ending == Ending::Reset;
+            self.to_socket.is_refused |= ending == Ending::Reset;
         }
     }
 
@@ -299,6 +317,7 @@ impl Relay {
                     piece.data.advance(count);
                     to_socket.pieces.pop_front_if(|it| it.data.is_empty());
                     to_stream.discarded = None;
+                    to_stream.is_suspect &= ready.contains(PollFlags::RDHUP);
                 }
                 Err(Errno::AGAIN) => break,
                 Err(error) => {
@@ -339,11 +358,14 @@ impl Relay {
                 None => Bytes::copy_from_slice(&buffer[..count]),
             }),
             Err(Errno::AGAIN) => return false,
-            Ok(None) if !to_stream.was_reset => to_stream.ending = Some(Ending::Unproved),
+            Ok(None) if !to_stream.was_reset && !to_stream.is_suspect => {
+                to_stream.ending = Some(Ending::Unproved)
+            }
             ended => {
                 (to_stream.ending, self.to_socket.is_refused) = (Some(Ending::Reset), true);
-                // What cannot be carried is a loss for both sides.
-                self.is_lost |= matches!(ended, Err(Errno::NOTSUP | Errno::MSGSIZE));
+                // The socket's peer may live on, and must not take this for a clean end either.
+                self.is_lost |=
+                    to_stream.is_suspect || matches!(ended, Err(Errno::NOTSUP | Errno::MSGSIZE));
             }
         }
         true

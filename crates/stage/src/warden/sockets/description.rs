@@ -48,6 +48,10 @@ impl Description {
         })
     }
 
+    pub fn bound_to(self, local: Name) -> Self {
+        Self { local, ..self }
+    }
+
     pub fn kind(&self) -> SocketType {
         SocketType::from_raw(self.kind)
     }
@@ -83,6 +87,10 @@ impl Name {
             Self::Ip(it) => Self::Ip(SocketAddr::new(it.ip().to_canonical(), it.port())),
             other => other.clone(),
         }
+    }
+
+    pub fn is_v6(&self) -> bool {
+        matches!(self, Self::Ip(SocketAddr::V6(_)))
     }
 
     pub fn address(&self) -> io::Result<SocketAddrAny> {

@@ -9,13 +9,14 @@ use std::ffi::OsStr;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, io};
 
 use driftline_node::users::Warrant;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Gid, Mode, OFlags, Uid, open};
 use rustix::io::{Errno, retry_on_intr};
-use rustix::net::sockopt::set_socket_reuseaddr;
+use rustix::net::sockopt::{set_socket_linger, set_socket_reuseaddr};
 use rustix::net::{
     AddressFamily, SocketFlags, SocketType, accept_with, bind, connect, listen, socket_with,
 };
@@ -27,13 +28,15 @@ use super::description::{Description, Name};
 use super::netlink::Routing;
 use crate::leash::Leash;
 use crate::parcel;
+use crate::socket_calls::set_number;
 use crate::warden::maker::Account;
 use crate::warden::plumbing::mount_detached;
 
 const FLAGS: SocketFlags = SocketFlags::NONBLOCK.union(SocketFlags::CLOEXEC);
 /// With larger packets, a program that has chosen a small buffer would wait for timers.
 const PACKET_BYTES: u32 = 4096;
-const HANDSHAKE_PATIENCE: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };
+/// For what takes the kernel microseconds, unless it has to repeat a packet.
+const PATIENCE: Timespec = Timespec { tv_sec: 2, tv_nsec: 0 };
 const SETTINGS: [(&str, &str); 5] = [
     // No packet is ever late, so no port need rest.
     ("ipv4/tcp_max_tw_buckets", "0"),
@@ -51,6 +54,8 @@ pub(in crate::warden) struct Factory(pub Leash);
 pub(super) enum Order {
     /// For each, a socket like that and then its far end.
     StandIns(Vec<Description>),
+    /// New TCP sockets, all in one network. They are reset when they are closed. No `StandIns` may follow.
+    Blanks { is_v6: bool, count: usize },
 }
 
 impl Factory {
@@ -62,17 +67,32 @@ impl Factory {
 
     /// Until the warden has ended.
     pub fn serve(warden: &Leash) -> io::Result<()> {
+        let (mut has_joined, mut has_network) = (false, false);
         loop {
             let ((warrant, order), _) = warden.await_message::<(Warrant, Order)>()?;
             // The sockets' buffers then count as the program's memory.
-            let made = warrant.join_cgroup().and_then(|()| match order {
+            let made = once(&mut has_joined, || warrant.join_cgroup()).and_then(|()| match order {
                 Order::StandIns(wanted) => stand_ins(&wanted),
+                Order::Blanks { is_v6, count } => once(&mut has_network, enter_new_network)
+                    .and_then(|()| (0..count).map(|_| blank(is_v6)).collect()),
             });
             let parcel = made.and_then(|sockets| parcel::pack(&sockets));
             let result = parcel.as_ref().map(drop).map_err(io::Error::to_string);
             warden.send_now(&result, &Vec::from_iter(parcel.iter().map(AsFd::as_fd)))?;
         }
     }
+}
+
+fn once(is_done: &mut bool, work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+    if *is_done { Ok(()) } else { work().map(|()| *is_done = true) }
+}
+
+fn blank(is_v6: bool) -> io::Result<OwnedFd> {
+    let family = if is_v6 { AddressFamily::INET6 } else { AddressFamily::INET };
+    let socket = socket_with(family, SocketType::STREAM, FLAGS, None)?;
+    set_socket_reuseaddr(&socket, true)?;
+    set_socket_linger(&socket, Some(Duration::ZERO))?;
+    Ok(socket)
 }
 
 fn stand_ins(wanted: &[Description]) -> io::Result<Vec<OwnedFd>> {
@@ -107,11 +127,9 @@ fn enter_new_network() -> io::Result<()> {
 
 fn tcp_pair(like: &Description) -> io::Result<[OwnedFd; 2]> {
     let bound = |name: &Name, prepare: &dyn Fn(&OwnedFd) -> io::Result<()>| {
-        let address = name.address()?;
-        let socket = socket_with(address.address_family(), SocketType::STREAM, FLAGS, None)?;
-        set_socket_reuseaddr(&socket, true)?;
+        let socket = blank(name.is_v6())?;
         prepare(&socket)?;
-        bind(&socket, &address)?;
+        bind(&socket, &name.address()?)?;
         io::Result::Ok(socket)
     };
     let near = bound(&like.local, &|it| like.options.give_early(it))?;
@@ -144,19 +162,31 @@ pub(super) fn unix_socket(kind: SocketType, name: &Name) -> io::Result<OwnedFd> 
 }
 
 /// Returns the end that `listener` has accepted.
-///
-/// The caller's `connect` is left unfinished. So if the program was stopped in a `connect` of its own, and
-/// makes that again, it is told of success and not that it is connected already.
 fn join(caller: &OwnedFd, listener: OwnedFd, name: &Name) -> io::Result<OwnedFd> {
     listen(&listener, 1)?;
-    match connect(caller, &name.address()?) {
-        Ok(()) | Err(Errno::INPROGRESS) => {}
-        Err(error) => return Err(error.into()),
-    }
-    retry_on_intr(|| {
-        poll(&mut [PollFd::new(&listener, PollFlags::IN)], Some(&HANDSHAKE_PATIENCE))
-    })?;
+    dial(caller, name)?;
+    await_ready(&listener, PollFlags::IN);
     Ok(accept_with(&listener, FLAGS)?)
+}
+
+/// The call is left unfinished, though the socket is connected. So if the program was stopped in a `connect`
+/// of its own, and makes that again, it is told of success and not that it is connected already.
+pub(super) fn dial(caller: &OwnedFd, name: &Name) -> io::Result<()> {
+    match connect(caller, &name.address()?) {
+        Err(Errno::INPROGRESS) => await_ready(caller, PollFlags::OUT),
+        connected => connected?,
+    }
+    Ok(rustix::net::getpeername(caller).map(drop)?)
+}
+
+/// For a TCP socket that is about to be reset.
+pub(super) fn await_delivery(socket: &OwnedFd) {
+    set_number(socket, libc::SOL_TCP, libc::TCP_NOTSENT_LOWAT, 1).ok();
+    await_ready(socket, PollFlags::OUT);
+}
+
+fn await_ready(socket: &OwnedFd, ready: PollFlags) {
+    retry_on_intr(|| poll(&mut [PollFd::new(socket, ready)], Some(&PATIENCE))).ok();
 }
 
 /// Runs `work` with the user and the group that the socket's peer has. Only root can have another's.

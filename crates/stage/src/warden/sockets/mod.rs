@@ -3,15 +3,19 @@
 //! Nothing here knows how the program itself is moved. `save_sockets` gives plain data, and
 //! `restore_sockets` one descriptor for each of its `names`, which the program is to have in place of that.
 
+mod crashes;
 mod description;
 mod factory;
+mod filter;
 mod netlink;
 mod options;
+mod port;
 mod queue;
 mod survey;
 
 use std::collections::BTreeMap;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::process::Command;
 use std::{fs, io};
 
 use driftline_node::program::POSTPONED;
@@ -21,21 +25,28 @@ use rustix::io::Errno;
 use rustix::net::{SendFlags, Shutdown, send, shutdown};
 use serde::{Deserialize, Serialize};
 
+use self::crashes::Crashes;
 use self::description::{Description, Name};
 pub(super) use self::factory::Factory;
+pub(super) use self::filter::{is_installed as has_own_filter, is_sandboxed};
+use self::port::{Port, SavedPort};
 use self::queue::Queue;
 pub(super) use self::survey::Listing;
-use self::survey::{Ends, Found};
+use self::survey::{Ends, Found, Survey};
 use super::holdings::duplicate;
 use super::{Warden, cell};
 use crate::leash::{FromWarden, RelayId, SocketNews, SocketOrder, Unanchored};
-use crate::parcel;
 use crate::socket_calls::{readiness, set_number, state, tcp_info};
+use crate::{Plan, parcel};
+
+/// How many sockets the node is given at a time, with which to dial a server.
+const BLANKS: usize = 16;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SavedSockets {
     /// By what CRIU calls them.
     connections: Vec<(String, Connection)>,
+    port: SavedPort,
 }
 
 /// One that leads out of the stage.
@@ -58,6 +69,10 @@ pub(super) struct Sockets {
     /// The inode of each Unix stand-in, and its far end. If only the node had that, the program could take
     /// the node's death for a clean end.
     unix: BTreeMap<RelayId, (u64, OwnedFd)>,
+    port: Option<Port>,
+    calls: Option<filter::Listener>,
+    /// Once the program has connections that are carried.
+    crashes: Option<Crashes>,
 }
 
 /// See `SocketOrder::Lend`.
@@ -71,7 +86,8 @@ pub(super) struct Loan {
 
 impl SavedSockets {
     pub fn names(&self) -> Vec<String> {
-        self.connections.iter().map(|(name, _)| name.clone()).collect()
+        let at_port = self.port.sockets.iter().map(|it| &it.0);
+        self.connections.iter().map(|it| &it.0).chain(at_port).cloned().collect()
     }
 }
 
@@ -92,6 +108,35 @@ impl Connection {
 }
 
 impl Sockets {
+    pub fn new(plan: &Plan) -> Self {
+        Self { port: plan.port().map(Port::new), ..Self::default() }
+    }
+
+    /// For the command that starts or restores the program, before anything else is added to it. `hear_from`
+    /// must follow once it has been spawned and dropped.
+    pub fn intercept(&self, command: &mut Command) -> io::Result<Option<filter::Promise>> {
+        let calls = self.port.as_ref().map(|_| [libc::SYS_bind, libc::SYS_listen]);
+        calls.map(|calls| filter::install_in(command, &calls)).transpose()
+    }
+
+    pub fn hear_from(&mut self, promise: Option<filter::Promise>) -> io::Result<()> {
+        if let Some(promise) = promise {
+            (self.calls, self.crashes) = (Some(promise.redeem()?), Some(Crashes::new()?));
+        }
+        Ok(())
+    }
+
+    /// Ready when there is work for `answer_call`.
+    pub fn calls(&self) -> Option<BorrowedFd<'_>> {
+        self.calls.as_ref().map(AsFd::as_fd)
+    }
+
+    /// Ready when there is work for `report_crashes`.
+    pub fn exits(&mut self, cell: &cell::Cell) -> io::Result<Option<OwnedFd>> {
+        self.crashes.iter_mut().try_for_each(|it| it.follow_new(cell))?;
+        self.crashes.as_ref().map(|it| it.as_fd().try_clone_to_owned()).transpose()
+    }
+
     pub fn take_loan(&mut self, attempt: u64) -> Option<Loan> {
         self.loans.pop_front_if(|loan| loan.attempt == attempt)
     }
@@ -110,11 +155,12 @@ impl Warden {
         listing: &Listing,
         loan: Loan,
     ) -> io::Result<SavedSockets> {
-        let found = survey::survey(listing)?;
         let mut saved = SavedSockets::default();
-        if found.is_empty() && loan.parcel.is_none() {
+        if listing.is_empty() && loan.parcel.is_none() {
             return Ok(saved);
         }
+        let at_port = self.sockets.port.as_ref().map(|it| it.inodes.clone()).unwrap_or_default();
+        let found = Survey::of(listing, &at_port)?;
         let ends = loan.parcel.map_or(Ok(Vec::new()), parcel::unpack)?;
         let mut far_ends: BTreeMap<_, _> = loan.relays.into_iter().zip(ends).collect();
         let by_ends: BTreeMap<_, _> =
@@ -122,7 +168,7 @@ impl Warden {
         let by_inode: BTreeMap<_, _> =
             self.sockets.unix.iter().map(|(&id, it)| (it.0, id)).collect();
         let mut own = Vec::new();
-        for it in found {
+        for it in found.outward {
             let relay = Ends::of(&it.socket).and_then(|ends| by_ends.get(&ends));
             match relay.or(by_inode.get(&it.inode)).and_then(|id| far_ends.remove_entry(id)) {
                 Some((id, far)) => {
@@ -140,6 +186,7 @@ impl Warden {
             copied.push(connection.unread.bytes.len());
             saved.connections.push((it.name, connection));
         }
+        saved.port = self.save_port(found.at_port, &mut far_ends, &by_ends)?;
         let closed = far_ends.into_keys().collect();
         self.tell(&FromWarden::Sockets(SocketNews::Saved { attempt, closed, copied }))?;
         Ok(saved)
@@ -147,8 +194,29 @@ impl Warden {
 
     /// Gives the node its ends, and returns the program's.
     pub(super) fn restore_sockets(&mut self, saved: &SavedSockets) -> io::Result<Vec<OwnedFd>> {
-        self.make_stand_ins(&saved.connections)
+        let mut restore = || {
+            let mut sockets = self.make_stand_ins(&saved.connections)?;
+            sockets.extend(self.restore_port(&saved.port)?);
+            io::Result::Ok(sockets)
+        };
+        restore()
             .map_err(|error| io::Error::other(format!("its sockets cannot be made again: {error}")))
+    }
+
+    pub(super) fn answer_call(&mut self) {
+        let Some(calls) = self.sockets.calls.take() else { return };
+        let ready = readiness(&calls);
+        if let Some(call) = ready.contains(PollFlags::IN).then(|| calls.receive()).flatten() {
+            calls.answer(&call, self.answer_for_port(&call, &calls));
+        }
+        self.sockets.calls = Some(calls).filter(|_| !ready.contains(PollFlags::HUP));
+    }
+
+    pub(super) fn report_crashes(&mut self) -> io::Result<()> {
+        match self.sockets.crashes.as_mut().map_or(Ok(false), |it| it.look(&self.cell))? {
+            true => self.tell(&FromWarden::Sockets(SocketNews::Crashed)),
+            false => Ok(()),
+        }
     }
 
     /// For an order that cannot wait, or else gives it back.
@@ -170,7 +238,13 @@ impl Warden {
             },
             SocketOrder::Vouch => {
                 self.await_exit_in_progress()?;
+                self.report_crashes()?;
                 self.tell(&FromWarden::Sockets(SocketNews::Vouched))
+            }
+            SocketOrder::Blanks { is_v6 } => {
+                let blanks = self.make_sockets(&factory::Order::Blanks { is_v6, count: BLANKS })?;
+                let news = FromWarden::Sockets(SocketNews::Blanks { is_v6 });
+                self.leash.send_now(&news, &[parcel::pack(&blanks)?.as_fd()])
             }
             SocketOrder::Lend { .. } => Ok(()),
         }
@@ -196,6 +270,7 @@ impl Warden {
         if all.is_empty() {
             return Ok(Vec::new());
         }
+        self.sockets.crashes = Some(Crashes::new()?);
         let wanted = all.iter().map(|(_, it)| it.description.clone()).collect();
         let mut made = self.make_sockets(&factory::Order::StandIns(wanted))?.into_iter();
         let (mut nears, mut fars) = (Vec::new(), Vec::new());

@@ -31,7 +31,7 @@ const LOOKS_MAX: usize = 100;
 pub(super) struct Queue {
     pub bytes: Bytes,
     /// The sender has shut its side down.
-    is_ended: bool,
+    pub is_ended: bool,
 }
 
 impl Queue {
@@ -46,9 +46,7 @@ impl Queue {
             return Ok(Self { bytes: unread(receiver, usize::MAX)?.into(), is_ended });
         }
         // What the sender keeps overlaps what the receiver has, and TCP's numbers tell by how much.
-        let (kept, end) = in_repair(sender, TCP_SEND_QUEUE, || {
-            Ok((peek(sender, unacknowledged_bytes(sender)?)?, sequence(sender)?))
-        })?;
+        let (kept, end) = unacknowledged(sender)?;
         let received = || in_repair(receiver, TCP_RECEIVE_QUEUE, || sequence(receiver));
         for _ in 0..LOOKS_MAX {
             let (before, mut bytes) = (received()?, unread(receiver, usize::MAX)?);
@@ -64,13 +62,21 @@ impl Queue {
     /// For a socket that stays with an anchor: the start of what is unread, and what it sends. A program
     /// that has been told that there are bytes to read must find some.
     pub fn around(socket: &OwnedFd) -> io::Result<[Self; 2]> {
-        let ready = readiness(socket);
-        let bytes = Bytes::from(unread(socket, HEAD_BYTES_MAX)?);
-        let is_ended = ready.contains(PollFlags::RDHUP)
-            && !ready.contains(PollFlags::ERR)
-            && bytes.len() < HEAD_BYTES_MAX;
         let sent = Self { bytes: Bytes::new(), is_ended: has_shut_writing(socket) };
-        Ok([Self { bytes, is_ended }, sent])
+        Ok([Self::left_in(socket, HEAD_BYTES_MAX)?, sent])
+    }
+
+    /// Up to `most` of the bytes that have reached a socket whose peer is out of sight.
+    pub fn left_in(socket: &OwnedFd, most: usize) -> io::Result<Self> {
+        let ready = readiness(socket);
+        let bytes = Bytes::from(unread(socket, most)?);
+        let is_ended = ready & (PollFlags::RDHUP | PollFlags::ERR) == PollFlags::RDHUP;
+        Ok(Self { is_ended: is_ended && bytes.len() < most, bytes })
+    }
+
+    /// For a TCP socket none of whose bytes have been acknowledged.
+    pub fn kept_in(sender: &OwnedFd) -> io::Result<Self> {
+        Ok(Self { bytes: unacknowledged(sender)?.0.into(), is_ended: has_shut_writing(sender) })
     }
 
     pub fn refill(&self, sender: &OwnedFd) -> io::Result<()> {
@@ -119,6 +125,13 @@ fn unread(socket: &OwnedFd, most: usize) -> io::Result<Vec<u8>> {
         return Err(uncopied());
     }
     Some(peek(socket, count)?).filter(|it| it.len() == count).ok_or_else(uncopied)
+}
+
+/// With the number that follows them.
+fn unacknowledged(sender: &OwnedFd) -> io::Result<(Vec<u8>, u32)> {
+    in_repair(sender, TCP_SEND_QUEUE, || {
+        Ok((peek(sender, unacknowledged_bytes(sender)?)?, sequence(sender)?))
+    })
 }
 
 fn peek(socket: &OwnedFd, most: usize) -> io::Result<Vec<u8>> {

@@ -1,6 +1,6 @@
 //! What a move is to do with each socket of a held program, or why it cannot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -34,8 +34,11 @@ pub(super) struct Ends(Vec<u8>, Name, Name);
 impl Ends {
     pub fn of(socket: &OwnedFd) -> Option<Self> {
         let local @ Name::Ip(_) = Name::of(socket).canonical() else { return None };
-        let network = option(socket, libc::SOL_SOCKET, libc::SO_NETNS_COOKIE, 8);
-        Some(Self(network.unwrap_or_default(), local, Name::of_peer(socket).canonical()))
+        Some(Self(Self::network_of(socket), local, Name::of_peer(socket).canonical()))
+    }
+
+    pub fn network_of(socket: &OwnedFd) -> Vec<u8> {
+        option(socket, libc::SOL_SOCKET, libc::SO_NETNS_COOKIE, 8).unwrap_or_default()
     }
 
     pub fn of_peer(socket: &OwnedFd) -> Option<Self> {
@@ -43,41 +46,40 @@ impl Ends {
     }
 }
 
-/// Returns the connections that lead out of the stage. Pairs without names are left to CRIU, which checks
-/// that both ends are in the stage.
-pub(super) fn survey(listing: &Listing) -> io::Result<Vec<Found>> {
-    let (mut connections, mut ends) = (Vec::new(), std::collections::BTreeSet::new());
-    for (&inode, &(pid, number)) in listing {
-        let (holder, socket) = (Thread(pid), duplicate(pid, number)?);
-        let info = holder.text(&format!("fdinfo/{number}"));
-        ends.extend(Ends::of(&socket));
-        let verdict = match socket_domain(&socket)? {
-            AddressFamily::UNIX => judge_unix(&socket, inode, &info, listing)?,
-            AddressFamily::INET | AddressFamily::INET6
-                if Ends::of_peer(&socket).is_some_and(|peer| ends.contains(&peer)) =>
-            {
-                let peer = Name::of_peer(&socket);
-                Err(format!(
-                    "has a network connection to {peer} in its own stage, which cannot move"
-                ))
-            }
-            AddressFamily::INET | AddressFamily::INET6 => judge_ip(&socket)?.map(|()| true),
-            _ => Err("has a socket to this machine's kernel, which cannot move".to_owned()),
-        };
-        match verdict.and_then(|leads_out| leads_out.then(|| judge_options(&socket)).transpose()) {
-            Ok(None) => {}
-            Ok(_) => {
-                connections.push(Found { inode, holder, name: known_as(&info, inode), socket })
-            }
-            Err(why) => {
-                return Err(io::Error::other(format!(
-                    "`{}` {why}",
-                    holder.text("comm").trim_end()
-                )));
-            }
+/// Pairs without names are left to CRIU, which checks that both ends are in the stage.
+#[derive(Default)]
+pub(super) struct Survey {
+    /// The connections that lead out of the stage.
+    pub outward: Vec<Found>,
+    /// The sockets that are bound to a server's port.
+    pub at_port: Vec<Found>,
+}
+
+impl Survey {
+    pub fn of(listing: &Listing, at_port: &BTreeSet<u64>) -> io::Result<Self> {
+        let (mut survey, mut ends) = (Self::default(), BTreeSet::new());
+        for (&inode, &(pid, number)) in listing {
+            let (holder, socket) = (Thread(pid), duplicate(pid, number)?);
+            let info = holder.text(&format!("fdinfo/{number}"));
+            let list = match socket_domain(&socket)? {
+                _ if at_port.contains(&inode) => Ok(&mut survey.at_port),
+                AddressFamily::UNIX => match judge_unix(&socket, inode, &info, listing)? {
+                    Ok(false) => continue,
+                    verdict => verdict.map(|_| &mut survey.outward),
+                },
+                AddressFamily::INET | AddressFamily::INET6 => {
+                    judge_ip(&socket, &mut ends)?.map(|()| &mut survey.outward)
+                }
+                _ => Err("has a socket to this machine's kernel, which cannot move".to_owned()),
+            };
+            let list =
+                list.and_then(|list| judge_options(&socket).map(|()| list)).map_err(|why| {
+                    io::Error::other(format!("`{}` {why}", holder.text("comm").trim_end()))
+                })?;
+            list.push(Found { inode, holder, name: known_as(&info, inode), socket });
         }
+        Ok(survey)
     }
-    Ok(connections)
 }
 
 /// An error completes "it ...".
@@ -90,7 +92,8 @@ fn judge_options(socket: &OwnedFd) -> Verdict {
     uncarried.map_or(Ok(()), |it| Err(format!("uses {it} on a socket, which cannot move")))
 }
 
-fn judge_ip(socket: &OwnedFd) -> io::Result<Verdict> {
+/// `earlier` has the connections that have passed so far.
+fn judge_ip(socket: &OwnedFd, earlier: &mut BTreeSet<Ends>) -> io::Result<Verdict> {
     let (local, peer, info) = (Name::of(socket), Name::of_peer(socket), tcp_info(socket));
     let was_connected = info.tcpi_bytes_acked > 0 || info.tcpi_bytes_received > 0;
     let why = match info.tcpi_state {
@@ -106,7 +109,13 @@ fn judge_ip(socket: &OwnedFd) -> io::Result<Verdict> {
         _ if matches!(peer, Name::Ip(SocketAddr::V6(it)) if it.scope_id() != 0) => {
             "which is an address on one of this machine's links"
         }
-        _ => return Ok(Ok(())),
+        _ if Ends::of_peer(socket).is_some_and(|peer| earlier.contains(&peer)) => {
+            "whose peer is in its own stage; a Unix socket in $TMPDIR would move"
+        }
+        _ => {
+            earlier.extend(Ends::of(socket));
+            return Ok(Ok(()));
+        }
     };
     Ok(Err(format!("has a network socket at {local}, {why}")))
 }

@@ -1,0 +1,189 @@
+//! `serve --port`: workers that listen for themselves. The worker is `server.py`.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::{fs, thread};
+
+use rustix::process::Signal;
+
+use super::cluster;
+use crate::shell::open_to_all as rig;
+use crate::{Job, Rig, as_nobody, eventually};
+
+const WORKER: &str = "/usr/bin/python3 server.py";
+
+struct Service(Job, String);
+
+impl Service {
+    fn start(rig: &Rig, flags: &str, worker: &str) -> Self {
+        let mut serve = as_nobody(rig, &format!("serve --verbose {flags} -- {worker}"));
+        rig.write("server.py", include_str!("server.py"));
+        let mut job = Job::start(&mut serve);
+        let address = job.read_line();
+        assert!(!address.is_empty(), "{}", job.finish().stderr);
+        Self(job, address)
+    }
+
+    fn of_one(rig: &Rig, manner: &str) -> Self {
+        Self::start(
+            rig,
+            "--listen 127.0.0.1:0 --port 80 --workers 1",
+            &format!("{WORKER} {manner}"),
+        )
+    }
+
+    fn call(&self, order: &str) -> TcpStream {
+        call(&self.1, order)
+    }
+
+    /// For an order that the worker confirms.
+    fn begin(&self, order: &str) -> TcpStream {
+        let mut socket = self.call(order);
+        socket.read_exact(&mut [0; 6]).unwrap();
+        socket
+    }
+
+    fn stop(self) {
+        self.0.signal(Signal::TERM);
+        self.0.finish().expect(0, &[]);
+    }
+}
+
+fn call(door: &str, order: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(door).unwrap();
+    socket.write_all(format!("{order}\n").as_bytes()).unwrap();
+    socket
+}
+
+fn finish_echo(mut socket: TcpStream, text: &str) -> String {
+    socket.write_all(text.as_bytes()).and_then(|()| socket.shutdown(Shutdown::Write)).unwrap();
+    io::read_to_string(socket).unwrap()
+}
+
+fn worker(rig: &Rig) -> serde_json::Value {
+    let is_it = |it: &serde_json::Value| it["command"].as_str().unwrap().contains(WORKER);
+    rig.list("ps").into_iter().find(|it| is_it(it) && it["pid"].is_u64()).unwrap()
+}
+
+fn move_worker(rig: &Rig) {
+    rig.ok(&format!("move {}", worker(rig)["id"].as_str().unwrap()));
+}
+
+fn no_request_fails_through_twenty_moves(rig: &Rig, flags: &str) {
+    let flags = format!("--listen 127.0.0.1:0 --port 80 --workers 2 --churn 10 {flags}");
+    let (service, is_over) = (Service::start(rig, &flags, WORKER), AtomicBool::new(false));
+    thread::scope(|scope| {
+        for client in 0..4 {
+            let (service, is_over) = (&service, &is_over);
+            scope.spawn(move || {
+                let mut lasting = service.call("echo");
+                for request in (0..).take_while(|_| !is_over.load(Ordering::Relaxed)) {
+                    let text = format!("{client} {request}\n").repeat(request % 2000 + 1);
+                    assert!(finish_echo(service.call("echo"), &text) == text);
+                    let mut back = vec![0; text.len()];
+                    lasting.write_all(text.as_bytes()).unwrap();
+                    lasting.read_exact(&mut back).unwrap();
+                    assert!(back == text.as_bytes());
+                }
+            });
+        }
+        let moved = scope.spawn(|| service.0.await_said(&["moved from"], 20)).join();
+        is_over.store(true, Ordering::Relaxed);
+        moved.unwrap();
+    });
+    service.stop();
+}
+
+#[test]
+fn servers_answer_every_request_while_they_move() {
+    no_request_fails_through_twenty_moves(&rig(), "");
+}
+
+#[test]
+fn they_also_do_on_nodes_that_are_not_root() {
+    let rig = Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
+    no_request_fails_through_twenty_moves(&rig, "--buffered-writes");
+}
+
+#[test]
+fn a_server_sees_its_clients_address_keeps_its_options_and_reaches_its_machines_servers() {
+    let rig = rig();
+    let flags = "--listen 127.0.0.9:0 --listen [::1]:0 --port 80 --workers 1";
+    let mut service = Service::start(&rig, flags, &format!("{WORKER} dual"));
+    let doors = [(service.1.clone(), "::ffff:127.0.0.1"), (service.0.read_line(), "::1")];
+    let backend = TcpListener::bind("127.0.0.1:80").expect("the worker has not taken the port");
+    for (door, client) in [&doors[0], &doors[1], &doors[0]] {
+        let socket = call(door, "describe");
+        let port = socket.local_addr().unwrap().port();
+        assert_eq!(io::read_to_string(socket).unwrap(), format!("{client} {port} 80 63"));
+        let socket = call(door, "fetch 80");
+        backend.accept().unwrap().0.write_all(b"fetched").unwrap();
+        assert_eq!(io::read_to_string(socket).unwrap(), "fetched");
+        move_worker(&rig);
+    }
+    service.stop();
+}
+
+#[test]
+fn connections_that_it_has_yet_to_accept_move_with_it_and_are_served_once() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "");
+    let stall = service.begin("stall");
+    let silent = TcpStream::connect(&service.1).unwrap();
+    let waiting = Vec::from_iter((0..40).map(|it| service.call(&format!("echo\n{it}"))));
+    (0..3).for_each(|_| move_worker(&rig));
+    drop(stall);
+    for (number, socket) in waiting.into_iter().enumerate() {
+        assert_eq!(finish_echo(socket, "more"), format!("{number}\nmore"));
+    }
+    assert_eq!(finish_echo(silent, "echo\nlate"), "late");
+    service.stop();
+}
+
+#[test]
+fn a_crash_of_a_server_or_of_its_child_is_a_reset_after_what_it_wrote() {
+    let rig = rig();
+    for manner in ["alone", "master"] {
+        let service = Service::of_one(&rig, manner);
+        assert_eq!(finish_echo(service.call("echo"), "whole"), "whole");
+        let mut answer = Vec::new();
+        let ending = service.call("crash 700000").read_to_end(&mut answer);
+        assert_eq!(ending.map_err(|it| it.kind()), Err(ErrorKind::ConnectionReset), "{manner}");
+        assert_eq!(answer.len(), 700_000);
+        service.stop();
+    }
+}
+
+#[test]
+fn so_is_the_end_of_its_service() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "");
+    let mut socket = service.begin("stall");
+    service.stop();
+    assert_eq!(socket.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+}
+
+#[test]
+fn a_slow_server_that_writes_still_reads_a_whole_upload_after_its_door_has_died() {
+    let rig = cluster("--nodes 5");
+    let flags = "--listen n4=127.0.0.1:0 --listen n0=127.0.0.1:0 --port 80 --workers 1";
+    let service = Service::start(&rig, flags, WORKER);
+    if worker(&rig)["node"] == "n4" {
+        move_worker(&rig);
+    }
+    let read = || worker(&rig)["read_bytes"].as_u64().unwrap();
+    let (mut socket, before) = (service.begin("count"), read());
+    socket.write_all(&[0; 450_000]).unwrap();
+    eventually("all is saved", || {
+        let read = read() - before;
+        let queued = rig.list("streams").into_iter().map(|it| it["queued_bytes"].as_u64().unwrap());
+        read + queued.sum::<u64>() >= 450_000
+    });
+    rig.signal_node("n4", Signal::KILL);
+    rig.write("killed", "");
+    let counted = || fs::read_link(rig.path().join("counted"));
+    eventually("it has counted", || counted().is_ok());
+    assert_eq!(counted().unwrap(), *"450000 reset");
+    service.stop();
+}
