@@ -41,3 +41,9 @@ which only a node in the roster can. The price is that no worker is replaced whi
 
 The plan of a worker is kept as MessagePack with the names of its fields. Postcard would not outlive a new field, and JSON spells each byte of an
 environment as a number, which would have cut the largest environment to about a quarter.
+
+## Open
+
+While the arbiter is down, a door that has had no new connection for 30 s resets new ones, as any door does: its node has forgotten which listener has the name.
+A controller cannot keep that fresh by connecting, since a worker would run its program for each try. The core would have to let a process pin a resolved name.
+`services::faults::an_unused_door_serves_while_the_arbiter_is_down` is expected to fail.

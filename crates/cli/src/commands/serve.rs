@@ -1,5 +1,6 @@
 //! `driftline serve`.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
@@ -26,7 +27,8 @@ use crate::{crew, output, survey};
 const START_PATIENCE: Duration = Duration::from_secs(60);
 /// ...or when so many workers have failed, and none is ready.
 const FAILURES_MAX: u32 = 3;
-/// A service starts on so many nodes of this machine, if there are, so that one can take over another's port.
+/// A service starts on so many nodes of this machine, if there are, so that one can take over
+/// another's port, and see this command end.
 const HOMES_MIN: usize = 3;
 const TITLE_CHARS_MAX: usize = 200;
 /// How long this command goes on without any node on its machine, as when the only one restarts.
@@ -78,7 +80,6 @@ struct Listen(Option<String>, SocketAddr);
 struct Started<'a> {
     key: Key,
     desired: Desired,
-    homes: Vec<String>,
     log: Log<'a>,
     is_interrupted: Arc<AtomicBool>,
 }
@@ -116,10 +117,11 @@ impl Args {
         }
         let mut log = Log::new(dir, key.clone(), self.options.verbose, homes.clone());
         log.is_caller = !self.detach;
-        let mut service = Started { key, desired, homes, log, is_interrupted };
+        let mut service = Started { key, desired, log, is_interrupted };
         let goes_on = service.attend(self.detach);
         if !matches!(goes_on, Ok(true)) {
-            creation::untie(dir, service.homes, &service.key, service.desired);
+            let nodes = BTreeSet::from_iter(service.log.copies.into_iter().chain(homes));
+            creation::untie(dir, nodes.into_iter().collect(), &service.key, service.desired);
         }
         goes_on.map(drop)
     }
@@ -129,7 +131,8 @@ impl Args {
         let doors = place_doors(dir, &self.listen, &homes)?;
         let has_door = |home: &String| doors.iter().any(|door| door.node == *home);
         homes.sort_by_key(|home| !has_door(home));
-        let fewest = if doors.iter().any(|door| door.fails_over) { HOMES_MIN } else { 1 };
+        let fewest =
+            if !self.detach || doors.iter().any(|door| door.fails_over) { HOMES_MIN } else { 1 };
         homes.truncate(homes.iter().filter(|home| has_door(home)).count().max(fewest));
         let input = self.port.map_or(Input::Listener, |port| Input::Server { port });
         let plan = self.options.plan(program.into(), self.command[1..].to_vec(), input)?;
@@ -271,6 +274,9 @@ fn homes(dir: &ClusterDir) -> Result<Vec<String>> {
 
 fn place_doors(dir: &ClusterDir, listens: &[Listen], homes: &[String]) -> Result<Vec<DoorSpec>> {
     let (roster, mut turns) = (survey::roster(dir, &homes[0])?, homes.iter().cycle());
+    if roster.len() < COPIES_MIN {
+        bail!("a service needs two nodes, and the cluster has only one");
+    }
     let place = |Listen(node, listen): &Listen| {
         if let Some(name) = node.as_ref().filter(|&name| roster.iter().all(|it| it.name != *name)) {
             return Err(survey::no_such_node(name));

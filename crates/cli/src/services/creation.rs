@@ -52,13 +52,13 @@ pub fn tie(dir: &ClusterDir, home: &str, key: &Key, id: u64) {
     });
 }
 
-/// Does what this command's end would, and waits until the homes that answer have closed their doors.
-pub fn untie(dir: &ClusterDir, homes: Vec<String>, key: &Key, desired: Desired) {
+/// Does what this command's end would, and waits until the nodes that answer have closed their doors.
+pub fn untie(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) {
     let told =
-        dir.visit(homes, |client| ask(client, Request::Change(key.clone(), desired.removed())));
-    let homes: Vec<_> = told.into_iter().filter(|it| it.answer.is_ok()).map(|it| it.name).collect();
+        dir.visit(nodes, |client| ask(client, Request::Change(key.clone(), desired.removed())));
+    let nodes: Vec<_> = told.into_iter().filter(|it| it.answer.is_ok()).map(|it| it.name).collect();
     let runs = || {
-        let service = survey(dir, homes.clone(), Some(key)).unwrap_or_default().pop();
+        let service = survey(dir, nodes.clone(), Some(key)).unwrap_or_default().pop();
         service
             .is_some_and(|it| it.desired.id == desired.id && it.current().any(|it| it.1.is_running))
     };

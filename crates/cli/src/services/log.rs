@@ -23,7 +23,7 @@ pub struct Log<'a> {
     is_verbose: bool,
     leader: Option<Client>,
     /// The nodes that are likely to lead next.
-    copies: Vec<String>,
+    pub copies: Vec<String>,
     term: u64,
     next_line: u64,
     /// The nodes of the workers that this leader has, and of those that only earlier ones had.

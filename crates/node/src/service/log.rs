@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use super::LogLine;
 
-const BYTES_MAX: usize = 1 << 20;
+/// It counts against no quota but that of processes, so it is no more than a stage holds.
+const BYTES_MAX: usize = 256 << 10;
 
 pub(super) struct Log {
     lines: VecDeque<LogLine>,

@@ -21,9 +21,9 @@ pub const WORKER_KIND: &str = "worker";
 const FIRST_SOCKET: Descriptor = Descriptor(0);
 
 pub(super) const RECONNECT_GAP: Duration = Duration::from_millis(400);
-/// A worker ends once nothing has had the leader's name for about a minute: its service was removed
-/// while the worker was cut off, or every node that has a copy is down.
-const ORPHANED_AFTER_TRIES: u32 = 150;
+/// A worker ends once nothing has had the leader's name for as long as a daemon may take to restart. Any
+/// controller would take that name at once, so the service was removed, or has no door left.
+const ORPHANED_AFTER_TRIES: u32 = 45;
 /// For a leader that does not read them.
 const REMARKS_MAX: usize = 256;
 

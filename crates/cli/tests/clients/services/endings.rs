@@ -6,6 +6,7 @@ use std::process::Stdio;
 use super::*;
 
 crate::tests! {
+    it_ends_with_its_caller_though_the_node_of_its_only_door_is_dead,
     a_slow_worker_reads_all_of_an_upload_whose_door_has_died,
     a_removal_resets_half_an_answer,
     its_caller_shows_all_of_stderr_once_though_the_leader_dies,
@@ -93,12 +94,21 @@ fn one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends() {
     let rig = start(3, ArbiterKind::Embedded);
     let mut serve = rig.run(0, &mut driftline(&rig, "serve --listen n0=127.0.0.1:7000 -- cat"));
     serve.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-    rig.0.kill(0);
+    rig.0.kill_all();
     drop(serve);
-    rig.0.restart(0).unwrap();
+    (0..3).for_each(|node| rig.0.restart(node).unwrap());
     eventually("it ends", || {
         assert!(TcpStream::connect("127.0.0.1:7000").is_err());
         std::thread::sleep(Duration::from_millis(100));
         (list(&rig).is_empty() && count_workers(&rig) == 0).then_some(())
     });
+}
+
+fn it_ends_with_its_caller_though_the_node_of_its_only_door_is_dead() {
+    let rig = start(5, ArbiterKind::Embedded);
+    let mut serve = rig.run(0, &mut driftline(&rig, "serve --listen n4=127.0.0.1:0 -- cat"));
+    serve.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    rig.0.kill(4);
+    drop(serve);
+    eventually("it ends", || (list(&rig).is_empty() && count_workers(&rig) == 0).then_some(()));
 }
