@@ -31,26 +31,12 @@ const CONFIRMING: Nanos = SECOND;
 const PROMPT: Nanos = SECOND;
 
 pub fn awaiting_verdict(model: &Model, stream: &Stream, window: Span) -> Spans {
-    let mut known = FxHashMap::default();
-    without_verdict(model, stream, window, |bidder| {
-        waits_of(model, stream, bidder, |at| {
-            *known.entry(at).or_insert_with(|| may_have_bytes(model, stream, at))
-        })
-    })
+    without_verdict(model, stream, window, true)
 }
 
 /// When the stream may have needed a verdict and had none, whether or not it could wait for one.
 pub fn lacking_verdict(model: &Model, stream: &Stream, window: Span) -> Spans {
-    without_verdict(model, stream, window, |bidder| {
-        let key = std::ptr::from_ref(bidder).addr();
-        let table = || model.waits.lock().expect("nothing panics with the lock");
-        let known = table().get(&key).cloned();
-        known.unwrap_or_else(|| {
-            let waits = waits_of(model, stream, bidder, |_| true);
-            table().insert(key, waits.clone());
-            waits
-        })
-    })
+    without_verdict(model, stream, window, false)
 }
 
 /// A read that is open five seconds into a wait, beside saved bytes, gets either those or a refusal. If
@@ -121,16 +107,20 @@ pub fn check(delivery: &Delivery) -> Verdict {
 }
 
 /// The waits in `window` of all the copies that were there.
-fn without_verdict(
-    model: &Model,
-    stream: &Stream,
-    window: Span,
-    waits_of: impl FnMut(&Tenure) -> Spans,
-) -> Spans {
+fn without_verdict(model: &Model, stream: &Stream, window: Span, needs_bytes: bool) -> Spans {
     if model.faults.is_empty() || !stream.is_shared() {
         return Spans::NONE;
     }
-    let waits = copies(stream).filter(|it| it.during.meets(window)).map(waits_of);
+    let table = || model.waits.lock().expect("nothing panics with the lock");
+    let waits = copies(stream).filter(|it| it.during.meets(window)).map(|bidder| {
+        let key = (std::ptr::from_ref(bidder).addr(), needs_bytes);
+        let known = table().get(&key).cloned();
+        known.unwrap_or_else(|| {
+            let waits = waits_of(model, stream, bidder, needs_bytes);
+            table().insert(key, waits.clone());
+            waits
+        })
+    });
     waits.fold(Spans::NONE, |all, it| all.or(&it)).within(window)
 }
 
@@ -138,13 +128,8 @@ fn copies(stream: &Stream) -> impl Iterator<Item = &Tenure> {
     stream.tenures.iter().filter(|it| matches!(it.duty, Duty::Holder | Duty::Standby))
 }
 
-/// `counts` says whether a failure at some time may have started a wait.
-fn waits_of(
-    model: &Model,
-    stream: &Stream,
-    bidder: &Tenure,
-    mut counts: impl FnMut(Nanos) -> bool,
-) -> Spans {
+/// With `needs_bytes`, a failure starts a wait only if there may have been saved bytes to keep.
+fn waits_of(model: &Model, stream: &Stream, bidder: &Tenure, needs_bytes: bool) -> Spans {
     let mut waits = Spans::NONE;
     // A standby that has won waits for its second verdict as the holder, and a holder that was
     // outbid as a standby.
@@ -161,7 +146,7 @@ fn waits_of(
         for failure in failures(model, stream, bidder.node, own, rival).iter() {
             if unanswered.meets(failure.widened(0, PROMISED))
                 && has_reader_away(model, stream, failure.from)
-                && counts(failure.from)
+                && (!needs_bytes || may_have_bytes(model, stream, failure.from))
             {
                 let asked = unanswered.meeting(failure.widened(0, PROMISED));
                 // A question that was forgotten meanwhile stays so.

@@ -56,8 +56,8 @@ pub struct Model {
     written: OnceLock<FxHashMap<RecordId, (Nanos, StreamId)>>,
     /// What costly searches have found, and which limits each invoked. Many rules ask the same.
     pub searches: Mutex<FxHashMap<Search, (bool, u8)>>,
-    /// When each copy may have lacked a verdict, by the address of its tenure.
-    pub waits: Mutex<FxHashMap<usize, Spans>>,
+    /// When each copy may have lacked a verdict, by the address of its tenure and whether only saved bytes count.
+    pub waits: Mutex<FxHashMap<(usize, bool), Spans>>,
 }
 
 /// The addresses of what it is about, a span, and the limits that are barred.
