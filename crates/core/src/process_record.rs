@@ -117,6 +117,8 @@ pub(crate) struct Opening {
     pub request: Request,
     pub stage: Stage,
     pub started: Time,
+    /// By how much `started` has been put off, for nodes that were only slow.
+    pub excused: std::time::Duration,
     /// When it last asked the arbiter, or a node for a seat.
     pub asked: Option<Time>,
     /// The arbiter has failed to answer it in time, so the names there may be out of date.
@@ -173,13 +175,15 @@ impl Process {
         self.exit.is_some()
     }
 
-    /// Counts the time from `since` to `now` against its openings, which owe an answer within five seconds.
+    /// Counts the time from `since` to `now` against its openings, which owe an answer within five seconds,
+    /// and against the parked calls, which may be openings.
     pub fn age_openings(&mut self, since: Time, now: Time) {
         for pending in self.calls.values_mut() {
             if let Task::Opening(opening) = &mut pending.task {
                 opening.started = opening.started.rebased(now, since);
             }
         }
+        self.parked.iter_mut().for_each(|parked| parked.made = parked.made.rebased(now, since));
     }
 
     /// Puts its calls' times on another clock. In a move they count from the seal, as if no time

@@ -428,11 +428,12 @@ impl Calls<'_> {
         for (at, &descriptor) in give.iter().enumerate() {
             let description = self.process.description(descriptor)?;
             // A copy that has no seat yet matters only while a call is waiting for it.
-            let copying = !self.process.calls.is_empty();
+            let is_wanted =
+                |child| self.endpoints.references.get(child).is_some_and(|it| it.is_open());
             let in_use = self.endpoints.halves(description).any(|half| {
                 half.has_calls()
                     || !half.tether.is_seated()
-                    || copying && half.tether.has_children()
+                    || half.tether.children().any(is_wanted)
             });
             let accepting =
                 |pending: &Pending| matches!(pending.task, Task::Accept(on, _) if on == descriptor);

@@ -24,6 +24,7 @@ impl Calls<'_> {
             request,
             stage: Stage::Due(self.cx.now),
             started: self.cx.now,
+            excused: Duration::ZERO,
             asked: None,
             unanswered: false,
             has_met_fault: false,
@@ -342,9 +343,16 @@ fn watch_join(calls: &mut Calls, call: CallId, descriptor: Descriptor) {
     let (now, description) = (calls.cx.now, calls.process.descriptors.get(descriptor));
     let halves = Vec::from_iter(description.into_iter().flat_map(Description::halves));
     let keeper = |&half| calls.endpoints.references.get(half)?.tether.holder();
-    let is_failing = halves.iter().filter_map(keeper).any(|it| calls.cx.peers.is_failing(now, it));
+    let (keeper, peers) = (halves.iter().find_map(keeper), &calls.cx.peers);
+    let is_failing = keeper.is_some_and(|it| peers.is_failing(now, it) || peers.is_dead(it));
+    let is_missed = keeper.is_some_and(|it| peers.is_suspected(it) || peers.is_dead(it));
     let Some(opening) = opening(calls, call) else { return };
     opening.has_met_fault |= is_failing;
+    // Another node may answer this try in the end, which must not make its wait pass for slowness.
+    if opening.has_met_fault && is_missed {
+        opening.asked = Some(now);
+    }
+    let is_due = opening.has_met_fault && is_missed && now >= opening.started + OPENING_DEADLINE;
     let (is_late, has_met_fault) = (now >= opening.started + LAST_TRY, opening.has_met_fault);
     let next = (opening.started + LAST_TRY).clamp(now + FAST_TICK, now + RETRY);
     for half in halves.into_iter().filter(|_| is_late) {
@@ -353,7 +361,8 @@ fn watch_join(calls: &mut Calls, call: CallId, descriptor: Descriptor) {
                 return;
             };
             let is_silent = cx.heartbeat(node, FAST_TICK).length >= OPENING_DEADLINE - LAST_TRY;
-            if has_met_fault && is_silent && reference.tether.may_be_astray(cx) {
+            // A loss or a move starts the silence anew, so it alone would keep no deadline.
+            if is_due || has_met_fault && is_silent && reference.tether.may_be_astray(cx) {
                 reference.abandon(cx);
             }
         });
@@ -388,6 +397,11 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
             waited = waited.min((now.since(opening.started) + RETRY).saturating_sub(LAST_TRY));
         }
         opening.started = opening.started + waited;
+        opening.excused = opening.excused.saturating_add(waited);
+    }
+    // The slow node may have been waiting for the one that is lost now.
+    if let Some(opening) = opening(calls, call).filter(|_| !has_answered) {
+        opening.started = opening.started - std::mem::take(&mut opening.excused);
     }
     discard(calls, descriptor);
     if is_stalled {

@@ -188,3 +188,20 @@ fn a_descriptor_can_be_given_away_after_a_write_that_was_to_pass_it_has_timed_ou
     s.hand_over(near, 1);
     s.finish();
 }
+
+/// From seed 15400000737. The copy that a refused write would have passed still awaits its seat.
+#[test]
+fn a_descriptor_is_not_busy_with_a_copy_that_no_call_wants() {
+    let mut s = lossless(3);
+    let (writer, _) = s.pipe(1, 0);
+    let Ok(Reply::Pair(other, _)) = s.call(writer.process, Request::Pipe) else {
+        panic!("no pipe")
+    };
+    s.start_read(End { descriptor: other.descriptor, ..writer }, 8);
+    let passing = s.start_pass(writer, 8, vec![writer.descriptor]);
+    s.stop_before(frames("register"));
+    s.cancel(writer.process, passing);
+    s.result(passing).unwrap_err();
+    s.hand_over(writer, 1);
+    s.finish();
+}

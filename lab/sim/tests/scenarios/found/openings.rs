@@ -374,3 +374,24 @@ fn an_end_that_moves_back_does_not_return_to_its_first_guess() {
     s.write(end, 24).unwrap();
     s.finish();
 }
+
+/// From seeds 13401001971 and 13401002911. The name leads to a dead node, and a side of the move dies too.
+#[test]
+fn the_countdown_of_an_opening_runs_while_its_move_is_in_doubt() {
+    for (victim, is_parked) in [(3, false), (3, true), (2, true)] {
+        let mut s = Scenario::new(5);
+        s.open(0, Request::BindDatagram { name: "web".into() });
+        let process = s.spawn(2);
+        s.strike(Fault::PowerLoss(0));
+        let connect = |s: &mut Scenario| s.start(process, Request::Connect { name: "web".into() });
+        let (asked, early) = (s.now(), (!is_parked).then(|| connect(&mut s)));
+        s.start_move(process, 3);
+        s.stop_after(frames("ticket"));
+        let connecting = early.unwrap_or_else(|| connect(&mut s));
+        s.stop_before(frames("prepared"));
+        s.strike(Fault::PowerLoss(victim));
+        let result = s.within(asked + PROMISED - s.now(), connecting);
+        assert_eq!(result, Err(CallError::ConnectionRefused));
+        s.finish();
+    }
+}
