@@ -71,9 +71,8 @@ fn an_opening_after_several_crashes_ends_in_time() {
     assert_passes(15_000_000_031);
 }
 
-/// An open defect, asserted to fail: the opener moves after it has waited for 3.4 s, and tries for 2.8 s more.
+/// The opener has waited for 3.4 s at a living node, and the name then leads to a dead one.
 #[test]
-#[should_panic(expected = "something hung")]
 fn an_opening_that_moves_just_before_a_loss_ends_in_time() {
     assert_passes(10_000_008_170);
 }

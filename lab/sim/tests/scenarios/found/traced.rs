@@ -63,9 +63,8 @@ fn a_write_goes_on_soon_after_a_wrong_mtu_and_a_starvation_have_healed() {
     }
 }
 
-/// From seed 3071601927. Its wait for the holder is put down to slowness, so its patience starts anew.
+/// From seed 3071601927. Its wait for the holder must not be put down to slowness.
 #[test]
-#[should_panic(expected = "did not end within")]
 fn an_opening_does_not_wait_anew_for_a_deaf_standby_that_keeps_the_name() {
     for moves_at in (4_000..5_000).step_by(50).map(|millis| millis * MS) {
         let mut s = Scenario::new(4);
