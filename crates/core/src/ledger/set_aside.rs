@@ -74,6 +74,11 @@ impl Ledger {
         self.rare.iter().flat_map(|rare| &rare.set_aside)
     }
 
+    /// The grants that are set aside, and that a reader may yet claim or retract.
+    pub fn claimable(&self) -> impl Iterator<Item = &Grant> {
+        self.set_aside().filter(|it| it.claim.is_some()).map(|it| &it.grant)
+    }
+
     /// Whether a retracted grant could not rejoin the queue, and waits for this reader or its neighbours.
     pub fn has_kept_for(&self, reader: ReferenceId) -> bool {
         self.first_kept_for(reader).is_some()

@@ -59,7 +59,7 @@ pub fn resumed_reads(model: &Model, stream: &Stream) -> FxHashMap<(usize, Nanos)
 /// What may have stayed unread of the bytes that were on their way to reads refused for want of a verdict.
 ///
 /// That is one grant for each sharer, however often it has tried again. It is nothing that the sharer
-/// has read past, unless it was recovered, and nothing at all if the sharer read on to the end.
+/// has read past, unless it was recovered, and only what was recovered if the sharer read on to the end.
 pub fn left_in_a_wait(delivery: &Delivery) -> Vec<Allowance> {
     let Delivery { model, stream, .. } = delivery;
     let (mut kept, mut ended) = (Vec::new(), FxHashSet::default());
@@ -86,7 +86,19 @@ pub fn left_in_a_wait(delivery: &Delivery) -> Vec<Allowance> {
             read_past: read_past.unwrap_or(0).saturating_sub(model.skew),
         }
     };
-    kept.into_iter().filter(|it| !ended.contains(&it.refused)).map(allowance).collect()
+    let undelivered = stream.reads.iter().map(|read| match read.got {
+        Got::SetAside { chunk, maybe_delivered: false } => u64::from(chunk.len),
+        _ => 0,
+    });
+    let mut recovered: u64 = undelivered.sum();
+    for it in kept.iter_mut().filter(|it| ended.contains(&it.refused)) {
+        it.left = it.left.min(recovered);
+        recovered -= it.left;
+    }
+    kept.into_iter()
+        .filter(|it| it.left > 0 || !ended.contains(&it.refused))
+        .map(allowance)
+        .collect()
 }
 
 fn keep(kept: &mut Vec<Kept>, read: &Read, size: u64) {

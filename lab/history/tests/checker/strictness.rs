@@ -464,6 +464,28 @@ mod after_one_fault_or_none {
     }
 
     #[test]
+    fn a_sharer_reads_to_the_end_past_kept_bytes_that_it_has_not_recovered() {
+        caught(|s, bug| {
+            let [writer, reader, other] = shared(s);
+            let [kept, later] = [s.write(writer), s.write(writer)];
+            s.close(writer);
+            s.crash(3);
+            let outage = s.strike(Fault::ArbiterOut(Nodes::All));
+            let read = s.begin_read(reader);
+            s.wait(4_400);
+            s.end(read, Err(Failure::ArbiterUnavailable));
+            s.heal(outage);
+            s.read(other, &[later]);
+            if !bug {
+                let (len, pieces) = (kept.len, vec![kept.whole()]);
+                let reply = Reply::SetAside { len, pieces, maybe_delivered: false };
+                s.call(reader.process, Request::Recover(reader.descriptor), Ok(reply));
+            }
+            s.gets(reader, Ok(Reply::End));
+        });
+    }
+
+    #[test]
     fn bytes_that_were_read_are_recovered_too_though_no_copy_has_died() {
         caught(|s, bug| {
             let [writer, reader, _] = shared(s);
