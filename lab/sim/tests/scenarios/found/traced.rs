@@ -108,3 +108,39 @@ fn saved_bytes_outlive_a_holder_that_has_gone_on_alone() {
     s.run(LONG);
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
 }
+
+/// From seed 13000000917. The reader stays frozen until its node has lost the target.
+#[test]
+#[should_panic(expected = "did not end within")]
+fn a_reader_that_is_frozen_for_a_starved_target_hears_of_a_loss_in_time() {
+    for seed in 0..40 {
+        let mut s = Scenario::with(Setup { seed, ..Setup::plain(3) });
+        let (_, reader) = s.pipe(2, 1);
+        let read = s.start_read(reader, 8);
+        s.start_move(reader.process, 2);
+        s.stop_after(frames("ticket"));
+        let due = s.now() + PROMISED;
+        s.strike(Fault::Cut {
+            from: vec![2],
+            to: vec![0, 1],
+            one_way: false,
+            traffic: Traffic::Links,
+        });
+        s.run(2_700 * MS);
+        s.strike(Fault::Starve(2, 3_500 * MS));
+        s.within(due - s.now(), read).unwrap_err();
+    }
+}
+
+/// From seed 13000000169. The duplicate has its seat, and the word of its close dies with the node.
+#[test]
+#[should_panic(expected = "writers are counted")]
+fn a_duplicate_that_no_process_ever_had_is_no_lost_writer() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(1, 0);
+    s.start(writer.process, Request::Duplicate(writer.descriptor));
+    s.stop_after(frames("register"));
+    s.strike(Fault::PowerLoss(1));
+    s.run(LONG);
+    assert_eq!(s.status(reader).writers_lost, 1, "too many writers are counted");
+}
