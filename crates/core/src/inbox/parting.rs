@@ -25,6 +25,7 @@ impl Inboxes {
             hand_name_to(cx, &holder.ledger, *address);
         }
         let Some(mut holder) = self.remove(cx, id) else { return };
+        self.note_standbys(&holder);
         match fate {
             Fate::Stays => {}
             Fate::SwapsWith(successor) => {
@@ -71,6 +72,13 @@ impl Inboxes {
         }
     }
 
+    /// The standbys of a holder that stops may know of each other only through this node.
+    fn note_standbys(&mut self, holder: &Holder) {
+        if let nodes @ [_, _, ..] = &holder.replication.standby_nodes()[..] {
+            self.verdicts.note_neighbours(&holder.ledger, nodes);
+        }
+    }
+
     fn give_up_holding(&mut self, cx: &mut Context, mut holder: Holder) {
         cx.mark(Mark::HolderGaveUp);
         // A standby may inherit the bytes, and with them the ends in their messages.
@@ -106,6 +114,7 @@ impl Inboxes {
         let kept = kept.map(|successor| (Ticket(cx.mint.serial()), successor.node));
         if let Some((ticket, successor)) = kept {
             let question = holder.add_question_for_successor(cx);
+            self.note_standbys(&holder);
             self.estates.keep_copy(id, ticket, successor, Some(question));
         }
         // A standby that has been fed the loss of the last reader must not outbid one that has not.

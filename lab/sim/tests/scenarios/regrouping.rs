@@ -220,10 +220,8 @@ fn a_standby_that_inherits_is_not_deposed_by_an_earlier_win_of_the_holder() {
     s.finish();
 }
 
-/// An open defect, asserted to fail. The receiver of the late handover is outbid and dismisses its
-/// sender, which then cannot yield to the nominee. The bytes can only be recovered, though no node has died.
+/// The receiver of the late handover is outbid and dismisses its sender, which then cannot yield to the nominee.
 #[test]
-#[should_panic(expected = "left: Err(Lost)")]
 fn a_nominee_outlasts_a_forgotten_verdict_and_a_handover_that_comes_late() {
     let (mut s, pipe) = saved();
     s.close(pipe.at_standby).unwrap();

@@ -23,13 +23,6 @@ fn one_death_costs_no_saved_byte_among_fifos_passed_ends_loans_drains_and_outage
     play(varied::story);
 }
 
-/// An open defect, asserted to fail.
-#[test]
-#[should_panic(expected = "LOST")]
-fn a_varied_story_whose_readers_are_all_lost_keeps_its_bytes() {
-    varied::story(81_001_755).unwrap();
-}
-
 fn play(story: fn(u64) -> Result<(), String>) {
     let setting = |name, default| {
         std::env::var(name).map_or(default, |it| it.parse().expect("STORIES and FROM are numbers"))

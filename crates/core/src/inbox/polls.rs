@@ -1,0 +1,195 @@
+//! The nodes of a shared inbox's copies decide a question that the arbiter has forgotten.
+//!
+//! A verdict matters only if some copy has heard it. So a node whose query is refused *polls* the nodes
+//! that its copies name, then those that they name, and so on. If one has heard the verdict, that stands.
+//! If none has, none ever will, and the poller's bid is the first. Either way the election gets the
+//! answer that an arbiter could have given, and cannot tell the difference.
+//!
+//! Every copy was seeded by a holder, and a holder's node goes on naming its standbys. So a poll reaches
+//! every copy that existed when it began, and of two polls at least one reaches the other's node. There
+//! the poll of the lesser node waits or begins again, which is why no two can decide differently.
+//!
+//! The question stays refused only if one of the nodes is dead, or no longer remembers that era.
+
+use std::collections::BTreeMap;
+
+use super::Inboxes;
+use crate::arbiter::{Answer, Candidate, Question, Win};
+use crate::context::Context;
+use crate::id::{InboxId, NodeId};
+use crate::ledger::Ledger;
+use crate::marks::Mark;
+use crate::time::Time;
+use crate::timing::{CACHE_LIFE, POLL_PATIENCE};
+use crate::wire::{Message, Testimony};
+
+pub(super) struct Poll {
+    inbox: InboxId,
+    /// What is to stand if nobody has heard a verdict. An inspection has none.
+    bid: Option<(Candidate, Win)>,
+    /// Only the answers that quote it count.
+    serial: u64,
+    nodes: BTreeMap<NodeId, Reply>,
+    /// When the election last asked, and whether it has had no answer since.
+    asked: (Time, bool),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reply {
+    Awaited,
+    Unheard,
+    /// The node is dead, or has forgotten.
+    Missing,
+}
+
+impl Inboxes {
+    /// The arbiter has answered the `bid`, or an inspection.
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        question: Question,
+        bid: Option<(Candidate, Win)>,
+        answer: Answer,
+    ) {
+        if answer != Answer::Refused && !self.verdicts.is_closed(question.era) {
+            return self.tell_elections(cx, inbox, question, answer);
+        }
+        cx.mark(Mark::QuestionRefused);
+        let poll = self.polls.entry(question).or_insert_with(|| Poll::new(cx, inbox));
+        (poll.bid, poll.asked) = (poll.bid.or(bid), (cx.now, true));
+        for node in poll.awaited() {
+            cx.send(node, Message::Poll { inbox, question, serial: poll.serial });
+        }
+    }
+
+    pub fn on_poll(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        inbox: InboxId,
+        question: Question,
+        serial: u64,
+    ) {
+        match self.polls.get_mut(&question) {
+            Some(_) if from < cx.id => return,
+            Some(own) if from > cx.id => {
+                *own = Poll { asked: own.asked, ..Poll::new(cx, own.inbox) }
+            }
+            _ => {}
+        }
+        let named = self.neighbours(inbox).flat_map(|(_, nodes)| nodes).collect();
+        let testimony = self.verdicts.testify(question, named);
+        cx.send(from, Message::Polled { question, serial, testimony });
+    }
+
+    pub fn on_polled(
+        &mut self,
+        cx: &mut Context,
+        from: NodeId,
+        question: Question,
+        serial: u64,
+        testimony: Testimony,
+    ) {
+        let Some(poll) = self.polls.get_mut(&question) else { return };
+        if poll.serial != serial || poll.nodes.get(&from) != Some(&Reply::Awaited) {
+            return;
+        }
+        match testimony {
+            Testimony::Heard(winner, win) => {
+                return self.end_poll(cx, question, Answer::Elected(winner, win));
+            }
+            Testimony::Forgotten => _ = poll.nodes.insert(from, Reply::Missing),
+            Testimony::Unheard { neighbours } => {
+                poll.nodes.insert(from, Reply::Unheard);
+                for node in neighbours {
+                    poll.nodes.entry(node).or_insert_with(|| {
+                        if cx.peers.is_dead(node) {
+                            return Reply::Missing;
+                        }
+                        cx.send(node, Message::Poll { inbox: poll.inbox, question, serial });
+                        Reply::Awaited
+                    });
+                }
+            }
+        }
+        if poll.awaited().next().is_none() {
+            let answer = match poll.bid {
+                _ if poll.is_hopeless(cx) => Answer::Refused,
+                Some((winner, win)) => Answer::Elected(winner, win),
+                None => Answer::Unbound,
+            };
+            self.end_poll(cx, question, answer);
+        }
+    }
+
+    /// An election is told that its poll is held up as it would be of an arbiter that is away, and
+    /// asks again.
+    pub(super) fn tick_polls(&mut self, cx: &mut Context) {
+        self.polls.retain(|_, it| it.asked.1 || cx.now.since(it.asked.0) < CACHE_LIFE);
+        let is_late = |it: &Poll| it.asked.1 && cx.now.since(it.asked.0) >= POLL_PATIENCE;
+        let late = self.polls.iter().filter(|(_, it)| is_late(it)).map(|(&question, _)| question);
+        for question in Vec::from_iter(late) {
+            let poll = self.polls.get_mut(&question).expect("it has just been found");
+            poll.asked.1 = false;
+            if poll.is_hopeless(cx) && !poll.awaited().any(|node| cx.peers.is_answering(node)) {
+                self.end_poll(cx, question, Answer::Refused);
+            } else {
+                let inbox = poll.inbox;
+                self.tell_elections(cx, inbox, question, Answer::Unavailable);
+            }
+        }
+    }
+
+    /// To be called before a copy here may stop naming a node that has another.
+    pub(super) fn note_neighbours(&mut self, inbox: InboxId) {
+        let mut verdicts = std::mem::take(&mut self.verdicts);
+        self.neighbours(inbox).for_each(|(ledger, nodes)| verdicts.note_neighbours(ledger, &nodes));
+        self.verdicts = verdicts;
+    }
+
+    /// Each copy here that can take part in an election, with the nodes of the others that it knows.
+    fn neighbours(&self, inbox: InboxId) -> impl Iterator<Item = (&Ledger, Vec<NodeId>)> {
+        let held = self.holders.get(&inbox).map(|it| (&it.ledger, it.replication.standby_nodes()));
+        let standbys = self.mirrors.standbys_of(inbox).map(|it| (&it.ledger, vec![it.holder()]));
+        held.into_iter().chain(standbys)
+    }
+
+    fn end_poll(&mut self, cx: &mut Context, question: Question, answer: Answer) {
+        let poll = self.polls.remove(&question).expect("only a poll that is open ends");
+        self.tell_elections(cx, poll.inbox, question, answer);
+    }
+
+    fn tell_elections(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        question: Question,
+        answer: Answer,
+    ) {
+        if let Answer::Elected(winner, win) = answer {
+            self.note_neighbours(inbox);
+            self.verdicts.insert(question, winner, win);
+            cx.tick_by(cx.now);
+        }
+        self.update(cx, inbox, |it, _| it.replication.election.on_answer(question, &answer));
+        self.mirrors.on_answer(inbox, question, &answer);
+    }
+}
+
+impl Poll {
+    fn new(cx: &mut Context, inbox: InboxId) -> Self {
+        let nodes = BTreeMap::from([(cx.id, Reply::Awaited)]);
+        Self { inbox, bid: None, serial: cx.mint.serial(), nodes, asked: (cx.now, false) }
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter(|(_, it)| **it == Reply::Awaited).map(|(&node, _)| node)
+    }
+
+    /// It can no longer show that nobody has heard a verdict.
+    fn is_hopeless(&self, cx: &Context) -> bool {
+        self.nodes.values().any(|&reply| reply == Reply::Missing)
+            || self.awaited().any(|node| cx.peers.is_dead(node))
+    }
+}
