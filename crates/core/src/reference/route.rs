@@ -43,6 +43,13 @@ impl Route {
         self.forsaken.get_or_insert(Box::new(self.hint));
     }
 
+    /// It is to name `address` once it drifts.
+    pub fn fall_back_on(&mut self, address: Address) {
+        if let Some(forsaken) = self.forsaken.replace(Box::new(address)) {
+            self.remember(forsaken.node);
+        }
+    }
+
     /// The named node's own word counts whatever its rank.
     pub fn redirect(&mut self, address: Address) {
         if address.node != self.hint.node {
@@ -60,6 +67,7 @@ impl Route {
     pub fn drift(&mut self) {
         if let Some(forsaken) = self.forsaken.take() {
             self.remember(self.hint.node);
+            self.standby().inspect(|&standby| self.remember(standby));
             self.refuge = Some(Box::new(replace(&mut self.hint, *forsaken)));
         }
         self.is_refuge_lost = true;
@@ -140,7 +148,7 @@ impl Route {
         self.refuge.as_deref().map(|refuge| refuge.node)
     }
 
-    fn remember(&mut self, node: NodeId) {
+    pub fn remember(&mut self, node: NodeId) {
         if !self.former.contains(&node) {
             self.former.push(node);
         }
