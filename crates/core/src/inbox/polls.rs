@@ -172,8 +172,10 @@ impl Inboxes {
             self.verdicts.insert(question, winner, win);
             cx.tick_by(cx.now);
         }
-        self.update(cx, inbox, |it, _| it.replication.election.on_answer(question, &answer));
-        self.mirrors.on_answer(inbox, question, &answer);
+        self.update(cx, inbox, |it, cx| {
+            it.replication.election.on_answer(cx.now, question, &answer)
+        });
+        self.mirrors.on_answer(cx.now, inbox, question, &answer);
     }
 }
 
