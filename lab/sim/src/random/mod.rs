@@ -191,7 +191,7 @@ impl Run<'_> {
                 let other = self.other_than(machine);
                 self.tempt(15.0, [machine, other]);
             }
-            Notice::Running(_) | Notice::MoveEnded { .. } => {}
+            Notice::Running(_) | Notice::MoveEnded { .. } | Notice::Placed(..) => {}
         }
     }
 

@@ -256,6 +256,8 @@ impl World {
             Effect::MoveStep { id, process, step } => self.move_step(host, id, process, step)?,
             Effect::Stalled { .. } => {}
             Effect::Placement(placement) => {
+                let here = self.env.hosts[host].machine;
+                self.notices.push_back(Notice::Placed(here, placement.clone()));
                 let machine = |node| self.host_of(node).map(|host| self.env.hosts[host].machine);
                 let number =
                     |node| machine(node).map_or(driftline_history::Node::OUTSIDE, recording::node);

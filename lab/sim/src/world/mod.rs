@@ -103,6 +103,8 @@ pub enum Notice {
     },
     /// A core has asked the arbiter for a verdict.
     Proposed(Machine),
+    /// A core has taken a role, has left one, or has offered one to another.
+    Placed(Machine, driftline_core::Placement),
 }
 
 impl World {

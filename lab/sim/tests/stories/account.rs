@@ -21,42 +21,52 @@ pub struct Take {
 
 #[derive(Default)]
 pub struct Account {
+    /// The words that may be read, in the order of the stream.
+    written: Vec<Word>,
     owed: BTreeSet<Word>,
-    read: Vec<Word>,
+    /// Each reader's are in the order in which it got them.
+    read: Vec<(End, Word)>,
     /// Words that were recovered, or whose way back from a loan is in doubt.
     excused: BTreeSet<Word>,
     /// How many words may have gone with readers that are dead.
     allowance: usize,
+    /// The readers that have been told that something is missing.
+    warned: Vec<End>,
+    has_ended_cleanly: bool,
 }
 
 impl Account {
-    pub fn owe(&mut self, write: &Bytes) {
-        self.owed.extend(write.as_chunks().0);
+    pub fn enter_write(
+        &mut self,
+        write: &Bytes,
+        result: Option<&Result<Reply, CallError>>,
+        is_owed_if_saved: bool,
+    ) {
+        if let None | Some(Ok(_) | Err(CallError::Unknown)) = result {
+            self.written.extend(write.as_chunks().0);
+        }
+        if is_owed_if_saved && matches!(result, Some(Ok(_))) {
+            self.owed.extend(write.as_chunks().0);
+        }
     }
 
     /// `lives` says whether its reader is there to read to the end.
     pub fn enter(&mut self, s: &Scenario, take: &Take, lives: bool) {
-        let Some(Ok(Reply::Data { chunks, .. })) = s.poll(take.call) else {
-            self.allowance += if lives { 0 } else { take.words };
-            return;
+        let chunks = match s.poll(take.call) {
+            Some(Ok(Reply::Data { chunks, .. })) => chunks,
+            Some(Ok(_)) => return self.has_ended_cleanly |= !self.warned.contains(&take.reader),
+            Some(Err(CallError::WriterLost | CallError::Skipped)) => {
+                return self.warned.push(take.reader);
+            }
+            None | Some(Err(_)) => return self.allowance += if lives { 0 } else { take.words },
         };
-        self.read.extend(words(chunks));
+        self.read.extend(words(chunks).into_iter().map(|word| (take.reader, word)));
         match take.give_back.map(|call| s.poll(call)) {
             Some(Some(Ok(_))) => _ = self.read.pop(),
-            Some(None | Some(Err(CallError::Unknown))) => self.excused.extend(self.read.pop()),
-            None | Some(Some(Err(_))) => {}
-        }
-    }
-
-    /// Reads until nothing more can come, and returns why.
-    pub fn drain(&mut self, s: &mut Scenario, reader: End) -> Result<(), CallError> {
-        loop {
-            let read = s.start_read(reader, 1 << 20);
-            match s.result(read) {
-                Ok(Reply::Data { chunks, .. }) => self.read.extend(words(&chunks)),
-                Err(CallError::WriterLost | CallError::Skipped) => {}
-                end => return end.map(drop),
+            Some(None | Some(Err(CallError::Unknown))) => {
+                self.excused.extend(self.read.pop().map(|(_, word)| word))
             }
+            None | Some(Some(Err(_))) => {}
         }
     }
 
@@ -68,15 +78,56 @@ impl Account {
         }
     }
 
-    pub fn check(&self) -> Result<(), String> {
-        let read = BTreeSet::from_iter(self.read.iter().copied());
+    /// `endings` are those of the readers that are left, once every fault has healed.
+    pub fn judge(
+        &self,
+        endings: &[Result<(), CallError>],
+        is_explained: impl Fn(&CallError) -> bool,
+    ) -> Result<(), String> {
+        let errors_are_explained =
+            match endings.iter().filter_map(|it| it.as_ref().err()).all(is_explained) {
+                true => Ok(()),
+                false => Err("nothing explains an ERROR".into()),
+            };
+        let outcome = self.check().and(errors_are_explained);
+        outcome.map_err(|error| format!("{error}; the readers ended with {endings:?}"))
+    }
+
+    fn check(&self) -> Result<(), String> {
+        let read = BTreeSet::from_iter(self.read.iter().map(|&(_, word)| word));
         let missing = self.owed.difference(&read).filter(|it| !self.excused.contains(*it)).count();
+        let place = |word: &Word| self.written.iter().position(|it| it == word);
+        let is_in_order = |reader: End| {
+            self.read.iter().filter(|it| it.0 == reader).is_sorted_by_key(|(_, word)| place(word))
+        };
         if read.len() < self.read.len() {
             Err("a word was read TWICE".into())
+        } else if read.iter().any(|word| place(word).is_none()) {
+            Err("a word was read that was REFUSED or never written".into())
+        } else if !self.read.iter().all(|&(reader, _)| is_in_order(reader)) {
+            Err("a reader read BACKWARDS".into())
         } else if missing > self.allowance {
             Err(format!("LOST {missing} words, of which the dead may have {}", self.allowance))
+        } else if missing > 0 && self.has_ended_cleanly {
+            Err(format!("a CLEAN end hid {missing} words"))
         } else {
             Ok(())
+        }
+    }
+}
+
+/// Reads until nothing more can come, and returns why.
+pub fn read_to_the_end(
+    s: &mut Scenario,
+    reader: End,
+    takes: &mut Vec<Take>,
+) -> Result<(), CallError> {
+    loop {
+        let (call, words) = (s.start_read(reader, 1 << 20), (1 << 20) / WORD);
+        takes.push(Take { reader, call, words, is_loan: false, give_back: None });
+        match s.result(call) {
+            Ok(Reply::Data { .. }) | Err(CallError::WriterLost | CallError::Skipped) => {}
+            end => return end.map(drop),
         }
     }
 }

@@ -13,6 +13,8 @@ mod varied;
 
 use rayon::prelude::*;
 
+use crate::varied::Kind;
+
 #[test]
 fn one_death_costs_a_shared_pipe_no_saved_byte() {
     play(plain::story);
@@ -20,7 +22,17 @@ fn one_death_costs_a_shared_pipe_no_saved_byte() {
 
 #[test]
 fn one_death_costs_no_saved_byte_among_fifos_passed_ends_loans_drains_and_outages() {
-    play(varied::story);
+    play(|seed| varied::story(Kind::Varied, seed));
+}
+
+#[test]
+fn one_death_costs_no_saved_byte_in_a_harsh_series_of_faults() {
+    play(|seed| varied::story(Kind::Harsh, seed));
+}
+
+#[test]
+fn a_failover_with_no_fault_loses_no_end() {
+    play(|seed| varied::story(Kind::Faultless, seed));
 }
 
 fn play(story: fn(u64) -> Result<(), String>) {
@@ -33,7 +45,7 @@ fn play(story: fn(u64) -> Result<(), String>) {
         outcome.unwrap_or_else(|panic| Err(panic.downcast().map_or("a panic".into(), |it| *it)))
     };
     let seeds = (first..first + count).into_par_iter();
-    let failed: Vec<_> =
-        seeds.filter_map(|seed| Some(format!("story {seed}: {}", outcome(seed).err()?))).collect();
+    let failed = seeds.filter_map(|seed| Some(format!("story {seed}: {}", outcome(seed).err()?)));
+    let failed: Vec<_> = failed.inspect(|failure| eprintln!("{failure}")).collect();
     assert!(failed.is_empty(), "{} of {count} failed:\n{}", failed.len(), failed.join("\n"));
 }

@@ -2,6 +2,7 @@
 
 use fastrand::Rng;
 
+use crate::account::{Account, Take, read_to_the_end};
 use crate::support::*;
 
 const MACHINES: usize = 5;
@@ -11,7 +12,9 @@ pub fn story(seed: u64) -> Result<(), String> {
     let (mut s, mut rng) =
         (Scenario::with(Setup { seed, ..Setup::plain(MACHINES) }), Rng::with_seed(seed).fork());
     let pipe = s.shared_pipe();
-    s.write(pipe.writer, SAVED).unwrap();
+    let (to, data) = (pipe.writer.descriptor, s.payload(SAVED));
+    let write = Request::Write { to, data: data.clone(), pass: vec![], chained: false };
+    let saved = s.call(pipe.writer.process, write).unwrap();
     s.close(pipe.writer).unwrap();
     let mut readers = vec![pipe.at_holder, pipe.at_standby, pipe.elsewhere];
     let (mut reads, mut faults, mut has_died) = (Vec::<(End, CallId)>::new(), Vec::new(), false);
@@ -54,24 +57,13 @@ pub fn story(seed: u64) -> Result<(), String> {
     }
     s.run(2 * PROMISED);
     readers.retain(|it| s.can_act(it.process));
-    let (mut got, mut gone, mut endings) = (0, 0, Vec::new());
-    for &(reader, call) in &reads {
-        match s.poll(call) {
-            Some(read @ Ok(Reply::Data { .. })) => got += bytes(read.clone()),
-            _ if !readers.contains(&reader) => gone += 8,
-            _ => {}
-        }
-    }
-    for &reader in &readers {
-        let ending = s.drain(reader);
-        got += ending.split(' ').next().unwrap().parse::<usize>().unwrap();
-        endings.push(ending);
-    }
-    match got {
-        _ if got > SAVED => Err("TWICE".into()),
-        _ if got + gone < SAVED && !readers.is_empty() => {
-            Err(format!("LOST {}", endings.join("/")))
-        }
-        _ => Ok(()),
-    }
+    let take = |(reader, call)| Take { reader, call, words: 1, is_loan: false, give_back: None };
+    let mut takes = Vec::from_iter(reads.into_iter().map(take));
+    let endings = Vec::from_iter(readers.iter().map(|&it| read_to_the_end(&mut s, it, &mut takes)));
+    let mut account = Account::default();
+    account.enter_write(&data, Some(&Ok(saved)), !readers.is_empty());
+    takes.iter().for_each(|it| account.enter(&s, it, readers.contains(&it.reader)));
+    let is_explained =
+        |it: &CallError| *it == CallError::Lost || *it == CallError::CutOff && has_died;
+    account.judge(&endings, is_explained)
 }

@@ -2,10 +2,10 @@
 //! nodes drain and the arbiter fails. Faults aim at the steps of moves too, and so leave some in doubt.
 
 use bytes::Bytes;
-use driftline_sim::FaultId;
+use driftline_sim::{FaultId, Impairment};
 use fastrand::Rng;
 
-use crate::account::{Account, Take, WORD};
+use crate::account::{Account, Take, WORD, read_to_the_end};
 use crate::support::*;
 
 /// The steps that faults aim at.
@@ -21,9 +21,17 @@ const STEPS: [Mark; 9] = [
     Mark::Unshared,
 ];
 
+/// By then the arbiter has dropped the first era for its age.
+const FIRST_ERA_FORGOTTEN: Micros = 180 * SECOND;
+
 struct Story {
     s: Scenario,
     rng: Rng,
+    kind: Kind,
+    /// The numbers from which its calls are drawn, and its faults.
+    repertoire: [Vec<u8>; 2],
+    /// The machines that hold the stream or stand by, once for each copy, as of so much of the log.
+    copies: (Vec<Machine>, usize),
     inbox: InboxId,
     writer: Option<End>,
     /// The first was saved before any fault.
@@ -40,15 +48,35 @@ struct Story {
     /// Ends that came in a message which was not saved. Nothing is owed to them.
     unsaved: Vec<(End, CallId)>,
     faults: Vec<FaultId>,
+    /// The frames that are held up.
+    delays: Vec<Frames>,
+    /// How many writes had been saved when the first fault struck.
+    saved_before_faults: Option<usize>,
+    has_closed_reader: bool,
     has_died: bool,
+    has_switched_off: bool,
     has_forgotten: bool,
 }
 
-pub fn story(seed: u64) -> Result<(), String> {
-    let mut story = Story::new(seed);
-    for _ in 0..story.rng.usize(4..16) {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Varied,
+    /// It is longer, on fewer machines, and keeps to some kinds of calls and faults, so that rare series of
+    /// those come up. A node that is left with the only copy may die at that instant.
+    Harsh,
+    /// Nodes and links are only slow, so every election is needless. Any report of a loss fails it.
+    Faultless,
+}
+
+pub fn story(kind: Kind, seed: u64) -> Result<(), String> {
+    let mut story = Story::new(kind, seed);
+    for _ in 0..story.rng.usize(4..if kind == Kind::Varied { 16 } else { 40 }) {
         story.take_new_readers();
-        let happened = if story.rng.bool() { story.act() } else { story.strike() };
+        let happened = match kind {
+            _ if story.rng.bool() => story.act(),
+            Kind::Varied | Kind::Harsh => story.strike(),
+            Kind::Faultless => story.delay(),
+        };
         if happened.is_some() {
             story.let_time_pass();
         }
@@ -62,10 +90,11 @@ fn fifo(end: Direction) -> Request {
 }
 
 impl Story {
-    fn new(seed: u64) -> Self {
+    fn new(kind: Kind, seed: u64) -> Self {
         let mut rng = Rng::with_seed(seed).fork();
-        let machines = rng.usize(3..7);
-        let mut setup = Setup { seed, random_ids: true, ..Setup::plain(machines) };
+        let machines = rng.usize(3..if kind == Kind::Varied { 7 } else { 6 });
+        let lossless = kind == Kind::Faultless;
+        let mut setup = Setup { seed, lossless, random_ids: true, ..Setup::plain(machines) };
         setup.conditions.latency = MS..=rng.u64(1..4) * MS;
         let mut s = Scenario::with(setup);
         let [near, far, post] = [(); 3].map(|()| rng.usize(..machines));
@@ -82,9 +111,15 @@ impl Story {
             s.opened(reader.process, call)
         }));
         let (writes, takes, passes, openings, unsaved, faults) = Default::default();
+        let repertoire = [16, 20].map(|count| {
+            Vec::from_iter((0..count).filter(|_| kind == Kind::Varied || rng.u8(..5) < 3))
+        });
         let mut story = Self {
             s,
             rng,
+            kind,
+            repertoire,
+            copies: Default::default(),
             inbox,
             writer: Some(writer),
             writes,
@@ -96,12 +131,26 @@ impl Story {
             openings,
             unsaved,
             faults,
+            delays: Vec::new(),
+            saved_before_faults: None,
+            has_closed_reader: false,
             has_died: false,
+            has_switched_off: false,
             has_forgotten: false,
         };
         let write = story.send(writer, 8 * WORD, vec![]);
         story.s.result(write.0).unwrap();
         story.writes.push(write);
+        if kind != Kind::Varied && story.rng.u8(..3) == 0 {
+            let call = story.s.start_read(first, 8 * WORD as u32);
+            story.takes.push(Take {
+                reader: first,
+                call,
+                words: 8,
+                is_loan: false,
+                give_back: None,
+            });
+        }
         story.s.run(2 * SECOND);
         story
     }
@@ -115,7 +164,7 @@ impl Story {
 
     /// Has a process do something, if it can.
     fn act(&mut self) -> Option<()> {
-        let choice = self.rng.u8(..16);
+        let choice = *self.rng.choice(&self.repertoire[0])?;
         let end = match choice {
             0..3 => self.writer?,
             3..5 => self.mailbox,
@@ -144,6 +193,7 @@ impl Story {
             10..13 if self.takes.iter().all(|it| it.reader != end || self.has_bytes(it)) => {
                 (self.readers.len() + self.passes.len() > 1).then_some(())?;
                 self.readers.retain(|&it| it != end);
+                self.has_closed_reader = true;
                 self.s.start_close(end);
             }
             _ => self.take(end)?,
@@ -212,11 +262,15 @@ impl Story {
 
     /// Strikes, heals or drains, if it can.
     fn strike(&mut self) -> Option<()> {
+        // Under many faults at once no node reaches another, and nothing more happens.
+        if self.kind == Kind::Harsh && self.faults.len() > self.rng.usize(1..4) {
+            return self.heal_one();
+        }
         let (any, aim, machines) = (self.any_machine(), self.rng.u8(..4), self.s.machines());
         let keepers = self.keepers(aim > 1);
         let victim = self.rng.choice(keepers).filter(|_| aim > 0).unwrap_or(any);
         let side = &[victim, any][..self.rng.usize(1..3)];
-        let fault = match self.rng.u8(..20) {
+        let fault = match *self.rng.choice(&self.repertoire[1])? {
             0 | 1 => Fault::Pause(victim),
             2..5 => Fault::Partition(side.to_vec()),
             5..8 => division(side, machines),
@@ -231,18 +285,105 @@ impl Story {
                 self.rng.choice([Fault::ArbiterDown, Fault::ArbiterMute, Fault::ArbiterForgets])?
             }
             11 => return self.drain(victim),
-            12..16 => {
-                let at = self.rng.choice(0..self.faults.len())?;
-                self.s.heal(self.faults.remove(at));
-                return Some(());
-            }
+            12..16 => return self.heal_one(),
             _ if self.has_died || self.faults.is_empty() => return None,
             _ => self.rng.choice([Fault::Crash(victim), Fault::PowerLoss(victim)])?,
         };
+        self.inflict(fault)
+    }
+
+    fn heal_one(&mut self) -> Option<()> {
+        let at = self.rng.choice(0..self.faults.len())?;
+        self.s.heal(self.faults.remove(at));
+        Some(())
+    }
+
+    fn inflict(&mut self, fault: Fault) -> Option<()> {
         self.s.can_strike(&fault).then_some(())?;
+        let saved = self.writes.iter().take_while(|it| matches!(self.s.poll(it.0), Some(Ok(_))));
+        self.saved_before_faults.get_or_insert(saved.count());
         self.has_died |= matches!(fault, Fault::Crash(_) | Fault::PowerLoss(_));
         self.has_forgotten |= fault == Fault::ArbiterForgets;
         self.faults.push(self.s.strike(fault));
+        Some(())
+    }
+
+    /// Lets one thing happen, unless nothing does until `limit`.
+    fn step(&mut self, limit: Micros) -> bool {
+        let has_stepped = self.s.step(limit);
+        if self.kind == Kind::Harsh
+            && !self.has_died
+            && let Some(machine) = self.newly_single_copy()
+            && self.rng.bool()
+        {
+            self.inflict(Fault::PowerLoss(machine));
+        }
+        has_stepped
+    }
+
+    fn run(&mut self, span: Micros) {
+        let limit = self.s.now() + span;
+        while self.step(limit) {}
+    }
+
+    fn run_for_up_to_long(&mut self, halvings: u8) {
+        let span = LONG >> self.rng.u8(..halvings);
+        self.run(span);
+    }
+
+    /// The one machine that could still serve a reader elsewhere, if another has just ceased to.
+    fn newly_single_copy(&mut self) -> Option<Machine> {
+        let ((copies, seen), mut has_left) = (&mut self.copies, false);
+        let is_copy =
+            |role: &Role| [Role::Holder, Role::Standby].map(|it| it(self.inbox)).contains(role);
+        for notice in &self.s.log[std::mem::replace(seen, self.s.log.len())..] {
+            match notice {
+                Notice::Placed(machine, Placement::Took(role)) if is_copy(role) => {
+                    copies.push(*machine)
+                }
+                Notice::Placed(machine, Placement::Left(role)) if is_copy(role) => {
+                    copies
+                        .remove(copies.iter().position(|it| it == machine).expect("it was taken"));
+                    has_left = true;
+                }
+                _ => {}
+            }
+        }
+        let last =
+            *copies.first().filter(|&first| has_left && copies.iter().all(|it| it == first))?;
+        let ends = self.readers.iter().chain(self.passes.first().map(|_| &self.mailbox));
+        let mut living = ends.filter(|end| self.s.can_act(end.process));
+        living.any(|end| self.s.machine_of(end.process) != last).then_some(last)
+    }
+
+    /// Holds frames up, starves a node or breaks a link, or ends a delay. The mesh loses no node for that.
+    fn delay(&mut self) -> Option<()> {
+        let (any, aim) = (self.any_machine(), self.rng.u8(..4));
+        let [victim, other] = [self.keepers(aim > 1), self.keepers(false)]
+            .map(|keepers| self.rng.choice(keepers).filter(|_| aim > 0).unwrap_or(any));
+        let delayed = match *self.rng.choice(&self.repertoire[1])? {
+            0..3 => frames(Frames::ANY).from(victim),
+            3..6 => frames(Frames::ANY).to(victim),
+            6..9 => all_frames(victim, other),
+            9 => all_frames(victim, any),
+            10 | 11 => {
+                let gap = self.rng.u64(100..4_000) * MS;
+                return self.inflict(Fault::Starve(victim, gap));
+            }
+            12 => {
+                let slow =
+                    Impairment { delay: 100 * MS, loss_percent: 0, bytes_per_second: 125_000 };
+                return self.inflict(Fault::Slow(victim, slow));
+            }
+            13 => return (victim != any).then(|| _ = self.s.strike(Fault::BreakLink(victim, any))),
+            _ => {
+                let at = self.rng.choice(0..self.delays.len())?;
+                self.s.release(self.delays.remove(at));
+                return Some(());
+            }
+        };
+        self.s.hold(delayed);
+        self.delays.push(delayed);
         Some(())
     }
 
@@ -253,6 +394,7 @@ impl Story {
         (self.s.is_up(machine) && (0..self.s.machines()).filter(is_open).count() > 3)
             .then_some(())?;
         if self.s.drains_within(LONG >> self.rng.u8(..8), &[machine]) {
+            self.has_switched_off = true;
             self.faults.push(self.s.strike(Fault::PowerLoss(machine)));
         }
         Some(())
@@ -261,7 +403,7 @@ impl Story {
     /// Mostly until just after the next step of a failover or a move, or until a copy comes or goes.
     fn let_time_pass(&mut self) {
         if self.rng.u8(..3) == 0 {
-            return self.s.run(LONG >> self.rng.u8(..14));
+            return self.run_for_up_to_long(14);
         }
         let limit = self.s.now() + LONG;
         for _ in 0..self.rng.u8(1..4) {
@@ -270,7 +412,7 @@ impl Story {
                 (STEPS.map(|mark| marks.count(mark)), story.keepers(false))
             };
             let (before, mut seen) = (progress(self), self.s.log.len());
-            while self.s.step(limit) && progress(self) == before {
+            while self.step(limit) && progress(self) == before {
                 let news = &self.s.log[std::mem::replace(&mut seen, self.s.log.len())..];
                 if news.iter().any(|it| matches!(it, Notice::MoveStep { .. } | Notice::Proposed(_)))
                 {
@@ -281,11 +423,15 @@ impl Story {
     }
 
     fn heal(&mut self) {
-        self.s.run(LONG);
+        self.run(LONG);
+        for delayed in std::mem::take(&mut self.delays) {
+            self.s.release(delayed);
+            self.run_for_up_to_long(14);
+        }
         self.rng.shuffle(&mut self.faults);
-        for fault in std::mem::take(&mut self.faults) {
-            self.s.heal(fault);
-            self.s.run(LONG >> self.rng.u8(..6));
+        while !self.faults.is_empty() {
+            self.s.heal(self.faults.remove(0));
+            self.run_for_up_to_long(6);
         }
         self.s.run(2 * PROMISED);
         if let Some(writer) = self.writer.filter(|it| self.s.can_act(it.process)) {
@@ -307,17 +453,29 @@ impl Story {
             let call = s.start_read(reader, WORD as u32);
             self.takes.push(Take { reader, call, words: 1, is_loan: false, give_back: None });
         }
-        let endings = Vec::from_iter(self.readers.iter().map(|&it| account.drain(s, it)));
-        if self.has_forgotten && self.has_died {
+        let mut endings = Vec::new();
+        for &reader in &self.readers {
+            endings.push(read_to_the_end(s, reader, &mut self.takes));
+        }
+        let may_be_forgotten = self.has_forgotten || s.now() >= FIRST_ERA_FORGOTTEN;
+        if self.has_died && may_be_forgotten && s.marks().count(Mark::QuestionRefused) > 0 {
             self.readers.iter().for_each(|&reader| account.recover(s, reader));
         }
-        self.takes.iter().for_each(|it| account.enter(s, it, self.readers.contains(&it.reader)));
-        if self.readers.iter().any(|&reader| self.unsaved.iter().all(|it| it.0 != reader)) {
-            // A reader that has been given up is owed only what was saved before.
-            let owed = if endings.iter().any(Result::is_ok) { self.writes.len() } else { 1 };
-            let saved = self.writes[..owed].iter().filter(|it| matches!(s.poll(it.0), Some(Ok(_))));
-            saved.for_each(|(_, data)| account.owe(data));
+        // A reader that has been given up is owed only what was saved before, unless it is the last.
+        let has_every_reader = !self.has_closed_reader && !self.has_died && self.passes.is_empty();
+        let owed = match self.saved_before_faults {
+            _ if self.readers.iter().all(|&end| self.unsaved.iter().any(|it| it.0 == end)) => 0,
+            Some(saved) if !has_every_reader && endings.iter().all(Result::is_err) => saved,
+            _ => self.writes.len(),
+        };
+        for (at, (call, data)) in self.writes.iter().enumerate() {
+            account.enter_write(data, s.poll(*call), at < owed);
         }
-        account.check().map_err(|error| format!("{error}; the readers ended with {endings:?}"))
+        self.takes.iter().for_each(|it| account.enter(s, it, self.readers.contains(&it.reader)));
+        account.judge(&endings, |error| match error {
+            CallError::Lost => self.saved_before_faults.is_some(),
+            CallError::CutOff => self.has_died || self.has_switched_off,
+            _ => false,
+        })
     }
 }
