@@ -9,18 +9,20 @@
 //! every copy that existed when it began, and of two polls at least one reaches the other's node. There
 //! the poll of the lesser node waits or begins again, which is why no two can decide differently.
 //!
-//! The question stays refused only if one of the nodes is dead, or no longer remembers that era.
+//! The question stays refused only if one of the nodes is dead, or no longer remembers that era. The poll
+//! then looks in the directory for a holder that has gone on, so that no salvage is made beside it.
 
 use std::collections::BTreeMap;
 
 use super::Inboxes;
 use crate::arbiter::{Answer, Candidate, Question, Win};
-use crate::context::Context;
+use crate::context::{Context, Event};
 use crate::id::{InboxId, NodeId};
 use crate::ledger::Ledger;
 use crate::marks::Mark;
+use crate::stream::Address;
 use crate::time::Time;
-use crate::timing::{CACHE_LIFE, POLL_PATIENCE};
+use crate::timing::{POLL_LIFE, POLL_PATIENCE};
 use crate::wire::{Message, Testimony};
 
 pub(super) struct Poll {
@@ -30,6 +32,8 @@ pub(super) struct Poll {
     /// Only the answers that quote it count.
     serial: u64,
     nodes: BTreeMap<NodeId, Reply>,
+    /// A node that serves the inbox, and has none of the forgotten questions left.
+    successor: Option<NodeId>,
     /// When the election last asked, and whether it has had no answer since.
     asked: (Time, bool),
 }
@@ -58,9 +62,7 @@ impl Inboxes {
         cx.mark(Mark::QuestionRefused);
         let poll = self.polls.entry(question).or_insert_with(|| Poll::new(cx, inbox));
         (poll.bid, poll.asked) = (poll.bid.or(bid), (cx.now, true));
-        for node in poll.awaited() {
-            cx.send(node, Message::Poll { inbox, question, serial: poll.serial });
-        }
+        Vec::from_iter(poll.awaited()).into_iter().for_each(|node| poll.ask(cx, question, node));
     }
 
     pub fn on_poll(
@@ -79,7 +81,10 @@ impl Inboxes {
             _ => {}
         }
         let named = self.neighbours(inbox).flat_map(|(_, nodes)| nodes).collect();
-        let testimony = self.verdicts.testify(question, named);
+        let mut testimony = self.verdicts.testify(question, named);
+        if let Testimony::Unheard { has_gone_on, .. } = &mut testimony {
+            *has_gone_on = self.has_gone_on_without(inbox, from);
+        }
         cx.send(from, Message::Polled { question, serial, testimony });
     }
 
@@ -99,41 +104,44 @@ impl Inboxes {
             Testimony::Heard(winner, win) => {
                 return self.end_poll(cx, question, Answer::Elected(winner, win));
             }
-            Testimony::Forgotten => _ = poll.nodes.insert(from, Reply::Missing),
-            Testimony::Unheard { neighbours } => {
+            Testimony::Forgotten => poll.miss(cx, from),
+            Testimony::Unheard { neighbours, has_gone_on } => {
                 poll.nodes.insert(from, Reply::Unheard);
-                for node in neighbours {
-                    poll.nodes.entry(node).or_insert_with(|| {
-                        if cx.peers.is_dead(node) {
-                            return Reply::Missing;
-                        }
-                        cx.send(node, Message::Poll { inbox: poll.inbox, question, serial });
-                        Reply::Awaited
-                    });
-                }
+                poll.successor = poll.successor.or(has_gone_on.then_some(from));
+                neighbours.into_iter().for_each(|node| poll.extend_to(cx, question, node));
             }
         }
-        if poll.awaited().next().is_none() {
-            let answer = match poll.bid {
-                _ if poll.is_hopeless(cx) => Answer::Refused,
-                Some((winner, win)) => Answer::Elected(winner, win),
-                None => Answer::Unbound,
-            };
+        if !poll.is_hopeless() && poll.awaited().next().is_none() {
+            let answer =
+                poll.bid.map_or(Answer::Unbound, |(winner, win)| Answer::Elected(winner, win));
             self.end_poll(cx, question, answer);
+        }
+    }
+
+    /// The directory has these addresses.
+    pub fn on_found(&mut self, cx: &mut Context, found: &[(InboxId, Address)]) {
+        let found = BTreeMap::from_iter(found.iter().copied());
+        for (&question, poll) in &mut self.polls {
+            if let Some(address) = found.get(&poll.inbox).filter(|_| poll.is_hopeless()) {
+                poll.extend_to(cx, question, address.node);
+            }
         }
     }
 
     /// An election is told that its poll is held up as it would be of an arbiter that is away, and
     /// asks again.
     pub(super) fn tick_polls(&mut self, cx: &mut Context) {
-        self.polls.retain(|_, it| it.asked.1 || cx.now.since(it.asked.0) < CACHE_LIFE);
+        self.polls.retain(|_, it| it.asked.1 || cx.now.since(it.asked.0) < POLL_LIFE);
         let is_late = |it: &Poll| it.asked.1 && cx.now.since(it.asked.0) >= POLL_PATIENCE;
         let late = self.polls.iter().filter(|(_, it)| is_late(it)).map(|(&question, _)| question);
         for question in Vec::from_iter(late) {
             let poll = self.polls.get_mut(&question).expect("it has just been found");
             poll.asked.1 = false;
-            if poll.is_hopeless(cx) && !poll.awaited().any(|node| cx.peers.is_answering(node)) {
-                self.end_poll(cx, question, Answer::Refused);
+            if poll.is_hopeless() && !poll.awaited().any(|node| cx.peers.is_answering(node)) {
+                // No copy has this ticket, so every one that hears of it has lost.
+                let winner = poll.successor.map(|node| Candidate { node, ticket: u64::MAX });
+                let answer = winner.map_or(Answer::Refused, |it| Answer::Elected(it, Win::Final));
+                self.end_poll(cx, question, answer);
             } else {
                 let inbox = poll.inbox;
                 self.tell_elections(cx, inbox, question, Answer::Unavailable);
@@ -146,6 +154,15 @@ impl Inboxes {
         let mut verdicts = std::mem::take(&mut self.verdicts);
         self.neighbours(inbox).for_each(|(ledger, nodes)| verdicts.note_neighbours(ledger, &nodes));
         self.verdicts = verdicts;
+    }
+
+    /// Whether the inbox is held here, with sound standbys on other nodes than `node` and no closed question.
+    fn has_gone_on_without(&self, inbox: InboxId, node: NodeId) -> bool {
+        self.holders.get(&inbox).is_some_and(|holder| {
+            let is_closed = |it: &Question| self.verdicts.is_closed(it.era);
+            let is_renewed = !holder.ledger.questions().iter().any(is_closed);
+            holder.replication.standbys().all(|it| is_renewed && it.is_sound() && it.node != node)
+        })
     }
 
     /// Each copy here that can take part in an election, with the nodes of the others that it knows.
@@ -182,7 +199,35 @@ impl Inboxes {
 impl Poll {
     fn new(cx: &mut Context, inbox: InboxId) -> Self {
         let nodes = BTreeMap::from([(cx.id, Reply::Awaited)]);
-        Self { inbox, bid: None, serial: cx.mint.serial(), nodes, asked: (cx.now, false) }
+        Self {
+            inbox,
+            bid: None,
+            serial: cx.mint.serial(),
+            nodes,
+            successor: None,
+            asked: (cx.now, false),
+        }
+    }
+
+    fn extend_to(&mut self, cx: &mut Context, question: Question, node: NodeId) {
+        if !self.nodes.contains_key(&node) {
+            self.ask(cx, question, node);
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Context, question: Question, node: NodeId) {
+        if cx.peers.is_dead(node) {
+            return self.miss(cx, node);
+        }
+        self.nodes.insert(node, Reply::Awaited);
+        cx.send(node, Message::Poll { inbox: self.inbox, question, serial: self.serial });
+    }
+
+    /// The directory is given all of the poll's patience.
+    fn miss(&mut self, cx: &mut Context, node: NodeId) {
+        self.nodes.insert(node, Reply::Missing);
+        self.asked.0 = cx.now;
+        cx.raise(Event::Lookup(self.inbox));
     }
 
     fn awaited(&self) -> impl Iterator<Item = NodeId> {
@@ -190,8 +235,7 @@ impl Poll {
     }
 
     /// It can no longer show that nobody has heard a verdict.
-    fn is_hopeless(&self, cx: &Context) -> bool {
+    fn is_hopeless(&self) -> bool {
         self.nodes.values().any(|&reply| reply == Reply::Missing)
-            || self.awaited().any(|node| cx.peers.is_dead(node))
     }
 }
