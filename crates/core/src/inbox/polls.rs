@@ -57,6 +57,9 @@ impl Inboxes {
         answer: Answer,
     ) {
         if answer != Answer::Refused && !self.verdicts.is_closed(question.era) {
+            if answer.is_verdict() {
+                cx.tick_by(cx.now);
+            }
             return self.tell_elections(cx, inbox, question, answer);
         }
         cx.mark(Mark::QuestionRefused);
@@ -175,6 +178,7 @@ impl Inboxes {
     fn end_poll(&mut self, cx: &mut Context, question: Question, answer: Answer) {
         let poll = self.polls.remove(&question).expect("only a poll that is open ends");
         self.tell_elections(cx, poll.inbox, question, answer);
+        cx.tick_next();
     }
 
     fn tell_elections(
@@ -187,7 +191,6 @@ impl Inboxes {
         if let Answer::Elected(winner, win) = answer {
             self.note_neighbours(inbox);
             self.verdicts.insert(question, winner, win);
-            cx.tick_by(cx.now);
         }
         self.update(cx, inbox, |it, cx| {
             it.replication.election.on_answer(cx.now, question, &answer)

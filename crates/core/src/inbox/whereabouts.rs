@@ -19,7 +19,7 @@ use crate::ledger::{Command, Presence, Seat};
 use crate::limits::SUSPECTS_MAX;
 use crate::marks::Mark;
 use crate::stream::{Address, Epoch, Keeper, Party, Successor, Suspects};
-use crate::timing::TICK;
+use crate::timing::{FAST_TICK, TICK};
 use crate::wire::ToReference;
 
 impl Holder {
@@ -54,6 +54,10 @@ impl Holder {
     }
 
     pub(super) fn evict_all_on(&mut self, cx: &mut Context, node: NodeId) {
+        // A node that wakes hears of its losses one by one, and this one is from before the copies met.
+        if self.replication.reunited.is_some_and(|at| cx.now.since(at) <= FAST_TICK) {
+            return self.ask_again(cx, node);
+        }
         let mut lost = self.seats_on(node);
         lost.retain(|&id| {
             self.ledger.seats.get(id).is_some_and(|it| it.presence != Presence::Lost)
@@ -113,7 +117,7 @@ impl Holder {
     }
 
     /// Evicts the references that are `lost` with `node`.
-    fn evict_with(&mut self, cx: &mut Context, lost: Vec<ReferenceId>, node: NodeId) {
+    fn evict_with(&mut self, cx: &mut Context, mut lost: Vec<ReferenceId>, node: NodeId) {
         for &id in &lost {
             cx.mark(Mark::SeatLost);
             if let Some(seat) = self.ledger.seats.get_mut(id) {
@@ -122,7 +126,48 @@ impl Holder {
             }
         }
         let has_crashed = cx.peers.has_crashed(node);
+        // A node that has just woken may be about to hear that it has lost the standby too.
+        let is_waking = self.shared && cx.peers.has_just_woken(cx.now);
+        if !has_crashed && (is_waking || self.is_parted_from_standby(cx)) {
+            lost.retain(|&id| !self.may_be_spared(id));
+            cx.tick_next();
+        }
         self.evict(cx, lost, has_crashed);
+    }
+
+    /// Nothing can be agreed for now, and the references that this node has lost may be waiting at that
+    /// standby. So they are *spared*: they keep their seats until the two copies have met or parted.
+    fn is_parted_from_standby(&self, cx: &Context) -> bool {
+        self.replication.standbys().any(|it| {
+            let is_missed = matches!(it.health, Health::Lost(_)) || cx.suspects(it.node);
+            is_missed && !it.is_outbid_holder() && !it.is_dead && !cx.peers.has_crashed(it.node)
+        })
+    }
+
+    /// The loss of the last readers cannot wait, since it decides whether this copy is the one to go on.
+    fn may_be_spared(&self, id: ReferenceId) -> bool {
+        let is_served = |seat: &Seat| seat.is_at_rest_on(self.address.node);
+        self.ledger.seats.get(id).is_some_and(|seat| {
+            seat.writing().is_some() || seat.is_reader() && self.ledger.readers().any(is_served)
+        })
+    }
+
+    fn spared(&self) -> Vec<ReferenceId> {
+        let is_spared = |seat: &Seat| seat.presence == Presence::Lost && !seat.is_straggler();
+        self.ledger.seats.iter().filter(|(_, seat)| is_spared(seat)).map(|(id, _)| id).collect()
+    }
+
+    /// A standby that was lost is back, so the nodes of those that were spared get a new chance to answer.
+    pub(super) fn ask_spared(&mut self, cx: &mut Context) {
+        self.replication.reunited = Some(cx.now);
+        self.spared().into_iter().for_each(|id| self.detach(id));
+        self.ask_seats(cx);
+    }
+
+    pub(super) fn evict_spared_if_due(&mut self, cx: &mut Context) {
+        let mut due = self.spared();
+        due.retain(|&id| !(self.is_parted_from_standby(cx) && self.may_be_spared(id)));
+        self.evict(cx, due, false);
     }
 
     /// Its process is in doubt, and may yet run on one node or the other.

@@ -576,10 +576,9 @@ fn a_dormant_holder_hands_its_bytes_on_when_it_is_drained() {
     assert_eq!(s.drain(pipe.elsewhere), "24 bytes, Lost");
 }
 
-/// Limit C. The holder wakes to find the writer's node lost, and gives the writer up before it has met
-/// the standby at which that waits.
+/// Limit C. The holder wakes to find the writer's node lost, before it has met the standby at which
+/// that waits.
 #[test]
-#[should_panic(expected = "the write got Err(Lost)")]
 fn a_writer_that_has_waited_at_the_standby_goes_on_when_the_copies_meet_again() {
     holds_for_every_seed(|seed| {
         let mut s = with_seed(seed, 5);

@@ -267,3 +267,51 @@ fn a_nominee_cannot_yield_for_the_holder_that_it_has_outbid() {
     assert_eq!(first + second, 24);
     s.finish();
 }
+
+/// The holder loses its last reader while its standby is overdue. When that is back, the holder has
+/// asked another node for a copy, and dies before it has made it.
+#[test]
+fn a_holder_that_has_only_stragglers_does_not_demote_its_last_standby() {
+    let (mut s, pipe) = saved();
+    s.close(pipe.at_standby).unwrap();
+    let away = s.strike(isolation(s.machine_of(pipe.elsewhere.process), MACHINES));
+    s.close(pipe.at_holder).unwrap();
+    s.run(2 * SECOND);
+    s.lose(frames("offer"));
+    s.endure(Fault::Partition(vec![pipe.standby]), LONG);
+    s.run(PROMISED);
+    s.strike(Fault::PowerLoss(0));
+    s.release_all();
+    s.heal(away);
+    s.run(2 * LONG);
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+}
+
+/// The straggler has waited at a standby that has lost, and so names a later term than there ever was.
+#[test]
+fn a_straggler_finds_a_holder_of_a_lower_rank_than_it_has_guessed() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(1, 0);
+    s.write(writer, 24).unwrap();
+    s.close(writer).unwrap();
+    let mailbox = s.open(2, Request::BindDatagram { name: "mail".into() });
+    let connect = s.start(reader.process, Request::Connect { name: "mail".into() });
+    let sender = s.opened(reader.process, connect);
+    let pass = s.start_pass(sender, 8, vec![reader.descriptor]);
+    s.result(pass).unwrap();
+    s.run(2 * SECOND);
+    s.strike(Fault::ArbiterDown);
+    let cut = s.strike(isolation(0, 3));
+    s.run(LONG);
+    s.close(reader).unwrap();
+    let read = s.start_read(mailbox, 64);
+    let Ok(Reply::Data { passed, .. }) = s.result(read) else { panic!("no message") };
+    let passed = End { process: mailbox.process, descriptor: passed[0].descriptor };
+    assert_eq!(s.read(passed, 64), Err(CallError::ArbiterUnavailable));
+    s.set_duty(2, Duty::Draining);
+    s.run(SECOND);
+    s.heal(cut);
+    s.run(2 * PROMISED);
+    assert_eq!(s.read(passed, 64), Ok(24));
+    s.finish();
+}

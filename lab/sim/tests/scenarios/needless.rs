@@ -1,0 +1,37 @@
+//! An election that no fault has made necessary costs time, and no end.
+
+use crate::support::*;
+
+/// The nominee's snapshot is held up for longer than a stream may wait in silence after a fault.
+#[test]
+fn a_writer_outlasts_a_nominee_whose_heir_is_slow() {
+    let mut s = lossless(5);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.hold(frames(Frames::ANY).to(0));
+    s.hold(frames("seed"));
+    s.stop_on(Mark::StandbyWon);
+    let write = s.start_write(pipe.writer, 8);
+    s.assert_waits(2 * LONG, write);
+    s.release_all();
+    s.within(PROMISED, write).unwrap();
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(32));
+    s.finish();
+}
+
+/// No verdict has parted the copies, so the ends that were told to try again go on, the readers too.
+#[test]
+fn a_reader_that_has_waited_at_the_standby_goes_on_when_the_copies_meet_again() {
+    for fault in [Fault::Pause(0), isolation(0, 5)] {
+        let mut s = Scenario::new(5);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        s.strike(Fault::ArbiterDown);
+        s.endure(fault, LONG);
+        s.run(PROMISED);
+        s.write(pipe.writer, 8).unwrap();
+        s.close(pipe.writer).unwrap();
+        assert_eq!(s.drain(pipe.elsewhere), "32 bytes, end");
+        s.finish();
+    }
+}
