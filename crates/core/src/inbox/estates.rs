@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
+use super::heirs::Will;
 use super::holder::Holder;
 use super::replication::Health;
-use crate::arbiter::Question;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::stream::Address;
@@ -30,8 +30,7 @@ struct Estate {
     is_unclaimed: bool,
     /// The ticket of the holder's own copy, if that stays until its successor has made another.
     kept: Option<Ticket>,
-    /// What a standby that inherits must win against that copy.
-    question: Option<Question>,
+    will: Option<Will>,
     /// The first standby to have asked for it. Were that to change, all might be told to resign.
     heir: Option<NodeId>,
     /// The standby to which the holder gave way, and has sent its references.
@@ -73,7 +72,7 @@ impl Estates {
                 standbys,
                 is_unclaimed,
                 kept: None,
-                question: None,
+                will: None,
                 heir: None,
                 chosen: None,
                 since: now,
@@ -106,7 +105,7 @@ impl Estates {
                     standbys,
                     is_unclaimed: true,
                     kept: None,
-                    question: None,
+                    will: None,
                     heir: None,
                     chosen: None,
                     since: cx.now,
@@ -127,11 +126,11 @@ impl Estates {
         inbox: InboxId,
         ticket: Ticket,
         successor: NodeId,
-        question: Option<Question>,
+        will: Option<Will>,
     ) {
-        self.0.entry(inbox).and_modify(|it| {
-            (it.kept, it.heir, it.question) = (Some(ticket), Some(successor), question)
-        });
+        self.0
+            .entry(inbox)
+            .and_modify(|it| (it.kept, it.heir, it.will) = (Some(ticket), Some(successor), will));
     }
 
     pub fn kept_copy(&self, inbox: InboxId) -> Option<Ticket> {
@@ -185,7 +184,10 @@ impl Estates {
     pub fn last_word(&self, inbox: InboxId, node: NodeId, ticket: Ticket) -> ToMirror {
         let Some(estate) = self.0.get(&inbox) else { return ToMirror::Vacant(Vacancy::Unknown) };
         match estate.consent_to_inherit(node, ticket) {
-            Consent::Given => ToMirror::Abdicate(estate.question),
+            Consent::Given => ToMirror::Abdicate(estate.will.as_ref().map(|will| will.question)),
+            Consent::Pending if let Some(will) = &estate.will => {
+                ToMirror::Bequeath(Box::new(will.succession.clone()))
+            }
             Consent::Pending => ToMirror::Vacant(Vacancy::Unclaimed),
             Consent::Withheld => ToMirror::Vacant(Vacancy::Unknown),
         }

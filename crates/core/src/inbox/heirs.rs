@@ -13,6 +13,14 @@ use crate::marks::Mark;
 use crate::timing::HEIR_PATIENCE;
 use crate::wire::{Message, Ticket, ToHolder, ToMirror};
 
+/// What the standbys must win against a holder that has abdicated and keeps its copy.
+pub(super) struct Will {
+    /// For the one that inherits, once all others have yielded.
+    pub question: Question,
+    /// For all of them until then.
+    pub succession: Succession,
+}
+
 impl Holder {
     /// Whether a standby is overdue, and the others know that they are heirs or none is needed.
     pub(super) fn has_named_heirs(&mut self, cx: &mut Context) -> bool {
@@ -91,12 +99,18 @@ impl Holder {
 
     /// For a holder that abdicates and keeps its copy. It may have won its old questions itself, so the
     /// standby that inherits gets a new one. Against any that takes over unasked it still needs the old ones.
-    pub(super) fn add_question_for_successor(&mut self, cx: &mut Context) -> Question {
+    pub(super) fn make_will(&mut self, cx: &mut Context) -> Will {
         let new = Question { era: cx.era, subject: cx.mint.id() };
         let of_heirs = self.ledger.succession().map(|it| it.next);
+        let succession = Succession {
+            leader: self.replication.election.candidate(cx),
+            covers: self.ledger.questions().to_vec(),
+            heirs: self.replication.standby_nodes(),
+            next: of_heirs.unwrap_or(new),
+        };
         let all = self.ledger.questions().iter().copied().chain(of_heirs).chain([new]).collect();
         self.apply(cx, Command::Questions(all));
-        new
+        Will { question: new, succession }
     }
 
     /// A winner whose second verdict does not come can do without it, if the old holder gives way.

@@ -92,9 +92,15 @@ impl Inboxes {
         let salvage = holder.is_awaited().then(|| Holder::of_salvage(cx, id, ledger, unagreed));
         let is_empty = ledger.bytes() == 0 && ledger.ending().is_none();
         let missed = replication.standbys().find(|it| it.overdue.is_some()).map(|it| it.node);
+        let sought = replication.standbys().find(|it| it.is_sought && salvage.is_none());
+        let sought = sought.map(|it| holder.address.next_term(it.node));
         for (node, party) in holder.parties() {
             // A standby may go on with a grant to this reader, which must then be there to take it.
             let reading = ledger.seats.get(party.reference).and_then(Seat::reading);
+            if let Some(address) = sought.filter(|_| reading.is_some()) {
+                cx.tell(node, id, party, ToReference::Moved { address });
+                continue;
+            }
             if reading.is_some_and(|it| it.has_bytes()) {
                 cx.tell(node, id, party, ToReference::Standby(missed));
             }
@@ -113,13 +119,15 @@ impl Inboxes {
         let kept = successor.filter(|_| holder.has_saved_bytes()).filter(|_| salvage.is_none());
         let kept = kept.map(|successor| (Ticket(cx.mint.serial()), successor.node));
         if let Some((ticket, successor)) = kept {
-            let question = holder.add_question_for_successor(cx);
+            let will = holder.make_will(cx);
             self.note_standbys(&holder);
-            self.estates.keep_copy(id, ticket, successor, Some(question));
+            self.estates.keep_copy(id, ticket, successor, Some(will));
         }
         // A standby that has been fed the loss of the last reader must not outbid one that has not.
-        // Nor is one to make a second salvage.
-        let is_void = holder.ledger.ending() == Some(Ending::Lost) || salvage.is_some();
+        // Nor is one to make a second salvage. But a bid that is open may leave only the heirs.
+        let may_win =
+            kept.is_some() && holder.replication.election.is_open(holder.ledger.questions());
+        let is_void = holder.ledger.ending() == Some(Ending::Lost) && !may_win || salvage.is_some();
         holder
             .replication
             .dismiss(cx, id, |it| is_void && it.health == Health::Present && it.overdue.is_none());

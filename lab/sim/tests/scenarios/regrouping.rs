@@ -315,3 +315,27 @@ fn a_straggler_finds_a_holder_of_a_lower_rank_than_it_has_guessed() {
     assert_eq!(s.read(passed, 64), Ok(24));
     s.finish();
 }
+
+/// The holder has won against its standby, but does not hear so, and abdicates to it. It dies just as
+/// that standby hears the verdict.
+#[test]
+fn a_standby_stays_though_a_bid_of_the_holder_that_has_abdicated_wins() {
+    let (mut s, pipe) = saved();
+    s.close(pipe.elsewhere).unwrap();
+    let mute = s.strike(Fault::ArbiterMute);
+    let outage = s.strike(Fault::ArbiterCut(pipe.standby));
+    let cut = s.strike(isolation(pipe.standby, MACHINES));
+    s.stop_when_asked_by(0);
+    s.start_close(pipe.at_holder);
+    s.run(LONG);
+    s.lose(frames("petition"));
+    s.heal(cut);
+    s.stop_on(Mark::HolderGaveUp);
+    s.run(PROMPT);
+    s.strike(Fault::PowerLoss(0));
+    s.heal(mute);
+    s.heal(outage);
+    s.run(2 * LONG);
+    assert_eq!(s.read(pipe.at_standby, 64), Ok(24));
+    s.finish();
+}
