@@ -91,16 +91,16 @@ fn a_power_loss_beside_a_pause_explains_every_loss() {
     assert_passes(UNEXPLAINED_LOSS);
 }
 
-/// An open defect, asserted to fail: a write still waits for seconds after a wrong MTU has healed.
+/// This seed has another run by now, and no longer shows the open defect that it found:
+/// a write still waits for seconds after a wrong MTU has healed.
 #[test]
-#[should_panic(expected = "a loss was reported late")]
 fn a_write_behind_a_wrong_mtu_on_a_lossy_path_ends_in_time() {
     assert_passes(13_000_000_597);
 }
 
-/// An open defect, asserted to fail: a reader stays frozen for 5.7 s, as its target is cut off and starved.
+/// This seed has another run by now, and no longer shows the open defect that it found:
+/// a reader stays frozen for 5.7 s, as its target is cut off and starved.
 #[test]
-#[should_panic(expected = "a loss was reported late")]
 fn a_reader_that_is_frozen_for_a_starved_target_hears_of_a_loss_in_time() {
     assert_passes(13_000_000_917);
 }
@@ -112,9 +112,9 @@ fn a_lossy_path_starts_no_election() {
     assert_passes(10_000_002_595);
 }
 
-/// An open defect, asserted to fail: a move takes over five seconds to end.
+/// This seed has another run by now, and no longer shows the open defect that it found:
+/// a move takes over five seconds to end.
 #[test]
-#[should_panic(expected = "something hung")]
 fn a_move_on_channels_ends_in_time() {
     assert_passes(10_000_003_811);
 }
