@@ -24,7 +24,7 @@ The guard question and three functions that derived second rounds were deleted.
   A sweep found that in one of 10,000 sieges (3210006160), minutes after it had been merged. The estate now names the copy by its ticket.
 - The standby that inherits at first bid with the questions in its own ledger. Its holder could have won those already, and it then took itself for deposed (3230016563). The abdication now carries a new question.
 - A nominee could yield to its own successor, on the old ground that the holder which it had outbid would drop its copy on losing again. Under the new rule that copy stays, and it went on beside the successor
-  (story 3037915, one in 80,000). A nominee now yields to nobody. No model has both yields and nominations, so none showed this.
+  (story 3037915, one in 80,000). A nominee now yields to nobody. No model had both yields and nominations then; `regroup.pml` now shows it with `NOMINEE_YIELDS`.
 - The checker first excused a wait whenever any copy's node was alone. One of its own tests showed that an isolated standby then excused a hang of the whole stream. It now excuses only a lone holder.
 
 **What the varied stories found.** They add FIFOs, passed ends, loans, drains, a live writer and a failing arbiter. When 30,000 plain stories passed, 6 of 30,000 varied ones still failed. Four of those lay with the copies:
@@ -40,8 +40,7 @@ The next 70,000 stories found three more, which have no scenario either. A stand
 A node with two copies gave both the answer to one's canvass, and the other took a living reader for closed (2012617). And a reader at a holder that had just woken told a salvage that it was gone (2013332, 3014915);
 it now attaches anew first, which a holder that has been succeeded cannot answer.
 
-**Still open** (2006472). A handover is held up by a cut, a second standby is nominated meanwhile, and the arbiter forgets. When the handover arrives, its receiver is outbid and dismisses the sender, which is
-the node that the nominee asks to yield. The bytes then go to `recover`, though no node has died. `regrouping::a_nominee_outlasts_a_forgotten_verdict_and_a_handover_that_comes_late` is expected to fail.
+A last one (2006472) had a late handover and a forgotten verdict, after which no copy could yield. [A poll](polls.md) now decides such a question.
 
 **The invariant.** The simulator used to excuse a single copy from the first cut to the end of the run. Now, at each of a holder's steps, every saved and unread write has two living copies, or the holder has asked for one, or it has
 had under 5 s to notice. That found one more case at once: a standby that died while it was being demoted was never replaced, for as long as the verdict failed to come.

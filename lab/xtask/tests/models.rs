@@ -112,6 +112,30 @@ fn regrouping_holds_and_needs_each_of_its_rules() {
 }
 
 #[test]
+fn yields_hold_beside_nominations_and_need_each_of_their_rules() {
+    let pair = |flag| vec!["-DYIELDS", "-DPAIR", "-DQUESTIONS=1", "-DNOMINATIONS=3", flag];
+    let expected = [
+        (vec!["-DYIELDS", "-DQUESTIONS=2"], 0),
+        (vec!["-DYIELDS", "-DEARLY_YIELD"], 1),
+        (pair("-DAS_IT_IS"), 0),
+        (pair("-DYIELD_ALONE"), 1),
+        (pair("-DNOMINEE_YIELDS"), 1),
+    ];
+    expected.into_par_iter().for_each(|(flags, count)| {
+        assert_eq!(errors("regroup", &flags, Search::Safety), count, "{flags:?}");
+    });
+}
+
+#[test]
+fn a_poll_holds_and_needs_each_of_its_rules() {
+    let expected =
+        [("-DAS_IT_IS", 0), ("-DLATE_VERDICT", 1), ("-DPOLLS_CROSS", 1), ("-DFORGETS_COPIES", 1)];
+    expected.into_par_iter().for_each(|(flag, count)| {
+        assert_eq!(errors("poll", &[flag], Search::Safety), count, "{flag}");
+    });
+}
+
+#[test]
 fn asking_holds_and_needs_each_of_its_rules() {
     let expected = [
         ("-DAS_IT_IS", 0),
