@@ -9,11 +9,13 @@ fn a_deposed_holder_does_not_report_a_living_writer_lost() {
     let pipe = s.shared_pipe();
     // Once it knows that it is deposed, its reader hears of its own loss from the successor.
     s.lose(frames("went-on"));
+    let outage = s.strike(Fault::ArbiterCut(0));
     s.endure(Fault::Pause(0), LONG);
     s.run(PROMPT);
     assert_eq!(s.node(0).inboxes().len(), 1, "it holds the inbox no more");
     let status = s.status(pipe.at_holder);
     assert_eq!(status.writers_lost, 0);
+    s.heal(outage);
     s.release_and_reset();
     s.write(pipe.writer, 24).unwrap();
     s.finish();
