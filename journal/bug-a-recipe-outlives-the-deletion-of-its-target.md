@@ -37,6 +37,8 @@ To look back only for the files after `>` or `-o` still took a source that was s
 To rename all new files, as before, would now break a repository: an interrupted `git commit` would keep its reference and lose its objects. So if an old file has changed too, a new one is only backdated,
 unless the recipe names it or make has deleted it once. A test of that failed at first because the names were sought in the recipe's files as they were after the interrupt, and the changed index was among them.
 
+**Cost.** Creating 20,000 empty files took 0.98 to 1.08 s in a recipe, and 0.67 to 0.78 s under `run`, which follows no writes. A line `true` took 45 to 54 ms, against 44 to 52. Those are three runs each, of a debug build on three busy cores.
+
 **A hang that was not ours.** With ten tests on three cores, the recipe `while :; do echo line >>out; sleep 0.02; done` outlived its interrupt in 8 runs of 138. The first guesses were a race between `fork` and `exec`, and our stop.
 But bash 5.2 takes an interrupt for handled if its child then exits normally, as one does that had begun to exit. Without Driftline, on the same cores, it survived 63 of 500 plain interrupts, 71 of 500 that came during a stop,
 and none of those 1,000 with a trap. So the test's recipe now has a trap.

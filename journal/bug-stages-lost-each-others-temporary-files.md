@@ -22,12 +22,13 @@ Each own `$TMPDIR` now has another name. So a path that escapes from one is miss
   would run its `rm -r $TMPDIR/*` on `/` or on `/tmp`. Not built.
 - *Serve the directory through FUSE or an overlay,* which would see each lookup. Its files could not keep their inode numbers through a move. Not built.
 - *Read the scripts too, and check the choice while the stage runs.* Chosen. The preloaded library logs the names that are tried in the stage's own directory, and the warden lists what is left there.
-  The line fails if the caller has such a name, or if a file is left that was not made as `mkstemp` does. A script that also makes random names, as `libtool` does, is not kept on the caller's node, since that would be every recipe of many builds.
+  The line fails if the caller has such a name, or if a file is left that was not made as `mkstemp` does. A long script that also makes random names, as `libtool` does, is not kept on the caller's node, since that would be every recipe of many builds.
 
 If the caller has set `TMPDIR`, a line or script that says `$TMPDIR` now always means that directory. Before, it got its own for a file that did not exist yet, and lost what it wrote.
 
 **Open.** The check misses a failed lookup by a program without the library, since the kernel reports none. It also misses a name that exists only for a while, such as a lock by `mkdir` that two stages each take and remove.
 Both need a program whose use of the directory the search of scripts does not find. Such a program makes the same calls as one that counts on a directory of its own, so no choice is right for both.
+Links to the caller's files in the own directory, and a watch on the caller's, would each find more such cases. Neither finds a static program's lookup of a name that is made later, and neither was built.
 Expected to fail: `habits::so_does_one_that_such_a_script_only_looks_for_without_the_preloaded_library`.
 
 **Test.** In `crates/cli/tests/programs`: `idioms.txt`, `habits::a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line`, `habits::a_line_that_names_the_tmpdir_of_another_stage_is_refused` and `files::a_line_that_names_a_temporary_file_of_its_callers_stays_with_that`.

@@ -45,10 +45,14 @@ fn even_in_files_and_directories_that_others_have_kept_in_use() {
     stage.finish();
 }
 
+/// The directory must not change, or the kernel would look every name in it up again.
 #[test]
 fn or_that_another_has_only_mapped() {
+    let appends = "
+os.mkdir('d'); open('d/grown', 'w').write('before'); pause(); os.stat('d/grown'); pause()
+open('d/grown', 'a').write('after'); pause(); assert os.stat('d/grown').st_size == 11";
     let site = Site::new();
-    let mut stage = site.start(CHANGES);
+    let mut stage = site.start(appends);
     stage.move_to("a");
     let code = "import ctypes, os; it = os.open('d/grown', 0); ctypes.CDLL(None).mmap(0, 1, 1, 1, it, 0); \
                 os.close(it); print('ready'); input()";

@@ -11,7 +11,7 @@ use super::words;
 
 const FILE_BYTES_MAX: u64 = 1 << 20;
 /// Each recipe pays for this search, so the names in a longer script, such as `libtool`, are not followed.
-const FOLLOWED_BYTES_MAX: usize = 32 << 10;
+pub const SHORT_BYTES_MAX: usize = 32 << 10;
 const LOOKUPS_MAX: usize = 512;
 /// Those of files that an interpreter may be given. The last is that of a compiler's `a.out`.
 const EXTENSIONS: [&str; 10] = ["awk", "bash", "js", "lua", "php", "pl", "py", "rb", "sh", "out"];
@@ -32,7 +32,7 @@ pub fn named_in(line: &[u8]) -> Vec<Vec<u8>> {
     let (mut seen, mut texts) = (BTreeSet::new(), Vec::new());
     while let Some(path) = wanted.pop_front().filter(|_| seen.len() < LOOKUPS_MAX) {
         let Some(text) = seen.insert(path.clone()).then(|| read(&path)).flatten() else { continue };
-        if text.len() <= FOLLOWED_BYTES_MAX && !text.contains(&0) {
+        if text.len() <= SHORT_BYTES_MAX && !text.contains(&0) {
             let is_path =
                 |word: &PathBuf| word.as_os_str().as_bytes().iter().any(|it| b"./".contains(it));
             for word in

@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use driftline_stage::{NameUse, OWN_TMPDIR_PREFIX, Plan};
 
+use super::scripts;
 use super::words::{self, Variable};
 
 /// Besides `TMPDIR`.
@@ -121,20 +122,35 @@ fn named_files(line: &[u8], tmpdir: &Path) -> Result<Vec<PathBuf>> {
 /// `is_set` says whether the caller has a `TMPDIR`.
 fn usage_in(text: &[u8], is_set: bool) -> Option<Usage> {
     let has = |text: &[u8], word: &str| memchr::memmem::find(text, word.as_bytes()).is_some();
-    let has_any = |words: &[&str]| words.iter().any(|word| has(text, word));
+    let has_any = |text: &[u8], words: &[&str]| words.iter().any(|word| has(text, word));
+    let asks = |text: &&[u8]| has(text, "TMPDIR") || has_any(text, &FUNCTIONS);
+    Some(text).filter(asks)?;
     // A binary has no lines, so its strings count as one.
     let is_binary = text.contains(&0);
-    let mut lines = text.split(|&byte| byte == b'\n' && !is_binary);
-    let has_variable = has(text, "TMPDIR");
-    let means_callers = has_any(&FUNCTIONS)
-        || has_variable && (is_set || lines.any(|line| has(line, "TMPDIR") && has(line, "/tmp")));
-    if means_callers {
-        return Some(if has_any(&RANDOM_NAMES) { Usage::RandomNames } else { Usage::FixedNames });
+    let lines = Vec::from_iter(text.split(|&byte| byte == b'\n' && !is_binary).filter(asks));
+    if !is_set && !lines.iter().any(|line| has(line, "/tmp") || has_any(line, &FUNCTIONS)) {
+        return (!has(text, "/tmp")).then_some(Usage::Own);
     }
-    (has_variable && !has(text, "/tmp")).then_some(Usage::Own)
+    // A long script, such as `libtool`, builds its random names over several lines.
+    let parts = if text.len() > scripts::SHORT_BYTES_MAX { vec![text] } else { lines };
+    let is_random = parts.iter().all(|part| has_any(part, &RANDOM_NAMES));
+    Some(if is_random { Usage::RandomNames } else { Usage::FixedNames })
 }
 
 fn is_a_stages(path: &Path) -> bool {
     path.is_absolute()
         && path.iter().any(|it| it.as_bytes().starts_with(OWN_TMPDIR_PREFIX.as_bytes()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_random_name_does_not_hide_a_fixed_one() {
+        let random = "file=$(mktemp ${TMPDIR:-/tmp}/a.XXXXXX)\n";
+        assert!(usage_in(random.as_bytes(), false) == Some(Usage::RandomNames));
+        let both = format!("{random}mkdir ${{TMPDIR:-/tmp}}/lock");
+        assert!(usage_in(both.as_bytes(), false) == Some(Usage::FixedNames));
+    }
 }
