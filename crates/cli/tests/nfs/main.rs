@@ -1,4 +1,4 @@
-//! Stages that move between nodes which share a directory over NFS, with its default options.
+//! Stages that move between nodes which share a directory over NFS, with the longest caching that its default options allow.
 //!
 //! These start the kernel's NFS server, which is the whole machine's. So only `scripts/test-in-vm` runs them.
 

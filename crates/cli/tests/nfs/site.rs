@@ -22,7 +22,9 @@ echo project:x:3000:user | cat /etc/group - >/run/group && mount --bind /run/gro
 mkdir /srv /nfs && mount -t tmpfs -o mode=755 none /srv && mount -t nfsd none /proc/fs/nfsd &&
 echo 0 >/proc/sys/fs/leases-enable && touch /var/lib/nfs/etab && exportfs -i -o rw,fsid=0,no_subtree_check 127.0.0.1:/srv &&
 rpc.mountd -N 3 && rpc.nfsd -N 3 --grace-time 10";
-const MOUNT: &str = r#"mount -i -t nfs4 -o vers=4.2,addr=127.0.0.1,clientaddr=127.0.0.1,nosharecache \
+/// By default, attributes are trusted for 60 s only once a file has long been unchanged. The first 3 s would
+/// run out during a move.
+const MOUNT: &str = r#"mount -i -t nfs4 -o vers=4.2,addr=127.0.0.1,clientaddr=127.0.0.1,nosharecache,actimeo=60 \
 "127.0.0.1:/$0" /nfs && exec "$@""#;
 const PRELUDE: &str = "import mmap, os, sys\ndef pause(): print('ready', flush=True); input()\n";
 

@@ -1,5 +1,6 @@
 //! Make must not be left with a fragment of a target, whatever has cut its recipe short.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 use std::{fs, panic, thread};
 
@@ -47,15 +48,27 @@ fn is_up_to_date(rig: &Rig) -> bool {
 fn interrupt_late(rig: &Rig, recipe: &str) {
     let (job, node) = (start_make(rig, recipe), daemon_of(rig, "n0"));
     eventually("it has a target", || rig.path().join("out").exists());
+    let first = fs::File::open(rig.path().join("out")).unwrap();
     kill_process(node, Signal::STOP).unwrap();
     interrupt(&job);
     job.await_said(&["Deleting file"], 1);
+    // Make says so before it does it.
+    eventually("make has deleted it", || first.metadata().unwrap().nlink() == 0);
     eventually("it has a target again", || rig.path().join("out").exists());
     rig.write("bystander", "");
     kill_process(node, Signal::CONT).unwrap();
     let said = job.finish().stderr;
     assert!(rig.path().join("bystander").exists(), "{recipe}: {said}");
     assert!(!is_up_to_date(rig), "a fragment is left by {recipe}: {said}");
+}
+
+/// A recipe that takes these steps once make has deleted its target, and then waits for the interrupt.
+fn after_deletion(steps: &str) -> String {
+    until_interrupted(&format!("{AWAIT_DELETION}; {steps}"))
+}
+
+fn until_interrupted(steps: &str) -> String {
+    format!("{DIE_OF_AN_INTERRUPT}; {steps}; while :; do sleep 0.1; done")
 }
 
 #[test]
@@ -78,14 +91,14 @@ fn nor_is_one_that_the_recipe_names_only_as_an_argument() {
 
 #[test]
 fn nor_is_one_whose_name_the_recipe_works_out_and_that_it_has_closed() {
-    interrupt_late(&Rig::new(), &format!("{AWAIT_DELETION}; ln source $$n; sleep 600"));
+    interrupt_late(&Rig::new(), &after_deletion("ln source $$n"));
 }
 
 #[test]
 fn nor_is_one_from_a_program_without_the_preloaded_library_or_from_a_line_that_has_ended() {
     let rig = Rig::new();
-    for rest in ["env -i touch $$n; sleep 600", "env -i ln -s source $$n; sleep 600", "touch $$n"] {
-        interrupt_late(&rig, &format!("{AWAIT_DELETION}; {rest}"));
+    for step in ["env -i touch $$n", "env -i ln -s source $$n", "touch $$n; exit"] {
+        interrupt_late(&rig, &after_deletion(step));
     }
 }
 
@@ -112,9 +125,9 @@ fn nor_is_one_on_a_file_system_that_reports_no_names() {
         for step in
             ["ln source $$n", "echo >$$n", "sed \"w $$n\" source", "cp source new; mv new $$n"]
         {
-            interrupt_late(rig, &format!("{AWAIT_DELETION}; {step}; sleep 600"));
+            interrupt_late(rig, &after_deletion(step));
         }
-        interrupt_late(rig, &format!("{AWAIT_DELETION}; env -i touch out; sleep 600"));
+        interrupt_late(rig, &after_deletion("env -i touch out"));
     });
 }
 
@@ -122,13 +135,9 @@ fn nor_is_one_on_a_file_system_that_reports_no_names() {
 #[test]
 #[should_panic(expected = "a fragment is left")]
 fn nor_is_one_there_whose_name_a_program_without_the_library_works_out() {
-    on_unwatched_file_system(|rig| {
-        interrupt_late(
-            rig,
-            &format!("env -i sh -c '{AWAIT_DELETION}; ln source $$n'; sleep 600")
-                .replace("echo >$$n", "echo >new; mv new $$n"),
-        );
-    });
+    let steps = AWAIT_DELETION.replace("echo >$$n", "echo >new; mv new $$n") + "; ln source $$n";
+    let recipe = until_interrupted(&format!("env -i sh -c '{steps}'"));
+    on_unwatched_file_system(|rig| interrupt_late(rig, &recipe));
 }
 
 #[test]
@@ -136,7 +145,7 @@ fn new_files_stay_in_place_if_an_old_one_may_refer_to_them() {
     let rig = Rig::new();
     rig.write("index", "");
     let commit = "p=$$(echo trap | rev); echo new >$$p; echo $$p >>index";
-    interrupt_late(&rig, &format!("{AWAIT_DELETION}; {commit}; touch out; sleep 600"));
+    interrupt_late(&rig, &after_deletion(&format!("{commit}; touch out")));
     assert_eq!(bash(&rig, "cat $(cat index)").finish().expect(0, &[]), "new\n");
 }
 
@@ -198,7 +207,7 @@ fn so_is_one_that_is_saved_while_the_interrupt_is_held_up() {
 #[should_panic(expected = "the source is backdated")]
 fn so_is_one_that_the_recipe_itself_rewrites_meanwhile() {
     let rig = Rig::new();
-    interrupt_late(&rig, &format!("{AWAIT_DELETION}; echo >>source; touch out; sleep 600"));
+    interrupt_late(&rig, &after_deletion("echo >>source; touch out"));
     assert_eq!(bash(&rig, "[ source -nt Makefile ]").finish().status, 0, "the source is backdated");
 }
 
