@@ -61,6 +61,7 @@ fn main() -> std::io::Result<()> {
         services::faults::TESTS,
         services::deadlines::TESTS,
         services::endings::TESTS,
+        services::servers::TESTS,
         services::drains::TESTS,
         networks::TESTS,
         asynchronous::TESTS,

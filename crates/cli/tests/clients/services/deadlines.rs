@@ -9,6 +9,8 @@ use driftline_cluster::{Cut, Traffic};
 use super::*;
 
 crate::tests! {
+    clients_of_servers_hear_in_time_when_the_leader_fails,
+    clients_of_servers_hear_in_time_when_a_workers_node_fails,
     clients_hear_in_time_of_a_node_that_is_killed,
     clients_hear_in_time_of_a_node_that_is_paused,
     clients_hear_in_time_of_a_node_that_is_cut_off,
@@ -17,6 +19,13 @@ crate::tests! {
 
 const DEADLINE: Duration = Duration::from_secs(5);
 const WORKERS: usize = 15;
+
+/// The leader's node has a door too, and every node has workers.
+enum Victim {
+    Leader,
+    Door,
+    Workers,
+}
 
 enum Fault {
     Kill,
@@ -36,39 +45,61 @@ fn clients_hear_in_time_of_a_node_that_is_cut_off() {
     strike_each_role(&Fault::Cut);
 }
 
-/// The leader's node, which has a door; the other door's; and one that has only workers.
+fn clients_of_servers_hear_in_time_when_the_leader_fails() {
+    [Fault::Kill, Fault::Pause, Fault::Cut]
+        .iter()
+        .for_each(|fault| strike(fault, Victim::Leader, true));
+}
+
+fn clients_of_servers_hear_in_time_when_a_workers_node_fails() {
+    [Fault::Kill, Fault::Pause, Fault::Cut]
+        .iter()
+        .for_each(|fault| strike(fault, Victim::Workers, true));
+}
+
 fn strike_each_role(fault: &Fault) {
-    for role in 0..3 {
-        let rig = start(5, ArbiterKind::Etcd);
-        let doors = serve(&rig, &[0, 1], WORKERS);
-        let service = settled(&rig, WORKERS, 2);
-        let has_copy = |node: &usize| {
-            service["copies"].as_array().unwrap().iter().any(|it| index(it) == *node)
-        };
-        let leader = index(&service["leader"]);
-        let victim = [leader, 1 - leader, (2..5).find(|node| !has_copy(node)).unwrap()][role];
-        let is_over = &AtomicBool::new(false);
-        thread::scope(|scope| {
-            // A paused node's door can tell nobody anything.
-            for door in (0..2).filter(|&door| door != victim || !matches!(fault, Fault::Pause)) {
-                for lasts in [false, true, true, true] {
-                    let address = doors[door];
-                    scope.spawn(move || keep_asking(address, lasts, is_over, door != victim));
-                }
+    [Victim::Leader, Victim::Door, Victim::Workers]
+        .into_iter()
+        .for_each(|role| strike(fault, role, false));
+}
+
+fn strike(fault: &Fault, role: Victim, are_servers: bool) {
+    let rig = start(5, ArbiterKind::Etcd);
+    let doors = match are_servers {
+        true => servers::serve_python(
+            &rig,
+            "--listen n0=127.0.0.1:7000 --listen n1=127.0.0.1:7001 --workers 5",
+        ),
+        false => serve(&rig, &[0, 1], WORKERS),
+    };
+    let service = eventually("three copies", || {
+        list(&rig).pop().filter(|it| it["copies"].as_array().unwrap().len() == 3)
+    });
+    let has_copy =
+        |node: &usize| service["copies"].as_array().unwrap().iter().any(|it| index(it) == *node);
+    let leader = index(&service["leader"]);
+    let victim = [leader, 1 - leader, (2..5).find(|node| !has_copy(node)).unwrap()][role as usize];
+    let is_over = &AtomicBool::new(false);
+    thread::scope(|scope| {
+        // A paused node's door can tell nobody anything.
+        for door in (0..2).filter(|&door| door != victim || !matches!(fault, Fault::Pause)) {
+            for lasts in [false, true, true, true] {
+                let address = doors[door];
+                scope.spawn(move || keep_asking(address, lasts, is_over, door != victim));
             }
-            thread::sleep(Duration::from_secs(1));
-            match fault {
-                Fault::Kill => rig.0.kill(victim),
-                Fault::Pause => rig.0.pause(victim),
-                Fault::Cut => rig
-                    .0
-                    .cut(&Cut::Apart { victims: vec![victim], one_way: false }, Traffic::All)
-                    .unwrap(),
-            }
-            thread::sleep(DEADLINE);
-            is_over.store(true, Ordering::Relaxed);
-        });
-    }
+        }
+        thread::sleep(Duration::from_secs(1));
+        match fault {
+            Fault::Kill => rig.0.kill(victim),
+            Fault::Pause => rig.0.pause(victim),
+            Fault::Cut => rig
+                .0
+                .cut(&Cut::Apart { victims: vec![victim], one_way: false }, Traffic::All)
+                .unwrap(),
+        }
+        thread::sleep(DEADLINE);
+        is_over.store(true, Ordering::Relaxed);
+    });
 }
 
 /// Each request is answered or fails in time. The last is made on a new connection, once the deadline is over.

@@ -5,6 +5,7 @@ pub mod drains;
 pub mod endings;
 pub mod faults;
 pub mod restarts;
+pub mod servers;
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};
