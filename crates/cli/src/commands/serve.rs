@@ -278,8 +278,13 @@ fn place_doors(dir: &ClusterDir, listens: &[Listen], homes: &[String]) -> Result
         bail!("a service needs two nodes, and the cluster has only one");
     }
     let place = |Listen(node, listen): &Listen| {
-        if let Some(name) = node.as_ref().filter(|&name| roster.iter().all(|it| it.name != *name)) {
-            return Err(survey::no_such_node(name));
+        if let Some(name) = node {
+            let found =
+                roster.iter().filter(|it| it.name == *name).min_by_key(|it| it.duty != Duty::Open);
+            let duty = found.ok_or_else(|| survey::no_such_node(name))?.duty;
+            if duty != Duty::Open && !homes.contains(name) {
+                bail!("{name} is {}; choose another node, or `driftline uncordon` it", duty.name());
+            }
         }
         let chosen = node.as_ref().or_else(|| turns.next()).cloned().unwrap_or_default();
         Ok(DoorSpec { node: chosen, listen: *listen, fails_over: node.is_none() })
