@@ -35,7 +35,7 @@ pub use kernel::check_kernel;
 pub use paths::Paths;
 pub use plan::{
     Exit, FileRange, FileState, Inherited, Input, NamedJobserver, OWN_TMPDIR_PREFIX, Order, Plan,
-    Report, StdinFile, fatal_signal,
+    Report, StdinFile, UnixPath, fatal_signal,
 };
 pub use warden::attend;
 

@@ -27,7 +27,7 @@ use anyhow::{Context, Result};
 use driftline_client::{Direction, Endpoint, Framing, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
-use driftline_stage::{Activity, Exit, Input, Order, Plan, Report};
+use driftline_stage::{Activity, Exit, Input, Order, Plan, Report, UnixPath};
 use rand::seq::SliceRandom;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
@@ -69,16 +69,33 @@ pub struct Options {
     // that can be run again, or on nodes without root. See `journal/unmodified-programs.md`.
     #[arg(long)]
     pub buffered_writes: bool,
+    /// A program that listens on this Unix socket takes connections from the whole cluster, and can move
+    #[arg(long, value_name = "PATH", value_parser = name_of_path)]
+    pub listen_unix: Vec<String>,
+    /// A program that connects to this Unix socket reaches one that listens under --listen-unix, on any node
+    #[arg(long, value_name = "PATH", value_parser = name_of_path)]
+    pub connect_unix: Vec<String>,
     /// Say on stderr where each program starts, and each move
     #[arg(short, long)]
     pub verbose: bool,
+}
+
+/// What the cluster calls a path: its absolute form.
+pub fn name_of_path(text: &str) -> std::io::Result<String> {
+    let path = PathBuf::from_iter(std::path::absolute(text)?.components());
+    path.into_os_string().into_string().map_err(|_| std::io::Error::other("it is not UTF-8"))
 }
 
 impl Options {
     /// To run a program in this command's directory and environment.
     pub fn plan(&self, program: OsString, arguments: Vec<OsString>, input: Input) -> Result<Plan> {
         let directory: PathBuf = env::current_dir().context("cannot find the current directory")?;
+        let paths = self.listen_unix.iter().map(|it| (it, true));
+        let paths = paths.chain(self.connect_unix.iter().map(|it| (it, false)));
         Ok(Plan {
+            unix_paths: paths
+                .map(|(path, listens)| UnixPath { path: path.clone(), listens })
+                .collect(),
             program,
             arguments,
             environment: env::vars_os().collect(),

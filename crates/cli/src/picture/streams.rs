@@ -39,6 +39,7 @@ pub struct End {
     node: String,
     attached: bool,
     /// It is the real socket of a connection that a stage has made. That is reset if this node dies.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     terminates: bool,
 }
 

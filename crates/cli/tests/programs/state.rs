@@ -94,7 +94,10 @@ fn what_criu_would_drop_keeps_a_program_where_it_is() {
         ("os.close(libc.mq_open(b'/jobs', os.O_CREAT, 0o600, None))", "message queue /jobs"),
         ("os.mkfifo(tmp + '/p'); os.open(tmp + '/p', os.O_NONBLOCK)", "which has not ended"),
         ("os.mkfifo(tmp + '/p'); os.link(tmp + '/p', tmp + '/q')", "FIFO with two names"),
-        ("socket.socket(socket.AF_UNIX).bind(tmp + '/s')", "$TMPDIR/s is a socket"),
+        (
+            "socket.socket(socket.AF_UNIX).bind(tmp + '/s'); os.link(tmp + '/s', tmp + '/t')",
+            "is a socket or a FIFO with two names",
+        ),
     ] {
         stays(&rig, code, &[said]);
     }
@@ -121,7 +124,6 @@ fn so_does_what_it_would_change_in_an_eventfd_an_epoll_or_a_pair_of_sockets() {
 }
 
 #[test]
-#[should_panic(expected = "has /memfd: mapped")]
 fn shared_memory_without_a_file_moves_more_than_once_and_stays_shared() {
     let code = "
 memory, (reader, writer) = mmap.mmap(-1, 1 << 20), os.pipe(); memory[500_000] = 7

@@ -21,7 +21,7 @@ use super::scratch::Scratch;
 use super::stdin_file::Stdin;
 use super::trace::Thread;
 use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
-use super::{Root, Warden, copies, file_table, locks};
+use super::{Root, Warden, copies, file_table, holdings, locks};
 use crate::leash::Tree;
 use crate::preload::Installed;
 
@@ -63,7 +63,7 @@ impl Warden {
         }
         self.threads.clocks = Clocks::resume(tree.clocks)?;
         let inodes =
-            self.fetch(&criu, Tunnel::new(tunnel)?).map_err(|error| match error.kind() {
+            self.fetch(tree, &criu, Tunnel::new(tunnel)?).map_err(|error| match error.kind() {
                 io::ErrorKind::StorageFull => {
                     io::Error::other("the target has too little memory for it")
                 }
@@ -95,6 +95,9 @@ impl Warden {
             return Err(io::Error::other("one of its processes died while it was restored"));
         }
         self.discard_traps_from(restorer)?;
+        if tree.has_shared_memory {
+            self.shared_memory = holdings::shared_memory(self.cell.processes()?);
+        }
         tree.splits.restore(&mut self.threads)?;
         tree.inventory.check_kept_in(&self.take_inventory()?)?;
         self.user.with_file_rights(|| inodes.attributes.give_to_nameless())?;
@@ -131,7 +134,7 @@ impl Warden {
         Ok(room)
     }
 
-    fn fetch(&mut self, criu: &Criu, mut tunnel: Tunnel) -> io::Result<Inodes> {
+    fn fetch(&mut self, tree: &Tree, criu: &Criu, mut tunnel: Tunnel) -> io::Result<Inodes> {
         let mut unpacker: Option<(Pid, OwnedFd)> = None;
         let mut inodes = Inodes::default();
         let not_unpacked = || io::Error::other("its $TMPDIR does not fit on the target");
@@ -145,7 +148,11 @@ impl Warden {
                     tunnel.receive_into(criu.images.append(INODES)?.as_fd(), count, self)?;
                     let encoded = criu.images.read(INODES)?;
                     inodes = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
-                    self.scratch.iter().try_for_each(|it| it.reserve(&inodes, &self.user))?;
+                    let mut bind =
+                        |inode, path: &_| self.sockets.bind_in_tmpdir(&tree.sockets, inode, path);
+                    self.scratch
+                        .iter()
+                        .try_for_each(|it| it.reserve(&inodes, &self.user, &mut bind))?;
                 }
                 Part::Bytes(Destination::Scratch, count) => {
                     let (_, input) = match &unpacker {

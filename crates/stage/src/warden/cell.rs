@@ -67,8 +67,7 @@ impl Cell {
                 }
             }
             Ok(init) => {
-                let (kind, flags) = (SocketType::SEQPACKET, SocketFlags::CLOEXEC);
-                let (wardens, ours) = socketpair(AddressFamily::UNIX, kind, flags, None)?;
+                let (wardens, ours) = Leash::pair()?;
                 // SAFETY: the process has one thread.
                 match unsafe { libc::fork() } {
                     -1 => return Err(io::Error::last_os_error()),
@@ -77,11 +76,11 @@ impl Cell {
                         user_namespace: init.user_namespace,
                         to_keeper: Leash::new(init.socket),
                         keeper: None,
-                        factory: Some(Factory(Leash::new(wardens))),
+                        factory: Some(Factory(wardens)),
                     },
                     warden => {
                         drop(wardens);
-                        Factory::serve(&Leash::new(ours)).ok();
+                        Factory::serve(&ours).ok();
                         retry_on_intr(|| waitpid(Pid::from_raw(warden), WaitOptions::empty())).ok();
                         end(init.pid);
                         std::process::exit(0);

@@ -41,6 +41,8 @@ pub(super) struct Rules<'a> {
     /// the kernel no longer knows their paths, and they can only be passed on.
     pub handed_over: &'a BTreeMap<String, PathBuf>,
     pub user: &'a User,
+    /// See `shared_memory`.
+    pub shared_memory: &'a BTreeSet<String>,
 }
 
 /// What a move must provide for.
@@ -72,6 +74,8 @@ pub(super) struct Holdings {
     pub unsure_counters: Vec<(i32, i32)>,
     /// They are judged only once it is held: a copy of one would keep it open behind the program's back.
     pub sockets: Listing,
+    /// It has shared memory without a file, and is not root's.
+    pub has_shared_memory: bool,
     pub sigio: Sigio,
     pub splits: Splits,
     pub fork_wiped: ForkWiped,
@@ -327,7 +331,11 @@ impl Rules<'_> {
                 .filter(|_| path != "/dev/zero");
         }
         let name = path.to_string_lossy();
-        if self.user.is_root() || name == "/dev/zero" && offset == 0 {
+        let is_anonymous = name == "/dev/zero" || self.shared_memory.contains(&mapping.identity());
+        if self.user.is_root() {
+            return None;
+        } else if is_anonymous && offset == 0 {
+            held.has_shared_memory = true;
             return None;
         }
         // Without root's rights, CRIU takes these for whole pieces of memory that no file has.
@@ -379,6 +387,17 @@ impl Rules<'_> {
     fn is_readable_everywhere(&self, path: &Path) -> bool {
         self.is_own(path) || self.paths.is_everywhere(path)
     }
+}
+
+/// CRIU restores shared memory without a file as a `memfd` without a name. A program that is not root's
+/// brings no mapped `memfd` of its own, so on its arrival all of those are such memory.
+pub(super) fn shared_memory(processes: impl Iterator<Item = i32>) -> BTreeSet<String> {
+    let mut identities = BTreeSet::new();
+    for maps in processes.flat_map(|pid| fs::read(format!("/proc/{pid}/maps"))) {
+        let restored = Mapping::all_in(&maps).filter(|it| it.is_deleted && it.path == "/memfd:");
+        identities.extend(restored.map(|it| it.identity()));
+    }
+    identities
 }
 
 /// An NFS client gives a file such a name in place of removing it, until its own last close.

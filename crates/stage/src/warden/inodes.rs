@@ -3,8 +3,8 @@
 //! Programs tell files apart by those numbers: `du` and `cp -a` to find hard links, `rm -r` to check
 //! where it is, SQLite to see whether its database was replaced. Nobody can choose a number, but a
 //! tmpfs gives them in order. So the target makes each file, empty, when its number comes up, and uses
-//! up the numbers between. `tar` then fills the files where they are. It would replace a link or a FIFO, so it
-//! is not given those.
+//! up the numbers between. `tar` then fills the files where they are. It would replace a link, a FIFO or a
+//! socket, so it is not given those.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -21,6 +21,9 @@ use super::past::FileTimes;
 
 /// Using up more numbers than this would take many seconds.
 const NUMBER_MAX: u64 = 1 << 20;
+
+/// Makes the file with this number at this path by binding a socket, or says that none was bound to it.
+pub(super) type Bind<'a> = &'a mut dyn FnMut(u64, &Path) -> io::Result<bool>;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Inodes {
@@ -45,6 +48,7 @@ enum Kind {
     Directory,
     File,
     Fifo,
+    Socket,
     Link(OsString),
 }
 
@@ -61,9 +65,9 @@ impl Inodes {
                 inodes.highest = inodes.highest.max(file.ino());
                 all.push(entry.path());
                 let kind = file.file_type();
-                if kind.is_socket() || kind.is_fifo() && file.nlink() > 1 {
+                if (kind.is_socket() || kind.is_fifo()) && file.nlink() > 1 {
                     return Err(io::Error::other(format!(
-                        "$TMPDIR/{} is a socket, or a FIFO with two names, which cannot move; it \
+                        "$TMPDIR/{} is a socket or a FIFO with two names, which cannot move; it \
                          can move once it has removed that",
                         path.display()
                     )));
@@ -71,6 +75,7 @@ impl Inodes {
                 let kind = match kind {
                     _ if kind.is_dir() => Kind::Directory,
                     _ if kind.is_fifo() => Kind::Fifo,
+                    _ if kind.is_socket() => Kind::Socket,
                     _ if kind.is_symlink() => Kind::Link(fs::read_link(entry.path())?.into()),
                     _ => Kind::File,
                 };
@@ -90,7 +95,7 @@ impl Inodes {
 
     /// Makes the files in an empty `tmpdir`, whose file system has given out the numbers up to `last`.
     /// The caller must have only the user's rights.
-    pub fn reserve(&self, tmpdir: &Path, mut last: u64) -> io::Result<()> {
+    pub fn reserve(&self, tmpdir: &Path, mut last: u64, bind: Bind) -> io::Result<()> {
         // A directory may be younger than what is in it, so all are made side by side at first.
         let prefix = format!(".{:x}", fastrand::u64(..));
         let aside = |number: u64| tmpdir.join(format!("{prefix}-{number}"));
@@ -100,6 +105,12 @@ impl Inodes {
                 Kind::Directory => fs::create_dir(aside(number))?,
                 Kind::File => drop(File::create_new(aside(number))?),
                 Kind::Fifo => mknodat(CWD, aside(number), FileType::Fifo, Mode::RUSR, 0)?,
+                Kind::Socket => self.at_its_path(tmpdir, inode, &aside, |path| {
+                    if !bind(number, path)? {
+                        mknodat(CWD, path, FileType::Socket, Mode::RUSR, 0)?;
+                    }
+                    fs::rename(path, aside(number))
+                })?,
                 Kind::Link(to) => symlink(to, aside(number))?,
             }
             last = number;
@@ -144,6 +155,28 @@ impl Inodes {
             }
         }
         Ok(())
+    }
+
+    /// A socket keeps the path by which it was bound. So its directories are put in their places meanwhile.
+    fn at_its_path(
+        &self,
+        tmpdir: &Path,
+        inode: &Inode,
+        aside: &dyn Fn(u64) -> PathBuf,
+        make: impl FnOnce(&Path) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let (all, path) = (self.by_path(), inode.paths.first().map_or(Path::new(""), Path::new));
+        let mut directories = Vec::new();
+        for above in path.ancestors().skip(1).filter(|it| *it != "") {
+            let found = all.get(above).filter(|it| it.1.kind == Kind::Directory);
+            let made = found.map(|it| aside(it.0)).filter(|it| it.exists()).ok_or_else(|| {
+                io::Error::other(format!("its socket $TMPDIR/{} has been renamed", path.display()))
+            })?;
+            directories.push((made, tmpdir.join(above)));
+        }
+        directories.iter().rev().try_for_each(|(aside, place)| fs::rename(aside, place))?;
+        make(&tmpdir.join(path))?;
+        directories.iter().try_for_each(|(aside, place)| fs::rename(place, aside))
     }
 
     fn by_path(&self) -> BTreeMap<&Path, (u64, &Inode)> {

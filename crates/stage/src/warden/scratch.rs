@@ -11,7 +11,7 @@ use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, mount_remount, 
 use rustix::process::geteuid;
 use rustix::thread::CapabilitySet;
 
-use super::inodes::Inodes;
+use super::inodes::{Bind, Inodes};
 use super::user::User;
 use crate::OWN_TMPDIR_PREFIX;
 use crate::host_name::HostName;
@@ -133,9 +133,9 @@ impl Scratch {
     }
 
     /// Makes the files for `unpack` to fill. The library is the last file that was made here.
-    pub fn reserve(&self, inodes: &Inodes, user: &User) -> io::Result<()> {
+    pub fn reserve(&self, inodes: &Inodes, user: &User, bind: Bind) -> io::Result<()> {
         let last = self.preload().metadata()?.ino();
-        user.with_file_rights(|| inodes.reserve(&self.tmpdir(), last))
+        user.with_file_rights(|| inodes.reserve(&self.tmpdir(), last, bind))
     }
 
     /// Reads such an archive from its standard input.

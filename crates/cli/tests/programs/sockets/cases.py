@@ -7,6 +7,7 @@ Each asserts what it must see. A stage has the test act for it through `ask`.
 import errno
 import fcntl
 import hashlib
+import multiprocessing
 import os
 import random
 import select
@@ -390,6 +391,90 @@ def too_many() -> None:
     del connections[5:]
     ask("move 1")
     assert_echoes(connections[0])
+
+
+def manager() -> None:
+    def count(counts: dict[int, int], key: int, stop: threading.Event) -> None:
+        counts[key] = done = 0
+        while not stop.is_set():
+            counts[key], done = counts[key] + 1, done + 1
+        assert counts[key] == done
+
+    with multiprocessing.Manager() as shared:
+        counts, stop = shared.dict(), shared.Event()
+        workers = [multiprocessing.Process(target=count, args=[counts, it, stop]) for it in [0, 1]]
+        for worker in workers:
+            worker.start()
+        ask("move 20")
+        stop.set()
+        for worker in workers:
+            worker.join()
+            assert worker.exitcode == 0
+
+
+def inside() -> None:
+    os.chdir(os.environ["TMPDIR"])
+    os.makedirs("a/b")
+    for path in [os.path.abspath("a/b/absolute"), "./a/relative"]:
+        listener, client = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+        listener.bind(path)
+        listener.listen(3)
+        os.chmod(path, 0o640)
+        if (child := os.fork()) == 0:
+            os._exit(client.connect_ex(path))
+        os.waitpid(child, 0)
+        ask("stay has yet to accept a caller")
+        server = listener.accept()[0]
+        set_options(client)
+        client.sendall(b"unread")
+        client.shutdown(socket.SHUT_WR)
+        before = [look(client), look(server), os.stat(path)[:7]]
+        ask("move 2")
+        assert [look(client), look(server), os.stat(path)[:7]] == before
+        assert read_to_end(server) == (b"unread", "clean")
+        socket.send_fds(server, [b"here"], [listener.fileno()])
+        ask("stay has descriptors waiting")
+        with socket.socket(socket.AF_UNIX) as caller:
+            client.recv(4)
+            caller.connect(path)
+            listener.accept()[0].close()
+            assert caller.getsockopt(SOL_SOCKET, socket.SO_PEERCRED) == os.getpid()
+
+
+def unused() -> None:
+    connection = socket.socket(FAMILY)
+    set_options(connection)
+    ask("move 2")
+    connection.connect(ADDRESS)
+    assert_echoes(connection)
+    assert connection.getsockopt(IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 30_000
+
+
+def descriptors() -> None:
+    connection = connect()
+    ask("move 1")
+    connection.sendall(b"x")
+    assert read_to_end(connection) == (b"", "reset")
+
+
+def descriptors_peer(listener: socket.socket) -> None:
+    connection = listener.accept()[0]
+    socket.send_fds(connection, [connection.recv(1)], [0])
+    read_to_end(connection)
+
+
+def messages() -> None:
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as log:
+        until(lambda: log.connect_ex("log.sock") == 0)
+        for message in [b"first", b"", bytes(100_000)]:
+            ask("move 1")
+            log.send(message)
+
+
+def messages_peer(_: socket.socket) -> None:
+    log = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    log.bind("log.sock")
+    assert [len(log.recv(1 << 20)) for _ in range(3)] == [5, 0, 100_000]
 
 
 def be_peer(serve: Callable[[socket.socket], None]) -> None:

@@ -2,6 +2,7 @@
 
 mod connections;
 mod servers;
+mod unix;
 
 use std::process::Command;
 
@@ -71,7 +72,11 @@ impl<'a> Case<'a> {
             assert!(!self.job.logger.is_finished(), "{}", self.job.last_words());
             let output = self.rig.run(&self.rig.move_command(COMMAND));
             let why = text(&output.stderr);
-            assert!(output.status.success() || why.contains("has connected"), "{why}");
+            assert!(
+                output.status.success()
+                    || ["has connected", "yet to accept"].iter().any(|it| why.contains(it)),
+                "{why}"
+            );
             output.status.success()
         });
     }

@@ -65,6 +65,11 @@ if "dual" in sys.argv:
 else:
     listener = socket.create_server(("127.0.0.1", 80))
 listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_DEFER_ACCEPT, 63)
+if "control" in sys.argv:
+    control = socket.socket(socket.AF_UNIX)
+    control.bind("control.sock")
+    control.listen()
+    threading.Thread(target=lambda: serve(control.accept()[0], "echo")).start()
 while "master" in sys.argv and os.fork():
     os.wait()
 accept_all()

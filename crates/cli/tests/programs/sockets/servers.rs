@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, thread};
 
@@ -122,6 +123,19 @@ fn a_server_sees_its_clients_address_keeps_its_options_and_reaches_its_machines_
         assert_eq!(io::read_to_string(socket).unwrap(), "fetched");
         move_worker(&rig);
     }
+    service.stop();
+}
+
+#[test]
+fn a_servers_control_socket_is_bound_again_where_it_goes() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "control");
+    assert_eq!(finish_echo(service.call("echo"), "up"), "up");
+    (0..2).for_each(|_| move_worker(&rig));
+    assert_eq!(finish_echo(service.call("echo"), "on"), "on");
+    let mut control = UnixStream::connect(rig.path().join("control.sock")).unwrap();
+    control.write_all(b"here").and_then(|()| control.shutdown(Shutdown::Write)).unwrap();
+    assert_eq!(io::read_to_string(control).unwrap(), "here");
     service.stop();
 }
 

@@ -8,6 +8,7 @@
 mod allowance;
 mod anchor;
 mod handover;
+mod paths;
 mod records;
 mod relay;
 mod server;
@@ -27,13 +28,14 @@ use serde::{Deserialize, Serialize};
 use self::allowance::Allowance;
 pub(crate) use self::allowance::Allowances;
 use self::handover::Handover;
+use self::paths::ServedPath;
 use self::relay::{Ending, Relay};
 use self::server::Server;
 use self::socket::Socket;
 use self::table::Table;
 use super::turn::{AGAIN, Turn};
 use crate::leash::{Leash, RelayId, SocketNews, SocketOrder, ToWarden};
-use crate::parcel;
+use crate::{Plan, parcel};
 
 /// The kernel sends the rest of a closed connection well within this, even if it has to repeat a packet.
 const EMPTYING_MAX: Duration = Duration::from_secs(1);
@@ -42,6 +44,8 @@ const EMPTYING_MAX: Duration = Duration::from_secs(1);
 pub(super) struct Sockets {
     table: Table,
     server: Option<Server>,
+    /// What the cluster calls each of the plan's Unix paths, and its listener if the program is to listen there.
+    paths: Vec<(String, Option<ServedPath>)>,
     #[serde(skip)]
     allowance: Allowance,
     #[serde(skip)]
@@ -76,9 +80,18 @@ impl Sockets {
     }
 
     /// The program is about to start, or to be restored.
-    pub fn begin(&mut self, cx: &mut Context, allowances: &Allowances) -> io::Result<()> {
+    pub fn begin(
+        &mut self,
+        cx: &mut Context,
+        plan: &Plan,
+        allowances: &Allowances,
+    ) -> io::Result<()> {
         self.allowance = allowances.of(&cx.warrant());
-        if self.table.relays.is_empty() && self.server.is_none() {
+        for declared in plan.unix_paths.iter().skip(self.paths.len()) {
+            let name = cx.resolve(&declared.path).map_err(io::Error::other)?;
+            self.paths.push((name, declared.listens.then(ServedPath::default)));
+        }
+        if self.table.relays.is_empty() && self.server.is_none() && self.paths.is_empty() {
             return Ok(());
         }
         for relay in self.table.wake_all() {
@@ -94,7 +107,9 @@ impl Sockets {
     }
 
     pub fn has_connections(&self) -> bool {
-        !self.table.relays.is_empty() || self.server.as_ref().is_some_and(Server::is_busy)
+        !self.table.relays.is_empty()
+            || self.server.as_ref().is_some_and(Server::is_busy)
+            || self.paths.iter().flat_map(|it| &it.1).any(ServedPath::is_busy)
     }
 
     /// Whether the program is to stay held, for a move that is about to be tried again.
@@ -130,6 +145,7 @@ impl Sockets {
     pub fn on_deserted(&mut self) {
         self.table.wake_all().for_each(Relay::on_deserted);
         self.server.iter_mut().for_each(|server| server.is_deserted = true);
+        self.served().for_each(|path| path.is_listening = false);
     }
 
     /// `dump` is the one that is wanted, and `has_crashed` says how the program has ended, if it has.
@@ -159,6 +175,15 @@ impl Sockets {
                 server.on_blanks(is_v6, parcel::unpack_last(files)?);
             }
             SocketNews::Listening(it) => self.server.as_mut().ok_or(Errno::INVAL)?.on_listening(it),
+            SocketNews::Serving { path } => self.served_at(path)?.is_listening = true,
+            SocketNews::Joined { path, relay } => {
+                self.on_joined(path, relay, files.pop().ok_or(Errno::MFILE)?)?;
+            }
+            SocketNews::NotDialled { path, is_full } => {
+                let served = self.served_at(path)?;
+                served.is_listening &= is_full;
+                served.on_dialled(is_full).map(|it| self.table.insert(Relay::turned_away(it)));
+            }
             SocketNews::Crashed => self.table.wake_all().for_each(Relay::on_crash),
             SocketNews::Returned => self.loans = self.loans.saturating_sub(1),
             SocketNews::Killed { peer } => {
@@ -189,6 +214,8 @@ impl Sockets {
     pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) {
         if let Some(server) = self.server.as_mut().filter(|it| it.awaits(call)) {
             return server.completed(call, result);
+        } else if let Some(path) = self.served().find(|it| it.awaits(call)) {
+            return path.completed(result);
         }
         match self.handover.iter_mut().chain(&mut self.undoing).find(|it| it.awaits(call)) {
             Some(handover) => handover.completed(call, result),
@@ -215,6 +242,9 @@ impl Sockets {
         self.server
             .iter_mut()
             .try_for_each(|it| it.pump(turn, &mut self.table, &self.allowance))?;
+        for (index, (name, served)) in self.paths.iter_mut().enumerate() {
+            served.iter_mut().try_for_each(|it| it.pump(turn, index, name))?;
+        }
         self.table.exchange();
         self.table.call(turn.cx);
         let order = |order| turn.leash.send(&ToWarden::Sockets(order), &[]);
@@ -226,6 +256,25 @@ impl Sockets {
             order(SocketOrder::Vouch)?;
         }
         Ok(())
+    }
+
+    fn served(&mut self) -> impl Iterator<Item = &mut ServedPath> {
+        self.paths.iter_mut().flat_map(|it| &mut it.1)
+    }
+
+    fn served_at(&mut self, path: usize) -> io::Result<&mut ServedPath> {
+        Ok(self.paths.get_mut(path).and_then(|it| it.1.as_mut()).ok_or(Errno::INVAL)?)
+    }
+
+    fn on_joined(&mut self, path: usize, id: RelayId, end: OwnedFd) -> io::Result<()> {
+        let mut relay = match self.paths.get_mut(path).ok_or(Errno::INVAL)? {
+            (_, Some(served)) => Relay::plain(served.on_dialled(false).ok_or(Errno::INVAL)?, &[]),
+            (name, None) => Relay::to_listener(name.clone()),
+        };
+        relay.charge = self.allowance.admit().inspect_err(|_| relay.on_lost()).ok();
+        self.table.relays.insert(id, relay);
+        self.table.wake(id);
+        self.table.join(id, Socket::new(end, None)?)
     }
 
     /// Takes the rest out of the connections that the program has closed, which no dump can carry. Says once

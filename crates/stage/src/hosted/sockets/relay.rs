@@ -6,7 +6,7 @@
 //! plain data that moves with its calls, so at a move each byte is in the stream, here, or in the kernel.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::{Buf, Bytes};
 use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request};
@@ -29,12 +29,15 @@ const DISCARDED_BYTES_MAX: usize = 4 << 20;
 const STALL_MAX: Duration = Duration::from_millis(4_500);
 /// A Unix socket that refuses writes can no longer be reset, so that waits for a loss which may follow.
 const REFUSE_AFTER: Duration = Duration::from_secs(1);
+/// A connection waits this long for there to be a listener, within the five seconds that an error may take.
+const VACANCY_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Relay {
-    /// `None` once it is closed.
+    /// `None` while it is being connected, and once it is closed.
     stream: Option<Descriptor>,
-    /// `None` if the stream leads to a door, and has only the connection's bytes.
+    connecting: Option<Connecting>,
+    /// `None` if the stream leads to no anchor, and has only the connection's bytes.
     decoder: Option<Decoder>,
     to_socket: ToSocket,
     to_stream: ToStream,
@@ -48,6 +51,14 @@ pub(super) struct Relay {
     pub socket: Option<Socket>,
     #[serde(skip)]
     pub charge: Option<Charge>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Connecting {
+    name: String,
+    call: Option<CallId>,
+    /// On the wall clock, which means about the same after a move.
+    until: SystemTime,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -72,6 +83,8 @@ struct ToStream {
     ending: Option<Ending>,
     /// A write to the socket has taken its error, so that its end only looks clean.
     was_reset: bool,
+    /// The socket's peer has been closed, which a socket for datagrams does not show.
+    is_deserted: bool,
     /// Its end may be that of a crash. Until that end has come, any byte that is sent settles the
     /// doubt, since a closed socket answers it with a reset.
     is_suspect: bool,
@@ -108,13 +121,14 @@ pub(super) enum Next {
 
 impl Relay {
     pub fn to_anchor(stream: Descriptor) -> Self {
-        Self { decoder: Some(Decoder::default()), ..Self::to_door(stream, &[]) }
+        Self { decoder: Some(Decoder::default()), ..Self::plain(stream, &[]) }
     }
 
     /// `early` has been read from the stream already.
-    pub fn to_door(stream: Descriptor, early: &[u8]) -> Self {
+    pub fn plain(stream: Descriptor, early: &[u8]) -> Self {
         let mut relay = Self {
             stream: Some(stream),
+            connecting: None,
             decoder: None,
             to_socket: ToSocket::default(),
             to_stream: ToStream::default(),
@@ -128,9 +142,16 @@ impl Relay {
         relay
     }
 
+    /// For a connection that the program has made to a listener of the cluster.
+    pub fn to_listener(name: String) -> Self {
+        let connecting =
+            Connecting { name, call: None, until: SystemTime::now() + VACANCY_PATIENCE };
+        Self { stream: None, connecting: Some(connecting), ..Self::plain(Descriptor(0), &[]) }
+    }
+
     /// For a connection that will never reach the program.
     pub fn turned_away(stream: Descriptor) -> Self {
-        Self { is_lost: true, is_closed: true, ..Self::to_door(stream, &[]) }
+        Self { is_lost: true, is_closed: true, ..Self::plain(stream, &[]) }
     }
 
     /// Some process of the program has crashed. If this connection was its own, the end has come by now, or
@@ -142,7 +163,7 @@ impl Relay {
     }
 
     pub fn is_done(&self) -> bool {
-        self.stream.is_none()
+        self.stream.is_none() && self.connecting.is_none() && self.is_closed
     }
 
     pub fn lacks_socket(&self) -> bool {
@@ -163,7 +184,7 @@ impl Relay {
 
     /// Nobody is left to read the socket.
     pub fn on_deserted(&mut self) {
-        self.to_socket.is_refused = true;
+        (self.to_socket.is_refused, self.to_stream.is_deserted) = (true, true);
     }
 
     /// Moves what it can between the socket and this.
@@ -172,7 +193,7 @@ impl Relay {
         let ready = readiness(&socket);
         self.send(&socket, ready);
         let is_readable = ready.intersects(PollFlags::IN | PollFlags::HUP | PollFlags::ERR);
-        if is_readable && self.to_stream.writes.is_empty() {
+        if (is_readable || self.to_stream.is_deserted) && self.to_stream.writes.is_empty() {
             self.receive(&socket, ready, buffer);
         }
         self.account();
@@ -198,6 +219,7 @@ impl Relay {
     /// Takes all that a program has left in a connection which it has closed, unless more is to come.
     pub fn empty(&mut self, buffer: &mut [u8]) -> Next {
         let Some(socket) = self.socket.take() else { return Next::Event };
+        self.to_stream.is_deserted = true;
         while self.receive(&socket, readiness(&socket), buffer) {}
         self.account();
         if self.to_stream.ending.is_some() {
@@ -209,6 +231,9 @@ impl Relay {
 
     /// Makes the calls that are due.
     pub fn call(&mut self, caller: &mut Caller) {
+        if let Some(Connecting { name, call: call @ None, .. }) = &mut self.connecting {
+            *call = Some(caller.call(Request::Connect { name: name.clone() }));
+        }
         let Some(stream) = self.stream else { return };
         let (room, to_socket, to_stream) = (self.room(), &mut self.to_socket, &mut self.to_stream);
         if let (Some(data), None) = (to_stream.writes.front().cloned(), to_stream.writing) {
@@ -247,7 +272,20 @@ impl Relay {
     pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) -> bool {
         let is_passing = result.as_ref().is_err_and(is_passing);
         let is_it = |it: &mut CallId| *it == call;
-        if self.to_socket.reading.take_if(|it| it.0 == call).is_some() {
+        if let Some(connecting) = self.connecting.take_if(|it| it.call == Some(call)) {
+            let is_vacant =
+                matches!(result, Err(CallError::NoSuchName(_) | CallError::ConnectionRefused));
+            match result {
+                Ok(Reply::Opened(opened)) => self.stream = Some(opened.descriptor),
+                _ if result == Err(CallError::BacklogFull)
+                    || (is_passing || is_vacant) && SystemTime::now() < connecting.until =>
+                {
+                    self.connecting = Some(Connecting { call: None, ..connecting });
+                    return true;
+                }
+                _ => self.on_lost(),
+            }
+        } else if self.to_socket.reading.take_if(|it| it.0 == call).is_some() {
             self.on_read(result);
         } else if self.to_stream.writing.take_if(is_it).is_some() {
             match result {
@@ -281,6 +319,8 @@ impl Relay {
 
     fn on_read(&mut self, result: Result<Reply, CallError>) {
         match result {
+            // Only a message is longer than what was asked for, and no quota would count it here.
+            Ok(Reply::Data { is_message: true, .. }) => self.on_lost(),
             Ok(Reply::Data { chunks, .. }) => {
                 self.to_socket.last_read_bytes = chunks.iter().map(|it| it.len() as u32).sum();
                 chunks.iter().for_each(|chunk| self.take_in(chunk));
@@ -302,7 +342,8 @@ impl Relay {
         }
     }
 
-    fn on_lost(&mut self) {
+    pub fn on_lost(&mut self) {
+        self.connecting.take_if(|it| it.call.is_none());
         (self.is_lost, self.to_socket.has_ended, self.to_stream.is_refused) = (true, true, true);
     }
 
@@ -357,6 +398,9 @@ impl Relay {
                 Some(_) => records::encode(kind, &buffer[..count]),
                 None => Bytes::copy_from_slice(&buffer[..count]),
             }),
+            Err(Errno::AGAIN) if socket.has_messages && to_stream.is_deserted => {
+                to_stream.ending = Some(Ending::Clean)
+            }
             Err(Errno::AGAIN) => return false,
             Ok(None) if !to_stream.was_reset && !to_stream.is_suspect => {
                 to_stream.ending = Some(Ending::Unproved)
@@ -411,7 +455,7 @@ mod tests {
     use super::*;
 
     fn relay_with_calls() -> Relay {
-        let mut relay = Relay::to_door(Descriptor(0), &[]);
+        let mut relay = Relay::plain(Descriptor(0), &[]);
         relay.to_stream.writes.push_back("unsaved".into());
         (relay.to_socket.reading, relay.to_stream.writing) =
             (Some((CallId(0), 1)), Some(CallId(1)));

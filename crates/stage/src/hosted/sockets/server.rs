@@ -194,7 +194,7 @@ impl Server {
             && let Some(arrival) = self.arrivals.pop_front()
         {
             let early = &arrival.bytes[arrival.peers().map_or(0, |(_, length)| length)..];
-            let mut relay = Relay::to_door(arrival.stream, early);
+            let mut relay = Relay::plain(arrival.stream, early);
             (relay.charge, self.gap) = (Some(dial.charge), Duration::ZERO);
             let id = table.insert(relay);
             table.join(id, Socket::new(dial.socket, None)?)?;

@@ -1,9 +1,10 @@
 //! All that a program can find out about one of its sockets, but for the bytes in it.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV6};
 use std::os::fd::OwnedFd;
 use std::{fmt, io};
 
+use bytes::Buf;
 use rustix::fs::{OFlags, fchown, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 use rustix::net::addr::SocketAddrArg;
@@ -52,6 +53,10 @@ impl Description {
         Self { local, ..self }
     }
 
+    pub fn connected_to(self, peer: Name, credentials: [u32; 3]) -> Self {
+        Self { peer, credentials, ..self }
+    }
+
     pub fn kind(&self) -> SocketType {
         SocketType::from_raw(self.kind)
     }
@@ -75,10 +80,37 @@ impl Name {
         let of_ended = || {
             let size = getsockname(socket).ok()?.addr_len();
             let name = option(socket, libc::SOL_SOCKET, libc::SO_PEERNAME, size as usize).ok()?;
-            // SAFETY: the kernel has written an address of that length, which is read as bytes.
-            Some(unsafe { SocketAddrAny::read(name.as_ptr().cast(), name.len() as u32) })
+            Some(Self::parse(&name))
         };
-        getpeername(socket).ok().flatten().or_else(of_ended).map_or(Self::None, Self::from)
+        getpeername(socket).ok().flatten().map(Self::from).or_else(of_ended).unwrap_or(Self::None)
+    }
+
+    /// Reads a `sockaddr` as the kernel would. It may be a program's, with anything after its path.
+    pub fn parse(bytes: &[u8]) -> Self {
+        let Some((&family, mut rest)) = bytes.split_first_chunk() else { return Self::None };
+        match (u16::from_ne_bytes(family).into(), rest) {
+            (libc::AF_INET, _) if rest.len() >= 6 => {
+                let port = rest.get_u16();
+                Self::Ip((rest.get_u32().to_be_bytes(), port).into())
+            }
+            (libc::AF_INET6, _) if rest.len() >= 22 => {
+                let (port, _flow, address) = (rest.get_u16(), rest.get_u32(), rest.get_u128());
+                let scope = rest.try_get_u32_ne().unwrap_or(0);
+                Self::Ip(SocketAddrV6::new(address.into(), port, 0, scope).into())
+            }
+            (libc::AF_UNIX, [0, name @ ..]) => Self::Abstract(name.to_vec()),
+            (libc::AF_UNIX, [_, ..]) => {
+                Self::Path(rest.iter().copied().take_while(|&byte| byte != 0).collect())
+            }
+            _ => Self::None,
+        }
+    }
+
+    /// By which a user knows the connection.
+    pub fn of_either(socket: &OwnedFd) -> Self {
+        Some(Self::of_peer(socket))
+            .filter(|it| *it != Self::None)
+            .unwrap_or_else(|| Self::of(socket))
     }
 
     /// An IPv4 address as such, even if an IPv6 socket has it.
@@ -105,15 +137,9 @@ impl Name {
 
 impl From<SocketAddrAny> for Name {
     fn from(address: SocketAddrAny) -> Self {
-        if let Ok(address) = SocketAddr::try_from(address.clone()) {
-            return Self::Ip(address);
-        }
-        let Ok(address) = SocketAddrUnix::try_from(address) else { return Self::None };
-        match (address.abstract_name(), address.path_bytes()) {
-            (Some(name @ [_, ..]), _) => Self::Abstract(name.to_vec()),
-            (_, Some(path @ [_, ..])) => Self::Path(path.to_vec()),
-            _ => Self::None,
-        }
+        let (start, size) = (address.as_ptr().cast(), address.addr_len() as usize);
+        // SAFETY: that much of it is initialized.
+        Self::parse(unsafe { std::slice::from_raw_parts(start, size) })
     }
 }
 
@@ -125,5 +151,21 @@ impl fmt::Display for Name {
             Self::Path(path) => write!(f, "{}", String::from_utf8_lossy(path)),
             Self::Abstract(name) => write!(f, "@{}", String::from_utf8_lossy(name)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_programs_address_may_be_cut_short_or_have_rubbish_after_its_path() {
+        let parse = |family: i32, rest: &[u8]| {
+            Name::parse(&[&(family as u16).to_ne_bytes(), rest].concat()).to_string()
+        };
+        assert_eq!(parse(libc::AF_UNIX, b"redis.sock\0UUU"), "redis.sock");
+        assert_eq!(parse(libc::AF_UNIX, b"redis.sock"), "redis.sock");
+        assert_eq!(parse(libc::AF_INET, &[0, 80, 10, 0, 0, 1]), "10.0.0.1:80");
+        assert_eq!(parse(libc::AF_INET6, &[0, 80, 10]), Name::None.to_string());
     }
 }

@@ -5,32 +5,29 @@
 //! machine's. This runs in the process that waits outside the stage, since the warden could not come back
 //! from such a network, and since a server outside the stage has no process id that the program can see.
 
-use std::ffi::OsStr;
-use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 use std::{fs, io};
 
 use driftline_node::users::Warrant;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{Gid, Mode, OFlags, Uid, open};
+use rustix::fs::{Gid, Uid};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::sockopt::{set_socket_linger, set_socket_reuseaddr};
 use rustix::net::{
     AddressFamily, SocketFlags, SocketType, accept_with, bind, connect, listen, socket_with,
 };
-use rustix::process::{chroot, fchdir, getegid, geteuid};
+use rustix::process::{getegid, geteuid};
 use rustix::thread::{UnshareFlags, set_thread_res_gid, unshare_unsafe};
 use serde::{Deserialize, Serialize};
 
 use super::description::{Description, Name};
 use super::netlink::Routing;
+use super::private_root::{PrivateRoot, unix_socket};
 use crate::leash::Leash;
 use crate::parcel;
 use crate::socket_calls::set_number;
 use crate::warden::maker::Account;
-use crate::warden::plumbing::mount_detached;
 
 const FLAGS: SocketFlags = SocketFlags::NONBLOCK.union(SocketFlags::CLOEXEC);
 /// With larger packets, a program that has chosen a small buffer would wait for timers.
@@ -54,13 +51,21 @@ pub(in crate::warden) struct Factory(pub Leash);
 pub(super) enum Order {
     /// For each, a socket like that and then its far end.
     StandIns(Vec<Description>),
-    /// New TCP sockets, all in one network. They are reset when they are closed. No `StandIns` may follow.
+    /// Brings a socket and a `PrivateRoot`, and connects the one in the other unless the backlog is full.
+    Dial { name: Name, credentials: [u32; 3] },
+    /// New TCP sockets, all in one network. They are reset when they are closed. Only `StandIns` with
+    /// paths may follow.
     Blanks { is_v6: bool, count: usize },
 }
 
 impl Factory {
-    pub(super) fn make(&self, warrant: &Warrant, order: &Order) -> io::Result<Vec<OwnedFd>> {
-        self.0.send_now(&(warrant, order), &[])?;
+    pub(super) fn make(
+        &self,
+        warrant: &Warrant,
+        order: &Order,
+        files: &[BorrowedFd],
+    ) -> io::Result<Vec<OwnedFd>> {
+        self.0.send_now(&(warrant, order), files)?;
         let (result, files) = self.0.await_message::<Result<(), String>>()?;
         result.map_err(io::Error::other).and_then(|()| parcel::unpack_last(files))
     }
@@ -69,10 +74,11 @@ impl Factory {
     pub fn serve(warden: &Leash) -> io::Result<()> {
         let (mut has_joined, mut has_network) = (false, false);
         loop {
-            let ((warrant, order), _) = warden.await_message::<(Warrant, Order)>()?;
+            let ((warrant, order), files) = warden.await_message::<(Warrant, Order)>()?;
             // The sockets' buffers then count as the program's memory.
             let made = once(&mut has_joined, || warrant.join_cgroup()).and_then(|()| match order {
                 Order::StandIns(wanted) => stand_ins(&wanted),
+                Order::Dial { name, credentials } => dial_within(files, &name, credentials),
                 Order::Blanks { is_v6, count } => once(&mut has_network, enter_new_network)
                     .and_then(|()| (0..count).map(|_| blank(is_v6)).collect()),
             });
@@ -96,17 +102,38 @@ fn blank(is_v6: bool) -> io::Result<OwnedFd> {
 }
 
 fn stand_ins(wanted: &[Description]) -> io::Result<Vec<OwnedFd>> {
-    enter_new_network()?;
+    let mut names = wanted.iter().flat_map(|it| [&it.local, &it.peer]);
+    if names.any(|it| matches!(it, Name::Ip(_) | Name::Abstract(_))) {
+        enter_new_network()?;
+    }
     let mut sockets = Vec::new();
     for like in wanted {
         let pair = || match like.local {
             Name::Ip(_) => tcp_pair(like),
-            _ => in_empty_root(|| as_peer(like, || unix_pair(like))),
+            _ => PrivateRoot::new()?.enter(|| as_peer(like.credentials, || unix_pair(like))),
         };
         // Connections that were made on two machines can have the same addresses.
-        sockets.extend(pair().or_else(|_| enter_new_network().and_then(|()| pair()))?);
+        sockets.extend(match pair() {
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::AddrInUse | io::ErrorKind::AddrNotAvailable
+                ) =>
+            {
+                enter_new_network().and_then(|()| pair())?
+            }
+            made => made?,
+        });
     }
     Ok(sockets)
+}
+
+fn dial_within(files: Vec<OwnedFd>, name: &Name, caller: [u32; 3]) -> io::Result<Vec<OwnedFd>> {
+    let [socket, root]: [OwnedFd; 2] = files.try_into().map_err(|_| Errno::MFILE)?;
+    match PrivateRoot(root).enter(|| as_peer(caller, || dial(&socket, name))) {
+        Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
+        _ => Ok(Vec::new()),
+    }
 }
 
 fn enter_new_network() -> io::Result<()> {
@@ -138,7 +165,7 @@ fn tcp_pair(like: &Description) -> io::Result<[OwnedFd; 2]> {
 }
 
 /// The caller must be where both names are free.
-pub(super) fn unix_pair(like: &Description) -> io::Result<[OwnedFd; 2]> {
+fn unix_pair(like: &Description) -> io::Result<[OwnedFd; 2]> {
     let [near, far] = [&like.local, &like.peer].map(|name| unix_socket(like.kind(), name));
     let (mut near, mut far) = (near?, far?);
     if like.kind() == SocketType::DGRAM {
@@ -150,15 +177,6 @@ pub(super) fn unix_pair(like: &Description) -> io::Result<[OwnedFd; 2]> {
         far = join(&near, far, &like.peer)?;
     }
     like.options.give_early(&near).map(|()| [near, far])
-}
-
-pub(super) fn unix_socket(kind: SocketType, name: &Name) -> io::Result<OwnedFd> {
-    let socket = socket_with(AddressFamily::UNIX, kind, FLAGS, None)?;
-    if let Name::Path(path) = name {
-        Path::new(OsStr::from_bytes(path)).parent().map_or(Ok(()), fs::create_dir_all)?;
-    }
-    name.address().map_or(Ok(()), |address| bind(&socket, &address))?;
-    Ok(socket)
 }
 
 /// Returns the end that `listener` has accepted.
@@ -190,23 +208,13 @@ fn await_ready(socket: &OwnedFd, ready: PollFlags) {
 }
 
 /// Runs `work` with the user and the group that the socket's peer has. Only root can have another's.
-fn as_peer<T>(like: &Description, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-    let ([_, uid, gid], ours) = (like.credentials, getegid());
+fn as_peer<T>([_, uid, gid]: [u32; 3], work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+    let ours = getegid();
     if !geteuid().is_root() || [uid, gid].contains(&u32::MAX) {
         return work();
     }
     set_thread_res_gid(ours, Gid::from_raw(gid), ours)?;
     let result = Account::of(Uid::from_raw(uid)).and_then(|_account| work());
     set_thread_res_gid(ours, ours, ours)?;
-    result
-}
-
-/// Runs `work` where every path leads into a new file system, which ends with its last socket.
-pub(super) fn in_empty_root<T>(work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-    let enter = |root: &OwnedFd| fchdir(root).and_then(|()| chroot("."));
-    let ours = open("/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-    enter(&mount_detached("tmpfs", &[])?)?;
-    let result = work();
-    enter(&ours).expect("it has just done the same");
     result
 }

@@ -3,15 +3,18 @@
 //! It reaches static programs too, and forbids nothing. A move does not carry it: whatever restores the
 //! program is given a new one, which the program inherits.
 
+use std::ffi::OsStr;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::OnceLock;
 
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, sock_filter};
 use rustix::io::Errno;
-use rustix::net::{AddressFamily, SocketAddrAny, SocketFlags, SocketType, socketpair};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 
 use super::description::Name;
 use crate::leash::Leash;
@@ -165,8 +168,14 @@ impl Call {
     pub fn address(&self) -> Option<Name> {
         let size = Some(self.arguments[2] as u32).filter(|size| (2..=128).contains(size))?;
         let bytes = self.thread.read(self.arguments[1], size as usize)?;
-        // SAFETY: there are so many bytes, which are read as such.
-        Some(unsafe { SocketAddrAny::read(bytes.as_ptr().cast(), size) }.into())
+        Some(Name::parse(&bytes))
+    }
+
+    /// The absolute form of an address that is a path.
+    pub fn path(&self) -> Option<PathBuf> {
+        let Name::Path(path) = self.address()? else { return None };
+        let directory = std::fs::read_link(format!("/proc/{}/cwd", self.thread.0)).ok()?;
+        Some(directory.join(OsStr::from_bytes(&path)))
     }
 
     fn descriptor(&self) -> i32 {

@@ -3,50 +3,63 @@
 //! Nothing here knows how the program itself is moved. `save_sockets` gives plain data, and
 //! `restore_sockets` one descriptor for each of its `names`, which the program is to have in place of that.
 
+mod control;
 mod crashes;
+mod declared;
 mod description;
 mod factory;
+mod far_unix;
 mod filter;
+mod inside;
 mod netlink;
 mod options;
 mod port;
+mod private_root;
 mod queue;
 mod survey;
 
 use std::collections::BTreeMap;
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::path::Path;
 use std::process::Command;
-use std::{fs, io};
 
 use driftline_node::program::POSTPONED;
 use rustix::event::PollFlags;
-use rustix::fs::fstat;
 use rustix::io::Errno;
-use rustix::net::{SendFlags, Shutdown, send, shutdown};
+use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
 
+use self::control::Control;
 use self::crashes::Crashes;
+use self::declared::{Declared, SavedDeclared};
 use self::description::{Description, Name};
 pub(super) use self::factory::Factory;
+use self::far_unix::FarUnix;
 pub(super) use self::filter::{is_installed as has_own_filter, is_sandboxed};
+use self::inside::SavedInside;
 use self::port::{Port, SavedPort};
 use self::queue::Queue;
 pub(super) use self::survey::Listing;
 use self::survey::{Ends, Found, Survey};
-use super::holdings::duplicate;
 use super::{Warden, cell};
 use crate::leash::{FromWarden, RelayId, SocketNews, SocketOrder, Unanchored};
-use crate::socket_calls::{readiness, set_number, state, tcp_info};
+use crate::socket_calls::{readiness, state, tcp_info};
 use crate::{Plan, parcel};
 
 /// How many sockets the node is given at a time, with which to dial a server.
 const BLANKS: usize = 16;
+/// A connection that waits in a program's backlog is no longer there for the listener's other sharers.
+const BACKLOG_MAX: u32 = 16;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SavedSockets {
     /// By what CRIU calls them.
     connections: Vec<(String, Connection)>,
     port: SavedPort,
+    declared: Vec<SavedDeclared>,
+    controls: Vec<Control>,
+    inside: SavedInside,
 }
 
 /// One that leads out of the stage.
@@ -66,9 +79,14 @@ pub(super) struct Sockets {
     loans: std::collections::VecDeque<Loan>,
     /// The parcel of sockets that an anchor is to have if the program leaves.
     offered: Option<OwnedFd>,
-    /// The inode of each Unix stand-in, and its far end. If only the node had that, the program could take
-    /// the node's death for a clean end.
-    unix: BTreeMap<RelayId, (u64, OwnedFd)>,
+    unix: BTreeMap<RelayId, FarUnix>,
+    /// Those that the node has closed, and that have yet to be reset.
+    lost_unix: Vec<FarUnix>,
+    declared: Vec<Declared>,
+    /// While the program arrives: the sockets that are bound in its `TMPDIR`, by their files' inodes.
+    in_tmpdir: BTreeMap<u64, OwnedFd>,
+    /// Those that are to be bound once it runs here.
+    controls: Vec<(Control, OwnedFd)>,
     port: Option<Port>,
     calls: Option<filter::Listener>,
     /// Once the program has connections that are carried.
@@ -87,7 +105,15 @@ pub(super) struct Loan {
 impl SavedSockets {
     pub fn names(&self) -> Vec<String> {
         let at_port = self.port.sockets.iter().map(|it| &it.0);
-        self.connections.iter().map(|it| &it.0).chain(at_port).cloned().collect()
+        self.connections
+            .iter()
+            .map(|it| &it.0)
+            .chain(at_port)
+            .chain(self.declared.iter().map(|it| &it.name))
+            .chain(self.controls.iter().map(|it| &it.name))
+            .chain(self.inside.names())
+            .cloned()
+            .collect()
     }
 }
 
@@ -109,14 +135,19 @@ impl Connection {
 
 impl Sockets {
     pub fn new(plan: &Plan) -> Self {
-        Self { port: plan.port().map(Port::new), ..Self::default() }
+        Self {
+            port: plan.port().map(Port::new),
+            declared: plan.unix_paths.iter().cloned().map(Declared::new).collect(),
+            ..Self::default()
+        }
     }
 
     /// For the command that starts or restores the program, before anything else is added to it. `hear_from`
     /// must follow once it has been spawned and dropped.
     pub fn intercept(&self, command: &mut Command) -> io::Result<Option<filter::Promise>> {
-        let calls = self.port.as_ref().map(|_| [libc::SYS_bind, libc::SYS_listen]);
-        calls.map(|calls| filter::install_in(command, &calls)).transpose()
+        let calls = [libc::SYS_bind, libc::SYS_listen, libc::SYS_connect];
+        let count = if self.declared.is_empty() { self.port.as_ref().map(|_| 2) } else { Some(3) };
+        count.map(|count| filter::install_in(command, &calls[..count])).transpose()
     }
 
     pub fn hear_from(&mut self, promise: Option<filter::Promise>) -> io::Result<()> {
@@ -141,8 +172,18 @@ impl Sockets {
         self.loans.pop_front_if(|loan| loan.attempt == attempt)
     }
 
-    /// The program is about to go on here. A socket that it closes must then really close.
-    pub fn withdraw_offer(&mut self) {
+    /// See `SavedInside::bind`. Says whether it has made the file.
+    pub fn bind_in_tmpdir(
+        &mut self,
+        saved: &SavedSockets,
+        inode: u64,
+        path: &Path,
+    ) -> io::Result<bool> {
+        Ok(saved.inside.bind(inode, path)?.map(|it| self.in_tmpdir.insert(inode, it)).is_some())
+    }
+
+    /// A socket that the program closes must really close.
+    fn withdraw_offer(&mut self) {
         self.offered.take().map(parcel::unpack);
     }
 }
@@ -156,17 +197,22 @@ impl Warden {
         loan: Loan,
     ) -> io::Result<SavedSockets> {
         let mut saved = SavedSockets::default();
-        if listing.is_empty() && loan.parcel.is_none() {
+        if listing.is_empty() && loan.parcel.is_none() && self.sockets.unix.is_empty() {
             return Ok(saved);
         }
-        let at_port = self.sockets.port.as_ref().map(|it| it.inodes.clone()).unwrap_or_default();
-        let found = Survey::of(listing, &at_port)?;
+        self.reset_lost_unix()?;
+        let scratch = self.scratch.as_ref().ok_or(Errno::INVAL)?.path();
+        let found = Survey::of(listing, &self.sockets, scratch)?;
         let ends = loan.parcel.map_or(Ok(Vec::new()), parcel::unpack)?;
         let mut far_ends: BTreeMap<_, _> = loan.relays.into_iter().zip(ends).collect();
         let by_ends: BTreeMap<_, _> =
             far_ends.iter().filter_map(|(&id, far)| Some((Ends::of_peer(far)?, id))).collect();
-        let by_inode: BTreeMap<_, _> =
-            self.sockets.unix.iter().map(|(&id, it)| (it.0, id)).collect();
+        let mut by_inode = BTreeMap::new();
+        // The node may not have had them all when it made the loan.
+        for (&id, far) in &self.sockets.unix {
+            far_ends.insert(id, far.end.try_clone()?);
+            by_inode.extend(far.near().map(|inode| (inode, id)));
+        }
         let mut own = Vec::new();
         for it in found.outward {
             let relay = Ends::of(&it.socket).and_then(|ends| by_ends.get(&ends));
@@ -186,6 +232,10 @@ impl Warden {
             copied.push(connection.unread.bytes.len());
             saved.connections.push((it.name, connection));
         }
+        saved.declared =
+            found.declared.into_iter().map(SavedDeclared::of).collect::<io::Result<_>>()?;
+        saved.controls = found.controls.into_iter().map(Control::of).collect::<io::Result<_>>()?;
+        saved.inside = SavedInside::of(found.in_tmpdir, found.pairs, found.unused)?;
         saved.port = self.save_port(found.at_port, &mut far_ends, &by_ends)?;
         let closed = far_ends.into_keys().collect();
         self.tell(&FromWarden::Sockets(SocketNews::Saved { attempt, closed, copied }))?;
@@ -197,17 +247,35 @@ impl Warden {
         let mut restore = || {
             let mut sockets = self.make_stand_ins(&saved.connections)?;
             sockets.extend(self.restore_port(&saved.port)?);
+            for declared in &saved.declared {
+                sockets.push(self.restore_declared(declared)?);
+            }
+            for control in &saved.controls {
+                let (socket, path) = (control.make(&self.user)?, control.path()?);
+                self.writes.iter_mut().for_each(|it| it.overlook(&path));
+                self.sockets.controls.push((control.clone(), socket.try_clone()?));
+                sockets.push(socket);
+            }
+            let in_tmpdir = std::mem::take(&mut self.sockets.in_tmpdir);
+            sockets.extend(saved.inside.restore(in_tmpdir, &self.user)?);
             io::Result::Ok(sockets)
         };
         restore()
             .map_err(|error| io::Error::other(format!("its sockets cannot be made again: {error}")))
     }
 
+    /// The program is about to go on here, after a dump or an arrival.
+    pub(super) fn resume_sockets(&mut self) -> io::Result<()> {
+        self.sockets.withdraw_offer();
+        self.sockets.controls.drain(..).try_for_each(|(it, socket)| it.bind(&socket, &self.user))
+    }
+
     pub(super) fn answer_call(&mut self) {
         let Some(calls) = self.sockets.calls.take() else { return };
         let ready = readiness(&calls);
         if let Some(call) = ready.contains(PollFlags::IN).then(|| calls.receive()).flatten() {
-            calls.answer(&call, self.answer_for_port(&call, &calls));
+            let answer = self.answer_for_port(&call, &calls);
+            calls.answer(&call, answer.or_else(|| self.answer_for_paths(&call, &calls)));
         }
         self.sockets.calls = Some(calls).filter(|_| !ready.contains(PollFlags::HUP));
     }
@@ -232,10 +300,13 @@ impl Warden {
 
     pub(super) fn obey_for_sockets(&mut self, order: SocketOrder) -> io::Result<()> {
         match order {
-            SocketOrder::Close { relay, is_reset } => match self.sockets.unix.remove(&relay) {
-                Some((inode, far)) if is_reset => self.reset_unix(inode, far),
-                _ => Ok(()),
-            },
+            SocketOrder::Close { relay, is_reset } => {
+                self.sockets
+                    .lost_unix
+                    .extend(self.sockets.unix.remove(&relay).filter(|_| is_reset));
+                self.reset_lost_unix()
+            }
+            SocketOrder::Dial { path } => self.dial_path(path),
             SocketOrder::Vouch => {
                 self.await_exit_in_progress()?;
                 self.report_crashes()?;
@@ -253,8 +324,7 @@ impl Warden {
     /// Asks the node for an anchor.
     fn offer(&mut self, attempt: u64, own: &[Found]) -> io::Result<()> {
         let first = own.first().ok_or_else(|| io::Error::other("its sockets have just changed"))?;
-        let peer = Some(Name::of_peer(&first.socket)).filter(|it| *it != Name::None);
-        let (peer, holder) = (peer.unwrap_or(Name::of(&first.socket)), first.holder.text("comm"));
+        let (peer, holder) = (Name::of_either(&first.socket), first.holder.text("comm"));
         let summary = match own.len() - 1 {
             0 => format!("connection of `{}` to {peer}", holder.trim_end()),
             more => format!("connection of `{}` to {peer}, and {more} more", holder.trim_end()),
@@ -283,10 +353,7 @@ impl Warden {
             }
             connection.description.complete(&near, &self.user)?;
             if Ends::of(&near).is_none() {
-                // A descriptor cannot be carried. Since Linux 6.16 the program's call can fail for that.
-                set_number(&far, libc::SOL_SOCKET, options::SO_PASSRIGHTS, 0).ok();
-                let kept = (fstat(&near)?.st_ino, far.try_clone()?);
-                self.sockets.unix.insert(connection.relay, kept);
+                self.sockets.unix.insert(connection.relay, FarUnix::new(&far, Some(&near))?);
             }
             nears.push(near);
             fars.push((connection.relay, far));
@@ -301,33 +368,6 @@ impl Warden {
     }
 
     fn make_sockets(&self, order: &factory::Order) -> io::Result<Vec<OwnedFd>> {
-        self.cell.factory()?.make(&self.user.warrant, order)
-    }
-
-    /// A Unix socket is reset if its peer is closed with bytes unread, so one is sent from the program's end.
-    /// If that has been shut down, the program could only read a clean end, and so it must not go on.
-    fn reset_unix(&mut self, inode: u64, far: OwnedFd) -> io::Result<()> {
-        let Some(near) = self.find_socket(inode)? else { return Ok(()) };
-        let sent = send(&near, &[0], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-        if sent == Err(Errno::PIPE) && !readiness(&near).contains(PollFlags::RDHUP) {
-            self.cell.kill_all();
-            let peer = Name::of_peer(&near).to_string();
-            self.tell(&FromWarden::Sockets(SocketNews::Killed { peer }))?;
-        }
-        drop(far);
-        Ok(())
-    }
-
-    fn find_socket(&self, inode: u64) -> io::Result<Option<OwnedFd>> {
-        let name = format!("socket:[{inode}]");
-        let find = |pid| {
-            let is_it = |number: &i32| {
-                fs::read_link(format!("/proc/{pid}/fd/{number}")).is_ok_and(|it| it == *name)
-            };
-            let numbers = cell::numbers(fs::read_dir(format!("/proc/{pid}/fd")).ok()?);
-            let mut sockets = numbers.filter(is_it).flat_map(|number| duplicate(pid, number));
-            sockets.find(|it| fstat(it).is_ok_and(|it| it.st_ino == inode))
-        };
-        Ok(self.cell.processes()?.find_map(find))
+        self.cell.factory()?.make(&self.user.warrant, order, &[])
     }
 }

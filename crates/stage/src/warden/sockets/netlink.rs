@@ -10,11 +10,15 @@ use rustix::net::{
 
 const HEADER_BYTES: usize = 16;
 const LOOPBACK_INDEX: u32 = 1;
-/// A question about one Unix socket, the size of its answer, and the attribute with its peer.
+/// A question about one Unix socket, the size of its answer, and the attributes of that.
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
+const UDIAG_SHOW_VFS: u32 = 2;
 const UDIAG_SHOW_PEER: u32 = 4;
+const UDIAG_SHOW_RQLEN: u32 = 16;
 const UNIX_DIAG_BYTES: usize = 16;
+const UNIX_DIAG_VFS: u16 = 1;
 const UNIX_DIAG_PEER: u16 = 2;
+const UNIX_DIAG_RQLEN: u16 = 4;
 
 /// Changes the network in which it was opened.
 pub(super) struct Routing(OwnedFd);
@@ -31,6 +35,19 @@ impl Diagnostics {
     pub fn peer(&self, inode: u64) -> io::Result<Option<u64>> {
         let peer = self.ask(inode, UDIAG_SHOW_PEER, UNIX_DIAG_PEER)?;
         Ok(peer.map(|[peer, _]| peer.into()).filter(|&peer| peer != 0))
+    }
+
+    /// The device and the inode of the file to which the socket is bound.
+    pub fn file(&self, inode: u64) -> io::Result<Option<(u64, u64)>> {
+        let file = self.ask(inode, UDIAG_SHOW_VFS, UNIX_DIAG_VFS)?;
+        Ok(file.map(|[inode, device]| {
+            (rustix::fs::makedev(device >> 20, device & 0xf_ffff), inode.into())
+        }))
+    }
+
+    /// For a socket that listens.
+    pub fn backlog(&self, inode: u64) -> io::Result<Option<u32>> {
+        Ok(self.ask(inode, UDIAG_SHOW_RQLEN, UNIX_DIAG_RQLEN)?.map(|[_, backlog]| backlog))
     }
 
     /// The start of one attribute. `None` too if the socket is in another network.

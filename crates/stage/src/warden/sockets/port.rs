@@ -24,9 +24,6 @@ use crate::leash::{FromWarden, Listening, RelayId, SocketNews};
 use crate::socket_calls::{readiness, state, tcp_info};
 use crate::warden::Warden;
 
-/// A connection that waits here is no longer there for the other workers.
-const BACKLOG_MAX: u32 = 16;
-
 pub(super) struct Port {
     number: u16,
     /// Of the program's sockets that are bound to it.
@@ -67,6 +64,11 @@ impl Warden {
         if call.number == libc::SYS_listen {
             let socket = call.socket().filter(|it| port.has(it))?;
             return Some(self.listen_at_port(&socket, call.arguments[1] as u32));
+        } else if call.number != libc::SYS_bind {
+            return None;
+        } else if let Some((writes, control)) = self.writes.as_mut().zip(call.path()) {
+            // The call then makes the file.
+            control.symlink_metadata().is_err().then(|| writes.overlook(&control));
         }
         let name =
             call.address().filter(|it| matches!(it, Name::Ip(it) if it.port() == port.number))?;
@@ -117,7 +119,7 @@ impl Warden {
     }
 
     fn listen_at_port(&self, socket: &OwnedFd, backlog: u32) -> io::Result<()> {
-        listen(socket, backlog.min(BACKLOG_MAX).cast_signed())?;
+        listen(socket, backlog.min(super::BACKLOG_MAX).cast_signed())?;
         let Name::Ip(address) = Name::of(socket).canonical() else { return Ok(()) };
         let is_dual = address.ip().is_unspecified() && ipv6_v6only(socket) == Ok(false);
         self.tell(&FromWarden::Sockets(SocketNews::Listening(Listening { address, is_dual })))

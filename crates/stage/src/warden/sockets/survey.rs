@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use rustix::event::PollFlags;
 use rustix::net::sockopt::{socket_acceptconn, socket_domain, socket_protocol, socket_type};
@@ -11,7 +13,7 @@ use rustix::net::{AddressFamily, SocketType, getpeername, ipproto};
 
 use super::description::Name;
 use super::netlink::Diagnostics;
-use super::options;
+use super::{Sockets, options};
 use crate::socket_calls::{number, option, readiness, state, tcp_info};
 use crate::warden::holdings::{duplicate, field, known_as};
 use crate::warden::trace::Thread;
@@ -53,33 +55,131 @@ pub(super) struct Survey {
     pub outward: Vec<Found>,
     /// The sockets that are bound to a server's port.
     pub at_port: Vec<Found>,
+    /// Those at the plan's Unix paths, with their places among those.
+    pub declared: Vec<(usize, Bound)>,
+    pub controls: Vec<Bound>,
+    pub in_tmpdir: Vec<Bound>,
+    /// The Unix connections that have both ends in the stage.
+    pub pairs: Vec<[Found; 2]>,
+    pub unused: Vec<Found>,
+    /// Those whose peers have yet to be looked at.
+    halves: BTreeMap<u64, Found>,
+    tcp_ends: BTreeSet<Ends>,
+}
+
+/// A Unix socket that has a path and no peer.
+pub(super) struct Bound {
+    pub found: Found,
+    /// The inode of its file, if that is in `TMPDIR`.
+    pub file: Option<u64>,
+    /// `None` unless it listens.
+    pub backlog: Option<u32>,
 }
 
 impl Survey {
-    pub fn of(listing: &Listing, at_port: &BTreeSet<u64>) -> io::Result<Self> {
-        let (mut survey, mut ends) = (Self::default(), BTreeSet::new());
+    /// `scratch` is where the stage's own file system is mounted.
+    pub fn of(listing: &Listing, known: &Sockets, scratch: &Path) -> io::Result<Self> {
+        let mut survey = Self::default();
         for (&inode, &(pid, number)) in listing {
             let (holder, socket) = (Thread(pid), duplicate(pid, number)?);
-            let info = holder.text(&format!("fdinfo/{number}"));
-            let list = match socket_domain(&socket)? {
-                _ if at_port.contains(&inode) => Ok(&mut survey.at_port),
-                AddressFamily::UNIX => match judge_unix(&socket, inode, &info, listing)? {
-                    Ok(false) => continue,
-                    verdict => verdict.map(|_| &mut survey.outward),
-                },
-                AddressFamily::INET | AddressFamily::INET6 => {
-                    judge_ip(&socket, &mut ends)?.map(|()| &mut survey.outward)
+            let (info, family) =
+                (holder.text(&format!("fdinfo/{number}")), socket_domain(&socket)?);
+            let is_nameless =
+                (Name::of(&socket), Name::of_peer(&socket)) == (Name::None, Name::None);
+            let found = Found { inode, holder, name: known_as(&info, inode), socket };
+            let verdict = match family {
+                AddressFamily::UNIX if is_nameless => judge_queue(&found.socket, &info)?,
+                _ if let Err(why) = judge_options(&found.socket) => Err(why),
+                _ if has_descriptors(&info) => {
+                    Err("has descriptors waiting in a socket; it can move once it has read them"
+                        .into())
                 }
+                AddressFamily::UNIX if getpeername(&found.socket).is_ok() => {
+                    survey.add_unix_connection(found, listing)?
+                }
+                AddressFamily::UNIX => survey.add_bound(found, known, scratch)?,
+                AddressFamily::INET | AddressFamily::INET6 => survey.add_ip(found, known)?,
                 _ => Err("has a socket to this machine's kernel, which cannot move".to_owned()),
             };
-            let list =
-                list.and_then(|list| judge_options(&socket).map(|()| list)).map_err(|why| {
-                    io::Error::other(format!("`{}` {why}", holder.text("comm").trim_end()))
-                })?;
-            list.push(Found { inode, holder, name: known_as(&info, inode), socket });
+            verdict.map_err(|why| {
+                io::Error::other(format!("`{}` {why}", holder.text("comm").trim_end()))
+            })?;
         }
         Ok(survey)
     }
+
+    fn add_ip(&mut self, found: Found, known: &Sockets) -> io::Result<Verdict> {
+        let is_tcp = tcp_info(&found.socket).tcpi_state != 0
+            && socket_protocol(&found.socket)? == Some(ipproto::TCP);
+        let list = match Name::of(&found.socket) {
+            _ if known.port.as_ref().is_some_and(|it| it.inodes.contains(&found.inode)) => {
+                &mut self.at_port
+            }
+            Name::Ip(it) if it.port() == 0 && it.ip().is_unspecified() && is_tcp => {
+                &mut self.unused
+            }
+            _ if let Err(why) = judge_ip(&found.socket, &mut self.tcp_ends)? => {
+                return Ok(Err(why));
+            }
+            _ => &mut self.outward,
+        };
+        list.push(found);
+        Ok(Ok(()))
+    }
+
+    fn add_unix_connection(&mut self, found: Found, listing: &Listing) -> io::Result<Verdict> {
+        let names = [Name::of(&found.socket), Name::of_peer(&found.socket)];
+        let is_datagram = socket_type(&found.socket)? == SocketType::DGRAM;
+        if is_datagram && names[0] != Name::None {
+            return Ok(Err(listens_here(&names[0])));
+        }
+        match Diagnostics::open()?.peer(found.inode)?.filter(|it| listing.contains_key(it)) {
+            None => self.outward.push(found),
+            Some(_) if is_datagram || names.iter().any(|it| matches!(it, Name::Abstract(_))) => {
+                let name = Name::of_either(&found.socket);
+                return Ok(Err(format!(
+                    "is connected to its own stage at {name}, which cannot move"
+                )));
+            }
+            Some(peer) => match self.halves.remove(&peer) {
+                Some(other) => self.pairs.push([found, other]),
+                None => _ = self.halves.insert(found.inode, found),
+            },
+        }
+        Ok(Ok(()))
+    }
+
+    fn add_bound(&mut self, found: Found, known: &Sockets, scratch: &Path) -> io::Result<Verdict> {
+        let (name, kernel) = (Name::of(&found.socket), Diagnostics::open()?);
+        let (Name::Path(path), false) = (&name, socket_type(&found.socket)? == SocketType::DGRAM)
+        else {
+            return Ok(Err(listens_here(&name)));
+        };
+        let (listens, ours) = (socket_acceptconn(&found.socket)?, scratch.metadata()?.dev());
+        let file = kernel.file(found.inode)?.filter(|it| it.0 == ours).map(|it| it.1);
+        let is_called = listens && readiness(&found.socket).contains(PollFlags::IN);
+        let declared = known.declared.iter().position(|it| it.has(found.inode));
+        let bound =
+            Bound { file, backlog: kernel.backlog(found.inode)?.filter(|_| listens), found };
+        if let Some(index) = declared {
+            self.declared.push((index, bound));
+        } else if file.is_some() || path.starts_with(scratch.as_os_str().as_encoded_bytes()) {
+            self.in_tmpdir.push(bound);
+        } else if listens && known.port.is_some() {
+            self.controls.push(bound);
+        } else {
+            return Ok(Err(listens_here(&name)));
+        }
+        let why = || format!("has yet to accept a caller at {name}, and can move once it has");
+        Ok(if is_called { Err(why()) } else { Ok(()) })
+    }
+}
+
+fn listens_here(name: &Name) -> String {
+    format!(
+        "listens on the Unix socket {name}, where callers look for it on this machine; a stream moves in \
+         $TMPDIR, or with `--listen-unix`"
+    )
 }
 
 /// An error completes "it ...".
@@ -118,31 +218,6 @@ fn judge_ip(socket: &OwnedFd, earlier: &mut BTreeSet<Ends>) -> io::Result<Verdic
         }
     };
     Ok(Err(format!("has a network socket at {local}, {why}")))
-}
-
-/// Says whether it leads out of the stage.
-fn judge_unix(
-    socket: &OwnedFd,
-    inode: u64,
-    info: &str,
-    all: &Listing,
-) -> io::Result<Verdict<bool>> {
-    let (local, peer) = (Name::of(socket), Name::of_peer(socket));
-    if (&local, &peer) == (&Name::None, &Name::None) {
-        return judge_queue(socket, info).map(|it| it.map(|()| false));
-    }
-    let is_open_to_all = socket_type(socket)? == SocketType::DGRAM && local != Name::None;
-    Ok(if socket_acceptconn(socket)? || getpeername(socket).is_err() || is_open_to_all {
-        Err(format!(
-            "listens on the Unix socket {local}, where callers look for it on this machine"
-        ))
-    } else if Diagnostics::open()?.peer(inode)?.is_some_and(|peer| all.contains_key(&peer)) {
-        Err(format!("is connected to the Unix socket {peer} in its own stage, which cannot move"))
-    } else if has_descriptors(info) {
-        Err("has descriptors waiting in a socket; it can move once it has read them".to_owned())
-    } else {
-        Ok(true)
-    })
 }
 
 fn has_descriptors(info: &str) -> bool {

@@ -1,0 +1,143 @@
+//! Unix sockets inside a stage, and between stages.
+
+use rustix::process::Signal;
+
+use super::{cluster, holds};
+use crate::shell::open_to_all as rig;
+use crate::{Job, Rig, as_nobody};
+
+/// Answers each line with its name and how many lines it has had, and crashes on an empty one.
+const SERVER: &str = "
+import itertools, os, socket, struct, sys, threading
+listener, count = socket.socket(socket.AF_UNIX), itertools.count()
+listener.bind('shared.sock'); os.chmod('shared.sock', 0o700); listener.listen()
+def serve(connection):
+    assert connection.getsockopt(1, socket.SO_PEERCRED, 12) == struct.pack('3I', 0, os.getuid(), os.getgid())
+    for line in connection.makefile():
+        if line == '\\n': connection.send(b'half'); os.abort()
+        connection.send(f'{sys.argv[1]}{next(count)}\\n'.encode())
+    connection.close()
+def accept():
+    while True: threading.Thread(target=serve, args=[listener.accept()[0]]).start()
+threading.Thread(target=accept, daemon=True).start()
+print('ready', flush=True); sys.stdin.read()
+";
+/// Sends each line of its input, on a new connection if that is `new`, and prints the answer.
+const CLIENT: &str = "
+import socket, sys
+def connect():
+    connection = socket.socket(socket.AF_UNIX); connection.connect('./shared.sock'); return connection
+lasting = None
+for line in sys.stdin:
+    lasting = lasting or connect()
+    connection, answer = connect() if line == 'new\\n' else lasting, b''
+    assert connection.getpeername() == './shared.sock'
+    try:
+        connection.send(line.encode())
+        while not answer.endswith(b'\\n'): answer += connection.recv(99) or b' clean\\n'
+    except ConnectionResetError: answer += b' reset\\n'
+    print(answer.decode(), end='', flush=True)
+";
+const PYTHON: &str = "/usr/bin/python3";
+
+fn start(rig: &Rig, flags: &str, script: &str) -> Job {
+    let mut run = as_nobody(rig, &format!("run --verbose {flags}"));
+    rig.write("server.py", SERVER);
+    rig.write("client.py", CLIENT);
+    Job::start(run.arg(format!("{PYTHON} {script}")))
+}
+
+fn server(rig: &Rig, flags: &str, name: &str) -> Job {
+    let mut job =
+        start(rig, &format!("--listen-unix shared.sock {flags}"), &format!("server.py {name}"));
+    assert_eq!(job.read_line(), "ready", "{}", job.last_words());
+    job
+}
+
+fn client(rig: &Rig, flags: &str) -> Job {
+    start(rig, &format!("--connect-unix shared.sock {flags}"), "client.py")
+}
+
+#[track_caller]
+fn answer(client: &mut Job, line: &str) -> String {
+    client.feed(format!("{line}\n").as_bytes());
+    Some(client.read_line()).filter(|it| !it.is_empty()).unwrap_or_else(|| client.last_words())
+}
+
+#[test]
+fn pythons_manager_counts_right_through_twenty_moves() {
+    holds(&rig(), "manager", "unix");
+}
+
+#[test]
+fn listeners_and_connections_in_tmpdir_keep_their_names_files_options_and_peers_pids() {
+    holds(&rig(), "inside", "unix");
+}
+
+#[test]
+fn a_socket_that_is_yet_to_be_used_moves_and_so_does_one_that_sends_to_a_log() {
+    let rig = rig();
+    holds(&rig, "unused", "tcp tcp6");
+    holds(&rig, "messages", "unix");
+}
+
+#[test]
+fn a_descriptor_from_a_server_resets_a_carried_connection_and_is_not_dropped_in_silence() {
+    holds(&rig(), "descriptors", "unix");
+}
+
+#[test]
+fn two_stages_talk_through_twenty_moves_each() {
+    let rig = rig();
+    let (server, mut client) = (server(&rig, "--churn 10", "a"), client(&rig, "--churn 10"));
+    let mut count = 0;
+    while [&server, &client].iter().any(|it| it.said(&["moved from"]).len() < 20) {
+        assert_eq!(answer(&mut client, ["old", "new"][count % 2]), format!("a{count}"));
+        count += 1;
+        assert!(count < 200_000, "{}{}", server.last_words(), client.last_words());
+    }
+    [client, server].into_iter().for_each(|it| drop(it.finish().expect(0, &[])));
+}
+
+#[test]
+fn their_connection_outlives_the_nodes_that_they_have_left_and_a_crash_resets_it() {
+    let rig = cluster("--nodes 7");
+    let (server, mut client) = (server(&rig, "", "a"), client(&rig, ""));
+    let stages = ["server.py", "client.py"].map(|it| format!("{PYTHON} {it}"));
+    stages.iter().for_each(|stage| rig.move_to_empty_node(stage));
+    let left = stages.map(|stage| rig.stage(&stage)["node"].as_str().unwrap().to_owned());
+    assert_eq!(answer(&mut client, "old"), "a0");
+    left.iter().for_each(|node| drop(rig.ok(&format!("drain {node} --timeout 60s"))));
+    left.iter().for_each(|node| rig.signal_node(node, Signal::KILL));
+    assert_eq!([answer(&mut client, "old"), answer(&mut client, "new")], ["a1", "a2"]);
+    assert_eq!(answer(&mut client, ""), "half reset");
+    server.finish().expect(134, &[]);
+    assert_eq!(answer(&mut client, "new"), " reset");
+    client.finish().expect(0, &[]);
+}
+
+#[test]
+fn servers_share_a_path_and_each_connection_goes_to_one() {
+    let rig = rig();
+    let (servers, mut client) = (["a", "b"].map(|name| server(&rig, "", name)), client(&rig, ""));
+    let mut counts = [0, 0];
+    while counts.iter().any(|&it| it < 5) {
+        let said = answer(&mut client, "new");
+        let count = &mut counts[usize::from(said.starts_with('b'))];
+        assert!(said[1..] == count.to_string() && *count < 1000, "{said}");
+        *count += 1;
+    }
+    client.finish().expect(0, &[]);
+    servers.into_iter().for_each(|it| drop(it.finish().expect(0, &[])));
+}
+
+#[test]
+fn another_user_does_not_reach_a_declared_path() {
+    let rig = rig();
+    let server = server(&rig, "", "a");
+    let mut run = as_nobody(&rig, "run --connect-unix shared.sock");
+    std::os::unix::process::CommandExt::uid(&mut run, 1);
+    let mut stranger = Job::start(run.arg(format!("{PYTHON} client.py")));
+    assert_eq!(answer(&mut stranger, "old"), " reset");
+    [stranger, server].into_iter().for_each(|it| drop(it.finish().expect(0, &[])));
+}
