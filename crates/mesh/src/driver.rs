@@ -64,6 +64,8 @@ pub struct Greeting {
     pub dialled: bool,
     /// A test came before the hello.
     pub tested: bool,
+    /// It is direct and takes TCP, though the driver would rather have a channel of datagrams.
+    pub is_fallback: bool,
 }
 
 /// What the main loop is to do.

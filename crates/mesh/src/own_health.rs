@@ -16,6 +16,11 @@ pub(crate) struct OwnHealth {
     /// Its links have lately overrun a queue, and when they last did.
     pub is_overrun: bool,
     pub overrun: Time,
+    /// Paths that work have lost several packets, and so many that a verdict must await its appeal.
+    pub may_be_lossy: bool,
+    pub is_lossy: bool,
+    /// The latest of its knocks to come back did so by TCP.
+    pub lacks_udp: bool,
     pub has_witness: bool,
     /// No node at all has answered lately.
     pub is_isolated: bool,

@@ -106,6 +106,11 @@ impl Probes {
         Some(self.last_direct).filter(|&last| self.inquiry.is_none() || now.since(last) >= PROBE)
     }
 
+    /// The peer has been asked once more, by a direct probe or by its appeal.
+    pub fn count(&mut self, now: Time) {
+        self.inquiry.get_or_insert(Inquiry { since: now, last_round: now, sent: 0 }).sent += 1;
+    }
+
     pub fn put_off(&mut self, now: Time) {
         (self.is_waiting, self.denied) = (true, now);
     }
@@ -137,7 +142,7 @@ impl Probes {
     }
 
     fn send(&mut self, now: Time, to: NodeId, epoch: Epoch, out: &mut Output) {
-        self.inquiry.get_or_insert(Inquiry { since: now, last_round: now, sent: 0 }).sent += 1;
+        self.count(now);
         self.last_direct = now;
         out.send(to, self.probe(now, epoch));
     }

@@ -63,6 +63,8 @@ impl Links {
             Heard::Goodbye(from) => ended.push((from, Fault::Closed)),
             Heard::Welcome(greeted) => welcomes.push(greeted),
         });
+        // TCP would otherwise go on winning every race while hellos wait for the budget.
+        self.is_udp_doubted &= senders.is_empty();
         senders.drain(..).for_each(|from| self.follow_reading(from, inputs_before));
         self.senders = senders;
         ended.into_iter().for_each(|(peer, fault)| self.on_broken(peer, &fault));

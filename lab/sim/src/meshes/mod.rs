@@ -137,6 +137,11 @@ impl Meshes {
         if let Route::Via(relay) = status.route? { Some(self.machine(relay)) } else { None }
     }
 
+    /// Whether the link that `machine` has open to `peer` takes UDP.
+    pub fn has_channel(&self, machine: Machine, peer: Machine) -> bool {
+        self.network.has_channel(machine, peer)
+    }
+
     pub fn packets_sent(&self, machine: Machine) -> Packets {
         self.network.packets_sent(machine)
     }

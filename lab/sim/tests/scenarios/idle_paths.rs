@@ -232,9 +232,7 @@ fn idle_nodes_whose_one_way_round_is_starved_lose_nobody() {
     }
 }
 
-/// An open defect, asserted to fail. Its cause has not been traced.
 #[test]
-#[should_panic(expected = "a living node was lost")]
 fn idle_nodes_without_udp_outlast_a_path_that_loses_many_packets() {
     let mut m = linked(2, 1);
     m.strike(Fault::Slow(0, Impairment { delay: 50 * MS, loss_percent: 30, bytes_per_second: 0 }));

@@ -18,6 +18,7 @@ mod late;
 mod listening;
 mod liveness;
 mod loans;
+mod lossy_paths;
 mod mesh;
 mod mesh_links;
 mod mesh_overload;

@@ -84,9 +84,8 @@ fn a_network_that_drops_half_of_all_packets_loses_nobody_and_gets_little_more_to
     drop_half_of_all_packets(true);
 }
 
-/// An open defect, asserted to fail: a node that gets hardly any answer from the start seems to be cut off.
+/// Some nodes get hardly any answer from the start, as if they were cut off.
 #[test]
-#[should_panic(expected = "a living node was given up")]
 fn nor_does_it_if_other_programs_fill_it_from_one_moment_to_the_next() {
     drop_half_of_all_packets(false);
 }

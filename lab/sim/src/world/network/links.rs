@@ -205,11 +205,13 @@ impl<F: Payload> Network<F> {
                 if side == 1 && relay.is_some() {
                     self.give_way(env, host, peer, epoch);
                 }
+                let is_by_tcp = !self.connections[connection].is_channel();
+                let is_fallback = env.conditions.channels && is_by_tcp && relay.is_none();
                 self.tell(env, host, peer, |mesh, now, peer| {
                     let (connection, dialled) = (connection as u64, side == 0);
                     mesh.on_greeting(
                         now,
-                        Greeting { peer, connection, epoch, route, dialled, tested },
+                        Greeting { peer, connection, epoch, route, dialled, tested, is_fallback },
                     );
                 })
             }
