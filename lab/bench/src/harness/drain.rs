@@ -73,7 +73,7 @@ impl Harness<'_> {
         Ok(())
     }
 
-    /// Returns whether `done` held before the limit, which progress after an overload moves.
+    /// Returns whether `done` held before the limit, which progress moves.
     fn drain_until(
         &mut self,
         limits: &Limits,
@@ -89,18 +89,36 @@ impl Harness<'_> {
         }
     }
 
-    /// When all that is unfinished will have hung, unless something makes progress first.
+    /// When all that is unfinished will have hung, unless something makes progress first. A run that was
+    /// ended in the middle of its work would show the bytes on their way as lost.
     fn stall_limit(&self, limits: &Limits) -> Nanos {
-        let overloaded =
-            self.rig.ledger.overloads.last().is_some_and(|it| it.to > limits.load_began);
-        let progressed = self.vitals.progressed.max(self.population.last_exit);
-        limits.usual.max(if overloaded { progressed + HUNG_AFTER } else { 0 })
+        let progressed =
+            self.vitals.progressed.max(self.mover.progressed).max(self.population.last_exit);
+        limits.usual.max(progressed + HUNG_AFTER)
     }
 
     fn judge_unfinished(&mut self, end: Nanos, limits: &Limits) {
         let (left, waited_s) = (self.unfinished().collect::<Vec<_>>(), seconds(now() - end));
         let when = format!("{waited_s:.0} s after the load stopped");
-        if !left.is_empty() && self.stall_limit(limits) > now() {
+        let overloaded = self
+            .rig
+            .ledger
+            .overloads
+            .iter()
+            .any(|it| it.to > limits.load_began && it.from < limits.usual);
+        let exits = self.rig.ledger.drain.late_exits.values().flatten();
+        let late = Vec::from_iter(exits.copied().filter(|&at| !overloaded && at > limits.usual));
+        for at in late {
+            let evidence = format!(
+                "a process finished only {:.0} s after the load stopped",
+                seconds(at - end)
+            );
+            self.rig.ledger.violate(14, evidence);
+        }
+        if !overloaded && left.is_empty() && now() > limits.usual {
+            self.rig.ledger.violate(14, format!("the run ended only {when}"));
+        }
+        if overloaded && !left.is_empty() && self.stall_limit(limits) > now() {
             self.rig.ledger.drain.cut_short = true;
             let evidence = format!("{} processes still had a backlog {when}", left.len());
             return self.rig.ledger.violate(20, evidence);

@@ -26,6 +26,8 @@ pub struct Mover<'w> {
     /// Only for members that are moving.
     journeys: FxHashMap<MemberId, Journey>,
     requests_made: u64,
+    /// When a move last ended.
+    pub progressed: Nanos,
 }
 
 #[derive(Clone, Copy)]
@@ -66,7 +68,12 @@ pub struct WriteOff(pub MemberId);
 impl<'w> Mover<'w> {
     pub fn new(workload: &'w Workload, random: &mut Random) -> Self {
         let pickers = workload.moves.iter().map(|plan| Picker::new(workload, plan, random.fork()));
-        Self { pickers: pickers.collect(), journeys: FxHashMap::default(), requests_made: 0 }
+        Self {
+            pickers: pickers.collect(),
+            journeys: FxHashMap::default(),
+            requests_made: 0,
+            progressed: 0,
+        }
     }
 
     pub fn begin(&self, rig: &mut Rig) {
@@ -199,6 +206,7 @@ impl<'w> Mover<'w> {
     /// Ends the member's flight, and requests the first of its queued moves that is not skipped.
     fn next(&mut self, rig: &mut Rig, member: MemberId) {
         let Some(Journey { mut queue, .. }) = self.journeys.remove(&member) else { return };
+        self.progressed = now();
         let mut wishes = std::iter::from_fn(|| queue.pop_front());
         if let Some(flight) = wishes.find_map(|wish| self.request(rig, wish)) {
             self.journeys.insert(member, Journey { flight, queue });
