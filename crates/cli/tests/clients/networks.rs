@@ -27,6 +27,7 @@ crate::tests! {
     a_first_link_is_made_round_a_cut,
     links_keep_nodes_in_touch_where_no_datagram_passes,
     a_main_loop_may_stand_still_where_no_datagram_passes,
+    a_busy_link_leaves_tcp_once_datagrams_pass_again,
     a_detour_outlives_its_relay,
     an_unmodified_program_moves_round_a_cut,
     an_unmodified_program_moves_round_a_cut_of_large_packets_that_no_link_has_met,
@@ -221,6 +222,23 @@ fn links_keep_nodes_in_touch_where_no_datagram_passes() {
     thread::sleep(2 * FAILS_WITHIN);
     idle.exchange(MESSAGE_BYTES);
     Pair::between(&rig, 1, 2).lasts();
+    assert_nothing_was_lost(&rig);
+}
+
+fn a_busy_link_leaves_tcp_once_datagrams_pass_again() {
+    let rig = start(2);
+    drop_all("ip protocol udp");
+    let pair = Pair::between(&rig, 0, 1);
+    pair.exchange(MESSAGE_BYTES);
+    assert_eq!((links(&rig, 0).open, links(&rig, 0).channels.open), (1, 0));
+
+    assert!(Command::new("nft").arg("delete table ip firewall").status().unwrap().success());
+    let healed = Instant::now();
+    while links(&rig, 0).channels.open == 0 {
+        assert!(healed.elapsed() < 6 * FAILS_WITHIN, "it has stayed on TCP");
+        pair.exchange(MESSAGE_BYTES);
+    }
+    pair.exchange(MESSAGE_BYTES);
     assert_nothing_was_lost(&rig);
 }
 
