@@ -23,14 +23,23 @@ pub struct Peers {
     addresses: Vec<SocketAddr>,
     dialer: Dialer,
     /// By seat. This member's own is left empty.
-    statuses: watch::Sender<Vec<Option<Status>>>,
+    contacts: watch::Sender<Vec<Contact>>,
+}
+
+#[derive(Clone, Copy)]
+enum Contact {
+    /// It has never answered, or its port has been found closed since.
+    None,
+    Answering(Status),
+    /// It may be only starved, paused or cut off, and still have the vote of its last status.
+    Silent(Status),
 }
 
 impl Peers {
     /// Must be called within a runtime.
     pub fn start(addresses: Vec<SocketAddr>, own_seat: usize, dialer: Dialer) -> Arc<Self> {
-        let statuses = watch::Sender::new(vec![None; addresses.len()]);
-        let peers = Arc::new(Self { addresses, dialer, statuses });
+        let contacts = watch::Sender::new(vec![Contact::None; addresses.len()]);
+        let peers = Arc::new(Self { addresses, dialer, contacts });
         for seat in (0..peers.addresses.len()).filter(|&seat| seat != own_seat) {
             tokio::spawn(Arc::clone(&peers).follow(seat));
         }
@@ -42,7 +51,17 @@ impl Peers {
     }
 
     pub fn statuses(&self) -> Vec<Option<Status>> {
-        self.statuses.borrow().clone()
+        let status = |contact: &Contact| match *contact {
+            Contact::Answering(status) => Some(status),
+            Contact::None | Contact::Silent(_) => None,
+        };
+        self.contacts.borrow().iter().map(status).collect()
+    }
+
+    pub fn has_silent_member_of(&self, generation: u64) -> bool {
+        self.contacts.borrow().iter().any(
+            |it| matches!(it, Contact::Silent(status) if status.seated_in(generation).is_some()),
+        )
     }
 
     /// Returns the first reply, and the connection. The caller sets the deadline.
@@ -61,10 +80,16 @@ impl Peers {
     async fn follow(self: Arc<Self>, seat: usize) {
         loop {
             let Err(error) = self.poll(seat).await;
-            if self.statuses.borrow()[seat].is_some() {
+            let before = self.contacts.borrow()[seat];
+            if let Contact::Answering(_) = before {
                 tracing::warn!(member = %self.addresses[seat], %error, "a member is out of reach");
             }
-            self.statuses.send_modify(|statuses| statuses[seat] = None);
+            let contact = match before {
+                _ if error.kind() == io::ErrorKind::ConnectionRefused => Contact::None,
+                Contact::Answering(status) | Contact::Silent(status) => Contact::Silent(status),
+                Contact::None => Contact::None,
+            };
+            self.contacts.send_modify(|contacts| contacts[seat] = contact);
             sleep(POLL_EVERY).await;
         }
     }
@@ -76,7 +101,7 @@ impl Peers {
             if status.next.seat != seat {
                 return Err(io::Error::other("another member answers at its address"));
             }
-            self.statuses.send_modify(|statuses| statuses[seat] = Some(status));
+            self.contacts.send_modify(|contacts| contacts[seat] = Contact::Answering(status));
             sleep(POLL_EVERY).await;
             channel.send(&());
             status = timeout(PATIENCE, channel.receive()).await??;

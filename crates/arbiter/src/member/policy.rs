@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::wire::member::{Health, Status};
+use crate::wire::member::{Health, Seated, Status};
 
 pub const ROUND: Duration = Duration::from_millis(50);
 
@@ -40,6 +40,8 @@ enum Prospect {
     LeftBehind(u64),
     QuorumLost,
     Wedged,
+    /// The quorum is back when a silent member is. A founding would forget every verdict and name.
+    QuorumSilent,
 }
 
 impl Policy {
@@ -57,7 +59,13 @@ impl Policy {
             }
             Prospect::QuorumLost if self.rounds >= turn => Step::Found,
             Prospect::Wedged if self.rounds >= WEDGED_ROUNDS + turn => Step::Found,
-            Prospect::LeftBehind(_) | Prospect::QuorumLost | Prospect::Wedged => return None,
+            Prospect::QuorumSilent if self.rounds == CAUTION_ROUNDS => {
+                tracing::warn!(
+                    "the arbiter waits for a silent member; if that is gone for good, restart all others"
+                );
+                return None;
+            }
+            _ => return None,
         };
         self.prospect = None;
         Some(step)
@@ -91,7 +99,20 @@ fn prospect(seat: usize, statuses: &[Option<Status>]) -> Option<Prospect> {
         return None;
     }
     let electable = reached().filter_map(|status| status.seated).any(|seated| seated.electable);
-    Some(if electable { Prospect::Wedged } else { Prospect::QuorumLost })
+    let may_regain_quorum = |seated: Seated| {
+        let may_vote = |status: &&Option<Status>| match status {
+            Some(status) => status.seated_in(seated.generation).is_some_and(|it| it.votes),
+            None => seated.misses_a_fellow,
+        };
+        is_majority(statuses.iter().filter(may_vote).count(), statuses.len())
+    };
+    Some(if electable {
+        Prospect::Wedged
+    } else if reached().filter_map(|status| status.seated).any(may_regain_quorum) {
+        Prospect::QuorumSilent
+    } else {
+        Prospect::QuorumLost
+    })
 }
 
 fn serves(status: Option<Status>) -> Option<u64> {
@@ -102,7 +123,7 @@ fn serves(status: Option<Status>) -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::member::{Incarnation, Seated};
+    use crate::wire::member::Incarnation;
 
     fn vacant() -> Option<Status> {
         Some(Status::vacant(0))
@@ -110,7 +131,14 @@ mod tests {
 
     fn seated(generation: u64, health: Health, electable: bool) -> Option<Status> {
         let incarnation = Incarnation::new(0);
-        let seated = Seated { generation, incarnation, health, votes: true, electable };
+        let seated = Seated {
+            generation,
+            incarnation,
+            health,
+            votes: true,
+            electable,
+            misses_a_fellow: false,
+        };
         Some(Status { seated: Some(seated), ..Status::vacant(0) })
     }
 
@@ -138,6 +166,18 @@ mod tests {
         let electable = seated(7, Health::Stalled, true);
         assert_eq!(soon(&[vacant(), electable, electable]), None);
         assert_eq!(soon(&[vacant(), vacant(), seated(7, Health::Starting, false)]), None);
+    }
+
+    #[test]
+    fn a_silent_member_is_awaited_for_as_long_as_it_could_make_a_quorum() {
+        let mut bereft = seated(7, Health::Stalled, false);
+        bereft.as_mut().and_then(|it| it.seated.as_mut()).unwrap().misses_a_fellow = true;
+        let mut policy = Policy::default();
+        let mut rounds = 0..10 * WEDGED_ROUNDS;
+        assert_eq!(rounds.find_map(|_| policy.decide(0, &[vacant(), bereft, None])), None);
+        assert_eq!(soon(&[vacant(), vacant(), bereft, None, None]), None);
+        assert_eq!(soon(&[vacant(), vacant(), vacant(), bereft, None]), Some(Step::Found));
+        assert_eq!(soon(&[vacant(), bereft, vacant()]), Some(Step::Found));
     }
 
     #[test]

@@ -107,7 +107,8 @@ impl Supervisor {
     /// Publishes this member's status, and returns it among the others'.
     fn review(&mut self) -> Vec<Option<Status>> {
         let mut statuses = self.member.peers.statuses();
-        let seated = self.running.as_mut().map(|running| running.review(&statuses));
+        let seated =
+            self.running.as_mut().map(|running| running.review(&self.member.peers, &statuses));
         self.has_served |= seated.is_some_and(|seated| seated.health == Health::Serving);
         let status = Status { next: self.next, seated };
         let before = self.member.status.send_replace(status).seated.map(|seated| seated.health);
@@ -194,13 +195,15 @@ impl Running {
         self.etcd.exit().or_else(ended)
     }
 
-    fn review(&mut self, peers: &[Option<Status>]) -> Seated {
+    fn review(&mut self, others: &peers::Peers, peers: &[Option<Status>]) -> Seated {
         self.tunnels.review(peers);
         let Tenure { generation, incarnation, .. } = *self.tenure;
         let fellows = peers.iter().flatten().filter_map(|peer| peer.seated_in(generation));
         let votes = self.tenure.votes();
         let voters = 1 + fellows.filter(|fellow| fellow.votes).count();
         let electable = votes && is_majority(voters, peers.len());
-        Seated { generation, incarnation, health: self.tenure.health(), votes, electable }
+        let (health, misses_a_fellow) =
+            (self.tenure.health(), others.has_silent_member_of(generation));
+        Seated { generation, incarnation, health, votes, electable, misses_a_fellow }
     }
 }

@@ -57,6 +57,8 @@ pub struct Seated {
     pub votes: bool,
     /// It votes, and reaches enough others who do to win an election.
     pub electable: bool,
+    /// Another member of its generation has fallen silent, and is not known to have ended.
+    pub misses_a_fellow: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,6 +17,8 @@ pub const TESTS: &[(&str, fn())] = named![
     an_etcd_that_hangs_or_dies_alone_is_replaced,
     the_leader_is_killed,
     the_leader_is_paused,
+    a_member_restarts_while_another_gets_no_core,
+    a_second_restart_ends_the_wait_for_a_silent_member,
     every_member_in_turn_returns_with_a_wiped_disk,
     every_member_in_turn_returns_with_an_old_disk,
     five_members_lose_two_at_a_time,
@@ -56,6 +58,48 @@ fn the_leader_is_paused() {
             rig.members().signal(leader, Signal::CONT);
             rig.await_members(0..3);
         }
+    }));
+}
+
+/// Returns the seats of the silent member and of the one that is unharmed.
+fn restart_beside_a_silent_member(rig: &mut Rig) -> (usize, usize) {
+    let leader = rig.members().leader();
+    let (silent, unharmed) = ((leader + 1) % 3, (leader + 2) % 3);
+    let stalls = rig.members().logged(unharmed, "Stalled");
+    rig.members().signal(silent, Signal::STOP);
+    rig.members().kill(leader);
+    rig.members().run(leader);
+    eventually("it stalls", || (rig.members().logged(unharmed, "Stalled") > stalls).then_some(()));
+    // A founding takes a second at most to begin.
+    sleep(Duration::from_secs(3));
+    (silent, unharmed)
+}
+
+/// The question is that of a move whose target has crashed, and which only its source can still ask.
+fn a_member_restarts_while_another_gets_no_core() {
+    assert!(generation_outlives(3, |rig, contest| {
+        let mut source = rig.node("source");
+        let question = question(source.era.unwrap(), u64::MAX);
+        contest.await_progress();
+        let (silent, _) = restart_beside_a_silent_member(rig);
+        rig.members().signal(silent, Signal::CONT);
+        assert_eq!(source.insist(question), driftline_core::Answer::Verdict(source.id()));
+    }));
+}
+
+fn a_second_restart_ends_the_wait_for_a_silent_member() {
+    assert!(!generation_outlives(3, |rig, contest| {
+        contest.await_progress();
+        let (silent, unharmed) = restart_beside_a_silent_member(rig);
+        assert_eq!(rig.members().logged(unharmed, "waits for a silent member"), 1);
+        let others = [unharmed, (unharmed + 1) % 3];
+        // The silent one has no vote in the new generation, so the next restart does not wait for it.
+        for _ in 0..2 {
+            rig.members().kill(unharmed);
+            rig.members().run(unharmed);
+            rig.await_members(others);
+        }
+        rig.members().signal(silent, Signal::CONT);
     }));
 }
 

@@ -93,15 +93,16 @@ fn a_member_that_is_cut_from_the_leader_alone() {
 }
 
 fn a_member_restarts_while_the_leader_is_isolated() {
-    assert!(!generation_outlives(3, |rig, contest| {
+    assert!(generation_outlives(3, |rig, contest| {
         let [leader, restarted, other] = leader_first(rig);
         cut(rig, &[leader], &[restarted, other]);
         rig.members().kill(restarted);
         rig.members().run(restarted);
-        let new = rig.await_members([restarted, other]);
-        contest.await_progress();
+        // Each survey takes two seconds to fail, which leaves a founding time enough.
+        let seats = [leader, restarted, other];
+        assert_eq!(seats.map(|seat| rig.generation_at(seat)), [None; 3], "one vote serves");
         heal();
-        assert_eq!(rig.await_members(0..3), new);
+        contest.await_progress();
     }));
 }
 

@@ -261,6 +261,20 @@ impl Faults {
         self.without_majority(node, |cut| !matches!(cut, Fault::DataCut { passes: BID_ROOM.., .. }))
     }
 
+    /// A member that has restarted gets its vote only from a majority, so it waits for the silent ones.
+    fn without_vote(&self, strike: &Strike) -> Span {
+        let restart = Span::at(strike.maybe.to).widened(0, ELECTION);
+        let back = |&member: &Node| {
+            let own = self.of(member, restart).filter(|it| !it.is_crash());
+            own.filter(|it| it.stops() || it.sides().is_some()).map(|it| it.maybe.to).max()
+        };
+        let mut ends =
+            Vec::from_iter(self.arbiter.iter().filter(|_| strike.is_crash()).filter_map(back));
+        ends.sort_unstable();
+        let voted = ends.into_iter().nth_back((self.arbiter.len() / 2).saturating_sub(1));
+        span(strike.maybe.from, voted.unwrap_or(strike.maybe.to))
+    }
+
     fn without_majority(&self, node: Node, counts: impl Fn(&Fault) -> bool) -> Spans {
         // `at_least[n]` is when at least `n` of the members so far were silent.
         let mut at_least = vec![Spans::NONE; self.arbiter.len() / 2 + 2];
@@ -269,7 +283,7 @@ impl Faults {
             let stops = self.of(member, Span::ALWAYS).filter(|strike| strike.stops());
             let strikes =
                 stops.chain(self.cuts(member, node, Span::ALWAYS).filter(|cut| counts(&cut.fault)));
-            let silent: Spans = strikes.map(|strike| strike.maybe).collect();
+            let silent: Spans = strikes.map(|strike| self.without_vote(strike)).collect();
             for count in (1..at_least.len()).rev() {
                 at_least[count] = at_least[count].or(&at_least[count - 1].and(&silent));
             }
