@@ -69,11 +69,9 @@ pub enum ToArbiter {
         duty: Duty,
     },
     Renew,
-    /// `kept_before` says that this is a `Keep` of a name that the node has kept and not released.
     Query {
         serial: Serial,
         query: Query,
-        kept_before: bool,
     },
     Leave,
 }

@@ -242,8 +242,10 @@ impl Names {
                     self.proposals.remove(&name);
                 }
                 let Name { text, binding } = name.clone();
+                // One who is joining a listener cannot vouch for it, as it may have closed since.
+                let had_it = keeping.watchers.is_empty() && !keeping.taken;
                 let query = match wanted {
-                    true => Query::Keep { name: text, binding },
+                    true => Query::Keep { name: text, binding, had_it },
                     false => Query::Release { name: text, binding },
                 };
                 cx.ask(Asker::Name(name), query);

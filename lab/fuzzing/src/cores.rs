@@ -182,7 +182,7 @@ impl Cluster {
                     None => self.verdicts.get(&question).cloned().unwrap_or(Answer::Unbound),
                 }
             }
-            Query::Keep { name, binding } => {
+            Query::Keep { name, binding, .. } => {
                 bound(self.names.entry(name).or_insert((binding, asker)))
             }
             Query::Resolve { name } => self.names.get(&name).map_or(Answer::Unbound, bound),

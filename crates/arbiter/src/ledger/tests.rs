@@ -36,11 +36,15 @@ fn pass(ledger: &mut Ledger, ticks: u64) {
 }
 
 fn ask(ledger: &mut Ledger, node: u64, serial: u64, query: Query) -> Answer {
-    ledger.answer(NodeId(node), Serial(serial), query, false)
+    ledger.answer(NodeId(node), Serial(serial), query)
 }
 
 fn keep() -> Query {
-    Query::Keep { name: "jobs".to_owned(), binding: FIFO }
+    Query::Keep { name: "jobs".to_owned(), binding: FIFO, had_it: false }
+}
+
+fn reclaim() -> Query {
+    Query::Keep { name: "jobs".to_owned(), binding: FIFO, had_it: true }
 }
 
 fn resolve() -> Query {
@@ -121,12 +125,23 @@ fn a_restarted_member_lets_newcomers_in_and_holds_names_for_a_lease() {
 }
 
 #[test]
-#[should_panic(expected = "the name was given away")]
 fn a_keeper_that_returns_within_its_lease_finds_its_name_free() {
     let mut ledger = Ledger::new(7);
     register(&mut ledger, 1, 1, true);
-    pass(&mut ledger, RECLAIM_TICKS + 1);
+    pass(&mut ledger, LEASE_TICKS - 1);
     assert_eq!(ask(&mut ledger, 1, 2, keep()), Answer::Unavailable, "the name was given away");
+    register(&mut ledger, 2, 1, true);
+    assert_eq!(ask(&mut ledger, 2, 2, reclaim()), Answer::Bound { binding: FIFO, keeper: NodeId(2) });
+}
+
+/// An open defect, asserted to fail: it cannot know that no other node is away.
+#[test]
+#[should_panic(expected = "a new name is still refused")]
+fn a_new_generation_gives_names_within_five_seconds_if_every_node_is_back() {
+    let mut ledger = Ledger::new(7);
+    register(&mut ledger, 1, 1, true);
+    pass(&mut ledger, 5);
+    assert_ne!(ask(&mut ledger, 1, 2, keep()), Answer::Unavailable, "a new name is still refused");
 }
 
 #[test]
@@ -144,11 +159,11 @@ fn a_new_generation_holds_names_for_their_keepers_a_while() {
     assert_eq!(ask(&mut ledger, 1, 3, keep()), Answer::Unavailable);
 
     let mut later = ledger.clone();
-    pass(&mut later, RECLAIM_TICKS);
+    pass(&mut later, LEASE_TICKS);
     assert_eq!(ask(&mut later, 1, 4, resolve()), Answer::Unbound);
 
     let bound = Answer::Bound { binding: FIFO, keeper: NodeId(1) };
-    assert_eq!(ledger.answer(NodeId(1), Serial(4), keep(), true), bound);
+    assert_eq!(ask(&mut ledger, 1, 4, reclaim()), bound);
     assert_eq!(ask(&mut ledger, 1, 5, resolve()), bound);
 }
 

@@ -34,7 +34,7 @@ fn fifo(serial: u64) -> Binding {
 }
 
 fn keep(serial: u64) -> Query {
-    Query::Keep { name: "jobs".to_owned(), binding: fifo(serial) }
+    Query::Keep { name: "jobs".to_owned(), binding: fifo(serial), had_it: false }
 }
 
 fn release(serial: u64) -> Query {
@@ -178,7 +178,8 @@ fn a_restart_is_a_new_generation_and_keeps_rosters_whole(mut rig: Rig) {
     rig.start_again();
     a.wait("it has a new generation", |a| a.era.unwrap().generation != old.generation);
     assert_eq!((a.reregistrations, a.roster.len()), (1, 3));
-    assert_eq!(a.insist(keep(1)), bound(1, &a));
+    let reclaim = Query::Keep { name: "jobs".to_owned(), binding: fifo(1), had_it: true };
+    assert_eq!(a.insist(reclaim), bound(1, &a));
     assert_eq!(b.insist(question(old, 1)), Answer::Refused);
     a.wait("the absent node is given up", |a| !a.roster.contains_key(&absent));
     assert_eq!(a.ever_left, [absent].into());

@@ -274,7 +274,7 @@ fn query(calls: &mut Calls, call: CallId, text: String, binding: Option<Binding>
     let proposed = binding.map(|binding| Name { text: text.clone(), binding });
     proposed.iter().for_each(|name| calls.endpoints.names.propose(name.clone()));
     let query = match binding {
-        Some(binding) => Query::Keep { name: text, binding },
+        Some(binding) => Query::Keep { name: text, binding, had_it: false },
         None => Query::Resolve { name: text },
     };
     let query = calls.cx.ask(Asker::Opening(calls.caller(call), proposed), query);

@@ -14,6 +14,13 @@ use crate::span::{NEVER, SECOND, Span, span};
 /// A name may lead to a lost node until that node's lease with the arbiter has run out.
 const STALE_NAME: Nanos = 11 * SECOND;
 
+/// Whether a new generation of the arbiter may have been holding free names for their keepers.
+pub fn may_be_held_back(model: &Model, call: &Call) -> bool {
+    // Its lease counts from its founding, which follows the restart by up to 3 s.
+    let lately = call.during.widened(STALE_NAME + 2 * SECOND, 0);
+    model.faults.arbiter_forgot(lately) || model.faults.whole_outages(lately).next().is_some()
+}
+
 /// Whether the name that the call opens may have led to a node that was lost to it.
 pub fn may_be_stale(model: &Model, call: &Call) -> bool {
     let Some(name) = call.request.name() else { return false };

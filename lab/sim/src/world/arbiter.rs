@@ -14,8 +14,6 @@ use crate::time::{MS, Micros, SECOND, spread};
 
 const ERA: Micros = 60 * SECOND;
 const ERAS_KEPT: u64 = 3;
-/// In a new generation, a free name is held back this long for those who kept it before.
-const RECLAIMING: Micros = 4 * SECOND;
 const ROUND: Micros = 500 * MS;
 /// How long a driver waits before it answers `Unavailable`.
 const PATIENCE: Micros = SECOND;
@@ -26,8 +24,6 @@ pub(super) struct Arbiter {
     verdicts: BTreeMap<Question, Answer>,
     /// Each name's keepers, the latest last.
     names: BTreeMap<String, (Binding, Vec<NodeId>)>,
-    /// What each host has ever kept, as its client remembers.
-    kept: BTreeSet<(HostId, Binding)>,
     /// The endpoints that have lost a keeper to its lease or to a new generation.
     lapsed: BTreeSet<Id>,
     /// Every name that has been bound, with its first owner, and whether any has had a second.
@@ -35,6 +31,7 @@ pub(super) struct Arbiter {
     rebound: bool,
     /// Each host's latest query about each binding. A real arbiter refuses one that comes after it.
     latest: BTreeMap<(HostId, Binding), QueryId>,
+    /// In a new generation, free names are held back until then for the endpoints that had them.
     reclaiming_until: Micros,
     /// When each member of the roster was last heard.
     leases: BTreeMap<HostId, Micros>,
@@ -58,7 +55,6 @@ impl Arbiter {
             era_ends: env.conditions.first_era,
             verdicts: BTreeMap::new(),
             names: BTreeMap::new(),
-            kept: BTreeSet::new(),
             lapsed: BTreeSet::new(),
             first_owners: BTreeMap::new(),
             rebound: false,
@@ -216,7 +212,7 @@ impl Arbiter {
         self.verdicts.clear();
         self.lapsed.extend(self.names.values().map(|&(binding, _)| owner(binding)));
         self.names.clear();
-        self.reclaiming_until = env.now + RECLAIMING;
+        self.reclaiming_until = env.now + env.conditions.lease;
         self.leases.clear();
         self.roster_version += 1;
     }
@@ -292,11 +288,7 @@ impl Arbiter {
         let held_back = |name| env.now < self.reclaiming_until && !self.names.contains_key(name);
         match query {
             Query::Resolve { ref name } if held_back(name) => Answer::Unavailable,
-            Query::Keep { ref name, binding }
-                if held_back(name) && !self.kept.contains(&(from, binding)) =>
-            {
-                Answer::Unavailable
-            }
+            Query::Keep { ref name, had_it: false, .. } if held_back(name) => Answer::Unavailable,
             Query::Propose(question) | Query::Bid { question, .. } | Query::Inspect(question) => {
                 match query.proposal(node) {
                     _ if !self.answers_for(question.era) => Answer::Refused,
@@ -305,13 +297,12 @@ impl Arbiter {
                 }
             }
             Query::Keep { .. } if !self.leases.contains_key(&from) => Answer::Unavailable,
-            Query::Keep { name, binding } => {
+            Query::Keep { name, binding, .. } => {
                 self.leases.insert(from, env.now);
                 let (bound, keepers) = self.names.entry(name.clone()).or_insert((binding, vec![]));
                 if *bound == binding {
                     keepers.retain(|&keeper| keeper != node);
                     keepers.push(node);
-                    self.kept.insert((from, binding));
                     let first = self.first_owners.entry(name.clone()).or_insert(owner(binding));
                     self.rebound |= *first != owner(binding);
                 }
