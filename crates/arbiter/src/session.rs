@@ -94,9 +94,7 @@ pub fn command(entry: &Entry, message: ToArbiter) -> Command {
             Command::Register { entry: Entry { duty, ..entry.clone() }, serial, returning }
         }
         ToArbiter::Renew => Command::Renew(entry.id),
-        ToArbiter::Query { serial, query } => {
-            Command::Query { node: entry.id, serial, query }
-        }
+        ToArbiter::Query { serial, query } => Command::Query { node: entry.id, serial, query },
         ToArbiter::Leave => Command::Leave(entry.id),
     }
 }

@@ -131,7 +131,10 @@ fn a_keeper_that_returns_within_its_lease_finds_its_name_free() {
     pass(&mut ledger, LEASE_TICKS - 1);
     assert_eq!(ask(&mut ledger, 1, 2, keep()), Answer::Unavailable, "the name was given away");
     register(&mut ledger, 2, 1, true);
-    assert_eq!(ask(&mut ledger, 2, 2, reclaim()), Answer::Bound { binding: FIFO, keeper: NodeId(2) });
+    assert_eq!(
+        ask(&mut ledger, 2, 2, reclaim()),
+        Answer::Bound { binding: FIFO, keeper: NodeId(2) }
+    );
 }
 
 /// An open defect, asserted to fail: it cannot know that no other node is away.

@@ -192,7 +192,6 @@ impl Holder {
                     continue;
                 }
                 Some(_) => Command::Lapse { reader: id },
-                None if seat.is_some_and(|it| it.is_unanswered) => Command::Withdraw { writer: id },
                 None => Command::Remove { reference: id, lost: true },
             };
             is_news |= self.unseat(cx, id, command);

@@ -12,7 +12,7 @@ use crate::ledger::Ledger;
 use crate::limits::NAME_BYTES_MAX;
 use crate::process_record::{Description, Hold, Opening, Process, Stage, Task};
 use crate::reference::{Reference, Tether};
-use crate::stream::{Address, Keeper, Listener};
+use crate::stream::{Address, Ending, Keeper, Listener};
 use crate::timing::*;
 
 impl Calls<'_> {
@@ -384,6 +384,11 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     // unless that node was waiting for a loss too. The next try may lead to the node that was lost.
     let (now, description) = (calls.cx.now, calls.process.descriptors.get(descriptor));
     let half = description.and_then(|it| calls.endpoints.halves(it).next());
+    if half.is_some_and(|it| it.tether.is_confirming() && it.tether.ending() == Some(Ending::Lost))
+    {
+        discard(calls, descriptor);
+        return calls.complete(call, Err(CallError::Unknown));
+    }
     let is_stalled = half.is_some_and(|half| half.tether.was_stalled());
     let keeper = half.map(|half| half.tether.hint().node).filter(|&node| node != calls.cx.id);
     let has_answered = keeper.is_none_or(|node| calls.cx.peers.is_answering(node));

@@ -157,6 +157,9 @@ fn may_show_loss(case: &Case, hold: &Hold, during: Span) -> bool {
 }
 
 fn may_have_lost_writers(case: &Case, stream: &Stream, count: usize, at: Nanos) -> bool {
+    let openings = stream.name.iter().flat_map(|name| case.calls_on(name, span(0, at)));
+    let unknown = openings.filter(|it| it.failure == Some(Failure::Unknown)).count();
+    let Some(count @ 1..) = count.checked_sub(unknown) else { return true };
     count == 1 && case.holds_of(&stream.writers).any(|writer| client_aborted(case, writer, at))
         || may_have_lost(case, &stream.writers, count, at)
         // The loss of its name counts as one.

@@ -5,7 +5,8 @@ use super::causes::may_be_lost;
 use super::dependencies::Dependencies;
 use super::limits::Case;
 use super::naming::{
-    may_be_displaced, may_be_held_back, may_be_stale, may_be_taken, may_be_unkept, may_have_turned_callers_away,
+    may_be_displaced, may_be_held_back, may_be_stale, may_be_taken, may_be_unkept,
+    may_have_turned_callers_away,
 };
 use super::reach::{lasts, maybe_apart, maybe_cut_from};
 use super::verdicts::in_doubt;

@@ -311,7 +311,6 @@ fn a_reader_that_resumes_after_its_stream_has_ended_is_told_at_once() {
 
 /// The holder has given it a seat, and cannot know that it never heard so.
 #[test]
-#[should_panic(expected = "a writer that never opened was lost")]
 fn an_opening_that_fails_is_no_lost_writer() {
     let mut s = Scenario::new(4);
     let (writer, reader, standby) = fifo_with_one_reader(&mut s);
@@ -322,4 +321,38 @@ fn an_opening_that_fails_is_no_lost_writer() {
     s.endure(isolation(away, 4), LONG);
     s.result(opening).unwrap_err();
     assert_eq!(s.status(reader).writers_lost, 0, "a writer that never opened was lost");
+}
+
+/// The standby has the seat, and never hears from its node.
+#[test]
+fn nor_is_it_one_to_a_standby_that_takes_over() {
+    let mut s = Scenario::new(5);
+    let (writer, first, standby) = fifo_with_one_reader(&mut s);
+    let reader = s.open(standby, fifo(Direction::Read));
+    let away = s.other_than(&[0, standby, s.machine_of(writer.process)]);
+    let process = s.spawn(away);
+    let opening = s.start(process, fifo(Direction::Write));
+    s.stop_before(frames("attached").to(away));
+    s.strike(Fault::PowerLoss(s.machine_of(first.process)));
+    s.endure(isolation(away, 5), 2 * LONG);
+    assert_ne!(s.result(opening).unwrap_err(), CallError::Unknown);
+    s.close(writer).unwrap();
+    assert_eq!(s.status(reader).writers_lost, 0);
+    s.finish();
+}
+
+#[test]
+fn an_opening_that_readers_may_count_as_a_lost_writer_fails_as_unknown() {
+    let mut s = Scenario::new(4);
+    let (writer, reader, standby) = fifo_with_one_reader(&mut s);
+    let away = s.other_than(&[0, standby, s.machine_of(writer.process)]);
+    let process = s.spawn(away);
+    let opening = s.start(process, fifo(Direction::Write));
+    s.stop_after(frames("attached").to(away));
+    s.stop_before(frames("attached").to(away));
+    s.strike(isolation(away, 4));
+    assert_eq!(s.within(PROMISED, opening), Err(CallError::Unknown));
+    s.run(SECOND);
+    assert_eq!(s.status(reader).writers_lost, 1);
+    s.finish();
 }
