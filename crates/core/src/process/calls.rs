@@ -14,6 +14,7 @@ use crate::id::{InboxId, ListenerId, ProcessId, ReferenceId};
 use crate::ledger::Ledger;
 use crate::limits::{CALLS_MAX, PARCEL_BYTES, PARCELS_MAX, PARKED_MAX, WRITE_BYTES_MAX};
 use crate::process_record::{Description, Exit, Hold, Parked, Pending, Process, Task, can_expire};
+use crate::reference::Reference;
 use crate::stream::{Grant, Item, Parcel, Want};
 use crate::time::Time;
 
@@ -92,17 +93,23 @@ impl Calls<'_> {
                 }
             }
             Task::Wait(interests) => {
-                let mut ready = Vec::new();
+                let (mut ready, mut is_cut_off) = (Vec::new(), false);
                 for &(descriptor, interest) in interests {
                     let Some(description) = self.process.descriptors.get(descriptor) else {
                         return self.complete(call, Err(CallError::Cancelled));
                     };
-                    if self.endpoints.poll(self.cx, self.id, description, interest) {
+                    let is_unsure = interest == Interest::Loss
+                        && self.endpoints.halves(description).any(Reference::only_presumes_a_loss);
+                    is_cut_off |= is_unsure;
+                    let polled = if is_unsure { Interest::ConfirmedLoss } else { interest };
+                    if self.endpoints.poll(self.cx, self.id, description, polled) {
                         ready.push((descriptor, interest));
                     }
                 }
                 if !ready.is_empty() {
                     self.complete(call, Ok(Reply::Ready(ready)));
+                } else if is_cut_off {
+                    self.complete(call, Err(CallError::CutOff));
                 }
             }
             &Task::Accept(_, listener) => match pending.expiry.clone() {
@@ -356,9 +363,13 @@ impl Calls<'_> {
                 self.process.description(descriptor)?;
                 Ok(self.close(call, &[descriptor]))
             }
-            Request::Status(descriptor) => Ok(Started::Replied(Reply::Status(
-                self.endpoints.status(self.process.description(descriptor)?),
-            ))),
+            Request::Status(descriptor) => {
+                let description = self.process.description(descriptor)?;
+                if self.endpoints.halves(description).any(Reference::only_presumes_a_loss) {
+                    return Err(CallError::CutOff);
+                }
+                Ok(Started::Replied(Reply::Status(self.endpoints.status(description))))
+            }
             Request::Wait(interests) => {
                 interests.iter().try_for_each(|&(descriptor, _)| {
                     self.process.description(descriptor).map(drop)

@@ -25,6 +25,13 @@ impl Reference {
             || matches!(&self.side, Side::Reader(intake) if cut_short(intake))
     }
 
+    /// It has counted a writer lost by itself, and its holder may yet take that back.
+    pub fn only_presumes_a_loss(&self) -> bool {
+        matches!(&self.side, Side::Reader(intake) if intake.presumes_a_loss())
+            && self.tether.outcome().is_none()
+            && !self.tether.is_straggler()
+    }
+
     /// It has lost a writer's node, and is asking the holder about that.
     pub fn misses_writer(&self) -> bool {
         self.forewarning().is_some_and(Forewarning::is_due)

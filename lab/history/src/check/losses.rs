@@ -41,7 +41,12 @@ pub fn check_call(case: &Case, call: &Call) -> Verdict {
                 };
                 case.holds.iter().filter(is_passed).any(|it| may_be_cut_off(case, it, at))
             }
-            (Failure::CutOff, Direction::Read) => may_be_cut_off(case, hold, at),
+            (Failure::CutOff, Direction::Read) => {
+                may_be_cut_off(case, hold, at)
+                    || matches!(call.request, Request::Wait(_) | Request::Status(_))
+                        && stream.is_shared()
+                        && may_have_lost_writers(case, stream, 1, at)
+            }
             (Failure::BrokenPipe, _) => may_be_broken(case, stream, call.during),
             (Failure::WriterLost, _) => {
                 may_all_be_gone(case, &stream.writers, call.during)

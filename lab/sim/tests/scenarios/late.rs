@@ -77,6 +77,13 @@ fn a_move_that_is_only_slow_is_not_called_off_for_a_loss() {
     assert_eq!(s.outcome(tag), MoveOutcome::Completed);
 }
 
+/// A sharer whose holder cannot confirm the loss is refused in its place.
+#[track_caller]
+fn hears_by(s: &mut Scenario, limit: Micros, loss: CallId) {
+    let told = s.within(limit - s.now(), loss);
+    assert!(matches!(told, Ok(_) | Err(CallError::CutOff)), "{told:?}");
+}
+
 #[test]
 fn a_sharer_hears_of_a_lost_writer_though_the_holder_fails_just_before() {
     for moment in moments() {
@@ -87,7 +94,7 @@ fn a_sharer_hears_of_a_lost_writer_though_the_holder_fails_just_before() {
         let limit = s.now() + PROMISED;
         s.run(moment);
         s.strike(Fault::PowerLoss(0));
-        losses.into_iter().for_each(|loss| _ = s.within(limit - s.now(), loss).unwrap());
+        losses.into_iter().for_each(|loss| hears_by(&mut s, limit, loss));
         s.finish();
     }
 }
@@ -177,7 +184,7 @@ fn a_warning_travels_with_a_sharer_that_moves() {
         s.start_move(pipe.elsewhere.process, target);
         s.next("the arrival", |notice| *notice == Notice::Running(pipe.elsewhere.process));
         s.strike(isolation(target, 6));
-        s.within(limit - s.now(), loss).unwrap();
+        hears_by(&mut s, limit, loss);
     }
 }
 
@@ -274,9 +281,8 @@ fn a_sharers_status_shows_no_loss_of_a_writer_that_goes_on() {
     s.finish();
 }
 
-/// An open defect, asserted to fail. The sharer sees just what it would if the writer had died.
+/// The sharer sees just what it would if the writer had died. So it is refused in time, and tries again.
 #[test]
-#[should_panic(expected = "the wait has returned for a living writer")]
 fn a_sharers_wait_for_a_loss_outlasts_a_writer_that_goes_on() {
     wait_outlasts_a_writer_that_goes_on(Interest::Loss);
 }
@@ -291,13 +297,20 @@ fn wait_outlasts_a_writer_that_goes_on(interest: Interest) {
     let mut s = Scenario::new(6);
     let pipe = s.shared_pipe();
     let End { process, descriptor } = pipe.elsewhere;
-    let loss = s.start(process, Request::Wait(vec![(descriptor, interest)]));
+    let wait = Request::Wait(vec![(descriptor, interest)]);
+    let mut loss = s.start(process, wait.clone());
     let pause = s.strike(Fault::Pause(1));
     s.run(3 * SECOND);
     let cut = s.strike(isolation(s.machine_of(pipe.elsewhere.process), 6));
     s.heal(pause);
     s.run(2_500 * MS);
+    assert_eq!(s.call(process, Request::Status(descriptor)), Err(CallError::CutOff));
     s.heal(cut);
+    if interest == Interest::Loss {
+        assert_eq!(s.poll(loss), Some(&Err(CallError::CutOff)));
+        s.run(PROMISED);
+        loss = s.start(process, wait);
+    }
     s.write(pipe.writer, 24).unwrap();
     assert_eq!(s.poll(loss), None, "the wait has returned for a living writer");
     s.strike(Fault::PowerLoss(1));
@@ -313,11 +326,16 @@ fn a_new_holder_does_not_take_back_the_loss_of_a_dead_writer() {
     s.strike(Fault::PowerLoss(1));
     s.run(3_900 * MS);
     s.strike(Fault::PowerLoss(0));
-    s.within(PROMISED - 3_900 * MS, loss).unwrap();
+    let limit = s.now() + PROMISED - 3_900 * MS;
+    hears_by(&mut s, limit, loss);
+    let End { process, descriptor } = pipe.elsewhere;
     for _ in 0..LONG / PROMPT {
-        assert_eq!(s.status(pipe.elsewhere).writers_lost, 1);
+        if s.call(process, Request::Status(descriptor)) != Err(CallError::CutOff) {
+            assert_eq!(s.status(pipe.elsewhere).writers_lost, 1);
+        }
         s.run(PROMPT);
     }
+    assert_eq!(s.status(pipe.elsewhere).writers_lost, 1);
     s.finish();
 }
 
@@ -332,7 +350,7 @@ fn a_sharer_that_has_just_moved_hears_of_a_lost_writer_in_time() {
     let target = s.other_than(&[0, 1, pipe.standby, s.machine_of(pipe.elsewhere.process)]);
     assert_eq!(s.move_to(pipe.elsewhere.process, target), MoveOutcome::Completed);
     s.strike(Fault::cut(0, target));
-    s.within(limit - s.now(), loss).unwrap();
+    hears_by(&mut s, limit, loss);
     s.finish();
 }
 
