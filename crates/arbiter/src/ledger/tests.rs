@@ -137,16 +137,6 @@ fn a_keeper_that_returns_within_its_lease_finds_its_name_free() {
     );
 }
 
-/// An open defect, asserted to fail: it cannot know that no other node is away.
-#[test]
-#[should_panic(expected = "a new name is still refused")]
-fn a_new_generation_gives_names_within_five_seconds_if_every_node_is_back() {
-    let mut ledger = Ledger::new(7);
-    register(&mut ledger, 1, 1, true);
-    pass(&mut ledger, 5);
-    assert_ne!(ask(&mut ledger, 1, 2, keep()), Answer::Unavailable, "a new name is still refused");
-}
-
 #[test]
 fn a_node_outside_the_roster_keeps_nothing() {
     let mut ledger = first();

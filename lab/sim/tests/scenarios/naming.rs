@@ -516,3 +516,26 @@ fn a_name_that_was_closed_is_free_though_the_first_answer_is_slow() {
         s.finish();
     }
 }
+
+/// The listener's new node has never been counted as a keeper, and is away for most of a lease.
+#[test]
+fn a_listener_that_has_moved_in_an_outage_keeps_its_name_in_the_next_generation() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let outage = s.strike(Fault::ArbiterDown);
+    assert_eq!(s.move_to(worker.process, 1), MoveOutcome::Completed);
+    s.strike(Fault::PowerLoss(0));
+    let mut cut = Some(s.strike(Fault::ArbiterCut(1)));
+    s.endure(Fault::ArbiterForgets, 0);
+    s.heal(outage);
+    let (rival, began) = (s.spawn(2), s.now());
+    while s.now() < began + LAPSE {
+        cut.take_if(|_| s.now() > began + PROMISED).into_iter().for_each(|cut| s.heal(cut));
+        let listen = Request::Listen { name: "web".into(), framing: Framing::Bytes, backlog: 8 };
+        s.call(rival, listen).expect_err("the name was given away");
+    }
+    s.start_accept(worker);
+    let (_, connect) = s.start_connect(3);
+    s.result(connect).unwrap();
+    s.finish();
+}
