@@ -16,8 +16,9 @@ use crate::shares::Shares;
 
 /// So that an account which is full can still pass an order, a report, or an end that could empty it.
 const SMALL_WRITE_BYTES: u64 = 1 << 10;
-/// A shared inbox may hold this much however full the others are, as a kernel pipe always has a page.
-const SHARED_FLOOR_BYTES: u64 = (4 << 10) + WRITE_OVERHEAD_BYTES;
+/// What a kernel pipe holds, and what it still does when its user has too many.
+const PIPE_BYTES: u64 = (64 << 10) + WRITE_OVERHEAD_BYTES;
+const PAGE_BYTES: u64 = (4 << 10) + WRITE_OVERHEAD_BYTES;
 /// Enough for the largest write to be queued.
 const FLOOR_BYTES_MIN: u64 = WRITE_BYTES_MAX as u64 * 3 / 2;
 const FLOOR_REFERENCES_MIN: u64 = 16;
@@ -62,6 +63,8 @@ pub(crate) struct Budget {
     bytes: u64,
     shared_bytes_max: u64,
     shared_bytes: u64,
+    /// Those of the inboxes that are held here.
+    shared_queued_bytes: u64,
     pub quota: Quota,
     accounts: BTreeMap<Account, Held>,
     /// The sum of `accounts`.
@@ -108,6 +111,7 @@ impl Budget {
             bytes: 0,
             shared_bytes_max: limits.shared_bytes,
             shared_bytes: 0,
+            shared_queued_bytes: 0,
             quota,
             accounts: BTreeMap::new(),
             accounted: Held::NOTHING,
@@ -130,6 +134,8 @@ impl Budget {
         };
         self.bytes = change(self.bytes, before.bytes, after.bytes);
         self.shared_bytes = change(self.shared_bytes, before.shared_bytes, after.shared_bytes);
+        let queued = |held: Held| held.shared_bytes.min(held.queued_bytes);
+        self.shared_queued_bytes = change(self.shared_queued_bytes, queued(before), queued(after));
         if account != Account::UNLIMITED && before != after {
             let held = self.accounts.entry(account).or_default();
             for held in [&mut *held, &mut self.accounted] {
@@ -161,11 +167,45 @@ impl Budget {
     }
 
     /// Whether a shared inbox that has `taken` so much may take more `bytes`, and all could still be
-    /// copied again in time. An account leaves the others a third of what it holds.
+    /// copied again in time. Short queues have room past the budget, which long ones cannot take.
     pub fn may_share(&self, account: Account, taken: u64, bytes: u64) -> bool {
-        let spare = self.held(account).map_or(0, |held| held.shared_bytes / 3);
-        taken.saturating_add(bytes) <= SHARED_FLOOR_BYTES
-            || bytes <= self.shared_bytes_max.saturating_sub(self.shared_bytes + spare)
+        let ceiling = self.shared_ceiling(match taken.saturating_add(bytes) {
+            length if length <= PAGE_BYTES => 3,
+            length if length <= PIPE_BYTES => 2,
+            _ => 0,
+        });
+        bytes <= ceiling.saturating_sub(self.shared_for(account))
+    }
+
+    /// Whether an inbox that is held here may take `bytes` that must not wait for stalled readers: a write
+    /// that a reader waits for, or its whole queue as it becomes shared.
+    pub fn may_share_from_reserve(&self, account: Account, coming: u64, bytes: u64) -> bool {
+        // Or two nodes that stand by for each other's inboxes could stop each other for good.
+        self.shared_queued_bytes.saturating_add(coming) <= self.shared_bytes_max / 16
+            || self.has_shared_reserve(account, coming, bytes)
+    }
+
+    pub fn has_shared_reserve(&self, account: Account, coming: u64, bytes: u64) -> bool {
+        let shared = self.shared_for(account).saturating_add(coming);
+        bytes <= SMALL_WRITE_BYTES + WRITE_OVERHEAD_BYTES
+            || shared <= self.shared_ceiling(4)
+            // Its reader may have to write a part of it before it takes the rest.
+            || bytes <= self.shared_ceiling(10).saturating_sub(shared) / 2
+    }
+
+    /// Whether a seed would arrive in time behind those that are `coming`.
+    pub fn may_be_seeded(&self, coming: u64) -> bool {
+        coming <= self.shared_ceiling(10)
+    }
+
+    /// The shared budget, and so many thirty-seconds more.
+    fn shared_ceiling(&self, parts: u64) -> u64 {
+        self.shared_bytes_max.saturating_add(self.shared_bytes_max / 32 * parts)
+    }
+
+    /// The shared bytes as they count for the account, which leaves the others a third of what it holds.
+    fn shared_for(&self, account: Account) -> u64 {
+        self.shared_bytes + self.held(account).map_or(0, |held| held.shared_bytes / 3)
     }
 
     /// Whether an outbox that is tight may take its one write. The last quarter is for inboxes, and

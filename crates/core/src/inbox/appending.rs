@@ -151,10 +151,18 @@ impl Holder {
         // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
         let from_reserve = taken == 0 && !self.turned_down.is_empty();
         let is_awaited = from_reserve && !self.ledger.has_set_aside();
+        let has_reserve = || {
+            !self.shared
+                || cx.budget.may_share_from_reserve(
+                    self.ledger.account,
+                    0,
+                    size % BEYOND_ANY_BUDGET,
+                )
+        };
         let within_quota =
             cx.budget.may_append(self.ledger.account, size % BEYOND_ANY_BUDGET, is_awaited);
         // A saved write is on a reader's node, so none is taken while no reader is here.
-        (within_budget || from_reserve) && within_quota && self.has_reader_here(cx)
+        (within_budget || from_reserve && has_reserve()) && within_quota && self.has_reader_here(cx)
     }
 
     pub(super) fn blockage(&self, cx: &Context) -> Option<Blockage> {

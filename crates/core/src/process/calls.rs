@@ -406,8 +406,27 @@ impl Calls<'_> {
         if !self.cx.budget.has_references_for(self.process.account, makes) {
             Some(CallError::OverQuota(self.cx.budget.quota.references))
         } else {
-            ((crowded && !frees) || (full && makes > 0)).then_some(CallError::Overloaded)
+            ((crowded && !frees) || (full && makes > 0) || self.shares_too_much(request))
+                .then_some(CallError::Overloaded)
         }
+    }
+
+    /// Whether the call would make queues shared that could not be copied again in time.
+    fn shares_too_much(&self, request: &Request) -> bool {
+        let copied = match request {
+            Request::Duplicate(descriptor) => std::slice::from_ref(descriptor),
+            Request::Write { pass, .. } if !pass.is_empty() => pass,
+            _ => return false,
+        };
+        let readers = copied.iter().filter_map(|&it| self.half(it, Direction::Read).ok());
+        let inboxes =
+            readers.filter_map(|it| Some(self.endpoints.references.get(it)?.tether.inbox));
+        let mut coming = 0;
+        BTreeSet::from_iter(inboxes).into_iter().any(|inbox| {
+            let Some((bytes, _)) = self.endpoints.inboxes.travelling(inbox) else { return false };
+            coming += bytes;
+            !self.cx.budget.may_share_from_reserve(self.process.account, coming - bytes, bytes)
+        })
     }
 
     fn pipe(&mut self) -> Started {

@@ -102,23 +102,112 @@ fn a_holder_that_waits_for_a_verdict_makes_a_copy_though_its_stream_is_no_longer
     s.finish();
 }
 
-/// An open defect, asserted to fail: nothing bounds the bytes that were taken before a pipe was shared.
+/// Kills a node while all others are on the slow link.
+fn assert_copied_in_time(s: &mut Scenario, dead: Machine) {
+    s.run(2 * SECOND);
+    let living = || (0..MACHINES).filter(|&it| it != dead);
+    living().for_each(|it| _ = s.strike(Fault::Slow(it, SLOW)));
+    s.strike(Fault::PowerLoss(dead));
+    s.run(PROMISED);
+    let single: u64 = living().map(|it| s.node(it).single_copies()).sum();
+    assert_eq!(single, 0, "some streams still have one copy");
+}
+
+fn duplicate(s: &mut Scenario, end: End) -> Result<End, CallError> {
+    match s.call(end.process, Request::Duplicate(end.descriptor))? {
+        Reply::Opened(copy) => Ok(End { descriptor: copy.descriptor, ..end }),
+        other => panic!("{other:?}"),
+    }
+}
+
 #[test]
-#[should_panic(expected = "still have one copy")]
 fn queues_that_were_full_before_they_were_shared_are_copied_in_time() {
     let mut s = scaled();
-    let readers = Vec::from_iter((0..60).map(|_| {
+    let mut readers = Vec::from_iter((0..60).map(|_| {
         let (writer, reader) = s.pipe(0, 0);
         s.write(writer, WRITE).unwrap();
         reader
     }));
-    readers.iter().for_each(|&reader| _ = s.share(reader, 0));
-    let standby = s.mirrors()[0];
-    let away = s.other_than(&[0, standby]);
-    readers.iter().for_each(|&reader| _ = s.share(reader, away));
-    s.run(2 * SECOND);
-    s.strike(Fault::Slow(standby, SLOW));
-    s.strike(Fault::PowerLoss(0));
-    s.run(PROMISED);
-    assert_eq!(s.node(standby).single_copies(), 0, "some streams still have one copy");
+    let last = readers[59];
+    readers.retain(|&reader| duplicate(&mut s, reader) != Err(CallError::Overloaded));
+    assert!(readers.len() * WRITE > SHARED_BYTES as usize, "only {} were shared", readers.len());
+    let standby = s.node(0).inboxes().into_iter().find(|it| it.shared).unwrap().mirrors[0];
+    let away = (1..MACHINES).find(|&it| s.node(it).id() != standby).unwrap();
+    let sharers = Vec::from_iter(readers.iter().map(|&reader| s.share(reader, away)));
+    assert_eq!(s.read(last, 1 << 20), Ok(WRITE));
+    duplicate(&mut s, last).unwrap();
+    assert_copied_in_time(&mut s, 0);
+    sharers.into_iter().for_each(|it| assert_eq!(s.read(it, 1 << 20), Ok(WRITE)));
+}
+
+#[test]
+fn a_write_that_would_share_too_many_full_queues_is_refused_whole() {
+    let mut s = scaled();
+    let process = s.spawn(0);
+    let pipes = Vec::from_iter((0..61).map(|_| {
+        let Ok(Reply::Pair(reader, writer)) = s.call(process, Request::Pipe) else { panic!() };
+        (End { process, descriptor: writer.descriptor }, reader.descriptor)
+    }));
+    pipes[1..].iter().for_each(|it| s.write(it.0, WRITE).unwrap());
+    for (count, outcome) in [(60, Err(CallError::Overloaded)), (20, Ok(()))] {
+        let pass = s.start_pass(pipes[0].0, 24, pipes[1..=count].iter().map(|it| it.1).collect());
+        assert_eq!(s.result(pass).map(drop), outcome);
+    }
+}
+
+/// Each reader takes the first few bytes of its write, and stalls.
+#[test]
+fn the_writes_for_waiting_readers_are_copied_in_time() {
+    let mut s = scaled();
+    let readers = Vec::from_iter((0..60).map(|number| fifo(&mut s, 0, number, Direction::Read)));
+    s.run(SECOND);
+    let away = s.other_than(&[0, s.mirrors()[0]]);
+    for (number, reader) in readers.into_iter().enumerate() {
+        s.start_read(reader, 64);
+        let writer = fifo(&mut s, 0, number, Direction::Write);
+        s.start_write(writer, WRITE);
+        fifo(&mut s, away, number, Direction::Read);
+    }
+    assert_copied_in_time(&mut s, 0);
+}
+
+#[test]
+fn queues_that_follow_their_readers_to_one_node_stay_within_its_budget() {
+    let mut s = scaled();
+    let readers = Vec::from_iter((0..60).map(|number| {
+        let home = 1 + number % 4;
+        let reader = fifo(&mut s, home, number, Direction::Read);
+        let writer = fifo(&mut s, home, number, Direction::Write);
+        s.start_write(writer, WRITE);
+        s.run(PROMPT);
+        assert_eq!(s.move_to(reader.process, 0), MoveOutcome::Completed);
+        reader
+    }));
+    s.run(LONG);
+    assert!(s.node(0).usage().buffered_bytes < SHARED_BYTES / 3 * 4);
+    readers.into_iter().for_each(|it| assert_eq!(s.read(it, 1 << 20), Ok(WRITE)));
+    s.finish();
+}
+
+/// With the default budget, which is filled by FIFOs that nobody reads.
+#[test]
+fn stalled_fifos_stop_neither_a_pipeful_nor_a_fork_nor_the_largest_write() {
+    let mut s = Scenario::new(MACHINES);
+    let stalled = Vec::from_iter((0..34).map(|number| {
+        fifo(&mut s, 0, number, Direction::Read);
+        let writer = fifo(&mut s, 0, number, Direction::Write);
+        s.start_write(writer, (1 << 20) - 64)
+    }));
+    s.assert_waits(SECOND, stalled[32]);
+    let [reader, writer] = [Direction::Read, Direction::Write].map(|it| fifo(&mut s, 0, 99, it));
+    s.write(writer, 64 << 10).unwrap();
+    assert_eq!(s.read(reader, 1 << 20), Ok(64 << 10));
+
+    let (full, forked) = s.pipe(0, 0);
+    s.write(full, 1 << 20).unwrap();
+    s.share(forked, 1);
+
+    let read = s.start_read(reader, 64);
+    s.write(writer, WRITE_BYTES_MAX).unwrap();
+    assert_eq!(bytes(s.result(read)), 64);
 }
