@@ -20,6 +20,9 @@ the restarted one and the third founded a new generation, which refuses every ol
 **Fix.** A member remembers the last status of one that has fallen silent, until it answers or its port is found closed. While such members could complete a quorum, nobody founds.
 One that was never seen in the generation is not waited for.
 
+**A second cause** showed when a slow disk held a member of another test up for 100 s. Its ledger then lagged by more than etcd keeps of the log, so it restarted its etcd and gave up its vote. Beside one real restart
+that would end the generation. It now keeps its etcd, and fetches only the ledger.
+
 **Cost.** If a member's machine is off and a second member restarts, the arbiter is down until the first is back, or an operator restarts the third. It used to recover by itself, and forget. The log says what to do.
 The history's checker counts a restarted member as silent for that long.
 
@@ -27,4 +30,5 @@ The history's checker counts a restarted member as silent for that long.
 restarted as hung, and so are all after 30 s in which most answer each other and nothing is decided.
 
 **Tests.** `faults::a_member_restarts_while_another_gets_no_core` failed before the fix. `faults::a_second_restart_ends_the_wait_for_a_silent_member` is the operator's way out.
+`faults::a_member_that_has_missed_more_than_the_log_holds_keeps_its_vote` is for the second cause.
 `partitions::a_member_restarts_while_the_leader_is_isolated` used to require a new generation, and now requires the old one.

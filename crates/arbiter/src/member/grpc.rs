@@ -14,6 +14,10 @@ use tonic_prost::ProstCodec;
 
 use crate::wire::member::Incarnation;
 
+#[derive(Debug, thiserror::Error)]
+#[error("it lags by more than etcd keeps of the log")]
+pub struct Compacted;
+
 pub struct Grpc(Channel);
 
 pub struct EtcdMember {
@@ -106,7 +110,7 @@ impl Watch {
             Some(WatchResponse { canceled: false, events }) => {
                 Ok(events.into_iter().filter_map(|event| event.record).collect())
             }
-            Some(_) => Err(io::Error::other("it lags by more than etcd keeps of the log")),
+            Some(_) => Err(io::Error::other(Compacted)),
             None => Err(io::Error::other("etcd ended the watch")),
         }
     }

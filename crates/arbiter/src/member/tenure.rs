@@ -2,14 +2,14 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::etcd::{Home, Origin};
-use super::grpc::Grpc;
+use super::grpc::{Compacted, Grpc};
 use super::log;
 use super::peers::Peers;
 use crate::ledger::{Command, Ledger, TICK};
@@ -30,7 +30,7 @@ pub struct Tenure {
     pub grpc: Grpc,
     origin: Origin,
     started: Instant,
-    service: OnceLock<Arc<Service>>,
+    service: watch::Sender<Option<Arc<Service>>>,
     applied_at: watch::Sender<Option<Instant>>,
 }
 
@@ -42,11 +42,11 @@ impl Tenure {
     }
 
     pub fn service(&self) -> Option<Arc<Service>> {
-        self.service.get().cloned()
+        self.service.borrow().clone()
     }
 
     pub fn votes(&self) -> bool {
-        self.origin == Origin::Founder || self.service.get().is_some()
+        self.origin == Origin::Founder || self.service.borrow().is_some()
     }
 
     pub fn health(&self) -> Health {
@@ -63,8 +63,8 @@ impl Tenure {
         error
     }
 
-    async fn serve(&self, peers: &Peers, first: Command) -> io::Result<Infallible> {
-        let ledger = match self.origin {
+    async fn serve(&self, peers: &Peers, mut first: Command) -> io::Result<Infallible> {
+        let mut ledger = match self.origin {
             Origin::Founder => {
                 self.catch_up().await;
                 Ledger::new(self.generation)
@@ -74,6 +74,18 @@ impl Tenure {
                 joined.map_err(|_| io::Error::other("it could not catch up and be promoted"))?
             }
         };
+        loop {
+            let Err(error) = self.follow(ledger, first).await;
+            if !error.get_ref().is_some_and(|cause| cause.is::<Compacted>()) {
+                return Err(error);
+            }
+            // Its etcd is sound, and may have one of the last votes. To promote a voter changes nothing.
+            tracing::warn!(reason = %error, "this member fetches the ledger");
+            (ledger, first) = (self.ask_promotion(peers, 0).await, Command::Barrier);
+        }
+    }
+
+    async fn follow(&self, ledger: Ledger, first: Command) -> io::Result<Infallible> {
         let (service, queue) = Service::start(ledger);
         let on_applied = || {
             self.applied_at.send_replace(Some(Instant::now()));
@@ -82,7 +94,7 @@ impl Tenure {
         // This shows that the member serves without waiting for a tick. It is queued before any node's
         // command, so that no node is put off without need.
         let first = service.commit(first);
-        let publish = async { Ok(self.service.get_or_init(|| Arc::clone(&service))) };
+        let publish = async { Ok(self.service.send_replace(Some(Arc::clone(&service)))) };
         tokio::try_join!(biased; async { Ok(first.await) }, publish, log).map(|(.., end)| end)
     }
 

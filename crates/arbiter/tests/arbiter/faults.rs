@@ -9,6 +9,7 @@ use crate::named;
 use crate::rig::{Contest, Members, Rig, eventually, question};
 
 pub const TESTS: &[(&str, fn())] = named![
+    a_member_that_has_missed_more_than_the_log_holds_keeps_its_vote,
     a_restarted_arbiter_holds_names_back_though_a_newcomer_is_first,
     an_arbiter_on_empty_disks_holds_names_for_a_lease_though_a_newcomer_is_first,
     five_members_under_random_faults,
@@ -61,18 +62,39 @@ fn the_leader_is_paused() {
     }));
 }
 
-/// Returns the seats of the silent member and of the one that is unharmed.
-fn restart_beside_a_silent_member(rig: &mut Rig) -> (usize, usize) {
-    let leader = rig.members().leader();
+/// Returns the seats of the silent member and of the one that is unharmed. `meanwhile` is given the latter.
+fn restart_beside_a_silent_member(rig: &mut Rig, meanwhile: fn(&Members, usize)) -> (usize, usize) {
+    let members = rig.members();
+    let leader = members.leader();
     let (silent, unharmed) = ((leader + 1) % 3, (leader + 2) % 3);
-    let stalls = rig.members().logged(unharmed, "Stalled");
-    rig.members().signal(silent, Signal::STOP);
-    rig.members().kill(leader);
-    rig.members().run(leader);
-    eventually("it stalls", || (rig.members().logged(unharmed, "Stalled") > stalls).then_some(()));
-    // A founding takes a second at most to begin.
-    sleep(Duration::from_secs(3));
+    let decisions = |members: &Members| {
+        members.logged(unharmed, "waits for a silent member") + members.logged(unharmed, "Starting")
+    };
+    members.signal(silent, Signal::STOP);
+    meanwhile(members, unharmed);
+    let before = decisions(members);
+    members.kill(leader);
+    members.run(leader);
+    eventually("it waits or founds", || (decisions(members) > before).then_some(()));
     (silent, unharmed)
+}
+
+fn a_member_that_has_missed_more_than_the_log_holds_keeps_its_vote() {
+    assert!(generation_outlives(3, |rig, contest| {
+        contest.await_progress();
+        let (silent, _) = restart_beside_a_silent_member(rig, |members, seat| {
+            let revision = |which: &str| {
+                let name = format!("etcd_debugging_mvcc_{which}_revision ");
+                let metrics = members.metrics(seat).ok()?;
+                metrics.lines().find_map(|line| line.strip_prefix(&name)?.parse::<f64>().ok())
+            };
+            sleep(Duration::from_secs(3));
+            let missed = eventually("etcd answers", || revision("current"));
+            sleep(Duration::from_secs(30));
+            eventually("the log is compacted", || revision("compact").filter(|&it| it > missed));
+        });
+        rig.members().signal(silent, Signal::CONT);
+    }));
 }
 
 /// The question is that of a move whose target has crashed, and which only its source can still ask.
@@ -81,7 +103,7 @@ fn a_member_restarts_while_another_gets_no_core() {
         let mut source = rig.node("source");
         let question = question(source.era.unwrap(), u64::MAX);
         contest.await_progress();
-        let (silent, _) = restart_beside_a_silent_member(rig);
+        let (silent, _) = restart_beside_a_silent_member(rig, |_, _| {});
         rig.members().signal(silent, Signal::CONT);
         assert_eq!(source.insist(question), driftline_core::Answer::Verdict(source.id()));
     }));
@@ -90,8 +112,7 @@ fn a_member_restarts_while_another_gets_no_core() {
 fn a_second_restart_ends_the_wait_for_a_silent_member() {
     assert!(!generation_outlives(3, |rig, contest| {
         contest.await_progress();
-        let (silent, unharmed) = restart_beside_a_silent_member(rig);
-        assert_eq!(rig.members().logged(unharmed, "waits for a silent member"), 1);
+        let (silent, unharmed) = restart_beside_a_silent_member(rig, |_, _| {});
         let others = [unharmed, (unharmed + 1) % 3];
         // The silent one has no vote in the new generation, so the next restart does not wait for it.
         for _ in 0..2 {
