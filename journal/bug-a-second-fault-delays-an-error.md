@@ -16,7 +16,7 @@ Fixed before: [two crashes in a row](bug-two-crashes-delayed-an-error.md), and a
 and `a_writers_crash_is_reported_in_time_whenever_both_copies_and_the_arbiter_follow`.
 
 **Cost.** Two new messages, and a field in `Attached` and in a sealed reader. Nothing is sent while no node is suspected. A reader's move waits while it is asking, which is under a second.
-A reader's status can [show a writer as lost that goes on](bug-a-sharer-counts-a-living-writer-lost.md).
+Such a writer [may go on](bug-a-sharer-counts-a-living-writer-lost.md), so a loss that only the reader has counted is now told as `CutOff`.
 
 ## What is left, and why
 

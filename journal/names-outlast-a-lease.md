@@ -29,9 +29,8 @@ put its deadline off and ended after 5.04 s. Eviction had hidden that. An openin
 **What no design avoids.** A keeper that is silent cannot be told from a dead one, and a dead one's names must become free. So a silence of more than a lease can still cost a name, and the old endpoint is
 [told so](bug-a-name-had-two-owners.md). A lease counts from its last renewal, which is up to 2.5 s before the silence.
 
-In a new generation, free names are held for 4 s from the return of the first old node. A keeper that a second fault keeps away for longer can lose its name in the same way. We considered holding
-names until the whole old roster is back, for a lease at most. Among 2,000 nodes one is nearly always away, so every restart of the arbiter would refuse all new names for 10 s, against the promise that service resumes in 5.
-A second reader did not accept that, since a fault may cost time and never a right answer. So it [stays open](bug-a-new-arbiter-holds-names-for-less-than-a-lease.md).
+A new generation at first held free names for only 4 s from the return of the first old node, so that service would resume within 5 s. That gave names away, and it now
+[holds them for a lease](bug-a-new-arbiter-holds-names-for-less-than-a-lease.md).
 
 **Tests.** `a_newcomer_waits_for_a_returning_node_or_for_a_lease` and `a_silent_keeper_has_its_name_for_a_whole_lease` in the ledger;
 `faults::an_arbiter_on_empty_disks_holds_names_for_a_lease_though_a_newcomer_is_first` on etcd; `naming::a_keeper_that_is_paused_within_its_lease_keeps_its_name` in the simulator.

@@ -61,6 +61,10 @@ class Timeline:
             for it in stretches
         )
 
+    def arbiter_may_have_forgotten(self, since: float, until: float) -> bool:
+        stretches = (it for it in self._maybe if it.began < until and since < it.ended)
+        return any(len(it.dead & set(MEMBERS)) > len(MEMBERS) // 2 for it in stretches)
+
     def has_arbiter_again(self, node, since, until):
         """The end of the last fault that kept a living node from the arbiter in that time."""
         faults = (it for it in self._faults if it.began < until and since < it.ended and node not in it.dead)

@@ -11,6 +11,8 @@ _POLLING = 1.0
 _PUT_OFF = ("TIMED_OUT", "ARBITER_UNAVAILABLE")
 #: A stream that has said that it waits for a verdict refuses a new call within this.
 _REFUSING = 1.0
+#: A new generation of the arbiter takes up to 3 s to be founded, and holds free names for a lease.
+_NAMES_HELD = 13.0
 
 
 def check(played, harm):
@@ -134,6 +136,9 @@ def _late(played, harm, rule, text, call, nodes, due):
 def _may_be_refused(played, harm, call):
     timeline, sharers, since = played.timeline, harm.sharers(call.name), call.began - DEADLINE
     if call.op == "open":
+        is_held = timeline.arbiter_may_have_forgotten(call.began - _NAMES_HELD, call.ended)
+        if is_held and call.outcome == "ARBITER_UNAVAILABLE":
+            return True
         # A name lapses when all that keep it are cut from the arbiter.
         here = harm.places([call.actor], call.began, call.ended)
         keepers = {
