@@ -167,12 +167,12 @@ impl Budget {
     }
 
     /// Whether a shared inbox that has `taken` so much may take more `bytes`, and all could still be
-    /// copied again in time. Short queues have room past the budget, which long ones cannot take.
+    /// copied again in time. Short queues have room that long ones cannot take.
     pub fn may_share(&self, account: Account, taken: u64, bytes: u64) -> bool {
         let ceiling = self.shared_ceiling(match taken.saturating_add(bytes) {
-            length if length <= PAGE_BYTES => 3,
-            length if length <= PIPE_BYTES => 2,
-            _ => 0,
+            length if length <= PAGE_BYTES => 105,
+            length if length <= PIPE_BYTES => 103,
+            _ => 97,
         });
         bytes <= ceiling.saturating_sub(self.shared_for(account))
     }
@@ -181,26 +181,25 @@ impl Budget {
     /// that a reader waits for, or its whole queue as it becomes shared.
     pub fn may_share_from_reserve(&self, account: Account, coming: u64, bytes: u64) -> bool {
         // Or two nodes that stand by for each other's inboxes could stop each other for good.
-        self.shared_queued_bytes.saturating_add(coming) <= self.shared_bytes_max / 16
+        self.shared_queued_bytes.saturating_add(coming) <= self.shared_ceiling(3)
             || self.has_shared_reserve(account, coming, bytes)
     }
 
     pub fn has_shared_reserve(&self, account: Account, coming: u64, bytes: u64) -> bool {
         let shared = self.shared_for(account).saturating_add(coming);
         bytes <= SMALL_WRITE_BYTES + WRITE_OVERHEAD_BYTES
-            || shared <= self.shared_ceiling(4)
+            || shared <= self.shared_ceiling(107)
             // Its reader may have to write a part of it before it takes the rest.
-            || bytes <= self.shared_ceiling(10).saturating_sub(shared) / 2
+            || bytes <= self.shared_ceiling(122).saturating_sub(shared) / 2
     }
 
     /// Whether a seed would arrive in time behind those that are `coming`.
     pub fn may_be_seeded(&self, coming: u64) -> bool {
-        coming <= self.shared_ceiling(10)
+        coming <= self.shared_ceiling(122)
     }
 
-    /// The shared budget, and so many thirty-seconds more.
-    fn shared_ceiling(&self, parts: u64) -> u64 {
-        self.shared_bytes_max.saturating_add(self.shared_bytes_max / 32 * parts)
+    fn shared_ceiling(&self, percent: u64) -> u64 {
+        (self.shared_bytes_max / 100).saturating_mul(percent)
     }
 
     /// The shared bytes as they count for the account, which leaves the others a third of what it holds.

@@ -17,7 +17,7 @@ pub struct Limits {
     /// write at a time, and only to a reader that is waiting.
     pub budget_bytes: u64,
     /// The same for the bytes of shared inboxes, held here or standing by, but their reserve ends at about
-    /// a third more. If this node dies they must all be copied again within 5 s, which the default allows at 100 Mbit/s.
+    /// a fifth more. If this node dies they must all be copied again within 5 s, which the default allows at 100 Mbit/s.
     pub shared_bytes: u64,
     pub references_max: usize,
     /// A writer sends no more while this much of what it has sent is unread.

@@ -24,6 +24,7 @@ mod moves;
 mod networks;
 mod programs;
 mod python;
+mod recopying;
 mod rig;
 mod rolling;
 mod salvaging;
@@ -64,6 +65,7 @@ fn main() -> std::io::Result<()> {
         services::servers::TESTS,
         services::drains::TESTS,
         networks::TESTS,
+        recopying::TESTS,
         asynchronous::TESTS,
         blocking::TESTS,
         endings::TESTS,

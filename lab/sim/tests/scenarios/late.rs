@@ -79,7 +79,7 @@ fn a_move_that_is_only_slow_is_not_called_off_for_a_loss() {
 
 /// A sharer whose holder cannot confirm the loss is refused in its place.
 #[track_caller]
-fn hears_by(s: &mut Scenario, limit: Micros, loss: CallId) {
+pub fn hears_by(s: &mut Scenario, limit: Micros, loss: CallId) {
     let told = s.within(limit - s.now(), loss);
     assert!(matches!(told, Ok(_) | Err(CallError::CutOff)), "{told:?}");
 }

@@ -240,7 +240,8 @@ fn a_writers_crash_is_reported_though_the_standby_has_crashed_and_the_arbiter_is
         s.run(moment);
         s.strike(Fault::ArbiterDown);
         s.strike(Fault::Crash(pipe.standby));
-        s.within(PROMISED - moment, loss).unwrap();
+        let limit = s.now() + PROMISED - moment;
+        crate::late::hears_by(&mut s, limit, loss);
         // A forewarned sharer would count the loss by itself, but not every sharer is forewarned.
         s.run(100 * MS);
         assert!(s.delivered(frames("notice")) > 0, "the holder has not said so");

@@ -79,11 +79,11 @@ fn a_full_backlog_stops_neither_a_small_write_nor_a_reader_that_waits_nor_anothe
     };
     let ([hog, _], [small, _], [writer, reader], [other, _]) = (pipe(1), pipe(1), pipe(1), pipe(2));
     s.write(hog, SHARED_BYTES as usize / 32 * 24).unwrap();
-    let write = s.start_write(writer, WRITE);
+    let write = s.start_write(writer, 5 * WRITE);
     s.assert_waits(SECOND, write);
     s.write(small, 4 << 10).unwrap();
     s.write(other, WRITE).unwrap();
-    assert_eq!(s.read(reader, 1 << 20), Ok(WRITE));
+    assert_eq!(s.read(reader, 1 << 20), Ok(5 * WRITE));
     s.finish();
 }
 
