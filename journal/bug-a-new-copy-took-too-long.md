@@ -18,7 +18,36 @@ one node must send, and what any must receive, after one death. The default is 3
 **Measured.** Five real nodes on three cores, each sending at 100 Mbit/s through `tc`. Of 200 writes of 512 KiB, 63 were saved. After `kill -9` of the holder the last stream had its second copy within 3.3, 3.4 and 3.5 s
 in three runs, polled every 0.4 s, and a second crash at 5 or 7 s lost nothing. What each of the two changes gains by itself was not measured on real nodes.
 
-**Tests.** `recopying::`. `queues_that_were_full_before_they_were_shared_are_copied_in_time` is expected to fail.
+## What escaped the bound
 
-**Cost, and what is left.** A node's shared streams hold 32 MiB between them, where they could fill its budget of 256 MiB. The bound is soft, so that nothing deadlocks: each stream may hold 4 KiB, or one write for a reader that waits.
-Nor does it refuse a queue that becomes shared when it is full, or that follows its readers here.
+That bound was soft, so that nothing could deadlock. A second reader did not accept it, as four kinds of bytes went past it without limit. Each now has a ceiling, in percent of the budget:
+
+| bytes | ceiling | past it |
+| --- | --- | --- |
+| A write to a long queue | 97 | It waits. |
+| To a queue of up to 64 KiB, or 4 KiB | 103, or 105 | It waits. |
+| A write that a reader waits for | Any one up to 107, then half of what is left of 122 | It waits, unless it has at most 1 KiB. |
+| A queue that becomes shared | The same | The duplicate, or the write that passes the end, is refused as `Overloaded`. |
+| A queue that follows its reader | The same | The node declines the copy. The reader reads from afar, and the queue follows once it is short. |
+
+Long queues cannot take the room of short ones, so stalled FIFOs that fill the budget no longer stop a write of 64 KiB to another, nor the fork of a reader with a full pipe.
+A node that itself holds under 3% may always take one awaited write or one queue. Otherwise the copies that it keeps for others could stop all its streams.
+A stream that has no standby is taken by a full node too, unless over 122% are already on their way there. It then asks another, so that several holders do not queue at one link.
+
+**Options that were not built.**
+
+- *The duplicate waits.* A program that forks before it reads would wait for itself.
+- *A third copy for whatever is over the budget.* Nothing would wait or be refused, and two deaths would lose nothing. But the copying after the first would take as long as ever, and the stream waits for it.
+
+**What went wrong.** The first ceiling was 131%. In the simulator, at a hundredth of the default and of 100 Mbit/s, 122% had their second copy 4.75 s after a loss of power, so it was lowered to that.
+In one such run every stream then failed over a second time, and was whole only after 8.25 s. The holder's pongs had waited behind its seeds, and its new standby took it for silent. A seed now counts as an answer.
+
+**Tests.** `recopying::` in the simulator, and `recopying::a_second_crash_loses_no_queue_that_was_full_when_it_was_shared` on real nodes.
+
+**What is left.**
+
+- The default suits 100 Mbit/s. No bound on bytes keeps 5 s on a link that slows down after they were saved.
+- Awaited writes of up to 1 KiB, and the ledgers themselves, are bounded only by the number of streams.
+- After a death, a full node takes the copies that have no other. It is then over its ceiling until they are read, so a further death can take longer.
+- Readers that take part of a write and stall can use the reserve up. Larger writes to that node's shared streams then wait until they read on, and a pipeline whose stages must write before they do stands still.
+  `recopying::readers_that_stall_in_a_write_stop_no_other_reader` is expected to fail.

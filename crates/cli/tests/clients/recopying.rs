@@ -39,7 +39,7 @@ fn a_second_crash_loses_no_queue_that_was_full_when_it_was_shared() {
     let readers = Vec::from_iter(shared.iter().map(|reader| {
         post.send_with(b".", &[reader.as_ref()]).unwrap();
         let passed = mailbox.receive(1).unwrap().unwrap().passed.remove(0);
-        passed.into_stream().unwrap()
+        Stream::from(passed)
     }));
     assert_eq!(standby_of(&rig, 0), standby);
 

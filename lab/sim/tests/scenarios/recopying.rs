@@ -211,3 +211,18 @@ fn stalled_fifos_stop_neither_a_pipeful_nor_a_fork_nor_the_largest_write() {
     s.write(writer, WRITE_BYTES_MAX).unwrap();
     assert_eq!(bytes(s.result(read)), 64);
 }
+
+/// An open defect, asserted to fail: the reserve for waiting readers has an end.
+#[test]
+#[should_panic(expected = "a waiting reader got nothing")]
+fn readers_that_stall_in_a_write_stop_no_other_reader() {
+    let mut s = scaled();
+    for number in 0..60 {
+        let [reader, writer] =
+            [Direction::Read, Direction::Write].map(|it| fifo(&mut s, 0, number, it));
+        let read = s.start_read(reader, 64);
+        s.start_write(writer, WRITE);
+        s.run(PROMPT);
+        assert!(s.poll(read).is_some(), "a waiting reader got nothing");
+    }
+}
