@@ -28,7 +28,8 @@ pub async fn follow(
     mut queue: Queue,
     on_applied: impl Fn(),
 ) -> io::Result<Infallible> {
-    let key = format!("{PREFIX}{writer}");
+    // Its version counts the writes, so a member that follows the log anew needs a new one.
+    let key = format!("{PREFIX}{writer}-{:016x}", crate::nonce());
     let mut revision = FIRST_REVISION + service.ledger().batches();
     let mut watch = grpc.watch(PREFIX, revision).await?;
     let mut written = 0;
