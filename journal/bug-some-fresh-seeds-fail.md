@@ -190,3 +190,6 @@ None repeated or skipped a byte, and no name had two owners. Most failures were 
 3230011353 replays at `589de4d7`. A sharer moved to a node behind a one-way wrong MTU, where its attach stuck. Small frames passed, so the holder demoted the standby on that node. The read then got `CutOff`, as it should,
 and the process closed the stream without reading again. The checker wanted the bytes, because the node had had a standby when the fault began. It now discounts a standby that was demoted, and only for `CutOff`.
 `stranded::a_sharer_whose_nodes_standby_was_demoted_behind_a_wrong_mtu_is_only_put_off` shows that a reader which goes on gets every byte.
+
+**After openings got a second round trip,** nearly every seed has another run. Seeds 13000000169 and 10000002595 no longer fail, though that change cured neither defect, so their pins are gone.
+Seed 3000000000 now meets a frozen process's late error beside a starved target, and is expected to fail.

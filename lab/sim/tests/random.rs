@@ -25,7 +25,16 @@ fn vigils_pass() {
 #[test]
 fn sieges_pass() {
     let summary = sweep(FIRST_SIEGE..FIRST_SIEGE + 1_000, |_| ());
-    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(summary.failures.iter().all(|it| it.0 == FROZEN_TOO_LONG), "{summary}");
+}
+
+const FROZEN_TOO_LONG: u64 = FIRST_SIEGE;
+
+/// An open defect, asserted to fail: a writer stays frozen for 5.6 s, as its source is paused and its target starved.
+#[test]
+#[should_panic(expected = "a loss was reported late")]
+fn a_writer_that_is_frozen_for_a_starved_target_hears_of_a_loss_in_time() {
+    assert_passes(FROZEN_TOO_LONG);
 }
 
 /// A holder that has been deposed in a pause takes an attach that was meant for a standby on its node,
@@ -59,11 +68,9 @@ fn seeds_pass_on_channels() {
         (FIRST_LENDING, 200),
     ] {
         let summary = sweep(FIRST_ON_CHANNELS + first..FIRST_ON_CHANNELS + first + count, |_| ());
-        assert!(summary.failures.iter().all(|it| it.0 == UNEXPLAINED_LOSS), "{summary}");
+        assert!(summary.failures.is_empty(), "{summary}");
     }
 }
-
-const UNEXPLAINED_LOSS: u64 = 13_000_000_169;
 
 /// The caller moves again and again while the name leads to a dead node.
 #[test]
@@ -83,14 +90,6 @@ fn a_connect_that_keeps_moving_ends_in_time() {
     assert_passes(11_000_000_749);
 }
 
-/// An open defect, asserted to fail: a writer exits while it duplicates its descriptor, and its node loses
-/// its power. The reader counts two lost writers, though the duplicate was cancelled.
-#[test]
-#[should_panic(expected = "an error had no cause")]
-fn a_power_loss_beside_a_pause_explains_every_loss() {
-    assert_passes(UNEXPLAINED_LOSS);
-}
-
 /// This seed has another run by now, and no longer shows the open defect that it found:
 /// a write still waits for seconds after a wrong MTU has healed.
 #[test]
@@ -103,13 +102,6 @@ fn a_write_behind_a_wrong_mtu_on_a_lossy_path_ends_in_time() {
 #[test]
 fn a_reader_that_is_frozen_for_a_starved_target_hears_of_a_loss_in_time() {
     assert_passes(13_000_000_917);
-}
-
-/// An open defect, asserted to fail: a path that loses a tenth of its packets is taken for blocked.
-#[test]
-#[should_panic(expected = "nothing central")]
-fn a_lossy_path_starts_no_election() {
-    assert_passes(10_000_002_595);
 }
 
 /// This seed has another run by now, and no longer shows the open defect that it found:
