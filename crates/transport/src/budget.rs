@@ -110,9 +110,9 @@ impl Budget {
         self.debt += f64::from(packets);
     }
 
-    pub fn on_sent(&mut self, now: Time, class: Class, peer: NodeId) {
+    pub fn on_sent(&mut self, now: Time, class: Class, peer: NodeId, waited: Duration) {
         if class != Class::Silent {
-            return self.shares[class.share()].on_sent(now);
+            return self.shares[class.share()].on_sent(now, waited);
         }
         self.leases.retain(|&(until, _)| until > now);
         let lease = self

@@ -35,6 +35,8 @@ pub(crate) const LATENESS_MAX: Duration = ms(1_000);
 /// Senders slow down when their packets stand in queues for longer than this. It is above the noise of
 /// a network of virtual machines, and far below what would make a heartbeat late.
 pub(crate) const QUEUE_TARGET: Duration = ms(20);
+/// A wait for the budget that is this long raises that target by half. None doubles it.
+pub(crate) const LONG_WAIT: Duration = ms(2_000);
 /// A shorter delay cannot be told from the time that it takes to seal and send a batch.
 pub(crate) const QUEUE_MIN: Duration = Duration::from_micros(250);
 /// A path is near if its round trip is within this of the node's shortest.

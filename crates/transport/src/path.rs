@@ -155,6 +155,15 @@ impl Path {
     }
 }
 
+impl Sample {
+    /// The part of a window that would keep the path just as busy, with nothing in its queue.
+    pub fn unqueued_part(self) -> f64 {
+        let part =
+            |(queued, all): (Duration, Duration)| queued.div_duration_f64(all.max(QUEUE_MIN));
+        1.0 - self.queued.zip(self.round_trip).map_or(0.0, part)
+    }
+}
+
 impl Estimate {
     /// How long to wait for an answer, if any has been measured.
     pub fn timeout(self) -> Option<Duration> {

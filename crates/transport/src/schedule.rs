@@ -1,6 +1,7 @@
 //! Peers in the order of a time: that of their timers, or of their turns to send.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use driftline_mesh::{NodeId, Time};
 
@@ -65,9 +66,16 @@ impl Line {
 
     /// In the order in which they are offered the next turn.
     pub fn peers(&self) -> impl Iterator<Item = NodeId> {
-        let firsts = self.queues.iter().filter(|_| self.turns == TURNS_FOR_OLDEST - 1);
-        let oldest = firsts.filter_map(Schedule::first).min().map(|(_, peer)| peer);
+        let oldest = self.oldest().filter(|_| self.turns == TURNS_FOR_OLDEST - 1).map(|it| it.1);
         oldest.into_iter().chain(self.queues.iter().flat_map(Schedule::peers))
+    }
+
+    pub fn longest_wait(&self, now: Time) -> Duration {
+        self.oldest().map_or(Duration::ZERO, |(since, _)| now.since(since))
+    }
+
+    fn oldest(&self) -> Option<(Time, NodeId)> {
+        self.queues.iter().filter_map(Schedule::first).min()
     }
 
     pub fn on_turn(&mut self) {

@@ -46,6 +46,8 @@ pub(crate) struct Share {
     suspects: [Option<NodeId>; SUSPECTS],
     other_heard: Time,
     loss_rate: LossRate,
+    /// The longest that any channel had been in line when one last sent.
+    waited: Duration,
     gauge: Gauge,
 }
 
@@ -67,6 +69,7 @@ impl Share {
             other_heard: LONG_AGO,
             loss_rate: LossRate::default(),
             gauge: Gauge::new(),
+            waited: Duration::ZERO,
         }
     }
 
@@ -115,7 +118,9 @@ impl Share {
         self.peak = self.peak.max(self.flight);
     }
 
-    pub fn on_sent(&mut self, now: Time) {
+    /// The first in its line has `waited` so long.
+    pub fn on_sent(&mut self, now: Time, waited: Duration) {
+        self.waited = waited;
         self.review(now);
         if self.is_tight() {
             self.filled = now;
@@ -128,8 +133,8 @@ impl Share {
 
     /// `arrived` of the share's packets have been acknowledged. Returns whether a queue has overflowed.
     pub fn on_sample(&mut self, now: Time, peer: NodeId, sample: Sample, arrived: u32) -> bool {
-        let thresholds = self.gauge.thresholds();
-
+        let mut thresholds = self.gauge.thresholds();
+        thresholds.target += self.extra_target();
         let is_suspect = self.suspects.contains(&Some(peer));
         let is_alone = now > self.other_heard + WINDOW_MEMORY;
         if !is_suspect {
@@ -166,7 +171,7 @@ impl Share {
     fn on_overflow(&mut self, now: Time, sample: Sample, is_heavy: bool) {
         // The losses of one flight count as one.
         if now - sample.took >= self.overflowed {
-            let kept = if is_heavy { 0.25 } else { 0.6 };
+            let kept = if is_heavy { 0.25 } else { sample.unqueued_part().max(0.6) };
             self.packets = (self.used_packets() * kept).max(self.resting / 256.0);
             (self.cut, self.overflowed, self.streak) = (now, now, 0.0);
         }
@@ -216,6 +221,11 @@ impl Share {
         self.packets =
             self.packets.max((self.packets * (1.0 + calm * calm.max(1.0))).min(self.resting));
         (self.peak, self.reviewed) = (self.flight, Some(now));
+    }
+
+    /// A node whose peers have waited long puts up with a longer queue, so that the others yield to it.
+    fn extra_target(&self) -> Duration {
+        QUEUE_TARGET.mul_f64(self.waited.div_duration_f64(self.waited + LONG_WAIT))
     }
 
     /// What a cut starts from. Cutting a part of the window that is not used would change nothing.

@@ -163,6 +163,7 @@ impl Transport {
         into: &mut Vec<u8>,
     ) -> Option<Transmit> {
         self.on_time(now);
+        self.report_overrun(now);
         loop {
             // Bare acknowledgements come last, since any other packet to the peer makes one needless.
             let (peer, transmit) = if let Some(peer) = self.replies.pop_front() {
@@ -255,7 +256,6 @@ impl Transport {
         let (state, Booking { class, turn, .. }) = &mut self.peers[&peer];
         let (class, turn) =
             (*class, turn.as_mut().expect("only a peer that waits is given a turn"));
-        let has_waited = class != Class::Silent && now > turn.since + OVERRUN_GAP;
         let transmit = match state {
             Peer::Open(channel) => {
                 channel.pull(now, source);
@@ -276,14 +276,23 @@ impl Transport {
                 Transmit::Goodbye(peer)
             }
         };
-        self.shared.budget.on_sent(now, class, peer);
+        self.shared.budget.on_sent(now, class, peer, self.lines[class as usize].longest_wait(now));
+        Some(transmit)
+    }
 
-        let is_overrun = has_waited && self.shared.budget.share(class).is_overrun(now);
-        if is_overrun && now >= self.overrun_told + OVERRUN_GAP {
+    /// It cannot wait for the next turn. After a cut that comes only once the queue has drained, and the
+    /// mesh would meanwhile keep the queue full by asking after every link that has stalled in it.
+    fn report_overrun(&mut self, now: Time) {
+        let is_overrun = |class: Class| {
+            self.shared.budget.share(class).is_overrun(now)
+                && self.lines[class as usize].longest_wait(now) > OVERRUN_GAP
+        };
+        if now >= self.overrun_told + OVERRUN_GAP
+            && [Class::Near, Class::Slow, Class::New].into_iter().any(is_overrun)
+        {
             self.overrun_told = now;
             self.events.push_back(Event::Overrun);
         }
-        Some(transmit)
     }
 
     fn answer(

@@ -104,9 +104,11 @@ impl Window {
         self.tolerated = sample.queued.map_or(self.tolerated, |it| it.min(self.tolerated));
         self.round.queued = self.round.queued.into_iter().chain(sample.queued).min();
         let queued = sample.queued.unwrap_or_default().saturating_sub(self.tolerated);
-        let is_overflow = self.loss_rate.add(sample) || thresholds.is_overflow(sample);
+        let is_heavy = self.loss_rate.add(sample);
+        let is_overflow = is_heavy || thresholds.is_overflow(sample);
         if is_overflow && echoed > self.cut {
-            self.bytes = (self.used_bytes() * 7 / 10).max(BYTES_MIN);
+            let kept = if is_heavy { 0.7 } else { sample.unqueued_part().max(0.7) };
+            self.bytes = ((self.used_bytes() as f64 * kept) as u64).max(BYTES_MIN);
             (self.threshold, self.cut, self.futile_rounds) = (self.bytes, latest, 0);
         } else if echoed > self.cut && queued < thresholds.target && self.is_in_use() {
             let is_clear = queued < thresholds.target / 4 && self.bytes < self.threshold;

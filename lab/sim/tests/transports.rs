@@ -23,6 +23,13 @@ fn twice_what_a_shared_queue_carries_neither_floods_it_nor_leaves_it_idle() {
     }
 }
 
+/// With one target for all, the busy nodes get so little that a fifth of what is offered is held back.
+#[test]
+fn busy_nodes_get_more_of_a_full_network_than_idle_ones() {
+    let offered = 50.0 * (270.0 + 10.0 * 30.0);
+    assert!(run("full-uneven", 30).writes_per_second > 0.9 * offered);
+}
+
 #[test]
 fn narrow_and_dead_peers_do_not_slow_the_others() {
     assert!(run("one-narrow-peer", 6).waits[1] < MS);

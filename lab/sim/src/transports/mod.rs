@@ -242,7 +242,8 @@ impl Run<'_> {
     }
 
     fn plan_write(&mut self, node: usize) {
-        let gap = -(1.0 - self.rng.f64()).ln() / self.shape.writes_per_second;
+        let heat = if node < self.shape.hot_nodes { 10.0 } else { 1.0 };
+        let gap = -(1.0 - self.rng.f64()).ln() / self.shape.writes_per_second / heat;
         self.agenda.plan(self.now + (gap * SECOND as f64) as Micros, (node, Step::Write));
     }
 

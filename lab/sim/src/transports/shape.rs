@@ -20,6 +20,8 @@ pub struct Shape {
     pub bottleneck: Option<Bottleneck>,
     /// Of each node, in the sizes of the peak. Each write is answered by a receipt.
     pub writes_per_second: f64,
+    /// The first so many nodes write ten times as often.
+    pub hot_nodes: usize,
     /// Every node writes a few bytes to each of its peers at once, as when all streams open or close.
     pub storms: &'static [Micros],
     /// To whom a node writes as fast as it can.
@@ -53,6 +55,7 @@ const CALM: Shape = Shape {
     loss_percent: 0,
     bottleneck: None,
     writes_per_second: 40.0,
+    hot_nodes: 0,
     storms: &[0, 20 * SECOND],
     bulk: |_| None,
     starvation: |_| 0,
@@ -105,6 +108,13 @@ pub const SHAPES: &[Shape] = &[
     CALM,
     FULL,
     Shape { name: "full-twice", writes_per_second: 120.0, duration: 90 * SECOND, ..FULL },
+    Shape {
+        name: "full-uneven",
+        hot_nodes: 30,
+        writes_per_second: 50.0,
+        duration: 60 * SECOND,
+        ..FULL
+    },
     Shape { name: "shallow", bottleneck: one_queue(200), ..FULL },
     Shape { name: "shallow-twice", bottleneck: one_queue(200), writes_per_second: 120.0, ..FULL },
     Shape { name: "small-packets", packet_bytes: 1_400, ..FULL },
