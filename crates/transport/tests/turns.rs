@@ -6,6 +6,7 @@ use driftline_mesh::{NodeId, Time};
 use driftline_transport::Priority::{Bulk, Control, Copy, Small};
 use driftline_transport::*;
 
+const SENDER: NodeId = NodeId(99);
 const WRITE_BYTES: usize = 100;
 
 /// Each peer has one write.
@@ -18,7 +19,7 @@ impl Source for Writes {
     }
 }
 
-fn open(peers: u64) -> Transport {
+fn open(peers: impl Iterator<Item = u64>) -> Transport {
     // So many members leave each a budget of less than one packet.
     let mut transport = Transport::new(Limits { members: 2_000, receive_bytes: 1 << 20 });
     let opening = Opening {
@@ -27,22 +28,35 @@ fn open(peers: u64) -> Transport {
         hello_held: Duration::ZERO,
         is_stalled: false,
     };
-    (0..peers).for_each(|peer| transport.open(Time(0), NodeId(peer), opening));
+    peers.for_each(|peer| transport.open(Time(0), NodeId(peer), opening));
     transport
 }
 
-/// The peers offer one after another, and are numbered so. Returns them in the order of their first packets.
+fn next_packet(transport: &mut Transport, now: Time) -> Option<(NodeId, Vec<u8>)> {
+    let mut packet = Vec::new();
+    let Transmit::Packet(to) = transport.poll_transmit(now, &mut Writes, &mut packet)? else {
+        unreachable!("every channel is open")
+    };
+    Some((to, packet))
+}
+
+/// The writes are offered one after another, and their peers are numbered so. Returns those as they are served.
 fn served(priorities: &[Priority]) -> Vec<u64> {
-    let (mut transport, mut order) = (open(priorities.len() as u64), Vec::new());
+    let (mut sender, mut order) = (open(0..priorities.len() as u64), Vec::new());
+    let mut receivers = Vec::from_iter(priorities.iter().map(|_| open(SENDER.0..=SENDER.0)));
     for (peer, &priority) in priorities.iter().enumerate() {
         let backlog = Backlog { bytes: WRITE_BYTES, priority };
-        transport.offer(Time(peer as i64), NodeId(peer as u64), backlog);
+        sender.offer(Time(peer as i64), NodeId(peer as u64), backlog);
     }
-    for now in (1..10_000).map(|millis| Time(0) + Duration::from_millis(millis)) {
-        while let Some(Transmit::Packet(NodeId(peer))) =
-            transport.poll_transmit(now, &mut Writes, &mut Vec::new())
-        {
-            order.extend((!order.contains(&peer)).then_some(peer));
+    for now in (1..1_000).map(|millis| Time(0) + Duration::from_millis(millis)) {
+        while let Some((NodeId(peer), packet)) = next_packet(&mut sender, now) {
+            order.push(peer);
+            receivers[peer as usize].on_packet(now, now, SENDER, &packet, |_| {}).unwrap();
+        }
+        for (peer, receiver) in (0..).zip(&mut receivers) {
+            while let Some((_, packet)) = next_packet(receiver, now) {
+                sender.on_packet(now, now, NodeId(peer), &packet, |_| {}).unwrap();
+            }
         }
     }
     order

@@ -20,7 +20,7 @@ use driftline_mesh::Datagram;
 
 pub use cores::cores;
 pub use driftline_arbiter::fuzzing::arbiter;
-pub use driftline_node::fuzzing::{control, datagram, link};
+pub use driftline_node::fuzzing::{control, datagram, handshake, link};
 pub use local::local;
 pub use meshes::mesh;
 pub use transports::transport;

@@ -34,4 +34,4 @@ macro_rules! targets {
     )*};
 }
 
-targets!(arbiter control cores datagram frame history link local mesh transport workload);
+targets!(arbiter control cores datagram frame handshake history link local mesh transport workload);

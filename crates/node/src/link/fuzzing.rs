@@ -2,6 +2,7 @@
 
 use driftline_core::NodeId;
 
+pub use super::channels::handshake;
 use super::greeting::Greeting;
 use super::pieces::Reassembly;
 

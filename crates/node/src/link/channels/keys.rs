@@ -7,6 +7,8 @@
 //! Noise leaves two replays to its user. The transport rejects a packet that has come before, and
 //! `Keyring` rejects a hello unless its serial number is above any that has opened a channel.
 
+pub(super) mod fuzzing;
+
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
 use driftline_mesh::Epoch;
@@ -205,8 +207,12 @@ fn prologue(channel: ChannelId, preface: Preface) -> Vec<u8> {
 
 fn write(noise: &mut HandshakeState, payload: &impl Serialize) -> Result<Vec<u8>, Fault> {
     let payload = postcard::to_stdvec(payload).expect("a handshake's payload can be encoded");
+    write_bytes(noise, &payload)
+}
+
+fn write_bytes(noise: &mut HandshakeState, payload: &[u8]) -> Result<Vec<u8>, Fault> {
     let mut message = vec![0; payload.len() + NOISE_BYTES];
-    let length = noise.write_message(&payload, &mut message)?;
+    let length = noise.write_message(payload, &mut message)?;
     message.truncate(length);
     Ok(message)
 }

@@ -30,6 +30,7 @@ use self::dials::Dials;
 use self::goodbyes::Goodbyes;
 use self::header::{ChannelId, Header, Kind};
 pub(super) use self::keys::Call;
+pub use self::keys::fuzzing::handshake;
 use self::keys::{Keyring, Keys, SEAL_BYTES};
 pub(crate) use self::port::Port;
 use self::port::{Arrival, BUFFER_BYTES, Intake};
