@@ -80,6 +80,11 @@ impl Misses {
         now.since(self.proven) < CONGESTION_MEMORY
     }
 
+    /// There are about as many as answers.
+    pub fn are_rife(&self) -> bool {
+        self.count() >= 2 * MISSES_MANY
+    }
+
     pub fn lacks_udp(&self) -> bool {
         self.by_tcp.is_some()
     }
