@@ -77,7 +77,5 @@ and ended the run 15 s after the load, with streams still at work. That would ex
 - While a third of a node's heartbeats are dropped, it reports a death after 12 s or more. While the network is merely full, a death is in time, but a large cluster is slow to find a detour or a filter.
 - An acknowledgement needs the peer's main loop, so the clock of a stalled link follows that loop. To stop the clock whenever the peer lagged was simpler, but a wrong MTU towards a starved node was then never reported.
 - `tessel-tenth.toml` on one core, a quarter of its need, logged 26 losses of living nodes within 3 s in one run, and none in three more of 170 s. That was not traced.
-- If other programs make a network drop half of all packets from one moment to the next, some nodes get hardly an answer before the deadline, and cannot tell that from being cut off.
-  `nor_does_it_if_other_programs_fill_it_from_one_moment_to_the_next` is expected to fail.
 
-`1e51263b` lets a bench go on draining a backlog that no recorded overload explains. It changes what a failing run is allowed, and has had no second reading, so it was left out.
+[appeals.md](appeals.md) is about a network that suddenly drops half of all packets, and [losses-on-full-and-poor-networks.md](losses-on-full-and-poor-networks.md) about the 204 writes.

@@ -64,7 +64,7 @@ The workloads of `workloads/faults`, one run of each, all six at once on six sha
 | `narrow-links.toml` | 7,680 | **16,117** | 0.027 | 0.027 |
 
 An earlier round failed: channels lost streams in all three, with 283, 584 and 638 errors without a cause, and one reader got `CutOff` in place of saved bytes. TCP had 60 such errors on the long links.
-The same cores then also ran 300 other nodes, and the thread that is the lab's wire had no priority yet, so it may have starved. That was not traced, and both the code and the load differed between the rounds.
+The same cores then also ran 300 other nodes, and the thread that is the lab's wire had no priority yet, so it may have starved. [A starved wire gives the same figures](losses-on-full-and-poor-networks.md).
 
 ### Behind the full network
 
@@ -81,14 +81,12 @@ Frames waited for the budget for longer than the core gives a silent standby, so
 
 With no election against a node that is only congested (`2ae3f899`), two runs of three held, with 1 to 2% dropped and no write failed. The third failed: 204 writes, 11 moves, and promises 1, 5 and 6.
 In it the bench had seen no overloaded node, so it stopped 15 s after the load, while writes were still being saved. One that held had been seen as overloaded, and had needed 22 s. No node logged a warning.
-So the backlog was probably cut short and not lost, but that is not proven.
+[Later runs](losses-on-full-and-poor-networks.md) all needed over 15 s.
 
 ## Still open
 
 - The bench does not count waiting for the budget as overload.
 - Why a needless election can end in an error at all.
-- A link that has fallen back to TCP stays there until it is next closed.
 - A certificate chain too long for one datagram of the route leaves its node on TCP. Those that `driftline certs` issues fit in 1,024 bytes.
-- The header and the handshake have no fuzz target. A test damages each byte of real ones, and cuts them at each length.
 
 At `e0b585d8`, three runs each in turn with `b43c8858` gave a p99 of 2.49, 2.30 and 2.03 ms for writes that meet a move, against 2.55, 2.02 and 1.75. Earlier, `3cc41742` had 2.26 against 1.92 for `ea31892`.

@@ -34,3 +34,7 @@ The kernel had no `netem`, so delay and reordering were not tried.
 
 Under moves, a block of UDP for 1.1 s was enough to put some links on TCP, and after one of 1.5 s all ten were there. In another run four busy links of five were still on TCP three minutes later.
 They are outside the budget meanwhile, and `status` calls the cluster healthy. Only `driftline_channels` shows it.
+
+Such a link now knocks by UDP and is replaced once that passes (`crates/mesh/src/fallback.rs`). To replace it on a timer alone would reset links for ever where UDP stays blocked.
+A reading found a second way to stay: after one dial had been won by TCP, every later one raced TCP at once, which wins while hellos wait for the budget. Any bytes on a channel now end that.
+Tests: `lossy_paths::busy_links_stay_on_tcp_while_udp_is_blocked_and_no_longer`, and on real nodes `networks::a_busy_link_leaves_tcp_once_datagrams_pass_again`.

@@ -1,0 +1,51 @@
+# Two reports of loss on full and poor networks, traced
+
+Date: 2027-01-08. Numbers: `driftline bench` without link-time optimisation, on a machine that other work overloaded.
+
+## 204 writes that were not delivered
+
+300 nodes ran the peak's load for each behind 40,000 packets a second, and [one run of three](channels-in-the-daemon.md#behind-the-full-network) ended with writes undelivered.
+That run could not be had again, since on this machine the bench always saw a shortage of CPU too.
+
+In four runs the backlog needed 23.0, 23.3, 23.4 and 24.5 s after the load had stopped, and every write arrived. In the one whose queue was read throughout, no packet was dropped until the nodes were ended and all said goodbye at once.
+A bench that has seen no shortage of CPU stopped after 15 s, so it would have cut every one of them short. It now goes on while writes or moves make progress. What finishes late is still a violation.
+
+**Some nodes were starved, though.** Streams stood still for up to 18 s while the median write waited under a second. A log of each node's budget showed nodes with 200 waiting peers at 0.85 packets, beside nodes with none at 7 or more.
+All see the same queue, and only those that send are cut for it.
+
+| p99 in `cargo xtask transport`, s | `full-uneven` | its writes/s | `full-twice` | its queue, ms |
+| --- | --: | --: | --: | --: |
+| One target for all | 5.6 | 22,397 | 15.0 | 16 |
+| A floor that rises with the wait, up to five times | 4.7 | 22,390 | not run | |
+| **A target that rises with the wait, up to twice** | 3.7 | 27,342 | 10.1 | 24 |
+| The same, up to three times | 4.7 | 24,945 | 10.2 | 28 |
+
+Behind a queue that is shorter than the target it changes nothing. On real nodes the p99 did not improve: it was 34 s with the last row, against 31 to 32 s. It is that of the streams which are offered more than they can carry.
+Three further runs, with the chosen row, lost no write and dropped 2% of their packets. They had 4, 1 and 833 waits that the checker calls hangs, as it is not told of the network. Earlier runs had 18, 166 and 51.
+
+## Streams that were lost on lossy, long and narrow links
+
+The three workloads ran at once on one core, beside spinning processes. The lab's wire is made of threads, which had no priority when the losses were first seen.
+
+| spinning processes | the wire's niceness | errors without a cause: lossy, long, narrow |
+| --: | --: | --- |
+| 60 | -20, as it is now | 0, 0, 0 |
+| 150 | -20 | 0, 0, 0 |
+| 60 | 15 | 601, 565, 575 |
+
+The first report had 283, 584 and 638. In the last row the first nodes to be given up had not been heard for 4.4 s: the wire carried nothing, so they were cut off, by a fault that the history does not record.
+That row also has the `CutOff` in place of saved bytes, and watches for a loss that still waited when the run ended. Those were not followed up.
+
+Two runs with no such error seemed to lose a write of 4 MiB. Its two ends had a backlog of moves, and the bench did not count moves as progress.
+They also show that such a write gets nowhere for as long as its ends keep moving faster than it can cross. One had waited for 156 s.
+
+## A flood by the mesh
+
+`a_full_network_only_delays_and_is_not_flooded` dropped 2.7 to 4.5% of its packets in five runs on busy cores, and at times over the 5% that it allows. Most of them were not the channels'.
+The transport told of an overrun only when a peer had its turn, and after a cut none has until the queue has drained. Told at once, four runs dropped 0, 0.2, 1.8 and 4.6%.
+The resting budgets of 24 nodes still add up to that test's whole queue.
+
+## Random loss
+
+A loss beside any queue cut a window by a fixed part. It now takes out only what stands in the queue. In `bulk-long-lossy` that gave 12.8 MB/s against 10.2.
+To acknowledge every fourth or second packet, in place of every sixteenth, gave 10.4, and was left out.
