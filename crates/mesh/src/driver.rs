@@ -117,6 +117,19 @@ pub enum PeerEvent {
     Lost,
 }
 
+/// Why a peer was lost, for operators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LossCause {
+    #[error("it was silent")]
+    Silent,
+    #[error("frames for it were stuck")]
+    Stuck,
+    #[error("no packet of full size reached it")]
+    Filtered,
+    #[error("it gave this node up")]
+    Told,
+}
+
 /// A watched or linked peer, for operators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PeerStatus {
