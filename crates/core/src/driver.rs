@@ -118,6 +118,9 @@ pub enum PeerEvent {
     /// The path to the node has a full queue, so its frames may take many seconds.
     Congested,
     Uncongested,
+    /// The main loop of either node was behind when the node was last probed, so frames may wait long for it.
+    Behind,
+    CaughtUp,
     /// The node says that its frames for this one are stuck, so it may be about to give this one up.
     Blocked,
     Unblocked,

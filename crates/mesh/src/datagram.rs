@@ -44,11 +44,13 @@ pub(crate) enum Body {
         roster: u64,
     },
     /// A witness's answer to a heartbeat: all that it has heard, at first or second hand.
-    /// `crowded` says that its heartbeat thread is short of a core.
+    /// `crowded` says that its heartbeat thread is short of a core, and `starved` that it has even stood
+    /// still for want of one.
     Evidence {
         stamp: Time,
         echo: Time,
         crowded: bool,
+        starved: bool,
         ages: Ages,
     },
     /// Between witnesses: what the sender has heard at first hand. `wanted` asks for the same back.

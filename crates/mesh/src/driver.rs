@@ -4,15 +4,15 @@
 //!
 //! There is one [`Mesh`](crate::Mesh) for each node, behind a lock that no frame needs.
 //!
-//! - The **heartbeat thread** calls `set_lag`, `set_held`, `on_waited`, `on_datagram` and `on_time`, and sends what
+//! - The **heartbeat thread** calls `set_lag`, `set_held`, `on_waited`, `on_starved`, `on_datagram` and `on_time`, and sends what
 //!   `poll_datagram` returns, in the way that its [`Carriers`](crate::Carriers) choose. When `has_orders`, it wakes the main loop.
 //! - The **main loop** makes every other call, and carries out what `poll_order` returns. Its calls
-//!   send no datagram, except `on_carried` and `on_time`, but any may bring `next_deadline` forward.
+//!   send no datagram, except `on_carried`, but any may bring `next_deadline` forward.
 //!
 //! The main loop takes **one order at a time**, and gives the core the event in it, and carries out
 //! the core's effects, before it takes the next. It takes all orders before it gives the core a
 //! frame. If `next_deadline` is long past, the whole node may have been paused, so the main loop
-//! calls `on_time` itself before it gives the core a frame.
+//! gives the core no frame until `on_time` has been called.
 //!
 //! Lifelines and knocks come to the port of the links, so the main loop accepts them. From then on
 //! they are the heartbeat thread's alone.
@@ -108,6 +108,9 @@ pub enum PeerEvent {
     /// The path to the node has a full queue, so its frames may take many seconds.
     Congested,
     Uncongested,
+    /// The main loop of either node was behind when the node was last probed, so frames may wait long for it.
+    Behind,
+    CaughtUp,
     /// The node says that its frames for this one are stuck, so it may be about to give this one up.
     Blocked,
     Unblocked,

@@ -11,6 +11,8 @@ pub(crate) struct OwnHealth {
     /// The heartbeat thread has lately been short of a core too, or most of its witnesses have, and
     /// answers have come late.
     pub is_swamped: bool,
+    /// When heartbeat threads were last seen to stand still on a machine that others share.
+    pub starved: Time,
     /// The main loop has lagged within the last second.
     pub has_lagged: bool,
     /// Its links have lately overrun a queue, and when they last did.

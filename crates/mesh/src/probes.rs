@@ -38,6 +38,8 @@ struct Inquiry {
     last_round: Time,
     /// Direct ones.
     sent: u32,
+    /// When the first of those was sent since witnesses last heard the peer, and how many came before it.
+    unheard: Option<(Time, u32)>,
 }
 
 impl Probes {
@@ -108,11 +110,21 @@ impl Probes {
 
     /// The peer has been asked once more, by a direct probe or by its appeal.
     pub fn count(&mut self, now: Time) {
-        self.inquiry.get_or_insert(Inquiry { since: now, last_round: now, sent: 0 }).sent += 1;
+        let new = Inquiry { since: now, last_round: now, sent: 0, unheard: None };
+        let inquiry = self.inquiry.get_or_insert(new);
+        inquiry.unheard.get_or_insert((now, inquiry.sent));
+        inquiry.sent += 1;
     }
 
     pub fn put_off(&mut self, now: Time) {
         (self.is_waiting, self.denied) = (true, now);
+    }
+
+    /// The peer was alive at that time, whatever became of earlier probes.
+    pub fn on_proof(&mut self, proof: Time) {
+        if let Some(inquiry) = &mut self.inquiry {
+            inquiry.unheard.take_if(|it| it.0 < proof);
+        }
     }
 
     /// Silence since `proof` counts against a peer that the ration has kept waiting only once it has
@@ -121,8 +133,15 @@ impl Probes {
         let waited = self.unanswered_since().map_or(Duration::ZERO, |since| now.since(since));
         // A suspicion outlasts the witnesses' word that the peer is back, but the silence began anew then.
         let waited = waited.min(now.since(proof + FRESH));
+        // Its thread may have stood still since it was last heard, for a time that nothing bounds.
+        if own.starved >= proof && now.since(own.starved) < CROWDED_LAST_CALL {
+            return false;
+        }
         if own.is_swamped {
-            return waited >= CROWDED_LAST_CALL && self.unanswered(now) >= CROWDED_PROBES_MIN;
+            return self.inquiry.and_then(|it| it.unheard).is_some_and(|(first, before)| {
+                waited.min(now.since(first)) >= CROWDED_LAST_CALL
+                    && self.unanswered(now) >= before + CROWDED_PROBES_MIN
+            });
         }
         if own.is_overloaded {
             return waited >= OVERLOADED_LAST_CALL;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::driver::{Epoch, Route};
-use crate::limits::{CONGESTED_SLOWDOWN, KNOCKING_MAX, STALL_PATIENCE};
+use crate::limits::{CONGESTED_SLOWDOWN, KNOCKING_MAX, STALL_PATIENCE, WAKING};
 use crate::time::Time;
 
 /// Frames are waiting, and none is known to have arrived.
@@ -56,6 +56,12 @@ impl Stuck {
         }
     }
 
+    /// When a clock that never stood would have started, to read the same now. A long time without a `read`
+    /// does not count, since the heartbeat thread has stood still in it.
+    pub fn origin(&self, now: Time) -> Time {
+        self.since + self.excused + now.since(self.looked_at + WAKING)
+    }
+
     /// Packets of full size that were sent at that time have passed, so the link has only been unlucky.
     pub fn set_back(&mut self, sent: Time) {
         let unlucky = sent.since(self.since);
@@ -92,5 +98,16 @@ impl Stuck {
             self.excused += elapsed - elapsed / CONGESTED_SLOWDOWN;
         }
         now.since(self.since + self.excused)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_standstill_of_the_heartbeat_thread_is_not_passed_on_to_the_next_link() {
+        let (stuck, now) = (Stuck::new(Time(0), Time(0), STALL_PATIENCE), Time(6_000_000));
+        assert_eq!(now.since(stuck.origin(now)), WAKING);
     }
 }

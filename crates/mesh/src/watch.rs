@@ -13,6 +13,7 @@ pub(crate) struct Watch {
     suspected: bool,
     out_of_step: bool,
     congested: bool,
+    behind: bool,
     /// When the peer last said that its frames for this node are stuck, unless that has lapsed.
     blocked: Option<Time>,
     /// When it began, until a link has been open and frames may have crossed.
@@ -32,6 +33,7 @@ impl Watch {
             suspected: false,
             out_of_step: false,
             congested: false,
+            behind: false,
             blocked: None,
             unused_since: is_unused.then_some(now),
             questioned: Time::LONG_AGO,
@@ -115,6 +117,13 @@ impl Watch {
     pub fn set_congested(&mut self, congested: bool, out: &mut Output) {
         if replace(&mut self.congested, congested) != congested {
             let event = if congested { PeerEvent::Congested } else { PeerEvent::Uncongested };
+            out.order(Order::Report { peer: self.peer, event });
+        }
+    }
+
+    pub fn set_behind(&mut self, behind: bool, out: &mut Output) {
+        if replace(&mut self.behind, behind) != behind {
+            let event = if behind { PeerEvent::Behind } else { PeerEvent::CaughtUp };
             out.order(Order::Report { peer: self.peer, event });
         }
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use driftline_core::NodeId;
-use driftline_mesh::{Carriage, Carriers, Datagram, SendQueue, Time};
+use driftline_mesh::{Carriage, Carriers, Datagram, SendQueue, Time, WAKING};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{debug, warn};
 
@@ -42,6 +42,8 @@ pub(super) struct Heartbeat {
     received: Vec<(NodeId, Datagram)>,
     to_send: SendQueue,
     watchdog: Watchdog,
+    /// When the next step is to come at the latest.
+    due: Time,
 }
 
 impl Heartbeat {
@@ -59,6 +61,7 @@ impl Heartbeat {
             received,
             to_send,
             watchdog,
+            due: Time(0),
         })
     }
 
@@ -72,7 +75,7 @@ impl Heartbeat {
         loop {
             let count = if has_datagrams { self.receive() } else { 0 };
             let strangers = self.serve_streams();
-            let Some(deadline) = self.step(held, crowding.look(self.shared.now())) else { return };
+            let Some(deadline) = self.step(held, &mut crowding) else { return };
             // What waits in the socket may be a witness's answer, and reading costs far less than sending.
             self.send_for(if count == BATCH { Duration::ZERO } else { SENDING_MAX });
             let now = self.shared.now();
@@ -94,7 +97,7 @@ impl Heartbeat {
     }
 
     /// Returns the mesh's next deadline, or `None` if the daemon is stopping.
-    fn step(&mut self, held: Duration, waited: Option<f32>) -> Option<Time> {
+    fn step(&mut self, held: Duration, crowding: &mut Crowding) -> Option<Time> {
         let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
         let mut state = self.shared.lock();
         if state.is_stopping {
@@ -106,7 +109,12 @@ impl Heartbeat {
         let had_orders = mesh.has_orders();
         mesh.set_lag(lag);
         mesh.set_held(held);
-        if let Some(share) = waited {
+        // The wait may have been for this very lock, so the scheduler can only be asked while it is held.
+        let (late, main_loop) = (now.since(self.due), &self.shared.main_loop);
+        if late >= WAKING && crowding.explains(now, late, main_loop) {
+            mesh.on_starved(now);
+        }
+        if let Some(share) = crowding.look(now, main_loop) {
             mesh.on_waited(now, share);
         }
         for (from, datagram) in self.received.drain(..) {
@@ -120,6 +128,8 @@ impl Heartbeat {
         self.shared.publish(mesh);
         let (has_orders, deadline) = (mesh.has_orders(), mesh.next_deadline());
         drop(state);
+        self.due = deadline.max(now);
+        self.shared.main_loop.resume();
 
         if has_orders && !had_orders {
             self.shared.main_loop.wake();

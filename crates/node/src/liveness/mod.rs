@@ -1,7 +1,7 @@
 //! The mesh, and the heartbeat thread that keeps it going however busy the main loop is.
 //!
-//! The two threads share the mesh behind a lock. No frame needs that lock, and neither thread makes
-//! a system call while it holds it: a starved main loop that lost its core there would silence the node.
+//! The two threads share the mesh behind a lock. No frame needs that lock, and the main loop makes
+//! no system call while it holds it: a starved loop that lost its core there would silence the node.
 
 mod crowding;
 mod datagrams;
@@ -120,12 +120,19 @@ impl Liveness {
     }
 
     /// After a pause, the mesh must have its say before any frame that waited reaches the core.
+    ///
+    /// Only the heartbeat thread knows whether it was paused or starved, and what lies in its socket. So
+    /// this waits for it, which also leaves it the core and every lock.
     pub fn catch_up(&self) {
-        if self.shared.now().since(Time(self.shared.deadline.load(Acquire))) > OVERDUE {
+        let deadline = self.shared.deadline.load(Acquire);
+        if self.shared.now().since(Time(deadline)) <= OVERDUE {
+            return;
+        }
+        self.wake();
+        while self.shared.deadline.load(Acquire) <= deadline {
             let has_ended = self.thread.as_ref().is_some_and(JoinHandle::is_finished);
             assert!(!has_ended, "the heartbeat thread has failed");
-            self.with(|mesh, now| mesh.on_time(now));
-            self.wake();
+            self.shared.main_loop.stand_by(OVERDUE);
         }
     }
 

@@ -13,6 +13,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
+use std::thread::{self, Thread};
 use std::time::Duration;
 
 use driftline_mesh::Time;
@@ -22,6 +23,7 @@ use rustix::param::clock_ticks_per_second;
 use rustix::process::Pid;
 use tracing::error;
 
+use super::crowding::time_queued;
 use super::interrupter::Interrupter;
 
 const STANDSTILL_MAX: Duration = Duration::from_secs(10);
@@ -33,6 +35,7 @@ const ASLEEP: i64 = i64::MAX;
 
 pub(crate) struct MainLoop {
     pub(super) thread: Pid,
+    handle: Thread,
     turns: AtomicU64,
     /// Since when its oldest input has waited, or `ASLEEP`.
     waiting_since: AtomicI64,
@@ -83,6 +86,7 @@ impl MainLoop {
         let interrupter = Interrupter::start()?;
         Ok(Self {
             thread: rustix::thread::gettid(),
+            handle: thread::current(),
             turns: 0.into(),
             waiting_since: ASLEEP.into(),
             events,
@@ -106,21 +110,31 @@ impl MainLoop {
         self.waker.wake().ok();
     }
 
+    /// Sleeps until `resume`, for `span` at most. A loop that waits for the heartbeat thread has not hung.
+    pub(super) fn stand_by(&self, span: Duration) {
+        self.turns.fetch_add(1, Relaxed);
+        thread::park_timeout(span);
+    }
+
+    pub(super) fn resume(&self) {
+        self.handle.unpark();
+    }
+
+    pub(super) fn time_queued(&self) -> Duration {
+        time_queued(self.schedstat.as_ref()).unwrap_or_default()
+    }
+
     fn sample(&self) -> Option<Sample> {
-        let read = |file: &Option<File>| {
-            let mut buffer = [0; 512];
-            let length = file.as_ref()?.read_at(&mut buffer, 0).ok()?;
-            Some(String::from_utf8_lossy(&buffer[..length]).into_owned())
-        };
-        let stat = read(&self.stat)?;
+        let mut buffer = [0; 512];
+        let length = self.stat.as_ref()?.read_at(&mut buffer, 0).ok()?;
+        let stat = String::from_utf8_lossy(&buffer[..length]);
         let fields: Vec<_> = stat.rsplit(')').next()?.split_whitespace().collect();
         let ticks: u64 = fields.get(11..13)?.iter().flat_map(|it| it.parse::<u64>()).sum();
-        let queued = read(&self.schedstat).and_then(|it| it.split(' ').nth(1)?.parse().ok());
         Some(Sample {
             // The watchdog's own thread may have been continued a moment before it.
             is_runnable: matches!(fields[0], "R" | "T"),
             ran: Duration::from_millis(ticks * 1000 / clock_ticks_per_second()),
-            queued: Duration::from_nanos(queued.unwrap_or(0)),
+            queued: self.time_queued(),
         })
     }
 
@@ -158,7 +172,8 @@ impl Watchdog {
                 sample
             });
         }
-        if self.has_hung() {
+        // Before its first turn, a node may wait in the kernel behind hundreds that start with it.
+        if turn > 0 && self.busy_turn == Some(turn) && self.has_hung() {
             error!("the main loop has not turned for {STANDSTILL_MAX:?}; aborting");
             std::process::abort();
         }

@@ -93,6 +93,11 @@ impl Meshes {
         self.network.report_wait(&mut self.env, machine, share);
     }
 
+    /// Tells one machine that its heartbeat thread has stood still for want of a core.
+    pub fn report_starved(&mut self, machine: Machine) {
+        self.network.report_starved(&mut self.env, machine);
+    }
+
     /// From now on all datagrams pass through one queue.
     pub fn share_queue(&mut self, capacity: Capacity) {
         self.env.bottleneck = Some((capacity, Queue::default()));
@@ -232,6 +237,8 @@ impl Meshes {
                     | PeerEvent::InStep
                     | PeerEvent::Congested
                     | PeerEvent::Uncongested
+                    | PeerEvent::Behind
+                    | PeerEvent::CaughtUp
                     | PeerEvent::Blocked
                     | PeerEvent::Unblocked,
                 ) => {}

@@ -76,6 +76,8 @@ fn peer_event(event: mesh::PeerEvent) -> PeerEvent {
         mesh::PeerEvent::InStep => PeerEvent::InStep,
         mesh::PeerEvent::Congested => PeerEvent::Congested,
         mesh::PeerEvent::Uncongested => PeerEvent::Uncongested,
+        mesh::PeerEvent::Behind => PeerEvent::Behind,
+        mesh::PeerEvent::CaughtUp => PeerEvent::CaughtUp,
         mesh::PeerEvent::Blocked => PeerEvent::Blocked,
         mesh::PeerEvent::Unblocked => PeerEvent::Unblocked,
         mesh::PeerEvent::Reset => PeerEvent::Reset,

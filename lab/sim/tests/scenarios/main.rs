@@ -38,6 +38,7 @@ mod recopying;
 mod regrouping;
 mod salvaging;
 mod sharing;
+mod starved_nodes;
 mod storm;
 mod stragglers;
 mod stranded;

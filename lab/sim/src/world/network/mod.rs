@@ -159,6 +159,10 @@ impl<F: Payload> Network<F> {
         self.tell(env, host, host, |mesh, now, _| mesh.on_waited(now, share));
     }
 
+    pub fn report_starved(&mut self, env: &mut Env, host: HostId) {
+        self.tell(env, host, host, |mesh, now, _| mesh.on_starved(now));
+    }
+
     pub fn watch(&mut self, env: &mut Env, host: HostId, peer: HostId) {
         self.tell(env, host, peer, Mesh::watch);
     }

@@ -1,0 +1,118 @@
+//! A shortage of CPU only delays: it deposes no holder, and loses no node.
+
+use driftline_mesh::PeerEvent::Lost;
+use driftline_sim::{Fault, MS, Machine, Meshes, Micros, SECOND, Scenario};
+
+use crate::mesh::{cluster, has_lost, others, run, witnesses};
+use crate::support::Script;
+
+#[test]
+fn a_starved_holder_or_standby_keeps_its_role() {
+    for is_holder in [true, false] {
+        let mut s = Scenario::new(5);
+        let pipe = s.shared_pipe();
+        let starved = if is_holder { 0 } else { pipe.standby };
+        let starvation = s.strike(Fault::Starve(starved, 8 * SECOND));
+        for _ in 0..30 {
+            s.run(SECOND);
+            assert_eq!((s.holder().0, s.mirrors()), (0, vec![pipe.standby]));
+        }
+        s.heal(starvation);
+        s.write(pipe.writer, 24).unwrap();
+        assert_eq!(s.read(pipe.elsewhere, 64), Ok(24));
+        s.finish();
+    }
+}
+
+/// All watch each other.
+fn crowd(machines: usize) -> Meshes {
+    let mut m = cluster(machines);
+    for (machine, step) in m.machines().flat_map(|it| (1..machines).map(move |step| (it, step))) {
+        m.watch(machine, (machine + step) % machines).unwrap();
+    }
+    run(&mut m, 3 * SECOND);
+    m
+}
+
+/// Neither thread of these machines gets a core for `span`, and then they run for a moment.
+fn stand_still(m: &mut Meshes, machines: &[Machine], span: Micros) {
+    let stops = Vec::from_iter(machines.iter().map(|&it| (it, m.strike(Fault::Pause(it)))));
+    run(m, span);
+    for (machine, stop) in stops {
+        m.report_starved(machine);
+        m.heal(stop);
+    }
+    run(m, 500 * MS);
+}
+
+#[track_caller]
+fn assert_no_loss(m: &mut Meshes) {
+    run(m, 20 * SECOND);
+    assert_eq!(m.events.iter().find(|it| it.3 == Lost), None, "a living node was given up");
+}
+
+#[test]
+fn nodes_that_have_waited_for_a_core_past_the_deadline_lose_nobody() {
+    let mut m = crowd(40);
+    stand_still(&mut m, &Vec::from_iter(0..40), 6 * SECOND);
+    assert_no_loss(&mut m);
+}
+
+#[test]
+fn a_standstill_among_nodes_that_are_short_of_a_core_needs_no_explanation() {
+    let mut m = crowd(40);
+    stand_still(&mut m, &Vec::from_iter(0..40), SECOND);
+    let stops = Vec::from_iter(m.machines().map(|it| m.strike(Fault::Pause(it))));
+    run(&mut m, 12 * SECOND);
+    stops.into_iter().for_each(|stop| m.heal(stop));
+    assert_no_loss(&mut m);
+}
+
+/// The luckier nodes wait for a core only briefly, and know of longer waits by their witnesses' word.
+#[test]
+fn the_unluckiest_node_of_a_full_machine_is_not_given_up() {
+    let mut m = crowd(40);
+    let (unlucky, witnesses) = (others(&m)[0], witnesses(&m));
+    stand_still(&mut m, &witnesses, 500 * MS);
+    let stop = m.strike(Fault::Pause(unlucky));
+    for second in 0..60 {
+        m.machines().filter(|&it| it != unlucky).for_each(|it| m.report_wait(it, 0.1));
+        witnesses.iter().for_each(|&it| m.report_wait(it, 0.9));
+        stand_still(&mut m, if second < 3 { &witnesses } else { &[] }, 500 * MS);
+    }
+    m.report_starved(unlucky);
+    m.heal(stop);
+    assert_no_loss(&mut m);
+}
+
+#[test]
+fn a_death_during_the_shortage_is_reported_after_it_and_a_later_one_in_time() {
+    let mut m = crowd(40);
+    m.strike(Fault::PowerLoss(0));
+    (0..8).for_each(|_| stand_still(&mut m, &Vec::from_iter(1..40), SECOND));
+    run(&mut m, 6 * SECOND);
+    m.strike(Fault::PowerLoss(1));
+    run(&mut m, 5 * SECOND);
+    assert!((2..40).all(|it| has_lost(&m, it, 1)), "the loss came late");
+    run(&mut m, 3 * SECOND);
+    assert!((2..40).all(|it| has_lost(&m, it, 0)));
+}
+
+#[test]
+fn a_node_that_starves_alone_still_loses_the_dead() {
+    let mut m = crowd(12);
+    let (starved, dead) = (others(&m)[0], others(&m)[1]);
+    m.strike(Fault::PowerLoss(dead));
+    (0..15).for_each(|_| stand_still(&mut m, &[starved], 500 * MS));
+    assert!(has_lost(&m, starved, dead));
+}
+
+#[test]
+fn starved_nodes_report_a_proven_death_in_time() {
+    let (mut m, living) = (crowd(40), Vec::from_iter(1..40));
+    stand_still(&mut m, &living, SECOND);
+    m.strike(Fault::PowerLoss(0));
+    living.iter().for_each(|&it| m.supersede(it, 0));
+    (0..5).for_each(|_| stand_still(&mut m, &living, 500 * MS));
+    assert!(living.iter().all(|&it| has_lost(&m, it, 0)), "the loss came late");
+}
