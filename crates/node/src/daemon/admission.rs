@@ -10,6 +10,8 @@
 
 use std::time::{Duration, Instant};
 
+use crate::host::Release;
+
 /// A queue whose oldest has waited this long is behind.
 pub(super) const BEHIND: Duration = Duration::from_millis(20);
 /// A node whose links are behind begins moves no oftener than this.
@@ -18,10 +20,7 @@ const MOVES_GAP_MIN: Duration = Duration::from_millis(500);
 const GREETINGS_BEHIND: Duration = Duration::from_millis(150);
 /// Writes are deferred for this long after the links were behind, or a tick was late.
 const STRAINED_FOR: Duration = Duration::from_secs(1);
-/// While writes are deferred, this many are let in on each turn that leaves no link waiting.
-const WRITES_PER_FREE_TURN: usize = 4;
-/// While links are behind, this many are let in each time that all of them have been served.
-const WRITES_PER_ROUND: usize = 32;
+/// While links are behind, this many are heard each time that all of them have been served.
 const SOCKETS_PER_ROUND: usize = 32;
 /// Links that have work get so many times as long as a tick took before the next, and this at most.
 const TICK_REST: u32 = 2;
@@ -52,8 +51,7 @@ pub(super) struct Allowance {
     pub moves: bool,
     /// How many sockets may be heard. Timers fire unless programs may have none.
     pub sockets: [usize; 2],
-    /// How many deferred writes. `None` if the node is not strained, and defers none.
-    pub writes: Option<usize>,
+    pub writes: Release,
 }
 
 impl Admission {
@@ -110,16 +108,16 @@ impl Admission {
             count
         });
         let writes = if self.has_been_calm_for(now, STRAINED_FOR) {
-            None
+            Release::All
         } else if !has_unread_links && greetings.is_none() {
-            Some(WRITES_PER_FREE_TURN)
+            Release::Few
         } else if has_served(links, self.writes_at) && now - self.writes_at > BEHIND {
-            Some(WRITES_PER_ROUND)
+            Release::Share
         } else {
-            Some(0)
+            Release::None
         };
         for (is_open, last) in
-            [(moves, &mut self.moves_at), (writes != Some(0), &mut self.writes_at)]
+            [(moves, &mut self.moves_at), (writes != Release::None, &mut self.writes_at)]
         {
             if is_open {
                 *last = now;
@@ -142,12 +140,12 @@ mod tests {
             let (links, writes) = (Some(at(links)), [Some(at(writes)), None]);
             let waiting = Waiting { links, writes, has_unread_links: true, greetings: None };
             let Allowance { moves, sockets, writes, .. } = admission.allow(at(now), waiting);
-            (moves, writes.unwrap(), sockets[0] > 0)
+            (moves, writes, sockets[0] > 0)
         };
-        assert_eq!(allowed(10, 0, 0), (false, 0, false));
-        assert_eq!(allowed(20, 5, 0), (true, WRITES_PER_ROUND, false));
-        assert_eq!(allowed(30, 5, 5), (false, 0, true));
-        assert_eq!(allowed(40, 35, 5), (true, WRITES_PER_ROUND, false));
+        assert_eq!(allowed(10, 0, 0), (false, Release::None, false));
+        assert_eq!(allowed(20, 5, 0), (true, Release::Share, false));
+        assert_eq!(allowed(30, 5, 5), (false, Release::None, true));
+        assert_eq!(allowed(40, 35, 5), (true, Release::Share, false));
     }
 
     #[test]

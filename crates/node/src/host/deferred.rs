@@ -15,6 +15,24 @@ use rustc_hash::FxHashMap;
 
 use super::Class;
 
+/// How many writes of each class are to be let in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Release {
+    None,
+    /// On a turn that leaves no link waiting.
+    Few,
+    /// Each time that all links have been served, while they are behind.
+    Share,
+    /// The node is not strained, and defers no more.
+    All,
+}
+
+const FEW: usize = 4;
+/// Every writer on another node has a turn in each round of the links. With a fixed number for a round, one
+/// here would wait for more rounds the more there are. So each round takes a part of them, and no fewer than so many.
+const SHARES: usize = 4;
+const SHARE_MIN: usize = 32;
+
 #[derive(Default)]
 pub(crate) struct Deferred {
     is_strained: bool,
@@ -59,11 +77,16 @@ impl Deferred {
         true
     }
 
-    /// Releases so many of the oldest of each class. `None` releases all, and defers no more.
-    pub fn allow(&mut self, count: Option<usize>, inputs: &mut VecDeque<Input>) {
-        self.is_strained = count.is_some();
+    /// Releases the oldest of each class.
+    pub fn allow(&mut self, release: Release, inputs: &mut VecDeque<Input>) {
+        self.is_strained = release != Release::All;
         for class in 0..self.order.len() {
-            let mut count = count.unwrap_or(usize::MAX);
+            let mut count = match release {
+                Release::None => 0,
+                Release::Few => FEW,
+                Release::Share => SHARE_MIN.max(self.order[class].len() / SHARES),
+                Release::All => usize::MAX,
+            };
             while count > 0
                 && let Some((process, _)) = self.order[class].pop_front()
             {
@@ -84,15 +107,15 @@ mod tests {
         Request::Write { to: Descriptor(0), data, pass, chained: false }
     }
 
-    /// The calls that go ahead if each class may release two, by their places in `calls`.
+    /// The calls that go ahead if each class may release a few, by their places in `calls`.
     fn released(calls: impl IntoIterator<Item = (u64, Class, Request)>) -> Vec<u64> {
         let (mut deferred, mut inputs) = (Deferred::default(), VecDeque::new());
-        deferred.allow(Some(0), &mut inputs);
+        deferred.allow(Release::None, &mut inputs);
         for (number, (serial, class, request)) in (0..).zip(calls) {
             let call = Call { id: CallId(number), request, timeout: None };
             deferred.push(ProcessId(Id { birth: NodeId(1), serial }), class, call, &mut inputs);
         }
-        deferred.allow(Some(2), &mut inputs);
+        deferred.allow(Release::Few, &mut inputs);
         let number =
             |input| if let Input::Call { call, .. } = input { call.id.0 } else { panic!() };
         inputs.into_iter().map(number).collect()
@@ -101,13 +124,32 @@ mod tests {
     #[test]
     fn a_write_waits_its_turn_but_never_behind_its_own_process() {
         let calls = [(1, write()), (2, write()), (3, write()), (2, Request::Exit), (4, write())];
+        let calls = calls.into_iter().chain([(5, write()), (6, write())]);
         let calls = calls.map(|(serial, request)| (serial, Class::Program, request));
-        assert_eq!(released(calls), [1, 3, 0, 2]);
+        assert_eq!(released(calls), [1, 3, 0, 2, 4, 5]);
     }
 
     #[test]
     fn a_program_does_not_wait_behind_a_doors_connections() {
         let crowd = (0..1_000).map(|serial| (serial, Class::Connection, write()));
-        assert_eq!(released(crowd.chain([(1_000, Class::Program, write())])), [1_000, 0, 1]);
+        assert_eq!(released(crowd.chain([(1_000, Class::Program, write())])), [1_000, 0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn a_write_waits_for_no_more_rounds_among_many_writers_than_among_few() {
+        let (mut deferred, mut inputs) = (Deferred::default(), VecDeque::new());
+        deferred.allow(Release::None, &mut inputs);
+        let (mut writers, mut released) = (0..2_000, 0);
+        for _ in 0..SHARES {
+            for serial in writers.clone() {
+                let call = Call { id: CallId(serial), request: write(), timeout: None };
+                let process = ProcessId(Id { birth: NodeId(1), serial });
+                deferred.push(process, Class::Program, call, &mut inputs);
+            }
+            deferred.allow(Release::Share, &mut inputs);
+            let count = inputs.drain(..).count() as u64;
+            (writers, released) = (writers.end..writers.end + count, released + count);
+        }
+        assert_eq!(released, 2_000);
     }
 }

@@ -75,7 +75,9 @@ impl Heartbeat {
         loop {
             let count = if has_datagrams { self.receive() } else { 0 };
             let strangers = self.serve_streams();
-            let Some(deadline) = self.step(held, &mut crowding) else { return };
+            let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
+            lender.iter().for_each(|lender| lender.follow(lag));
+            let Some(deadline) = self.step(lag, held, &mut crowding) else { return };
             // What waits in the socket may be a witness's answer, and reading costs far less than sending.
             self.send_for(if count == BATCH { Duration::ZERO } else { SENDING_MAX });
             let now = self.shared.now();
@@ -97,8 +99,7 @@ impl Heartbeat {
     }
 
     /// Returns the mesh's next deadline, or `None` if the daemon is stopping.
-    fn step(&mut self, held: Duration, crowding: &mut Crowding) -> Option<Time> {
-        let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
+    fn step(&mut self, lag: Duration, held: Duration, crowding: &mut Crowding) -> Option<Time> {
         let mut state = self.shared.lock();
         if state.is_stopping {
             return None;

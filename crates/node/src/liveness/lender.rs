@@ -3,20 +3,21 @@
 //! The two share more locks than the mesh's: the allocator's above all, and some in the kernel. A
 //! starved loop that loses its core while it holds one would silence its node for seconds. The blocked
 //! thread can do nothing about that, so a third waits for an alarm that the second keeps putting off.
-//! What the loop starts meanwhile does not inherit the priority: see `sys::prefer_short_slices`.
 
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, getpriority_process, setpriority_process};
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+
+use super::priority::Priority;
 
 /// The alarm rings at least this long after the thread should have woken, and at most twice this long
 /// after the latest waking that it has planned.
@@ -32,6 +33,8 @@ pub(super) struct Lender {
 
 struct Shared {
     alarm: OwnedFd,
+    /// The lender holds it for as long as a loan lasts.
+    borrower: Mutex<Priority>,
     /// Rises whenever the guarded thread shows that it is not blocked.
     steps: AtomicU64,
     is_stopping: AtomicBool,
@@ -41,13 +44,22 @@ impl Lender {
     /// Call it on the thread that is to be guarded, once that has its priority.
     pub fn start(borrower: Pid) -> io::Result<Self> {
         let alarm = time::timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?;
-        let shared = Arc::new(Shared { alarm, steps: 0.into(), is_stopping: false.into() });
+        let borrower = Mutex::new(Priority::of(borrower));
+        let shared =
+            Arc::new(Shared { alarm, borrower, steps: 0.into(), is_stopping: false.into() });
         let (guarded, niceness) =
             (File::open("/proc/thread-self/stat")?, getpriority_process(None)?);
         let theirs = shared.clone();
         let thread = thread::Builder::new().name("lender".into());
-        let thread = thread.spawn(move || theirs.run(borrower, &guarded, niceness))?;
+        let thread = thread.spawn(move || theirs.run(&guarded, niceness))?;
         Ok(Self { shared, rings_at: Instant::now(), thread: Some(thread) })
+    }
+
+    /// How far behind the main loop is.
+    pub fn follow(&self, lag: Duration) {
+        if let Ok(mut borrower) = self.shared.borrower.try_lock() {
+            borrower.follow(lag);
+        }
     }
 
     /// The guarded thread will call this again soon after `sleep`.
@@ -71,7 +83,7 @@ impl Drop for Lender {
 
 impl Shared {
     /// It must not allocate, or it would wait for the very lock that it is to free.
-    fn run(&self, borrower: Pid, guarded: &File, niceness: i32) {
+    fn run(&self, guarded: &File, niceness: i32) {
         setpriority_process(None, niceness).ok();
         while !self.is_stopping.load(Relaxed) {
             let has_rung = rustix::io::read(&self.alarm, &mut [0; 8]).is_ok();
@@ -79,14 +91,13 @@ impl Shared {
             // A thread that only waits for a core would gain nothing but a rival.
             if has_rung
                 && !is_runnable(guarded)
-                && let Ok(usual) = getpriority_process(Some(borrower))
-                && niceness < usual
-                && setpriority_process(Some(borrower), niceness).is_ok()
+                && let Ok(mut borrower) = self.borrower.lock()
+                && borrower.lend(niceness)
             {
                 while self.steps.load(Relaxed) == steps && !self.is_stopping.load(Relaxed) {
                     thread::sleep(LOOK_GAP);
                 }
-                setpriority_process(Some(borrower), usual).ok();
+                borrower.settle();
             }
         }
     }
@@ -109,8 +120,6 @@ fn is_runnable(stat: &File) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Mutex;
-
     use super::*;
 
     #[test]

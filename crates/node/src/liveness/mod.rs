@@ -9,6 +9,7 @@ mod heartbeat;
 mod interrupter;
 mod keys;
 mod lender;
+mod priority;
 mod streams;
 mod watchdog;
 
