@@ -118,7 +118,7 @@ pub enum PeerEvent {
     /// The path to the node has a full queue, so its frames may take many seconds.
     Congested,
     Uncongested,
-    /// The main loop of either node was behind when the node was last probed, so frames may wait long for it.
+    /// The main loop of either node was behind when the core last asked for a probe, so frames may wait long.
     Behind,
     CaughtUp,
     /// The node says that its frames for this one are stuck, so it may be about to give this one up.

@@ -57,7 +57,11 @@ impl Watch {
 
     /// Only the peer's own answer ends a suspicion. Witnesses cannot know that it has given up.
     pub fn awaits_answer(&self, answered: Time) -> bool {
-        self.suspected || answered < self.questioned
+        self.suspected || self.is_questioned(answered)
+    }
+
+    pub fn is_questioned(&self, answered: Time) -> bool {
+        answered < self.questioned
     }
 
     pub fn is_reprieved(&self, now: Time) -> bool {

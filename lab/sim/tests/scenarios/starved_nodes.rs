@@ -78,7 +78,7 @@ fn the_unluckiest_node_of_a_full_machine_is_not_given_up() {
     for second in 0..60 {
         m.machines().filter(|&it| it != unlucky).for_each(|it| m.report_wait(it, 0.1));
         witnesses.iter().for_each(|&it| m.report_wait(it, 0.9));
-        stand_still(&mut m, if second < 3 { &witnesses } else { &[] }, 500 * MS);
+        stand_still(&mut m, if second % 25 == 0 { &witnesses } else { &[] }, 500 * MS);
     }
     m.report_starved(unlucky);
     m.heal(stop);
