@@ -60,6 +60,7 @@ impl Links {
                     senders.extend((senders.last() != Some(&from)).then_some(from));
                 }
             }
+            Heard::Death(from) => self.liveness.with(|mesh, _| mesh.on_death(to_mesh(from))),
             Heard::Goodbye(from) => ended.push((from, Fault::Closed)),
             Heard::Welcome(greeted) => welcomes.push(greeted),
         });

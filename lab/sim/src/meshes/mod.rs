@@ -83,6 +83,11 @@ impl Meshes {
         self.network.supersede(&mut self.env, machine, dead);
     }
 
+    /// Tells one machine that another's daemon has ended.
+    pub fn report_death(&mut self, machine: Machine, dead: Machine) {
+        self.network.report_death(&mut self.env, machine, dead);
+    }
+
     /// Tells one machine that its links have overrun a queue, whether or not there is one.
     pub fn report_overrun(&mut self, machine: Machine) {
         self.network.report_overrun(&mut self.env, machine);

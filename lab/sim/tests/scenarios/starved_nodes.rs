@@ -112,7 +112,8 @@ fn starved_nodes_report_a_proven_death_in_time() {
     let (mut m, living) = (crowd(40), Vec::from_iter(1..40));
     stand_still(&mut m, &living, SECOND);
     m.strike(Fault::PowerLoss(0));
-    living.iter().for_each(|&it| m.supersede(it, 0));
+    living[..20].iter().for_each(|&it| m.supersede(it, 0));
+    living[20..].iter().for_each(|&it| m.report_death(it, 0));
     (0..5).for_each(|_| stand_still(&mut m, &living, 500 * MS));
     assert!(living.iter().all(|&it| has_lost(&m, it, 0)), "the loss came late");
 }

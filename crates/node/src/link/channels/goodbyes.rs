@@ -2,7 +2,7 @@
 //!
 //! When a daemon is killed, the kernel closes its TCP connections, and its peers know at once. Nothing does
 //! that for datagrams, so a crash would take as long to notice as a loss of power. A second process
-//! therefore waits for the daemon's end and sends the goodbyes.
+//! therefore waits for the daemon's end and sends a goodbye of its own kind, the *will*.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -15,30 +15,40 @@ use crate::sys::LastDatagrams;
 /// Of closed channels, the goodbyes of between this many and twice as many are kept.
 const CLOSED_MAX: usize = 512;
 
+/// What a will holds. No packet of the transport is as short.
+pub(super) const WILL: &[u8] = &[0];
+
 /// Its receiver, and the datagram.
 type Goodbye = (SocketAddr, Box<[u8]>);
 
 pub(super) struct Goodbyes {
-    open: LastDatagrams,
+    wills: LastDatagrams,
+    open: FxHashMap<u64, Goodbye>,
     /// The newer and the older.
     closed: [FxHashMap<u64, Goodbye>; 2],
 }
 
 impl Goodbyes {
-    /// Those of the open channels are sent from `ip` when this is dropped, or the daemon dies.
+    /// The wills of the open channels are sent from `ip` when this is dropped, or the daemon dies.
     pub fn start(ip: IpAddr) -> io::Result<Self> {
-        Ok(Self { open: LastDatagrams::start(ip)?, closed: Default::default() })
+        Ok(Self {
+            wills: LastDatagrams::start(ip)?,
+            open: Default::default(),
+            closed: Default::default(),
+        })
     }
 
-    pub fn on_opened(&mut self, channel: ChannelId, goodbye: Goodbye) {
-        self.open.table().insert(channel.0, goodbye);
+    pub fn on_opened(&mut self, channel: ChannelId, [goodbye, will]: [Goodbye; 2]) {
+        self.open.insert(channel.0, goodbye);
+        self.wills.table().insert(channel.0, will);
     }
 
     pub fn on_closed(&mut self, channel: ChannelId) {
         if self.closed[0].len() >= CLOSED_MAX {
             self.closed[1] = std::mem::take(&mut self.closed[0]);
         }
-        self.closed[0].extend(self.open.table().remove_entry(&channel.0));
+        self.wills.table().remove(&channel.0);
+        self.closed[0].extend(self.open.remove_entry(&channel.0));
     }
 
     pub fn of_closed(&self, channel: ChannelId) -> Option<&Goodbye> {
@@ -61,7 +71,7 @@ mod tests {
     fn two_channels(to: SocketAddr) -> Goodbyes {
         let mut goodbyes = Goodbyes::start(to.ip()).unwrap();
         for id in [1, 2] {
-            goodbyes.on_opened(ChannelId(id.into()), (to, [id].into()));
+            goodbyes.on_opened(ChannelId(id.into()), [0, id].map(|it| (to, [it].into())));
         }
         goodbyes.on_closed(ChannelId(1));
         goodbyes

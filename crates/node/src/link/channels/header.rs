@@ -6,7 +6,7 @@
 //! | echo | Zero. | That of the test. |
 //! | hello | When it was sent, in microseconds since the dial's first. | A `Preface`, and Noise's first message. |
 //! | welcome | That of the hello. | How long the hello waited, and Noise's second message. |
-//! | packet | The nonce. | One of the transport's packets, sealed. An empty one is a goodbye. |
+//! | packet | The nonce. | One of the transport's packets, sealed. An empty one is a goodbye, and one of a zero byte says too that the daemon has ended. |
 
 use driftline_core::{NodeId, PROTOCOL_VERSION};
 

@@ -27,7 +27,7 @@ use tracing::debug;
 
 use self::callers::Callers;
 use self::dials::Dials;
-use self::goodbyes::Goodbyes;
+use self::goodbyes::{Goodbyes, WILL};
 use self::header::{ChannelId, Header, Kind};
 pub(super) use self::keys::Call;
 pub use self::keys::fuzzing::handshake;
@@ -101,6 +101,8 @@ pub(super) enum Heard<'a> {
     /// The next of the peer's stream.
     Bytes(NodeId, &'a [u8]),
     Goodbye(NodeId),
+    /// The peer's daemon has ended. Its goodbye follows.
+    Death(NodeId),
     Welcome(Box<Greeted>),
 }
 
@@ -175,9 +177,12 @@ impl Channels {
         self.forget(peer);
         self.keyring.spend(peer, &channel.keys);
         let packet_bytes = channel.keys.packet_bytes.clamp(PACKET_BYTES_MIN, PACKET_BYTES_MAX);
-        let mut sealed = Vec::new();
-        channel.keys.seal(&[], &mut sealed);
-        self.goodbyes.on_opened(channel.keys.channel, (channel.address, sealed.into()));
+        let goodbyes = [&[], WILL].map(|packet| {
+            let mut sealed = Vec::new();
+            channel.keys.seal(packet, &mut sealed);
+            (channel.address, sealed.into())
+        });
+        self.goodbyes.on_opened(channel.keys.channel, goodbyes);
         self.owners.insert(channel.keys.channel, peer);
         self.open.insert(peer, Box::new(channel));
         let (hello_sent, hello_held) = match side {
@@ -391,7 +396,10 @@ impl Channels {
         let channel = self.open.get_mut(&peer).ok_or(Fault::Stale)?;
         let packet = channel.keys.open(header, body, &mut self.opened)?;
         channel.welcome = None;
-        if packet.is_empty() {
+        if packet == WILL {
+            hear(Heard::Death(peer));
+        }
+        if packet.is_empty() || packet == WILL {
             self.forget(peer);
             hear(Heard::Goodbye(peer));
             return Ok(());

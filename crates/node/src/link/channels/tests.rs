@@ -17,6 +17,7 @@ struct Member {
     unsent: Unsent,
     received: Vec<u8>,
     greetings: usize,
+    deaths: usize,
     _heartbeats: UdpSocket,
 }
 
@@ -65,6 +66,7 @@ impl Member {
             unsent: Unsent(Vec::new()),
             received: Vec::new(),
             greetings: 0,
+            deaths: 0,
             _heartbeats: heartbeats,
         }
     }
@@ -82,6 +84,7 @@ impl Member {
         while self.channels.receive(&self.us, &self.peers, |heard| match heard {
             Heard::Bytes(_, bytes) => self.received.extend(bytes),
             Heard::Welcome(it) => greeted.push(*it),
+            Heard::Death(_) => self.deaths += 1,
             Heard::Goodbye(_) => {}
         }) {}
         while self.channels.greeting_since().is_some() {
@@ -191,4 +194,24 @@ fn five_hundred_senders_do_not_overflow_one_receiver() {
     assert!(receiver.received == vec![7; 500 * BYTES]);
     let lost: u64 = senders.iter().map(|it| it.channels.usage().lost_packets).sum();
     assert_eq!((lost, receiver.greetings), (0, 500));
+}
+
+#[test]
+fn only_the_goodbye_of_a_daemon_that_has_ended_tells_of_a_death() {
+    for has_ended in [false, true] {
+        let authority = Authority::generate().unwrap();
+        let [mut leaving, mut staying] = [1, 2].map(|id| Member::new(&authority, id));
+        leaving.dial(&staying.us.me, b"last words");
+        until(|| {
+            [&mut leaving, &mut staying].into_iter().for_each(Member::turn);
+            !staying.received.is_empty()
+        });
+        let mut leaving = Some(leaving).filter(|_| !has_ended);
+        leaving.iter_mut().for_each(|it| it.channels.hang_up(staying.us.me.id));
+        until(|| {
+            leaving.iter_mut().chain([&mut staying]).for_each(Member::turn);
+            staying.channels.usage().open == 0
+        });
+        assert_eq!(staying.deaths, usize::from(has_ended));
+    }
 }

@@ -163,6 +163,10 @@ impl<F: Payload> Network<F> {
         self.tell(env, host, host, |mesh, now, _| mesh.on_starved(now));
     }
 
+    pub fn report_death(&mut self, env: &mut Env, host: HostId, dead: HostId) {
+        self.tell(env, host, dead, |mesh, _, dead| mesh.on_death(dead));
+    }
+
     pub fn watch(&mut self, env: &mut Env, host: HostId, peer: HostId) {
         self.tell(env, host, peer, Mesh::watch);
     }
