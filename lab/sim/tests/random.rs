@@ -25,16 +25,7 @@ fn vigils_pass() {
 #[test]
 fn sieges_pass() {
     let summary = sweep(FIRST_SIEGE..FIRST_SIEGE + 1_000, |_| ());
-    assert!(summary.failures.iter().all(|it| it.0 == FROZEN_TOO_LONG), "{summary}");
-}
-
-const FROZEN_TOO_LONG: u64 = FIRST_SIEGE;
-
-/// An open defect, asserted to fail: a writer stays frozen for 5.6 s, as its source is paused and its target starved.
-#[test]
-#[should_panic(expected = "a loss was reported late")]
-fn a_writer_that_is_frozen_for_a_starved_target_hears_of_a_loss_in_time() {
-    assert_passes(FROZEN_TOO_LONG);
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 /// A holder that has been deposed in a pause takes an attach that was meant for a standby on its node,
