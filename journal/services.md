@@ -42,8 +42,20 @@ which only a node in the roster can. The price is that no worker is replaced whi
 The plan of a worker is kept as MessagePack with the names of its fields. Postcard would not outlive a new field, and JSON spells each byte of an
 environment as a number, which would have cut the largest environment to about a quarter.
 
+## Measured
+
+[docs/services.md](../docs/services.md#speed) has the figures. Behind a door nginx reaches 0.26, 0.35 and 0.27 of its direct rate, where the aim is half. Its p99 at a move a second is 144 to 211 ms,
+where the aim is 10: a connection stays with its worker, and so waits out CRIU's whole freeze. Neither has been worked on.
+
+The first run showed that an ordinary user's nginx moved only once, since its shared page came back from CRIU as a memfd. That was mended in `bb499eee`.
+
+In the rebalance, CRIU's "Unable to set a pipe size" is likely the kernel's allowance of pipe pages for one user, which 200 nodes on one kernel share. That was not confirmed.
+
 ## Open
 
 While the arbiter is down, a door that has had no new connection for 30 s resets new ones, as any door does: its node has forgotten which listener has the name.
 A controller cannot keep that fresh by connecting, since a worker would run its program for each try. The core would have to let a process pin a resolved name.
 `services::faults::an_unused_door_serves_while_the_arbiter_is_down` is expected to fail.
+
+In one of the three measured runs of nginx, only 4 of 10 moves were made and the rate was about half, with no error and no refusal. That looks like a stall of over 5 s, which `wrk` does not count if it lasts to the end.
+It has not been traced: 27 further runs with 1,752 moves, watched for just that, had none. `scripts/front-door` now fails if a server does not answer after `wrk` has ended.
