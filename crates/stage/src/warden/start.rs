@@ -69,7 +69,8 @@ impl Warden {
     ) -> io::Result<Pid> {
         let numbers = plan.inherited.iter().map(|it| it.number);
         let mut inherited: Vec<_> = numbers.zip(streams.split_off(3)).collect();
-        inherited.retain(|&(number, _)| !plan.is_jobserver(number));
+        inherited
+            .retain(|&(number, _)| !plan.is_jobserver(number) && !plan.fifos.contains_key(&number));
         let [input, output, errors]: [OwnedFd; 3] = streams.try_into().expect("three are left");
         let errors = if plan.has_one_output { output.try_clone()? } else { errors };
         // Each of those numbers is kept in use, or `spawn` might take it for a pipe of its own.

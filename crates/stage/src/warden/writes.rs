@@ -47,7 +47,7 @@ const FIRST_IN_REACH: &str = r#"for it; do if [ -r "$it" ] || [ -w "$it" ] || [ 
 pub(super) struct Writes {
     /// Whatever is written under these is on the target too.
     portable: Vec<PathBuf>,
-    sockets: BTreeSet<PathBuf>,
+    overlooked: BTreeSet<PathBuf>,
     group: io::Result<Group>,
     /// For each fence that has yet to be read, what `is_moving` is to be from there on.
     fences: VecDeque<bool>,
@@ -122,7 +122,7 @@ impl Writes {
     fn new(group: io::Result<Group>, paths: &Paths, scratch: Option<&Path>) -> io::Result<Self> {
         let portable = paths.shared().iter().map(PathBuf::as_path).chain(scratch);
         Ok(Self {
-            sockets: BTreeSet::new(),
+            overlooked: BTreeSet::new(),
             portable: portable.map(PathBuf::from).collect(),
             group,
             fences: VecDeque::new(),
@@ -315,14 +315,14 @@ impl Writes {
         mounts.filter_map(|it| open_handle(&it.point, handle))
     }
 
-    /// For the file of a socket that a move makes again on its target.
+    /// For the file of a socket or a FIFO that a move makes again on its target.
     pub fn overlook(&mut self, path: &Path) {
         self.changes.retain(|(changed, _), _| changed != path);
-        self.sockets.insert(path.into());
+        self.overlooked.insert(path.into());
     }
 
     fn is_portable(&self, path: &Path) -> bool {
-        self.portable.iter().any(|top| path.starts_with(top)) || self.sockets.contains(path)
+        self.portable.iter().any(|top| path.starts_with(top)) || self.overlooked.contains(path)
     }
 }
 

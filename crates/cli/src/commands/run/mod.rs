@@ -17,6 +17,7 @@ mod words;
 use std::ffi::OsString;
 
 use anyhow::{Context, Result};
+use driftline_client::Direction;
 use driftline_cluster::ClusterDir;
 
 use self::pipeline::{Pipeline, Stage, Stdin};
@@ -48,6 +49,12 @@ pub struct Args {
     /// The last stage writes this named FIFO, which it may share with other writers
     #[arg(long, value_name = "NAME")]
     stdout_fifo: Option<String>,
+    /// The stages may open this path to read the cluster's FIFO of that name
+    #[arg(long, value_name = "PATH", value_parser = crew::name_of_path, conflicts_with = "buffered_writes")]
+    read_fifo: Vec<String>,
+    /// The stages may open this path to write the cluster's FIFO of that name
+    #[arg(long, value_name = "PATH", value_parser = crew::name_of_path, conflicts_with = "buffered_writes")]
+    write_fifo: Vec<String>,
     #[command(flatten)]
     options: crew::Options,
 }
@@ -58,7 +65,13 @@ impl Args {
     }
 
     fn run_pipeline(self, dir: &ClusterDir) -> Result<Option<u8>> {
-        let Self { pipeline, stdin_fifo, stdout_fifo, options } = self;
+        let Self { pipeline, stdin_fifo, stdout_fifo, read_fifo, write_fifo, options } = self;
+        if let Some(path) = read_fifo.iter().find(|&path| write_fifo.contains(path)) {
+            anyhow::bail!("one command cannot both read and write the FIFO {path}");
+        }
+        let fifos = read_fifo.into_iter().map(|path| (path, Direction::Read));
+        let fifos =
+            fifos.chain(write_fifo.into_iter().map(|path| (path, Direction::Write))).collect();
         let shell = Shell::find();
         let stages = match shell
             .split(&pipeline)
@@ -78,6 +91,6 @@ impl Args {
         let stages = stages.into_iter().map(stage).collect();
         let stdin = stdin_fifo.map_or(Stdin::ReadAhead, Stdin::Fifo);
         let (environment, is_recipe) = (Vec::new(), false);
-        Pipeline { stages, environment, is_recipe, stdin, stdout_fifo, options }.run(dir)
+        Pipeline { stages, environment, is_recipe, stdin, stdout_fifo, fifos, options }.run(dir)
     }
 }

@@ -62,6 +62,7 @@ impl Args {
             is_recipe: true,
             stdin: Stdin::OnDemand,
             stdout_fifo: None,
+            fifos: Default::default(),
             options,
         };
         Ok(conclude(pipeline.run(&cluster.running()?)?))

@@ -463,6 +463,19 @@ def descriptors_peer(listener: socket.socket) -> None:
     read_to_end(connection)
 
 
+def pass_descriptor() -> None:
+    connection = connect()
+    ask("move 1")
+    socket.send_fds(connection, [b"x"], [0])
+    assert connection.recv(1) == b"x"
+
+
+def udp() -> None:
+    with socket.socket(type=socket.SOCK_DGRAM) as sender:
+        sender.sendto(b"x", ADDRESS)
+        ask("move 1")
+
+
 def messages() -> None:
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as log:
         until(lambda: log.connect_ex("log.sock") == 0)

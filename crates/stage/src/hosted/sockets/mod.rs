@@ -70,6 +70,11 @@ impl Sockets {
         Self { server: listener.map(Server::new), ..Self::default() }
     }
 
+    /// Whether any process of the program may yet need the node for a new connection.
+    pub fn has_paths(&self) -> bool {
+        !self.paths.is_empty()
+    }
+
     pub fn is_server(&self) -> bool {
         self.server.is_some()
     }

@@ -132,6 +132,10 @@ impl Survey {
         let is_datagram = socket_type(&found.socket)? == SocketType::DGRAM;
         if is_datagram && names[0] != Name::None {
             return Ok(Err(listens_here(&names[0])));
+        } else if readiness(&found.socket).contains(PollFlags::ERR) {
+            return Ok(Err(
+                "has an error waiting in a Unix socket; it can move once it has read that".into(),
+            ));
         }
         match Diagnostics::open()?.peer(found.inode)?.filter(|it| listing.contains_key(it)) {
             None => self.outward.push(found),
