@@ -43,6 +43,24 @@ The same filter gives declared Unix paths their sockets, so that root mounts not
 - `git clone` never moved, since CRIU keeps one path for a file that is run under two hard links. `scripts/install-criu` mends that, and has the other tree's repairs for git's read-only objects and gunicorn's unreadable files.
 - Redis passes `bind` an address with rubbish after its path, on which the library that parsed it panicked.
 
+## What it costs
+
+Release builds without LTO, three nodes on one idle machine of 32 cores, and four runs of each commit in turn. Each figure is the range over those runs.
+
+| | before (`a7eece15`) | after |
+| --- | --: | --: |
+| `run true`, the mean of 100, in ms | 25.7 to 27.8 | 24.0 to 29.0 |
+| `sleep` is frozen for, at the median, in ms | 62 to 65 | 58 to 70 |
+| Python with 0, 100 and 1,000 idle connections, likewise | | 96 to 101; 167 to 191; 522 to 593 |
+| A round trip to a Python server, in µs: unmoved; carried | | 111 to 116; 271 to 335 |
+| A download from it, in MB/s: unmoved; carried | | 1,813 to 2,142; 267 to 374 |
+
+So a stage without sockets pays nothing that shows, and a connection adds about 0.5 ms to a freeze, where the other tree's added 0.24 to 0.33. A carried download has a sixth of loopback's rate, where the other tree's had about half.
+None of this has been tuned: each direction has one write in flight, and each chunk crosses the anchor's thread.
+
+`scripts/real-sockets` took curl, `git clone`, psql and redis-cli over TCP and Unix sockets, and sccache through 20 moves each, while two nodes that each had passed through were killed. Redis and its client as two stages, and nginx,
+gunicorn 20 and `http.server` under wrk, had 20 moves each too. Every answer was right, and no move was refused. Nothing has crossed real machines.
+
 ## What was left
 
 - **UDP.** A new socket on the target would lose the answers that are on their way, and change the sender's address. A stand-in would have to catch datagrams to any address, and nothing shows when it is closed. Either changes what works, so an open UDP socket still refuses the move.
