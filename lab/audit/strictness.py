@@ -36,7 +36,7 @@ class Script:
     def begin(self, actor, op, **fields):
         self.steps[actor] += 1
         where = {"actor": actor, "step": self.steps[actor], "node": self.nodes[actor]}
-        self.add("begin", op=op, hold=actor, **where, **fields)
+        self.add("begin", op=op, **where, **{"hold": actor} | fields)
         return where
 
     def call(self, actor, op, outcome, result=None, **fields):
@@ -399,3 +399,14 @@ class Strictness(unittest.TestCase):
     @caught
     def test_a_move_is_refused_for_a_verdict_long_after_the_arbiter_is_back(s, bug):
         s.refuse_move_for_want_of_a_verdict(is_over=bug)
+
+    def test_a_new_name_that_waits_for_a_lease_is_reported_and_only_that_is_known(self) -> None:
+        for seconds, is_kept, is_known in (6, False, True), (6, True, False), (14, False, False):
+            s = Script()
+            opener = s.end("r", "n1")
+            s.add("role", node="n2", role="Name", of="fifo", took=is_kept)
+            s.suffer(1, dead=MEMBERS)
+            s.t += seconds
+            s.call(opener, "open", "ARBITER_UNAVAILABLE", name="fifo", hold=None)
+            self.assertEqual(not s.findings(), is_known)
+            self.assertTrue(rules.check(Round(s.events)))

@@ -3,7 +3,7 @@
 import copy
 import math
 
-from ..model import DEADLINE, Finding
+from ..model import DEADLINE, Call, Finding, Round
 from .failures import is_benign
 
 #: Reads that time out at least this often make one long wait.
@@ -29,7 +29,8 @@ def check(played, harm):
             yield from _slow_opening(played, harm, call)
             failed = not is_benign(played, call) and call.ended < played.stopped
             if failed and not _may_be_refused(played, harm, call):
-                yield Finding("needless-error", call.ended, f"{call.name}: {call}")
+                known = "new names wait for a lease, against promise 20" if _is_held(played, call) else None
+                yield Finding("needless-error", call.ended, f"{call.name}: {call}", known=known)
     yield from _hangs(played)
 
 
@@ -133,12 +134,18 @@ def _late(played, harm, rule, text, call, nodes, due):
     return Finding(rule, due, text, "A" if halted else None, ended - due, nodes)
 
 
+def _is_held(played: Round, call: Call) -> bool:
+    """Whether a new generation of the arbiter may have refused the opening because nobody had its name."""
+    is_kept = any(
+        it.of.endswith(call.name) and it.began < call.began < call.ended < it.ended for it in played.roles
+    )
+    is_new = played.timeline.arbiter_may_have_forgotten(call.began - _NAMES_HELD, call.ended)
+    return (call.op, call.outcome) == ("open", "ARBITER_UNAVAILABLE") and is_new and not is_kept
+
+
 def _may_be_refused(played, harm, call):
     timeline, sharers, since = played.timeline, harm.sharers(call.name), call.began - DEADLINE
     if call.op == "open":
-        is_held = timeline.arbiter_may_have_forgotten(call.began - _NAMES_HELD, call.ended)
-        if is_held and call.outcome == "ARBITER_UNAVAILABLE":
-            return True
         # A name lapses when all that keep it are cut from the arbiter.
         here = harm.places([call.actor], call.began, call.ended)
         keepers = {
