@@ -53,6 +53,11 @@ programs in their restore, then lets source and target run in turns with `SIGSTO
 
 **That the rules can fail.** Each run spoils its own records in 53 ways, and fails if a rule misses one.
 
+**Programs' own sockets.** The 24 plots named `sockets-` have another cast (`audit/sockets/`): a detached `serve --port` with two doors, stages that call a TCP and a Unix server outside,
+and stages that meet at a declared path. All are one plain Python program, which CRIU moves. Both sides of each connection note what they sent and heard, and the kernel's process tree says where each program was,
+so a reset needs a fault of that connection's own nodes. `audit/sockets/strictness.py` has a broken record for each rule of `audit/rules/connections.py`. All nodes share one network stack, so a door's reset reaches
+its client even after a power cut. Bytes that were saved before a reset are not counted, since a socket does not say which are (limit G).
+
 **A busy machine.** The record has each node's waits for a processor. A late answer is put down to that only if one unbroken wait, of a node
 that it depended on, was half a second longer than the answer was late. Those are printed, but do not fail the run. Such a wait excuses no error.
 

@@ -10,6 +10,7 @@ import sys
 import tempfile
 
 from . import planted, record, rules, stranger
+from .cells import CELL
 from .machines import Machines
 from .model import DEADLINE, PROMPTLY, Round
 from .rounds import PLOTS, play
@@ -85,12 +86,14 @@ def _judge(directories):
         totals.update(kinds)
         counts = _listed({"findings": 0} | kinds)
         print(f"{os.path.basename(directory):19} {_listed(figures)}; load {load:.0f}; {counts}")
-        shown = [(kind, it) for kind, it in verdicts if not it.limit and not it.known][:_SHOWN_MAX]
+        shown = [(kind, it) for kind, it in verdicts if not it.limit]
+        shown = sorted(shown, key=lambda pair: pair[0] != "findings")[:_SHOWN_MAX]
         for kind, finding in shown:
-            print(f"    {finding.rule}: {finding.text}{'' if kind == 'findings' else ' [starved]'}")
+            print(f"    {finding.rule}: {finding.text}{'' if kind == 'findings' else f' [{kind}]'}")
         for fault in played.faults if shown else ():
             print(f"    fault: {fault}")
-        plants.try_on(events, findings)
+        if not played.sockets.parties:
+            plants.try_on(events, findings)
         sys.stdout.flush()
     print(f"in all: {_listed(totals)}; latest of {len(delays) - 1} owed errors after {max(delays):.2f} s")
     print(plants)
@@ -107,6 +110,14 @@ def _verdict(played, finding):
 
 
 def _figures(played):
+    if parties := played.sockets.parties.values():
+        calls = [it for it in played.sockets.talks.values() if it.habit]
+        return {
+            "connections": sum(it.outcome == "END" for it in calls),
+            "failed": sum(it.outcome != "END" for it in calls),
+            "MB": sum(it.heard for it in played.sockets.talks.values()) * CELL // 10**6,
+            "restores": sum(a.node != b.node for it in parties for a, b in zip(it.stays, it.stays[1:])),
+        }
     outcomes = collections.Counter((call.op, call.outcome) for call in played.calls)
     return {
         "writes": outcomes["write", "OK"],

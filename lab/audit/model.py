@@ -6,6 +6,7 @@ import math
 from types import SimpleNamespace
 
 from .machines import EVERYONE
+from .sockets.model import Conversations
 from .timeline import Timeline
 
 #: The promised bound on every error, and on the return of service.
@@ -110,6 +111,7 @@ class Round:
         self.ends, self.stopped, self.over = [], math.inf, math.inf
         self.intrusions, self.listings, self.stage_moves = [], {}, []
         self.roles, self._roles = [], {}
+        self.sockets = Conversations()
         self._calls, self._moves = {}, {}
         for event in events:
             if self.over == math.inf:
@@ -236,6 +238,9 @@ class Round:
                     self._roles.pop(key).ended = t
             case "stage-move":
                 self.stage_moves.append(SimpleNamespace(**event))
+                self.sockets.take(event)
+            case "party" | "talk" | "sighting" | "removal":
+                self.sockets.take(event)
             case "load":
                 self.load.append(event)
             case "stop":

@@ -10,11 +10,12 @@ import time
 from . import drains, faults, overload
 from .cast import Cast
 from .logs import Logs
-from .machines import NODES
+from .machines import NODES, Machines
 from .mover import Mover
 from .record import Record, now, wait_until
+from .sockets import plots as sockets
 
-PLOTS = faults.PLOTS | overload.PLOTS | drains.PLOTS
+PLOTS = faults.PLOTS | overload.PLOTS | drains.PLOTS | sockets.PLOTS
 _WARM_UP = 1.5
 #: Service is promised again this long after healing, so the next round begins no later.
 _RECOVERY = 5
@@ -31,6 +32,11 @@ def play(machines, directory, plot, seed):
         raise SystemExit(f"the nodes do not agree on a roster; see the logs beside {directory}")
     logs = Logs(machines)
     threading.Thread(target=_watch_load, args=(machines, record), daemon=True).start()
+    if plot in sockets.PLOTS:
+        sockets.play(machines, record, dice, plot)
+        _close_record(machines, record, logs, bool(machines.await_roster(0)))
+        machines.start()
+        return
     cast = Cast(machines, record, dice, os.path.basename(directory), plot in overload.FLOODS)
     mover = Mover(machines, record, random.Random(dice.random()), cast, ids)
     mover.start()
@@ -49,14 +55,18 @@ def play(machines, directory, plot, seed):
     time.sleep(max(0, healed + _RECOVERY - now()))
     whole = bool(machines.await_roster(0))
     cast.service.close()
-    logs.copy_to(record)
-    record.add("over", crashed=machines.crashed(), whole=whole, daemons=machines.daemons)
-    record.raise_flag("over")
+    _close_record(machines, record, logs, whole)
     for node in NODES:
         for actor in mover.actors_on(node):
             with contextlib.suppress(OSError):
                 machines.control(node).kill(cast.processes[actor])
     machines.start()
+
+
+def _close_record(machines: Machines, record: Record, logs: Logs, whole: bool) -> None:
+    logs.copy_to(record)
+    record.add("over", crashed=machines.crashed(), whole=whole, daemons=machines.daemons)
+    record.raise_flag("over")
 
 
 def _finish(record, cast, mover):
