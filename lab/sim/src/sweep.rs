@@ -8,6 +8,7 @@ use driftline_core::{Mark, Marks};
 use rayon::prelude::*;
 
 use crate::failure::Failure;
+use crate::pinned;
 use crate::random::{Outcome, run_seed};
 use crate::world::{Tally, Trace};
 
@@ -25,6 +26,8 @@ pub struct Summary {
     pub first_known: BTreeMap<&'static str, u64>,
     /// In order of seed. One that showed only known failures has not failed.
     pub failures: Vec<(u64, Failure)>,
+    /// The pinned seeds that have failed as they are expected to.
+    pub expected: Vec<u64>,
 }
 
 /// Runs the seeds on the current thread pool. What `watch` returns is kept while that seed runs.
@@ -44,10 +47,13 @@ impl Summary {
     pub fn of(seed: u64, outcome: Outcome) -> Self {
         let mut seeds = [0; 4];
         seeds[outcome.weather as usize] = 1;
-        let failures = outcome.failure.map(|failure| (seed, failure)).into_iter().collect();
+        let is_expected = outcome.failure.as_ref().is_some_and(|it| pinned::is_expected(seed, it));
+        let failures =
+            Vec::from_iter(outcome.failure.filter(|_| !is_expected).map(|it| (seed, it)));
+        let expected = Vec::from_iter(is_expected.then_some(seed));
         let first_known = outcome.tally.known.keys().map(|&name| (name, seed)).collect();
         let Outcome { steps, marks, tally, .. } = outcome;
-        Self { seeds, steps, marks, tally, first_known, failures }
+        Self { seeds, steps, marks, tally, first_known, failures, expected }
     }
 
     pub fn plus(mut self, later: Self) -> Self {
@@ -59,6 +65,7 @@ impl Summary {
             self.first_known.entry(name).or_insert(seed);
         }
         self.failures.extend(later.failures);
+        self.expected.extend(later.expected);
         self
     }
 }
@@ -78,6 +85,9 @@ impl fmt::Display for Summary {
         for (name, count) in &self.tally.known {
             let seed = self.first_known[name];
             writeln!(f, "the known failure `{name}`: {count} violations, first in seed {seed}")?;
+        }
+        if !self.expected.is_empty() {
+            writeln!(f, "pinned seeds that failed as expected: {:?}", self.expected)?;
         }
         let known: u64 = self.tally.known.values().sum();
         let ([calm, brief, slow, harsh], failed) = (self.seeds, self.failures.len());

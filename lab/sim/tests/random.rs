@@ -4,8 +4,8 @@ use std::sync::mpsc;
 
 use driftline_core::Mark;
 use driftline_sim::{
-    FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Trace,
-    run_seed, sweep,
+    FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_ON_TCP, FIRST_SIEGE, FIRST_STRAINED,
+    FIRST_VIGIL, PINNED, Trace, run_seed, sweep,
 };
 
 #[test]
@@ -23,17 +23,34 @@ fn vigils_pass() {
 }
 
 #[test]
+fn strained_seeds_pass() {
+    let summary = sweep(FIRST_STRAINED..FIRST_STRAINED + 500, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn sieges_pass() {
     let summary = sweep(FIRST_SIEGE..FIRST_SIEGE + 1_000, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn each_pinned_seed_still_fails() {
+    for &(seed, _) in PINNED {
+        let summary = sweep(seed..seed + 1, |_| ());
+        assert_eq!(
+            summary.expected,
+            [seed],
+            "its run has changed, or its defect is cured: {summary}"
+        );
+    }
 }
 
 /// A holder that has been deposed in a pause takes an attach that was meant for a standby on its node,
 /// two terms later. It must send the reference on when it hears its verdict.
 #[test]
 fn a_deposed_holder_sends_on_a_reference_that_knows_a_later_term() {
-    let summary = sweep(3_200_003_150..3_200_003_151, |_| ());
-    assert!(summary.failures.is_empty(), "{summary}");
+    assert_passes(FIRST_ON_TCP + 3_200_003_150);
 }
 
 #[test]
@@ -49,7 +66,7 @@ fn sharers_that_borrow_pass() {
 }
 
 #[test]
-fn seeds_pass_on_channels() {
+fn seeds_pass_on_tcp() {
     for (first, count) in [
         (0, 500),
         (FIRST_VIGIL, 300),
@@ -58,7 +75,7 @@ fn seeds_pass_on_channels() {
         (FIRST_LONG, 50),
         (FIRST_LENDING, 200),
     ] {
-        let summary = sweep(FIRST_ON_CHANNELS + first..FIRST_ON_CHANNELS + first + count, |_| ());
+        let summary = sweep(FIRST_ON_TCP + first..FIRST_ON_TCP + first + count, |_| ());
         assert!(summary.failures.is_empty(), "{summary}");
     }
 }
@@ -79,27 +96,6 @@ fn an_opening_that_moves_just_before_a_loss_ends_in_time() {
 #[test]
 fn a_connect_that_keeps_moving_ends_in_time() {
     assert_passes(11_000_000_749);
-}
-
-/// This seed has another run by now, and no longer shows the open defect that it found:
-/// a write still waits for seconds after a wrong MTU has healed.
-#[test]
-fn a_write_behind_a_wrong_mtu_on_a_lossy_path_ends_in_time() {
-    assert_passes(13_000_000_597);
-}
-
-/// This seed has another run by now, and no longer shows the open defect that it found:
-/// a reader stays frozen for 5.7 s, as its target is cut off and starved.
-#[test]
-fn a_reader_that_is_frozen_for_a_starved_target_hears_of_a_loss_in_time() {
-    assert_passes(13_000_000_917);
-}
-
-/// This seed has another run by now, and no longer shows the open defect that it found:
-/// a move takes over five seconds to end.
-#[test]
-fn a_move_on_channels_ends_in_time() {
-    assert_passes(10_000_003_811);
 }
 
 fn assert_passes(seed: u64) {
@@ -124,6 +120,5 @@ fn trace(seed: u64) -> Vec<String> {
 /// The reader shuts its half down and gives the descriptor away, and only then does its read end.
 #[test]
 fn the_record_names_the_bytes_of_a_read_that_ends_after_a_spawn() {
-    let summary = sweep(50_044_693..50_044_694, |_| ());
-    assert!(summary.failures.is_empty(), "{summary}");
+    assert_passes(FIRST_ON_TCP + 50_044_693);
 }

@@ -45,7 +45,8 @@ struct Sim {
     /// 3000000000 on are sieges, which aim at the copies of shared streams.
     /// Those from 4000000000 on have faults of more than ten minutes, and an arbiter that restarts.
     /// Those from 5000000000 on are of all these kinds in turn, with sharers that borrow.
-    /// All those have links of TCP. Add 10000000000 to any seed for channels of datagrams.
+    /// Every eighth has links of TCP, and the rest channels of datagrams. Add 10000000000 to any
+    /// seed for channels, or 20000000000 for TCP.
     #[arg(long, default_value_t = 0, value_name = "SEED")]
     from: u64,
     /// How many threads to use [default: one for each core]

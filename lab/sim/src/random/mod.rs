@@ -16,7 +16,8 @@ use self::maintenance::{Next, Operator};
 use self::nemesis::Hazard;
 use self::profile::Profile;
 pub use self::profile::{
-    FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Weather,
+    FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_ON_TCP, FIRST_SIEGE, FIRST_STRAINED,
+    FIRST_VIGIL, Weather,
 };
 use self::program::{Deed, Op, Program};
 use crate::failure::{Checked, Failure};
@@ -50,7 +51,7 @@ pub fn run_seed(seed: u64, trace: Trace) -> Outcome {
         world: &mut world,
         agenda: Agenda::new(),
         left: Left::default(),
-        operator: Operator::new(seed, &profile),
+        operator: Operator::new(seed % FIRST_ON_CHANNELS, &profile),
     };
     let result = catch_unwind(AssertUnwindSafe(|| run.run())).unwrap_or_else(|panic| {
         let text = panic

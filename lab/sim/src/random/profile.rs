@@ -23,8 +23,14 @@ pub const FIRST_SIEGE: u64 = 3_000_000_000;
 pub const FIRST_LONG: u64 = 4_000_000_000;
 /// The seeds from here on are of each of the kinds above in turn, with sharers that borrow.
 pub const FIRST_LENDING: u64 = 5_000_000_000;
-/// The seeds from here on are those from zero once more, with channels for their direct links in place of TCP.
+/// The seeds from here on are those from zero once more, all with channels for their direct links.
 pub const FIRST_ON_CHANNELS: u64 = 10_000_000_000;
+/// And those from here on are all on TCP, as where UDP is blocked.
+pub const FIRST_ON_TCP: u64 = 2 * FIRST_ON_CHANNELS;
+/// Below those, one seed in so many is on TCP. The rest have channels, as the daemon does.
+const TCP_EVERY: u64 = 8;
+/// In one seed of so many, every trail is reviewed.
+const FORGETFUL_EVERY: u64 = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -65,14 +71,21 @@ pub(super) struct Profile {
 
 impl Profile {
     pub fn draw(seed: u64, rng: &mut Rng) -> Self {
-        if seed >= FIRST_ON_CHANNELS {
-            let mut profile = Self::draw(seed % FIRST_ON_CHANNELS, rng);
-            profile.setup.conditions.channels = true;
-            return profile;
+        let mut profile = Self::draw_kind(seed % FIRST_ON_CHANNELS, rng);
+        profile.setup.conditions.channels = match seed {
+            ..FIRST_ON_CHANNELS => !seed.is_multiple_of(TCP_EVERY),
+            _ => seed < FIRST_ON_TCP,
+        };
+        if (seed % FIRST_ON_CHANNELS).is_multiple_of(FORGETFUL_EVERY) {
+            profile.setup.limits.trails = 0;
         }
+        profile
+    }
+
+    fn draw_kind(seed: u64, rng: &mut Rng) -> Self {
         if seed >= FIRST_LENDING {
             let kinds = [0, FIRST_VIGIL, FIRST_STRAINED, FIRST_SIEGE, FIRST_LONG];
-            return Self::draw(kinds[seed as usize % kinds.len()], rng).with_loans(seed);
+            return Self::draw_kind(kinds[seed as usize % kinds.len()], rng).with_loans(seed);
         }
         let profile = Self::draw_any(seed, rng);
         if (FIRST_SIEGE..FIRST_LONG).contains(&seed) { profile.besieged(rng) } else { profile }

@@ -28,9 +28,11 @@ impl World {
     }
 
     /// Limit J. A restart frees what was kept for a node, unless a reader may have left it unrecorded:
-    /// in a message, or because its holder had died too.
+    /// in a message, or because its holder had died too. Nor does it end the reviews of a trail that leads there.
     pub(crate) fn may_need_an_operator(&self) -> bool {
-        self.dead_nodes().count() + usize::from(self.has_passed_ends) >= 2
+        let has_reviews =
+            (0..self.machines()).any(|it| self.node(it).trails() > self.setup.limits.trails);
+        self.dead_nodes().count() + usize::from(self.has_passed_ends || has_reviews) >= 2
     }
 
     fn dead_nodes(&self) -> impl Iterator<Item = NodeId> {

@@ -1,0 +1,14 @@
+//! The seeds that show open defects, and are expected to fail.
+//!
+//! A sweep does not count them as failed, and `tests/random.rs` requires each to fail still. Any change to the
+//! core, the mesh or the transport gives a seed another run, so a defect that has a scenario needs no entry
+//! here unless the checks run its seed. Only a late or needless error belongs here, and never a lost byte.
+
+use crate::failure::Failure;
+
+/// Each with the words that its failure must have.
+pub const PINNED: &[(u64, &str)] = &[];
+
+pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {
+    PINNED.iter().any(|&(pinned, words)| pinned == seed && failure.to_string().contains(words))
+}
