@@ -8,7 +8,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::PROMISED;
 use super::allowances::Allowance;
+use super::causes::may_be_detached;
 use super::delivery::{Delivery, claims_arrive_by};
+use super::limits::Case;
 use crate::call::Failure;
 use crate::id::Nanos;
 use crate::model::{Asks, Got, Kind, Model, Read, Stream};
@@ -31,10 +33,7 @@ pub fn resumed_reads(model: &Model, stream: &Stream) -> FxHashMap<(usize, Nanos)
         (FxHashMap::<usize, Vec<Kept>>::default(), FxHashMap::default());
     for read in reads {
         match (read.asks, read.got) {
-            (
-                Asks::Bytes(max),
-                Got::Failed(Failure::CutOff | Failure::Lost | Failure::ArbiterUnavailable),
-            ) if read.during.from < model.holds[read.hold].failed => {
+            (Asks::Bytes(max), Got::Failed(_)) if may_leave_a_grant(model, read) => {
                 for &hold in stream.readers.iter().filter(|&&hold| was_beside(model, hold, read)) {
                     keep(kept_for.entry(hold).or_default(), read, size(max));
                 }
@@ -99,6 +98,20 @@ pub fn left_in_a_wait(delivery: &Delivery) -> Vec<Allowance> {
         .filter(|it| it.left > 0 || !ended.contains(&it.refused))
         .map(allowance)
         .collect()
+}
+
+/// Whether the read was refused, or was ended by a close whose word a fault then kept from the holder.
+fn may_leave_a_grant(model: &Model, read: &Read) -> bool {
+    let hold = &model.holds[read.hold];
+    read.during.from < hold.failed
+        && match read.got {
+            Got::Failed(Failure::CutOff | Failure::Lost | Failure::ArbiterUnavailable) => true,
+            Got::Failed(Failure::Cancelled) => {
+                hold.closing < read.during.to
+                    && may_be_detached(&Case::new(model), hold, read.during.to + PROMISED)
+            }
+            _ => false,
+        }
 }
 
 fn keep(kept: &mut Vec<Kept>, read: &Read, size: u64) {

@@ -605,6 +605,25 @@ mod after_one_fault_or_none {
     }
 
     #[test]
+    fn a_sharer_gets_the_bytes_of_a_neighbour_that_closed_in_its_read_with_no_cut() {
+        caught(|s, bug| {
+            let [writer, reader, other] = shared(s);
+            let neighbour = s.share(reader, 1);
+            let [kept, later] = [s.write(writer), s.write(writer)];
+            let read = s.begin_read(neighbour);
+            let cut = s.strike(isolate(if bug { 7 } else { 1 }));
+            let close = s.begin(neighbour.process, Request::Close(neighbour.descriptor));
+            s.end(read, Err(Failure::Cancelled));
+            s.wait(4_400);
+            s.end(close, Ok(Reply::Done));
+            s.read(other, &[later]);
+            s.heal(cut);
+            s.wait(1_000);
+            s.read(reader, &[kept]);
+        });
+    }
+
+    #[test]
     fn a_sharer_gets_more_such_bytes_than_its_refused_read_had_asked_for() {
         caught(|s, bug| reads_behind_another(s, true, if bug { 3 } else { 2 }));
     }
