@@ -7,6 +7,7 @@
 
 use super::copies::holder_faults;
 use super::hindrances::stopped;
+use super::naming::may_be_held_back;
 use super::reach::maybe_cut_from;
 use super::watch::after_waking;
 use super::{Breach, Lateness, PROMISED};
@@ -66,6 +67,13 @@ pub const KNOWN_FAILURES: &[KnownFailure] = &[
         defect: "A node whose main loop gets no processor time tells its programs nothing meanwhile, not even of a loss.",
         breaks: &[LateError],
         fits: |it| it.was_starved_until_told(),
+    },
+    KnownFailure {
+        name: "new_names_wait_for_a_lease",
+        defect: "An arbiter that has forgotten its names holds the free ones back for a whole lease, since their \
+             keepers may be away. An opening that needs one is refused meanwhile.",
+        breaks: &[RefusalWithoutCause],
+        fits: |it| matches!(it.subject, Subject::Call(call) if may_be_held_back(it.model, call)),
     },
 ];
 

@@ -18,7 +18,9 @@ const STALE_NAME: Nanos = 11 * SECOND;
 pub fn may_be_held_back(model: &Model, call: &Call) -> bool {
     // Its lease counts from its founding, which follows the restart by up to 3 s.
     let lately = call.during.widened(STALE_NAME + 2 * SECOND, 0);
-    model.faults.arbiter_forgot(lately) || model.faults.whole_outages(lately).next().is_some()
+    call.request.name().is_some()
+        && call.failure == Some(Failure::ArbiterUnavailable)
+        && (model.faults.arbiter_forgot(lately) || model.faults.were_all_members_killed(lately))
 }
 
 /// Whether the name that the call opens may have led to a node that was lost to it.

@@ -5,8 +5,7 @@ use super::causes::may_be_lost;
 use super::dependencies::Dependencies;
 use super::limits::Case;
 use super::naming::{
-    may_be_displaced, may_be_held_back, may_be_stale, may_be_taken, may_be_unkept,
-    may_have_turned_callers_away,
+    may_be_displaced, may_be_stale, may_be_taken, may_be_unkept, may_have_turned_callers_away,
 };
 use super::reach::{lasts, maybe_apart, maybe_cut_from};
 use super::verdicts::in_doubt;
@@ -79,7 +78,6 @@ pub fn check_call(case: &Case, call: &Call) -> Verdict {
         }
         Failure::ArbiterUnavailable => {
             shaken()
-                || may_be_held_back(case, call)
                 || matches!(call.request, Request::OpenFifo { .. }) && may_be_stale(case, call)
                 || !own().call(call).stalls().is_empty()
                 || own().is_strained()

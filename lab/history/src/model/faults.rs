@@ -321,6 +321,11 @@ impl Faults {
             .filter(|it| matches!(it.fault, Fault::ArbiterOut(Nodes::All) | Fault::ArbiterForgets))
     }
 
+    /// A run that names the arbiter's members strikes all of them only by killing them.
+    pub fn were_all_members_killed(&self, window: Span) -> bool {
+        !self.arbiter.is_empty() && self.whole_outages(window).next().is_some()
+    }
+
     /// When a change of the roster may have failed to reach `node`, or to come from it.
     fn not_in_roster(&self, node: Node) -> &Spans {
         self.cached(

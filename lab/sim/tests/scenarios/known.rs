@@ -19,6 +19,7 @@ const SCENARIOS: &[(&str, Story)] = &[
     ("a_sharer_that_is_cut_off_waits_anew", a_sharer_that_is_cut_off_waits_anew),
     ("an_ending_awaits_the_loss_of_a_sharer", an_ending_awaits_the_loss_of_a_sharer),
     ("a_starved_node_reports_a_loss_late", a_starved_node_reports_a_loss_late),
+    ("new_names_wait_for_a_lease", new_names_wait_for_a_lease),
 ];
 
 #[test]
@@ -109,4 +110,15 @@ fn a_starved_node_reports_a_loss_late() -> Scenario {
         is_late.then_some(s)
     });
     late.expect("every loss came in time; if it is cured, take it off the list")
+}
+
+fn new_names_wait_for_a_lease() -> Scenario {
+    let mut s = Scenario::new(3);
+    s.strike(Fault::ArbiterForgets);
+    s.run(6 * SECOND);
+    let process = s.spawn(0);
+    let result = s.call(process, Request::BindDatagram { name: "new".into() });
+    assert_eq!(result, Err(CallError::ArbiterUnavailable));
+    s.run(PROMISED);
+    s
 }
