@@ -5,6 +5,7 @@ use super::dependencies::Dependencies;
 use super::hindrances::calm;
 use super::limits::{Case, Limit};
 use super::naming::may_be_astray;
+use super::stalls::awaiting_verdict;
 use super::verdicts::{ERA, undecided, unheard};
 use super::{PROMISED, Verdict, breach};
 use crate::call::{Direction, Request};
@@ -177,10 +178,19 @@ fn everything<'a>(model: &'a Model, ask: &Ask) -> Dependencies<'a> {
     let (process, lately) = (&model.processes.all[ask.process], ask.during.widened(PROMISED, 0));
     let mut needs =
         two_nodes(model, [ask.source, ask.target], ask.during).everything_of(ask.process);
-    let open = model.holds_of(&process.holds).filter(|it| span(it.asked, it.closed).meets(lately));
+    // A close returns while its stream waits for a verdict, and takes effect only after that.
+    let open = model.holds_of(&process.holds).filter(|it| {
+        let (stream, since) = (&model.streams[it.stream], span(it.closed, lately.to));
+        span(it.asked, it.closed).meets(lately)
+            || it.closed < lately.to
+                && stream.is_shared()
+                && awaiting_verdict(model, stream, since)
+                    .meeting(lately)
+                    .any(|wait| wait.from <= it.closed)
+    });
     for stream in open.map(|hold| &model.streams[hold.stream]) {
         let Some(name) = stream.name.as_ref().filter(|_| stream.kind == Kind::Listener) else {
-            needs = needs.ends(stream);
+            needs = needs.stream(stream).ends(stream);
             continue;
         };
         // An accept may be claiming a connection on its caller's node.

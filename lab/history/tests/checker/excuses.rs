@@ -237,6 +237,27 @@ fn a_move_is_refused_for_dead_copies_that_its_process_does_not_await() {
 }
 
 #[test]
+fn a_move_is_refused_for_a_stream_that_its_process_had_closed_before_the_wait_for_a_verdict() {
+    planted(RefusalWithoutCause, |s, bug| {
+        let [writer, _, other] = shared(s);
+        let reader = s.share(other, 5);
+        s.write(writer);
+        if bug {
+            s.close(reader);
+        }
+        s.wait(10_000);
+        s.crash(3);
+        s.strike(Fault::ArbiterOut(Nodes::All));
+        s.wait(6_000);
+        if !bug {
+            s.close(reader);
+        }
+        s.wait(20_000);
+        s.ask(reader.process, 4).end(s, MoveOutcome::Refused(MoveRefusal::NotQuiet));
+    });
+}
+
+#[test]
 fn a_move_is_refused_or_left_unconfirmed_for_a_bystanders_crash() {
     use MoveOutcome::{Refused, Unconfirmed};
     for (outcome, broken, victim) in [
