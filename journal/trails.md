@@ -17,9 +17,9 @@ the straggler got `Lost` while its bytes were kept elsewhere, or its holder free
 
 Past `Limits::trails`, each sweep sends the oldest trails to the nodes that they lead to, which pass them on along their own. A trail is forgotten if its last node would say "gone" too, so that no answer changes,
 or if the holder and all its readers have found each other. A sweep reviews twice as many as were added since the last, and at least 256.
-What stays beyond the bound is at most one trail for each living stream or reader, and those that lead to a node that has died and has not been declared dead.
+What stays beyond the bound is at most one trail for each living stream or reader, and those that lead to a node that has died and has not been declared dead. Once those are over half the bound, that node is listed among the missed ones.
 
-Tests: `trails::`, in a world whose bound is 0.
+Tests: `trails::`, and one random seed in seven, in a world whose bound is 0. The seeds found that the trail of an end which had been taken out of its message was never spent.
 
 ## A straggler at a dead end
 

@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::endpoints::Endpoints;
 use crate::id::NodeId;
 use crate::moving::Moves;
+use crate::stream::{Epoch, Party, Successor};
 use crate::wire::{Lead, Message, Review};
 
 enum Finding {
@@ -21,6 +22,13 @@ pub(crate) fn begin(cx: &mut Context, endpoints: &mut Endpoints) {
     let mut reviews = endpoints.inboxes.review_trails(cx.limits.trails);
     reviews.extend(endpoints.references.review_trails(cx.limits.trails));
     pass_on(cx, cx.id, reviews.into_iter().map(|it| (it, Finding::LeadsOn(it.lead))).collect());
+}
+
+/// The nodes off the roster that trails lead to, once those take up half of the room. Only an operator can end them.
+pub(crate) fn dead_ends(cx: &Context, endpoints: &Endpoints) -> Vec<NodeId> {
+    let next = endpoints.inboxes.trail_nodes().chain(endpoints.references.trail_nodes());
+    let dead_ends = Vec::from_iter(next.filter(|&node| !cx.roster.contains(node)));
+    if dead_ends.len() > cx.limits.trails / 2 { dead_ends } else { Vec::new() }
 }
 
 /// These trails of the node `keeper` lead here.
@@ -62,12 +70,18 @@ fn follow(cx: &Context, endpoints: &Endpoints, moves: &Moves, lead: Lead) -> Fin
                 Some(_) => return Finding::Needed,
                 None if moves.may_bring(id)
                     || moves.has_in_doubt(id)
-                    || inboxes.may_carry(cx, id, reader.epoch.keeper)
-                    || inboxes.true_keeper(reader).is_some() =>
+                    || inboxes.may_carry(cx, id, reader.epoch.keeper) =>
                 {
                     return Finding::Needed;
                 }
-                None => references.whereabouts(reader).map(|(node, it)| Lead::Reader(node, it)),
+                None => {
+                    let delivered = || {
+                        let Successor { node, keeper } = inboxes.true_keeper(reader)?;
+                        Some((node, Party { epoch: Epoch::first(keeper), ..reader }))
+                    };
+                    let next = references.whereabouts(reader).or_else(delivered);
+                    next.map(|(node, it)| Lead::Reader(node, it))
+                }
             }
         }
     };

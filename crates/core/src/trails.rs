@@ -36,6 +36,10 @@ impl<K: Copy + Ord, V: Copy> Trails<K, V> {
         self.entries.get(&key).map(|&(value, _)| value)
     }
 
+    pub fn values(&self) -> impl Iterator<Item = V> {
+        self.entries.values().map(|&(value, _)| value)
+    }
+
     pub fn insert(&mut self, key: K, value: V) {
         self.fresh += 1;
         self.enqueue(key, value);

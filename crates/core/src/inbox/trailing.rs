@@ -1,7 +1,7 @@
 //! The inboxes' part in the review of trails.
 
 use super::Inboxes;
-use crate::id::InboxId;
+use crate::id::{InboxId, NodeId};
 use crate::stream::Address;
 use crate::wire::{Lead, Review};
 
@@ -12,6 +12,10 @@ impl Inboxes {
 
     pub fn trail(&self, inbox: InboxId) -> Option<Address> {
         self.absent.trail(inbox)
+    }
+
+    pub fn trail_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.absent.trails.values().map(|address| address.node)
     }
 
     pub fn review_trails(&mut self, kept: usize) -> Vec<Review> {
