@@ -332,3 +332,22 @@ fn a_sharer_whose_nodes_standby_was_demoted_behind_a_wrong_mtu_is_only_put_off()
         s.finish();
     }
 }
+
+/// With saved bytes the same faults are no case of limit J: the holder keeps them.
+#[test]
+fn a_holder_with_saved_bytes_keeps_them_from_a_standby_that_then_dies() {
+    for dies_after in (0..6_000).step_by(250).map(|millis| millis * MS) {
+        let mut s = Scenario::new(MACHINES);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        let cuts = mute(&mut s, 0);
+        s.start_write(pipe.writer, 8);
+        s.run(dies_after);
+        s.endure(Fault::PowerLoss(pipe.standby), LONG);
+        cuts.into_iter().for_each(|cut| s.heal(cut));
+        s.run(PROMISED);
+        let got = read_on(&mut s, pipe.elsewhere).or_else(|_| read_on(&mut s, pipe.at_holder));
+        assert!(matches!(got, Ok(24 | 32)), "{got:?} if the standby dies after {dies_after} us");
+        s.finish();
+    }
+}
