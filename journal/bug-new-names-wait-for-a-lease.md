@@ -15,4 +15,4 @@ there is none, gets `ArbiterUnavailable`. Promise 20 allows 5 s. Names whose kee
 
 Each leaves a way to two owners, and a wrong answer is worse than a late one.
 
-**Test.** Expected to fail: `outages::new_names_are_given_within_five_seconds_of_a_new_generation`. The checker of histories reports such a refusal as the known failure `new_names_wait_for_a_lease`, if it comes within 13 s of a forgetting. That of the audit lets it pass.
+**Test.** Expected to fail: `outages::new_names_are_given_within_five_seconds_of_a_new_generation`. The checker of histories reports such a refusal as the known failure `new_names_wait_for_a_lease`, if it comes within 13 s of a forgetting. So does that of the audit.

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use super::adrift::hit_adrift;
 use super::causes::{count_parted, may_all_be_gone, may_be_detached, may_be_lost, may_have_lost};
 use super::copies::has_lost_verdict;
+use super::dependencies::Dependencies;
 use super::limits::{Case, Limit};
 use super::naming::{may_be_astray, may_be_displaced};
 use super::refusals::may_be_reset;
@@ -46,6 +47,7 @@ pub fn check_call(case: &Case, call: &Call) -> Verdict {
                     || matches!(call.request, Request::Wait(_) | Request::Status(_))
                         && stream.is_shared()
                         && may_have_lost_writers(case, stream, 1, at)
+                        && may_miss_holder(case, call)
             }
             (Failure::BrokenPipe, _) => may_be_broken(case, stream, call.during),
             (Failure::WriterLost, _) => {
@@ -82,6 +84,12 @@ pub fn check_call(case: &Case, call: &Call) -> Verdict {
     }
     let scene = holds.next().map(|hold| scene(case, &case.streams[hold.stream], at));
     breach(Broken::ErrorWithoutCause, at, format!("{evidence}{}", scene.unwrap_or_default()))
+}
+
+/// A holder that answers confirms a writer's loss or takes it back, so the sharer must not be put off.
+fn may_miss_holder(model: &Model, call: &Call) -> bool {
+    let needs = Dependencies::new(model, Span::at(call.during.to)).call(call);
+    !needs.troubles().is_empty() || needs.is_strained() || !needs.stalls().is_empty()
 }
 
 /// Checks what statuses and waits showed.

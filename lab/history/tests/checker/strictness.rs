@@ -562,6 +562,20 @@ mod after_one_fault_or_none {
     }
 
     #[test]
+    fn a_sharers_status_is_refused_though_its_holder_could_confirm_the_loss() {
+        caught(|s, bug| {
+            let [_, reader, _] = shared(s);
+            s.crash(0);
+            s.wait(3_900);
+            if !bug {
+                s.crash(2);
+            }
+            s.wait(500);
+            s.call(reader.process, Request::Status(reader.descriptor), Err(Failure::CutOff));
+        });
+    }
+
+    #[test]
     fn a_last_reader_is_refused_as_cut_off_beside_a_standby_that_was_never_demoted() {
         for drops_its_copy in [false, true] {
             caught(|s, bug| {
