@@ -24,7 +24,9 @@ Each own `$TMPDIR` now has another name. So a path that escapes from one is miss
 - *Read the scripts too, and check the choice while the stage runs.* Chosen. The preloaded library logs the names that are tried in the stage's own directory, and the warden lists what is left there.
   The line fails if the caller has such a name, or if a file is left that was not made as `mkstemp` does. A long script that also makes random names, as `libtool` does, is not kept on the caller's node, since that would be every recipe of many builds.
 
-If the caller has set `TMPDIR`, a line or script that says `$TMPDIR` now always means that directory. Before, it got its own for a file that did not exist yet, and lost what it wrote.
+If the caller has set `TMPDIR`, a line or script that says `$TMPDIR` now means that directory. Before, it got its own for a file that did not exist yet, and lost what it wrote.
+That made `rm -r $TMPDIR/*`, which the guide had allowed, delete the caller's files. So a text that empties the directory keeps its own, and the caller's files stay even where they were meant.
+The check of names also failed `pytest`, for its `pytest-of-USER`. No call tells that from a result, so a short list of such names is exempt.
 
 **Open.** The check misses a failed lookup by a program without the library, since the kernel reports none. It also misses a name that exists only for a while, such as a lock by `mkdir` that two stages each take and remove.
 Both need a program whose use of the directory the search of scripts does not find. Such a program makes the same calls as one that counts on a directory of its own, so no choice is right for both.

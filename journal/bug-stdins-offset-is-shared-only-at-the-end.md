@@ -1,6 +1,6 @@
 # The offset of a file on stdin was shared only at the end
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** In `{ driftline run 'exec 3<&0; (sleep 0.3; head -n 5 <&3) &' | cat; head -n 1; } <rows` the last command prints the first row again, where after bash it prints the sixth.
 And two commands `driftline run 'wc -l'` that have one open file at the same time both count all its rows, where under bash the two counts add up to that.
@@ -19,6 +19,10 @@ If so the line fails. Once `run` has returned, it lets an output end only after 
 **An output that is a file.** `run cat <f >>f` read its own output, since `cat` saw a pipe. To show it the file instead would make programs seek in their output. So a line fails if it writes to such an output and
 also uses the file by name, which fanotify reports, or the preloaded library where the node is not root.
 
-**Open.** A conflict with a process that a stage has left running comes after `run`'s status. It is reported on stderr alone.
+That rule at first counted every use, and failed nine everyday lines that had given bash's result, such as `git add -A` or `grep -r` beside the log of the script that ran them.
+Before the first stage's first write nothing can be on its way to the file. So that write now waits for the warden, which forgets the earlier uses unless the file is still open.
+A line that prints and then reads its own log still fails, as does `wc -l f >>f`.
 
-**Test.** In `habits::`: `what_a_stage_leaves_running_moves_the_offset_of_a_file_on_stdin`, `a_stage_that_reads_a_file_on_stdin_together_with_another_process_fails` and `so_does_one_that_opens_the_file_to_which_its_output_goes`.
+**What a stage leaves running.** A conflict with that would come after `run`'s status, and was at first reported on stderr alone. But `run` knows before it returns that the file is still held, so the line fails then.
+
+**Test.** In `habits::`: `a_stage_may_use_the_file_of_its_output_before_it_writes`, `what_a_stage_leaves_running_moves_the_offset_of_a_file_on_stdin`, `a_stage_that_reads_a_file_on_stdin_together_with_another_process_fails` and `so_does_one_that_opens_the_file_to_which_its_output_goes`.

@@ -15,6 +15,8 @@ pub struct Observe {
     /// The names that the program uses in its own `TMPDIR`, if it is given one.
     pub temporary_names: bool,
     pub output_files: Vec<OutputFile>,
+    /// Nothing can be on its way to those before this program's first write, so earlier uses do not count.
+    pub from_first_write: bool,
 }
 
 /// A regular file to which the client copies the program's output with this number.

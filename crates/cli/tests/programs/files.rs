@@ -165,6 +165,13 @@ fn sort_takes_its_temporary_files_along() {
 }
 
 #[test]
+fn a_line_that_empties_its_tmpdir_leaves_the_callers_files_alone() {
+    let apart = Apart::new();
+    let job = apart.start("", "touch $TMPDIR/mine; ls $TMPDIR; rm -r $TMPDIR/*");
+    assert_eq!(job.finish().expect(0, &[]), "mine\n");
+}
+
+#[test]
 fn a_stage_keeps_all_that_is_in_its_tmpdir_and_in_shared_paths() {
     let apart = Apart::new();
     let script = "cd $TMPDIR; mkdir -m 750 d; echo one >d/f; ln d/f g; ln -s d/f l; mkfifo p

@@ -135,7 +135,7 @@ fn a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line() {
     }
     let private =
         "echo leaked >$(mktemp); touch $(mktemp -d)/leaked; seq 99999 | sort -S 9k | tail -n 1
-        touch $TMPDIR/$NAME.$$; rm $TMPDIR/$NAME.$$; echo 'int main() {}' | cc -xc -";
+        mkdir $TMPDIR/pytest-of-me; touch $TMPDIR/$NAME.$$; rm $TMPDIR/$NAME.$$; echo 'int main() {}' | cc -xc -";
     assert_eq!(run(private).expect(0, &[]), "99999\n");
 }
 
@@ -156,8 +156,9 @@ fn a_stage_that_reads_a_file_on_stdin_together_with_another_process_fails() {
     let script = "seq 9 >rows; mkfifo began go; exec <rows
         { cat began; head -n 1; : >go; } <&0 & driftline run ': >began; cat go; head -n 1'";
     bash(&rig, script).finish().expect(125, &["another process has read", "/rows on stdin"]);
-    let later = "exec <rows; driftline run 'exec 3<&0; { cat go; head -n 1 <&3; } &>log &'; head -n 1; : >go";
-    bash(&rig, later).finish().expect(0, &["another process has read"]);
+    let later = "exec <rows; driftline run 'exec 3<&0; { cat go; head -n 1 <&3; } &>log &'
+        status=$?; head -n 1; : >go; exit $status";
+    bash(&rig, later).finish().expect(125, &["has left running holds", "/rows on stdin"]);
 }
 
 #[test]
@@ -170,7 +171,8 @@ fn so_does_one_that_opens_the_file_to_which_its_output_goes() {
         for line in [
             "cat <rows >>rows",
             "'cat rows' >>rows",
-            "'grep -h 1 ro* | cat' >>rows",
+            "'cat ro* | cat' >>rows",
+            "'echo rows | xargs grep 1' >>rows",
             "'tail -f rows' >>rows",
             "'echo one; echo two >>rows' >>rows",
             "'echo one >&2; sed q rows' >other 2>>rows || { s=$?; cat rows >&2; exit $s; }",
@@ -188,10 +190,22 @@ fn so_does_one_that_opens_the_file_to_which_its_output_goes() {
 }
 
 #[test]
+fn a_stage_may_use_the_file_of_its_output_before_it_writes() {
+    let rig = Rig::new();
+    for idiom in [
+        "seq 9 >log; run 'grep -q ten log || echo ten' >>log; echo $?; cat log",
+        "seq 9 >log; run 'grep -c 1 lo? | sort' >>log 2>&1; echo $?; cat log",
+        "seq 9 >log; run 'echo one >>log; echo two' >>log; echo $?; cat log",
+    ] {
+        assert_eq!(differences(&rig, &idiom.len().to_string(), "", idiom), "");
+    }
+}
+
+#[test]
 fn what_a_stage_leaves_running_moves_the_offset_of_a_file_on_stdin() {
-    let idiom = "mkfifo go; exec <rows
-        { run 'exec 3<&0; { cat go; head -n 1 <&3; } &'; : >go; } | cat; head -n 1";
-    assert_eq!(differences(&Rig::new(), "0", "", idiom), "");
+    let script = "seq 9 >rows; mkfifo go; exec <rows
+        { driftline run 'exec 3<&0; { cat go; head -n 1 <&3; } &'; : >go; } | cat; head -n 1";
+    assert_eq!(bash(&Rig::new(), script).finish().expect(0, &["has left running holds"]), "1\n2\n");
 }
 
 #[test]

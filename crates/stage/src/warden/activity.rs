@@ -36,6 +36,10 @@ pub(super) struct Observer {
     /// Those that this machine has.
     outputs: Vec<OutputFile>,
     output_uses: Option<Reads>,
+    /// The program has made no write to its streams on this node.
+    awaits_first_write: bool,
+    /// Nor has it on any other, so it finds in the `outputs` what it would under a shell.
+    are_outputs_current: bool,
     /// The files that it had open, or was about to change, at the last report.
     unfinished: Vec<(PathBuf, Change)>,
     reported_offset: Option<u64>,
@@ -56,7 +60,7 @@ impl Observer {
 
 impl Warden {
     /// Must come before the program starts or arrives.
-    pub(super) fn observe(&mut self, plan: &Plan) -> io::Result<()> {
+    pub(super) fn observe(&mut self, plan: &Plan, is_arrival: bool) -> io::Result<()> {
         // Without a pid namespace the kernel's reports would not tell the program from other processes.
         let (wanted, scratch) = (&plan.observe, self.scratch.as_ref());
         let tmpdir = self.own_tmpdir(plan).filter(|_| wanted.temporary_names);
@@ -75,6 +79,8 @@ impl Warden {
             log: log.map(FileLog::mount).transpose()?,
             output_uses: scratch.and_then(|_| self.watch_outputs(&outputs)),
             outputs,
+            awaits_first_write: wanted.from_first_write,
+            are_outputs_current: wanted.from_first_write && !is_arrival,
             unfinished: Vec::new(),
             reported_offset: None,
             pending: Activity {
@@ -83,6 +89,23 @@ impl Warden {
             },
             changes,
         };
+        Ok(())
+    }
+
+    /// A thread is in a write. If the program has an output's file open, as in `cat f >>f`, it may read on.
+    pub(super) fn before_write(&mut self) -> io::Result<()> {
+        if !mem::take(&mut self.observer.awaits_first_write) {
+            return Ok(());
+        }
+        self.report_activity()?;
+        self.observer.are_outputs_current = false;
+        let mut open = Vec::new();
+        self.user.with_file_rights(|| {
+            self.cell.visit_processes(|pid| open.extend(open_files(pid, libc::S_IRUSR)));
+        });
+        let used =
+            self.observer.outputs.iter().filter(|it| open.iter().any(|path| *path == it.path));
+        self.observer.pending.used_outputs.extend(used.map(|it| it.number));
         Ok(())
     }
 
@@ -159,7 +182,7 @@ impl Warden {
             }
         }
         activity.temporary_names.extend(names);
-        for path in used {
+        for path in used.into_iter().filter(|_| !observer.are_outputs_current) {
             let is_it = |it: &&OutputFile| self.user.with_file_rights(|| is_inode(&path, it.inode));
             activity.used_outputs.extend(observer.outputs.iter().filter(is_it).map(|it| it.number));
         }
@@ -183,7 +206,7 @@ impl Warden {
             done.retain(|(path, _)| path.parent().is_some_and(may_list));
             begun.retain_mut(|(path, _)| resolve_directory(path).map(|it| *path = it).is_some());
             self.cell.visit_processes(|pid| {
-                begun.extend(open_for_writing(pid).map(|path| (path, Change::Modified)));
+                begun.extend(open_files(pid, libc::S_IWUSR).map(|path| (path, Change::Modified)));
             });
         });
         let earlier = mem::replace(&mut self.observer.unfinished, begun.clone());
@@ -228,9 +251,9 @@ fn resolve_directory(path: &Path) -> Option<PathBuf> {
     Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
 }
 
-fn open_for_writing(pid: i32) -> impl Iterator<Item = PathBuf> {
+fn open_files(pid: i32, mode: u32) -> impl Iterator<Item = PathBuf> {
     let links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
     // The mode of such a link is that in which the file was opened.
-    let written = links.filter(|it| it.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0));
-    written.flat_map(|link| fs::read_link(link.path())).filter(|path| path.is_absolute())
+    let wanted = links.filter(move |it| it.metadata().is_ok_and(|it| it.mode() & mode != 0));
+    wanted.flat_map(|link| fs::read_link(link.path())).filter(|path| path.is_absolute())
 }

@@ -88,6 +88,17 @@ impl LentFile {
         Ok(())
     }
 
+    /// The caller is about to go on, while something that the stage has left running holds the file.
+    pub fn refuse_to_share(&self) -> Result<()> {
+        ensure!(
+            self.described.path == StdinFile::NOTHING,
+            "what the stage has left running holds {} on stdin, and could get the same bytes as the \
+             caller's next command; give it `</dev/null`, or put the redirection inside the line",
+            self.described.path.display()
+        );
+        Ok(())
+    }
+
     fn give_it_a_name(&mut self) -> io::Result<()> {
         let StdinFile { path, inode, .. } = &mut self.described;
         if !fs::metadata(&path).is_ok_and(|found| found.ino() == *inode) {

@@ -10,6 +10,7 @@ use signal_hook::consts::{SIGCONT, SIGKILL, SIGSTOP, SIGTSTP};
 use super::foreground::{Foreground, OUR_FAILURE};
 use super::fragments::Fragments;
 use super::pipes::Pipes;
+use super::stdin_file::LentFile;
 use super::{output_files, temporary};
 use crate::crew::{Crew, ENDING, News};
 use crate::output;
@@ -91,6 +92,10 @@ impl Supervision<'_> {
             }
             News::CaughtUp => {
                 self.check_output_files(progress);
+                // A conflict with what the stage has left running would be found too late for the status.
+                if let Some(file) = self.held_stdin_file(progress) {
+                    file.refuse_to_share().unwrap_or_else(|error| progress.diverge(&error));
+                }
                 self.pipes.give_back(progress.exits[&0].as_ref())?;
                 self.foreground.release(self.status(progress));
             }
@@ -182,12 +187,16 @@ impl Supervision<'_> {
         }
     }
 
+    fn held_stdin_file(&self, progress: &Progress) -> Option<&LentFile> {
+        let is_held = progress.exits[&0].as_ref().is_some_and(|it| it.is_stdin_held);
+        self.pipes.stdin_file.as_ref().filter(|_| is_held)
+    }
+
     /// For when the caller has gone on. It may take the end of an output for the sign to read on in a file
     /// on stdin, so that offset must be right first. Stderr is kept for as long as it can go wrong.
     fn end_outputs(&mut self, progress: &mut Progress) -> Result<()> {
         let ended = self.pipes.take_ended_outputs();
-        let is_stdin_held = progress.exits[&0].as_ref().is_some_and(|it| it.is_stdin_held);
-        if self.pipes.stdin_file.is_none() || !is_stdin_held {
+        if self.held_stdin_file(progress).is_none() {
             progress.ending_outputs.clear();
             return self.pipes.let_go_of_stderr();
         }

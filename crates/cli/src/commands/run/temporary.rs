@@ -13,9 +13,11 @@ use std::env;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use anyhow::{Result, bail};
 use driftline_stage::{NameUse, OWN_TMPDIR_PREFIX, Plan};
+use regex::bytes::Regex;
 
 use super::scripts;
 use super::words::{self, Variable};
@@ -26,6 +28,16 @@ const PLACES: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 const FUNCTIONS: [&str; 5] =
     ["gettempdir", ".tmpdir()", "Dir.tmpdir", "Spec->tmpdir", "sys_get_temp_dir"];
 const RANDOM_NAMES: [&str; 5] = ["mktemp", "mkstemp", "mkostemp", "mkdtemp", "XXXXXX"];
+/// How the names begin under which common tools keep only caches and scratch files. Nobody misses those.
+const DISPOSABLE: [&str; 4] = ["pytest-of-", "jest_", "node-compile-cache", "v8-compile-cache-"];
+
+/// A removal of all that is in the directory, as by `rm -r $TMPDIR/*`, or after `cd` or `find` there.
+static SWEEP: LazyLock<Regex> = LazyLock::new(|| {
+    let whole = r#"[ \t]"?\$\{?TMPDIR(:?\?)?\}?"?(/"?\*[^\s;&|)]*|/"?)?([\s;&|)]|$)"#;
+    let pattern =
+        format!(r"(?s-u)\brm\b[^\n;&|]*{whole}|\b(cd|find){whole}.*(\brm\b[^\n;&|]*[*{{]|-delete)");
+    Regex::new(&pattern).expect("the pattern is sound")
+});
 
 /// What a text shows of its use of the temporary directory.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,14 +62,16 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
     let has_default =
         uses.iter().any(|it| it.default.is_some_and(|it| Path::new(it).is_absolute()));
     let has_mktemp = words::paths_in(line).iter().any(|word| word.ends_with("mktemp"));
-    let texts = scripts.iter().map(Vec::as_slice).chain([line]);
-    let usages = BTreeSet::from_iter(texts.filter_map(|text| usage_in(text, is_set)));
+    let mut texts = scripts.iter().map(Vec::as_slice).chain([line]);
+    let usages = BTreeSet::from_iter(texts.clone().filter_map(|text| usage_in(text, is_set)));
+    // Such a line counts on the stage's own directory wherever the caller's is not shared.
+    let sweeps = is_set && !usages.is_empty() && texts.any(|text| SWEEP.is_match(text));
 
     // Without a directory of its own, a script's `rm -r $TMPDIR/*` would remove what is not its to remove.
     let wants_own = line_wants_own || (!is_recipe && usages.contains(&Usage::Own));
     let has_fixed_names = usages.contains(&Usage::FixedNames);
     let passes_names_on = is_recipe && (has_mktemp || !uses.is_empty());
-    if has_default || (!wants_own && (has_fixed_names || passes_names_on)) {
+    if has_default || (!wants_own && !sweeps && (has_fixed_names || passes_names_on)) {
         files.push(tmpdir.clone());
     }
     let prefers_callers =
@@ -72,7 +86,10 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
 impl Names {
     /// Fails if it would have mattered that these names are not in the caller's directory.
     pub fn check(&mut self, used: &[(OsString, NameUse)]) -> Result<()> {
-        for (name, how) in used {
+        let is_disposable = |name: &OsString| {
+            DISPOSABLE.iter().any(|it| name.as_bytes().starts_with(it.as_bytes()))
+        };
+        for (name, how) in used.iter().filter(|it| !is_disposable(&it.0)) {
             let callers = env::temp_dir().join(name);
             let fault = match how {
                 _ if callers.symlink_metadata().is_ok() => "has missed",
@@ -145,6 +162,20 @@ fn is_a_stages(path: &Path) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_sweep_is_told_from_the_removal_of_one_name() {
+        let sweeps = [
+            "rm -r $TMPDIR/*",
+            r#"rm -f "${TMPDIR:?}"/*.o; a"#,
+            "cd $TMPDIR\nrm -r *",
+            "find $TMPDIR -delete",
+        ];
+        assert!(sweeps.iter().all(|it| SWEEP.is_match(it.as_bytes())));
+        let others =
+            ["rm $TMPDIR/a", "rm -r $TMPDIR/a/*", "rm a; ls $TMPDIR/*", "cd $TMPDIR; rm a"];
+        assert!(!others.iter().any(|it| SWEEP.is_match(it.as_bytes())));
+    }
 
     #[test]
     fn one_random_name_does_not_hide_a_fixed_one() {
