@@ -45,6 +45,7 @@ marks! {
     ParcelDelivered,
     ParcelDropped,
     CycleCollected,
+    InboxTicked,
     MirrorSeeded,
     MirrorReplaced,
     StandbySeeded,

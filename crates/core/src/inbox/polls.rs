@@ -57,9 +57,6 @@ impl Inboxes {
         answer: Answer,
     ) {
         if answer != Answer::Refused && !self.verdicts.is_closed(question.era) {
-            if answer.is_verdict() {
-                cx.tick_by(cx.now);
-            }
             return self.tell_elections(cx, inbox, question, answer);
         }
         cx.mark(Mark::QuestionRefused);
@@ -178,7 +175,6 @@ impl Inboxes {
     fn end_poll(&mut self, cx: &mut Context, question: Question, answer: Answer) {
         let poll = self.polls.remove(&question).expect("only a poll that is open ends");
         self.tell_elections(cx, poll.inbox, question, answer);
-        cx.tick_next();
     }
 
     fn tell_elections(
@@ -196,6 +192,9 @@ impl Inboxes {
             it.replication.election.on_answer(cx.now, question, &answer)
         });
         self.mirrors.on_answer(cx.now, inbox, question, &answer);
+        if answer.is_verdict() || answer == Answer::Refused {
+            self.step(cx, inbox);
+        }
     }
 }
 

@@ -214,16 +214,9 @@ impl Holder {
         };
         let standbys_answer = self.replication.standbys().all(answers);
         let is_named = |node| self.suspects.nodes.iter().any(|&(named, _)| named == node);
-        let is_suspect = |seat: &&Seat| {
-            // One that lies in a message can outlive the node that its seat names.
-            self.shared
-                && seat.epoch.keeper == Keeper::Owner
-                && seat.writing().is_some_and(|writing| !writing.closed)
-                && cx.suspects(seat.node)
-                && (standbys_answer || is_named(seat.node))
-        };
+        let is_suspect = |seat: &&Seat| standbys_answer || is_named(seat.node);
         let mut nodes = BTreeMap::new();
-        for seat in self.ledger.seats.values().filter(is_suspect) {
+        for seat in self.suspected_writers(cx).filter(is_suspect) {
             *nodes.entry(seat.node).or_default() += 1;
         }
         let nodes = Vec::from_iter(nodes.into_iter().take(SUSPECTS_MAX));
@@ -235,6 +228,16 @@ impl Holder {
                 self.answer(cx, reader, ToReference::Suspects(self.suspects.clone()));
             }
         }
+    }
+
+    /// One that lies in a message is none, since it can outlive the node that its seat names.
+    pub(super) fn suspected_writers(&self, cx: &Context) -> impl Iterator<Item = &Seat> {
+        self.ledger.seats.values().filter(|seat| {
+            self.shared
+                && seat.epoch.keeper == Keeper::Owner
+                && seat.writing().is_some_and(|writing| !writing.closed)
+                && cx.suspects(seat.node)
+        })
     }
 
     /// Corrects a reader that has counted a writer lost by itself. To have no suspects is not enough,

@@ -36,6 +36,7 @@ mod polling;
 mod quotas;
 mod recopying;
 mod regrouping;
+mod resting;
 mod salvaging;
 mod sharing;
 mod starved_nodes;

@@ -1,0 +1,100 @@
+//! Shared streams cost no work at rest, and fail over a few hundred at a time.
+
+use crate::support::*;
+
+/// More than fail over at once.
+const MANY: usize = 700;
+const AT_ONCE: u64 = 512;
+
+/// Empty pipes that are held on machine 0, with a standby and a second reader on 1. Returns their
+/// writers, which are on 2, and those readers.
+fn shared_pipes(count: usize) -> (Scenario, Vec<(End, End)>) {
+    let mut s = Scenario::with(Setup { zones: vec![0, 1, 0, 0], ..Setup::plain(4) });
+    let process = s.spawn(0);
+    let (mut writers, mut readers) = (Vec::new(), Vec::new());
+    for _ in 0..count {
+        let Ok(Reply::Pair(reader, writer)) = s.call(process, Request::Pipe) else {
+            panic!("no pipe")
+        };
+        let duplicate = s.start(process, Request::Duplicate(reader.descriptor));
+        readers.push(s.opened(process, duplicate).descriptor);
+        writers.push(writer.descriptor);
+    }
+    let [writer, reader] = [(writers, 2), (readers, 1)].map(|(give, machine)| {
+        let Ok(Reply::Spawned(child)) = s.call(process, Request::Spawn { give }) else {
+            panic!("no child")
+        };
+        assert_eq!(s.move_to(child, machine), MoveOutcome::Completed);
+        child
+    });
+    s.run(2 * SECOND);
+    let end = |process, at| End { process, descriptor: Descriptor(at as _) };
+    (s, (0..count).map(|at| (end(writer, at), end(reader, at))).collect())
+}
+
+fn visits(s: &Scenario) -> u64 {
+    s.marks().count(Mark::InboxTicked)
+}
+
+#[test]
+fn no_tick_visits_a_shared_stream_at_rest() {
+    let (mut s, pipes) = shared_pipes(50);
+    let before = visits(&s);
+    s.run(LONG);
+    assert_eq!(visits(&s), before);
+    s.write(pipes[0].0, 8).unwrap();
+    assert_eq!(s.read(pipes[0].1, 8), Ok(8));
+    s.run(LONG);
+    assert!(visits(&s) - before <= 2, "{} visits for one write", visits(&s) - before);
+    s.finish();
+}
+
+#[test]
+fn a_fifo_at_rest_is_not_published() {
+    let mut s = Scenario::new(4);
+    s.open(0, Request::OpenFifo { name: "jobs".into(), end: Direction::Read });
+    s.run(20 * SECOND);
+    let before = s.delivered(frames("publish"));
+    s.run(LONG);
+    assert!(before > 0 && s.delivered(frames("publish")) == before);
+    s.finish();
+}
+
+/// The arbiter is away, so none of the first can make room.
+#[test]
+fn idle_streams_fail_over_in_turn_and_one_that_a_call_waits_for_goes_first() {
+    for victim in [0, 1] {
+        let (mut s, pipes) = shared_pipes(MANY);
+        let writer = pipes[MANY - 1].0;
+        let outage = s.strike(Fault::ArbiterDown);
+        s.strike(Fault::PowerLoss(victim));
+        let write = s.start_write(writer, 8);
+        let (limit, mut most) = (s.now() + 1_400 * MS, 0);
+        while let before = visits(&s)
+            && s.step(limit)
+        {
+            most = most.max(visits(&s) - before);
+        }
+        assert_eq!(most, AT_ONCE + 1, "the most streams that one tick has visited");
+        s.heal(outage);
+        s.run(2 * SECOND);
+        assert_eq!(s.poll(write).map(Result::is_ok), Some(true));
+        assert_eq!(s.marks().count(Mark::HolderWon), MANY as u64);
+    }
+}
+
+/// The standbys hear of their holder's loss all at once, as they wake.
+#[test]
+fn a_standby_whose_turn_comes_after_its_holders_loss_still_takes_over() {
+    let (mut s, pipes) = shared_pipes(MANY);
+    let (writer, reader) = pipes[MANY - 1];
+    assert_eq!(s.move_to(writer.process, 1), MoveOutcome::Completed);
+    let pause = s.strike(Fault::Pause(1));
+    s.strike(Fault::PowerLoss(0));
+    s.run(LONG);
+    s.heal(pause);
+    s.run(2 * SECOND);
+    assert_eq!(s.marks().count(Mark::HolderWon), MANY as u64);
+    s.write(writer, 8).unwrap();
+    assert_eq!(s.read(reader, 8), Ok(8));
+}
