@@ -178,6 +178,8 @@ impl Inboxes {
                 // Unlike the push, this leaves one alone that has already found the winner.
                 true if stays => ToReference::Outbid { winner },
                 true => ToReference::Gone,
+                // It may name the winner already, and have had its attach taken by this holder.
+                false if winner.node == cx.id => ToReference::Redirect { address: winner },
                 false => ToReference::Moved { address: winner },
             };
             cx.tell(node, holder.id, party, body);

@@ -42,6 +42,8 @@ pub(super) struct Poll {
 enum Reply {
     Awaited,
     Unheard,
+    /// The node's own poll goes first, so it is to be asked again.
+    Deferred,
     /// The node is dead, or has forgotten.
     Missing,
 }
@@ -62,7 +64,8 @@ impl Inboxes {
         cx.mark(Mark::QuestionRefused);
         let poll = self.polls.entry(question).or_insert_with(|| Poll::new(cx, inbox));
         (poll.bid, poll.asked) = (poll.bid.or(bid), (cx.now, true));
-        Vec::from_iter(poll.awaited()).into_iter().for_each(|node| poll.ask(cx, question, node));
+        let open = poll.with(Reply::Awaited).chain(poll.with(Reply::Deferred));
+        Vec::from_iter(open).into_iter().for_each(|node| poll.ask(cx, question, node));
     }
 
     pub fn on_poll(
@@ -73,16 +76,18 @@ impl Inboxes {
         question: Question,
         serial: u64,
     ) {
-        match self.polls.get_mut(&question) {
-            Some(_) if from < cx.id => return,
-            Some(own) if from > cx.id => {
-                *own = Poll { asked: own.asked, ..Poll::new(cx, own.inbox) }
-            }
-            _ => {}
+        if let Some(own) = self.polls.get_mut(&question).filter(|_| from > cx.id) {
+            *own = Poll { asked: own.asked, ..Poll::new(cx, own.inbox) }
         }
         let named = self.neighbours(inbox).flat_map(|(_, nodes)| nodes).collect();
         let mut testimony = self.verdicts.testify(question, named);
-        if let Testimony::Unheard { has_gone_on, .. } = &mut testimony {
+        if let Testimony::Unheard { neighbours, has_gone_on, goes_first } = &mut testimony {
+            // A node hears from the arbiter only of the deaths of those that it has seen in the roster.
+            let dead = Vec::from_iter(
+                neighbours.iter().filter(|&&node| from != cx.id && cx.peers.is_dead(node)),
+            );
+            dead.into_iter().for_each(|&node| cx.send(from, Message::Superseded(node)));
+            *goes_first = from < cx.id && self.polls.contains_key(&question);
             *has_gone_on = self.has_gone_on_without(inbox, from);
         }
         cx.send(from, Message::Polled { question, serial, testimony });
@@ -105,13 +110,13 @@ impl Inboxes {
                 return self.end_poll(cx, question, Answer::Elected(winner, win));
             }
             Testimony::Forgotten => poll.miss(cx, from),
-            Testimony::Unheard { neighbours, has_gone_on } => {
-                poll.nodes.insert(from, Reply::Unheard);
+            Testimony::Unheard { neighbours, has_gone_on, goes_first } => {
+                poll.nodes.insert(from, if goes_first { Reply::Deferred } else { Reply::Unheard });
                 poll.successor = poll.successor.or(has_gone_on.then_some(from));
                 neighbours.into_iter().for_each(|node| poll.extend_to(cx, question, node));
             }
         }
-        if !poll.is_hopeless() && poll.awaited().next().is_none() {
+        if poll.nodes.values().all(|&reply| reply == Reply::Unheard) {
             let answer =
                 poll.bid.map_or(Answer::Unbound, |(winner, win)| Answer::Elected(winner, win));
             self.end_poll(cx, question, answer);
@@ -137,7 +142,9 @@ impl Inboxes {
         for question in Vec::from_iter(late) {
             let poll = self.polls.get_mut(&question).expect("it has just been found");
             poll.asked.1 = false;
-            if poll.is_hopeless() && !poll.awaited().any(|node| cx.peers.is_answering(node)) {
+            if poll.is_hopeless()
+                && !poll.with(Reply::Awaited).any(|node| cx.peers.is_answering(node))
+            {
                 // No copy has this ticket, so every one that hears of it has lost.
                 let winner = poll.successor.map(|node| Candidate { node, ticket: u64::MAX });
                 let answer = winner.map_or(Answer::Refused, |it| Answer::Elected(it, Win::Final));
@@ -232,8 +239,8 @@ impl Poll {
         cx.raise(Event::Lookup(self.inbox));
     }
 
-    fn awaited(&self) -> impl Iterator<Item = NodeId> {
-        self.nodes.iter().filter(|(_, it)| **it == Reply::Awaited).map(|(&node, _)| node)
+    fn with(&self, reply: Reply) -> impl Iterator<Item = NodeId> {
+        self.nodes.iter().filter(move |(_, it)| **it == reply).map(|(&node, _)| node)
     }
 
     /// It can no longer show that nobody has heard a verdict.

@@ -71,7 +71,7 @@ impl Verdicts {
             return Testimony::Forgotten;
         }
         named.extend(self.records.get(&first_round(question)).iter().flat_map(|it| &it.neighbours));
-        Testimony::Unheard { neighbours: named, has_gone_on: false }
+        Testimony::Unheard { neighbours: named, has_gone_on: false, goes_first: false }
     }
 
     fn record(&mut self, question: Question) -> &mut Record {
