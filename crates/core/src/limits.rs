@@ -27,6 +27,8 @@ pub struct Limits {
     /// Of so many shared inboxes, and as many readers, a node remembers where they went. Past that it
     /// keeps only the trails that may still be needed.
     pub trails: usize,
+    /// So many idle shared inboxes of a node fail over at a time.
+    pub failovers: usize,
 }
 
 impl Limits {
@@ -42,6 +44,7 @@ impl Default for Limits {
             window_bytes: 256 << 10,
             inbox_bytes: 1 << 20,
             trails: 1 << 14,
+            failovers: 512,
         }
     }
 }

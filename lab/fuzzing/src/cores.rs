@@ -62,6 +62,7 @@ impl Cluster {
             window_bytes: 512,
             inbox_bytes: 1 << 10,
             trails: 0,
+            failovers: 1,
         };
         let limits = if cramped { tiny } else { Limits::default() };
         let (now, era) = (Time(0), Era { generation: 1, number: 0 });

@@ -15,9 +15,6 @@ use crate::id::{InboxId, NodeId};
 use crate::time::Time;
 use crate::timing::{STALL_NOTICE, TICK};
 
-/// So many idle inboxes of a node fail over at a time.
-const FAILOVERS_MAX: usize = 512;
-
 pub(super) struct Resting<K> {
     by_partner: BTreeMap<NodeId, BTreeSet<K>>,
     /// Those that are to be woken even if their partners answer.
@@ -75,14 +72,14 @@ impl<K: Copy + Ord> Resting<K> {
 }
 
 impl Pace {
-    pub fn room(&self) -> usize {
-        FAILOVERS_MAX.saturating_sub(self.0.len())
+    pub fn room(&self, cx: &Context) -> usize {
+        cx.limits.failovers.saturating_sub(self.0.len())
     }
 
     /// Returns whether there was room.
-    pub fn admit(&mut self, now: Time, inbox: InboxId) -> bool {
-        let has_room = self.room() > 0;
-        self.0.extend(has_room.then_some((inbox, now)));
+    pub fn admit(&mut self, cx: &Context, inbox: InboxId) -> bool {
+        let has_room = self.room(cx) > 0;
+        self.0.extend(has_room.then_some((inbox, cx.now)));
         has_room
     }
 

@@ -34,8 +34,8 @@ impl Inboxes {
                 }
             }
         }
-        for id in self.resting.watch(cx, self.pace.room(), is_unfit) {
-            self.pace.admit(cx.now, id);
+        for id in self.resting.watch(cx, self.pace.room(cx), is_unfit) {
+            self.pace.admit(cx, id);
             self.wake(id);
         }
         self.tick_holders(cx, slow);

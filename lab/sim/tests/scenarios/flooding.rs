@@ -11,6 +11,7 @@ const LIMITS: Limits = Limits {
     window_bytes: 16 << 10,
     inbox_bytes: 64 << 10,
     trails: 1 << 10,
+    failovers: 512,
 };
 const MACHINES: usize = 4;
 const PIPES: usize = 24;

@@ -1,15 +1,16 @@
-//! Shared streams cost no work at rest, and fail over a few hundred at a time.
+//! Shared streams cost no work at rest, and fail over only so many at a time.
 
 use crate::support::*;
 
 /// More than fail over at once.
-const MANY: usize = 700;
-const AT_ONCE: u64 = 512;
+const MANY: usize = 40;
+const AT_ONCE: u64 = 8;
 
 /// Empty pipes that are held on machine 0, with a standby and a second reader on 1. Returns their
 /// writers, which are on 2, and those readers.
 fn shared_pipes(count: usize) -> (Scenario, Vec<(End, End)>) {
-    let mut s = Scenario::with(Setup { zones: vec![0, 1, 0, 0], ..Setup::plain(4) });
+    let limits = Limits { failovers: AT_ONCE as usize, ..Limits::default() };
+    let mut s = Scenario::with(Setup { limits, zones: vec![0, 1, 0, 0], ..Setup::plain(4) });
     let process = s.spawn(0);
     let (mut writers, mut readers) = (Vec::new(), Vec::new());
     for _ in 0..count {
@@ -80,6 +81,7 @@ fn idle_streams_fail_over_in_turn_and_one_that_a_call_waits_for_goes_first() {
         s.run(2 * SECOND);
         assert_eq!(s.poll(write).map(Result::is_ok), Some(true));
         assert_eq!(s.marks().count(Mark::HolderWon), MANY as u64);
+        s.finish();
     }
 }
 
@@ -97,4 +99,5 @@ fn a_standby_whose_turn_comes_after_its_holders_loss_still_takes_over() {
     assert_eq!(s.marks().count(Mark::HolderWon), MANY as u64);
     s.write(writer, 8).unwrap();
     assert_eq!(s.read(reader, 8), Ok(8));
+    s.finish();
 }
