@@ -100,8 +100,9 @@ fn a_salvage_waits_for_a_reader_that_has_left_the_dead_holders_node() {
     s.lose(frames("feed").from(0));
     s.stop_after(frames("commit"));
     let death = s.strike(Fault::PowerLoss(0));
-    let cut = s.strike(isolation(target, 4));
     s.strike(Fault::ArbiterForgets);
+    s.stop_when_asked_by(standby);
+    let cut = s.strike(isolation(target, 4));
     s.run(LONG);
     s.heal(death);
     s.run(2 * LONG);
