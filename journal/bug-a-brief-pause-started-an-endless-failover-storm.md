@@ -1,6 +1,6 @@
 # A brief pause started an endless storm of failovers
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** Found by a tester of the core, on real nodes. One of five nodes held 20,000 idle FIFOs, each with a reader there and one on a second node, and was paused for 1.2 s.
 From then on most reads and writes never returned, with no error, and every daemon's memory rose: to 1.3 GB after 130 s.
@@ -23,9 +23,9 @@ One run of each, with five nodes and three members on three cores that other wor
 | 10,000, paused for 1.2 s, on much busier cores | | The slowest call took 3.2 s. The idle nodes stayed at 20 MB. |
 | 10,000, switched off | | The slowest call took 16.9 s, and all was calm after 20 s. |
 
-**Still open.** Every stream fails over by itself, with its own verdicts and its own new standby. So when thousands lose one holder, calls wait for well over 5 s, and are told nothing.
-An idle holder of 20,000 also uses about half a core. On the much busier cores, the opening of 20,000 did not end in two runs, of 150 and 240 s. In the second the idle nodes grew to 60 and 110 MB with no fault,
-so needless failovers had probably begun; whether they would have ended is not known. The simulator charges nothing for work, so no test shows any of this.
+**What that left.** Every stream fails over by itself, with its own verdicts and its own new standby. So when thousands lost one holder, calls waited for well over 5 s, and were told nothing.
+An idle holder of 20,000 also used about half a core. On the much busier cores, the opening of 20,000 did not end in two runs, of 150 and 240 s. In the second the idle nodes grew to 60 and 110 MB with no fault,
+so needless failovers had probably begun; whether they would have ended is not known. Shared streams now [rest, and fail over in turn](resting-streams.md).
 
 **Tests.** `crowded::a_standby_asks_after_a_reader_again_only_once_its_node_has_read_the_last_question`, and in `admission.rs`, `long_ticks_leave_busy_links_most_of_the_time_and_are_put_off_for_nothing_else`.
 
