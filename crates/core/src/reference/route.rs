@@ -98,6 +98,10 @@ impl Route {
             .filter(|&node| node != self.hint.node)
     }
 
+    pub fn knows_several_nodes(&self) -> bool {
+        self.alternatives().next().is_some() || self.sure_hint().node != self.hint.node
+    }
+
     /// A standby's address that is still ahead of the hint.
     pub fn refuge(&self) -> Option<Address> {
         let is_ahead = |it: &Address| it.node != self.hint.node && it.rank() > self.hint.rank();
