@@ -30,6 +30,8 @@ pub struct Account {
     excused: BTreeSet<Word>,
     /// How many words may have gone with readers that are dead.
     allowance: usize,
+    /// How many of those a reader's node may have confirmed, as it died with the reader frozen for a move.
+    confirmed: usize,
     /// The readers that have been told that something is missing.
     warned: Vec<End>,
     has_ended_cleanly: bool,
@@ -58,7 +60,11 @@ impl Account {
             Some(Err(CallError::WriterLost | CallError::Skipped)) => {
                 return self.warned.push(take.reader);
             }
-            None | Some(Err(_)) => return self.allowance += if lives { 0 } else { take.words },
+            None | Some(Err(_)) if lives => return,
+            None | Some(Err(_)) => {
+                self.confirmed += if is_moving(s, take.reader.process) { take.words } else { 0 };
+                return self.allowance += take.words;
+            }
         };
         self.read.extend(words(chunks).into_iter().map(|word| (take.reader, word)));
         match take.give_back.map(|call| s.poll(call)) {
@@ -108,7 +114,7 @@ impl Account {
             Err("a reader read BACKWARDS".into())
         } else if missing > self.allowance {
             Err(format!("LOST {missing} words, of which the dead may have {}", self.allowance))
-        } else if missing > 0 && self.has_ended_cleanly {
+        } else if missing > self.confirmed && self.has_ended_cleanly {
             Err(format!("a CLEAN end hid {missing} words"))
         } else {
             Ok(())
@@ -130,6 +136,15 @@ pub fn read_to_the_end(
             end => return end.map(drop),
         }
     }
+}
+
+fn is_moving(s: &Scenario, moving: ProcessId) -> bool {
+    let is_open = |notice: &Notice| match *notice {
+        Notice::MoveStep { process, .. } if process == moving => Some(true),
+        Notice::Running(process) if process == moving => Some(false),
+        _ => None,
+    };
+    s.log.iter().rev().find_map(is_open) == Some(true)
 }
 
 fn words(chunks: &[Bytes]) -> Vec<Word> {
