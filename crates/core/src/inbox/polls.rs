@@ -64,6 +64,9 @@ impl Inboxes {
         cx.mark(Mark::QuestionRefused);
         let poll = self.polls.entry(question).or_insert_with(|| Poll::new(cx, inbox));
         (poll.bid, poll.asked) = (poll.bid.or(bid), (cx.now, true));
+        if poll.is_hopeless() {
+            poll.look_up(cx);
+        }
         let open = poll.with(Reply::Awaited).chain(poll.with(Reply::Deferred));
         Vec::from_iter(open).into_iter().for_each(|node| poll.ask(cx, question, node));
     }
@@ -143,6 +146,7 @@ impl Inboxes {
             let poll = self.polls.get_mut(&question).expect("it has just been found");
             poll.asked.1 = false;
             if poll.is_hopeless()
+                && reaches_the_directory(cx)
                 && !poll.with(Reply::Awaited).any(|node| cx.peers.is_answering(node))
             {
                 // No copy has this ticket, so every one that hears of it has lost.
@@ -236,7 +240,13 @@ impl Poll {
     fn miss(&mut self, cx: &mut Context, node: NodeId) {
         self.nodes.insert(node, Reply::Missing);
         self.asked.0 = cx.now;
+        self.look_up(cx);
+    }
+
+    /// A shard that knows nothing does not answer, so the pings are to show that any is in reach.
+    fn look_up(&self, cx: &mut Context) {
         cx.raise(Event::Lookup(self.inbox));
+        cx.buddies.ranked().to_vec().into_iter().for_each(|node| cx.ping(node));
     }
 
     fn with(&self, reply: Reply) -> impl Iterator<Item = NodeId> {
@@ -247,4 +257,10 @@ impl Poll {
     fn is_hopeless(&self) -> bool {
         self.nodes.values().any(|&reply| reply == Reply::Missing)
     }
+}
+
+/// A node that is alone cannot know of a holder that has gone on, and waits as it would for an heir.
+fn reaches_the_directory(cx: &Context) -> bool {
+    let mut others = cx.buddies.ranked().iter().filter(|&&node| !cx.peers.is_dead(node)).peekable();
+    others.peek().is_none() || cx.peers.answering().next().is_some()
 }
