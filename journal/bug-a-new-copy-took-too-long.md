@@ -26,13 +26,13 @@ That bound was soft, so that nothing could deadlock. A second reader did not acc
 | --- | --- | --- |
 | A write to a long queue | 97 | It waits. |
 | To a queue of up to 64 KiB, or 4 KiB | 103, or 105 | It waits. |
-| A write that a reader waits for | Any one up to 107, then half of what is left of 122 | It waits, unless it has at most 1 KiB. |
+| A write that a reader waits for | Any one up to 107, then half of what is left of 122 | It waits. One of at most 1 KiB may take all that is left. |
 | A queue that becomes shared | The same | The duplicate, or the write that passes the end, is refused as `Overloaded`. |
 | A queue that follows its reader | The same | The node declines the copy. The reader reads from afar, and the queue follows once it is short. |
 
 Long queues cannot take the room of short ones, so stalled FIFOs that fill the budget no longer stop a write of 64 KiB to another, nor the fork of a reader with a full pipe.
 A node that itself holds under 3% may always take one awaited write or one queue. Otherwise the copies that it keeps for others could stop all its streams.
-A stream that has no standby is taken by a full node too, unless over 122% are already on their way there. It then asks another, so that several holders do not queue at one link.
+A stream that has no standby is taken by a full node only once the others have refused it too, and not if over 122% are already on their way there. It then asks another, so that several holders do not queue at one link.
 
 **Options that were not built.**
 
@@ -47,7 +47,7 @@ In one such run every stream then failed over a second time, and was whole only 
 **What is left.**
 
 - The default suits 100 Mbit/s. No bound on bytes keeps 5 s on a link that slows down after they were saved.
-- Awaited writes of up to 1 KiB, and the ledgers themselves, are bounded only by the number of streams.
-- After a death, a full node takes the copies that have no other. It is then over its ceiling until they are read, so a further death can take longer.
+- The ledgers themselves are bounded only by the number of streams.
+- After a death, a full node takes the copies for which no other has room, since they would otherwise stay single. It is then over its ceiling until they are read, so a further death can take longer.
 - Readers that take part of a write and stall can use the reserve up. Larger writes to that node's shared streams then wait until they read on, and a pipeline whose stages must write before they do stands still.
   `recopying::readers_that_stall_in_a_write_stop_no_other_reader` is expected to fail.

@@ -187,10 +187,11 @@ impl Budget {
 
     pub fn has_shared_reserve(&self, account: Account, coming: u64, bytes: u64) -> bool {
         let shared = self.shared_for(account).saturating_add(coming);
-        bytes <= SMALL_WRITE_BYTES + WRITE_OVERHEAD_BYTES
+        let left = self.shared_ceiling(122).saturating_sub(shared);
+        bytes <= left.min(SMALL_WRITE_BYTES + WRITE_OVERHEAD_BYTES)
             || shared <= self.shared_ceiling(107)
             // Its reader may have to write a part of it before it takes the rest.
-            || bytes <= self.shared_ceiling(122).saturating_sub(shared) / 2
+            || bytes <= left / 2
     }
 
     /// Whether a seed would arrive in time behind those that are `coming`.

@@ -226,3 +226,46 @@ fn readers_that_stall_in_a_write_stop_no_other_reader() {
         assert!(s.poll(read).is_some(), "a waiting reader got nothing");
     }
 }
+
+/// Each reader takes the first few bytes of its write, and stalls.
+#[test]
+fn small_writes_for_waiting_readers_stay_within_the_reserve() {
+    let shared_bytes = 32 << 10;
+    let mut s = limited(MACHINES, Limits { shared_bytes, ..Limits::default() });
+    let streams = Vec::from_iter((0..60).map(|number| {
+        let reader = fifo(&mut s, 0, number, Direction::Read);
+        s.start_read(reader, 8);
+        let writer = fifo(&mut s, 1, number, Direction::Write);
+        s.start_write(writer, 1 << 10)
+    }));
+    s.run(SECOND);
+    let saved = streams.into_iter().filter(|&write| s.poll(write).is_some()).count() as u64;
+    assert!(
+        (shared_bytes / 2..=shared_bytes / 100 * 122).contains(&(saved << 10)),
+        "{saved} were saved"
+    );
+    s.finish();
+}
+
+/// The node that the holder would ask first is full of its own queues.
+#[test]
+fn a_full_node_takes_a_stream_without_a_standby_only_if_no_other_has_room() {
+    for (machines, full) in [(MACHINES, 0), (MACHINES, 1), (MACHINES, 2), (3, 0)] {
+        let mut s = limited(machines, Limits { shared_bytes: SHARED_BYTES, ..Limits::default() });
+        let [reader, writer] = [Direction::Read, Direction::Write].map(|it| fifo(&mut s, 0, 0, it));
+        s.write(writer, 4 * WRITE).unwrap();
+        let standby = s.mirrors()[0];
+        let full = (1..machines).filter(|&it| it != standby).nth(full).unwrap();
+        let [stalled, hog] =
+            [Direction::Read, Direction::Write].map(|it| fifo(&mut s, full, 1, it));
+        s.start_read(stalled, 8);
+        s.write(hog, SHARED_BYTES as usize / 80 * 88).unwrap();
+        s.strike(Fault::PowerLoss(standby));
+        s.run(2 * SECOND);
+        let mirrors = s.node(0).inboxes().remove(0).mirrors;
+        assert_eq!((mirrors.len(), s.node(0).single_copies()), (1, 0));
+        assert_eq!(mirrors[0] == s.node(full).id(), machines == 3);
+        assert_eq!(s.read(reader, 1 << 20), Ok(4 * WRITE));
+        s.finish();
+    }
+}
