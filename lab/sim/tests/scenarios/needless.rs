@@ -35,3 +35,27 @@ fn a_reader_that_has_waited_at_the_standby_goes_on_when_the_copies_meet_again() 
         s.finish();
     }
 }
+
+/// The opener moves before it is answered. The standby has only its first attach, from a node that would
+/// forget it once it had been answered elsewhere.
+#[test]
+fn an_opener_that_has_moved_is_answered_only_once_the_standby_knows_where() {
+    let mut s = lossless(5);
+    let open = Request::OpenFifo { name: "jobs".into(), end: Direction::Read };
+    s.open(0, open.clone());
+    s.run(SECOND);
+    let standby = s.mirrors()[0];
+    let source = s.other_than(&[0, standby]);
+    let target = s.other_than(&[0, standby, source]);
+    let opener = s.spawn(source);
+    let opening = s.start(opener, open);
+    s.stop_before(frames("fed"));
+    s.hold(frames("feed"));
+    s.start_move(opener, target);
+    s.stop_after(frames("attach").from(target).to(0));
+    s.release(frames("fed"));
+    s.assert_waits(PROMPT, opening);
+    s.release_all();
+    s.opened(opener, opening);
+    s.finish();
+}
