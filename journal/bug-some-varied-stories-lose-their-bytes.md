@@ -15,6 +15,10 @@ So we added *harsh* stories. Each keeps to a random part of the calls and faults
 | A holder that had only stragglers left demoted its overdue standby. That took effect when the standby was back, before another had a copy (82056373). | No standby is demoted then. | `regrouping::a_holder_that_has_only_stragglers_does_not_demote_its_last_standby` |
 | A holder abdicated with a bid open, and dismissed its heir. The bid won, so the other standby went too. | It dismisses nobody then, and makes heirs of all its standbys. | `regrouping::a_standby_stays_though_a_bid_of_the_holder_that_has_abdicated_wins` |
 | A holder that abdicated told its readers that the stream was gone. One with a call in progress ended at once. | It sends them to the standby. | |
+| An earlier holder on the winner's node took an attach that was meant for the winner, so a close hung (83005291). | It has its references attach again. | |
+| A straggler's search ran out just as the holder's node answered again, so no node was silent and it ended (85010342, 85094505). | It goes on for 300 ms after the last silence. | |
+| Two nominees had each won one of two questions, and took the same term (85027300). | The outbid one counts a term for its own win too. | |
+| A node that was cut off made a salvage, as the old holder's had been drained and restarted (85076212). | It waits until it can ask the directory. | |
 
 The seeds are those of the commits at which they were found.
 

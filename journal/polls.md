@@ -21,6 +21,7 @@ If none has, each promises to hear none, and the poller's bid stands. `models/po
 **What went wrong on the way.**
 
 - A poll was first kept for 30 s after its election had last asked. The greater node's idle poll then held up the lesser one's, and readers were refused for that long (story 82084719). It is now dropped after 2 s.
+- The greater node at first did not answer at all. If it could not know of a death, neither poll ever ended (83014827). It now names its neighbours all the same.
 - A drained node takes its verdicts along when it is switched off. A standby that woke later made a salvage beside the living stream. A poll that meets a dead node now asks the directory first.
 
 **Cost.** Nothing without a failover, but for one record at a swap among three nodes. A node keeps at most 131,072 records, and says so of an era of which it has dropped one; the bytes then go to `recover` as before.
