@@ -2,6 +2,7 @@
 
 **Problem.** A fix can be had by loosening a checker, a scenario or a fault. So every such change since b43c8858 was read again, apart from its writing, and held against the
 [limits](../docs/guarantees.md). Where a rule was in doubt, we wrote the broken history. All else below is by reading, unless it says what was run.
+The changes since cded3b4c have [a reading of their own](#the-changes-since-cded3b4c), which replaces some of these verdicts.
 
 ## Checkers
 
@@ -79,3 +80,63 @@ The reproduction of a second crash now offers its 200 writes with a timeout, and
 | Inherited limits and priorities; a file on stdin | No right is gained. All is done after the change to the user. |
 | Channels' keys and goodbyes | No hole found. Name, run and key are signed, no nonce repeats, an echo is no larger than its test, and only the node's own user can share its port. |
 | `SECURITY.md` | It agrees with the code. |
+
+## The changes since cded3b4c
+
+### Arguments that no further fix exists
+
+| remainder | verdict |
+| --- | --- |
+| [`CutOff` until a standby is declared dead](trails.md) | Accepted, as limit J: nobody alive knows what the standby did. The guarantees now say that the holder had no saved bytes. With some, all were delivered, at 24 moments of the death. |
+| [An opening that fails as unknown](bug-a-failed-opening-counts-as-a-lost-writer.md); [a refused status](bug-a-sharer-counts-a-living-writer-lost.md) | Accepted. Two runs look alike to the caller, and the answer says so. |
+| [New names wait for a lease](bug-new-names-wait-for-a-lease.md) | Accepted as the price of one owner. It is an open delay, and no limit. |
+| [A new copy](bug-a-new-copy-took-too-long.md) | Accepted for a link that slows down after the bytes were saved, and for a cluster with no room left. **Not accepted** for small awaited writes, nor for a full node beside one with room. Both have since been fixed. |
+| [A heartbeat thread that gets no core](bug-a-starved-heartbeat-thread-lost-living-peers.md) | Accepted. Healthy peers see a pause, for which they owe an error. A real-time priority would only make it rarer. |
+| [An old file that an interrupted recipe rewrites](bug-a-recipe-outlives-the-deletion-of-its-target.md) | Accepted. Only make knows whether it is the target, and stderr names it. |
+| The same entry's fragment by a static program, on NFS or without root | **Not accepted.** The entry names the fix, which was not built. Its reason is outdated: a stage with the node's own seccomp filter now moves. |
+| [Temporary files](bug-stages-lost-each-others-temporary-files.md) | **Not accepted.** No choice of directory suits both kinds of program, but such a filter would see each lookup, so the line could fail. What is left is what the released guide describes. |
+| [A leftover that holds a file on stdin](bug-stdins-offset-is-shared-only-at-the-end.md) | **Not accepted; fixed.** `run` knows of it before it returns. |
+| [`ulimit -f`](bug-a-limit-on-file-size-repeated-output.md) | Accepted. The kernel refuses, and the program is told. |
+
+### Departures from the release
+
+Fifty everyday lines and makefiles ran under bash, b43c8858 and the new code, with `/tmp` shared and not.
+
+| departure | verdict |
+| --- | --- |
+| A line that uses its output's file fails | **Too wide; narrowed.** Nine lines that had given bash's result failed. Two still do: `wc -l f >>f`, and one that prints and then archives its own log. `tar cf - . >b.tar` still lists `b.tar`, as through any pipe. |
+| A line that leaves a fixed temporary name fails | **It failed `pytest`; fixed** by a list of names, so other tools may still fail. |
+| `$TMPDIR` is the caller's if that has set it | **It deleted the caller's files; fixed** for the usual ways to empty a directory, which are found by a pattern. |
+| Writes through an io_uring are refused | Accepted. The guide allowed a failure, and none of the lines met one. |
+
+Fifteen recipes were interrupted while they, or an editor, changed sources. None was renamed or lost. Up to six that a recipe had just rewritten or renamed were dated 1970.
+So was an editor's save of a file that the recipe had open for writing, or had written 0.2 s before. The guide now says so.
+
+### Checkers, scenarios and seeds
+
+| change | verdict |
+| --- | --- |
+| Any opening may be refused for 13 s after an outage of the arbiter | **Not accepted,** since that makes a miss a limit. Both checkers now report it, as a known failure. |
+| A sharer's status may be `CutOff` in place of a loss | **Too loose; tightened.** It passed beside a healthy holder, and for ever: `a_sharers_status_is_refused_though_its_holder_could_confirm_the_loss`. The five scenarios that accept it all have a second fault. |
+| An opening that failed as unknown explains one lost writer; a restarted member has no vote beside a silent one | Accepted. Neither has a history of its own. |
+| `CutOff` beside a demoted standby; a move refused for a dead copy, or for a close that awaits a verdict; grants that were recovered, or ended by a close | Accepted, as limits C, H and J. |
+| The checker remembers its searches | Accepted. Each key has all that its search depends on. |
+| The simulator also declares the dead for trails under review | Accepted, as limit J. In one seed of seven, one death can now hide a leak that waits for a dead node. |
+| A bench finishes its backlog | Accepted. What was a violation after 15 s still is, and more bytes are checked. |
+| Stories judge order, errors and clean ends | Stricter. Recovery after an aged era needs a death and a refused question, as in C. A word may go with the pending read of a reader that dies frozen, as in promise 8. |
+| The audit's count of workers | Accepted. It still wants the exact number. |
+| Restaged scenarios, the arbiter's old generation, refusals of sockets that now move, tests of `serve` | Accepted. Each keeps its assertions, or follows a new and allowed result. |
+| Pinned seeds that stopped failing with no cure | Accepted for those that have scenarios. **10000002595 and 10000003811 have none,** so two open defects have no test. |
+| A sweep goes on past the seeds in `pinned.rs` | Accepted, as each must still fail, and by a delay. Such a seed could hide a second violation. |
+
+### Security
+
+| part | verdict |
+| --- | --- |
+| Declared Unix paths | **A way to root; fixed.** A set-user-ID program's call to a path such as `nscd`'s was led to its user's own server. |
+| Anchors | **A hole; fixed.** They sent with the daemon's pid, by which alone systemd knows who notifies it. |
+| Options of sockets | **A hole; fixed.** Root gave a new socket the firewall mark that its user had set in a network namespace of their own. |
+| A worker's control socket | It listened with root's group. Fixed. |
+| Services | No right is gained. The directory must be private, the owner is checked at each start, and a low port where it is opened. |
+| The doors' handover | No right is gained. Both sides check the peer's user, and a socket goes only to its ticket, or to its port's owner. |
+| The patches to CRIU | No right is gained. It changes modes as the user, and a program with a sandbox of its own beside the node's filter is refused. |
