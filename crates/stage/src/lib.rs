@@ -19,6 +19,7 @@ mod pipe_buffers;
 mod plan;
 mod preload;
 pub mod remote_caches;
+mod sender;
 mod site;
 mod socket_calls;
 mod system_call;

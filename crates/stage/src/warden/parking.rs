@@ -78,16 +78,22 @@ impl Parked {
 ///
 /// `AT_SECURE` marks a set-user-ID program, but not the programs that such a one starts.
 pub(super) fn is_privileged(thread: Thread, [uid, gid]: [u32; 2]) -> bool {
+    // These files are root's if the process may not be dumped.
+    let file = fs::metadata(format!("/proc/{}/auxv", thread.0));
+    !(file.is_ok_and(|it| it.uid() == uid) && has_only(thread, [uid, gid]))
+}
+
+/// Whether the thread has these ids and no capability, and its program did not begin with more.
+pub(super) fn has_only(thread: Thread, [uid, gid]: [u32; 2]) -> bool {
     let status = thread.text("status");
     let are_all = |name: &str, id: u32| {
         let ids = status.lines().find_map(|line| line.strip_prefix(name));
         ids.is_some_and(|ids| ids.split_whitespace().all(|it| it.parse() == Ok(id)))
     };
-    // These files are root's if the process may not be dumped.
-    let file = fs::metadata(format!("/proc/{}/auxv", thread.0));
-    let has_only_these = are_all("Uid:", uid) && are_all("Gid:", gid) && are_all("CapPrm:", 0);
-    let is_open = file.is_ok_and(|it| it.uid() == uid);
-    !(has_only_these && is_open && thread.auxiliary(libc::AT_SECURE) == Some(0))
+    are_all("Uid:", uid)
+        && are_all("Gid:", gid)
+        && are_all("CapPrm:", 0)
+        && thread.auxiliary(libc::AT_SECURE) == Some(0)
 }
 
 pub(super) fn is_filtered(thread: Thread) -> bool {

@@ -4,6 +4,7 @@
 Each asserts what it must see. A stage has the test act for it through `ask`.
 """
 
+import ctypes
 import errno
 import fcntl
 import hashlib
@@ -32,6 +33,7 @@ ADDRESSES: dict[str, tuple[int, Any]] = {
 }
 FAMILY, ADDRESS = ADDRESSES[sys.argv[2]]
 SAVED_BYTES = 450_000
+NEW_USERS_AND_NETWORK = 0x5000_0000
 
 
 def ask(what: str) -> str:
@@ -359,7 +361,11 @@ def credentials_peer(listener: socket.socket) -> None:
     listener.setsockopt(SOL_SOCKET, socket.SO_PASSCRED, 1)
     connection = listener.accept()[0]
     connection.setsockopt(SOL_SOCKET, socket.SO_PASSCRED, 1)
-    connection.sendall(connection.recvmsg(1, 64)[1][0][2])
+    sender = connection.recvmsg(1, 64)[1][0][2]
+    pid, uid, _ = struct.unpack("3I", sender)
+    with open(f"/proc/{pid}/status") as status:
+        assert "Uid:" + f"\t{uid}" * 4 in status.read()
+    connection.sendall(sender)
 
 
 def hoard() -> None:
@@ -448,6 +454,18 @@ def unused() -> None:
     connection.connect(ADDRESS)
     assert_echoes(connection)
     assert connection.getsockopt(IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 30_000
+
+
+def marked() -> None:
+    ours, theirs = socket.socketpair()
+    if os.fork() == 0:
+        assert ctypes.CDLL(None).unshare(NEW_USERS_AND_NETWORK) == 0
+        made = socket.socket()
+        made.setsockopt(SOL_SOCKET, socket.SO_MARK, 7)
+        socket.send_fds(theirs, [b"x"], [made.fileno()])
+        os._exit(0)
+    assert os.wait()[1] == 0 and socket.recv_fds(ours, 1, 1)[1]
+    ask("stay Operation not permitted")
 
 
 def descriptors() -> None:

@@ -141,3 +141,18 @@ fn another_user_does_not_reach_a_declared_path() {
     assert_eq!(answer(&mut stranger, "old"), " reset");
     [stranger, server].into_iter().for_each(|it| drop(it.finish().expect(0, &[])));
 }
+
+#[test]
+fn a_set_user_id_program_is_not_led_to_a_path_that_its_caller_has_declared() {
+    let rig = rig();
+    rig.start("", "install -o 1 -m 4755 /usr/bin/python3 others").finish().expect(0, &[]);
+    let code = "-c 'import socket; print(socket.socket(1).connect_ex(\"/run/no-such.sock\"))'";
+    let mut run = as_nobody(&rig, "run --connect-unix /run/no-such.sock");
+    let ended = Job::start(run.arg(format!("./others {code}; {PYTHON} {code}"))).finish();
+    assert_eq!(ended.expect(0, &[]), format!("{}\n0\n", libc::ENOENT));
+}
+
+#[test]
+fn a_move_grants_no_option_that_the_user_may_not_set_on_the_machine() {
+    holds(&rig(), "marked", "tcp");
+}

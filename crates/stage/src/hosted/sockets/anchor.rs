@@ -7,20 +7,21 @@
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread;
 
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
 use driftline_node::program::{self, Context, Program};
 use rustix::net::UCred;
-use rustix::process::{Gid, Uid, geteuid, getpid};
+use rustix::process::geteuid;
 
 use super::allowance::Charge;
 use super::relay::{Ending, Relay};
 use super::socket::Socket;
 use super::table::Table;
 use crate::parcel;
+use crate::sender::Sender;
 
 const STACK_BYTES: usize = 128 << 10;
 
@@ -29,7 +30,7 @@ pub(super) struct Anchor {
     /// The thread has it from a word on `errands` until it rings the bell.
     table: Arc<Mutex<Table>>,
     is_away: bool,
-    errands: Sender<()>,
+    errands: mpsc::Sender<()>,
     outcomes: Receiver<()>,
     /// Readable once there is an outcome, or the thread has ended.
     bell: UnixStream,
@@ -40,10 +41,15 @@ pub(super) struct Anchor {
 
 /// Lets an anchor begin. It takes, for each socket, how many unread bytes have gone along with the program.
 /// If it is dropped instead, the anchor ends.
-pub(super) type Release = Sender<Vec<usize>>;
+pub(super) type Release = mpsc::Sender<Vec<usize>>;
 
 impl Anchor {
-    pub fn new(cx: &Context, parcel: OwnedFd, charges: Vec<Charge>) -> io::Result<(Self, Release)> {
+    pub fn new(
+        cx: &Context,
+        parcel: OwnedFd,
+        charges: Vec<Charge>,
+        has_unix: bool,
+    ) -> io::Result<(Self, Release)> {
         let mut table = Table::default();
         for (stream, charge) in (0..).map(Descriptor).zip(charges) {
             let mut relay = Relay::to_anchor(stream);
@@ -53,9 +59,13 @@ impl Anchor {
         let (table, (bell, ringer)) = (Arc::new(Mutex::new(table)), UnixStream::pair()?);
         bell.set_nonblocking(true)?;
         let ((release, released), (errands, asked)) = (mpsc::channel(), mpsc::channel());
-        let ((done, outcomes), shared, sender) = (mpsc::channel(), table.clone(), sender(cx));
+        let ((done, outcomes), shared) = (mpsc::channel(), table.clone());
+        let owner = Some(cx.warrant().owner).filter(|_| has_unix && geteuid().is_root());
         let work = move || {
-            if let Ok(copied) = released.recv()
+            // A node that is not root is the user itself.
+            let sender = owner.map(|it| Sender::new(it.uid, it.gid)).transpose();
+            if let Ok(sender) = sender.as_ref().map(|it| it.as_ref().map(|it| it.credentials))
+                && let Ok(copied) = released.recv()
                 && take_over(&mut lock(&shared), parcel, copied, sender).is_ok()
             {
                 for () in std::iter::once(()).chain(asked) {
@@ -129,13 +139,6 @@ impl Program for Anchor {
     fn timer(&mut self, cx: &mut Context, _: u64) {
         self.ready(cx);
     }
-}
-
-/// A node that is not root is the user itself.
-fn sender(cx: &Context) -> Option<UCred> {
-    let owner = cx.warrant().owner;
-    let (uid, gid) = (Uid::from_raw(owner.uid), Gid::from_raw(owner.gid));
-    geteuid().is_root().then(|| UCred { pid: getpid(), uid, gid })
 }
 
 fn take_over(

@@ -103,7 +103,8 @@ impl Handover {
 
     fn spawn(&mut self, cx: &mut Context, parcel: OwnedFd, all: &Allowance) -> Result<(), String> {
         let charges = self.ours.iter().map(|_| all.admit()).collect::<Result<_, _>>()?;
-        let (anchor, release) = Anchor::new(cx, parcel, charges).map_err(|it| it.to_string())?;
+        let (anchor, release) =
+            Anchor::new(cx, parcel, charges, self.sockets.has_unix).map_err(|it| it.to_string())?;
         self.release = Some(release);
         let command = self.sockets.summary.replace(char::is_control, "?");
         self.calls.push(cx.spawn_pinned(self.theirs.clone(), command, Box::new(anchor)));

@@ -15,6 +15,7 @@ use rustix::net::listen;
 use serde::{Deserialize, Serialize};
 
 use super::description::{Description, Name};
+use super::inside::as_process;
 use super::private_root::{PrivateRoot, bind_with_parents, unix_socket};
 use super::survey::Bound;
 use crate::warden::user::User;
@@ -32,11 +33,11 @@ pub(super) struct Control {
 }
 
 impl Control {
-    pub fn of(Bound { found, backlog, .. }: Bound) -> io::Result<Self> {
+    pub fn of(Bound { found, backlog, .. }: Bound, user: &User) -> io::Result<Self> {
         let directory = fs::read_link(format!("/proc/{}/cwd", found.holder.0))?;
         let description = Description::of(&found.socket)?;
-        let mode =
-            directory.join(path_of(&description)?).symlink_metadata().ok().map(|it| it.mode());
+        let path = directory.join(path_of(&description)?);
+        let mode = user.with_file_rights(|| path.symlink_metadata()).ok().map(|it| it.mode());
         let (name, backlog) = (found.name, backlog.unwrap_or(0));
         Ok(Self { name, description, backlog, directory: directory.into(), mode })
     }
@@ -65,7 +66,8 @@ impl Control {
         })
         .or_else(|_: io::Error| PrivateRoot::new()?.enter(|| bind_with_parents(socket, name)))
         .ok();
-        user.on_account(|| Ok(listen(socket, self.backlog.cast_signed())?))
+        let owner = &user.warrant.owner;
+        as_process([0, owner.uid, owner.gid], || Ok(listen(socket, self.backlog.cast_signed())?))
     }
 }
 

@@ -161,6 +161,12 @@ impl AsFd for Listener {
 
 /// Each of these is about a socket, and `bind` and `connect` have an address too.
 impl Call {
+    /// Whether the caller has no rights but those of this user and group. Any other's calls must be left
+    /// alone: a user who declares the path of a server that `su` trusts must not get to answer in its place.
+    pub fn has_only(&self, ids: [u32; 2]) -> bool {
+        crate::warden::parking::has_only(self.thread, ids)
+    }
+
     pub fn socket(&self) -> Option<OwnedFd> {
         duplicate(self.thread.first()?.0, self.descriptor()).ok()
     }

@@ -133,14 +133,20 @@ fn unused(like: &Description, user: &User) -> io::Result<OwnedFd> {
     in_child(None, || {
         user.warrant.join_cgroup()?;
         user.assume(CapabilitySet::empty())?;
-        theirs.send_now(&0_u8, &[make()?.as_fd()])
+        // The program may have set options in a network of its own that it may not set in the machine's.
+        let socket = make()?;
+        like.options.give(&socket)?;
+        theirs.send_now(&0_u8, &[socket.as_fd()])
     })?;
     Ok(ours.await_message::<u8>()?.1.pop().ok_or(Errno::MFILE)?)
 }
 
 /// The kernel notes who calls `listen` or `connect`, and tells the peer. So a child does that, which has
 /// the number that the program's process will have.
-fn as_process([pid, uid, gid]: [u32; 3], call: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+pub(super) fn as_process(
+    [pid, uid, gid]: [u32; 3],
+    call: impl FnOnce() -> io::Result<()>,
+) -> io::Result<()> {
     in_child(Some(pid).filter(|&it| it > std::process::id()), || {
         if geteuid().is_root() {
             set_thread_res_gid(Gid::ROOT, Gid::from_raw_unchecked(gid), Gid::ROOT)?;

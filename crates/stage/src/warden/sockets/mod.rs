@@ -234,7 +234,11 @@ impl Warden {
         }
         saved.declared =
             found.declared.into_iter().map(SavedDeclared::of).collect::<io::Result<_>>()?;
-        saved.controls = found.controls.into_iter().map(Control::of).collect::<io::Result<_>>()?;
+        saved.controls = found
+            .controls
+            .into_iter()
+            .map(|it| Control::of(it, &self.user))
+            .collect::<io::Result<_>>()?;
         saved.inside = SavedInside::of(found.in_tmpdir, found.pairs, found.unused)?;
         saved.port = self.save_port(found.at_port, &mut far_ends, &by_ends)?;
         let closed = far_ends.into_keys().collect();
@@ -274,8 +278,11 @@ impl Warden {
         let Some(calls) = self.sockets.calls.take() else { return };
         let ready = readiness(&calls);
         if let Some(call) = ready.contains(PollFlags::IN).then(|| calls.receive()).flatten() {
-            let answer = self.answer_for_port(&call, &calls);
-            calls.answer(&call, answer.or_else(|| self.answer_for_paths(&call, &calls)));
+            let is_users = self.user.confined_ids().is_none_or(|ids| call.has_only(ids));
+            let mut answer = || {
+                self.answer_for_port(&call, &calls).or_else(|| self.answer_for_paths(&call, &calls))
+            };
+            calls.answer(&call, if is_users { answer() } else { None });
         }
         self.sockets.calls = Some(calls).filter(|_| !ready.contains(PollFlags::HUP));
     }
@@ -329,7 +336,9 @@ impl Warden {
             0 => format!("connection of `{}` to {peer}", holder.trim_end()),
             more => format!("connection of `{}` to {peer}, and {more} more", holder.trim_end()),
         };
-        let sockets = Unanchored { inodes: own.iter().map(|it| it.inode).collect(), summary };
+        let has_unix = own.iter().any(|it| Ends::of(&it.socket).is_none());
+        let sockets =
+            Unanchored { has_unix, inodes: own.iter().map(|it| it.inode).collect(), summary };
         self.sockets.withdraw_offer();
         let parcel = parcel::pack(&Vec::from_iter(own.iter().map(|it| &it.socket)))?;
         let news = FromWarden::Sockets(SocketNews::Unanchored { attempt, sockets });

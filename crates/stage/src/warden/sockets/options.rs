@@ -108,9 +108,7 @@ impl Options {
             if let Some(value) = value
                 && option(socket, level, name, VALUE_BYTES_MAX).is_ok_and(|it| it != *value)
             {
-                set_option(socket, level, name, value).map_err(|error| {
-                    io::Error::other(format!("option {name} of level {level} is refused: {error}"))
-                })?;
+                set_option(socket, level, name, value)?;
             }
         }
         Ok(())
