@@ -44,7 +44,7 @@ pub(crate) const NEAR: Duration = ms(8);
 /// A path's shortest round trip is remembered for between one and two of these.
 pub(crate) const BASE_MEMORY: Duration = ms(30_000);
 /// An echo that was held for longer measures the drift of two clocks as much as the path.
-pub(crate) const HELD_MAX: Duration = ms(1_000);
+pub(crate) const HELD_MAX: Duration = ms(250);
 /// Two round trips that end within this of each other have met about the same queues.
 pub(crate) const JITTER_SPAN: Duration = ms(50);
 /// A window that was not used for this long says nothing of the network any more.

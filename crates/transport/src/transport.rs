@@ -184,11 +184,6 @@ impl Transport {
         }
     }
 
-    /// Whether the peer waits for another turn.
-    pub fn has_more_for(&self, peer: NodeId) -> bool {
-        self.peers.get(&peer).is_some_and(|(_, booking)| booking.turn.is_some())
-    }
-
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }

@@ -299,10 +299,6 @@ impl Channels {
                     let length = self.unsealed.len() + SEAL_BYTES;
                     self.port.post(*address, length, |into| keys.seal(&self.unsealed, into));
                     self.unsealed.clear();
-                    // The next packet must not have its stamp yet, if this one costs the thread its core.
-                    if !self.transport.has_more_for(peer) {
-                        self.port.flush();
-                    }
                 }
                 Transmit::Hello(peer) => {
                     cost += TURN_BYTES / 8;
