@@ -16,10 +16,12 @@ waits in a socket or the bytes in the core. To end the call is right in the firs
 - To give the peer up sooner only moves the moment, since a stall can begin before the fault.
 - To have the heartbeat thread read the links and run the core makes it the main loop. Proof of life would then stand behind work again, which is how overload used to lose streams.
 
-What is left is to give the main loop time, which a node cannot do for itself where it may not raise its priority.
+What is left is to give the main loop time. Its priority rises with its lag, where that is allowed.
 
 Where heartbeat threads are short of a core too, a node gives a silent peer 10 s to answer, since [it used to lose the living](bug-a-storm-of-probes-feeds-itself.md).
 It does so even if it is the only one to wait. On real nodes, one of six at the lowest priority beside eight busy loops logged a stopped peer's loss after 11.5 to 15.7 s, and the others after 4 s.
+
+While those threads stand still for want of a core, it gives a silent peer [until that shortage ends](bug-a-starved-heartbeat-thread-lost-living-peers.md). A killed peer that had a channel to it gets none of this time.
 
 An overloaded node also asks for its 2 s if the watch begins when the evidence is already old, as when an end moves to it. Found by reading the code.
 

@@ -20,4 +20,15 @@ Other test binaries run beside them only [on other cores](tests-in-lanes.md).
 **What is left.** [A starved node still reports a loss late](bug-a-starved-node-reports-a-loss-late.md). That has expected failures of its own.
 The campaign also had errors without a cause, and moves that were given up though their killed target had never held the process. Neither was traced.
 
+The same contention was made again once a main loop's priority [rose with its lag](bug-overload-starves-some-pipelines.md) and [a kill was proof of a death](bug-a-starved-heartbeat-thread-lost-living-peers.md):
+four copies of each workload on three cores, with a debug build, and a build beside them. Nodes were overloaded for three quarters of the time.
+
+| workload | runs | with a violation | latest error |
+| --- | --: | --: | --- |
+| the kills | 8 | 0 | 5.25 s in one run, and under 5 s in the others |
+| the split of waits | 16 | 1 | 5.04 s in that run |
+
+In that run the mesh lost the dead node after 4.4 s on the holder's node and 4.5 s on the reader's. The shared pipe's ending then took another half second among overloaded nodes, while it recruited a new standby.
+Why it took so long was not traced. So the tests still take turns.
+
 **Cost.** The tests take longer, and no longer meet starved nodes by chance.

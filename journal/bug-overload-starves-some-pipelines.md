@@ -26,10 +26,42 @@ Every run is below. Each had two cores of a machine on which other tests and bui
 
 The stalls of `tessel-tenth-half` were then traced to [a sharer that moved to a door's node](bug-a-sharer-beside-a-door-swamped-its-node.md). It had 78 in the run before that fix, and none in the one run after.
 
-**Still open.** `rebalance-quarter` gave up living nodes in its one run with that fix, and had 25 stalls. At `21df2413`, with [the storm of probes](bug-a-storm-of-probes-feeds-itself.md) cured,
-`tessel-tenth-half` passed, and `rebalance-quarter` was cut off after 500 s with no verdict.
-In two shorter runs of its load, on cores that builds shared, nodes logged [28 and 2 losses of living peers](bug-a-starved-node-reports-a-loss-late.md). Those were not traced.
+Living nodes that were given up in later runs of this load have [an entry of their own](bug-a-starved-heartbeat-thread-lost-living-peers.md).
 
-**Tests.** The unit tests of the three files show each rule. The stalls that are left need hundreds of real daemons that are short of CPU, and come by chance, so only the campaigns show them.
+## The busiest nodes
+
+Each node logged the age of its queues once a second, with 200 nodes on one or two cores. The median node's input had waited under a second, and that of the busiest for 11 s, since the kernel gives all the same share.
+Deferred writes there waited for up to 18 s, as only 32 were let in for each round of the links, in which every writer on another node had a turn.
+
+So a main loop's priority now rises with its lag (`liveness/priority.rs`), and a round lets in a quarter of the deferred writes. The two were not measured apart.
+The load is `workloads/faults/full-machine.toml`. Each pair ran side by side, once.
+
+| | stalls | moves refused | writes made | longest wait, s |
+| --- | --: | --: | --: | --: |
+| one core: before, after | 32, **1** | 416, 82 | 46,962, 61,505 | 114, 73 |
+| two cores and four times the writes: before, after | 10, **1** | 66, 16 | 206,737, 229,384 | 105, 86 |
+
+On one core that builds shared, later runs had 13 to 18 stalls, and one on a quiet core had none. The same load on 1,000 nodes and six cores had 112. No write failed in any.
+
+More load does not lower the rate. With 50 nodes on one core, one run each:
+
+| records a second, offered | 1,957 | 2,722 | 3,633 | 5,276 | 6,958 | 10,357 |
+| --- | --: | --: | --: | --: | --: | --: |
+| delivered | 1,775 | 2,074 | 2,794 | 3,455 | 3,462 | 3,598 |
+
+The groups do not share that evenly: the shared pipes fell from 350 a second to 107, and the door from 324 to 215.
+
+**Still open.** Both stalls that were then traced were moves, frozen for 17 to 18 s before the seal. One source was looked at: its budget stayed at 26 packets on an empty network, while 60 peers waited for it.
+Three guesses at why were tried, and none was kept.
+
+| guess | finding | stalls |
+| --- | --- | --- |
+| A sender that reads its acknowledgements late seems not to have filled its window. | That held for one sample in twenty. | 16, beside 18 |
+| An echo that a starved peer has held for over 250 ms cannot raise the budget. | That held for three in four. The limit was made 2 s. | 3, beside 0; with the first, 6, beside 18 |
+| A packet is stamped before the previous one is sent, so a lost core passes for a queue. | Sending first, with a limit of 1 s, doubled the samples that allowed quick growth. | 14 and 42, beside 13 |
+
+The last is the commit "Take no wait for a core for a queue in the network", which the next takes back.
+
+**Tests.** The unit tests of those files show each rule. The stalls that are left need hundreds of real daemons that are short of CPU, and come by chance, so only the campaigns show them.
 
 **Cost.** A strained node takes on a write a little later, and new connections much later: minutes, in these runs.

@@ -76,6 +76,6 @@ and ended the run 15 s after the load, with streams still at work. That would ex
 
 - While a third of a node's heartbeats are dropped, it reports a death after 12 s or more. While the network is merely full, a death is in time, but a large cluster is slow to find a detour or a filter.
 - An acknowledgement needs the peer's main loop, so the clock of a stalled link follows that loop. To stop the clock whenever the peer lagged was simpler, but a wrong MTU towards a starved node was then never reported.
-- `tessel-tenth.toml` on one core, a quarter of its need, logged 26 losses of living nodes within 3 s in one run, and none in three more of 170 s. That was not traced.
+- `tessel-tenth.toml` on one core, a quarter of its need, logged 26 losses of living nodes within 3 s in one run, and none in three more of 170 s. [Such losses have been traced since](bug-a-starved-heartbeat-thread-lost-living-peers.md).
 
 [appeals.md](appeals.md) is about a network that suddenly drops half of all packets, and [losses-on-full-and-poor-networks.md](losses-on-full-and-poor-networks.md) about the 204 writes.
