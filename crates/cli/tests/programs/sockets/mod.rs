@@ -1,6 +1,7 @@
 //! A program's own sockets move with it. The programs and their peers are in `cases.py`.
 
 mod connections;
+mod differences;
 mod fifos;
 mod servers;
 mod unix;
