@@ -2,9 +2,12 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
+use std::mem::MaybeUninit;
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
+
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
 
 use crate::shell::open_to_all as rig;
 use crate::{Job, Rig, as_nobody};
@@ -144,4 +147,29 @@ while True:
         let answer = io::read_to_string(TcpStream::connect(&door).unwrap());
         assert!(answer.is_err(), "a crash passed for a clean end");
     }
+}
+
+#[test]
+#[should_panic(expected = "the move parted the two holders")]
+fn a_descriptor_that_was_passed_to_a_server_stays_shared_with_it() {
+    const PROGRAM: &str = "
+event = os.eventfd(1)
+socket.send_fds(it, [b'x'], [event])
+pause()
+print(os.eventfd_read(event))
+";
+    let rig = rig();
+    let (mut job, server) = start(&rig, PROGRAM);
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut extras = RecvAncillaryBuffer::new(&mut space);
+    recvmsg(&server, &mut [io::IoSliceMut::new(&mut [0])], &mut extras, RecvFlags::CMSG_CLOEXEC)
+        .unwrap();
+    let Some(RecvAncillaryMessage::ScmRights(mut files)) = extras.drain().next() else {
+        panic!("no descriptor came")
+    };
+    let event = files.next().unwrap();
+    rig.run(&rig.move_command(CLIENT));
+    rustix::io::write(event, &1_u64.to_ne_bytes()).unwrap();
+    job.feed(b"\n");
+    assert_eq!(job.finish().expect(0, &[]), "2\n", "the move parted the two holders");
 }
