@@ -21,11 +21,19 @@ pub(crate) struct Drops {
     outcomes: u32,
     /// When a drop was last found.
     latest: Time,
+    /// When an answer last came that had met no queue.
+    quick: Time,
 }
 
 impl Drops {
     pub fn new() -> Self {
-        Self { quickest: DEADLINE, unanswered: Vec::new(), outcomes: 0, latest: Time::LONG_AGO }
+        Self {
+            quickest: DEADLINE,
+            unanswered: Vec::new(),
+            outcomes: 0,
+            latest: Time::LONG_AGO,
+            quick: Time::LONG_AGO,
+        }
     }
 
     pub fn on_sent(&mut self, now: Time, witness: NodeId) {
@@ -42,6 +50,9 @@ impl Drops {
         // An answer that is later still has more likely waited for the end of a pause.
         let is_queued =
             is_overrun || (self.quickest + QUEUEING..ECHO_AGE_MAX).contains(&round_trip);
+        if round_trip < self.quickest + QUEUEING {
+            self.quick = now;
+        }
         if is_queued && missed > 0 {
             self.outcomes = !(!self.outcomes << missed.min(MISSES_IN_A_ROW_MAX));
             self.latest = now;
@@ -51,6 +62,11 @@ impl Drops {
 
     pub fn latest(&self) -> Time {
         self.latest
+    }
+
+    /// One has lately been dropped, and none answered quickly. Behind a policer only a lifeline's are slow.
+    pub fn is_queue_standing(&self, now: Time) -> bool {
+        now.since(self.latest) < DEADLINE && now.since(self.quick) >= FRESH
     }
 
     /// So many are dropped that the silence of a peer says little.
