@@ -85,7 +85,7 @@ impl Appeal {
         for _ in 0..APPEAL_COPIES {
             out.send(self.path.target, by_udp.clone());
             // A lifeline waits ever longer after each loss, and a fresh connection does not.
-            if self.takes_tcp(now, own) {
+            if self.takes_tcp(now, own) && !own.is_narrow {
                 out.send(self.path.target, Knock::by_tcp(self.path, now, Purpose::Stall, is_stuck));
             }
         }

@@ -23,6 +23,8 @@ pub(crate) struct Drops {
     latest: Time,
     /// When an answer last came that had met no queue.
     quick: Time,
+    /// How many answers in a row have been late.
+    late_answers: u8,
 }
 
 impl Drops {
@@ -33,6 +35,7 @@ impl Drops {
             outcomes: 0,
             latest: Time::LONG_AGO,
             quick: Time::LONG_AGO,
+            late_answers: 0,
         }
     }
 
@@ -53,6 +56,8 @@ impl Drops {
         if round_trip < self.quickest + QUEUEING {
             self.quick = now;
         }
+        let is_late = round_trip >= self.quickest + LATE_ANSWER;
+        self.late_answers = if is_late { self.late_answers.saturating_add(1) } else { 0 };
         if is_queued && missed > 0 {
             self.outcomes = !(!self.outcomes << missed.min(MISSES_IN_A_ROW_MAX));
             self.latest = now;
@@ -67,6 +72,11 @@ impl Drops {
     /// One has lately been dropped, and none answered quickly. Behind a policer only a lifeline's are slow.
     pub fn is_queue_standing(&self, now: Time) -> bool {
         now.since(self.latest) < DEADLINE && now.since(self.quick) >= FRESH
+    }
+
+    /// Every answer has long been late, so most of those that are missing are only on their way.
+    pub fn is_queue_deep(&self) -> bool {
+        usize::from(self.late_answers) >= 2 * WITNESSES_PER_NODE
     }
 
     /// So many are dropped that the silence of a peer says little.

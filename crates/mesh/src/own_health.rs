@@ -23,6 +23,8 @@ pub(crate) struct OwnHealth {
     pub is_lossy: bool,
     /// The latest of its knocks to come back did so by TCP.
     pub lacks_udp: bool,
+    /// Its network has a deep queue that is full.
+    pub is_narrow: bool,
     pub has_witness: bool,
     /// No node at all has answered lately.
     pub is_isolated: bool,

@@ -63,18 +63,32 @@ fn a_seed_run_twice_gives_the_same_report() {
     assert_eq!(run("bulk-long-lossy", 3), run("bulk-long-lossy", 3));
 }
 
-/// Every node opens a link to every other at once, and then sends each a write, again and again. The
-/// network gives each node as many packets a second as `full` does, and its queue holds as long.
+/// The network gives each node as many packets a second as `full` does, and its queue holds as long.
 #[test]
 fn meshes_behind_a_full_queue_lose_nobody_and_break_no_link() {
-    let machines = 90;
+    let m = all_to_all(90, 12_000, 1_200, 25);
+    let breaks = m.events.iter().filter(|it| matches!(it.3, PeerEvent::Lost | PeerEvent::Reset));
+    assert_eq!(breaks.count(), 0);
+}
+
+/// A round trip through the full queue takes so long that no heartbeat proves anything.
+#[test]
+fn meshes_behind_a_deep_queue_let_it_drain() {
+    let m = all_to_all(40, 4_000, 4_000, 60);
+    assert_eq!(m.events.iter().find(|it| it.3 == PeerEvent::Lost), None);
+}
+
+/// Every node opens a link to every other at once, and then sends each a write, again and again. All
+/// must have arrived so many seconds later.
+fn all_to_all(
+    machines: usize,
+    packets_per_second: u64,
+    queue_packets: usize,
+    seconds: u64,
+) -> Meshes {
     let zones = (0..machines as u32).map(|machine| machine % 3).collect();
     let mut m = Meshes::new(&Setup { zones, ..Setup::plain(machines) }, Trace::default());
-    m.share_queue(Capacity {
-        packets_per_second: 12_000,
-        bytes_per_second: u64::MAX,
-        queue_packets: 1_200,
-    });
+    m.share_queue(Capacity { packets_per_second, bytes_per_second: u64::MAX, queue_packets });
     m.run(3 * SECOND).unwrap();
     let pairs =
         || (0..machines).flat_map(|a| (1..machines).map(move |step| (a, (a + step) % machines)));
@@ -82,8 +96,7 @@ fn meshes_behind_a_full_queue_lose_nobody_and_break_no_link() {
         pairs().for_each(|(from, to)| m.send(from, to, 4_096).unwrap());
         m.run(SECOND).unwrap();
     }
-    m.run(25 * SECOND).unwrap();
+    m.run(seconds * SECOND).unwrap();
     assert!(pairs().all(|(from, to)| m.waited(from, to).is_none()));
-    let breaks = m.events.iter().filter(|it| matches!(it.3, PeerEvent::Lost | PeerEvent::Reset));
-    assert_eq!(breaks.count(), 0);
+    m
 }
