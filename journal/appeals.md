@@ -39,15 +39,15 @@ With the corrections below, no peer was lost in 1,316 runs of 26 such settings: 
 - **That an appeal which takes 1.2 s puts nothing off.** A watch that begins late has only 350 ms, and 134 of 6,000 seeds failed. An appeal now catches up by eight rounds in a sweep.
 - **That only a lossy path has misses.** Cuts that heal in turn have them too. It takes three separate spells, and an answer gets 50 ms to come out of order.
 - **That the budget of 800 packets in 20 s was kept,** since the scenario's own seed passed. 16 of 30 seeds exceeded it, by up to 20%. With half the ration for crowded nodes 6 of 18 did.
-  Once probes counted beside heartbeats in finding the drops, 2 of 30 did, by up to 5%.
+  Once probes counted beside heartbeats in finding the drops, 1 of 30 did, by 6%. A first form of that took a policer for a queue, and put its deaths off to 12 s.
 
 ## Cost
 
 | a node dies, while | it is lost after |
 | --- | --- |
-| 5% are lost behind a queue, or half by a policer, among up to 40 nodes | Under 4.5 s. In 3 of 240 further runs the policer was taken for a queue, and it took over 5 s. |
-| half are lost by a policer, among 150 nodes | Up to 9 s |
+| 5% are lost behind a queue, or half by a policer, among up to 40 nodes | 4 s in the median. Now and then the policer is taken for a queue, and it takes 7 s or more. |
+| half are lost by a policer, among 150 nodes | 7 to 9 s |
 | one of 40 nodes has no UDP and loses 30% | 4 s in the median, and 13 s at worst |
-| a queue drops 20% or more, among 8 nodes or more | 11 to 20 s, by the [older rule](bug-suspicion-fed-the-overload.md) for such networks |
+| a queue drops 20% or more, among 8 nodes or more | 8 to 33 s, by the [older rule](bug-suspicion-fed-the-overload.md) for such networks |
 
 Tests: `lab/sim/tests/scenarios/lossy_paths.rs`, and the two scenarios above.

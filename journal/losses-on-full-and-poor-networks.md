@@ -49,3 +49,20 @@ The resting budgets of 24 nodes still add up to that test's whole queue.
 
 A loss beside any queue cut a window by a fixed part. It now takes out only what stands in the queue. In `bulk-long-lossy` that gave 12.8 MB/s against 10.2.
 To acknowledge every fourth or second packet, in place of every sixteenth, gave 10.4, and was left out.
+
+On real nodes `lossy-links` still carries 6.8 and 5.1 MB/s, against 15.9 and 14.2 for `b43c8858` run beside it. `long-links` has 1.2 and 1.4 against 1.6 and 1.4. The p99 of `narrow-links` is 2.6 and 8.3 s, against 3.6 and 1.7.
+A log of the windows gave the cause of the first. The fault lengthens paths that have already been measured, and the extra 2 ms pass for a queue until the shortest round trip is forgotten, after 60 s.
+Until then `lossy-links` carries 2.5 MB/s, and afterwards 14.0 and 9.1. To forget sooner would let a standing queue pass for the path's length, and was not tried.
+
+## A collapse behind a deep queue
+
+40 nodes shared 5,000 packets a second and a queue of 4,000, with 2,000 pipelines. The queue filled as the links opened and never drained: over half of all packets were dropped, living nodes were lost, and two runs of two gave no report in 280 s.
+The queue stayed full with the code from before [appeals](appeals.md) too. A round trip then takes 1.6 s, so no heartbeat proves anything. Every node probes every peer and replaces its witnesses, which all gossip.
+
+| once six heartbeats in a row have been late on a full network | outcome |
+| --- | --- |
+| The least share for suspicion, and no appeal by TCP | The queue stayed full. |
+| **That, and the rations of a crowded node** | It drained within 10 s. |
+
+With that, 1,000, 1,500, 3,000 and 6,000 writes a second gave 5, 8, 13 and 15 MB/s, and lost nothing. So twice what the network carries lowers no rate. The second run dropped 5% of its packets, and the others under 1%.
+The cost is that a death behind such a queue is reported after 12 s or more. Test: `transports::meshes_behind_a_deep_queue_let_it_drain`.
