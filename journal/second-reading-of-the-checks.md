@@ -91,6 +91,7 @@ The reproduction of a second crash now offers its 200 writes with a timeout, and
 | [An opening that fails as unknown](bug-a-failed-opening-counts-as-a-lost-writer.md); [a refused status](bug-a-sharer-counts-a-living-writer-lost.md) | Accepted. Two runs look alike to the caller, and the answer says so. |
 | [New names wait for a lease](bug-new-names-wait-for-a-lease.md) | Accepted as the price of one owner. It is an open delay, and no limit. |
 | [A new copy](bug-a-new-copy-took-too-long.md) | Accepted for a link that slows down after the bytes were saved, and for a cluster with no room left. **Not accepted** for small awaited writes, nor for a full node beside one with room. Both have since been fixed. |
+| The same, for a node with [thousands of shared streams](resting-streams.md) | **Not accepted.** Their number could be bounded as their bytes are. Past 512 they now fail over in turn, and nobody has timed the last one's new copy. |
 | [A heartbeat thread that gets no core](bug-a-starved-heartbeat-thread-lost-living-peers.md) | Accepted. Healthy peers see a pause, for which they owe an error. A real-time priority would only make it rarer. |
 | [An old file that an interrupted recipe rewrites](bug-a-recipe-outlives-the-deletion-of-its-target.md) | Accepted. Only make knows whether it is the target, and stderr names it. |
 | The same entry's fragment by a static program, on NFS or without root | **Not accepted.** The entry names the fix, which was not built. Its reason is outdated: a stage with the node's own seccomp filter now moves. |
@@ -108,6 +109,9 @@ Fifty everyday lines and makefiles ran under bash, b43c8858 and the new code, wi
 | A line that leaves a fixed temporary name fails | **It failed `pytest`; fixed** by a list of names, so other tools may still fail. |
 | `$TMPDIR` is the caller's if that has set it | **It deleted the caller's files; fixed** for the usual ways to empty a directory, which are found by a pattern. |
 | Writes through an io_uring are refused | Accepted. The guide allowed a failure, and none of the lines met one. |
+| A stage with a Unix connection to a server moves, and can then pass no descriptor | **Not accepted,** by reading. The release refused that move, and the program worked. The error is explicit, but breaks promise 11. |
+
+The list of names and the pattern are guesses, like the search of scripts on which they rest. The whole choice of `$TMPDIR` wants a deeper mechanism, one that sees each lookup.
 
 Fifteen recipes were interrupted while they, or an editor, changed sources. None was renamed or lost. Up to six that a recipe had just rewritten or renamed were dated 1970.
 So was an editor's save of a file that the recipe had open for writing, or had written 0.2 s before. The guide now says so.
