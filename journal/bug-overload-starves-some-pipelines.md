@@ -62,6 +62,17 @@ Three guesses at why were tried, and none was kept.
 
 The last is the commit "Take no wait for a core for a queue in the network", which the next takes back.
 
+The campaigns then ran once each. Those marked * had that commit in them. No run without a fault gave up a node, and no write failed in those of them that ended.
+
+| campaign | cores | outcome |
+| --- | --: | --- |
+| `rebalance-half`*, `tessel-tenth-half`* | 4, 2 | No violation. |
+| `storm-quarter`, `starved-nodes` | 3, 2 | No violation. |
+| `rebalance-quarter`*, `tessel-tenth-quarter`* | 2, 1 | Stopped after 450 s, with no report. |
+| `long-links`, `narrow-links` | those of the storm, beside it | No election. The second had two stalls, of 16 and 18 s. |
+| `brief-faults` | 1, for its 2 | No violation. |
+| `zone-loss`, `handoff-crashes` | 1 and 2, for their 2 and 4 | 19 and 3 late errors, which were not traced. The latest errors came after 5.9 s and 42 s. |
+
 **Tests.** The unit tests of those files show each rule. The stalls that are left need hundreds of real daemons that are short of CPU, and come by chance, so only the campaigns show them.
 
 **Cost.** A strained node takes on a write a little later, and new connections much later: minutes, in these runs.
