@@ -177,7 +177,11 @@ impl Inboxes {
             let body = match is_parted && node == cx.id {
                 // Unlike the push, this leaves one alone that has already found the winner.
                 true if stays => ToReference::Outbid { winner },
-                true => ToReference::Gone,
+                // A reader here has had no need to know the standby, which may have its bytes now.
+                true => {
+                    cx.tell(node, holder.id, party, ToReference::Standby(Some(winner.node)));
+                    ToReference::Gone
+                }
                 // It may name the winner already, and have had its attach taken by this holder.
                 false if winner.node == cx.id => ToReference::Redirect { address: winner },
                 false => ToReference::Moved { address: winner },

@@ -351,3 +351,30 @@ fn a_holder_with_saved_bytes_keeps_them_from_a_standby_that_then_dies() {
         s.finish();
     }
 }
+
+/// The holder has no saved byte, and so keeps no copy. Its standby has the write and the grant.
+#[test]
+fn a_reader_beside_a_deposed_holder_is_only_cut_off_from_the_winner() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, MACHINES);
+        let pipe = s.shared_pipe();
+        let read = s.start_read(pipe.at_holder, 64);
+        s.run(PROMPT);
+        let write = s.start_write(pipe.writer, 24);
+        s.lose(frames("fed").to(0));
+        s.run(PROMPT);
+        let cut = s.strike(isolation(0, MACHINES));
+        let outage = s.strike(Fault::ArbiterCut(0));
+        s.release_all();
+        s.result(write).unwrap();
+        s.until("the loss", |s| s.node(0).marks().count(Mark::PeerLost) >= 3);
+        s.heal(outage);
+        let refusal = s.result(read);
+        if refusal != Err(CallError::CutOff) {
+            return Err(format!("{refusal:?}"));
+        }
+        s.heal(cut);
+        s.run(PROMISED);
+        drains(s, pipe.at_holder, "24 bytes, Lost")
+    });
+}
