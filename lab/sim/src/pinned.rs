@@ -8,13 +8,10 @@ use crate::failure::Failure;
 
 /// Each with the words that its failure must have.
 pub const PINNED: &[(u64, &str)] = &[
-    // A tenth of all packets is lost, and one sharer's read waits for 5.5 s while the others are served.
-    (5_961, HUNG),
     // A writer is told nothing of a wrong MTU of 6.8 s, in which a node is starved. Its stream goes on.
     (3_000_000_574, LATE),
 ];
 
-const HUNG: &str = "something hung";
 const LATE: &str = "a loss was reported late";
 
 pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {

@@ -9,7 +9,7 @@ use std::mem::take;
 use serde::{Deserialize, Serialize};
 
 use super::seat::{Reading, Unconfirmed};
-use super::{Aftermath, Ledger, OVERTAKEN, Rare};
+use super::{Aftermath, Ledger, OVERTAKEN, Rare, Seat};
 use crate::call::Framing;
 use crate::id::{NodeId, ReferenceId};
 use crate::limits::SET_ASIDE_MAX;
@@ -82,6 +82,17 @@ impl Ledger {
     /// Whether a retracted grant could not rejoin the queue, and waits for this reader or its neighbours.
     pub fn has_kept_for(&self, reader: ReferenceId) -> bool {
         self.first_kept_for(reader).is_some()
+    }
+
+    /// A straggler that did not know itself to be one can claim before its neighbours have retracted. It
+    /// has then read past their kept bytes, and its process must not get those by another descriptor.
+    pub(super) fn pass_for_neighbours(&mut self, reader: ReferenceId, node: NodeId, offset: u64) {
+        if self.seats.get(reader).is_some_and(Seat::is_straggler) {
+            let readings = self.seats.values_mut().filter_map(Seat::reading_mut);
+            for neighbour in readings.filter(|it| it.refused_on == Some(node)) {
+                neighbour.latest = neighbour.latest.max(offset);
+            }
+        }
     }
 
     fn first_kept_for(&self, reader: ReferenceId) -> Option<usize> {

@@ -378,3 +378,22 @@ fn a_reader_beside_a_deposed_holder_is_only_cut_off_from_the_winner() {
         drains(s, pipe.at_holder, "24 bytes, Lost")
     });
 }
+
+/// Its claim overtakes the retraction of its neighbour's.
+#[test]
+fn a_process_that_has_read_past_kept_bytes_does_not_get_them_by_another_descriptor() {
+    let (mut s, pipe, away) = two_sharers(0);
+    let first = s.share(pipe.elsewhere, away);
+    let duplicating = s.start(first.process, Request::Duplicate(first.descriptor));
+    let second = s.opened(first.process, duplicating);
+    s.start_read(pipe.elsewhere, 16);
+    s.stop_after(frames("claim"));
+    s.lose(frames("retract"));
+    s.endure(isolation(away, MACHINES), LONG);
+    s.run(PROMISED);
+    assert_eq!(s.read(first, 64), Ok(8));
+    s.release_and_reset();
+    s.run(PROMISED);
+    assert_eq!(s.read(second, 64), Err(CallError::Lost));
+    assert_eq!(s.read(pipe.elsewhere, 64), Ok(16));
+}
