@@ -7,12 +7,7 @@
 use crate::failure::Failure;
 
 /// Each with the words that its failure must have.
-pub const PINNED: &[(u64, &str)] = &[
-    // A writer is told nothing of a wrong MTU of 6.8 s, in which a node is starved. Its stream goes on.
-    (3_000_000_574, LATE),
-];
-
-const LATE: &str = "a loss was reported late";
+pub const PINNED: &[(u64, &str)] = &[];
 
 pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {
     PINNED.iter().any(|&(pinned, words)| pinned == seed && failure.to_string().contains(words))
