@@ -35,6 +35,8 @@ The same filter gives declared Unix paths their sockets, so that root mounts not
 
 - **A backlog cannot be looked into.** The warden accepts what waits, copies it and dials it again, on the source as on the target. With `TCP_DEFER_ACCEPT` a connection can be in no backlog at all, which refused a test's move until those were looked for too.
 - **The kernel closes a crashed program's sockets cleanly.** So each end waits for the warden's word, which also looks at the exit status of every process. A first version then left the connection of a crashed child open for ever, as nothing closed its other direction.
+  Following each process by a pidfd missed 19 of 20 crashes in a server that forks for each connection, as the child was reaped before it was seen. Process accounting is kept for each pid namespace, and is written before a process closes its files, so the warden reads that.
+  At first every connection with a backlog was taken for the crashed process's, and a program that killed an unrelated child lost its upload. Now only those that no living process has are.
 - **A Unix socket has no reset** unless its peer is closed with bytes unread. Always leaving one byte unread would keep a program with a small buffer from ever becoming writable. So the warden sends that byte from the program's own end, once the peer is lost.
 
 ## What else kept real programs from moving
@@ -65,4 +67,5 @@ gunicorn 20 and `http.server` under wrk, had 20 moves each too. Every answer was
 
 - **UDP.** A new socket on the target would lose the answers that are on their way, and change the sender's address. A stand-in would have to catch datagrams to any address, and nothing shows when it is closed. Either changes what works, so an open UDP socket still refuses the move.
 - **Descriptors** cannot be passed over a connection that has been carried. Nothing shows beforehand that a program will try. The call fails, or the connection is reset.
-- **A crash that nobody sees.** A child that is born, crashes and is reaped between two of the warden's looks closes its connections cleanly, as it would without Driftline.
+- **Some failures are still clean ends,** as they are without Driftline: of a child that exits with a failure or dies of `SIGTERM`, and on a node that is not root, of one that lives for only a moment. Nothing tells whose a closed socket was, so counting every failed child would reset the connections of most healthy servers.
+- **A machine's Unix server reads a clean end** when its client or the anchor is lost, since only unread bytes of its own could reset it.

@@ -83,7 +83,7 @@ impl Warden {
         let (group, mut restore) = (founder.0, criu.restore(bare, tree, &given)?);
         restore.process_group(group.as_raw_pid());
         let restorer = self.spawn_in_cgroup(restore)?;
-        self.sockets.hear_from(promise)?;
+        self.sockets.hear_from(promise, &self.cell)?;
         let is_restored = self.await_restorer(restorer)?;
         drop(founder);
         self.learn_from(&criu)?;

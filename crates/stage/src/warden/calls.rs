@@ -6,15 +6,17 @@
 //! worked out here, and `threads` has the thread do it before it returns to the program.
 
 use std::collections::VecDeque;
+use std::os::fd::OwnedFd;
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, fcntl_getfl, statx};
 use serde::{Deserialize, Serialize};
 
 use super::clocks::Clocks;
 use super::holdings::field;
 use super::sleep::Sleep;
 use super::trace::{Registers, Thread};
+use crate::socket_calls;
 
 /// The kernel's own results for a call that it is to start again: unless a handler forbids that, in
 /// any case, unless a handler runs, and from a deadline that it has kept.
@@ -46,8 +48,11 @@ const TRANSFERS: [i64; 16] = [
     libc::SYS_sendto,
     libc::SYS_sendmsg,
 ];
+const RECEIVES: [i64; 4] = [libc::SYS_read, libc::SYS_readv, libc::SYS_recvfrom, libc::SYS_recvmsg];
 const WALL_CLOCKS: [i32; 4] =
     [libc::CLOCK_REALTIME, libc::CLOCK_MONOTONIC, libc::CLOCK_BOOTTIME, libc::CLOCK_TAI];
+/// The kernel moves no more in one call.
+const TRANSFER_BYTES_MAX: u64 = 0x7fff_f000;
 pub(super) const SYSCALL_BYTES: u64 = 2;
 /// A function may keep data this far below its stack pointer.
 const RED_ZONE_BYTES: u64 = 128;
@@ -109,11 +114,29 @@ impl Rest {
                     return Self::Nothing;
                 };
                 let mut rest = Self::Bytes(0, buffers);
-                let is_cut = rest.goes_on(result) && waits_for_all(thread, number, arguments);
-                if is_cut { rest } else { Self::Nothing }
+                let is_short = rest.goes_on(result);
+                match rest {
+                    _ if !is_short => Self::Nothing,
+                    _ if waits_for_all(thread, number, arguments) => rest,
+                    Self::Bytes(done, left) if RECEIVES.contains(&number) => {
+                        Self::up_to_low_mark(done, left, low_mark(thread, number, arguments))
+                    }
+                    _ => Self::Nothing,
+                }
             }
             _ => Self::Nothing,
         }
+    }
+
+    /// A read waits for as many bytes as `SO_RCVLOWAT` says, if it has room for them.
+    fn up_to_low_mark(done: u64, mut left: VecDeque<(u64, u64)>, mark: u64) -> Self {
+        let mut owed = mark.saturating_sub(done);
+        left.retain_mut(|(_, length)| {
+            *length = owed.min(*length);
+            owed -= *length;
+            *length > 0
+        });
+        if left.is_empty() { Self::Nothing } else { Self::Bytes(done, left) }
     }
 
     /// `None` unless the thread has just been stopped in a copy, of which the node has kept so many bytes.
@@ -151,8 +174,17 @@ impl Rest {
                     (arguments, buffers.front()?);
                 match number {
                     libc::SYS_getrandom => (arguments[0], arguments[1]) = (address, length),
-                    libc::SYS_sendmsg => {
-                        number = libc::SYS_sendto;
+                    libc::SYS_sendfile => arguments[3] = length,
+                    libc::SYS_readv => {
+                        (number, arguments) =
+                            (libc::SYS_read, [descriptor, address, length, 0, 0, 0])
+                    }
+                    libc::SYS_sendmsg | libc::SYS_recvmsg => {
+                        number = if number == libc::SYS_sendmsg {
+                            libc::SYS_sendto
+                        } else {
+                            libc::SYS_recvfrom
+                        };
                         arguments = [descriptor, address, length, flags, 0, 0];
                     }
                     _ => {
@@ -289,14 +321,15 @@ fn resumed_call(place: &str, [first, ..]: [u64; 6]) -> Option<i64> {
 }
 
 fn buffers(thread: Thread, number: i64, arguments: [u64; 6]) -> Option<VecDeque<(u64, u64)>> {
-    let [first, second, third, ..] = arguments;
+    let [first, second, third, fourth, ..] = arguments;
     let [list, count] = match number {
         libc::SYS_getrandom => return Some([(first, second)].into()),
         libc::SYS_read | libc::SYS_write | libc::SYS_sendto | libc::SYS_recvfrom => {
             return Some([(second, third)].into());
         }
-        libc::SYS_writev => [second, third],
-        libc::SYS_sendmsg => thread.words(second.checked_add(16)?)?,
+        libc::SYS_sendfile => return Some([(0, fourth.min(TRANSFER_BYTES_MAX))].into()),
+        libc::SYS_readv | libc::SYS_writev => [second, third],
+        libc::SYS_recvmsg | libc::SYS_sendmsg => thread.words(second.checked_add(16)?)?,
         _ => return None,
     };
     let bytes = thread.read(list, 16 * count.min(libc::UIO_MAXIOV as u64) as usize)?;
@@ -326,17 +359,37 @@ fn waits_for_all(thread: Thread, number: i64, arguments: [u64; 6]) -> bool {
         }
         libc::SYS_sendto => blocks && fourth & libc::MSG_DONTWAIT == 0,
         libc::SYS_sendmsg => blocks && third & libc::MSG_DONTWAIT == 0,
+        libc::SYS_sendfile => blocks && kind == Some(FileType::Socket),
+        libc::SYS_readv => false,
         _ => {
-            let asked = fourth & (libc::MSG_WAITALL | libc::MSG_DONTWAIT | libc::MSG_PEEK);
-            blocks && asked == libc::MSG_WAITALL && is_a_stream(thread, descriptor)
+            let flags = if number == libc::SYS_recvmsg { third } else { fourth };
+            let asked = flags & (libc::MSG_WAITALL | libc::MSG_DONTWAIT | libc::MSG_PEEK);
+            blocks && asked == libc::MSG_WAITALL && stream(thread, descriptor).is_some()
         }
     }
 }
 
-/// A short datagram is whole, whatever the flags of the call that received it.
-fn is_a_stream(thread: Thread, descriptor: i32) -> bool {
-    let socket = thread.first().and_then(|it| super::holdings::duplicate(it.0, descriptor).ok());
-    socket.is_some_and(|it| {
-        rustix::net::sockopt::socket_type(it) == Ok(rustix::net::SocketType::STREAM)
-    })
+/// The fewest bytes with which this call returns from a socket, unless that has ended.
+fn low_mark(thread: Thread, number: i64, arguments: [u64; 6]) -> u64 {
+    let flags = match number {
+        libc::SYS_recvmsg => arguments[2] as i32,
+        libc::SYS_recvfrom => arguments[3] as i32,
+        _ => 0,
+    };
+    let waits = |socket: &OwnedFd| {
+        flags & (libc::MSG_DONTWAIT | libc::MSG_PEEK | libc::MSG_OOB) == 0
+            && fcntl_getfl(socket).is_ok_and(|it| !it.contains(OFlags::NONBLOCK))
+    };
+    let socket = stream(thread, arguments[0] as i32).filter(waits);
+    socket
+        .and_then(|it| socket_calls::number(it, libc::SOL_SOCKET, libc::SO_RCVLOWAT).ok())
+        .map_or(1, |mark| mark as u64)
+}
+
+/// The socket, if it is a stream. A short datagram is whole, whatever the flags of the call that received it.
+fn stream(thread: Thread, descriptor: i32) -> Option<OwnedFd> {
+    let name = std::fs::read_link(format!("/proc/{}/fd/{descriptor}", thread.0)).ok()?;
+    let process = thread.first().filter(|_| name.to_string_lossy().starts_with("socket:"))?;
+    let socket = super::holdings::duplicate(process.0, descriptor).ok();
+    socket.filter(|it| rustix::net::sockopt::socket_type(it) == Ok(rustix::net::SocketType::STREAM))
 }

@@ -115,7 +115,7 @@ impl Warden {
             io::Error::other(format!("cannot start in {}{with}: {error}", plan.directory.display()))
         })?;
         drop(command);
-        self.sockets.hear_from(promise).map(|()| pid)
+        self.sockets.hear_from(promise, &self.cell).map(|()| pid)
     }
 }
 

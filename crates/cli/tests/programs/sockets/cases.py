@@ -456,6 +456,45 @@ def unused() -> None:
     assert connection.getsockopt(IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == 30_000
 
 
+def uncut() -> None:
+    connection = connect()
+
+    def move_and_go_on() -> None:
+        time.sleep(0.3)
+        ask("move 1")
+        os.mkdir("moved")
+
+    threading.Thread(target=move_and_go_on).start()
+    assert len(connection.recvmsg(30, 0, socket.MSG_WAITALL)[0]) == 30
+    connection.setsockopt(SOL_SOCKET, socket.SO_RCVLOWAT, 20)
+    threading.Thread(target=move_and_go_on).start()
+    assert len(connection.recv(20)) == 20
+    with open("large", "w+b") as file:
+        file.truncate(30 << 20)
+        threading.Thread(target=move_and_go_on).start()
+        assert os.sendfile(connection.fileno(), file.fileno(), 0, 40 << 20) == 30 << 20
+    read_to_end(connection)
+
+
+def uncut_peer(listener: socket.socket) -> None:
+    connection = listener.accept()[0]
+    for before, after in [(10, 20), (10, 20), (0, 0)]:
+        connection.sendall(bytes(before))
+        until(lambda: os.path.exists("moved"))
+        os.rmdir("moved")
+        connection.sendall(bytes(after))
+    assert len(connection.recv(30 << 20, socket.MSG_WAITALL)) == 30 << 20
+
+
+def bystander() -> None:
+    connection = connect()
+    ask("move 1")
+    sent = fill(connection)
+    assert os.system("kill -9 $$") == signal.SIGKILL
+    connection.shutdown(socket.SHUT_WR)
+    assert read_to_end(connection) == (sent, "clean")
+
+
 def marked() -> None:
     ours, theirs = socket.socketpair()
     if os.fork() == 0:

@@ -52,6 +52,16 @@ fn names_credentials_options_and_unread_bytes_are_the_same_after_a_move() {
 }
 
 #[test]
+fn a_move_cuts_no_call_short_that_waits_for_more_bytes() {
+    holds(&rig(), "uncut", "tcp unix");
+}
+
+#[test]
+fn the_crash_of_another_process_leaves_an_open_connection_alone() {
+    holds(&rig(), "bystander", "tcp unix");
+}
+
+#[test]
 fn an_urgent_byte_never_joins_the_stream() {
     holds(&rig(), "urgent", "tcp");
 }

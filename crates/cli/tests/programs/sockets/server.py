@@ -57,7 +57,14 @@ def accept_all() -> None:
         if order == "stall":
             connection.sendall(b"ready\n")
             connection.recv(1)
-        threading.Thread(target=serve, args=[connection, order]).start()
+        if "forks" not in sys.argv:
+            threading.Thread(target=serve, args=[connection, order]).start()
+        elif os.fork():
+            connection.close()
+            os.wait()
+        else:
+            serve(connection, order)
+            os._exit(0)
 
 
 if "dual" in sys.argv:

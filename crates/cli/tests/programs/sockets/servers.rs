@@ -170,6 +170,18 @@ fn a_crash_of_a_server_or_of_its_child_is_a_reset_after_what_it_wrote() {
 }
 
 #[test]
+fn so_is_that_of_a_child_which_has_lived_for_one_connection() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "forks");
+    for _ in 0..20 {
+        let ending = service.call("crash 100").read_to_end(&mut Vec::new());
+        assert_eq!(ending.map_err(|it| it.kind()), Err(ErrorKind::ConnectionReset));
+        assert_eq!(finish_echo(service.call("echo"), "whole"), "whole");
+    }
+    service.stop();
+}
+
+#[test]
 fn so_is_the_end_of_its_service() {
     let rig = rig();
     let service = Service::of_one(&rig, "");

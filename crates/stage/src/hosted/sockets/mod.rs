@@ -189,7 +189,7 @@ impl Sockets {
                 served.is_listening &= is_full;
                 served.on_dialled(is_full).map(|it| self.table.insert(Relay::turned_away(it)));
             }
-            SocketNews::Crashed => self.table.wake_all().for_each(Relay::on_crash),
+            SocketNews::Crashed(held) => self.table.wake_all().for_each(|it| it.on_crash(&held)),
             SocketNews::Returned => self.loans = self.loans.saturating_sub(1),
             SocketNews::Killed { peer } => {
                 return Err(io::Error::other(format!(

@@ -19,6 +19,7 @@ use super::allowance::{CHUNK_BYTES_MAX, Charge};
 use super::records::{self, Decoder, Kind, Piece};
 use super::socket::Socket;
 use super::table::Caller;
+use crate::leash::HeldConnections;
 use crate::socket_calls::readiness;
 
 /// A read that waits counts as full, so an idle connection asks for little.
@@ -85,8 +86,7 @@ struct ToStream {
     was_reset: bool,
     /// The socket's peer has been closed, which a socket for datagrams does not show.
     is_deserted: bool,
-    /// Its end may be that of a crash. Until that end has come, any byte that is sent settles the
-    /// doubt, since a closed socket answers it with a reset.
+    /// Its end, which is yet to be read, may be that of a crash.
     is_suspect: bool,
     is_shut: bool,
     /// Waits for the stream's reader to go.
@@ -154,12 +154,19 @@ impl Relay {
         Self { is_lost: true, is_closed: true, ..Self::plain(stream, &[]) }
     }
 
-    /// Some process of the program has crashed. If this connection was its own, the end has come by now, or
-    /// waits behind unread bytes.
-    pub fn on_crash(&mut self) {
-        self.prove(Ending::Reset);
-        self.to_stream.is_suspect |=
-            self.socket.as_ref().is_some_and(|it| readiness(it).contains(PollFlags::IN));
+    /// Some process of the program has crashed, and has closed its files. If this connection was among
+    /// them, the end has come by now, or waits behind unread bytes.
+    pub fn on_crash(&mut self, held: &HeldConnections) {
+        let is_closed = |socket: &Socket| match socket.addresses() {
+            Some([ours, peer]) => {
+                readiness(socket).contains(PollFlags::IN) && !held.contains(&[peer, ours])
+            }
+            None => readiness(socket).contains(PollFlags::HUP),
+        };
+        if self.socket.as_ref().is_none_or(is_closed) {
+            self.prove(Ending::Reset);
+            self.to_stream.is_suspect = true;
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -277,6 +284,8 @@ impl Relay {
                 matches!(result, Err(CallError::NoSuchName(_) | CallError::ConnectionRefused));
             match result {
                 Ok(Reply::Opened(opened)) => self.stream = Some(opened.descriptor),
+                // The core has waited for nearly as long as an error may take.
+                Err(CallError::ArbiterUnavailable) => self.on_lost(),
                 _ if result == Err(CallError::BacklogFull)
                     || (is_passing || is_vacant) && SystemTime::now() < connecting.until =>
                 {
@@ -358,7 +367,6 @@ impl Relay {
                     piece.data.advance(count);
                     to_socket.pieces.pop_front_if(|it| it.data.is_empty());
                     to_stream.discarded = None;
-                    to_stream.is_suspect &= ready.contains(PollFlags::RDHUP);
                 }
                 Err(Errno::AGAIN) => break,
                 Err(error) => {

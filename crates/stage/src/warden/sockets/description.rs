@@ -24,7 +24,7 @@ pub(super) struct Description {
     /// The process, the user and the group that `SO_PEERCRED` gives.
     pub credentials: [u32; 3],
     pub options: Options,
-    is_nonblocking: bool,
+    flags: u32,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -45,7 +45,7 @@ impl Description {
             peer: Name::of_peer(socket),
             credentials: credentials.map(u32::from_ne_bytes),
             options: Options::of(socket),
-            is_nonblocking: fcntl_getfl(socket)?.contains(OFlags::NONBLOCK),
+            flags: fcntl_getfl(socket)?.bits(),
         })
     }
 
@@ -65,7 +65,7 @@ impl Description {
     pub fn complete(&self, socket: &OwnedFd, user: &User) -> io::Result<()> {
         self.options.give(socket)?;
         fchown(socket, user.ids().0, user.ids().1)?;
-        let flags = if self.is_nonblocking { OFlags::NONBLOCK } else { OFlags::empty() };
+        let flags = OFlags::from_bits_retain(self.flags) & (OFlags::NONBLOCK | OFlags::APPEND);
         Ok(fcntl_setfl(socket, flags)?)
     }
 }

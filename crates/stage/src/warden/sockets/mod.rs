@@ -150,9 +150,13 @@ impl Sockets {
         count.map(|count| filter::install_in(command, &calls[..count])).transpose()
     }
 
-    pub fn hear_from(&mut self, promise: Option<filter::Promise>) -> io::Result<()> {
+    pub fn hear_from(
+        &mut self,
+        promise: Option<filter::Promise>,
+        cell: &cell::Cell,
+    ) -> io::Result<()> {
         if let Some(promise) = promise {
-            (self.calls, self.crashes) = (Some(promise.redeem()?), Some(Crashes::new()?));
+            (self.calls, self.crashes) = (Some(promise.redeem()?), Some(Crashes::new(cell)?));
         }
         Ok(())
     }
@@ -270,6 +274,7 @@ impl Warden {
 
     /// The program is about to go on here, after a dump or an arrival.
     pub(super) fn resume_sockets(&mut self) -> io::Result<()> {
+        self.sockets.crashes.iter_mut().try_for_each(Crashes::skip_accounts)?;
         self.sockets.withdraw_offer();
         self.sockets.controls.drain(..).try_for_each(|(it, socket)| it.bind(&socket, &self.user))
     }
@@ -285,13 +290,6 @@ impl Warden {
             calls.answer(&call, if is_users { answer() } else { None });
         }
         self.sockets.calls = Some(calls).filter(|_| !ready.contains(PollFlags::HUP));
-    }
-
-    pub(super) fn report_crashes(&mut self) -> io::Result<()> {
-        match self.sockets.crashes.as_mut().map_or(Ok(false), |it| it.look(&self.cell))? {
-            true => self.tell(&FromWarden::Sockets(SocketNews::Crashed)),
-            false => Ok(()),
-        }
     }
 
     /// For an order that cannot wait, or else gives it back.
@@ -349,7 +347,7 @@ impl Warden {
         if all.is_empty() {
             return Ok(Vec::new());
         }
-        self.sockets.crashes = Some(Crashes::new()?);
+        self.sockets.crashes = Some(Crashes::new(&self.cell)?);
         let wanted = all.iter().map(|(_, it)| it.description.clone()).collect();
         let mut made = self.make_sockets(&factory::Order::StandIns(wanted))?.into_iter();
         let (mut nears, mut fars) = (Vec::new(), Vec::new());

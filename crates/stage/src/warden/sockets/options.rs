@@ -10,12 +10,30 @@ use crate::socket_calls::{number, option, set_number, set_option};
 
 pub(super) const SO_PASSRIGHTS: i32 = 83;
 const SO_BUF_LOCK: i32 = 72;
+const TCP_TX_DELAY: i32 = 37;
 const VALUE_BYTES_MAX: usize = 40;
 
 /// In the order in which they are set. `IP_TOS` changes `SO_PRIORITY`.
 const CARRIED: [(i32, &[i32]); 4] = [
-    (SOL_IP, &[IP_TOS, IP_TTL, IP_MTU_DISCOVER, IP_RECVERR, IP_FREEBIND, IP_BIND_ADDRESS_NO_PORT]),
-    (SOL_IPV6, &[IPV6_TCLASS, IPV6_UNICAST_HOPS, IPV6_MTU_DISCOVER, IPV6_RECVERR]),
+    (
+        SOL_IP,
+        &[
+            IP_TOS,
+            IP_TTL,
+            IP_MTU_DISCOVER,
+            IP_RECVERR,
+            IP_FREEBIND,
+            IP_BIND_ADDRESS_NO_PORT,
+            IP_MINTTL,
+            IP_PKTINFO,
+            IP_RECVTTL,
+            IP_RECVTOS,
+        ],
+    ),
+    (
+        SOL_IPV6,
+        &[IPV6_TCLASS, IPV6_UNICAST_HOPS, IPV6_MTU_DISCOVER, IPV6_RECVERR, IPV6_MINHOPCOUNT],
+    ),
     (
         SOL_TCP,
         &[
@@ -32,6 +50,9 @@ const CARRIED: [(i32, &[i32]); 4] = [
             TCP_CONGESTION,
             TCP_THIN_LINEAR_TIMEOUTS,
             TCP_INQ,
+            TCP_SAVE_SYN,
+            TCP_TX_DELAY,
+            TCP_FASTOPEN,
         ],
     ),
     (
@@ -57,6 +78,9 @@ const CARRIED: [(i32, &[i32]); 4] = [
             SO_PASSRIGHTS,
             SO_MAX_PACING_RATE,
             SO_BUSY_POLL,
+            SO_NO_CHECK,
+            SO_SELECT_ERR_QUEUE,
+            SO_RXQ_OVFL,
         ],
     ),
 ];

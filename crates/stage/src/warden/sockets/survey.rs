@@ -18,6 +18,8 @@ use crate::socket_calls::{number, option, readiness, state, tcp_info};
 use crate::warden::holdings::{duplicate, field, known_as};
 use crate::warden::trace::Thread;
 
+const F_GETSIG: i32 = 11;
+
 /// A program's sockets, by their inodes, each with one process and descriptor that has it.
 pub(in crate::warden) type Listing = BTreeMap<u64, (i32, i32)>;
 
@@ -191,8 +193,10 @@ type Verdict<T = ()> = Result<T, String>;
 
 fn judge_options(socket: &OwnedFd) -> Verdict {
     // SAFETY: the call takes two numbers.
-    let has_owner = unsafe { libc::fcntl(socket.as_raw_fd(), libc::F_GETOWN) } != 0;
-    let uncarried = options::uncarried(socket).or(has_owner.then_some("F_SETOWN"));
+    let ask = |what| unsafe { libc::fcntl(socket.as_raw_fd(), what) };
+    let signals = ask(libc::F_GETOWN) | ask(F_GETSIG) | ask(libc::F_GETFL) & libc::O_ASYNC != 0;
+    let uncarried =
+        options::uncarried(socket).or(signals.then_some("F_SETOWN, F_SETSIG or O_ASYNC"));
     uncarried.map_or(Ok(()), |it| Err(format!("uses {it} on a socket, which cannot move")))
 }
 
