@@ -495,6 +495,33 @@ def bystander() -> None:
     assert read_to_end(connection) == (sent, "clean")
 
 
+def shares() -> None:
+    connection = connect()
+    for file in [os.eventfd(0), os.pipe()[0]]:
+        socket.send_fds(connection, [b"x"], [file])
+        connection.recv(1)
+        ask("stay with a process outside its stage")
+    connection.sendall(b"x")
+    connection.recv(1)
+    with open(os.memfd_create("shared")):
+        ask("stay a memfd")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as log:
+        log.connect("log.sock")
+        ask("stay datagrams to log.sock")
+    ask("move 1")
+
+
+def shares_peer(listener: socket.socket) -> None:
+    connection, log = listener.accept()[0], socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    log.bind("log.sock")
+    kept: list[int] = []
+    while (message := socket.recv_fds(connection, 1, 1))[0]:
+        for file in kept:
+            os.close(file)
+        kept = message[1]
+        connection.sendall(b"x")
+
+
 def marked() -> None:
     ours, theirs = socket.socketpair()
     if os.fork() == 0:
@@ -534,7 +561,7 @@ def udp() -> None:
 
 
 def messages() -> None:
-    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as log:
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as log:
         until(lambda: log.connect_ex("log.sock") == 0)
         for message in [b"first", b"", bytes(100_000)]:
             ask("move 1")
@@ -542,8 +569,10 @@ def messages() -> None:
 
 
 def messages_peer(_: socket.socket) -> None:
-    log = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    log = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     log.bind("log.sock")
+    log.listen()
+    log = log.accept()[0]
     assert [len(log.recv(1 << 20)) for _ in range(3)] == [5, 0, 100_000]
 
 

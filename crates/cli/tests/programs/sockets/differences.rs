@@ -46,14 +46,12 @@ fn receives_both_bytes(program: &str, call: i64) {
 }
 
 #[test]
-#[should_panic(expected = "the call was cut short")]
 fn a_recvmsg_that_waits_for_all_gets_all() {
     let program = "pause(); print(it.recvmsg(2, 0, socket.MSG_WAITALL)[0])";
     receives_both_bytes(program, libc::SYS_recvmsg);
 }
 
 #[test]
-#[should_panic(expected = "the call was cut short")]
 fn a_read_waits_for_its_low_water_mark() {
     let program =
         "it.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 2); pause(); print(it.recv(2))";
@@ -61,7 +59,6 @@ fn a_read_waits_for_its_low_water_mark() {
 }
 
 #[test]
-#[should_panic(expected = "the move changed them")]
 fn rare_options_and_flags_are_the_same_after_a_move() {
     const PROGRAM: &str = "
 SO_SELECT_ERR_QUEUE = 45
@@ -101,7 +98,6 @@ print(it.recv(9))
 }
 
 #[test]
-#[should_panic(expected = "the client was killed")]
 fn killing_a_child_harms_no_connection_that_it_never_had() {
     const PROGRAM: &str = "
 child = subprocess.Popen(['sleep', '600'])
@@ -127,7 +123,6 @@ print(it.recv(9))
 }
 
 #[test]
-#[should_panic(expected = "a crash passed for a clean end")]
 fn each_crash_of_a_child_that_is_forked_for_one_connection_is_a_reset() {
     const SERVER: &str = "
 import os, signal, socket
@@ -150,7 +145,6 @@ while True:
 }
 
 #[test]
-#[should_panic(expected = "the move parted the two holders")]
 fn a_descriptor_that_was_passed_to_a_server_stays_shared_with_it() {
     const PROGRAM: &str = "
 event = os.eventfd(1)

@@ -156,3 +156,8 @@ fn a_set_user_id_program_is_not_led_to_a_path_that_its_caller_has_declared() {
 fn a_move_grants_no_option_that_the_user_may_not_set_on_the_machine() {
     holds(&rig(), "marked", "tcp");
 }
+
+#[test]
+fn a_file_that_a_server_has_too_or_a_socket_for_datagrams_keeps_a_program_where_it_is() {
+    holds(&rig(), "shares", "unix");
+}

@@ -84,8 +84,6 @@ struct ToStream {
     ending: Option<Ending>,
     /// A write to the socket has taken its error, so that its end only looks clean.
     was_reset: bool,
-    /// The socket's peer has been closed, which a socket for datagrams does not show.
-    is_deserted: bool,
     /// Its end, which is yet to be read, may be that of a crash.
     is_suspect: bool,
     is_shut: bool,
@@ -191,7 +189,7 @@ impl Relay {
 
     /// Nobody is left to read the socket.
     pub fn on_deserted(&mut self) {
-        (self.to_socket.is_refused, self.to_stream.is_deserted) = (true, true);
+        self.to_socket.is_refused = true;
     }
 
     /// Moves what it can between the socket and this.
@@ -200,7 +198,7 @@ impl Relay {
         let ready = readiness(&socket);
         self.send(&socket, ready);
         let is_readable = ready.intersects(PollFlags::IN | PollFlags::HUP | PollFlags::ERR);
-        if (is_readable || self.to_stream.is_deserted) && self.to_stream.writes.is_empty() {
+        if is_readable && self.to_stream.writes.is_empty() {
             self.receive(&socket, ready, buffer);
         }
         self.account();
@@ -226,7 +224,6 @@ impl Relay {
     /// Takes all that a program has left in a connection which it has closed, unless more is to come.
     pub fn empty(&mut self, buffer: &mut [u8]) -> Next {
         let Some(socket) = self.socket.take() else { return Next::Event };
-        self.to_stream.is_deserted = true;
         while self.receive(&socket, readiness(&socket), buffer) {}
         self.account();
         if self.to_stream.ending.is_some() {
@@ -406,9 +403,6 @@ impl Relay {
                 Some(_) => records::encode(kind, &buffer[..count]),
                 None => Bytes::copy_from_slice(&buffer[..count]),
             }),
-            Err(Errno::AGAIN) if socket.has_messages && to_stream.is_deserted => {
-                to_stream.ending = Some(Ending::Clean)
-            }
             Err(Errno::AGAIN) => return false,
             Ok(None) if !to_stream.was_reset && !to_stream.is_suspect => {
                 to_stream.ending = Some(Ending::Unproved)

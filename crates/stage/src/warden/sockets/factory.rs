@@ -168,10 +168,7 @@ fn tcp_pair(like: &Description) -> io::Result<[OwnedFd; 2]> {
 fn unix_pair(like: &Description) -> io::Result<[OwnedFd; 2]> {
     let [near, far] = [&like.local, &like.peer].map(|name| unix_socket(like.kind(), name));
     let (mut near, mut far) = (near?, far?);
-    if like.kind() == SocketType::DGRAM {
-        connect(&near, &like.peer.address()?)?;
-        like.local.address().map_or(Ok(()), |address| connect(&far, &address))?;
-    } else if like.peer == Name::None {
+    if like.peer == Name::None {
         near = join(&far, near, &like.local)?;
     } else {
         far = join(&near, far, &like.peer)?;

@@ -13,6 +13,7 @@ mod filter;
 mod inside;
 mod netlink;
 mod options;
+mod passed;
 mod port;
 mod private_root;
 mod queue;
@@ -335,6 +336,9 @@ impl Warden {
             more => format!("connection of `{}` to {peer}, and {more} more", holder.trim_end()),
         };
         let has_unix = own.iter().any(|it| Ends::of(&it.socket).is_none());
+        if has_unix {
+            self.check_nothing_passed()?;
+        }
         let sockets =
             Unanchored { has_unix, inodes: own.iter().map(|it| it.inode).collect(), summary };
         self.sockets.withdraw_offer();

@@ -134,6 +134,12 @@ impl Survey {
         let is_datagram = socket_type(&found.socket)? == SocketType::DGRAM;
         if is_datagram && names[0] != Name::None {
             return Ok(Err(listens_here(&names[0])));
+        } else if is_datagram {
+            // Only a send shows that the server has gone, and the program must be told by that very call.
+            return Ok(Err(format!(
+                "has a socket for datagrams to {}, which cannot move",
+                names[1]
+            )));
         } else if readiness(&found.socket).contains(PollFlags::ERR) {
             return Ok(Err(
                 "has an error waiting in a Unix socket; it can move once it has read that".into(),
@@ -141,7 +147,7 @@ impl Survey {
         }
         match Diagnostics::open()?.peer(found.inode)?.filter(|it| listing.contains_key(it)) {
             None => self.outward.push(found),
-            Some(_) if is_datagram || names.iter().any(|it| matches!(it, Name::Abstract(_))) => {
+            Some(_) if names.iter().any(|it| matches!(it, Name::Abstract(_))) => {
                 let name = Name::of_either(&found.socket);
                 return Ok(Err(format!(
                     "is connected to its own stage at {name}, which cannot move"
