@@ -142,6 +142,8 @@ while True:
         let answer = io::read_to_string(TcpStream::connect(&door).unwrap());
         assert!(answer.is_err(), "a crash passed for a clean end");
     }
+    job.signal(rustix::process::Signal::TERM);
+    job.finish().expect(0, &[]);
 }
 
 #[test]
