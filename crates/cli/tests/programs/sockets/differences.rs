@@ -147,15 +147,41 @@ while True:
 }
 
 #[test]
+#[should_panic(expected = "the server was not told")]
+fn a_unix_server_is_reset_if_its_client_leaves_bytes_unread() {
+    let rig = rig();
+    let (mut job, mut server) = start(&rig, "pause(); select.select([it], [], [])");
+    server.write_all(b"unread").unwrap();
+    rig.run(&rig.move_command(CLIENT));
+    job.feed(b"\n");
+    job.finish().expect(0, &[]);
+    assert!(io::read_to_string(server).is_err(), "the server was not told");
+}
+
+#[test]
 fn a_descriptor_that_was_passed_to_a_server_stays_shared_with_it() {
-    const PROGRAM: &str = "
+    stays_shared("");
+}
+
+#[test]
+#[should_panic(expected = "the move parted the two holders")]
+fn a_passed_descriptor_stays_shared_after_its_connection_has_closed() {
+    stays_shared("it.close()");
+}
+
+/// The program passes an `eventfd` to its server, runs `then`, and is moved.
+fn stays_shared(then: &str) {
+    let program = format!(
+        "
 event = os.eventfd(1)
 socket.send_fds(it, [b'x'], [event])
+{then}
 pause()
 print(os.eventfd_read(event))
-";
+"
+    );
     let rig = rig();
-    let (mut job, server) = start(&rig, PROGRAM);
+    let (mut job, server) = start(&rig, &program);
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let mut extras = RecvAncillaryBuffer::new(&mut space);
     recvmsg(&server, &mut [io::IoSliceMut::new(&mut [0])], &mut extras, RecvFlags::CMSG_CLOEXEC)
