@@ -20,6 +20,7 @@ class Party:
     name: str
     route: str
     side: int
+    born: float
     #: The node of a stage's `run`, with which the stage ends.
     home: str | None = None
     outside: bool = False
@@ -74,7 +75,7 @@ class Conversations:
         fields = {key: it for key, it in event.items() if key not in ("t", "event")}
         match event["event"]:
             case "party":
-                self.parties[event["name"]] = Party(**fields)
+                self.parties[event["name"]] = Party(born=event["t"], **fields)
             case "talk" if "party" in event:
                 self.talks[event["id"]] = Talk(party=self.parties[fields.pop("party")], **fields)
             case "talk":
@@ -97,4 +98,5 @@ class Conversations:
             target, left = self._departures.get(node, (node, 0))
             if not nodes and left > t - _LAG:
                 party.stays.append(Stay(target, left, t + _LAG))
-        party.stays += [Stay(node, t) for node in sorted(nodes - current.keys())]
+        since = t if party.stays else party.born
+        party.stays += [Stay(node, since) for node in sorted(nodes - current.keys())]
