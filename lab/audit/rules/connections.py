@@ -140,6 +140,11 @@ class _Connection:
         recent = (it for it in self._played.faults if it.began < failed and began < it.struck + DEADLINE)
         if any(party.name in fault.killed for fault in recent for party in self._parties):
             return True
+        # A declared path is a name, and a node that cannot look a name up refuses to open it.
+        if self._route == "declared" and not self._answer:
+            here = self._call.party.places(began, failed)
+            if any(self._played.timeline.keeps_from_arbiter(node, began, failed) for node in here):
+                return True
         outages = [it for it in self._played.timeline.outages if it.began < failed < it.ended + DEADLINE]
         blows = [it for it in outages if self._strikes(it, self._parties, failed)]
         if self._answer or not blows or any(began < it.struck + DEADLINE for it in blows):

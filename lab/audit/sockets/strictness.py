@@ -7,6 +7,7 @@ import unittest
 from collections.abc import Callable
 from typing import Any
 
+from ..machines import MEMBERS
 from ..strictness import Script
 from .cast import ROUTES, WORKERS
 from .talk import ANSWERER, CALLER
@@ -162,6 +163,20 @@ def _caller_dies_with_its_peer(s: Scene, is_still_writing: bool) -> None:
         s.finish(other, "ECONNRESET")
 
 
+def _without_arbiter(is_open: bool = False, wait: float = 4.99) -> Story:
+    def story(s: Scene, bug: bool) -> None:
+        for name, side in ("dialler", CALLER), ("left", ANSWERER):
+            s.add("party", name=name, route="declared", side=side, home="n8")
+        s.see(dialler="n4", left="n5")
+        with s.fault(dead=MEMBERS):
+            call = s.open("dialler")
+            if bug and is_open:
+                s.finish(s.open("left"), "ECONNRESET")
+            s.finish(call, "ECONNRESET", runs=[], waits=[(s.t, s.t + (wait if bug else 4.99))])
+
+    return story
+
+
 def _never_ends(s: Scene, bug: bool) -> None:
     s.converse()
     if bug:
@@ -194,6 +209,8 @@ _STORIES: dict[str, tuple[str, Story]] = {
     ),
     "a door that is shut 5 s after its node is back": ("needless-error", _door_stays_shut),
     "a caller that is killed though it could be told": ("needless-error", _caller_dies_with_its_peer),
+    "an open connection reset for want of the arbiter": ("needless-error", _without_arbiter(is_open=True)),
+    "a new connection that waits for the arbiter": ("stall", _without_arbiter(wait=5.01)),
     "a reset for a door's restart": ("needless-error", _restart_resets),
     "an answer 10 ms late": (
         "stall",
