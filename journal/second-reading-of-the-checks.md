@@ -128,9 +128,11 @@ So was an editor's save of a file that the recipe had open for writing, or had w
 | The simulator also declares the dead for trails under review | Accepted, as limit J. In one seed of seven, one death can now hide a leak that waits for a dead node. |
 | A bench finishes its backlog | Accepted. What was a violation after 15 s still is, and more bytes are checked. |
 | Stories judge order, errors and clean ends | Stricter. Recovery after an aged era needs a death and a refused question, as in C. A word may go with the pending read of a reader that dies frozen, as in promise 8. |
+| The audit lets a new connection to a declared path be reset without an arbiter, places a program from its start, and excuses the kill of a caller that cannot be told of a loss | Accepted. Each needs a fault that the connection depended on. |
+| An empty stream's sharer gets `CutOff` in place of `Lost` while its holder is silent | Accepted, as limit J, by the same deadline. But `a_holder_learns_of_a_reader_that_has_left_in_search_of_a_later_term` now moves its reader only after the holder wakes, so it no longer shows its cure. |
 | The audit's count of workers | Accepted. It still wants the exact number. |
 | Restaged scenarios, the arbiter's old generation, refusals of sockets that now move, tests of `serve` | Accepted. Each keeps its assertions, or follows a new and allowed result. |
-| Pinned seeds that stopped failing with no cure | Accepted for those that have scenarios. **10000002595 and 10000003811 have none,** so two open defects have no test. |
+| Pinned seeds that stopped failing with no cure | Accepted for those that have scenarios. **10000002595, 10000003811, 5961 and 3000000574 have none,** so four open defects have no test. |
 | A sweep goes on past the seeds in `pinned.rs` | Accepted, as each must still fail, and by a delay. Such a seed could hide a second violation. |
 
 ### Security
@@ -141,6 +143,7 @@ So was an editor's save of a file that the recipe had open for writing, or had w
 | Anchors | **A hole; fixed.** They sent with the daemon's pid, by which alone systemd knows who notifies it. |
 | Options of sockets | **A hole; fixed.** Root gave a new socket the firewall mark that its user had set in a network namespace of their own. |
 | A worker's control socket | It listened with root's group. Fixed. |
+| Process accounts; the search for files that a server shares; covers over FIFOs | No right is gained. The accounts are those of the stage's own pid namespace, and only a user's own FIFO is covered. |
 | Services | No right is gained. The directory must be private, the owner is checked at each start, and a low port where it is opened. |
 | The doors' handover | No right is gained. Both sides check the peer's user, and a socket goes only to its ticket, or to its port's owner. |
 | The patches to CRIU | No right is gained. It changes modes as the user, and a program with a sandbox of its own beside the node's filter is refused. |
