@@ -397,3 +397,28 @@ fn a_process_that_has_read_past_kept_bytes_does_not_get_them_by_another_descript
     assert_eq!(s.read(second, 64), Err(CallError::Lost));
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(16));
 }
+
+/// The standby's node can send but not hear. Its copy is empty only because it is stale.
+#[test]
+fn a_sharer_beside_a_deaf_and_empty_standby_gets_the_bytes_that_were_granted_to_it() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, MACHINES);
+        let pipe = s.shared_pipe();
+        let (from, to) =
+            ((0..MACHINES).filter(|&it| it != pipe.standby).collect(), vec![pipe.standby]);
+        let deaf = Fault::Cut { from, to, one_way: true, traffic: Traffic::All };
+        let write = s.start_write(pipe.writer, 24);
+        let faults = [deaf, Fault::ArbiterCut(pipe.standby)].map(|fault| s.strike(fault));
+        s.run(10 * MS);
+        let read = s.start_read(pipe.at_standby, 64);
+        s.result(write).unwrap();
+        let refusal = s.within(PROMISED, read);
+        if refusal != Err(CallError::CutOff) {
+            return Err(format!("{refusal:?}"));
+        }
+        s.run(2 * SECOND);
+        faults.into_iter().for_each(|fault| s.heal(fault));
+        s.run(PROMISED);
+        drains(s, pipe.at_standby, "24 bytes, Lost")
+    });
+}

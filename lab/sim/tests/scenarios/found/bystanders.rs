@@ -429,9 +429,11 @@ fn a_holder_learns_of_a_reader_that_has_left_in_search_of_a_later_term() {
         s.release_all();
         s.run(4 * SECOND);
         let target = s.other_than(&[0, 1, standby]);
-        arrive(&mut s, reader.process, target);
+        let outcome = s.move_to(reader.process, target);
+        assert!(matches!(outcome, MoveOutcome::Refused(MoveRefusal::PeerUnreachable(_))));
         s.run(wakes_after * MS);
         s.heal(pause);
+        arrive(&mut s, reader.process, target);
         s.finish();
     }
 }
