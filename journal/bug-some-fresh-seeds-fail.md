@@ -193,3 +193,36 @@ and the process closed the stream without reading again. The checker wanted the 
 
 **After openings got a second round trip,** nearly every seed has another run. Seeds 13000000169 and 10000002595 no longer fail, though that change cured neither defect, so their pins are gone.
 Seed 3000000000 now meets a frozen process's late error beside a starved target, and is expected to fail.
+
+
+## Half a million seeds on channels
+
+A round is 45,900 fresh seeds: 20,000 plain, 8,000 vigils, 8,000 strained, 5,000 sieges, 900 long and 4,000 with borrowers. The core changed between the rounds, which had 544,100 seeds in all.
+
+| tree | offsets within each kind | seeds | failed |
+| --- | --- | --: | --: |
+| `5be43909` | 400,000,000 | 25,900 | 10 |
+| `a7eece15` | 401 to 403,000,000 | 135,000 | 42 |
+| `30cf1ac1` | 404 to 406,000,000 | 133,700 | 40 |
+| about `a6406b24` and `6474bebc` | 410, 411 and 420,000,000 | 111,800 | 18, besides trails that were never spent, which is [fixed](trails.md) |
+| about `1d2b4d4e` | 430 and 431,000,000 | 91,800 | 33 |
+| `d2ae65ed` | 440,000,000 | 45,900 | 9 |
+
+The first three rows were all on channels, and the rest seven of eight. No name had two owners. Four ranges were ended by the watchdog and are not counted: the checker worked out each copy's waits for a verdict again for every call
+and every end in a message. It now remembers them, and those seeds take 1 to 1.4 s.
+
+| what showed | seeds | cause |
+| --- | --- | --- |
+| A read got `Lost` while its grant was kept | 1420000953 | [A deposed holder](bug-a-stale-copy-ended-its-sharers.md), which is fixed. |
+| A process read kept bytes after later ones, by another descriptor | 430005320 | A straggler that did not know itself to be one claimed before its neighbour had retracted. Its read now counts for all on its node. Fixed. |
+| A stream never got a mirror again | 430014572 | An outlived copy was outbid once more, guessed at a term that never began, and refused every seed of an earlier one. It now goes instead. That has no scenario, and was not shown on this seed, whose run has changed. |
+| Skipped bytes, bytes out of order, a write with one copy | 11402007779, 2410000396, 3000000681 | Mistakes of the checks, about kept bytes that were recovered, kept for a closed neighbour, or set aside on a standby. They are mended. |
+| Bytes that were read are recovered too | 15405002976 | A borrower's giving back failed as unknown, so its loan was offered as maybe delivered. The checker does not allow for that. |
+| An error in place of saved bytes | 3431000766 | An end came out of a message whose node had crashed 7 s before those bytes were written. It looks like a false alarm, and is not settled. |
+| A read waits in silence | 431014036 | The arbiter has forgotten its verdicts, a standby's node has restarted, and the holder has given up. Its heir parks the straggler's attach and says nothing. Open, with no test. |
+| A late opening by name | 12 seeds of the first 160,900 | Its clock stood still in a move that was refused, and for a parked call; and each loss of a dead keeper began its silence anew. Fixed. The other 383,200 had 1. |
+
+Most of the rest are errors that come late behind a wrong MTU or a filter together with a pause or starvation, errors on streams that meet a wrong MTU when it is seconds old, and [stalled borrowers](bug-stalled-borrowers-hold-a-read-up-in-turn.md).
+
+Of the seeds that were pinned at `a7eece15`, 13000000917 and 13000000169 now have scenarios in `found::traced::`, and 13000000597 is [a wrong MTU taken for congestion](bug-congestion-hides-a-filter.md).
+Scripts did not reproduce 10000002595 (an election on a path that loses a tenth of its packets) or 10000003811 (a move that waits 5.3 s for a dead holder), so those have no test. Nor have 5961 and 3000000574, which were pinned at `1d2b4d4e`.
