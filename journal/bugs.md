@@ -1,36 +1,29 @@
 # The bugs
 
 Each file says how the bug showed, what caused it, what was done, which test shows it and what the fix cost.
-What is left of those that are open or partly fixed is in the [README](../docs/known-issues.md).
+What is left of those that are open or partly fixed is in the [known issues](../docs/known-issues.md).
 
 ## Open
 
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
-- [An opening that failed counts as a lost writer](bug-a-failed-opening-counts-as-a-lost-writer.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
-- [A new arbiter holds free names for less than a lease](bug-a-new-arbiter-holds-names-for-less-than-a-lease.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
-- [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
-- [A holder that wakes gives up the ends that wait at its standby](bug-a-waking-holder-gives-up-ends-that-wait-at-its-standby.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [Some fixed seeds fail on channels](bug-fixed-seeds-fail-on-channels.md)
+- [New names wait for a lease after the arbiter has forgotten](bug-new-names-wait-for-a-lease.md)
 - [`receive` returns more of a byte stream than was asked for](bug-receive-returns-more-than-was-asked.md)
-- [Some varied stories end with `Lost` in place of their saved bytes](bug-some-varied-stories-lose-their-bytes.md)
 - [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
-- [The offset of a file on stdin is shared only at the end](bug-stdins-offset-is-shared-only-at-the-end.md)
 
 ## Partly fixed
 
-- [A brief pause started an endless storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md)
 - [Under `ulimit -f` a stage's output was repeated](bug-a-limit-on-file-size-repeated-output.md)
 - [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
 - [A new copy took far longer than five seconds](bug-a-new-copy-took-too-long.md)
 - [Make took a stale or half-made target for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
-- [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
 - [The benches of the end-to-end tests starved each other](bug-benches-of-the-tests-starved-each-other.md)
@@ -39,13 +32,10 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A path that passes only heartbeats went unnoticed while it was idle](bug-idle-path-goes-unnoticed.md)
 - [A shared stream's last reader lost its saved bytes just after a move](bug-last-reader-away-from-both-copies.md)
-- [A move changed an `eventfd`, an `epoll` and pairs of sockets](bug-move-changed-counters-and-sockets.md)
 - [Errors beside a wrong MTU are needless or late](bug-needless-errors-beside-a-wrong-mtu.md)
-- [NFS hid from a moved stage what it had done itself](bug-nfs-hid-a-moved-stages-own-changes.md)
 - [Ordinary programs never moved](bug-ordinary-programs-never-moved.md)
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
-- [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
 - [Stages lost each other's temporary files](bug-stages-lost-each-others-temporary-files.md)
 - [Suspicion fed the overload, and living nodes were given up](bug-suspicion-fed-the-overload.md)
@@ -54,6 +44,7 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 
 - [A borrower that waited to be readable was never woken for the end](bug-a-borrower-never-saw-the-end-as-readable.md)
 - [A brief pause has a slow opening refused](bug-a-brief-pause-refuses-a-slow-opening.md)
+- [A brief pause started an endless storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md)
 - [A write to a closed pipe waited for as long as a filter lasted](bug-a-broken-pipe-waits-for-a-mirror.md)
 - [A write got `BrokenPipe`, and a straggler read it](bug-a-broken-write-is-read-by-a-straggler.md)
 - [A call waited for a verdict in silence](bug-a-call-waited-for-a-verdict-in-silence.md)
@@ -75,7 +66,6 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [A dead sharer blocked the drain of every node with a copy of its stream](bug-a-dead-sharer-blocks-every-drain.md)
 - [A holder that knew itself deposed first looked for heirs](bug-a-deposed-holder-looks-for-heirs.md)
 - [A door dropped saved bytes](bug-a-door-drops-saved-bytes.md)
-- [A doubt freed the saved bytes of a reading end in a message](bug-a-doubt-freed-a-passed-ends-bytes.md)
 - [A drain of the node of `run` dropped saved writes from its output](bug-a-drain-dropped-lines-of-runs-output.md)
 - [A drain dropped the last copy of a paused reader's bytes](bug-a-drain-drops-a-dormant-copy.md)
 - [A drain left both copies of a shared stream in one zone](bug-a-drain-left-both-copies-in-one-zone.md)
@@ -85,6 +75,7 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [A duplicate or a passed end could not recover the bytes of a salvage](bug-a-duplicate-cannot-recover-a-salvage.md)
 - [A duplicate reads past the bytes that are kept for its original](bug-a-duplicate-reads-past-kept-bytes.md)
 - [A failed dump killed the program on a processor without `XSAVE`](bug-a-failed-dump-killed-the-program-without-xsave.md)
+- [An opening that failed counted as a lost writer](bug-a-failed-opening-counts-as-a-lost-writer.md)
 - [A failover undid an attach whose tombstone had gone](bug-a-failover-undoes-an-attach-whose-tombstone-has-gone.md)
 - [A FIFO ended cleanly after the loss of an earlier stage, or a killed program](bug-a-fifo-ended-cleanly-after-a-lost-stage.md)
 - [A Python stream with a `fileno()` never got its saved bytes after one refusal](bug-a-fileno-ended-at-a-refusal.md)
@@ -122,6 +113,8 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [A listener's name was free while its process was prepared on a target](bug-a-moving-listener-has-no-keeper.md)
 - [A name had two owners, and nobody was told](bug-a-name-had-two-owners.md)
 - [A name was taken from a node that had just woken](bug-a-name-is-taken-from-a-node-that-has-just-woken.md)
+- [A needless failover lost its writer](bug-a-needless-failover-lost-its-writer.md)
+- [A new arbiter held free names for less than a lease](bug-a-new-arbiter-holds-names-for-less-than-a-lease.md)
 - [A program that started as its node was paused stayed stopped](bug-a-new-program-stayed-stopped.md)
 - [A node could plant a key for heartbeats in another's name](bug-a-node-could-plant-a-heartbeat-key.md)
 - [A node with two copies of a stream took it over twice](bug-a-node-with-two-copies-takes-over-twice.md)
@@ -142,6 +135,7 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [A process that resumed on its source waited anew for a lost peer](bug-a-resumed-process-waits-anew-for-a-lost-peer.md)
 - [A standby made a salvage while a swap was unanswered](bug-a-salvage-beside-an-unanswered-swap.md)
 - [A sharer that moved to a door's node swamped it](bug-a-sharer-beside-a-door-swamped-its-node.md)
+- [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
 - [The silent target of a last reader's move lost its copy](bug-a-silent-target-loses-its-copy.md)
 - [A slow answer held a move up](bug-a-slow-answer-held-a-move-up.md)
 - [An arbiter that was slower than 300 ms was never heard](bug-a-slow-arbiter-was-never-heard.md)
@@ -153,6 +147,8 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [A standby freed the name of a FIFO that lived on](bug-a-standby-frees-the-name-of-a-living-fifo.md)
 - [A second standby that lost an election during a renewal dropped its copy](bug-a-standby-that-loses-during-a-renewal-goes.md)
 - [A standby that had missed a swap made a salvage of a living stream](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md)
+- [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
+- [A starved heartbeat thread lost living peers](bug-a-starved-heartbeat-thread-lost-living-peers.md)
 - [A starved node loses an end that has moved](bug-a-starved-node-loses-a-moved-end.md)
 - [A step of the clock ended a node's heartbeats for good](bug-a-step-of-the-clock-ended-heartbeats.md)
 - [A storm of probes fed itself](bug-a-storm-of-probes-feeds-itself.md)
@@ -170,6 +166,7 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [On tokio, a refused `send` could never be made again, and a saved one could fail](bug-a-tokio-send-shared-the-fate-of-other-writes.md)
 - [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
 - [A `run` that waits after a drain heeds neither signals nor losses](bug-a-waiting-run-heeds-nothing.md)
+- [A holder that wakes gives up the ends that wait at its standby](bug-a-waking-holder-gives-up-ends-that-wait-at-its-standby.md)
 - [A holder that woke refused calls for an outage that was over](bug-a-waking-holder-refuses-for-an-old-outage.md)
 - [The winner of an election dies with the only copy](bug-a-winner-dies-with-the-only-copy.md)
 - [A worker of `serve` took half an upload for the whole](bug-a-worker-took-a-cut-upload-for-whole.md)
@@ -180,6 +177,7 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [Aborting one endpoint took the whole process off its node](bug-abort-of-one-stream-loses-all.md)
 - [An administrator of one node had no quota on the others](bug-administrator-elsewhere-had-no-quota.md)
 - [An answer that outlasted a one-way cut put an error off](bug-an-answer-outlasts-a-one-way-cut.md)
+- [A reading end in a message that failed as unknown lost its saved bytes](bug-an-end-in-a-failed-message-lost-its-bytes.md)
 - [An end in a saved message was called gone](bug-an-end-in-a-message-is-called-gone.md)
 - [An end inherited the silence of the node that it moved to](bug-an-end-inherited-a-silence.md)
 - [An end was lost on the node that had its inbox](bug-an-end-is-lost-beside-its-inbox.md)
@@ -191,6 +189,7 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [An inbox was never freed, and the arbiter was asked with no fault](bug-an-inbox-is-never-freed.md)
 - [An inbox swapped to a node that had just got a wrong MTU, and stayed there](bug-an-inbox-swaps-to-a-node-with-a-wrong-mtu.md)
 - [An interrupted read of a stage dropped bytes of a shared FIFO](bug-an-interrupted-read-drops-bytes.md)
+- [An io_uring escaped the guards against torn writes and lost input](bug-an-io-uring-escaped-the-guards-of-a-stage.md)
 - [An old standby made a salvage beside the living inbox](bug-an-old-standby-salvaged-a-living-inbox.md)
 - [An opening went back to a keeper that had been lost, and held up a move](bug-an-opening-goes-back-to-a-lost-keeper.md)
 - [An opening that had moved left a lost writer behind](bug-an-opening-that-moved-left-a-lost-writer.md)
@@ -241,6 +240,7 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [One user's many ends of one stream aborted the node that held it](bug-many-ends-of-one-stream-aborted-a-node.md)
 - [Thousands of FIFOs were lost with their standbys' node](bug-many-fifos-lost-with-their-standby.md)
 - [The mesh lost living peers in rare sequences of faults](bug-mesh-lost-living-peers.md)
+- [A move changed an `eventfd`, an `epoll` and pairs of sockets](bug-move-changed-counters-and-sockets.md)
 - [A move changed what the kernel held for a program](bug-move-changed-kernel-state.md)
 - [A move ended `O_ASYNC`, broke `mremap`, repeated a stop and changed files in `$TMPDIR`](bug-move-changed-signals-mappings-and-attributes.md)
 - [A move cut sleeps short, lost signals, and let a shell run ahead](bug-move-cut-sleeps-and-lost-signals.md)
@@ -253,6 +253,7 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [A move swallowed a signal handler's write](bug-move-swallowed-a-handlers-write.md)
 - [A move swapped an open file, missed changes, and left a deleted file behind](bug-move-swapped-or-missed-files.md)
 - [A moving reader missed the failover](bug-moving-reader-misses-the-failover.md)
+- [NFS hid from a moved stage what it had done itself](bug-nfs-hid-a-moved-stages-own-changes.md)
 - [A copy that could get no verdict gave the saved bytes up](bug-no-verdict-loses-saved-bytes.md)
 - [What a node remembered of an inbox misled references, or stayed for ever](bug-old-memories-mislead-and-leak.md)
 - [One sharer's death reset a door's connection](bug-one-sharer-resets-a-doors-connection.md)
@@ -277,15 +278,17 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [`run` changed the meaning of a line](bug-run-changes-the-meaning-of-a-line.md)
 - [`run` gave up a stand-in whose name had lapsed](bug-run-gave-up-a-stand-in-whose-name-had-lapsed.md)
 - [`run` waits in silence on a node that reaches no other](bug-run-waits-in-silence-on-an-isolated-node.md)
+- [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
 - [The side that could not serve won the election](bug-side-that-cannot-serve-wins.md)
 - [A `SIGCONT` made a moving program act twice, and gave its user root's file](bug-sigcont-woke-a-moving-program.md)
 - [A signal that comes as a Python read returns loses its bytes](bug-signal-as-a-read-returns-loses-its-bytes.md)
 - [Six planted bugs escaped their scenarios](bug-six-planted-bugs-escaped.md)
-- [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)
+- [Some varied stories ended with `Lost` in place of their saved bytes](bug-some-varied-stories-lose-their-bytes.md)
 - [A stage's buffers took 16 MiB that no quota counted](bug-stage-buffers-passed-the-quota.md)
 - [A stage could trace a tool that had the node's terminal, and CRIU could trace root's init](bug-stage-could-trace-the-nodes-helpers.md)
 - [Stages tore the records of a FIFO](bug-stages-tore-the-records-of-a-fifo.md)
 - [A standby with no reader won, and dropped the saved bytes](bug-standby-without-a-reader-wins.md)
+- [The offset of a file on stdin was shared only at the end](bug-stdins-offset-is-shared-only-at-the-end.md)
 - [Two nodes that were not in each other's rosters could not meet](bug-strangers-could-not-dial-each-other.md)
 - [Strangers could have work done at a raised priority](bug-strangers-ran-at-a-raised-priority.md)
 - [Five tests failed with no defect behind them](bug-tests-failed-by-chance.md)
@@ -301,3 +304,8 @@ What is left of those that are open or partly fixed is in the [README](../docs/k
 - [Two heirs and a renewed question could leave two holders](bug-two-heirs-could-leave-two-holders.md)
 - [The watchdog aborted a node that was only starved](bug-watchdog-aborted-a-starved-node.md)
 - [What a stage left running was killed](bug-what-a-stage-left-running-was-killed.md)
+
+## Other
+
+- [A doubt freed the saved bytes of a reading end in a message](bug-a-doubt-freed-a-passed-ends-bytes.md)
+- [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)
