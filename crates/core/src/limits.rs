@@ -27,7 +27,7 @@ pub struct Limits {
     /// Of so many shared inboxes, and as many readers, a node remembers where they went. Past that it
     /// keeps only the trails that may still be needed.
     pub trails: usize,
-    /// So many idle shared inboxes of a node fail over at a time.
+    /// So many idle and empty shared inboxes of a node fail over at a time.
     pub failovers: usize,
 }
 

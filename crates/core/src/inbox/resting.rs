@@ -5,7 +5,7 @@
 //!
 //! If thousands failed over at once, their frames and verdicts would outlast their timers, and would hold up
 //! the streams that are in use. So idle copies are woken only as others are done, and one that a call waits for
-//! is woken at once.
+//! is woken at once. So is one with saved bytes, which must have a second copy again within 5 s.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,22 +49,25 @@ impl<K: Copy + Ord> Resting<K> {
         self.due.insert(key);
     }
 
-    /// Keeps the heartbeats going, and returns up to `room` copies to wake. `is_unfit` says of a partner that
-    /// answers whether its copies have work all the same.
+    /// Keeps the heartbeats going, and returns the copies to wake: each that `has_bytes` and misses its partner,
+    /// and up to `room` others. `is_unfit` says of a partner that answers whether its copies have work all the same.
     pub fn watch(
         &self,
         cx: &mut Context,
         room: usize,
         is_unfit: impl Fn(&Context, NodeId) -> bool,
+        has_bytes: impl Fn(&K) -> bool,
     ) -> Vec<K> {
-        let mut troubled = Vec::new();
+        let (mut troubled, mut woken) = (Vec::new(), Vec::new());
         for (&partner, keys) in &self.by_partner {
-            if is_missed(cx, partner) || is_unfit(cx, partner) {
+            if is_missed(cx, partner) {
+                woken.extend(keys.iter().copied().filter(&has_bytes));
+                troubled.push(keys);
+            } else if is_unfit(cx, partner) {
                 troubled.push(keys);
             }
         }
-        let mut woken =
-            Vec::from_iter(troubled.into_iter().flatten().chain(&self.due).copied().take(room));
+        woken.extend(troubled.into_iter().flatten().chain(&self.due).copied().take(room));
         woken.sort_unstable();
         woken.dedup();
         woken

@@ -34,7 +34,8 @@ impl Inboxes {
                 }
             }
         }
-        for id in self.resting.watch(cx, self.pace.room(cx), is_unfit) {
+        let has_bytes = |id: &InboxId| self.holders[id].ledger.bytes() > 0;
+        for id in self.resting.watch(cx, self.pace.room(cx), is_unfit, has_bytes) {
             self.pace.admit(cx, id);
             self.wake(id);
         }

@@ -101,3 +101,28 @@ fn a_standby_whose_turn_comes_after_its_holders_loss_still_takes_over() {
     assert_eq!(s.read(reader, 8), Ok(8));
     s.finish();
 }
+
+/// To wait for a turn would leave their bytes with one copy meanwhile.
+#[test]
+fn streams_with_saved_bytes_wait_for_no_turn() {
+    for victim in [0, 1] {
+        let (mut s, pipes) = shared_pipes(MANY);
+        for &(writer, _) in &pipes {
+            s.write(writer, 8).unwrap();
+        }
+        s.run(LONG);
+        let outage = s.strike(Fault::ArbiterDown);
+        s.strike(Fault::PowerLoss(victim));
+        let (limit, mut most) = (s.now() + 1_400 * MS, 0);
+        while let before = visits(&s)
+            && s.step(limit)
+        {
+            most = most.max(visits(&s) - before);
+        }
+        assert_eq!(most, MANY as u64, "the most streams that one tick has visited");
+        s.heal(outage);
+        s.run(2 * SECOND);
+        assert_eq!(s.marks().count(Mark::HolderWon), MANY as u64);
+        s.finish();
+    }
+}
