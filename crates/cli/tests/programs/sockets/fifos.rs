@@ -48,3 +48,12 @@ fn only_a_fifo_of_the_users_own_is_covered() {
         assert_eq!(ended.expect(125, &["not a FIFO of its user's"]), "");
     }
 }
+
+#[test]
+fn one_fifo_too_many_is_refused_with_the_limit() {
+    let rig = rig();
+    let flags = |count| String::from_iter((0..count).map(|it| format!(" --read-fifo f{it}")));
+    // Whatever pipes the test itself has inherited count too.
+    assert_eq!(start(&rig, &flags(10), "echo ran").finish().expect(0, &[]), "ran\n");
+    assert_eq!(start(&rig, &flags(17), "echo ran").finish().expect(125, &["at most 16 FIFOs"]), "");
+}
