@@ -1,5 +1,7 @@
 # A doubt freed the saved bytes of a reading end in a message
 
+Status: fixed
+
 **Fixed.** Tests: `passed_readers::`.
 
 ## The problem

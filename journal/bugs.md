@@ -24,6 +24,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A new copy took far longer than five seconds](bug-a-new-copy-took-too-long.md)
 - [Make took a stale or half-made target for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
+- [A copy that was out of date told sharers that their stream was lost](bug-a-stale-copy-ended-its-sharers.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
 - [The benches of the end-to-end tests starved each other](bug-benches-of-the-tests-starved-each-other.md)
@@ -66,6 +67,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A dead sharer blocked the drain of every node with a copy of its stream](bug-a-dead-sharer-blocks-every-drain.md)
 - [A holder that knew itself deposed first looked for heirs](bug-a-deposed-holder-looks-for-heirs.md)
 - [A door dropped saved bytes](bug-a-door-drops-saved-bytes.md)
+- [A doubt freed the saved bytes of a reading end in a message](bug-a-doubt-freed-a-passed-ends-bytes.md)
 - [A drain of the node of `run` dropped saved writes from its output](bug-a-drain-dropped-lines-of-runs-output.md)
 - [A drain dropped the last copy of a paused reader's bytes](bug-a-drain-drops-a-dormant-copy.md)
 - [A drain left both copies of a shared stream in one zone](bug-a-drain-left-both-copies-in-one-zone.md)
@@ -307,5 +309,4 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Other
 
-- [A doubt freed the saved bytes of a reading end in a message](bug-a-doubt-freed-a-passed-ends-bytes.md)
 - [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)

@@ -1,6 +1,6 @@
 # Resting streams, the shared budget and names, on real nodes
 
-Status: open. None of the three defects has a test of its own.
+The loss and the misleading error are fixed, with tests. The deadlock is open.
 
 [Resting streams](resting-streams.md) and the [tighter budget](bug-a-new-copy-took-too-long.md) had been tested mostly in the simulator. These runs used four to six real nodes on loopback,
 on two cores of a very busy machine, with a dev build of be48dd48 and the Python library. Each case ran once. "Before" is a build from before those changes, with the released Python library.
@@ -22,6 +22,9 @@ The survivors are exactly six times the pace of 512, which points at the paced f
 
 With 1,500 FIFOs, 108 still had one copy 5.0 to 5.6 s after the holder's death in one run, in which up to three clusters shared the two cores. The other runs with 1,500 showed no late copy.
 
+The pace was the cause. Streams with saved bytes now wait for no turn. The same script with a gap of 5.0 s, on two cores for each build and side by side, kept 2,048 streams before that change and all 5,000 after it.
+Test: `resting::streams_with_saved_bytes_wait_for_no_turn`.
+
 ## A reader that merges FIFOs deadlocks
 
 One thread reads a piece from each FIFO in turn, as a merge does. Each FIFO has its own writer thread, on another node. There is no fault.
@@ -38,6 +41,7 @@ One thread reads a piece from each FIFO in turn, as a merge does. Each FIFO has 
 
 A run was given up after 12 s without a byte. With 12 FIFOs, nine partly read writes filled the reserve. The tenth was `over-budget` while the reader waited for it, so nothing could free any room.
 The cause is that of `recopying::readers_that_stall_in_a_write_stop_no_other_reader`, but here no reader stalls.
+To let awaited writes past the bound again would bring back a loss, so the bound stays. Not tried: to send a large write on in the parts that are read, or to refuse the write that cannot fit.
 
 ## `run` reports 17 FIFOs as a loss
 
