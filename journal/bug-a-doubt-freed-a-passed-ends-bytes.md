@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Fixed.** Tests: `passed_readers::`.
+Tests: `passed_readers::`.
 
 ## The problem
 

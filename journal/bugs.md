@@ -307,6 +307,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The watchdog aborted a node that was only starved](bug-watchdog-aborted-a-starved-node.md)
 - [What a stage left running was killed](bug-what-a-stage-left-running-was-killed.md)
 
-## Other
+## No defect
 
 - [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)
