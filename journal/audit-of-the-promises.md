@@ -1,18 +1,18 @@
 # An audit of the promises
 
-[docs/checklist.md](../docs/checklist.md) lists what was promised at `ea31892`. This file says which promises hold, and lists every run that was made to find out.
+[docs/checklist.md](../docs/checklist.md) lists what was promised at `ea31892`, and since then of sockets and services. This file says which promises hold, and lists every run that was made to find out.
 Recorders note what clients send and get back while real nodes, each a process of its own on one machine, fail under load. One is the project's, `scripts/audit`.
 Another is an independent recorder, which is not in this repository and shares no code with it. Since `21df2413` a tester's own recorder and scripts, which are not here either, have run too. The list was not written by an author of the fixes.
 
 ## The promises
 
-The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at `e0b585d8`: 34 promises held, 16 are broken, 3 are narrowed, and 17 are not checked. *Broken* means that one of those runs or a [known issue](../docs/known-issues.md) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
+The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at the last of those runs: 41 promises held, 15 are broken, 4 are narrowed, and 19 are not checked. *Broken* means that one of those runs or a [known issue](../docs/known-issues.md) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
 *Narrowed* means that a guide now states an exception, which used to be a known issue or is not in the promise. *Not checked* means that no recorder does; the checklist names the tests of those.
-The outside recorder does not check 57 to 61 or 67, so their verdicts are still those of `af89768a`.
+The outside recorder does not check 57 to 61, 67 or 71 to 77, so their verdicts are those of `scripts/audit`, from `ca98afab` on.
 
 | | promise | verdict | how |
 | --: | --- | --- | --- |
-| 1 | A saved write is delivered. | **broken** | [A new copy can take over 5 s](bug-a-new-copy-took-too-long.md), and a second crash meanwhile loses the bytes. A verdict that is forgotten [during a swap](regrouping.md) leaves them to `recover`, and [two fresh seeds](bug-some-fresh-seeds-fail.md) and [a run behind a full network](bug-suspicion-fed-the-overload.md) are not settled. No round of the recorder met these, but see 35. An unmodified program, or one that reads through `fileno()`, cannot read on after `CutOff` (limit G). After a forgotten verdict the bytes are only offered to `recover` (limit C). |
+| 1 | A saved write is delivered. | **broken** | [A new copy can take over 5 s](bug-a-new-copy-took-too-long.md), and a second crash meanwhile loses the bytes. [Rare orders of faults](bug-some-varied-stories-lose-their-bytes.md) may still lose some: seed 303 met one, [since fixed](bug-a-stale-copy-ended-its-sharers.md). An unmodified program, or one that reads through `fileno()`, cannot read on after `CutOff` (limit G). After a death and a forgotten verdict the bytes are only offered to `recover` (limit C). |
 | 2 | No write is saved on one node. | held | |
 | 3 | Saved bytes, one error, then the end. | held | For Python programs that outlive their own failure, see 62. |
 | 4 | Saved bytes outlive one crash in a move. | held | The [winner that died with the only copy](bug-a-winner-dies-with-the-only-copy.md) is fixed. |
@@ -24,45 +24,45 @@ The outside recorder does not check 57 to 61 or 67, so their verdicts are still 
 | 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU or a cut on a holder whose standby is starved, and some wrong MTUs with a further fault. A stalled sharer holds up a connection that Python has accepted ahead, and a read for 2 s. |
 | 11 | Streams go on across moves. | held | The [loss beside a starved node](bug-a-starved-node-loses-a-moved-end.md) is fixed. |
 | 12 | The old node's death harms nothing. | held | A sharer that is cut off from both copies is [now refused a move](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md). |
-| 13 | An error within 5 s. | **broken** | After a second fault or one that changes, on a starved node, and for a wrong MTU or a filter on a congested or slow path, or beside slow hubs. |
-| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota, or short of processors, can stand still. So can the writers of pipes that carry each other's readers, for minutes, and thousands of shared streams that lose one holder, for 17 s. A sharer can get `CutOff` for ever though its holder's node lives (seeds 207 and 208). The [silent wait for a verdict](bug-a-call-waited-for-a-verdict-in-silence.md) is fixed. |
-| 15 | No error without a relevant fault. | **broken** | A network that suddenly drops half of all packets; heavy loss where UDP is blocked; hundreds of starved nodes; a failed opening that counts as a lost writer; perhaps a brief cut just after a failover; [a few fresh seeds](bug-some-fresh-seeds-fail.md). No run met these. |
+| 13 | An error within 5 s. | **broken** | After a second fault or one that changes, on a starved node or a full network, and for a wrong MTU or a filter on a congested or slow path, or beside slow hubs. See also 73. |
+| 14 | Nothing hangs silently. | **broken** | Pipelines at their quota or at `shared-budget`, or short of processors, can stand still. So can the writers of pipes that carry each other's readers, for minutes. See also 74. The endless `CutOff` of seed 208 is [fixed](trails.md), and that of seed 207 is limit J. |
+| 15 | No error without a relevant fault. | **broken** | [A flood of a very narrow network](losses-on-full-and-poor-networks.md); a heartbeat thread that gets no core for 4.4 s; perhaps a brief cut just after a failover; [a few fresh seeds](bug-some-fresh-seeds-fail.md). No run met these. |
 | 16 | No byte reaches the wrong stream. | held | For names see 30. |
 | 17 | An error is final. | held | `CutOff` and `ArbiterUnavailable` are refusals, and are not final. |
 | 18 | A write is whole or nothing. | held | An unmodified program's writes are whole only up to the sizes under 7. |
-| 19 | A move is whole or nothing, and never runs twice. | **broken** | On starved cores [a moving process was once lost](bug-a-starved-arbiter-forgot-a-moves-question.md), when its target crashed as a member of the arbiter restarted. No process ran twice. For unmodified programs see 43. |
-| 20 | Delays and refusals only under faults or overload. | **broken** | Drains that wait, a second move of a program with shared memory, calls that wait while thousands of streams fail over, and late reads and openings in a few fresh seeds. |
-| 21 | A fault never costs a right answer. | **broken** | As 1, 19 and 30. And a sharer's wait for a loss can [report a writer that goes on](bug-a-sharer-counts-a-living-writer-lost.md). No run had a byte twice or changed. |
+| 19 | A move is whole or nothing, and never runs twice. | held | The [moving process that a starved arbiter lost](bug-a-starved-arbiter-forgot-a-moves-question.md) is fixed. |
+| 20 | Delays and refusals only under faults or overload. | **broken** | [New names wait for 10 s](bug-new-names-wait-for-a-lease.md) after most members restart. Drains that wait, and late reads and openings in a few fresh seeds. In a pid namespace, [moves are refused for a lock that the program never took](#the-audit-from-ca98afab-on). |
+| 21 | A fault never costs a right answer. | **broken** | As 1. No run had a byte twice or changed. |
 | 22 | An old or empty disk does no harm. | held | By its effects only. |
 | 23 | Saved data is never lost. | **broken** | As 1. |
-| 24 | What is no fault loses no stream. | **broken** | As 15, but for the failed opening. No run met it. |
+| 24 | What is no fault loses no stream. | **broken** | As 15. No run met it. |
 | 25 | A wrong MTU is gone round, or noticed in 5 s. | **broken** | As 10 and 13. A channel passes the recorder's MTU of 1,400 bytes in smaller packets, so these runs say nothing about one below 1,024. |
 | 26 | The outcome of `move` is true. | held | |
 | 27 | Verdicts are write-once. | held | By its effects only. |
 | 28 | Streams go on without the arbiter. | held | The [closed name that was in use after a member's death](bug-a-closed-name-was-in-use-after-an-election.md) is fixed. |
 | 29 | Members need no repair. | held | A member on a full disk waits for room. |
-| 30 | A name leads to one endpoint, and is free after the last. | **broken** | [A second endpoint can take a name](bug-a-new-arbiter-holds-names-for-less-than-a-lease.md) if most members restart while its nodes are away for over 4 s. No run met it. |
+| 30 | A name leads to one endpoint, and is free after the last. | held | The [name that a second endpoint could take](bug-a-new-arbiter-holds-names-for-less-than-a-lease.md) is fixed. |
 | 31 | A dead node comes back. | held | |
 | 32 | No daemon ends by itself. | held | The [member that ended on a full disk](bug-a-member-on-a-full-disk-never-rested.md) is fixed. |
 | 33 | A call that fails has had no effect. | narrowed | [The guide](../docs/client.md) excepts a Python read that a signal's handler ends just as it returns, and a program's own `io.TextIOWrapper`. No refused write was read in any run. |
 | 34 | `close` is saved, and a kill is a loss. | held | |
-| 35 | Messages are whole, and passed descriptors work. | **broken** | An end that reaches a node which can hear but not send may give `Lost` in place of its saved bytes (seed 211). The [passed end that lost its bytes to a refused move](bug-a-doubt-freed-a-passed-ends-bytes.md) is fixed. |
+| 35 | Messages are whole, and passed descriptors work. | held | The [passed end that gave `Lost` in place of its bytes](bug-an-end-in-a-failed-message-lost-its-bytes.md) is fixed, and seed 211 now passes. |
 | 36 | A crashed sharer's bytes can be recovered. | held | The [salvage of a stream that lived on](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md) is no longer a known issue. |
 | 37 | A move replays a step. | held | |
 | 38 | Futures are safe to drop; `fileno()` shows a loss. | not checked | See [the loss that `fileno()` hid](bug-fileno-hid-a-loss.md). |
 | 39 | Descriptors and replies. | not checked | |
-| 40 | `run` gives a shell's bytes and status. | **broken** | A script that keeps [a fixed name under an unshared `TMPDIR`](bug-stages-lost-each-others-temporary-files.md) does not find its caller's file. The [offset of a file on stdin](bug-stdins-offset-is-shared-only-at-the-end.md) is shared late, and [`ulimit -f` applies to outputs](bug-a-limit-on-file-size-repeated-output.md). The recorders' pipelines are simple, and held. |
+| 40 | `run` gives a shell's bytes and status. | **broken** | A program can take [a fixed name under an unshared `TMPDIR`](bug-stages-lost-each-others-temporary-files.md) for its caller's file, and [`ulimit -f` applies to outputs](bug-a-limit-on-file-size-repeated-output.md). The recorders' pipelines are simple, and held. |
 | 41 | A lost stage gives status 125. | held | The [`run` that heeded nothing](bug-a-waiting-run-heeds-nothing.md) while its node was drained is fixed. |
 | 42 | A stage's stream acts as a pipe. | not checked | Its one stated exception, `cmp -s`, is left for static programs. |
-| 43 | A moved program keeps its state. | **broken** | On NFS, `stat` can show [a file's old size and times](bug-nfs-hid-a-moved-stages-own-changes.md). [The guide](../docs/run.md) also excepts the kernel's own records, such as the start time. No recorder checks these. |
+| 43 | A moved program keeps its state. | narrowed | [The guide](../docs/run.md) excepts the kernel's own records, such as the start time. The [old size and times on NFS](bug-nfs-hid-a-moved-stages-own-changes.md) are fixed. No recorder checks these. |
 | 44 | The jobserver's tokens. | not checked | |
-| 45 | `serve` serves each connection once. | held | The workers now outlive the death of the node of `serve`. They are [still replaced](bug-serve-dies-with-its-first-node.md), and their connections reset, if it is paused or cut off for over 4.4 s, or dies while the arbiter is down. |
+| 45 | `serve` serves each connection once. | held | The workers now [outlive any loss of the node of `serve`](bug-serve-dies-with-its-first-node.md). |
 | 46 | A drained node can be switched off. | held | |
 | 47 | What `drain` and `cordon` do. | not checked | Some drains wait for the arbiter, a dead node or an exiting process. |
 | 48 | A rolling restart causes no error. | held | Other versions are not checked. |
 | 49 | Moves with `from`, batches and events. | not checked | |
 | 50 | Configuration and reloads. | not checked | |
-| 51 | Everything is bounded. | not checked | Only a node's budget of memory is. The [storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md) broke it at `21df2413`; whether one can still begin on starved cores is not known. |
+| 51 | Everything is bounded. | not checked | Only a node's budget of memory is. The [storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md) that broke it at `21df2413` is fixed. |
 | 52 | The network can read and forge nothing. | not checked | Tried by hand, below. |
 | 53 | Users are kept apart. | not checked | Tried by hand, below. |
 | 54 | Programs run as their caller. | not checked | The [set-user-ID program that was mounted during a dump](bug-a-move-let-a-user-steer-a-root-process.md) is fixed. |
@@ -75,13 +75,22 @@ The outside recorder does not check 57 to 61 or 67, so their verdicts are still 
 | 61 | Calls that do not block. | held | The [borrower that was never woken](bug-a-borrower-never-saw-the-end-as-readable.md) is fixed. |
 | 62 | A program that fails is lost to its peers. | narrowed | Kills held. [The guide](../docs/client.md) lists how a Python program that outlives its own failure can still end a stream cleanly. |
 | 63 | Links, detours and partitions. | held | Two nodes whose only relay stalls are no longer a known issue. |
-| 64 | Signals, and a line means what it does to bash. | **broken** | After Ctrl-C of `make`, [a fragment can pass for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md) if its program works the name out for itself. No recorder checks it. |
+| 64 | Signals, and a line means what it does to bash. | **broken** | After Ctrl-C of `make`, [a fragment can pass for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md) on NFS or on nodes that are not root, and a source that the recipe rewrites is dated 1970. No recorder checks it. |
 | 65 | A stage takes only what it reads. | not checked | |
 | 66 | A program dies before it sees its input end. | held | |
 | 67 | Listings end during any fault. | held | |
 | 68 | `bench`, `check` and `down`. | not checked | |
 | 69 | All that a program started is killed. | not checked | |
 | 70 | A relay can read and change nothing. | not checked | |
+| 71 | A program's own connections go on across moves. | held | |
+| 72 | Only two nodes matter to such a connection. | held | |
+| 73 | A loss is a reset within 5 s. | **broken** | If [a daemon gets SIGTERM and stays away](restarting-doors.md), its doors' clients are reset after 15 s. No plot does that, and it held in all. |
+| 74 | Each connection to exactly one program. | **broken** | None went to two. But while the arbiter is down, a new one at a declared path can wait for 7 to 9 s, with neither a server nor a reset (seeds 403 and 409). |
+| 75 | New connections are served 5 s after a fault. | **broken** | While the arbiter is down, [a door that has been idle for 30 s](services.md) resets them. The recorder's doors are never idle, and it held there. |
+| 76 | A door's restart keeps its connections. | held | |
+| 77 | A detached service is repaired, and removed. | held | |
+| 78 | A socket's addresses and options. | not checked | |
+| 79 | Services on disk, and other users. | not checked | |
 
 ## Every run
 
@@ -170,7 +179,7 @@ It has 8 nodes and 3 members of the arbiter. "Mixed" draws from all its faults, 
 It has 8 nodes in 4 zones and 3 members, reads on after a refusal, calls `recover`, and takes a silent wait for a verdict for a broken promise. Whoever ran it had written none of the code.
 Its status is 0 if all held, 1 if a promise broke, 2 for no verdict, and 3 for misses only within limit B or C. The seed fixes the faults, and not the timing.
 Each node keeps two jobs going, of the kinds under *load*, and asks for 1.5 moves a second. *Starved* counts the half seconds in which a daemon waited over 0.2 s for a processor; the recorder calls a round overloaded from about four for each of its seconds.
-All builds are release builds without link-time optimization. No round was repeated.
+All builds are release builds without link-time optimization. No round was repeated on the same code.
 
 | commit | seed | seconds | load | faults | saved writes | moves | starved | status |
 | --- | --: | --: | --- | --- | --: | --: | --: | --- |
