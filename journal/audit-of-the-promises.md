@@ -21,17 +21,17 @@ The outside recorder does not check 57 to 61, 67 or 71 to 77, so their verdicts 
 | 7 | Order among writers. | narrowed | An unmodified program's write of over 1 MiB, or of over 64 KiB to an inherited pipe, is saved in parts. It held for the libraries in every run. |
 | 8 | Each byte to exactly one sharer. | held | Within limit H. |
 | 9 | Each connection to exactly one sharer. | held | |
-| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU or a cut on a holder whose standby is starved, and some wrong MTUs with a further fault. A stalled sharer holds up a connection that Python has accepted ahead, and a read for 2 s. |
+| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU or a cut on a holder whose standby is starved, and some wrong MTUs with a further fault. A sharer that is cut off before it can confirm a read gives the others `WriterLost` (seed 303). A stalled sharer holds up a connection that Python has accepted ahead, and a read for 2 s. |
 | 11 | Streams go on across moves. | held | The [loss beside a starved node](bug-a-starved-node-loses-a-moved-end.md) is fixed. |
 | 12 | The old node's death harms nothing. | held | A sharer that is cut off from both copies is [now refused a move](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md). |
 | 13 | An error within 5 s. | **broken** | After a second fault or one that changes, on a starved node or a full network, and for a wrong MTU or a filter on a congested or slow path, or beside slow hubs. See also 73. |
 | 14 | Nothing hangs silently. | **broken** | Pipelines at their quota or at `shared-budget`, or short of processors, can stand still. So can the writers of pipes that carry each other's readers, for minutes. See also 74. The endless `CutOff` of seed 208 is [fixed](trails.md), and that of seed 207 is limit J. |
-| 15 | No error without a relevant fault. | **broken** | [A flood of a very narrow network](losses-on-full-and-poor-networks.md); a heartbeat thread that gets no core for 4.4 s; perhaps a brief cut just after a failover; [a few fresh seeds](bug-some-fresh-seeds-fail.md). No run met these. |
+| 15 | No error without a relevant fault. | **broken** | [A flood of a very narrow network](losses-on-full-and-poor-networks.md); a heartbeat thread that gets no core for 4.4 s; perhaps a brief cut just after a failover; [a few fresh seeds](bug-some-fresh-seeds-fail.md). No run met these, but see 10. |
 | 16 | No byte reaches the wrong stream. | held | For names see 30. |
 | 17 | An error is final. | held | `CutOff` and `ArbiterUnavailable` are refusals, and are not final. |
 | 18 | A write is whole or nothing. | held | An unmodified program's writes are whole only up to the sizes under 7. |
 | 19 | A move is whole or nothing, and never runs twice. | held | The [moving process that a starved arbiter lost](bug-a-starved-arbiter-forgot-a-moves-question.md) is fixed. |
-| 20 | Delays and refusals only under faults or overload. | **broken** | [New names wait for 10 s](bug-new-names-wait-for-a-lease.md) after most members restart. Drains that wait, and late reads and openings in a few fresh seeds. In a pid namespace, [moves are refused for a lock that the program never took](#the-audit-from-ca98afab-on). |
+| 20 | Delays and refusals only under faults or overload. | **broken** | [New names wait for 10 s](bug-new-names-wait-for-a-lease.md) after most members restart. A writer that was cut off with a copy can still be refused after the healing (seed 408). Drains that wait, and late reads and openings in a few fresh seeds. In a pid namespace, [moves are refused for a lock that the program never took](#the-audit-from-ca98afab-on). |
 | 21 | A fault never costs a right answer. | **broken** | As 1. No run had a byte twice or changed. |
 | 22 | An old or empty disk does no harm. | held | By its effects only. |
 | 23 | Saved data is never lost. | **broken** | As 1. |
@@ -195,6 +195,23 @@ All builds are release builds without link-time optimization. No round was repea
 | `e0b585d8` | 210 | 330 | all kinds | 20, of the kinds of seed 205 | 213,408 | 3,885 | 7 | 0 |
 | `e0b585d8` | 211 | 330 | passed ends | 24 one-way cuts | 51,889 | 3,240 | 0 | **1:** the receivers of 2 passed pipes never got their saved bytes (23) |
 | `e0b585d8` | 212 | 330 | shared pipes, backlogs, FIFOs | 27 one-way cuts, partitions, pauses and restarts of the arbiter | 269,039 | 3,369 | 63 | 0 |
+| `ca98afab` | 301 | 450 | all kinds | 56: drawn from every kind, and pairs | 208,854 | 4,778 | 499 | 0 |
+| `ca98afab` | 211 | 330 | passed ends | 24: `one-way` | 47,979 | 3,234 | 146 | 0 |
+| `1d2b4d4e` | 208 | 170 | FIFOs, backlogs, passed ends | 20: `one-way+power`, `isolate+kill`, `pause+power` | 62,747 | 1,577 | 888 | **1,** overloaded: 1 error beside a healthy copy (10) |
+| `1d2b4d4e` | 303 | 230 | backlogs, shared pipes | 16: `one-way` | 86,919 | 2,319 | 2,959 | **1,** overloaded: 1,024 saved bytes were never read (1, 8, 23) |
+| `1d2b4d4e` | 302 | 200 | FIFOs, FIFOs with one reader | 14: `one-way` | 63,852 | 2,016 | 1,865 | 0, overloaded |
+| `be48dd48` | 304 | 170 | backlogs, FIFOs with one reader, stalled readers | 11: `partition`, `mtu-out`, `pause` | 59,021 | 1,774 | 646 | 0 |
+| `be48dd48` | 207 | 270 | FIFOs, backlogs, passed ends, listeners | 31: `zone`, `one-way+power`, `kill+arbiter-restart`, `isolate+arbiter-restart`, `pause+arbiter`, `one-way+arbiter-restart` | 57,664 | 2,531 | 1,335 | 3, overloaded: 237,568 bytes only `recover` gave (limit C) |
+| `be48dd48` | 305 | 130 | listeners, socket pairs, many writers | 9: `one-way` | 16,050 | 1,269 | 1,455 | 0, overloaded |
+| `be48dd48` | 307 | 170 | backlogs, FIFOs with one reader, passed ends | 16: `borderline` | 22,090 | 1,701 | 2,185 | 0, overloaded |
+| `be48dd48` | 306 | 130 | passed ends | 9: `kill`, `power`, `pause` | 9,060 | 1,245 | 888 | 0, overloaded |
+| `a58ee158` | 308 | 230 | backlogs, shared pipes | 16: `one-way`, `isolate` | 58,029 | 2,211 | 3,160 | **1,** overloaded: 6 ends came with an error (10, 15); a read took 5.10 s (14) |
+| `a58ee158` | 303 | 230 | backlogs, shared pipes | 16: `one-way` | 55,668 | 2,211 | 3,178 | **1,** overloaded: 8 ends came with an error (10, 15) |
+| `4021da40` | 301 | 450 | all kinds | 56: drawn from every kind, and pairs | 169,174 | 4,699 | 1,712 | 0 |
+| `4021da40` | 303 | 230 | backlogs, shared pipes | 16: `one-way` | 88,561 | 2,308 | 2,694 | **1,** overloaded: 5 ends came with an error (10, 15) |
+| `4021da40` | 208 | 170 | FIFOs, backlogs, passed ends | 20: `one-way+power`, `isolate+kill`, `pause+power` | 84,460 | 1,589 | 210 | **1:** 2 ends came with an error, after a sharer's death (15) |
+
+Seeds 207 and 208 had other lists of faults the second time, of the same kinds. From `ca98afab` on, two rounds at a time shared ten cores.
 
 ### The project's recorder
 
@@ -248,6 +265,26 @@ It has 12 nodes and 3 members, and plays one plot a round. "The usual three" are
 | `af89768a` | nine, with the usual three | 72,742 | 1,007 | 9 | **failed:** 1 write waited 9.4 s for a second copy, until the healing |
 | `af89768a` | `partition` and six others | 42,551 | 687 | 7 | passed |
 | `af89768a` | `partition` twice, `serve-home-out` | 16,044 | 218 | 3 | passed, with 2 findings within limit C |
+| `1d2b4d4e`, seed 407, on two cores | `arbiter-restart`, `out`, `arbiter`, `off-the-roster`, `serve-home-out`, `lone-reader-out` | 27,937 | 914 | 8 | passed |
+| `1d2b4d4e`, seed 405 | `arbiter-restart`, `out`, `partition`, `without-arbiter` | 33,588 | 584 | 6 | passed |
+| `be48dd48`, seed 408, on two cores | `mid-move-cut`, `out`, `partition`, `overlap`, `serve-home-dies`, `rolling-restart`, `drain-bystander`, `cut` | 21,098 | 832 | 8 | **failed:** 1 error, 7.6 s after a healing (15) |
+| `4021da40`, seed 408, on two cores | `mid-move-cut`, `out`, `partition`, `overlap`, `serve-home-dies`, `rolling-restart`, `drain-bystander`, `cut` | 31,904 | 823 | 8 | **failed:** a writer was still refused 6.7 s after a healing (20); 2 errors, 7.1 s after it (15) |
+
+### Programs' own sockets, and services
+
+These are the plots of `scripts/audit` that are named `sockets-`. Between them the runs played all 24; seed 409 is `sockets-arbiter` three times. Most failed connections were tries at a door whose node was out.
+
+| commit | seed | rounds | cores | whole connections | failed | MB heard | result |
+| --- | --: | --: | --- | --: | --: | --: | --- |
+| `ca98afab` | 400 | 5 | 2 | 1,097 | 254 | 834 | **invalid:** 995 findings, as the recorder took a moved program's clock for the machine's |
+| `ca98afab` | 402 | 10 | 2 | 2,392 | 265 | 1,823 | **failed:** 3 false alarms |
+| `ca98afab` | 403 | 12 | 2 | 2,708 | 40 | 2,011 | **failed:** 4 waits of 6.1 to 8.7 s (74); 13 false alarms |
+| `ca98afab` | 401 | 5 | 10, shared | 1,404 | 487 | 1,117 | passed |
+| `ca98afab` | 404 | 12 | 2 | 2,605 | 472 | 1,932 | passed |
+| `ca98afab` | 406 | 10 | 2 | 2,072 | 31 | 1,533 | passed |
+| `be48dd48` | 409 | 3 | 2 | 918 | 6 | 718 | **failed:** 7 waits of 6.9 to 8.1 s (74); 6 false alarms |
+| `965b11b8` | 409 | 3 | 2 | 907 | 6 | 695 | **failed:** 7 waits of 6.9 to 7.5 s (74) |
+| `4021da40` | 403 | 12 | 2 | 2,712 | 49 | 2,069 | **failed:** 4 waits of 6.9 to 7.3 s (74) |
 
 ### A tester's own recorder
 
@@ -428,6 +465,29 @@ The four rounds at `e0b585d8` ran side by side, on eight quiet cores each. Every
   Each receiver also had a move refused in the cut, as in the losses at `b43c8858`. Whether that matters is not known.
 
 Since then the simulator has shown [such a loss](bug-an-end-in-a-failed-message-lost-its-bytes.md), and [both kinds of endless `CutOff`](trails.md#a-straggler-at-a-dead-end). All but that of seed 207, which is limit J, are fixed.
+
+## The audit from `ca98afab` on
+
+No byte came twice, out of order, changed or on the wrong stream, and no loss looked like a close. One round lost saved bytes. The machine was busy and daemons waited up to half a second for a processor, which explains none of the first five findings.
+
+- **1,024 saved bytes were lost with no death** (seed 303). A sharer beside a deaf and empty standby got a final `Lost` while the holder kept bytes for it. [That is fixed](bug-a-stale-copy-ended-its-sharers.md), and three such rounds since have lost none.
+- **A writer was still refused after the healing** (seed 408 at `4021da40`, `drain-bystander`; open, with no test). Its node had a copy of a FIFO, and was isolated for 6.5 s. At the healing the node logged that the wait for a verdict was over, and the reader there got `Lost`.
+  The writer went on getting `ArbiterUnavailable`, also from its close 6.7 s later. It was not traced in the code. `0b857c69` and `b0173fc4` had just changed what such ends are told, so it may be new.
+- **Sharers got `WriterLost` though every byte was read** (seeds 303 and 308; open, with no test). In each case that was traced, another sharer's node could hear but not send, and that sharer's last read returned within 0.2 s after the cut, so it could not be confirmed. The writers then closed.
+  The holder cannot tell that from a sharer that never got the bytes, but limit H names only a refused read or a death. Seed 303 had this shape on no stream at `1d2b4d4e`, and on five at both `a58ee158` and `4021da40`, counting those whose error had another excuse. So it may be new too.
+- **A new connection to a declared path waits for 7 to 9 s while the arbiter is down** (seeds 403 and 409; open). The relay looks at its deadline only when a call returns. `db502cb3` stopped it from trying again after `ArbiterUnavailable`, and the waits stayed.
+  They fit two calls, of which the first fails in another way; that was not traced.
+- **Moves were refused for a lock that the program had not taken:** 214, beside 2,797 that completed, in seeds 401 to 403 (open, with no test). By reading, a warden in a pid namespace tests each mapped file by locking it, and so two that dump at once see each other.
+
+The other findings were these, and the rounds stand as failed:
+
+- Seed 208's error at `1d2b4d4e` had the shape of seed 202's: a FIFO's only open reader was cut off with the holder, and a second began to open it 0.2 s into the cut. Nothing had been saved, and the error was owed.
+- Its two errors at `4021da40` followed the death of a sharer whose last act was a read. That fits limit H, which the recorder does not know.
+- The read of 5.10 s in seed 308 spanned a move of its own process that took 4.8 s, during a cut.
+- The three late-looking errors of seed 408 came to idle or stalled ends, on streams that the cut had parted, when they next called. In the first every saved cell was counted among the reads. They look like false alarms, but why the rule did not excuse them was not traced, and it is unchanged.
+
+The new rules for sockets gave false alarms of four kinds. They missed a program's stay of 0.1 s on a node that then died, and its first moments. They did not know that a program is killed if its half-closed Unix socket loses its peer,
+nor that a declared path, like any name, may be refused without the arbiter. Each was mended, and the kept records were checked again; only the waits were left.
 
 ## Other hardships
 
