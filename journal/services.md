@@ -59,3 +59,9 @@ A controller cannot keep that fresh by connecting, since a worker would run its 
 
 In one of the three measured runs of nginx, only 4 of 10 moves were made and the rate was about half, with no error and no refusal. That looks like a stall of over 5 s, which `wrk` does not count if it lasts to the end.
 It has not been traced: 27 further runs with 1,752 moves, watched for just that, had none. `scripts/front-door` now fails if a server does not answer after `wrk` has ended.
+
+## A test that raced two timers
+
+`one_that_a_stolen_node_planted_is_deleted` failed once, on cores that an audit shared. It crashes every node, and wanted the very first connection afterwards to be served. In 24 runs the door opened after 0.1 to 0.4 s,
+and the first answer came after 3.7 to 4.0 s, of which 2.4 s are the new leader's wait for old workers. A door resets a connection after 4 s, as its guide says, so the margin was about 0.3 s.
+The test now allows that one reset, if it is not early and no byte precedes it, and wants the right answer within the promised 5 s. To open the door only once a leader is known was not tried.

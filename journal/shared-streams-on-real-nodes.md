@@ -22,7 +22,7 @@ The survivors are exactly six times the pace of 512, which points at the paced f
 
 With 1,500 FIFOs, 108 still had one copy 5.0 to 5.6 s after the holder's death in one run, in which up to three clusters shared the two cores. The other runs with 1,500 showed no late copy.
 
-The pace was the cause. Streams with saved bytes now wait for no turn. The same script with a gap of 5.0 s, on two cores for each build and side by side, kept 2,048 streams before that change and all 5,000 after it.
+The pace was the cause. Streams with saved bytes now wait for no turn. The same script with a gap of 5.0 s, on two cores for each build and side by side, kept 2,048 streams before that change and all 5,000 after it, in each of two runs.
 Test: `resting::streams_with_saved_bytes_wait_for_no_turn`.
 
 ## A reader that merges FIFOs deadlocks

@@ -115,7 +115,19 @@ fn one_that_a_stolen_node_planted_is_deleted() {
     eventually("its deletion", || (copies(BOB.uid) == [false; 2]).then_some(()));
     assert_eq!(BOB.runs(&rig, &["service", "list", "--json"]).unwrap().trim(), "[]");
     eventually("her door", || TcpStream::connect(honest.trim()).ok());
-    assert_eq!(answer(&honest), "61001\n");
+    assert_eq!(answer_after_a_crash(&honest), "61001\n");
+}
+
+/// Service must be back within 5 s. A door resets a connection that has waited 4 s for that.
+fn answer_after_a_crash(address: &str) -> String {
+    let (began, mut said) = (std::time::Instant::now(), String::new());
+    if let Err(error) = TcpStream::connect(address.trim()).unwrap().read_to_string(&mut said) {
+        assert_eq!((error.kind(), &*said), (std::io::ErrorKind::ConnectionReset, ""));
+        assert!(began.elapsed().as_millis() >= 3900, "reset after only {:?}", began.elapsed());
+        said = answer(address);
+    }
+    assert!(began.elapsed().as_millis() <= 5000, "served after {:?}", began.elapsed());
+    said
 }
 
 fn a_made_up_worker_cannot_report_to_another_users_service() {
