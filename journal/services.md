@@ -64,4 +64,5 @@ It has not been traced: 27 further runs with 1,752 moves, watched for just that,
 
 `one_that_a_stolen_node_planted_is_deleted` failed once, on cores that an audit shared. It crashes every node, and wanted the very first connection afterwards to be served. In 24 runs the door opened after 0.1 to 0.4 s,
 and the first answer came after 3.7 to 4.0 s, of which 2.4 s are the new leader's wait for old workers. A door resets a connection after 4 s, as its guide says, so the margin was about 0.3 s.
-The test now allows that one reset, if it is not early and no byte precedes it, and wants the right answer within the promised 5 s. To open the door only once a leader is known was not tried.
+The test now allows that one reset, if it is not early and no byte precedes it, and wants the right answer within the promised 5 s of the restarts. A second reading rejected a first version, which counted from the connection.
+To open the door only once a leader is known was not tried.

@@ -111,22 +111,23 @@ fn one_that_a_stolen_node_planted_is_deleted() {
     // What came through the node must still be known as such when it has been read from a disk.
     rig.0.kill_all();
     (0..2).for_each(|node| rig.0.restart(node).unwrap());
+    let healed = std::time::Instant::now();
     ROOT.runs(&rig, &["kill", "--from", "n2"]).unwrap();
     eventually("its deletion", || (copies(BOB.uid) == [false; 2]).then_some(()));
     assert_eq!(BOB.runs(&rig, &["service", "list", "--json"]).unwrap().trim(), "[]");
     eventually("her door", || TcpStream::connect(honest.trim()).ok());
-    assert_eq!(answer_after_a_crash(&honest), "61001\n");
+    assert_eq!(answer_after_a_crash(&honest, healed), "61001\n");
 }
 
 /// Service must be back within 5 s. A door resets a connection that has waited 4 s for that.
-fn answer_after_a_crash(address: &str) -> String {
+fn answer_after_a_crash(address: &str, healed: std::time::Instant) -> String {
     let (began, mut said) = (std::time::Instant::now(), String::new());
     if let Err(error) = TcpStream::connect(address.trim()).unwrap().read_to_string(&mut said) {
         assert_eq!((error.kind(), &*said), (std::io::ErrorKind::ConnectionReset, ""));
         assert!(began.elapsed().as_millis() >= 3900, "reset after only {:?}", began.elapsed());
         said = answer(address);
     }
-    assert!(began.elapsed().as_millis() <= 5000, "served after {:?}", began.elapsed());
+    assert!(healed.elapsed().as_millis() <= 5000, "served after {:?}", healed.elapsed());
     said
 }
 
