@@ -19,6 +19,8 @@ pub struct Limits {
     /// The same for the bytes of shared inboxes, held here or standing by, but their reserve ends at about
     /// a fifth more. If this node dies they must all be copied again within 5 s, which the default allows at 100 Mbit/s.
     pub shared_bytes: u64,
+    /// How many of them may have a reader away from their holder, or none yet. They all fail over at once.
+    pub shared_streams: u64,
     pub references_max: usize,
     /// A writer sends no more while this much of what it has sent is unread.
     pub window_bytes: u64,
@@ -27,12 +29,13 @@ pub struct Limits {
     /// Of so many shared inboxes, and as many readers, a node remembers where they went. Past that it
     /// keeps only the trails that may still be needed.
     pub trails: usize,
-    /// So many idle and empty shared inboxes of a node fail over at a time.
+    /// So many idle and pinned shared inboxes of a node fail over at a time.
     pub failovers: usize,
 }
 
 impl Limits {
     pub const SHARED_BYTES_DEFAULT: u64 = 32 << 20;
+    pub const SHARED_STREAMS_DEFAULT: u64 = 4_000;
 }
 
 impl Default for Limits {
@@ -40,6 +43,7 @@ impl Default for Limits {
         Self {
             budget_bytes: 256 << 20,
             shared_bytes: Self::SHARED_BYTES_DEFAULT,
+            shared_streams: Self::SHARED_STREAMS_DEFAULT,
             references_max: 100_000,
             window_bytes: 256 << 10,
             inbox_bytes: 1 << 20,

@@ -31,6 +31,8 @@ pub struct Config {
     pub budget_bytes: u64,
     /// Bounds the bytes of shared streams, so that they can be copied again in time after a crash.
     pub shared_bytes: u64,
+    /// And the number of those that have a reader away from their queue.
+    pub shared_streams: u64,
     pub users: Users,
     /// How long SIGTERM may drain the node before it stops all the same.
     pub drain_timeout: Duration,
@@ -41,6 +43,7 @@ pub struct Config {
 impl Config {
     pub const BUDGET_BYTES_DEFAULT: u64 = 256 << 20;
     pub const SHARED_BYTES_DEFAULT: u64 = driftline_core::Limits::SHARED_BYTES_DEFAULT;
+    pub const SHARED_STREAMS_DEFAULT: u64 = driftline_core::Limits::SHARED_STREAMS_DEFAULT;
     /// The largest write must fit several times over.
     pub const BUDGET_BYTES_MIN: u64 = 4 * WRITE_BYTES_MAX as u64;
 
@@ -71,6 +74,7 @@ impl Config {
             ("drain-timeout", self.drain_timeout != new.drain_timeout),
             ("budget", self.budget_bytes != new.budget_bytes),
             ("shared-budget", self.shared_bytes != new.shared_bytes),
+            ("shared-streams", self.shared_streams != new.shared_streams),
         ];
         settings.into_iter().filter_map(|(name, differs)| differs.then_some(name)).collect()
     }

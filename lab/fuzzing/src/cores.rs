@@ -58,6 +58,7 @@ impl Cluster {
         let tiny = Limits {
             budget_bytes: 8 << 10,
             shared_bytes: 6 << 10,
+            shared_streams: 4,
             references_max: 12,
             window_bytes: 512,
             inbox_bytes: 1 << 10,

@@ -115,7 +115,7 @@ pub fn outcome(outcome: &core::MoveOutcome) -> history::MoveOutcome {
             refusal, core::MoveRefusal => history::MoveRefusal:
             NoSuchProcess AlreadyThere AlreadyMoving NoSuchNode TargetFull TargetSilent
             PeerUnreachable NotQuiet SaveFailed RestoreFailed Cordoned; OverQuota => TargetFull;
-            NoVerdict => NotQuiet
+            NoVerdict => NotQuiet; TooMuchShared => TargetFull
         )),
     }
 }
@@ -169,7 +169,7 @@ fn failure(error: &core::CallError) -> history::Failure {
         error, core::CallError => history::Failure:
         BadDescriptor Busy NoSuchProcess TooLarge Invalid WouldBlock TimedOut Cancelled
         EarlierRefused Overloaded BrokenPipe Lost Unknown WriterLost NameInUse NoSuchName WrongKind
-        ConnectionRefused BacklogFull ArbiterUnavailable CutOff;
+        ConnectionRefused BacklogFull ArbiterUnavailable CutOff; TooMuchShared => Overloaded;
         OverQuota => Overloaded; Skipped => WriterLost
     )
 }

@@ -62,6 +62,10 @@ pub struct Args {
     /// again within 5 s, so give no more than its link carries in 3 s. The default suits 100 Mbit/s
     #[arg(long, env = "DRIFTLINE_SHARED_BUDGET", default_value_t = ByteSize(Config::SHARED_BYTES_DEFAULT), value_name = "SIZE")]
     shared_budget: ByteSize,
+    /// How many shared streams it keeps whose readers are on several nodes, or that have none yet.
+    /// After a crash they must all fail over within 5 s
+    #[arg(long, env = "DRIFTLINE_SHARED_STREAMS", default_value_t = Config::SHARED_STREAMS_DEFAULT, value_name = "N", value_parser = clap::value_parser!(u64).range(16..))]
+    shared_streams: u64,
     /// How long SIGTERM may drain it; what is still here then is lost
     #[arg(long, env = "DRIFTLINE_DRAIN_TIMEOUT", default_value = "60s", value_name = "TIME", value_parser = humantime::parse_duration)]
     drain_timeout: Duration,
@@ -142,6 +146,7 @@ impl Args {
             credentials: self.certificates.load()?,
             budget_bytes: self.budget.as_u64(),
             shared_bytes: self.shared_budget.as_u64(),
+            shared_streams: self.shared_streams,
             users: self.users.users(self.allow_root),
             drain_timeout: self.drain_timeout,
             spin: self.spin,

@@ -147,18 +147,11 @@ impl Holder {
     fn can_hold(&self, cx: &Context, size: u64, taken: u64) -> bool {
         let within_budget = size <= cx.budget.free_bytes(self.ledger.account)
             && !self.replication.is_tight()
-            && (!self.shared || cx.budget.may_share(self.ledger.account, taken, size));
+            && (!self.shared || cx.budget.shared.may_take(self.ledger.account, taken, size));
         // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
         let from_reserve = taken == 0 && !self.turned_down.is_empty();
         let is_awaited = from_reserve && !self.ledger.has_set_aside();
-        let has_reserve = || {
-            !self.shared
-                || cx.budget.may_share_from_reserve(
-                    self.ledger.account,
-                    0,
-                    size % BEYOND_ANY_BUDGET,
-                )
-        };
+        let has_reserve = || self.has_reserve_for(cx, size % BEYOND_ANY_BUDGET);
         let within_quota =
             cx.budget.may_append(self.ledger.account, size % BEYOND_ANY_BUDGET, is_awaited);
         // A saved write is on a reader's node, so none is taken while no reader is here.

@@ -3,7 +3,7 @@
 
 use super::holder::Holder;
 use crate::arbiter::Name;
-use crate::budget::{Account, Held};
+use crate::budget::{Account, Held, Tally};
 use crate::context::{Context, Event, Parting};
 use crate::driver::{Effect, Placement, Role};
 use crate::ledger::Ledger;
@@ -14,6 +14,9 @@ pub(super) struct Footprint {
     pub account: Account,
     pub bytes: u64,
     pub is_shared: bool,
+    pub is_pinned: bool,
+    /// It is a holder that has asked a node to take a copy, or is sending one.
+    pub is_copying: bool,
     pub seats: usize,
     pub name: Option<Name>,
     pub role: Option<Role>,
@@ -26,6 +29,8 @@ impl Footprint {
             account: ledger.account,
             bytes: ledger.bytes(),
             is_shared: holder.shared,
+            is_pinned: ledger.is_pinned(),
+            is_copying: holder.is_recruiting(),
             seats: ledger.seats.len(),
             name: ledger.name().cloned(),
             role: Some(Role::Holder(holder.id)),
@@ -33,12 +38,11 @@ impl Footprint {
     }
 
     pub fn change_to(self, cx: &mut Context, after: Self) {
-        let (before, now) = (self.held(), after.held());
-        if self.account == after.account {
-            cx.budget.record(self.account, before, now);
+        if (self.account, self.is_holder()) == (after.account, after.is_holder()) {
+            self.record(cx, &self, &after);
         } else {
-            cx.budget.record(self.account, before, Held::NOTHING);
-            cx.budget.record(after.account, Held::NOTHING, now);
+            self.record(cx, &self, &Self::default());
+            after.record(cx, &Self::default(), &after);
         }
         if self.role != after.role {
             let changes = [after.role.map(Placement::Took), self.role.map(Placement::Left)];
@@ -50,12 +54,36 @@ impl Footprint {
         }
     }
 
+    /// Books a change to this one's account and kind of copy.
+    fn record(&self, cx: &mut Context, before: &Self, after: &Self) {
+        let (budget, account, is_holder) = (&mut cx.budget, self.account, self.is_holder());
+        budget.record(account, before.held(), after.held());
+        budget.record_copying(before.copying_bytes(), after.copying_bytes());
+        budget.shared.record(account, is_holder, before.shared(), after.shared());
+        budget.exposed.record(account, is_holder, before.exposed(), after.exposed());
+    }
+
+    fn is_holder(&self) -> bool {
+        matches!(self.role, Some(Role::Holder(_)))
+    }
+
     fn held(&self) -> Held {
-        let held = match self.role {
-            Some(Role::Holder(_)) => Held { seats: self.seats as u64, ..Held::queued(self.bytes) },
-            _ => Held::mirrored(self.bytes),
-        };
-        Held { shared_bytes: if self.is_shared { self.bytes } else { 0 }, ..held }
+        match self.is_holder() {
+            true => Held { seats: self.seats as u64, ..Held::queued(self.bytes) },
+            false => Held::mirrored(self.bytes),
+        }
+    }
+
+    fn copying_bytes(&self) -> u64 {
+        if self.is_copying { self.bytes } else { 0 }
+    }
+
+    fn shared(&self) -> Tally {
+        if self.is_shared { Tally { bytes: self.bytes, inboxes: 1 } } else { Tally::default() }
+    }
+
+    fn exposed(&self) -> Tally {
+        if self.is_pinned { Tally::default() } else { self.shared() }
     }
 }
 

@@ -5,7 +5,7 @@
 //!
 //! If thousands failed over at once, their frames and verdicts would outlast their timers, and would hold up
 //! the streams that are in use. So idle copies are woken only as others are done, and one that a call waits for
-//! is woken at once. So is one with saved bytes, which must have a second copy again within 5 s.
+//! is woken at once. So is an exposed one, which must have a second copy again within 5 s: see `exposure`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -49,19 +49,19 @@ impl<K: Copy + Ord> Resting<K> {
         self.due.insert(key);
     }
 
-    /// Keeps the heartbeats going, and returns the copies to wake: each that `has_bytes` and misses its partner,
+    /// Keeps the heartbeats going, and returns the copies to wake: each that `is_exposed` and misses its partner,
     /// and up to `room` others. `is_unfit` says of a partner that answers whether its copies have work all the same.
     pub fn watch(
         &self,
         cx: &mut Context,
         room: usize,
         is_unfit: impl Fn(&Context, NodeId) -> bool,
-        has_bytes: impl Fn(&K) -> bool,
+        is_exposed: impl Fn(&K) -> bool,
     ) -> Vec<K> {
         let (mut troubled, mut woken) = (Vec::new(), Vec::new());
         for (&partner, keys) in &self.by_partner {
             if is_missed(cx, partner) {
-                woken.extend(keys.iter().copied().filter(&has_bytes));
+                woken.extend(keys.iter().copied().filter(&is_exposed));
                 troubled.push(keys);
             } else if is_unfit(cx, partner) {
                 troubled.push(keys);

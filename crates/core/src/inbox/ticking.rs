@@ -34,8 +34,8 @@ impl Inboxes {
                 }
             }
         }
-        let has_bytes = |id: &InboxId| self.holders[id].ledger.bytes() > 0;
-        for id in self.resting.watch(cx, self.pace.room(cx), is_unfit, has_bytes) {
+        let is_exposed = |id: &InboxId| !self.holders[id].ledger.is_pinned();
+        for id in self.resting.watch(cx, self.pace.room(cx), is_unfit, is_exposed) {
             self.pace.admit(cx, id);
             self.wake(id);
         }

@@ -421,12 +421,12 @@ impl Calls<'_> {
         let readers = copied.iter().filter_map(|&it| self.half(it, Direction::Read).ok());
         let inboxes =
             readers.filter_map(|it| Some(self.endpoints.references.get(it)?.tether.inbox));
-        let mut coming = 0;
-        BTreeSet::from_iter(inboxes).into_iter().any(|inbox| {
-            let Some((bytes, _)) = self.endpoints.inboxes.travelling(inbox) else { return false };
-            coming += bytes;
-            !self.cx.budget.may_share_from_reserve(self.process.account, coming - bytes, bytes)
-        })
+        let (inboxes, held) = (BTreeSet::from_iter(inboxes), &self.endpoints.inboxes);
+        let unshared = inboxes.iter().filter_map(|&inbox| Some(held.travelling(inbox)?.0));
+        let (account, passed) = (self.process.account, inboxes.iter().map(|&inbox| (inbox, 0)));
+        !self.cx.budget.shared.may_take_queues(account, unshared)
+            || matches!(request, Request::Write { .. })
+                && !held.may_expose(self.cx, account, passed)
     }
 
     fn pipe(&mut self) -> Started {

@@ -124,6 +124,12 @@ pub(super) fn on_answer(
     let name = Name { text, binding };
     let ours = proposed.is_some_and(|proposed| proposed == name);
     match (request, binding, Listener::named(&name)) {
+        // Until it has a reader, a FIFO must outlive this node.
+        (Request::OpenFifo { end: Direction::Write, .. }, ..)
+            if ours && !calls.cx.budget.exposed.has_places(calls.process.account, 1) =>
+        {
+            calls.complete(call, Err(CallError::TooMuchShared))
+        }
         (Request::OpenFifo { end, .. }, Binding::Fifo(inbox), _) if ours => {
             create(calls, call, inbox, Framing::Bytes, name, end)
         }

@@ -79,7 +79,7 @@ impl From<CallError> for Failure {
             CallError::TimedOut => Cause::TimedOut,
             CallError::Cancelled => Cause::Cancelled,
             CallError::EarlierRefused => Cause::EarlierRefused,
-            CallError::Overloaded => Cause::Overloaded,
+            CallError::Overloaded | CallError::TooMuchShared => Cause::Overloaded,
             CallError::OverQuota(_) => Cause::OverQuota,
             CallError::BrokenPipe => Cause::BrokenPipe,
             CallError::Lost => Cause::Lost,

@@ -149,6 +149,7 @@ impl Cluster {
             credentials: self.authority.issue(&name, &[]).unwrap(),
             budget_bytes: self.budget_bytes,
             shared_bytes: Config::SHARED_BYTES_DEFAULT,
+            shared_streams: Config::SHARED_STREAMS_DEFAULT,
             users: Users { allow_root: true, ..Users::default() },
             drain_timeout: Duration::ZERO,
             spin: Duration::from_micros(250),

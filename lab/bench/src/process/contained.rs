@@ -77,6 +77,7 @@ mod tests {
             credentials: authority.issue("alpha", &[]).unwrap(),
             budget_bytes: Config::BUDGET_BYTES_DEFAULT,
             shared_bytes: Config::SHARED_BYTES_DEFAULT,
+            shared_streams: Config::SHARED_STREAMS_DEFAULT,
             users: Default::default(),
             drain_timeout: Duration::ZERO,
             spin: Duration::ZERO,

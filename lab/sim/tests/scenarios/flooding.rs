@@ -6,6 +6,7 @@ use crate::support::*;
 const WRITE_BYTES: usize = 256 << 10;
 const LIMITS: Limits = Limits {
     shared_bytes: Limits::SHARED_BYTES_DEFAULT,
+    shared_streams: Limits::SHARED_STREAMS_DEFAULT,
     budget_bytes: 4 * WRITE_BYTES as u64,
     references_max: 1000,
     window_bytes: 16 << 10,

@@ -165,8 +165,8 @@ fn the_writes_for_waiting_readers_are_copied_in_time() {
     for (number, reader) in readers.into_iter().enumerate() {
         s.start_read(reader, 64);
         let writer = fifo(&mut s, 0, number, Direction::Write);
-        s.start_write(writer, WRITE);
         fifo(&mut s, away, number, Direction::Read);
+        s.start_write(writer, WRITE);
     }
     assert_copied_in_time(&mut s, 0);
 }
@@ -212,9 +212,7 @@ fn stalled_fifos_stop_neither_a_pipeful_nor_a_fork_nor_the_largest_write() {
     assert_eq!(bytes(s.result(read)), 64);
 }
 
-/// An open defect, asserted to fail: the reserve for waiting readers has an end.
 #[test]
-#[should_panic(expected = "a waiting reader got nothing")]
 fn readers_that_stall_in_a_write_stop_no_other_reader() {
     let mut s = scaled();
     for number in 0..60 {
@@ -235,6 +233,7 @@ fn small_writes_for_waiting_readers_stay_within_the_reserve() {
     let streams = Vec::from_iter((0..60).map(|number| {
         let reader = fifo(&mut s, 0, number, Direction::Read);
         s.start_read(reader, 8);
+        fifo(&mut s, 2, number, Direction::Read);
         let writer = fifo(&mut s, 1, number, Direction::Write);
         s.start_write(writer, 1 << 10)
     }));
@@ -268,4 +267,163 @@ fn a_full_node_takes_a_stream_without_a_standby_only_if_no_other_has_room() {
         assert_eq!(s.read(reader, 1 << 20), Ok(4 * WRITE));
         s.finish();
     }
+}
+
+fn try_fifo(
+    s: &mut Scenario,
+    process: ProcessId,
+    number: usize,
+    end: Direction,
+) -> Result<End, CallError> {
+    match s.call(process, Request::OpenFifo { name: format!("f{number}"), end })? {
+        Reply::Opened(opened) => Ok(End { process, descriptor: opened.descriptor }),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// One process on machine 0 takes the first bytes of a write from each of 60 FIFOs: three times the budget.
+fn begin_merge(s: &mut Scenario) -> Vec<End> {
+    let [merger, feeder] = [0, 1].map(|on| s.spawn_of(Account::UNLIMITED, on));
+    Vec::from_iter((0..60).map(|number| {
+        let writer = try_fifo(s, feeder, number, Direction::Write).unwrap();
+        let reader = try_fifo(s, merger, number, Direction::Read).unwrap();
+        s.start_write(writer, WRITE);
+        assert_eq!(s.read(reader, 64), Ok(64));
+        reader
+    }))
+}
+
+#[test]
+fn readers_elsewhere_join_only_as_many_queues_as_can_be_copied_in_time() {
+    let mut s = scaled();
+    let merged = begin_merge(&mut s);
+    let away = s.other_than(&[0, s.mirrors()[0]]);
+    let joiner = s.spawn(away);
+    let mut joined = Vec::new();
+    for (number, &reader) in merged.iter().enumerate() {
+        match try_fifo(&mut s, joiner, number, Direction::Read) {
+            Ok(sharer) => joined.push(sharer),
+            Err(error) => {
+                assert_eq!(error, CallError::TooMuchShared);
+                assert_eq!(s.read(reader, 1 << 20), Ok(WRITE - 64));
+                try_fifo(&mut s, joiner, number, Direction::Read).unwrap();
+            }
+        }
+    }
+    assert!(joined.len() * WRITE > SHARED_BYTES as usize, "only {} joined", joined.len());
+    assert_copied_in_time(&mut s, 0);
+    joined.into_iter().for_each(|it| assert_eq!(s.read(it, 1 << 20), Ok(WRITE - 64)));
+}
+
+#[test]
+fn readers_leave_by_no_move_or_message_with_more_than_can_be_copied_in_time() {
+    let mut s = cramped(Limits { shared_bytes: SHARED_BYTES, ..Limits::default() });
+    let merged = begin_merge(&mut s);
+    let merger = merged[0].process;
+    assert_eq!(s.move_to(merger, 2), MoveOutcome::Refused(MoveRefusal::TooMuchShared));
+    let Ok(Reply::Pair(_, post)) = s.call(merger, Request::Pipe) else { panic!() };
+    let post = End { process: merger, descriptor: post.descriptor };
+    let pass = s.start_pass(post, 24, merged.iter().map(|it| it.descriptor).collect());
+    assert_eq!(s.result(pass), Err(CallError::Overloaded));
+
+    let (early, late) = merged.split_at(45);
+    early.iter().for_each(|&it| assert_eq!(s.read(it, 1 << 20), Ok(WRITE - 64)));
+    assert_eq!(s.move_to(merger, 2), MoveOutcome::Completed);
+    late.iter().for_each(|&it| assert_eq!(s.read(it, 1 << 20), Ok(WRITE - 64)));
+    s.finish();
+}
+
+#[test]
+fn queues_that_are_read_only_at_home_hold_up_the_new_copy_of_no_other() {
+    let mut s = scaled();
+    begin_merge(&mut s);
+    let sharers = Vec::from_iter((60..75).map(|number| {
+        let writer = fifo(&mut s, 1, number, Direction::Write);
+        let reader = fifo(&mut s, 0, number, Direction::Read);
+        s.start_write(writer, WRITE);
+        assert_eq!(s.read(reader, 64), Ok(64));
+        fifo(&mut s, 2, number, Direction::Read)
+    }));
+    s.run(2 * SECOND);
+    let standby = s.node(0).inboxes().pop().unwrap().mirrors[0];
+    let standby = (1..MACHINES).find(|&it| s.node(it).id() == standby).unwrap();
+    assert_ne!(standby, 2);
+    s.strike(Fault::Slow(0, SLOW));
+    s.strike(Fault::PowerLoss(standby));
+    s.run(PROMISED);
+    s.strike(Fault::PowerLoss(0));
+    s.run(LONG);
+    sharers.into_iter().for_each(|it| assert_eq!(s.read(it, 1 << 20), Ok(WRITE - 64)));
+}
+
+const PLACES: usize = 16;
+
+fn few_places() -> Limits {
+    Limits { shared_streams: PLACES as u64, failovers: 1, ..Limits::default() }
+}
+
+/// With few references the record counts the nodes as overloaded, so that a move may be refused for want of room.
+fn cramped(limits: Limits) -> Scenario {
+    limited(MACHINES, Limits { references_max: 1_000, ..limits })
+}
+
+/// Fills machine 0's places with empty FIFOs, and returns their readers on another machine.
+fn take_all_places(s: &mut Scenario) -> Vec<End> {
+    (0..3 * PLACES).for_each(|number| _ = fifo(s, 0, number, Direction::Read));
+    s.run(SECOND);
+    let away = s.other_than(&[0, s.mirrors()[0]]);
+    Vec::from_iter((0..PLACES).map(|number| fifo(s, away, number, Direction::Read)))
+}
+
+#[test]
+fn a_node_without_a_place_lets_no_further_stream_be_read_on_two_nodes() {
+    let mut s = cramped(few_places());
+    let sharers = take_all_places(&mut s);
+    let (here, away) = (s.spawn(0), sharers[0].process);
+    let refused = Some(CallError::TooMuchShared);
+    assert_eq!(try_fifo(&mut s, away, PLACES, Direction::Read).err(), refused);
+    assert_eq!(try_fifo(&mut s, here, 99, Direction::Write).err(), refused);
+    try_fifo(&mut s, away, PLACES, Direction::Write).unwrap();
+    let second = try_fifo(&mut s, here, PLACES, Direction::Read).unwrap();
+    assert_eq!(s.move_to(second.process, 1), MoveOutcome::Refused(MoveRefusal::TooMuchShared));
+
+    // The refusal has left the name free, and a stream that moves with its only reader needs no place.
+    let standby = s.mirrors()[0];
+    let sole = fifo(&mut s, 0, 99, Direction::Read);
+    assert_eq!(s.move_to(sole.process, standby), MoveOutcome::Completed);
+    let writer = fifo(&mut s, 0, 99, Direction::Write);
+    s.write(writer, 24).unwrap();
+
+    s.close(sharers[1]).unwrap();
+    s.run(PROMPT);
+    assert_eq!(s.move_to(second.process, 1), MoveOutcome::Completed);
+    s.finish();
+}
+
+#[test]
+fn one_user_leaves_places_for_the_others() {
+    let mut s = limited(MACHINES, few_places());
+    let [greedy, modest] = [1, 2].map(|user| s.spawn_of(Account(user), 0));
+    let opened = (0..PLACES).filter(|&it| try_fifo(&mut s, greedy, it, Direction::Write).is_ok());
+    assert_eq!(opened.count(), PLACES * 3 / 4);
+    try_fifo(&mut s, modest, 99, Direction::Write).unwrap();
+}
+
+#[test]
+fn empty_streams_outlive_a_second_death_five_seconds_after_the_first() {
+    let mut s = limited(MACHINES, few_places());
+    let sharers = take_all_places(&mut s);
+    let (standby, away) = (s.mirrors()[0], s.machine_of(sharers[0].process));
+    let writers = Vec::from_iter((0..PLACES).map(|it| fifo(&mut s, away, it, Direction::Write)));
+    s.run(LONG);
+    s.strike(Fault::Slow(standby, Impairment { delay: 50 * MS, ..SLOW }));
+    s.strike(Fault::PowerLoss(0));
+    s.run(PROMISED);
+    s.strike(Fault::PowerLoss(standby));
+    s.run(LONG);
+    for (writer, reader) in writers.into_iter().zip(sharers) {
+        s.write(writer, 24).unwrap();
+        assert_eq!(s.read(reader, 64), Ok(24));
+    }
+    s.finish();
 }

@@ -61,28 +61,29 @@ fn a_fifo_at_rest_is_not_published() {
     s.finish();
 }
 
-/// The arbiter is away, so none of the first can make room.
+/// All their readers are at home, so a late copy can cost none of them a byte.
 #[test]
 fn idle_streams_fail_over_in_turn_and_one_that_a_call_waits_for_goes_first() {
-    for victim in [0, 1] {
-        let (mut s, pipes) = shared_pipes(MANY);
-        let writer = pipes[MANY - 1].0;
-        let outage = s.strike(Fault::ArbiterDown);
-        s.strike(Fault::PowerLoss(victim));
-        let write = s.start_write(writer, 8);
-        let (limit, mut most) = (s.now() + 1_400 * MS, 0);
-        while let before = visits(&s)
-            && s.step(limit)
-        {
-            most = most.max(visits(&s) - before);
-        }
-        assert_eq!(most, AT_ONCE + 1, "the most streams that one tick has visited");
-        s.heal(outage);
-        s.run(2 * SECOND);
-        assert_eq!(s.poll(write).map(Result::is_ok), Some(true));
-        assert_eq!(s.marks().count(Mark::HolderWon), MANY as u64);
-        s.finish();
+    let (mut s, pipes) = shared_pipes(MANY);
+    let (writer, reader) = pipes[MANY - 1];
+    assert_eq!(s.move_to(reader.process, 0), MoveOutcome::Completed);
+    s.run(2 * SECOND);
+    let seeded = s.marks().count(Mark::StandbySeeded);
+    let outage = s.strike(Fault::ArbiterDown);
+    s.strike(Fault::PowerLoss(1));
+    let write = s.start_write(writer, 8);
+    let (limit, mut most) = (s.now() + 1_400 * MS, 0);
+    while let before = visits(&s)
+        && s.step(limit)
+    {
+        most = most.max(visits(&s) - before);
     }
+    assert_eq!(most, AT_ONCE + 1, "the most streams that one tick has visited");
+    s.heal(outage);
+    s.run(2 * SECOND);
+    assert_eq!(s.poll(write).map(Result::is_ok), Some(true));
+    assert_eq!(s.marks().count(Mark::StandbySeeded) - seeded, MANY as u64);
+    s.finish();
 }
 
 /// The standbys hear of their holder's loss all at once, as they wake.
@@ -102,12 +103,12 @@ fn a_standby_whose_turn_comes_after_its_holders_loss_still_takes_over() {
     s.finish();
 }
 
-/// To wait for a turn would leave their bytes with one copy meanwhile.
+/// To wait for a turn would leave them with one copy meanwhile.
 #[test]
-fn streams_with_saved_bytes_wait_for_no_turn() {
-    for victim in [0, 1] {
+fn streams_with_a_reader_elsewhere_wait_for_no_turn() {
+    for (victim, written) in [(0, MANY), (1, MANY), (0, 0), (1, 0)] {
         let (mut s, pipes) = shared_pipes(MANY);
-        for &(writer, _) in &pipes {
+        for &(writer, _) in &pipes[..written] {
             s.write(writer, 8).unwrap();
         }
         s.run(LONG);

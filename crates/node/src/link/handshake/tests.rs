@@ -114,6 +114,7 @@ impl Victim {
             credentials: authority.issue("alpha", &[]).unwrap(),
             budget_bytes: crate::Config::BUDGET_BYTES_DEFAULT,
             shared_bytes: crate::Config::SHARED_BYTES_DEFAULT,
+            shared_streams: crate::Config::SHARED_STREAMS_DEFAULT,
             users: Default::default(),
             drain_timeout: Duration::ZERO,
             spin: Duration::ZERO,

@@ -7,18 +7,18 @@
 //! write what it has read before it can take the rest, and must find room for that.
 //! While other accounts hold much, an account has fewer bytes than its quota: see [`Shares`].
 
+mod pool;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::pool::{Pool, Tally};
 use crate::limits::{Limits, WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::shares::Shares;
 
 /// So that an account which is full can still pass an order, a report, or an end that could empty it.
 const SMALL_WRITE_BYTES: u64 = 1 << 10;
-/// What a kernel pipe holds, and what it still does when its user has too many.
-const PIPE_BYTES: u64 = (64 << 10) + WRITE_OVERHEAD_BYTES;
-const PAGE_BYTES: u64 = (4 << 10) + WRITE_OVERHEAD_BYTES;
 /// Enough for the largest write to be queued.
 const FLOOR_BYTES_MIN: u64 = WRITE_BYTES_MAX as u64 * 3 / 2;
 const FLOOR_REFERENCES_MIN: u64 = 16;
@@ -51,8 +51,6 @@ pub(crate) struct Held {
     pub queued_bytes: u64,
     /// Those that are in mirrors. Nothing that is done on this node frees them.
     pub mirrored_bytes: u64,
-    /// Those that are in copies of shared inboxes.
-    pub shared_bytes: u64,
     pub references: u64,
     /// In the inboxes that are held here.
     pub seats: u64,
@@ -61,10 +59,13 @@ pub(crate) struct Held {
 pub(crate) struct Budget {
     bytes_max: u64,
     bytes: u64,
-    shared_bytes_max: u64,
-    shared_bytes: u64,
-    /// Those of the inboxes that are held here.
-    shared_queued_bytes: u64,
+    /// The copies of all shared inboxes.
+    pub shared: Pool,
+    /// Those of them that are not pinned. Only these can have a reader that outlives the holder's node, and
+    /// loses bytes if a new copy is late.
+    pub exposed: Pool,
+    /// The bytes of the inboxes that are held here, and are being offered or sent to a new mirror.
+    copying_bytes: u64,
     pub quota: Quota,
     accounts: BTreeMap<Account, Held>,
     /// The sum of `accounts`.
@@ -85,7 +86,7 @@ impl Held {
     }
 
     pub const fn bytes(bytes: u64) -> Self {
-        Self { bytes, queued_bytes: 0, mirrored_bytes: 0, shared_bytes: 0, references: 0, seats: 0 }
+        Self { bytes, queued_bytes: 0, mirrored_bytes: 0, references: 0, seats: 0 }
     }
 
     pub const fn queued(bytes: u64) -> Self {
@@ -109,9 +110,9 @@ impl Budget {
         Self {
             bytes_max: limits.budget_bytes,
             bytes: 0,
-            shared_bytes_max: limits.shared_bytes,
-            shared_bytes: 0,
-            shared_queued_bytes: 0,
+            shared: Pool::new(limits),
+            exposed: Pool::new(limits),
+            copying_bytes: 0,
             quota,
             accounts: BTreeMap::new(),
             accounted: Held::NOTHING,
@@ -129,25 +130,17 @@ impl Budget {
 
     /// Records that something which held `before` now holds `after`.
     pub fn record(&mut self, account: Account, before: Held, after: Held) {
-        let change = |sum: u64, before, after| {
-            sum.checked_sub(before).expect("no more is given back than was taken") + after
-        };
-        self.bytes = change(self.bytes, before.bytes, after.bytes);
-        self.shared_bytes = change(self.shared_bytes, before.shared_bytes, after.shared_bytes);
-        let queued = |held: Held| held.shared_bytes.min(held.queued_bytes);
-        self.shared_queued_bytes = change(self.shared_queued_bytes, queued(before), queued(after));
+        self.bytes = changed(self.bytes, before.bytes, after.bytes);
         if account != Account::UNLIMITED && before != after {
             let held = self.accounts.entry(account).or_default();
             for held in [&mut *held, &mut self.accounted] {
-                held.bytes = change(held.bytes, before.bytes, after.bytes);
+                held.bytes = changed(held.bytes, before.bytes, after.bytes);
                 held.queued_bytes =
-                    change(held.queued_bytes, before.queued_bytes, after.queued_bytes);
+                    changed(held.queued_bytes, before.queued_bytes, after.queued_bytes);
                 held.mirrored_bytes =
-                    change(held.mirrored_bytes, before.mirrored_bytes, after.mirrored_bytes);
-                held.shared_bytes =
-                    change(held.shared_bytes, before.shared_bytes, after.shared_bytes);
-                held.references = change(held.references, before.references, after.references);
-                held.seats = change(held.seats, before.seats, after.seats);
+                    changed(held.mirrored_bytes, before.mirrored_bytes, after.mirrored_bytes);
+                held.references = changed(held.references, before.references, after.references);
+                held.seats = changed(held.seats, before.seats, after.seats);
             }
             if *held == Held::NOTHING {
                 self.accounts.remove(&account);
@@ -166,46 +159,16 @@ impl Budget {
         }
     }
 
-    /// Whether a shared inbox that has `taken` so much may take more `bytes`, and all could still be
-    /// copied again in time. Short queues have room that long ones cannot take.
-    pub fn may_share(&self, account: Account, taken: u64, bytes: u64) -> bool {
-        let ceiling = self.shared_ceiling(match taken.saturating_add(bytes) {
-            length if length <= PAGE_BYTES => 105,
-            length if length <= PIPE_BYTES => 103,
-            _ => 97,
-        });
-        bytes <= ceiling.saturating_sub(self.shared_for(account))
+    /// Whether an inbox that is not exposed may be offered for a new copy now. Its seed must not hold up
+    /// those of the exposed ones, so on a node with too much to copy in time it waits until the link is free.
+    pub fn may_copy_unexposed(&self) -> bool {
+        self.exposed.is_empty()
+            || self.exposed.is_copied_in_time(self.bytes)
+            || self.exposed.is_copied_at_once(self.copying_bytes)
     }
 
-    /// Whether an inbox that is held here may take `bytes` that must not wait for stalled readers: a write
-    /// that a reader waits for, or its whole queue as it becomes shared.
-    pub fn may_share_from_reserve(&self, account: Account, coming: u64, bytes: u64) -> bool {
-        // Or two nodes that stand by for each other's inboxes could stop each other for good.
-        self.shared_queued_bytes.saturating_add(coming) <= self.shared_ceiling(3)
-            || self.has_shared_reserve(account, coming, bytes)
-    }
-
-    pub fn has_shared_reserve(&self, account: Account, coming: u64, bytes: u64) -> bool {
-        let shared = self.shared_for(account).saturating_add(coming);
-        let left = self.shared_ceiling(122).saturating_sub(shared);
-        bytes <= left.min(SMALL_WRITE_BYTES + WRITE_OVERHEAD_BYTES)
-            || shared <= self.shared_ceiling(107)
-            // Its reader may have to write a part of it before it takes the rest.
-            || bytes <= left / 2
-    }
-
-    /// Whether a seed would arrive in time behind those that are `coming`.
-    pub fn may_be_seeded(&self, coming: u64) -> bool {
-        coming <= self.shared_ceiling(122)
-    }
-
-    fn shared_ceiling(&self, percent: u64) -> u64 {
-        (self.shared_bytes_max / 100).saturating_mul(percent)
-    }
-
-    /// The shared bytes as they count for the account, which leaves the others a third of what it holds.
-    fn shared_for(&self, account: Account) -> u64 {
-        self.shared_bytes + self.held(account).map_or(0, |held| held.shared_bytes / 3)
+    pub fn record_copying(&mut self, before: u64, after: u64) {
+        self.copying_bytes = changed(self.copying_bytes, before, after);
     }
 
     /// Whether an outbox that is tight may take its one write. The last quarter is for inboxes, and
@@ -288,4 +251,8 @@ impl Budget {
         (account != Account::UNLIMITED)
             .then(|| self.accounts.get(&account).copied().unwrap_or_default())
     }
+}
+
+fn changed(sum: u64, before: u64, after: u64) -> u64 {
+    sum.checked_sub(before).expect("no more is given back than was taken") + after
 }

@@ -1,0 +1,78 @@
+//! The bounds that keep a new copy within 5 s, as they apply to the inboxes that are held here.
+//!
+//! An inbox is *exposed* while it is shared and not pinned. Any other has all its readers on its holder's
+//! node, so it cannot lose its last copy while one of them lives. The bounds are therefore hard only for
+//! exposed inboxes, and whatever would expose one has to find room first.
+
+use super::Inboxes;
+use super::holder::Holder;
+use super::replication::{Member, Replication};
+use crate::budget::Account;
+use crate::context::Context;
+use crate::id::{InboxId, NodeId};
+use crate::wire::Burden;
+
+impl Inboxes {
+    /// Whether so many readers of each of these inboxes may leave this node. A duplicate counts as none.
+    ///
+    /// An inbox that all its readers leave needs no place, as it is pinned again on their new node. Its
+    /// bytes need room all the same, since that node may decline them.
+    pub fn may_expose(
+        &self,
+        cx: &Context,
+        account: Account,
+        leaving: impl Iterator<Item = (InboxId, usize)> + Clone,
+    ) -> bool {
+        let held =
+            leaving.filter_map(|(inbox, readers)| Some((self.holders.get(&inbox)?, readers)));
+        let entering = held.filter(|(holder, readers)| match holder.shared {
+            true => holder.ledger.is_pinned(),
+            false => *readers == 0,
+        });
+        let parted =
+            entering.clone().filter(|(it, readers)| it.ledger.readers().count() > *readers);
+        cx.budget.exposed.has_places(account, parted.count() as u64)
+            && cx.budget.exposed.may_take_queues(account, entering.map(|it| it.0.ledger.bytes()))
+    }
+}
+
+impl Holder {
+    fn is_exposed(&self) -> bool {
+        self.shared && !self.ledger.is_pinned()
+    }
+
+    pub(super) fn may_be_read_on(&self, cx: &Context, node: NodeId) -> bool {
+        let (pool, account) = (&cx.budget.exposed, self.ledger.account);
+        node == cx.id
+            || self.is_exposed()
+            || pool.has_places(account, 1) && pool.may_take_queues(account, [self.ledger.bytes()])
+    }
+
+    /// Whether it may take a write that a reader waits for. A reader that merges many streams has a
+    /// part of a write in each, and would wait for itself if those that are not exposed had a bound.
+    pub(super) fn has_reserve_for(&self, cx: &Context, bytes: u64) -> bool {
+        !self.is_exposed() || cx.budget.exposed.may_take_from_reserve(self.ledger.account, 0, bytes)
+    }
+
+    /// Whether it would stay exposed on whichever node held it.
+    pub(super) fn has_scattered_readers(&self) -> bool {
+        let mut nodes = self.ledger.readers().map(|seat| seat.node);
+        nodes.next().is_none_or(|first| nodes.any(|node| node != first))
+    }
+
+    /// It has asked a node to take a copy, or is sending one.
+    pub(super) fn is_recruiting(&self) -> bool {
+        let Replication { offers, mirrors, .. } = &self.replication;
+        let awaits_seed = |it: &Member| !it.seeded && it.overdue.is_none();
+        !offers.nodes().is_empty() || mirrors.iter().any(awaits_seed)
+    }
+
+    /// Asks `node` to take a copy, unless the exposed inboxes need the link.
+    pub(super) fn offer(&mut self, cx: &mut Context, node: Option<NodeId>, burden: Burden) {
+        let may_wait = node.is_some() && self.ledger.bytes() > 0 && !self.is_exposed();
+        if may_wait && !self.is_recruiting() && !cx.budget.may_copy_unexposed() {
+            return cx.tick_soon();
+        }
+        self.replication.offers.make(cx, self.id, node, burden);
+    }
+}
