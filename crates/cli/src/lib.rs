@@ -13,6 +13,7 @@ mod monitor;
 pub mod options;
 pub mod output;
 mod picture;
+mod placement;
 pub mod sample;
 mod services;
 mod settings;

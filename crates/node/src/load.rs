@@ -1,5 +1,6 @@
 //! How busy a node and its processes are. Counting costs an addition; rates are worked out when asked.
 
+use std::collections::HashMap;
 use std::sync::mpsc::{self, Sender, SyncSender};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
@@ -128,7 +129,7 @@ impl Meter {
 
     /// Reading `/proc` is too dear to do unasked, so CPU is the average since an earlier asking.
     pub fn load(&mut self, window: &Window, used: Option<Used>) -> Load {
-        let cost = used.map(|Used { cpu_us, memory_bytes }| {
+        let cost = used.map(|Used { cpu_us, memory_bytes, .. }| {
             self.note_cpu(cpu_us);
             let (then, before) = self.cpu[1];
             let per_second = rate(cpu_us.saturating_sub(before), then.elapsed());
@@ -154,8 +155,10 @@ fn rate(amount: u64, span: Duration) -> u64 {
 /// What the kernel has charged for.
 #[derive(Default)]
 pub(crate) struct Used {
-    cpu_us: u64,
-    memory_bytes: u64,
+    pub cpu_us: u64,
+    pub memory_bytes: u64,
+    /// How long each living thread has waited for a core.
+    pub waited_us: HashMap<u32, u64>,
 }
 
 /// Reads what users' processes have used, on a thread of its own. Some kernels hold that up for as long
@@ -172,7 +175,8 @@ impl Gauge {
     pub fn read_family(&mut self, pid: u32) -> Option<Used> {
         if self.thread.is_none() {
             let (questions, asked) = mpsc::sync_channel(1);
-            let answer = |(pid, to): (u32, Sender<Used>)| _ = to.send(Used::by_family(pid));
+            let answer =
+                |(pid, to): (u32, Sender<Used>)| _ = to.send(Used::by_family(pid, FAMILY_MAX));
             let builder = thread::Builder::new().name("gauge".into());
             builder.spawn(move || asked.iter().for_each(answer)).ok()?;
             self.thread = Some(questions);
@@ -188,21 +192,31 @@ impl Gauge {
 impl Used {
     pub fn by_daemon() -> Self {
         let memory_bytes = Self::by(std::process::id()).map_or(0, |it| it.memory_bytes);
-        Self { cpu_us: daemon_cpu_us(), memory_bytes }
+        Self { cpu_us: daemon_cpu_us(), memory_bytes, ..Self::default() }
     }
 
-    /// A process and its descendants, living and waited for.
-    fn by_family(pid: u32) -> Self {
-        let (mut family, mut sum) = (vec![pid], Self::default());
-        for index in 0..FAMILY_MAX {
+    /// A process and its descendants, living and waited for. It looks at no more than `most`
+    /// processes, and as many threads besides their first ones.
+    pub fn by_family(pid: u32, most: usize) -> Self {
+        let (mut family, mut sum, mut threads_left) = (vec![pid], Self::default(), most);
+        for index in 0..most {
             let Some(&pid) = family.get(index) else { break };
             let one = Self::by(pid).unwrap_or_default();
             sum.cpu_us += one.cpu_us;
             sum.memory_bytes += one.memory_bytes;
-            let children = fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"));
-            family.extend(
-                children.unwrap_or_default().split_whitespace().flat_map(str::parse::<u32>),
-            );
+            let entries = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+            let threads = entries.filter_map(|it| it.file_name().to_str()?.parse().ok());
+            let others: Vec<u32> = threads.filter(|&it| it != pid).take(threads_left).collect();
+            threads_left -= others.len();
+            for thread in others.into_iter().chain([pid]) {
+                let [children, schedstat] = ["children", "schedstat"].map(|file| {
+                    fs::read_to_string(format!("/proc/{pid}/task/{thread}/{file}"))
+                        .unwrap_or_default()
+                });
+                family.extend(children.split_whitespace().flat_map(str::parse::<u32>));
+                let waited_ns = schedstat.split_whitespace().flat_map(str::parse::<u64>).nth(1);
+                sum.waited_us.extend(waited_ns.map(|ns| (thread, ns / 1000)));
+            }
         }
         sum
     }
@@ -214,7 +228,7 @@ impl Used {
         let fields: Vec<u64> = rest.split_whitespace().map(|it| it.parse().unwrap_or(0)).collect();
         let (ticks, pages) = (fields.get(11..15)?.iter().sum::<u64>(), fields.get(21)?);
         let cpu_us = ticks * 1_000_000 / clock_ticks_per_second();
-        Some(Self { cpu_us, memory_bytes: pages * page_size() as u64 })
+        Some(Self { cpu_us, memory_bytes: pages * page_size() as u64, ..Self::default() })
     }
 }
 

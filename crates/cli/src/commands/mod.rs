@@ -1,6 +1,7 @@
 //! The list of commands. Each one's help is the comment on its `Args`.
 
 mod arbiter;
+mod balance;
 mod certs;
 mod config;
 mod cordon;
@@ -53,6 +54,7 @@ pub enum Command {
     Service(service::Args),
     Spawn(spawn::Args),
     Move(r#move::Args),
+    Balance(balance::Args),
     Kill(kill::Args),
     Share(share::Args),
     Cordon(cordon::Cordon),
@@ -107,6 +109,7 @@ impl Command {
             Self::Service(args) => args.run(&dir()?),
             Self::Spawn(args) => args.run(&dir()?),
             Self::Move(args) => args.run(&dir()?),
+            Self::Balance(args) => args.run(&dir()?),
             Self::Kill(args) => args.run(&dir()?),
             Self::Share(args) => args.run(&dir()?),
             Self::Cordon(args) => args.run(&dir()?),

@@ -8,7 +8,8 @@ use crate::picture::nodes::{self, State};
 
 /// List the cluster's nodes, with their load
 ///
-/// CPU and MEMORY are the daemon's own. A node that has died is listed for 15 minutes.
+/// CPU and MEMORY are those of the daemon and its programs. LOAD is the cores that are used or waited
+/// for, divided by CORES. FREE is the memory that is left. A node that has died is listed for 15 minutes.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   driftline nodes

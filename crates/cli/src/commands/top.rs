@@ -95,7 +95,7 @@ impl Args {
     fn look(&self, dir: &ClusterDir, rows: usize) -> Result<Look> {
         let (status, mut nodes) = status::take(dir)?;
         nodes.retain(|node| node.pid.is_some());
-        nodes.sort_by_key(|node| Reverse(self.sort.of(&node.activity)));
+        nodes.sort_by_key(|node| Reverse(self.sort.of(&node.whole_activity())));
         nodes.truncate(rows);
         let names: Vec<_> = nodes.iter().map(|node| node.name.clone()).collect();
         let mut processes = processes::take(dir, &names)?;

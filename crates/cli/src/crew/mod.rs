@@ -38,6 +38,7 @@ use self::isolation::Probe;
 pub use self::portable::Portable;
 use self::sockets::Sockets;
 use crate::output;
+use crate::placement::Inquiry;
 
 /// The signals by which a user ends a command.
 pub const ENDING: [i32; 4] = [SIGHUP, SIGINT, SIGQUIT, SIGTERM];
@@ -226,12 +227,15 @@ impl Crew {
         Ok((reader, self.home.make_portable(writer)))
     }
 
-    /// A node for each of `count` members. This command's own is used last, and for the last
-    /// member, since all is lost with it.
-    pub fn places(&self, count: usize) -> Result<Vec<NodeId>> {
+    /// A node for each of `count` members, the least loaded first. This command's own is used last,
+    /// and for the last member, since all is lost with it.
+    pub fn places(&self, count: usize, loads: Inquiry) -> Result<Vec<NodeId>> {
         let mut nodes: Vec<_> = self.home.node.nodes()?.into_iter().map(NodeId).collect();
         let spare = usize::from(nodes.len() > count);
         nodes.get_mut(1..).unwrap_or_default().shuffle(&mut rand::rng());
+        if nodes.len() > count + 1 {
+            loads.sort(&mut nodes[1..]);
+        }
         let mut places: Vec<_> = nodes.into_iter().skip(spare).cycle().take(count).collect();
         places.reverse();
         Ok(places)

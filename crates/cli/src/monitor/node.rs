@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use driftline_core::Duty;
 use driftline_node::control::{Client, ClientError, Info, NodeUsage};
+use driftline_node::demand::NodeLoad;
 
 use super::Reading;
 use super::exposition::{Exposition, seconds};
@@ -114,6 +115,7 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
     let duties = duties.map(|duty| (duty.name(), u64::from(duty == info.identity.duty)));
     all.family("duty", "1 for its present state of maintenance.", "duty", duties);
     all.one("cpu_seconds_total", "The daemon's own CPU time.", seconds(cost.cpu_us.total));
+    add_load(&mut all, &usage.load);
     all.one("uptime_seconds", "Since it joined the cluster.", uptime.as_secs());
     all.one(
         "certificate_left_seconds",
@@ -135,6 +137,19 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
         &host.frozen_time,
     );
     all
+}
+
+fn add_load(all: &mut Exposition, load: &NodeLoad) {
+    let NodeLoad { machine, programs, .. } = load;
+    let [used, demand] =
+        [programs.used_millicores, programs.demand_millicores].map(|it| it as f64 / 1e3);
+    all.one("cores", "The cores that it and its programs may use.", machine.cores);
+    all.one("load", "The cores that are used or waited for, for each of those.", load.per_core());
+    all.one("programs_cpu_cores", "The cores that its programs use.", used);
+    all.one("programs_demand_cores", "The cores that they use or wait for.", demand);
+    all.one("programs_memory_bytes", "Their resident memory.", programs.memory_bytes);
+    all.one("memory_limit_bytes", "The memory of its machine or cgroup.", machine.memory_bytes);
+    all.one("free_memory_bytes", "What is left of that.", machine.free_memory_bytes);
 }
 
 fn snake_case(name: &str) -> String {

@@ -57,6 +57,17 @@ pub struct Node {
     pub moves_under_way: Option<u64>,
     pub moves_completed: Option<u64>,
     pub moves_refused: Option<u64>,
+    pub cores: Option<u32>,
+    /// The cores that are used or waited for, for each that it has.
+    pub load: Option<f64>,
+    /// In cores.
+    pub programs_cpu: Option<f64>,
+    /// The same, with the time that they wait for a core.
+    pub programs_demand: Option<f64>,
+    pub programs_memory_bytes: Option<u64>,
+    pub free_memory_bytes: Option<u64>,
+    pub total_memory_bytes: Option<u64>,
+    /// Its CPU and memory are the daemon's own.
     #[serde(flatten)]
     pub activity: Activity,
     /// Why it gave no answer.
@@ -72,6 +83,17 @@ pub fn take(dir: &ClusterDir, only: &[String]) -> Result<Vec<Node>> {
 }
 
 impl Node {
+    /// Of the daemon and its programs together.
+    pub fn whole_activity(&self) -> Activity {
+        let Activity { cpu, memory_bytes, .. } = self.activity;
+        let memory = memory_bytes.zip(self.programs_memory_bytes);
+        Activity {
+            cpu: cpu.zip(self.programs_cpu).map(|(own, theirs)| own + theirs),
+            memory_bytes: memory.map(|(own, theirs)| own.saturating_add(theirs)),
+            ..self.activity
+        }
+    }
+
     fn new(member: Member, answer: Result<(Info, NodeUsage), ClientError>) -> Self {
         let identity = answer.as_ref().ok().map(|it| &it.0.identity).or(member.identity.as_ref());
         let node = Self {
@@ -109,6 +131,13 @@ impl Node {
             moves_under_way: Some(usage.core.moves),
             moves_completed: Some(usage.host.moves_completed),
             moves_refused: Some(usage.host.moves_refused),
+            cores: Some(usage.load.machine.cores),
+            load: Some(usage.load.per_core()),
+            programs_cpu: Some(usage.load.programs.used_millicores as f64 / 1e3),
+            programs_demand: Some(usage.load.programs.demand_millicores as f64 / 1e3),
+            programs_memory_bytes: Some(usage.load.programs.memory_bytes),
+            free_memory_bytes: Some(usage.load.machine.free_memory_bytes),
+            total_memory_bytes: Some(usage.load.machine.memory_bytes),
             activity: usage.host.load.into(),
             ..node
         }
@@ -129,7 +158,7 @@ impl State {
 impl Row for Node {
     const COLUMNS: &[&str] = &[
         "NAME", "STATE", "ZONE", "ADDRESS", "PID", "PROCS", "STREAMS", "BUFFERED", "CPU", "MEMORY",
-        "WRITE/S", "READ/S",
+        "WRITE/S", "READ/S", "CORES", "LOAD", "FREE",
     ];
 
     fn cells(&self) -> Vec<String> {
@@ -146,6 +175,11 @@ impl Row for Node {
             or_dash(self.streams),
             or_dash(self.buffered_bytes.map(size)),
         ];
-        own.into_iter().chain(self.activity.cells()).collect()
+        let room = [
+            or_dash(self.cores),
+            or_dash(self.load.map(|load| format!("{load:.2}"))),
+            or_dash(self.free_memory_bytes.map(size)),
+        ];
+        own.into_iter().chain(self.whole_activity().cells()).chain(room).collect()
     }
 }

@@ -26,6 +26,7 @@ pub(crate) use rights::Right;
 pub(crate) use server::{Asker, Departing, Notice, Server};
 
 use crate::Identity;
+use crate::demand::{Candidate, NodeLoad};
 use crate::door::Destination;
 use crate::load::{Histogram, Load};
 use crate::program::{Anchor, Launch, Ticket};
@@ -116,6 +117,8 @@ pub enum Request {
     Missed,
     /// Has the node keep and await nothing more on account of these runs of other nodes. Replies `Done`.
     DeclareDead(Vec<NodeId>),
+    /// Replies `Load`, from what was last measured.
+    Load { with_candidates: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,6 +144,7 @@ pub enum Response {
     /// something. It knows no name for one that had left before it started.
     Missed(Vec<(NodeId, Option<String>)>),
     Service(service::Response),
+    Load(NodeLoad, Vec<Candidate>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,6 +254,7 @@ pub struct NodeUsage {
     pub uptime: std::time::Duration,
     /// Until the node's own certificate expires.
     pub certificate_left: std::time::Duration,
+    pub load: NodeLoad,
 }
 
 /// What the node holds for its clients, outside their streams.

@@ -26,6 +26,7 @@ impl Request {
             // Each of these brings a secret of its own.
             Self::Prove(_) | Self::Fetch { .. } => Right::Visitor,
             Self::Processes { .. } | Self::Inboxes { .. } | Self::References { .. } => Right::User,
+            Self::Load { .. } => Right::User,
             // The node at the far end judges the user for itself.
             Self::Reach(_) | Self::Pass(_) => Right::User,
             Self::OpenInboundDoor { listen, .. } if is_privileged(listen.port()) => Right::Admin,

@@ -117,6 +117,11 @@ impl Daemon {
                 Response::References(self.list_references(&caller, after))
             }
             Request::Usage => Response::Usage(Box::new(self.usage())),
+            Request::Load { with_candidates } => {
+                let load = self.host.load();
+                let candidates = with_candidates.then(|| self.host.candidates(&caller));
+                Response::Load(load, candidates.unwrap_or_default())
+            }
             Request::Launch(launch) => {
                 let newborn = self.host.prepare(caller, launch).map_err(Refusal::Failed)?;
                 Response::Launched(self.launch(newborn)?)
@@ -263,6 +268,7 @@ impl Daemon {
             marks,
             links: self.links.usage(&self.peers),
             host: self.host.usage(),
+            load: self.host.load(),
             clients: self.clients.usage(),
             budget_bytes: self.budget_bytes,
             single_copies: self.core.single_copies(),

@@ -1,20 +1,27 @@
 //! What the host counts for operators: each process's load, and the node's.
 
+use std::cmp::Reverse;
 use std::time::Instant;
 
 use driftline_core::{Call, CallError, CallId, MoveOutcome, ProcessId, Reply, Request};
 
 use super::Host;
 use crate::control::{HostUsage, ProcessInfo};
+use crate::demand::{Candidate, NodeLoad, Sampler};
 use crate::load::{Gauge, Meter, Used, Window, daemon_cpu_us};
+use crate::users::Owner;
 
 /// One write in this many is timed.
 const WRITES_A_SAMPLE: u64 = 16;
+/// A program that wants less is not worth a move.
+const CANDIDATE_MILLICORES_MIN: u64 = 50;
+const CANDIDATES_MAX: usize = 256;
 
 pub(super) struct Books {
     window: Window,
     meter: Meter,
     gauge: Gauge,
+    sampler: Sampler,
     pub usage: HostUsage,
 }
 
@@ -31,6 +38,7 @@ impl Books {
             window: Window::first(Instant::now()),
             meter: Meter::new(),
             gauge: Gauge::default(),
+            sampler: Sampler::start(),
             usage: HostUsage::default(),
         }
     }
@@ -94,6 +102,47 @@ impl Host {
         if self.books.window.roll(now) {
             self.books.meter.note_cpu(daemon_cpu_us());
         }
+        let programs = self.processes.iter().filter_map(|(&id, it)| Some((id, it.pid()?)));
+        self.books.sampler.order(now, programs);
+    }
+
+    /// It is of the programs that are here now, so a start, a move or an end shows at once.
+    pub fn load(&mut self) -> NodeLoad {
+        self.books.sampler.collect();
+        let sample = &self.books.sampler.latest;
+        let arriving = self.moves.arrivals().filter(|it| it.passport.stands_for_a_program());
+        let unmeasured = arriving.count() as u32;
+        let mut load = NodeLoad { machine: sample.machine, unmeasured, ..NodeLoad::default() };
+        for (id, process) in &self.processes {
+            if let Some((its, _)) = sample.programs.get(id) {
+                load.programs.used_millicores += its.used_millicores;
+                load.programs.demand_millicores += its.demand_millicores;
+                load.programs.memory_bytes += its.memory_bytes;
+            } else if process.has_been_launched && process.can_run() {
+                load.unmeasured += u32::from(process.passport.stands_for_a_program());
+            }
+        }
+        load
+    }
+
+    /// Those that `caller` may move, the busiest first.
+    pub fn candidates(&self, caller: &Owner) -> Vec<Candidate> {
+        let is_admin = self.users().is_admin(caller);
+        let mut candidates = Vec::new();
+        for (&id, &(consumption, since)) in &self.books.sampler.latest.programs {
+            if let Some(process) = self.processes.get(&id)
+                && consumption.demand_millicores >= CANDIDATE_MILLICORES_MIN
+                && process.can_run()
+                && process.anchor().is_none()
+                && (is_admin || self.is_managed_by(id, caller))
+            {
+                let (stay, moves) = (since.elapsed(), process.passport.moves);
+                candidates.push(Candidate { id, consumption, stay, moves });
+            }
+        }
+        candidates.sort_by_key(|it| Reverse(it.consumption.demand_millicores));
+        candidates.truncate(CANDIDATES_MAX);
+        candidates
     }
 
     pub fn usage(&mut self) -> HostUsage {

@@ -10,7 +10,7 @@ use std::{fmt, fs, io};
 use anyhow::{Context, Result, anyhow, bail};
 use driftline_cluster::ClusterDir;
 use driftline_core::{MoveOutcome, ProcessId};
-use driftline_node::control::{Incoming, Request, RequestId, Response};
+use driftline_node::control::{Incoming, Refusal, Request, RequestId, Response};
 use serde::{Deserialize, Serialize};
 
 use super::TIMEOUT;
@@ -31,19 +31,19 @@ struct Wish {
 
 /// One line of the output.
 #[derive(Serialize)]
-struct Ended {
-    id: ShownId,
-    from: Option<String>,
-    to: String,
-    outcome: Outcome,
-    reason: Option<String>,
-    /// Since the batch began.
-    took_us: u64,
+pub struct Ended {
+    pub id: ShownId,
+    pub from: Option<String>,
+    pub to: String,
+    pub outcome: Outcome,
+    pub reason: Option<String>,
+    /// Since it was asked for.
+    pub took_us: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
-enum Outcome {
+pub enum Outcome {
     Completed,
     /// Nothing moved.
     Refused,
@@ -123,14 +123,7 @@ fn follow(
         let Some(asked) = open.get_mut(&node) else { continue };
         match heard {
             Ok(Incoming::Reply(request, result)) => {
-                let (outcome, reason) = match result {
-                    Ok(Response::Moved(MoveOutcome::Completed)) => (Outcome::Completed, None),
-                    Ok(Response::Moved(MoveOutcome::Refused(why))) => {
-                        (Outcome::Refused, Some(why.to_string()))
-                    }
-                    Ok(_) => (Outcome::Unconfirmed, Some("the target never confirmed it".into())),
-                    Err(why) => (Outcome::Refused, Some(why.to_string())),
-                };
+                let (outcome, reason) = Outcome::of(result);
                 asked.remove(&request).map_or(Ok(()), |wish| tally.end(wish, outcome, reason))?;
             }
             Ok(Incoming::Event(_)) => {}
@@ -152,12 +145,7 @@ impl Tally<'_> {
     ) -> Result<()> {
         self.failed += usize::from(outcome != Outcome::Completed);
         let (id, took_us) = (ShownId(process.0), self.began.elapsed().as_micros() as u64);
-        let ended = Ended { id, from, to, outcome, reason, took_us };
-        if self.format.json {
-            output::line(serde_json::to_string(&ended)?)
-        } else {
-            output::line(ended)
-        }
+        Ended { id, from, to, outcome, reason, took_us }.print(self.format)
     }
 
     fn give_up(
@@ -166,6 +154,26 @@ impl Tally<'_> {
         why: impl ToString,
     ) -> Result<()> {
         wishes.try_for_each(|wish| self.end(wish, Outcome::Unknown, Some(why.to_string())))
+    }
+}
+
+impl Outcome {
+    /// What the reply to a move means, with the reason if it did not complete.
+    pub fn of(result: Result<Response, Refusal>) -> (Self, Option<String>) {
+        match result {
+            Ok(Response::Moved(MoveOutcome::Completed)) => (Self::Completed, None),
+            Ok(Response::Moved(MoveOutcome::Refused(why))) => {
+                (Self::Refused, Some(why.to_string()))
+            }
+            Ok(_) => (Self::Unconfirmed, Some("the target never confirmed it".into())),
+            Err(why) => (Self::Refused, Some(why.to_string())),
+        }
+    }
+}
+
+impl Ended {
+    pub fn print(&self, format: &Format) -> Result<()> {
+        if format.json { output::line(serde_json::to_string(self)?) } else { output::line(self) }
     }
 }
 

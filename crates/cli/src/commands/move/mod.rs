@@ -1,6 +1,6 @@
 //! `driftline move`.
 
-mod batch;
+pub mod batch;
 
 use std::fmt;
 use std::path::PathBuf;
