@@ -24,7 +24,7 @@ The kernel does not say when a signal was sent, and a starved process learns of 
 **That look back harmed sources.** A source that was saved up to 60 ms before the interrupt was renamed or dated 1970, and make then took what depends on it for up to date. A tool that restarts a build at each save would do just that.
 To look back only for the files after `>` or `-o` still took a source that was saved during a pause, and missed a target whose name the recipe worked out.
 
-**Fix.** The stage reports what it writes, twice a second and when it stops, leaves or exits (`warden/activity.rs`). Only those files are judged. No one source has them all:
+**Fix.** The stage reports what it writes, twice a second and when it stops, leaves or exits (`warden/activity.rs`). Only those files are judged. At first they came from the first three of these sources:
 
 | source | misses |
 | --- | --- |
@@ -32,12 +32,27 @@ To look back only for the files after `>` or `-o` still took a source that was s
 | The preloaded library | Static programs, Go's, and a cleared environment. |
 | The files that are open for writing | What is closed again. |
 | fanotify, by descriptors (not built) | Links, renames, and nodes that are not root. Its queue keeps NFS from removing a directory, and its synchronous form has no names either. |
-| A seccomp filter that reports (not built) | Nothing, but an ordinary user's program with a filter can never move. |
+| A seccomp filter that reports | Writes through a descriptor. It was ruled out while a program with a filter could not move. |
+
+Together those missed what a static program creates and closes on NFS. The node's own filter now moves with a stage, so it has replaced the first two (`warden/file_calls.rs`). Each call waits until the warden has noted its path.
+The filter also hears the calls after which it could miss a write: `io_uring_setup`, a change of mounts or root, and the start of a 32-bit program. An interrupt of such a recipe says that its target must be removed.
+
+**The filter's price is `EINTR`.** The kernel lets a handler interrupt a call that the listener has yet to receive, and the listener never learns of it. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time after that.
+The preloaded library therefore repeats those calls. Under a timer of 200 µs without `SA_RESTART`, a program makes 8,000 of them with the library, and fails when it is linked statically.
+`SECCOMP_RET_TRACE` cannot be interrupted, but takes a permanent tracer, which shuts out debuggers and LeakSanitizer. It was not built.
+
+**A lost recipe** was judged at once, though it could write for 5 s more, and only by the files that it had reported since the interrupt. It is now judged after that wait, by every file that it has ever reported.
 
 To rename all new files, as before, would now break a repository: an interrupted `git commit` would keep its reference and lose its objects. So if an old file has changed too, a new one is only backdated,
 unless the recipe names it or make has deleted it once. A test of that failed at first because the names were sought in the recipe's files as they were after the interrupt, and the changed index was among them.
 
-**Cost.** Creating 20,000 empty files took 0.98 to 1.08 s in a recipe, and 0.67 to 0.78 s under `run`, which follows no writes. A line `true` took 45 to 54 ms, against 44 to 52. Those are three runs each, of a debug build on three busy cores.
+**Cost.** With the first three sources, creating 20,000 empty files took 0.98 to 1.08 s in a recipe, and 0.67 to 0.78 s under `run`, which follows no writes. A line `true` took 45 to 54 ms, against 44 to 52. Those are three runs each, of a debug build on three busy cores.
+The filter was timed against those in alternating runs, on three much busier cores:
+
+| debug build, `make -j4` | before | with the filter |
+| --- | --- | --- |
+| 150 small C files | 6.1, 6.5, 5.3 s | 6.2, 6.1, 5.3 s |
+| One recipe that creates 20,000 empty files | 2.8, 3.1, 1.5 s | 5.7, 3.6, 3.5 s |
 
 **A hang that was not ours.** With ten tests on three cores, the recipe `while :; do echo line >>out; sleep 0.02; done` outlived its interrupt in 8 runs of 138. The first guesses were a race between `fork` and `exec`, and our stop.
 But bash 5.2 takes an interrupt for handled if its child then exits normally, as one does that had begun to exit. Without Driftline, on the same cores, it survived 63 of 500 plain interrupts, 71 of 500 that came during a stop,
@@ -66,8 +81,9 @@ It costs each of the two machines its cached lookups on the shared mounts, once 
   The recipe makes the same calls on an old target, which must be backdated, and only make knows which it is. To leave both alone is wrong for the target. To ask the caller before each write would not help:
   the interrupt can still come between the answer and the write. Expected to fail: `interrupts::so_is_one_that_the_recipe_itself_rewrites_meanwhile`.
 - For the same reason, a target without prerequisites stays up to date if it is only backdated: its name is worked out, it is first made after the interrupt, and an old file changes too. Stderr names it. No test.
-- On NFS, or a node that is not root, nothing reports what a program without the library creates and closes. That is missed if the line does not name it.
-  Expected to fail: `interrupts::nor_is_one_there_whose_name_a_program_without_the_library_works_out`.
+- A lost recipe's last report may lack a file that it first wrote just then. If the line does not name that file, it stays, and stderr says to remove the recipe's target. So it does where the filter may have missed a write.
+  To hold each first write until the caller has its name would cover the lost recipe. That was not built: a recipe would stand still whenever its caller does, and before Linux 5.19 any handler could fail the call for all that time.
+- A handler without `SA_RESTART` can fail a reported call that the library does not repeat. Expected to fail: `interrupts::nor_one_of_a_static_program`.
 - `interrupts::a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node` lost its stage in 2 of 3 runs on busy cores. Two nodes that were both paused for 4.2 s went on, and after 5 s they gave each other up.
   The test pauses them for 3.5 s and a scan of `/proc`, so a slow scan may be the cause. That is not proved. The test now finds its process before the pause.
 - If a whole machine is suspended, warden and recipe wake together, and the recipe can write until the warden has run. Only the file server could prevent that. No test.

@@ -1,6 +1,8 @@
-/* Calls of the preloaded library that log which files a program changes, and which names it tries in its own
- * $TMPDIR. warden/file_log.rs reads that log, and says why. Unless the environment asks for it, these make
- * no system call of their own. */
+/* Calls of the preloaded library that name files. They write the log of warden/file_log.rs, if the environment
+ * asks for it.
+ *
+ * They also begin again if a signal's handler has interrupted them. Programs do not expect that of a regular file,
+ * but a call that warden/filter.rs reports can be interrupted while it waits to be heard. */
 
 #include <asm/errno.h>
 #include <asm/stat.h>
@@ -21,13 +23,13 @@ __attribute__((weak)) void *freopen64(const char *path, const char *mode, void *
 
 /* The first byte of an entry. */
 enum { MODIFIED = 'm', CREATED = 'c', CREATED_PRIVATE = 'p', MISSED = 'l', OPENED = 'o' };
-enum { SETTING_BYTES = 96, HASH_DIGITS = 16 };
+enum { SETTING_BYTES = 96, HASH_DIGITS = 16, MEMORY_DEVICES = 1 };
 
 /* These are copies, since a program may overwrite its environment. */
 static char log_directory[SETTING_BYTES], tmpdir[SETTING_BYTES];
 /* Each ends in a slash. */
 static char names[2 * (NAME_MAX + 1) + 2];
-static int logs_writes, works_in_tmpdir;
+static int works_in_tmpdir;
 
 /* Returns the end of the copy, which is `limit` if the text does not fit. */
 static char *append(char *to, const char *text, char *limit) {
@@ -48,7 +50,6 @@ __attribute__((constructor)) static void read_settings(void) {
     const char *directory = getenv("DRIFTLINE_FILE_LOG"), *watched = getenv("DRIFTLINE_FILE_LOG_TMPDIR");
     if (!directory) return;
     append(log_directory, directory, log_directory + SETTING_BYTES - 1);
-    logs_writes = getenv("DRIFTLINE_FILE_LOG_WRITES") != 0;
     char *wanted = getenv("DRIFTLINE_FILE_LOG_NAMES"), *limit = names + sizeof names - 1;
     if (wanted) append(append(names, wanted, limit), "/", limit);
     if (!watched) return;
@@ -90,7 +91,7 @@ __attribute__((noinline)) static void add_entry(char kind, int directory, const 
 
 /* This comes before the change, since the program may be stopped between the two. */
 static void log_change(int directory, const char *path, char kind_if_absent) {
-    if (!path || !(logs_writes || is_in_tmpdir(path))) return;
+    if (!is_in_tmpdir(path)) return;
     int error = *__errno_location();
     int is_absent = syscall(__NR_newfstatat, (long)directory, path, &(struct stat){0}, (long)AT_SYMLINK_NOFOLLOW);
     add_entry(is_absent ? kind_if_absent : MODIFIED, directory, path);
@@ -133,13 +134,27 @@ static int before_open(int directory, const char *path, int flags, int mode) {
     return may_be_ours && !stat(path, &found) && S_ISFIFO(found.st_mode) ? flags & ~O_APPEND : flags;
 }
 
+/* For an opening that has failed. Only a FIFO or a device is meant to wait until it is interrupted. */
+static int must_open_again(int directory, const char *path) {
+    if (*__errno_location() != EINTR) return 0;
+    struct stat found = {0};
+    syscall(__NR_newfstatat, (long)directory, path, &found, 0l);
+    *__errno_location() = EINTR;
+    /* A path under these stands for a descriptor, or for a device such as /dev/null, and opens at once. */
+    int is_ready = starts_with(path, "/dev/std") || starts_with(path, "/dev/fd/") || starts_with(path, "/proc/") ||
+                   found.st_rdev >> 8 == MEMORY_DEVICES;
+    return is_ready || !(S_ISFIFO(found.st_mode) || S_ISCHR(found.st_mode));
+}
+
 /* On the machines that Driftline runs on, an optional argument is passed like any other. */
 #define OPEN(name, directory, arguments, ...)                                                                 \
     NEXT(int, name, __VA_ARGS__, ...)                                                                         \
     int name(__VA_ARGS__, int mode) {                                                                         \
         flags = before_open(directory, path, flags, mode);                                                    \
-        int file = next_##name ? next_##name arguments                                                        \
-                               : syscall(__NR_openat, (long)directory, path, (long)flags, (long)mode);        \
+        int file;                                                                                             \
+        do file = next_##name ? next_##name arguments                                                         \
+                              : syscall(__NR_openat, (long)directory, path, (long)flags, (long)mode);         \
+        while (file < 0 && must_open_again(directory, path));                                                 \
         return file < 0 ? log_failure(directory, path) : file;                                                \
     }
 
@@ -148,8 +163,11 @@ OPEN(open64, AT_FDCWD, (path, flags, mode), const char *path, int flags)
 OPEN(openat, at, (at, path, flags, mode), int at, const char *path, int flags)
 OPEN(openat64, at, (at, path, flags, mode), int at, const char *path, int flags)
 
-/* Other libraries call these before this one's constructors have run. */
-#define OPEN_STREAM(name, other_name, arguments, ...)                                                         \
+int creat(const char *path, int mode) { return open(path, O_WRONLY | O_CREAT | O_TRUNC, mode); }
+int creat64(const char *path, int mode) { return open64(path, O_WRONLY | O_CREAT | O_TRUNC, mode); }
+
+/* Other libraries call these before this one's constructors have run. A failed `freopen` has closed its stream. */
+#define OPEN_STREAM(name, other_name, may_repeat, arguments, ...)                                             \
     NEXT(void *, name, __VA_ARGS__)                                                                           \
     void *name(__VA_ARGS__) {                                                                                 \
         log_opening(AT_FDCWD, path);                                                                          \
@@ -157,32 +175,30 @@ OPEN(openat64, at, (at, path, flags, mode), int at, const char *path, int flags)
         else if (mode[1] == '+' || (mode[1] && mode[2] == '+')) log_change(AT_FDCWD, path, MISSED);           \
         void *(*next)(__VA_ARGS__) = next_##name ? next_##name : other_name ? other_name : find_next(#name);  \
         void *opened = next arguments;                                                                        \
+        while (!opened && may_repeat && must_open_again(AT_FDCWD, path)) opened = next arguments;             \
         if (!opened) log_failure(AT_FDCWD, path);                                                             \
         return opened;                                                                                        \
     }
 
-OPEN_STREAM(fopen, _IO_fopen, (path, mode), const char *path, const char *mode)
-OPEN_STREAM(fopen64, _IO_fopen, (path, mode), const char *path, const char *mode)
-OPEN_STREAM(freopen, freopen64, (path, mode, stream), const char *path, const char *mode, void *stream)
+OPEN_STREAM(fopen, _IO_fopen, 1, (path, mode), const char *path, const char *mode)
+OPEN_STREAM(fopen64, _IO_fopen, 1, (path, mode), const char *path, const char *mode)
+OPEN_STREAM(freopen, freopen64, 0, (path, mode, stream), const char *path, const char *mode, void *stream)
 
 /* `before` is done first. The call fails with -1, and `path` is then looked for in `directory`. */
 #define CALL(name, parameters, arguments, directory, before, ...)                  \
     NEXT(int, name, UNPACK parameters)                                             \
     int name parameters {                                                          \
         before;                                                                    \
-        int result = next_##name ? next_##name arguments : syscall(__VA_ARGS__);   \
+        int result;                                                                \
+        do result = next_##name ? next_##name arguments : syscall(__VA_ARGS__);    \
+        while (result < 0 && *__errno_location() == EINTR);                        \
         return result < 0 ? log_failure(directory, path) : result;                 \
     }
 #define UNPACK(...) __VA_ARGS__
 #define HERE (long)AT_FDCWD
-#define NEW_FILE (long)(O_WRONLY | O_CREAT | O_TRUNC)
 #define LOG_DIRECTORY(at) log_change(at, path, mode & 077 ? CREATED : CREATED_PRIVATE)
 #define LOG_RENAME(at, new_at) (log_change(at, path, MISSED), log_change(new_at, new, CREATED))
 
-CALL(creat, (const char *path, int mode), (path, mode), HERE, log_change(HERE, path, CREATED),
-     __NR_openat, HERE, path, NEW_FILE, (long)mode)
-CALL(creat64, (const char *path, int mode), (path, mode), HERE, log_change(HERE, path, CREATED),
-     __NR_openat, HERE, path, NEW_FILE, (long)mode)
 CALL(truncate, (const char *path, long size), (path, size), HERE, log_change(HERE, path, MISSED),
      __NR_truncate, path, size)
 CALL(truncate64, (const char *path, long size), (path, size), HERE, log_change(HERE, path, MISSED),
@@ -209,6 +225,12 @@ CALL(renameat, (int at, const char *path, int new_at, const char *new), (at, pat
      LOG_RENAME(at, new_at), __NR_renameat, (long)at, path, (long)new_at, new)
 CALL(renameat2, (int at, const char *path, int new_at, const char *new, int flags), (at, path, new_at, new, flags), at,
      LOG_RENAME(at, new_at), __NR_renameat2, (long)at, path, (long)new_at, new, (long)flags)
+CALL(utimensat, (int at, const char *path, const void *times, int flags), (at, path, times, flags), at, ,
+     __NR_utimensat, (long)at, path, times, (long)flags)
+#ifdef __NR_utime
+CALL(utime, (const char *path, const void *times), (path, times), HERE, , __NR_utime, path, times)
+CALL(utimes, (const char *path, const void *times), (path, times), HERE, , __NR_utimes, path, times)
+#endif
 CALL(access, (const char *path, int mode), (path, mode), HERE, ,
      __NR_faccessat, HERE, path, (long)mode)
 CALL(eaccess, (const char *path, int mode), (path, mode), HERE, ,
@@ -217,6 +239,10 @@ CALL(euidaccess, (const char *path, int mode), (path, mode), HERE, ,
      __NR_faccessat2, HERE, path, (long)mode, (long)AT_EACCESS)
 CALL(faccessat, (int at, const char *path, int mode, int flags), (at, path, mode, flags), at, ,
      __NR_faccessat2, (long)at, path, (long)mode, (long)flags)
+
+int remove(const char *path) {
+    return !unlink(path) ? 0 : *__errno_location() == EISDIR ? unlinkat(AT_FDCWD, path, AT_REMOVEDIR) : -1;
+}
 
 NEXT(int, chdir, const char *)
 

@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use rustix::thread::UnshareFlags;
 
 use super::builds::bash;
-use super::{Job, Rig};
+use super::{Job, Rig, as_nobody};
 use crate::sandbox::eventually;
 
 const APPEND: &str = "while :; do echo line >>out; sleep 0.02; done";
@@ -24,8 +24,13 @@ const AWAIT_DELETION: &str =
 fn start_make(rig: &Rig, recipe: &str) -> Job {
     rig.write("source", "");
     rig.write("Makefile", &format!("out: source\n\t@touch began; {recipe}"));
-    let make = "DRIFTLINE_SOCKET=cluster/sockets/n0.clients make SHELL=driftline";
-    let job = bash(rig, &format!("exec setsid env --default-signal {make}"));
+    // It runs as the nodes' user, who may have a copy of the binary there.
+    let user = rig.path().metadata().unwrap().uid();
+    let shell = if user == 0 { "driftline" } else { "'driftline sh --buffered-writes'" };
+    let make = format!("DRIFTLINE_SOCKET=cluster/sockets/n0.clients make SHELL={shell}");
+    let as_user = format!("setpriv --reuid {user} --regid {user} --clear-groups");
+    let job =
+        bash(rig, &format!("PATH=$PWD:$PATH exec setsid {as_user} env --default-signal {make}"));
     eventually("the recipe runs", || fs::remove_file(rig.path().join("began")).is_ok());
     job
 }
@@ -131,13 +136,121 @@ fn nor_is_one_on_a_file_system_that_reports_no_names() {
     });
 }
 
-/// Expected to fail: neither the kernel nor the library reports that file.
 #[test]
-#[should_panic(expected = "a fragment is left")]
 fn nor_is_one_there_whose_name_a_program_without_the_library_works_out() {
     let steps = AWAIT_DELETION.replace("echo >$$n", "echo >new; mv new $$n") + "; ln source $$n";
     let recipe = until_interrupted(&format!("env -i sh -c '{steps}'"));
     on_unwatched_file_system(|rig| interrupt_late(rig, &recipe));
+}
+
+/// It makes `out` again once make has deleted that, by the call that its argument names.
+const STATIC_WRITER: &str = r#"
+#include <fcntl.h>
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int main(int count, char **words) {
+    long how[3] = {O_WRONLY | O_CREAT, 0666};
+    int here = open(".", O_RDONLY);
+    close(creat("out", 0666));
+    while (!access("out", F_OK)) usleep(10000);
+    switch (*words[1]) {
+    case 'c': return close(creat("out", 0666));
+    case 'l': return chdir("/") || linkat(here, "source", here, "out", 0);
+    case 'o': return close(syscall(SYS_openat2, here, "out", how, sizeof how));
+    case 'p': return close(open("/proc/self/cwd/out", O_WRONLY | O_CREAT, 0666));
+    case 'r': return rename("spare", "out");
+    }
+}"#;
+
+fn compile_static(rig: &Rig, name: &str, source: &str) {
+    rig.write("static.c", source);
+    bash(rig, &format!("cc -static -o {name} static.c")).finish().expect(0, &[]);
+}
+
+#[test]
+fn nor_is_one_there_from_a_static_program() {
+    on_unwatched_file_system(|rig| {
+        compile_static(rig, "writer", STATIC_WRITER);
+        rig.write("spare", "");
+        for call in ["creat", "link", "openat2", "proc", "rename"] {
+            interrupt_late(rig, &until_interrupted(&format!("./writer {call}")));
+        }
+    });
+}
+
+#[test]
+fn nor_is_one_from_a_static_program_on_nodes_that_are_not_root() {
+    let rig = Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
+    compile_static(&rig, "writer", STATIC_WRITER);
+    interrupt_late(&rig, &until_interrupted("./writer creat"));
+}
+
+#[test]
+fn nor_is_one_from_a_recipe_that_is_lost_before_it_has_reported_it() {
+    let rig = Rig::new();
+    // To close one of its streams later would wait for the paused node.
+    let steps = "exec &>/dev/null </dev/null; n=$$(echo tuo | rev); echo >$$n; sleep 2; mkdir ready; \
+                 while [ -e $$n ]; do sleep 0.01; done; echo half >$$n";
+    let job = start_make(&rig, &until_interrupted(steps));
+    let node = daemon_of(&rig, rig.stage("touch began")["node"].as_str().unwrap());
+    eventually("it has begun its target", || rig.path().join("ready").exists());
+    kill_process(node, Signal::STOP).unwrap();
+    interrupt(&job);
+    eventually("it writes", || fs::read(rig.path().join("out")).is_ok_and(|it| it == b"half\n"));
+    let said = job.finish().stderr;
+    kill_process(node, Signal::CONT).unwrap();
+    rig.await_idle();
+    assert!(said.contains("out was begun after") && said.contains("not all is known"), "{said}");
+    assert!(!is_up_to_date(&rig), "{said}");
+}
+
+#[test]
+fn an_interrupted_recipe_whose_writes_may_be_unheard_says_so() {
+    let rig = Rig::new();
+    for (step, is_unheard) in [("true", false), ("unshare --mount true", true)] {
+        let job = start_make(&rig, &format!("{step}; sleep 600"));
+        eventually("it sleeps", || rig.calls("sleep 600").len() == 1);
+        interrupt(&job);
+        let said = job.finish().stderr;
+        assert_eq!(said.contains("not all is known"), is_unheard, "{said}");
+    }
+}
+
+/// It changes files under a storm of signals, whose handler restarts no call.
+const SIGNALLED_WRITER: &str = r#"
+#include <fcntl.h>
+#include <signal.h>
+#include <stdio.h>
+#include <unistd.h>
+static void handle(int signal) {}
+int main(void) {
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = handle}, 0);
+    ualarm(200, 200);
+    for (int round = 0; round < 2000; round++) {
+        FILE *file = fopen("a", "w");
+        if (!file || fclose(file) || rename("a", "b") || unlink("b") || close(open("/dev/null", O_WRONLY)))
+            return perror("a call failed"), 1;
+    }
+}"#;
+
+fn expect_no_interrupted_call(flags: &str) {
+    let rig = Rig::new();
+    rig.write("writer.c", SIGNALLED_WRITER);
+    let outcome = start_make(&rig, &format!("cc {flags} -o writer writer.c; ./writer")).finish();
+    assert_eq!(outcome.status, 0, "{}", outcome.stderr);
+}
+
+#[test]
+fn no_signal_fails_a_call_by_which_a_recipe_changes_a_file() {
+    expect_no_interrupted_call("");
+}
+
+/// Expected to fail: the kernel lets a handler end the wait for the warden, and only the library begins again.
+#[test]
+#[should_panic(expected = "a call failed")]
+fn nor_one_of_a_static_program() {
+    expect_no_interrupted_call("-static");
 }
 
 #[test]

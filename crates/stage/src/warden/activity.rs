@@ -9,11 +9,9 @@ use std::path::{Component, Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io, mem};
 
-use rustix::fs::{Access, AtFlags, CWD, accessat};
-
 use super::Warden;
-use super::changes::Changes;
 use super::fanotify::mark;
+use super::file_calls::FileCalls;
 use super::file_log::{self, Entry, FileLog};
 use super::reads::Reads;
 use super::scratch::Scratch;
@@ -26,13 +24,13 @@ const STOP_PATIENCE: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Observer {
-    follows_writes: bool,
+    /// If its writes are followed.
+    pub file_calls: Option<FileCalls>,
     /// The stage is on its caller's node, so every file there is the caller's.
     is_anchored: bool,
     /// The program's own `TMPDIR`, if the names in that are followed.
     tmpdir: Option<PathBuf>,
     log: Option<FileLog>,
-    changes: Option<Changes>,
     /// Those that this machine has.
     outputs: Vec<OutputFile>,
     output_uses: Option<Reads>,
@@ -51,10 +49,10 @@ impl Observer {
     /// The environment may come from another stage.
     pub fn set_variables(&self, environment: &mut Vec<(OsString, OsString)>) {
         environment.retain(|(name, _)| !name.as_bytes().starts_with(file_log::VARIABLE.as_bytes()));
-        let (writes, tmpdir) = (self.follows_writes, self.tmpdir.as_deref());
+        let tmpdir = self.tmpdir.as_deref();
         let unwatched = self.outputs.iter().filter(|_| self.output_uses.is_none());
         let names = Vec::from_iter(unwatched.filter_map(|it| Path::new(&it.path).file_name()));
-        environment.extend(self.log.iter().flat_map(|log| log.variables(writes, tmpdir, &names)));
+        environment.extend(self.log.iter().flat_map(|log| log.variables(tmpdir, &names)));
     }
 }
 
@@ -68,12 +66,10 @@ impl Warden {
         let outputs: Vec<_> = self
             .user
             .with_file_rights(|| wanted.output_files.iter().filter(is_here).cloned().collect());
-        let needs_log = wanted.writes || tmpdir.is_some() || !outputs.is_empty();
+        let needs_log = tmpdir.is_some() || !outputs.is_empty();
         let log = scratch.filter(|_| needs_log).map(Scratch::file_log);
-        let changes = (scratch.filter(|_| wanted.writes))
-            .and_then(|_| Changes::watch(&self.directory, &self.paths, &self.user).ok());
         self.observer = Observer {
-            follows_writes: wanted.writes,
+            file_calls: wanted.writes.then(FileCalls::default),
             is_anchored: plan.anchor(&self.paths).is_some(),
             tmpdir,
             log: log.map(FileLog::mount).transpose()?,
@@ -83,11 +79,7 @@ impl Warden {
             are_outputs_current: wanted.from_first_write && !is_arrival,
             unfinished: Vec::new(),
             reported_offset: None,
-            pending: Activity {
-                is_partial: wanted.writes && changes.is_none(),
-                ..Activity::default()
-            },
-            changes,
+            pending: Activity::default(),
         };
         Ok(())
     }
@@ -130,7 +122,7 @@ impl Warden {
         });
         self.observer.pending.temporary_names.extend(left);
         self.report_activity()?;
-        (self.observer.follows_writes, self.observer.changes) = (false, None);
+        self.observer.file_calls = None;
         let holds_stdin_file = matches!(self.stdin, Stdin::Open(_));
         self.tell(&FromWarden::Exited { status, holds_stdin_file })
     }
@@ -169,16 +161,12 @@ impl Warden {
         activity.stdin_offset = offset.filter(|&it| observer.reported_offset.replace(it) != offset);
         let mut used = BTreeSet::new();
         observer.output_uses.iter_mut().try_for_each(|it| it.take(|path| _ = used.insert(path)))?;
-        let (mut names, mut begun) = (BTreeSet::new(), Vec::new());
+        let mut names = BTreeSet::new();
         for (path, entry) in observer.log.iter().flat_map(FileLog::take) {
             match (observer.tmpdir.as_ref().and_then(|it| path.strip_prefix(it).ok()), entry) {
                 (_, Entry::Opened) => _ = used.insert(path),
                 (Some(inside), _) => names.extend(name_use(inside, entry)),
-                (None, Entry::Missed) => {}
-                (None, Entry::Modified) => begun.push((path, Change::Modified)),
-                (None, Entry::Created | Entry::CreatedPrivate) => {
-                    begun.push((path, Change::Created))
-                }
+                (None, _) => {}
             }
         }
         activity.temporary_names.extend(names);
@@ -186,40 +174,35 @@ impl Warden {
             let is_it = |it: &&OutputFile| self.user.with_file_rights(|| is_inode(&path, it.inode));
             activity.used_outputs.extend(observer.outputs.iter().filter(is_it).map(|it| it.number));
         }
-        if observer.follows_writes {
-            activity.is_partial =
-                observer.changes.as_ref().is_some_and(Changes::may_have_overflowed);
-            activity.written = self.gather_writes(begun)?;
-        }
+        activity.is_partial = observer.file_calls.as_ref().is_some_and(|it| it.is_partial);
+        activity.written = self.gather_writes();
         Ok(activity)
     }
 
-    /// The library comes first, since only that knows whether a rename has replaced a file.
-    fn gather_writes(
-        &mut self,
-        mut begun: Vec<(PathBuf, Change)>,
-    ) -> io::Result<Vec<(OsString, Change)>> {
-        let mut done = self.observer.changes.as_ref().map_or(Ok(Vec::new()), Changes::take)?;
-        // The user must not learn what a set-user-ID program has open, or writes in a closed directory.
+    /// For a program that has arrived, and may write and close those before the first report.
+    pub(super) fn note_open_files(&mut self) {
+        self.observer.pending.written = self.gather_writes();
+    }
+
+    /// No write through a descriptor is heard, so a file counts for as long as it is open.
+    fn gather_writes(&mut self) -> Vec<(OsString, Change)> {
+        let Some(calls) = &mut self.observer.file_calls else { return Vec::new() };
+        let mut begun = calls.take();
+        // The user must not learn what a set-user-ID program has open.
         self.user.with_file_rights(|| {
-            let may_list = |it: &Path| accessat(CWD, it, Access::READ_OK, AtFlags::EACCESS).is_ok();
-            done.retain(|(path, _)| path.parent().is_some_and(may_list));
-            begun.retain_mut(|(path, _)| resolve_directory(path).map(|it| *path = it).is_some());
             self.cell.visit_processes(|pid| {
                 begun.extend(open_files(pid, libc::S_IWUSR).map(|path| (path, Change::Modified)));
             });
         });
-        let earlier = mem::replace(&mut self.observer.unfinished, begun.clone());
-        let (created, others): (Vec<_>, Vec<_>) =
-            begun.into_iter().partition(|it| it.1 == Change::Created);
-        let all = [earlier, created, done, others].into_iter().flatten();
+        let all =
+            mem::replace(&mut self.observer.unfinished, begun.clone()).into_iter().chain(begun);
         let is_callers = |path: &Path| {
             (self.observer.is_anchored || self.paths.is_shared(path))
                 && !self.scratch.iter().any(|it| path.starts_with(it.path()))
         };
         let mut seen = BTreeSet::new();
         let written = all.filter(|(path, _)| is_callers(path) && seen.insert(path.clone()));
-        Ok(written.map(|(path, change)| (path.into(), change)).collect())
+        written.map(|(path, change)| (path.into(), change)).collect()
     }
 
     /// `None` if there are none, or this node is not root.
@@ -245,10 +228,6 @@ fn name_use(inside: &Path, entry: Entry) -> Option<(OsString, NameUse)> {
     let Component::Normal(name) = parts.next()? else { return None };
     let is_created = entry == Entry::Created && parts.next().is_none();
     Some((name.into(), if is_created { NameUse::Created } else { NameUse::Probed }))
-}
-
-fn resolve_directory(path: &Path) -> Option<PathBuf> {
-    Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
 }
 
 fn open_files(pid: i32, mode: u32) -> impl Iterator<Item = PathBuf> {

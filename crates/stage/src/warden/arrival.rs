@@ -79,11 +79,11 @@ impl Warden {
         self.user.with_file_rights(|| inodes.attributes.give_to_named())?;
         let founder = self.cell.found_group()?;
         let mut bare = criu.bare();
-        let promise = self.sockets.intercept(&mut bare)?;
+        let promise = self.intercept(&mut bare)?;
         let (group, mut restore) = (founder.0, criu.restore(bare, tree, &given)?);
         restore.process_group(group.as_raw_pid());
         let restorer = self.spawn_in_cgroup(restore)?;
-        self.sockets.hear_from(promise, &self.cell)?;
+        self.hear_from(promise)?;
         let is_restored = self.await_restorer(restorer)?;
         drop(founder);
         self.learn_from(&criu)?;

@@ -82,7 +82,7 @@ impl Criu {
         let mut command = self.complete(shell, "dump", deleted.values())?;
         // If it is killed, the children with which it tries out the kernel are found by their group.
         command.env("DRIFTLINE_UNIX_SOCKETS_ONLY", "1").process_group(0);
-        command.envs(super::sockets::has_own_filter().then_some(("DRIFTLINE_OWN_FILTER", "1")));
+        command.envs(super::filter::is_installed().then_some(("DRIFTLINE_OWN_FILTER", "1")));
         for (identity, file) in deleted {
             command.env(format!("DRIFTLINE_MAPPED_{identity}"), file.as_raw_fd().to_string());
         }

@@ -1,7 +1,6 @@
-//! The log in which the preloaded library lists the files that a program is about to change, and the names
-//! that it has not found in its own `TMPDIR`.
+//! The log in which the preloaded library lists the names that a program tries in its own `TMPDIR`, and its
+//! openings of certain files.
 //!
-//! The kernel reports changes only to root, and not by name on NFS. It never reports a failed lookup.
 //! The program can write whatever it likes here, so the entries are good only for its own user.
 
 use std::ffi::{OsStr, OsString};
@@ -37,17 +36,11 @@ impl FileLog {
         Ok(Self(directory))
     }
 
-    /// What makes the library log all `writes`, what is tried in `tmpdir`, and the opening of files with these `names`.
-    pub fn variables(
-        &self,
-        writes: bool,
-        tmpdir: Option<&Path>,
-        names: &[&OsStr],
-    ) -> Vec<(OsString, OsString)> {
+    /// What makes the library log what is tried in `tmpdir`, and the opening of files with these `names`.
+    pub fn variables(&self, tmpdir: Option<&Path>, names: &[&OsStr]) -> Vec<(OsString, OsString)> {
         let names = names.join(OsStr::new("/"));
         let all = [
             ("", Some(self.0.as_os_str())),
-            ("_WRITES", writes.then_some("1".as_ref())),
             ("_NAMES", Some(&*names).filter(|it| !it.is_empty())),
             ("_TMPDIR", tmpdir.map(Path::as_os_str)),
         ];

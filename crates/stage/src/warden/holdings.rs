@@ -13,11 +13,12 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
+use super::filter::{is_installed as has_own_filter, is_sandboxed};
 use super::fork_wiped::ForkWiped;
 use super::linkable::Linkable;
 use super::mapping::{Mapping, hexadecimal};
 use super::sigio::Sigio;
-use super::sockets::{Listing, has_own_filter, is_sandboxed};
+use super::sockets::Listing;
 use super::splits::Splits;
 use super::user::User;
 use crate::Paths;

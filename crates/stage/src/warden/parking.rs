@@ -97,7 +97,7 @@ pub(super) fn has_only(thread: Thread, [uid, gid]: [u32; 2]) -> bool {
 }
 
 pub(super) fn is_filtered(thread: Thread) -> bool {
-    super::sockets::is_sandboxed(&thread.text("status"))
+    super::filter::is_sandboxed(&thread.text("status"))
 }
 
 /// The address of an instruction that makes a system call.

@@ -77,7 +77,13 @@ impl Warden {
         let reserve = |(number, stream): &(i32, OwnedFd)| fcntl_dupfd_cloexec(stream, *number);
         let _reserved = inherited.iter().map(reserve).collect::<Result<Vec<_>, _>>()?;
         let mut command = Command::new(&plan.program);
-        let promise = self.sockets.intercept(&mut command)?;
+        let warrant = self.user.warrant.clone();
+        // These write files, which under the filter would wait for the warden while that waits in `spawn`.
+        let enrol =
+            move || warrant.join_cgroup().map(|()| driftline_node::memory::rank_as_program());
+        // SAFETY: the warden has one thread, so its child may do anything.
+        unsafe { command.pre_exec(enrol) };
+        let promise = self.intercept(&mut command)?;
         command.args(&plan.arguments).env_clear().envs(self.environment(plan));
         command.process_group(group.as_raw_pid());
         command.stdin(input).stdout(output).stderr(errors);
@@ -88,10 +94,9 @@ impl Warden {
         let file = plan.stdin_file.clone().filter(|it| !is_served || is_here(it));
         let has_file = plan.stdin_file.is_some();
         let settle = move || {
-            user.warrant.join_cgroup()?;
             // CRIU moves one tree, so orphans must stay in it, as they do under a container's first process.
             rustix::process::set_child_subreaper(Some(rustix::process::getpid()))?;
-            user.assume(CapabilitySet::empty())?;
+            user.take_rights(CapabilitySet::empty())?;
             // After that, so that it takes the owner's rights to get there.
             std::env::set_current_dir(&directory)?;
             match file.as_ref().map(stdin_file::open) {
@@ -115,7 +120,7 @@ impl Warden {
             io::Error::other(format!("cannot start in {}{with}: {error}", plan.directory.display()))
         })?;
         drop(command);
-        self.sockets.hear_from(promise, &self.cell).map(|()| pid)
+        self.hear_from(promise).map(|()| pid)
     }
 }
 

@@ -69,6 +69,11 @@ impl User {
     /// The calling process must have one thread.
     pub fn assume(&self, capabilities: CapabilitySet) -> io::Result<()> {
         driftline_node::memory::rank_as_program();
+        self.take_rights(capabilities)
+    }
+
+    /// The part of that which writes no file.
+    pub fn take_rights(&self, capabilities: CapabilitySet) -> io::Result<()> {
         if let Some(namespace) = &self.namespace {
             move_into_link_name_space(namespace.as_fd(), None)?;
         }

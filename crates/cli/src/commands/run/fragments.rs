@@ -18,6 +18,7 @@ use anyhow::{Error, Result};
 use driftline_stage::{Activity, Change};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
+use super::foreground::Foreground;
 use super::words;
 use crate::output;
 
@@ -72,11 +73,18 @@ impl Fragments {
         }
     }
 
-    /// The recipe must be stopped or dead. If it `is_lost`, its last writes were never reported.
-    pub fn invalidate(mut self, interrupt: SystemTime, is_lost: bool) {
+    /// Does nothing unless there was an interrupt. The recipe must be stopped or dead.
+    /// If it `is_lost`, its last writes were never reported.
+    pub fn invalidate(mut self, foreground: &Foreground, is_lost: bool) {
+        foreground.flush_signals();
+        let Some(interrupt) = foreground.interrupted_at() else { return };
         let since = by_the_file_systems_clock(interrupt).unwrap_or(interrupt) - CLOCK_TICK;
-        self.written.retain(|_, it| it.last_at >= interrupt);
+        self.written.retain(|_, it| is_lost || it.last_at >= interrupt);
         if self.is_partial || is_lost {
+            output::warning(format_args!(
+                "not all is known of what `{}` wrote after the interrupt; if its target is there, remove it",
+                self.recipe.display()
+            ));
             self.add_unreported(since);
         }
         let examine =

@@ -4,8 +4,7 @@ use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::time::Duration;
-use std::{env, process, thread};
+use std::{env, process};
 
 use anyhow::{Error, Result};
 use signal_hook::consts::SIGKILL;
@@ -18,8 +17,6 @@ use crate::options::WhichCluster;
 
 /// Set for a command that `sh` has sent to a node, and so for all that it starts.
 const INSIDE_VARIABLE: &str = "DRIFTLINE_IN_RECIPE";
-/// The guarantees allow a node this long to learn that a peer is lost.
-const LOSS_KNOWN_WITHIN: Duration = Duration::from_secs(5);
 
 /// Be make's SHELL: run each recipe on some node, where it can move
 ///
@@ -71,11 +68,7 @@ impl Args {
 
 /// Make deletes a half-made target only if the recipe's shell has died of a signal, so this may not return.
 fn conclude(status: Option<u8>) -> u8 {
-    let status = status.unwrap_or_else(|| {
-        // The recipe may live on until its node has heard of the loss, and make its target again.
-        thread::sleep(LOSS_KNOWN_WITHIN);
-        128 + SIGKILL as u8
-    });
+    let status = status.unwrap_or(128 + SIGKILL as u8);
     driftline_stage::fatal_signal(status).into_iter().for_each(die_of);
     status
 }

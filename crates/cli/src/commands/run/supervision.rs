@@ -22,8 +22,8 @@ pub struct Supervision<'a> {
     pub stages: usize,
     pub feeds_a_fifo: bool,
     pub is_recipe: bool,
-    /// For a recipe, until it has exited or been stopped for an interrupt.
-    pub fragments: Option<Fragments>,
+    /// For a recipe, until it has exited or been stopped for an interrupt. Those of a lost one are left.
+    pub fragments: &'a mut Option<Fragments>,
     pub output_files: Vec<OutputFile>,
 }
 
@@ -57,10 +57,6 @@ impl Progress {
 impl Supervision<'_> {
     /// Waits for every stage and task, and returns the exit status. The caller may have had that sooner.
     pub fn run(mut self) -> Result<Option<u8>> {
-        self.follow_stages().inspect_err(|_| self.invalidate_fragments(true))
-    }
-
-    fn follow_stages(&mut self) -> Result<Option<u8>> {
         let (mut progress, mut have_exited) = (Progress::default(), false);
         while (progress.ended < self.stages || self.pipes.tasks > 0) && progress.ending.is_none() {
             let news = self.crew.next_through_drains()?;
@@ -108,7 +104,9 @@ impl Supervision<'_> {
     }
 
     fn on_all_exited(&mut self, progress: &mut Progress) {
-        self.invalidate_fragments(progress.exits[&0].is_none());
+        if progress.exits[&0].is_some() {
+            self.invalidate_fragments();
+        }
         // Under `run`, the caller is then left with what NFS itself promises. Make cannot work with that.
         if let (Err(error), true) = (self.drop_remote_caches(), self.is_recipe) {
             output::error(&error);
@@ -163,17 +161,13 @@ impl Supervision<'_> {
         let answered = progress.ending_outputs.len().min(activity.inspections as usize);
         progress.ending_outputs.drain(..answered);
         if activity.inspections > 0 && !progress.held_signals.is_empty() {
-            self.invalidate_fragments(false);
+            self.invalidate_fragments();
             progress.held_signals.drain(..).chain([SIGCONT]).for_each(|it| self.crew.signal(it));
         }
     }
 
-    fn invalidate_fragments(&mut self, is_lost: bool) {
-        let Some(fragments) = self.fragments.take() else { return };
-        self.foreground.flush_signals();
-        if let Some(interrupt) = self.foreground.interrupted_at() {
-            fragments.invalidate(interrupt, is_lost);
-        }
+    fn invalidate_fragments(&mut self) {
+        self.fragments.take().into_iter().for_each(|it| it.invalidate(self.foreground, false));
     }
 
     /// A stage that reads its own output might never end.

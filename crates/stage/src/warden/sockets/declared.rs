@@ -16,12 +16,12 @@ use serde::{Deserialize, Serialize};
 use super::description::{Description, Name};
 use super::factory::Order;
 use super::far_unix::FarUnix;
-use super::filter::{Call, Listener};
 use super::private_root::{PrivateRoot, unix_socket};
 use super::survey::Bound;
 use crate::UnixPath;
 use crate::leash::{FromWarden, SocketNews};
 use crate::warden::Warden;
+use crate::warden::filter::{Call, Listener};
 
 pub(super) struct Declared {
     path: UnixPath,

@@ -28,7 +28,7 @@ pub(super) struct Description {
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Name {
+pub(in crate::warden) enum Name {
     None,
     Ip(SocketAddr),
     Path(Vec<u8>),

@@ -9,7 +9,6 @@ mod declared;
 mod description;
 mod factory;
 mod far_unix;
-mod filter;
 mod inside;
 mod netlink;
 mod options;
@@ -21,9 +20,8 @@ mod survey;
 
 use std::collections::BTreeMap;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
-use std::process::Command;
 
 use driftline_node::program::POSTPONED;
 use rustix::event::PollFlags;
@@ -34,16 +32,16 @@ use serde::{Deserialize, Serialize};
 use self::control::Control;
 use self::crashes::Crashes;
 use self::declared::{Declared, SavedDeclared};
-use self::description::{Description, Name};
+use self::description::Description;
+pub(super) use self::description::Name;
 pub(super) use self::factory::Factory;
 use self::far_unix::FarUnix;
-pub(super) use self::filter::{is_installed as has_own_filter, is_sandboxed};
 use self::inside::SavedInside;
 use self::port::{Port, SavedPort};
 use self::queue::Queue;
 pub(super) use self::survey::Listing;
 use self::survey::{Ends, Found, Survey};
-use super::{Warden, cell};
+use super::{Warden, cell, filter};
 use crate::leash::{FromWarden, RelayId, SocketNews, SocketOrder, Unanchored};
 use crate::socket_calls::{readiness, state, tcp_info};
 use crate::{Plan, parcel};
@@ -89,7 +87,6 @@ pub(super) struct Sockets {
     /// Those that are to be bound once it runs here.
     controls: Vec<(Control, OwnedFd)>,
     port: Option<Port>,
-    calls: Option<filter::Listener>,
     /// Once the program has connections that are carried.
     crashes: Option<Crashes>,
 }
@@ -143,28 +140,20 @@ impl Sockets {
         }
     }
 
-    /// For the command that starts or restores the program, before anything else is added to it. `hear_from`
-    /// must follow once it has been spawned and dropped.
-    pub fn intercept(&self, command: &mut Command) -> io::Result<Option<filter::Promise>> {
+    /// The calls that `answer_for_sockets` is to hear, and whether the program cannot do without that.
+    pub fn rules(&self) -> (Vec<filter::Rule>, bool) {
         let calls = [libc::SYS_bind, libc::SYS_listen, libc::SYS_connect];
         let count = if self.declared.is_empty() { self.port.as_ref().map(|_| 2) } else { Some(3) };
-        count.map(|count| filter::install_in(command, &calls[..count])).transpose()
+        let needed = calls[..count.unwrap_or(0)].iter().map(|&call| (call, filter::When::Always));
+        (needed.collect(), count.is_some())
     }
 
-    pub fn hear_from(
-        &mut self,
-        promise: Option<filter::Promise>,
-        cell: &cell::Cell,
-    ) -> io::Result<()> {
-        if let Some(promise) = promise {
-            (self.calls, self.crashes) = (Some(promise.redeem()?), Some(Crashes::new(cell)?));
+    pub fn on_filter(&mut self, is_installed: bool, cell: &cell::Cell) -> io::Result<()> {
+        if self.port.is_some() || !self.declared.is_empty() {
+            is_installed.then_some(()).ok_or(Errno::MFILE)?;
+            self.crashes = Some(Crashes::new(cell)?);
         }
         Ok(())
-    }
-
-    /// Ready when there is work for `answer_call`.
-    pub fn calls(&self) -> Option<BorrowedFd<'_>> {
-        self.calls.as_ref().map(AsFd::as_fd)
     }
 
     /// Ready when there is work for `report_crashes`.
@@ -280,17 +269,14 @@ impl Warden {
         self.sockets.controls.drain(..).try_for_each(|(it, socket)| it.bind(&socket, &self.user))
     }
 
-    pub(super) fn answer_call(&mut self) {
-        let Some(calls) = self.sockets.calls.take() else { return };
-        let ready = readiness(&calls);
-        if let Some(call) = ready.contains(PollFlags::IN).then(|| calls.receive()).flatten() {
-            let is_users = self.user.confined_ids().is_none_or(|ids| call.has_only(ids));
-            let mut answer = || {
-                self.answer_for_port(&call, &calls).or_else(|| self.answer_for_paths(&call, &calls))
-            };
-            calls.answer(&call, if is_users { answer() } else { None });
-        }
-        self.sockets.calls = Some(calls).filter(|_| !ready.contains(PollFlags::HUP));
+    /// `None` if the kernel is to make the call as usual.
+    pub(super) fn answer_for_sockets(
+        &mut self,
+        call: &filter::Call,
+        on: &filter::Listener,
+    ) -> Option<io::Result<()>> {
+        self.user.confined_ids().is_none_or(|ids| call.has_only(ids)).then_some(())?;
+        self.answer_for_port(call, on).or_else(|| self.answer_for_paths(call, on))
     }
 
     /// For an order that cannot wait, or else gives it back.

@@ -17,12 +17,12 @@ use serde::{Deserialize, Serialize};
 
 use super::description::{Description, Name};
 use super::factory::{self, Order};
-use super::filter::{Call, Listener};
 use super::queue::Queue;
 use super::survey::{Ends, Found};
 use crate::leash::{FromWarden, Listening, RelayId, SocketNews};
 use crate::socket_calls::{readiness, state, tcp_info};
 use crate::warden::Warden;
+use crate::warden::filter::{Call, Listener};
 
 pub(super) struct Port {
     number: u16,

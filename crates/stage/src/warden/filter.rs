@@ -5,6 +5,7 @@
 
 use std::ffi::OsStr;
 use std::io;
+use std::mem::offset_of;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
@@ -12,41 +13,59 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::OnceLock;
 
-use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_LD, BPF_RET, sock_filter};
+use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, sock_filter};
+use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 
-use super::description::Name;
+use super::holdings::{duplicate, field};
+use super::sockets::Name;
+use super::trace::Thread;
+use super::{Warden, file_calls};
 use crate::leash::Leash;
-use crate::warden::holdings::{duplicate, field};
-use crate::warden::trace::Thread;
+use crate::socket_calls::readiness;
 
 const ARCHITECTURE: u32 = if cfg!(target_arch = "aarch64") { 0xc000_00b7 } else { 0xc000_003e };
 
 /// How many filters a program has that has added none, once it has ours.
 static FILTERS: OnceLock<u32> = OnceLock::new();
 
+/// A call's number, and when it is to be heard.
+pub(super) type Rule = (i64, When);
+
+/// A test of the low half of the argument at an index.
+#[derive(Clone, Copy)]
+pub(super) enum When {
+    Always,
+    HasAnyOf(usize, u32),
+    /// This one tests both halves.
+    IsNotNull(usize),
+    /// The number is that of a call of 32-bit programs, which no other rule applies to.
+    Is32Bit,
+}
+
 /// Where the calls are heard.
 pub(super) struct Listener(OwnedFd);
 
 /// Gives the `Listener`, once the command has been spawned.
-pub(in crate::warden) struct Promise(Leash);
+pub(super) struct Promise(Leash);
 
 /// A call, in which a thread waits for the answer.
 pub(super) struct Call {
     id: u64,
-    thread: Thread,
+    pub thread: Thread,
+    pub is_32_bit: bool,
     pub number: i64,
     pub arguments: [u64; 6],
 }
 
 /// Whether the stage's program has this filter.
-pub(in crate::warden) fn is_installed() -> bool {
+pub(super) fn is_installed() -> bool {
     FILTERS.get().is_some()
 }
 
 /// Whether a thread with this `status` is confined by anything but this filter.
-pub(in crate::warden) fn is_sandboxed(status: &str) -> bool {
+pub(super) fn is_sandboxed(status: &str) -> bool {
     field(status, "Seccomp:").is_some_and(|mode| mode != "0")
         && FILTERS.get() != Some(&count_in(status))
 }
@@ -55,31 +74,37 @@ fn count_in(status: &str) -> u32 {
     field(status, "Seccomp_filters:").and_then(|it| it.parse().ok()).unwrap_or(0)
 }
 
-/// This must come before the command gives up the warden's rights.
-pub(super) fn install_in(command: &mut Command, calls: &[i64]) -> io::Result<Promise> {
-    let ours = std::fs::read_to_string("/proc/self/status")?;
-    FILTERS.get_or_init(|| count_in(&ours) + 1);
+/// This must come before the command gives up the warden's rights. The kernel allows one listener, which a
+/// container's manager may have taken. The command then fails if the filter `is_needed`.
+fn install_in(command: &mut Command, rules: &[Rule], is_needed: bool) -> io::Result<Promise> {
     let (kind, flags) = (SocketType::SEQPACKET, SocketFlags::CLOEXEC);
     let (ours, theirs) = socketpair(AddressFamily::UNIX, kind, flags, None)?;
-    let mut program = program(calls);
+    let mut program = program(rules);
     let install = move || {
         let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
         let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
         // SAFETY: the kernel reads the program, and returns a new descriptor.
-        let listener = unsafe {
+        let install = |flags: libc::c_ulong| unsafe {
             match libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) {
-                -1 => return Err(io::Error::last_os_error()),
-                number => OwnedFd::from_raw_fd(number as i32),
+                -1 => Err(io::Error::last_os_error()),
+                number => Ok(OwnedFd::from_raw_fd(number as i32)),
             }
         };
-        Leash::new(theirs.try_clone()?).send_now(&0_u8, &[listener.as_fd()])
+        // Since Linux 5.19, no handler need interrupt a call that the warden has received.
+        let steady = flags | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
+        let listener = match install(steady).or_else(|_| install(flags)) {
+            Err(error) if is_needed => return Err(error),
+            installed => installed.ok(),
+        };
+        Leash::new(theirs.try_clone()?)
+            .send_now(&0_u8, listener.as_ref().map(AsFd::as_fd).as_slice())
     };
     // SAFETY: the warden has one thread, so its child may do anything.
     unsafe { command.pre_exec(install) };
     Ok(Promise(Leash::new(ours)))
 }
 
-fn program(calls: &[i64]) -> Vec<sock_filter> {
+fn program(rules: &[Rule]) -> Vec<sock_filter> {
     let step = |code: u32, k, jt: usize, jf: usize| sock_filter {
         code: code as u16,
         jt: jt as u8,
@@ -87,23 +112,78 @@ fn program(calls: &[i64]) -> Vec<sock_filter> {
         k,
     };
     let load = |offset: usize| step(BPF_LD | BPF_ABS, offset as u32, 0, 0);
-    let mut program = vec![
-        load(std::mem::offset_of!(libc::seccomp_data, arch)),
-        step(BPF_JMP | BPF_JEQ, ARCHITECTURE, 0, calls.len() + 1),
-        load(std::mem::offset_of!(libc::seccomp_data, nr)),
-    ];
-    for (index, &call) in calls.iter().enumerate() {
-        program.push(step(BPF_JMP | BPF_JEQ, call as u32, calls.len() - index, 0));
+    let half = |index: usize, half: usize| {
+        load(offset_of!(libc::seccomp_data, args) + (2 * index + half) * size_of::<u32>())
+    };
+    let argument = |index| half(index, 0);
+    let skip = |value, if_equal, otherwise| step(BPF_JMP | BPF_JEQ, value, if_equal, otherwise);
+    let mut program = Vec::new();
+    for &(call, when) in rules {
+        let mut steps = match when {
+            When::Always | When::Is32Bit => Vec::new(),
+            When::HasAnyOf(index, bits) => {
+                vec![argument(index), step(BPF_JMP | BPF_JSET, bits, 0, 1)]
+            }
+            When::IsNotNull(index) => {
+                vec![argument(index), skip(0, 0, 2), half(index, 1), skip(0, 1, 0)]
+            }
+        };
+        steps.push(step(BPF_RET, libc::SECCOMP_RET_USER_NOTIF, 0, 0));
+        let rest = steps.len() + 2;
+        let (if_native, otherwise) =
+            if matches!(when, When::Is32Bit) { (rest, 0) } else { (0, rest) };
+        program.extend([
+            load(offset_of!(libc::seccomp_data, arch)),
+            skip(ARCHITECTURE, if_native, otherwise),
+            load(offset_of!(libc::seccomp_data, nr)),
+            skip(call as u32, 0, steps.len()),
+        ]);
+        program.extend(steps);
     }
-    let verdicts = [libc::SECCOMP_RET_ALLOW, libc::SECCOMP_RET_USER_NOTIF];
-    program.extend(verdicts.map(|verdict| step(BPF_RET, verdict, 0, 0)));
+    program.push(step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0));
     program
 }
 
+impl Warden {
+    /// For the command that starts or restores the program, before it gives up the warden's rights. `hear_from`
+    /// must follow once it has been spawned and dropped, and no call is answered until then.
+    pub(super) fn intercept(&self, command: &mut Command) -> io::Result<Option<Promise>> {
+        let (mut rules, is_needed) = self.sockets.rules();
+        rules.extend(self.observer.file_calls.iter().flat_map(|_| file_calls::rules()));
+        (!rules.is_empty()).then(|| install_in(command, &rules, is_needed)).transpose()
+    }
+
+    pub(super) fn hear_from(&mut self, promise: Option<Promise>) -> io::Result<()> {
+        self.calls = promise.map_or(Ok(None), Promise::redeem)?;
+        self.observer.file_calls.iter_mut().for_each(|it| it.is_partial = self.calls.is_none());
+        self.sockets.on_filter(self.calls.is_some(), &self.cell)
+    }
+
+    pub(super) fn answer_call(&mut self) {
+        let Some(calls) = self.calls.take() else { return };
+        let ready = readiness(&calls);
+        match ready.contains(PollFlags::IN).then(|| calls.receive()).flatten() {
+            Some(call) if file_calls::includes(&call) => {
+                // While a program arrives, the only processes are CRIU's.
+                if let Some(files) = self.root.and(self.observer.file_calls.as_mut()) {
+                    files.note(&call, &self.user);
+                }
+                calls.answer(&call, None);
+            }
+            Some(call) => calls.answer(&call, self.answer_for_sockets(&call, &calls)),
+            None => {}
+        }
+        self.calls = Some(calls).filter(|_| !ready.contains(PollFlags::HUP));
+    }
+}
+
 impl Promise {
-    /// The command must have been dropped.
-    pub(super) fn redeem(self) -> io::Result<Listener> {
-        Ok(Listener(self.0.await_message::<u8>()?.1.pop().ok_or(Errno::MFILE)?))
+    /// The command must have been dropped. `None` if it runs without the filter.
+    fn redeem(self) -> io::Result<Option<Listener>> {
+        let Some(listener) = self.0.await_message::<u8>()?.1.pop() else { return Ok(None) };
+        let ours = std::fs::read_to_string("/proc/self/status")?;
+        FILTERS.get_or_init(|| count_in(&ours) + 1);
+        Ok(Some(Listener(listener)))
     }
 }
 
@@ -114,7 +194,8 @@ impl Listener {
         let mut heard: libc::seccomp_notif = unsafe { std::mem::zeroed() };
         self.request(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut heard).ok()?;
         let (thread, number) = (Thread(heard.pid.cast_signed()), heard.data.nr.into());
-        Some(Call { id: heard.id, thread, number, arguments: heard.data.args })
+        let is_32_bit = heard.data.arch != ARCHITECTURE;
+        Some(Call { id: heard.id, thread, is_32_bit, number, arguments: heard.data.args })
     }
 
     /// With `None` the kernel makes the call as usual.
