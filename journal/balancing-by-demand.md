@@ -41,7 +41,13 @@ move bounds the chase: 16 of them made 115, 27, 17 and then 16 or 17 moves in ea
 | Model: 120,000 programs, likewise | 43,809 moves in the first minute, each taking 0.1 to 1.5 s. |
 | 24 real stages on two of eight pinned nodes | Three each after 8.5 s and 18 moves. The jobs took 27.7 s, and 135.2 s without `balance`. Four times would be ideal; the rest is the machine's noise. |
 | 43 stages, likewise | Five or six each after 12.2 s and 31 moves, and no move in the next 48 s. |
-| 200 stages on 25 of 100 nodes, on ten cores | **No result.** As the stages began to work, 32 nodes took over 5 s to answer a listing, which stopped the script. The cause was not found. |
+| 200 stages on 25 of 100 nodes, on ten cores | **No result.** As the stages began to work, 32 nodes took over 5 s to answer a listing, which stopped the script. |
+| 72 stages on nine of 36 nodes, on three cores | One to three each after 27 s. After 39 s and 66 moves 34 nodes had two; the other two still had one and three at 52 s, **which misses 20%.** 54 moves would do. |
+
+The 36 nodes at first stalled as the hundred had, and so did a build from before this work, with no balancer. The kernel shares cores out by session; each stage has its own, and all nodes of
+a local cluster have one between them. The script now raises that session's weight, which ended the stall. The other trials were made before that, and were not repeated.
+
+One of the 36 got eight stages and had to pass six on. Probably it was the only idle node that had answered when that step was planned.
 
 ## The start of `run`
 
