@@ -218,7 +218,7 @@ and every end in a message. It now remembers them, and those seeds take 1 to 1.4
 | A stream never got a mirror again | 430014572 | An outlived copy was outbid once more, guessed at a term that never began, and refused every seed of an earlier one. It now goes instead. That has no scenario, and was not shown on this seed, whose run has changed. |
 | Skipped bytes, bytes out of order, a write with one copy | 11402007779, 2410000396, 3000000681 | Mistakes of the checks, about kept bytes that were recovered, kept for a closed neighbour, or set aside on a standby. They are mended. |
 | Bytes that were read are recovered too | 15405002976 | A borrower's giving back failed as unknown, so its loan was offered as maybe delivered. The checker does not allow for that. |
-| An error in place of saved bytes | 3431000766 | An end came out of a message whose node had crashed 7 s before those bytes were written. It looks like a false alarm, and is not settled. |
+| An error in place of saved bytes | 3431000766 | A false alarm; see below. |
 | A read waits in silence | 431014036 | The arbiter has forgotten its verdicts, a standby's node has restarted, and the holder has given up. Its heir parks the straggler's attach and says nothing. Open, with no test. |
 | A late opening by name | 12 seeds of the first 160,900 | Its clock stood still in a move that was refused, and for a parked call; and each loss of a dead keeper began its silence anew. Fixed. The other 383,200 had 1. |
 
@@ -226,3 +226,8 @@ Most of the rest are errors that come late behind a wrong MTU or a filter togeth
 
 Of the seeds that were pinned at `a7eece15`, 13000000917 and 13000000169 now have scenarios in `found::traced::`, and 13000000597 is [a wrong MTU taken for congestion](bug-congestion-hides-a-filter.md).
 Scripts did not reproduce 10000002595 (an election on a path that loses a tenth of its packets) or 10000003811 (a move that waits 5.3 s for a dead holder), so those have no test. Nor have 5961 and 3000000574, which were pinned at `1d2b4d4e`.
+
+3431000766 replays at `1d2b4d4e`. The crash that was first blamed has no part in it. A duplicate of a reader lay in a message while the holder's node was paused, from 0.76 to 12.72 s. It was given up, and at 12.76 s the holder dismissed it, with nothing owed.
+The bytes were written at 22.99 s, for the only reader that was left, and that closed at 23.00 s without reading them, which waives guarantee 1. The duplicate came out of its message at 28.14 s, and got `Lost`.
+The checker knew that a sharer which was given up has no claim to later writes, but only of one in a process. With the same rule for one in a message, the seed passes at that commit.
+`passed_readers::an_end_that_was_given_up_in_its_message_gets_only_the_bytes_that_were_saved_before` plays it, and `strictness.rs` has both sides of the rule.

@@ -116,6 +116,9 @@ fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write)
         || line.skip(1).any(|it| exposure(it).meets(window) && case.owner(it).dying <= at)
         || faults_while_away(case, reader, window).any(is_in_the_way)
             && readers.clone().any(was_sharer)
+        // As for a rival: one that was given up in its message has no claim to later writes.
+        || readers.clone().any(was_sharer)
+            && hit_adrift(case, reader, window.within(span(0, write.during.from)))
         || readers.any(|hold| hit_adrift(case, hold, lately))
         || lasts(&in_doubt(case, owner, lately))
         || copies::may_have_died(

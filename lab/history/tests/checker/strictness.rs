@@ -1012,6 +1012,33 @@ mod after_one_fault_or_none {
     }
 
     #[test]
+    fn a_reader_that_was_once_cut_off_in_a_message_loses_bytes_that_were_saved_for_it_alone() {
+        caught(|s, bug| {
+            let (writer, sender) = s.pipe(0, 4);
+            let [near, far] = s.socket().map(|it| s.new_end(sender.process, it));
+            let pair = Reply::Pair(near.opened(), far.opened());
+            s.call(sender.process, Request::SocketPair { messages: true }, Ok(pair));
+            let (taker, message) = (s.share(far, 2), s.record());
+            s.hand_to(far, 1);
+            let send = s.begin_write(near, message, &[sender]);
+            s.end(send, Ok(Reply::Saved { redirects: 0 }));
+            s.suffer(isolate(1), 8_000);
+            if bug {
+                s.close(sender);
+            }
+            s.wait(60_000);
+            s.write(writer);
+            if !bug {
+                s.close(sender);
+            }
+            let reader = s.new_end(taker.process, sender.endpoint);
+            let (pieces, passed) = (vec![message.whole()], vec![reader.opened()]);
+            s.gets(taker, Ok(Reply::Data { len: message.len, pieces, passed }));
+            s.gets(reader, Err(Failure::Lost));
+        });
+    }
+
+    #[test]
     fn a_fifo_that_was_once_slow_to_open_loses_its_bytes_to_its_writers_crash() {
         caught(|s, bug| {
             let [writer, reader] = fifo(s, [0, 1_600]);

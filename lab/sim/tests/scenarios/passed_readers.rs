@@ -268,3 +268,34 @@ fn they_are_kept_with_a_message_that_fails_as_unknown_in_a_wait_for_a_verdict() 
         gets_saved_bytes(s, reader)
     });
 }
+
+/// A later write is for the sender, which is then the only reader, and whose close waives it.
+#[test]
+fn an_end_that_was_given_up_in_its_message_gets_only_the_bytes_that_were_saved_before() {
+    for is_saved_before in [true, false] {
+        let mut s = Scenario::new(MACHINES);
+        let (sender, receiver) = s.pipe(0, 1);
+        let Ok(Reply::Pair(own, writer)) = s.call(sender.process, Request::Pipe) else {
+            panic!("no pipe")
+        };
+        let [own, writer] = [own, writer].map(|it| End { descriptor: it.descriptor, ..sender });
+        let sending = s.start_pass(sender, 8, vec![own.descriptor]);
+        s.result(sending).unwrap();
+        s.run(2 * SECOND);
+        if is_saved_before {
+            s.write(writer, 24).unwrap();
+        }
+        s.endure(isolation(1, MACHINES), LONG);
+        s.run(4 * PROMISED);
+        if !is_saved_before {
+            s.write(writer, 24).unwrap();
+        }
+        s.close(own).unwrap();
+        let reader = receive(&mut s, receiver);
+        assert_eq!(
+            s.drain(reader),
+            if is_saved_before { "24 bytes, Lost" } else { "0 bytes, Lost" }
+        );
+        s.finish();
+    }
+}
