@@ -367,7 +367,7 @@ class Bridge(Proxy):
             reply = _wire.Message if self._lane.has_messages else Reply
             return reply(Kind.DATA, tuple(passed.pop(0) for _ in range(len(passed))), data)
         ending = self._ending
-        if ending and ending.cause == Cause.WRITER_LOST:
+        if ending and ending.cause in (Cause.WRITER_LOST, Cause.SKIPPED):
             self._reset()
             self._ending = Reply(Kind.END)
         elif ending and ending.cause == Cause.CUT_OFF:

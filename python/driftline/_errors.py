@@ -37,6 +37,7 @@ class Cause(enum.IntEnum):
     DENIED = 23, errno.EACCES
     OVER_QUOTA = 24, errno.EDQUOT
     CUT_OFF = 25, errno.ENETUNREACH
+    SKIPPED = 26, errno.ECONNRESET
 
 
 #: The call ended before it had done anything.
@@ -58,12 +59,24 @@ class WriterLost(ConnectionResetError):
     """A writer died, or another reader left with bytes unused. This comes once; then the stream ends."""
 
 
+class Skipped(WriterLost):
+    """Every writer closed, but another reader has not confirmed the bytes that it was sent.
+
+    Like its base class it comes once, before the end. `Stream.recover` fetches those bytes.
+    """
+
+
 class CutOff(ConnectionError):
     """The nodes that keep a shared stream are out of reach. A later read may still get its saved bytes."""
 
 
 #: The causes that have an exception of their own.
-_KINDS = {Cause.UNKNOWN: WriteUnknown, Cause.WRITER_LOST: WriterLost, Cause.CUT_OFF: CutOff}
+_KINDS = {
+    Cause.UNKNOWN: WriteUnknown,
+    Cause.WRITER_LOST: WriterLost,
+    Cause.SKIPPED: Skipped,
+    Cause.CUT_OFF: CutOff,
+}
 
 
 def failure(cause, message):

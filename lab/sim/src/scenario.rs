@@ -243,6 +243,7 @@ impl Scenario {
                 Ok(len) => bytes += len,
                 Err(CallError::WriterLost) => ending += "WriterLost, ",
                 Err(CallError::Skipped) => ending += "Skipped, ",
+                Err(CallError::Forfeited) => ending += "Forfeited, ",
                 Err(error) => return format!("{bytes} bytes, {ending}{error:?}"),
             }
         }

@@ -178,8 +178,11 @@ fn a_lost_sharer_leaves_bytes_to_recover() {
         assert_eq!(cause(read), Cause::Disconnected);
         assert_eq!(near.wait(&[(from.as_ref(), Interest::Loss)], None).await.unwrap(), [0]);
         assert_eq!(from.status().await.unwrap().set_aside, 1);
+        assert_eq!(from.receive(3).await.unwrap().unwrap().data, "end");
+        to.close().await.unwrap();
+        assert_eq!(cause(from.receive(3).await), Cause::Skipped);
+        assert!(from.receive(3).await.unwrap().is_none());
         let set_aside = from.recover().await.unwrap().unwrap();
         assert_eq!((&set_aside.data[..], set_aside.maybe_delivered), (&b"two"[..], true));
-        assert_eq!(from.receive(3).await.unwrap().unwrap().data, "end");
     });
 }

@@ -7,7 +7,7 @@ use super::seat::{Loan, Unconfirmed};
 use super::{Aftermath, Ledger, Seat};
 use crate::call::Framing;
 use crate::id::ReferenceId;
-use crate::stream::Grant;
+use crate::stream::{Gap, Grant};
 
 impl Ledger {
     pub fn loans(&self) -> impl Iterator<Item = &Grant> {
@@ -37,7 +37,7 @@ impl Ledger {
     /// A clean end says that every byte was used. An error need not wait for a borrower that has stalled.
     pub(super) fn awaits_a_loan(&self) -> bool {
         let losses = self.final_losses();
-        let is_clean = losses.writers == 0 && !losses.skipped;
+        let is_clean = losses.writers == 0 && losses.gap.is_none();
         self.borrower().is_some() || (is_clean && self.loans().next().is_some())
     }
 
@@ -68,15 +68,17 @@ impl Ledger {
         }
     }
 
-    /// The reader is going. One that leaves in good order has said so if it did not use its loan.
+    /// The reader is going. One that leaves in good order has said so if it did not use its loan,
+    /// and so leaves no `gap`.
     pub(super) fn write_off_loan(
         &mut self,
         reader: ReferenceId,
-        lost: bool,
+        gap: Option<Gap>,
         after: &mut Aftermath,
     ) {
-        let Some(grant) = self.take_loan(reader).filter(|_| lost) else { return };
-        self.rare.get_or_insert_default().forfeited = true;
+        let Some(grant) = self.take_loan(reader).filter(|_| gap.is_some()) else { return };
+        let rare = self.rare.get_or_insert_default();
+        rare.gap = rare.gap.max(gap);
         // A grant that is not confirmed holds the same bytes, and is set aside in their place.
         let Some(seat) = self.seats.get(reader) else { return };
         if seat.reading().is_some_and(|reading| reading.unconfirmed.is_none()) {
@@ -89,7 +91,7 @@ impl Ledger {
 
     /// The same for a reader that stays. Its next claim must not pass for its word that it used the loan.
     pub(super) fn abandon_loan(&mut self, reader: ReferenceId, after: &mut Aftermath) {
-        self.write_off_loan(reader, true, after);
+        self.write_off_loan(reader, Some(Gap::Forfeited), after);
         for it in self.rare.iter_mut().flat_map(|rare| &mut rare.set_aside) {
             it.borrower.take_if(|borrower| *borrower == reader);
         }

@@ -25,7 +25,7 @@ impl Ledger {
         }
         if let Some(mut unconfirmed) = self.take_unconfirmed(reader) {
             if self.loan(reader).is_some_and(|loan| Some(loan.place) == unconfirmed.place) {
-                self.write_off_loan(reader, false, after);
+                self.write_off_loan(reader, None, after);
             }
             let kept_for = unconfirmed.place.map(|_| reader);
             unconfirmed.grant.maybe_delivered &= kept_for.is_none();

@@ -13,7 +13,7 @@ use super::{Aftermath, Ledger, OVERTAKEN, Rare, Seat};
 use crate::call::Framing;
 use crate::id::{NodeId, ReferenceId};
 use crate::limits::SET_ASIDE_MAX;
-use crate::stream::{Custody, Grant, Keeper, Parcel, Successor};
+use crate::stream::{Custody, Gap, Grant, Keeper, Parcel, Successor};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct SetAside {
@@ -41,6 +41,14 @@ pub(super) struct Claim {
 }
 
 impl SetAside {
+    pub fn gap(&self) -> Gap {
+        if self.grant.maybe_delivered || self.claim.is_some() {
+            Gap::Skipped
+        } else {
+            Gap::Forfeited
+        }
+    }
+
     /// The reader has yet to say whether it has had this grant.
     pub fn is_of(&self, reader: ReferenceId) -> bool {
         self.grant.maybe_delivered && self.claim.as_ref().is_some_and(|it| it.reader == reader)
@@ -155,7 +163,7 @@ impl Ledger {
         grant.maybe_delivered |= maybe_delivered;
         self.losses.set_aside = self.losses.set_aside.saturating_add(1);
         self.hold(grant.len() as u64, false);
-        let Rare { set_aside, forfeited, salvages, .. } = &mut **self.rare.get_or_insert_default();
+        let Rare { set_aside, gap, salvages, .. } = &mut **self.rare.get_or_insert_default();
         let claim = claimant.map(|reader| Claim { reader, node, parcels, is_reported: true });
         set_aside.push_back(SetAside { grant, place, offset, claim, borrower: None });
         // Those that a reader may yet claim are bounded by the seats, and are never dropped.
@@ -164,7 +172,7 @@ impl Ledger {
             && let Some(at) = set_aside.iter().position(|it| it.claim.is_none())
             && let Some(oldest) = set_aside.remove(at)
         {
-            *forfeited = true;
+            *gap = (*gap).max(Some(oldest.gap()));
             self.free(oldest.grant.len() as u64, false);
         }
     }

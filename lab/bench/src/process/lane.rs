@@ -123,7 +123,7 @@ impl Lane {
                 State::Idle
             }
             // End-of-stream must follow at once, and the history should show that it does.
-            Err(CallError::WriterLost | CallError::Skipped) => State::Idle,
+            Err(CallError::WriterLost | CallError::Skipped | CallError::Forfeited) => State::Idle,
             Err(CallError::Overloaded | CallError::ArbiterUnavailable) => self.back_off(now),
             Ok(_) | Err(_) => State::Over,
         };

@@ -183,7 +183,8 @@ impl Movable for Stage {
             Outcome::Nothing => {}
             Outcome::Read(result) => {
                 // End-of-stream must follow a lost writer, and the history should show that it does.
-                self.over = !matches!(result, Ok(Some(_)) | Err(Cause::WriterLost));
+                self.over =
+                    !matches!(result, Ok(Some(_)) | Err(Cause::WriterLost | Cause::Skipped));
                 let reply = result.map(|data| data.map_or(Reply::End, |data| self.parse(&data)));
                 self.returned(reply);
             }
@@ -272,7 +273,7 @@ impl Stage {
             Cause::Lost | Cause::Disconnected => Failure::Lost,
             Cause::Unknown => Failure::Unknown,
             Cause::CutOff => Failure::CutOff,
-            Cause::WriterLost => Failure::WriterLost,
+            Cause::WriterLost | Cause::Skipped => Failure::WriterLost,
             Cause::Overloaded => Failure::Overloaded,
             // Nothing that this process does can rightly fail in another way.
             _ => Failure::Invalid,

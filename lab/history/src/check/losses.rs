@@ -210,7 +210,7 @@ fn may_lack_confirmation(case: &Case, stream: &Stream, at: Nanos) -> bool {
 
 /// A read that has failed for a fault may have been granted bytes, if some are missing that were
 /// written before its claim could arrive.
-fn may_have_failed_with_bytes(model: &Model, stream: &Stream, at: Nanos) -> bool {
+fn may_have_failed_with_bytes(case: &Case, stream: &Stream, at: Nanos) -> bool {
     let earlier = || stream.reads.iter().filter(|read| read.during.to <= at);
     let has_failed = |read: &&Read| {
         matches!(
@@ -219,9 +219,12 @@ fn may_have_failed_with_bytes(model: &Model, stream: &Stream, at: Nanos) -> bool
                 Asks::Bytes(1..),
                 Got::Failed(Failure::Lost | Failure::CutOff | Failure::ArbiterUnavailable)
             )
-        ) && read.during.from < model.holds[read.hold].failed
+        ) && read.during.from < case.holds[read.hold].failed
+            && (read.during.to <= at || may_be_lost(case, &case.holds[read.hold], at))
     };
-    let Some(failed) = earlier().filter(has_failed).map(|read| read.during.to).max() else {
+    // The holder may give its sharer up before that one's own node has refused it.
+    let begun = stream.reads.iter().filter(|read| read.during.from < at);
+    let Some(failed) = begun.filter(has_failed).map(|read| read.during.to).max() else {
         return false;
     };
     let mut got = FxHashMap::<RecordId, u64>::default();

@@ -123,7 +123,7 @@ impl Program<'_> {
             ) => (Op::Close, *from, 0.6),
             (
                 Request::Read { from, .. } | Request::Borrow { from, .. },
-                Ok(_) | Err(CallError::WriterLost | CallError::Skipped),
+                Ok(_) | Err(CallError::WriterLost | CallError::Skipped | CallError::Forfeited),
             ) => (Op::Read, *from, eagerness),
             (Request::Write { to, .. }, Ok(_)) => (Op::Write, *to, eagerness * 0.7),
             (Request::Write { to, .. }, Err(CallError::Lost | CallError::BrokenPipe)) => {

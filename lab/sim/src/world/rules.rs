@@ -364,6 +364,9 @@ fn shows_set_aside(result: &Result<Reply, CallError>) -> bool {
     match result {
         Ok(Reply::Status(status)) => status.set_aside > 0,
         Ok(Reply::Ready(ready)) => ready.iter().any(|&(_, interest)| interest == Interest::Loss),
-        _ => matches!(result, Ok(Reply::SetAside { .. }) | Err(CallError::Skipped)),
+        _ => matches!(
+            result,
+            Ok(Reply::SetAside { .. }) | Err(CallError::Skipped | CallError::Forfeited)
+        ),
     }
 }

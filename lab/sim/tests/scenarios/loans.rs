@@ -58,7 +58,7 @@ fn a_giving_back_that_is_repeated_after_a_failover_counts_once() {
 fn a_stalled_borrower_holds_up_only_the_end() {
     for (leaving, ending) in [
         (Request::Close as fn(_) -> _, "0 bytes, end"),
-        (Request::Forfeit, "0 bytes, Skipped, end"),
+        (Request::Forfeit, "0 bytes, Forfeited, end"),
     ] {
         let mut s = Scenario::new(5);
         let pipe = lent(&mut s);

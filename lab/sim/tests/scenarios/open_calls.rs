@@ -61,7 +61,7 @@ fn a_refused_reads_grant_that_has_been_overtaken_is_kept_and_is_a_loss_only_if_i
         }
         assert_eq!(
             s.drain(survivor),
-            if closes { "0 bytes, Skipped, end" } else { "0 bytes, end" }
+            if closes { "0 bytes, Forfeited, end" } else { "0 bytes, end" }
         );
         assert_eq!(s.status(survivor).set_aside, u32::from(closes));
         s.finish();

@@ -98,7 +98,7 @@ fn a_dropped_grant_is_set_aside_if_a_later_one_was_made() {
     assert_eq!(s.read(pipe.at_holder, 64), Ok(16));
     s.call(pipe.elsewhere.process, Request::Exit).unwrap();
     s.close(pipe.writer).unwrap();
-    assert_eq!(s.drain(pipe.at_holder), "0 bytes, Skipped, end");
+    assert_eq!(s.drain(pipe.at_holder), "0 bytes, Forfeited, end");
     assert_eq!(s.status(pipe.at_holder).set_aside, 1);
     let found = s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor));
     assert!(matches!(found, Ok(Reply::SetAside { maybe_delivered: false, .. })), "{found:?}");

@@ -57,7 +57,7 @@ impl Account {
         let chunks = match s.poll(take.call) {
             Some(Ok(Reply::Data { chunks, .. })) => chunks,
             Some(Ok(_)) => return self.has_ended_cleanly |= !self.warned.contains(&take.reader),
-            Some(Err(CallError::WriterLost | CallError::Skipped)) => {
+            Some(Err(CallError::WriterLost | CallError::Skipped | CallError::Forfeited)) => {
                 return self.warned.push(take.reader);
             }
             None | Some(Err(_)) if lives => return,
@@ -132,7 +132,8 @@ pub fn read_to_the_end(
         let (call, words) = (s.start_read(reader, 1 << 20), (1 << 20) / WORD);
         takes.push(Take { reader, call, words, is_loan: false, give_back: None });
         match s.result(call) {
-            Ok(Reply::Data { .. }) | Err(CallError::WriterLost | CallError::Skipped) => {}
+            Ok(Reply::Data { .. })
+            | Err(CallError::WriterLost | CallError::Skipped | CallError::Forfeited) => {}
             end => return end.map(drop),
         }
     }

@@ -47,7 +47,11 @@ fn no_clean_end_hides_the_bytes_of_a_read_that_was_cut_off() {
             assert!(matches!(got, Ok(Reply::SetAside { maybe_delivered: false, .. })), "{got:?}");
         }
         s.close(pipe.writer).unwrap();
-        let end = if recovers { "0 bytes, end" } else { "0 bytes, Skipped, end" };
+        let end = match (recovers, closes) {
+            (true, _) => "0 bytes, end",
+            (_, true) => "0 bytes, Forfeited, end",
+            _ => "0 bytes, Skipped, end",
+        };
         assert_eq!(s.drain(pipe.at_holder), end);
         s.finish();
     }
