@@ -85,33 +85,29 @@ impl Inboxes {
         let heir = holder.likely_heir().filter(|_| holder.ledger.bytes() > 0);
         holder
             .tell_custody(cx, heir.map_or(Custody::Lost, |it| Custody::Lapses(Some(it.carrier()))));
-        let trail = if holder.ledger.bytes() == 0 { Some(holder.address) } else { heir };
-        trail.inspect(|&address| self.absent.leave_trail(holder.id, address));
         let Holder { id, ledger, replication, .. } = &holder;
         let (id, unagreed) = (*id, replication.unagreed_writes());
         let salvage = holder.is_awaited().then(|| Holder::of_salvage(cx, id, ledger, unagreed));
-        let is_empty = ledger.bytes() == 0 && ledger.ending().is_none();
         let missed = replication.standbys().find(|it| it.overdue.is_some()).map(|it| it.node);
+        // An empty inbox has not ended for that: the standby may have won, and saved later writes.
+        let is_empty = ledger.bytes() == 0;
+        let trail = if is_empty { missed.map(|node| holder.address.next_term(node)) } else { heir };
+        trail.inspect(|&address| self.absent.leave_trail(id, address));
         let sought = replication.standbys().find(|it| it.is_sought && salvage.is_none());
         let sought = sought.map(|it| holder.address.next_term(it.node));
         for (node, party) in holder.parties() {
-            // A standby may go on with a grant to this reader, which must then be there to take it.
+            // A standby may go on with bytes for this reader, which must then be there to take them.
             let reading = ledger.seats.get(party.reference).and_then(Seat::reading);
             if let Some(address) = sought.filter(|_| reading.is_some()) {
                 cx.tell(node, id, party, ToReference::Moved { address });
                 continue;
             }
-            if reading.is_some_and(|it| it.has_bytes()) {
+            if reading.is_some() {
                 cx.tell(node, id, party, ToReference::Standby(missed));
             }
             let seat = salvage.as_ref().and_then(|it| it.ledger.seats.get(party.reference));
             if seat.is_none_or(|seat| (seat.node, seat.epoch) != (node, party.epoch)) {
-                cx.tell(
-                    node,
-                    id,
-                    party,
-                    if is_empty { ToReference::Lost } else { ToReference::Gone },
-                );
+                cx.tell(node, id, party, ToReference::Gone);
             }
         }
         self.estates.open(cx.now, &holder, true);
@@ -127,7 +123,10 @@ impl Inboxes {
         // Nor is one to make a second salvage. But a bid that is open may leave only the heirs.
         let may_win =
             kept.is_some() && holder.replication.election.is_open(holder.ledger.questions());
-        let is_void = holder.ledger.ending() == Some(Ending::Lost) && !may_win || salvage.is_some();
+        // Empty heirs would only keep the readers waiting for the same verdict.
+        let is_void = is_empty
+            || holder.ledger.ending() == Some(Ending::Lost) && !may_win
+            || salvage.is_some();
         holder
             .replication
             .dismiss(cx, id, |it| is_void && it.health == Health::Present && it.overdue.is_none());

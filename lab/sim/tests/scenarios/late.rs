@@ -238,8 +238,10 @@ fn a_warning_that_was_taken_back_loses_no_writer() {
     let pipe = s.shared_pipe();
     s.endure(Fault::Pause(1), 3 * SECOND);
     s.run(SECOND);
-    s.strike(Fault::Partition(vec![0]));
-    s.run(LONG);
+    s.endure(Fault::Partition(vec![0]), LONG);
+    // A sharer shows a lost writer for as long as it is only cut off.
+    s.run(PROMISED);
+    assert_eq!(s.read(pipe.at_holder, 64), Err(CallError::Lost));
     assert_eq!(s.status(pipe.at_holder).writers_lost, 0);
 }
 

@@ -8,6 +8,7 @@ mod bad_input;
 mod crowded;
 mod doubting;
 mod draining;
+mod endings;
 mod every_step;
 mod failover;
 mod flooding;

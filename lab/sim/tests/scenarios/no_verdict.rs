@@ -391,16 +391,13 @@ fn a_stream_with_no_saved_bytes_does_not_wait_for_a_verdict() {
         let outage = s.strike(Fault::ArbiterDown);
         s.strike(Fault::PowerLoss(if holder_dies { 0 } else { pipe.standby }));
         s.run(PROMISED);
-        let error = if holder_dies { CallError::CutOff } else { CallError::Lost };
-        assert_eq!(s.poll(read), Some(&Err(error)));
+        assert_eq!(s.poll(read), Some(&Err(CallError::CutOff)));
         assert!(s.status(pipe.elsewhere).shows_loss());
-        // A holder that is only out of reach may have saved bytes since the standby last heard of it.
-        if holder_dies {
-            s.heal(outage);
-            s.run(3 * PROMISED);
-            s.declare_the_dead();
-            assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::Lost));
-        }
+        // A copy that is only out of reach may have saved bytes since the other last heard of it.
+        s.heal(outage);
+        s.run(3 * PROMISED);
+        s.declare_the_dead();
+        assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::Lost));
         assert!(s.status(pipe.elsewhere).reading_lost);
         s.finish();
     }

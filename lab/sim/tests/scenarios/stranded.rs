@@ -239,7 +239,7 @@ fn a_straggler_gets_the_bytes_that_another_has_borrowed_and_given_back() {
     drains(s, other, "24 bytes, Lost").unwrap();
 }
 
-fn mute(s: &mut Scenario, machine: Machine) -> [FaultId; 2] {
+pub fn mute(s: &mut Scenario, machine: Machine) -> [FaultId; 2] {
     let to = Vec::from_iter((0..s.machines()).filter(|&it| it != machine));
     let cut = Fault::Cut { from: vec![machine], to, one_way: true, traffic: Traffic::All };
     [cut, Fault::ArbiterCut(machine)].map(|fault| s.strike(fault))

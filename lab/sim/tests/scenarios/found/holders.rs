@@ -48,7 +48,7 @@ fn a_move_does_not_put_off_the_error_of_a_holder_that_cannot_go_on() {
     s.strike(Fault::PowerLoss(pipe.standby));
     s.run(1_700 * MS);
     s.start_move(pipe.elsewhere.process, target);
-    assert_eq!(s.within(PROMISED - 1_700 * MS, read), Err(CallError::Lost));
+    assert_eq!(s.within(PROMISED - 1_700 * MS, read), Err(CallError::CutOff));
     s.finish();
 }
 
