@@ -5,6 +5,8 @@ use std::ffi::OsString;
 
 use serde::{Deserialize, Serialize};
 
+use crate::TemporaryNames;
+
 /// The node holds a report outside any quota.
 const PATH_BYTES_MAX: usize = 256 << 10;
 
@@ -33,8 +35,7 @@ pub struct OutputFile {
 pub struct Activity {
     /// The caller's files that it may have changed, the earliest first.
     pub written: Vec<(OsString, Change)>,
-    /// Names at the top of its own `TMPDIR`.
-    pub temporary_names: Vec<(OsString, NameUse)>,
+    pub temporary_names: Option<TemporaryNames>,
     /// It may have changed files that `written` lacks.
     pub is_partial: bool,
     /// The numbers of the `output_files` that it has used by their names.
@@ -53,23 +54,11 @@ pub enum Change {
     Modified,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum NameUse {
-    /// The program has looked for it, or created it as `mkstemp` and `mkdtemp` do.
-    Probed,
-    /// It has created it in any other way, and so expects that others may use the name too.
-    Created,
-    /// It was there when the program exited, and its mode lets only its owner in.
-    LeftPrivate,
-    Left,
-}
-
 impl Activity {
     /// Adds what came later. The oldest paths are dropped if there are too many.
     pub(crate) fn merge(&mut self, later: Self) {
         self.written.extend(later.written);
-        self.temporary_names.extend(later.temporary_names);
-        keep_latest(&mut self.temporary_names);
+        TemporaryNames::merge(&mut self.temporary_names, later.temporary_names);
         self.is_partial |= later.is_partial | keep_latest(&mut self.written);
         self.used_outputs.extend(later.used_outputs);
         self.stdin_offset = later.stdin_offset.or(self.stdin_offset);

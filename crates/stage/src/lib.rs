@@ -8,6 +8,7 @@
 mod activity;
 mod attributes;
 mod files_in_use;
+mod fuse_wire;
 mod host_name;
 mod hosted;
 mod kernel;
@@ -23,11 +24,12 @@ mod sender;
 mod site;
 mod socket_calls;
 mod system_call;
+mod tmpdir;
 mod warden;
 
 use std::rc::Rc;
 
-pub use activity::{Activity, Change, NameUse, Observe, OutputFile};
+pub use activity::{Activity, Change, Observe, OutputFile};
 pub use attributes::Attributes;
 use driftline_node::program::Programs;
 use driftline_node::service::WORKER_KIND;
@@ -38,6 +40,7 @@ pub use plan::{
     Exit, FileRange, FileState, Inherited, Input, NamedJobserver, OWN_TMPDIR_PREFIX, Order, Plan,
     Report, StdinFile, UnixPath, fatal_signal,
 };
+pub use tmpdir::{NameUse, TemporaryNames, Tmpdir};
 pub use warden::attend;
 
 /// The kind of program that a client launches, with a [`Plan`].

@@ -113,7 +113,11 @@ impl Installed {
             ));
         }
         let key = |&(kind, id): &(u8, u64)| (u64::from(kind) << 56 | id).cast_signed();
-        let words = notes.iter().flat_map(|(it, &[one, two, three])| [key(it), one, two, three]);
+        // An overlay sets the top bit of an inode number.
+        let mut notes = Vec::from_iter(notes);
+        notes.sort_by_key(|it| key(it.0).cast_unsigned());
+        let words =
+            notes.iter().copied().flat_map(|(it, &[one, two, three])| [key(it), one, two, three]);
         let bytes = [notes.len() as i64].into_iter().chain(words).flat_map(i64::to_ne_bytes);
         self.file.write_all_at(&bytes.collect::<Vec<_>>(), self.notes_at)
     }

@@ -102,7 +102,9 @@ impl Options {
             environment: env::vars_os().collect(),
             directory: directory.into(),
             attributes: ATTRIBUTES.clone(),
-            callers_tmpdir: env::var_os("TMPDIR"),
+            tmpdir: env::var_os("TMPDIR")
+                .map(driftline_stage::Tmpdir::CallersIfShared)
+                .unwrap_or_default(),
             input,
             buffered: self.buffered_writes,
             ..Plan::default()

@@ -172,6 +172,17 @@ fn a_line_that_empties_its_tmpdir_leaves_the_callers_files_alone() {
 }
 
 #[test]
+fn a_line_that_may_have_meant_the_callers_tmpdir_fails_and_harms_nothing() {
+    let apart = Apart::new();
+    apart.write("local/kept", "one\n");
+    std::os::unix::fs::chown(apart.path().join("local/kept"), Some(super::NOBODY), None).unwrap();
+    for line in ["d=$TMPDIR; rm -rf $d/*", "echo two >>$TMPDIR/$(echo kept)", "cat $TMPDIR/k*"] {
+        apart.start("", line).finish().expect(125, &["missed", "/local/kept"]);
+        assert_eq!(fs::read_to_string(apart.path().join("local/kept")).unwrap(), "one\n");
+    }
+}
+
+#[test]
 fn a_stage_keeps_all_that_is_in_its_tmpdir_and_in_shared_paths() {
     let apart = Apart::new();
     let script = "cd $TMPDIR; mkdir -m 750 d; echo one >d/f; ln d/f g; ln -s d/f l; mkfifo p

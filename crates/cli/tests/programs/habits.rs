@@ -139,15 +139,13 @@ fn a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line() {
     assert_eq!(run(private).expect(0, &[]), "99999\n");
 }
 
-/// Expected to fail: the kernel reports no failed lookup.
 #[test]
-#[should_panic(expected = "it is missed in silence")]
 fn so_does_one_that_such_a_script_only_looks_for_without_the_preloaded_library() {
     let rig = Rig::new();
     rig.write("script", "[ -e ${TMPDIR:-/tmp}/$1 ]");
     let script = r#"unset TMPDIR; file=$(mktemp); trap "rm $file" EXIT
         driftline run "LD_PRELOAD= sh \$(echo tpircs | rev) ${file##*/}""#;
-    assert_ne!(bash(&rig, script).finish().status, 1, "it is missed in silence");
+    bash(&rig, script).finish().expect(125, &["has missed /tmp/"]);
 }
 
 #[test]

@@ -25,6 +25,7 @@ mod shell;
 mod signals;
 mod sockets;
 mod state;
+mod temporary;
 mod whole_writes;
 
 use std::io::{BufRead, BufReader, Read, Write};

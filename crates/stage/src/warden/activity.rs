@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io, mem};
 
@@ -13,11 +13,12 @@ use super::Warden;
 use super::fanotify::mark;
 use super::file_calls::FileCalls;
 use super::file_log::{self, Entry, FileLog};
+use super::lookups::Lookups;
 use super::reads::Reads;
 use super::scratch::Scratch;
 use super::stdin_file::Stdin;
 use crate::leash::FromWarden;
-use crate::{Activity, Change, NameUse, OutputFile, Plan};
+use crate::{Activity, Change, OutputFile, Plan};
 
 /// A process that waits for a disk stops only afterwards.
 const STOP_PATIENCE: Duration = Duration::from_millis(200);
@@ -28,8 +29,6 @@ pub(super) struct Observer {
     pub file_calls: Option<FileCalls>,
     /// The stage is on its caller's node, so every file there is the caller's.
     is_anchored: bool,
-    /// The program's own `TMPDIR`, if the names in that are followed.
-    tmpdir: Option<PathBuf>,
     log: Option<FileLog>,
     /// Those that this machine has.
     outputs: Vec<OutputFile>,
@@ -49,10 +48,9 @@ impl Observer {
     /// The environment may come from another stage.
     pub fn set_variables(&self, environment: &mut Vec<(OsString, OsString)>) {
         environment.retain(|(name, _)| !name.as_bytes().starts_with(file_log::VARIABLE.as_bytes()));
-        let tmpdir = self.tmpdir.as_deref();
         let unwatched = self.outputs.iter().filter(|_| self.output_uses.is_none());
         let names = Vec::from_iter(unwatched.filter_map(|it| Path::new(&it.path).file_name()));
-        environment.extend(self.log.iter().flat_map(|log| log.variables(tmpdir, &names)));
+        environment.extend(self.log.iter().flat_map(|log| log.variables(None, &names)));
     }
 }
 
@@ -61,17 +59,15 @@ impl Warden {
     pub(super) fn observe(&mut self, plan: &Plan, is_arrival: bool) -> io::Result<()> {
         // Without a pid namespace the kernel's reports would not tell the program from other processes.
         let (wanted, scratch) = (&plan.observe, self.scratch.as_ref());
-        let tmpdir = self.own_tmpdir(plan).filter(|_| wanted.temporary_names);
         let is_here = |it: &&OutputFile| is_inode(it.path.as_ref(), it.inode);
         let outputs: Vec<_> = self
             .user
             .with_file_rights(|| wanted.output_files.iter().filter(is_here).cloned().collect());
-        let needs_log = tmpdir.is_some() || !outputs.is_empty();
+        let needs_log = !outputs.is_empty();
         let log = scratch.filter(|_| needs_log).map(Scratch::file_log);
         self.observer = Observer {
             file_calls: wanted.writes.then(FileCalls::default),
             is_anchored: plan.anchor(&self.paths).is_some(),
-            tmpdir,
             log: log.map(FileLog::mount).transpose()?,
             output_uses: scratch.and_then(|_| self.watch_outputs(&outputs)),
             outputs,
@@ -115,12 +111,10 @@ impl Warden {
 
     /// The first process has ended with this status. One that was killed had no time to clean up.
     pub(super) fn report_exit(&mut self, status: u8) -> io::Result<()> {
-        let tmpdir = self.observer.tmpdir.iter().filter(|_| status <= 128);
-        let left = tmpdir.flat_map(fs::read_dir).flatten().flatten().filter_map(|entry| {
-            let is_private = entry.metadata().ok()?.mode() & 0o77 == 0;
-            Some((entry.file_name(), if is_private { NameUse::LeftPrivate } else { NameUse::Left }))
-        });
-        self.observer.pending.temporary_names.extend(left);
+        if let Some((lookups, scratch)) = self.lookups.as_mut().zip(self.scratch.as_ref()) {
+            self.observer.pending.temporary_names =
+                lookups.take_at_exit(&scratch.tmpdir(), status > 128)?;
+        }
         self.report_activity()?;
         self.observer.file_calls = None;
         let holds_stdin_file = matches!(self.stdin, Stdin::Open(_));
@@ -161,15 +155,12 @@ impl Warden {
         activity.stdin_offset = offset.filter(|&it| observer.reported_offset.replace(it) != offset);
         let mut used = BTreeSet::new();
         observer.output_uses.iter_mut().try_for_each(|it| it.take(|path| _ = used.insert(path)))?;
-        let mut names = BTreeSet::new();
         for (path, entry) in observer.log.iter().flat_map(FileLog::take) {
-            match (observer.tmpdir.as_ref().and_then(|it| path.strip_prefix(it).ok()), entry) {
-                (_, Entry::Opened) => _ = used.insert(path),
-                (Some(inside), _) => names.extend(name_use(inside, entry)),
-                (None, _) => {}
+            if entry == Entry::Opened {
+                used.insert(path);
             }
         }
-        activity.temporary_names.extend(names);
+        activity.temporary_names = self.lookups.as_mut().map_or(Ok(None), Lookups::take)?;
         for path in used.into_iter().filter(|_| !observer.are_outputs_current) {
             let is_it = |it: &&OutputFile| self.user.with_file_rights(|| is_inode(&path, it.inode));
             activity.used_outputs.extend(observer.outputs.iter().filter(is_it).map(|it| it.number));
@@ -220,14 +211,6 @@ impl Warden {
 
 fn is_inode(path: &Path, inode: u64) -> bool {
     path.metadata().is_ok_and(|found| found.is_file() && found.ino() == inode)
-}
-
-/// `inside` is a path from the top of `TMPDIR`.
-fn name_use(inside: &Path, entry: Entry) -> Option<(OsString, NameUse)> {
-    let mut parts = inside.components();
-    let Component::Normal(name) = parts.next()? else { return None };
-    let is_created = entry == Entry::Created && parts.next().is_none();
-    Some((name.into(), if is_created { NameUse::Created } else { NameUse::Probed }))
 }
 
 fn open_files(pid: i32, mode: u32) -> impl Iterator<Item = PathBuf> {

@@ -1,7 +1,8 @@
 //! The namespaces that keep a program's processes together, and the view of those processes.
 //!
 //! Three processes of ours stand behind a stage. The one that the node starts stays outside,
-//! and makes sockets for it. The *init* is the first process of the stage's user, pid, mount, IPC and UTS namespaces. It
+//! makes sockets for it, and serves its `lookups`.
+//! The *init* is the first process of the stage's user, pid, mount, IPC and UTS namespaces. It
 //! only watches the node's socket, and its exit makes the kernel kill everything inside, so nothing
 //! that the warden may be waiting for can keep a stage alive. The warden joins those namespaces, but
 //! not the user namespace if it can do without: it then keeps the rights of the node.
@@ -25,12 +26,14 @@ use rustix::process::{
 use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces};
 
 use super::holdings::field;
+use super::lookups::LowerLayer;
 use super::maker::Account;
 use super::sockets::Factory;
 use super::trace::Thread;
 use crate::leash::Leash;
 
 const LAST_PID: &str = "/proc/sys/kernel/ns_last_pid";
+pub(super) const WARDEN: i32 = 2;
 /// The number of every program's process group, after those of the init and the warden.
 const GROUP: i32 = 3;
 const KINDS: Kinds = (Kinds::PROCESS_ID.union(Kinds::MOUNT))
@@ -46,6 +49,7 @@ pub(super) struct Cell {
     to_keeper: Leash,
     keeper: Option<Pid>,
     factory: Option<Factory>,
+    to_lower_layer: Option<Leash>,
 }
 
 impl Cell {
@@ -64,10 +68,12 @@ impl Cell {
                     to_keeper: Leash::new(socket),
                     keeper,
                     factory: None,
+                    to_lower_layer: None,
                 }
             }
             Ok(init) => {
                 let (wardens, ours) = Leash::pair()?;
+                let (to_layer, layers) = Leash::pair()?;
                 // SAFETY: the process has one thread.
                 match unsafe { libc::fork() } {
                     -1 => return Err(io::Error::last_os_error()),
@@ -77,10 +83,17 @@ impl Cell {
                         to_keeper: Leash::new(init.socket),
                         keeper: None,
                         factory: Some(Factory(wardens)),
+                        to_lower_layer: Some(to_layer),
                     },
                     warden => {
                         drop(wardens);
-                        Factory::serve(&ours).ok();
+                        let mut layer = None;
+                        Factory::serve(&ours, || {
+                            LowerLayer::serve_until(&mut layer, &layers, &ours)
+                        })
+                        .ok();
+                        // A process that waits for an answer could not be killed.
+                        drop(layer);
                         retry_on_intr(|| waitpid(Pid::from_raw(warden), WaitOptions::empty())).ok();
                         end(init.pid);
                         std::process::exit(0);
@@ -108,6 +121,10 @@ impl Cell {
     /// itself, as it may be waiting for the node on that very device when the node dies.
     pub fn keep_open(&self, files: &[BorrowedFd]) -> io::Result<()> {
         if files.is_empty() { Ok(()) } else { self.to_keeper.send_now(&0_u8, files) }
+    }
+
+    pub fn serve_lower_layer(&self, files: [BorrowedFd; 3]) -> io::Result<()> {
+        self.to_lower_layer.as_ref().ok_or(Errno::NOTCONN)?.send_now(&0_u8, &files)
     }
 
     pub fn check_movable(&self) -> io::Result<()> {
@@ -434,6 +451,7 @@ mod tests {
             to_keeper,
             keeper: None,
             factory: None,
+            to_lower_layer: None,
         };
         let start = |script| {
             let mut shell = Command::new("sh");

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::attributes::Attributes;
 use super::past::FileTimes;
+use super::scratch::Scratch;
 
 /// Using up more numbers than this would take many seconds.
 const NUMBER_MAX: u64 = 1 << 20;
@@ -93,14 +94,19 @@ impl Inodes {
         Ok((inodes, all))
     }
 
-    /// Makes the files in an empty `tmpdir`, whose file system has given out the numbers up to `last`.
+    /// Makes the files in the empty `TMPDIR`, whose file system has given out the numbers up to `last`.
     /// The caller must have only the user's rights.
-    pub fn reserve(&self, tmpdir: &Path, mut last: u64, bind: Bind) -> io::Result<()> {
+    pub fn reserve(&self, scratch: &Scratch, mut last: u64, bind: Bind) -> io::Result<()> {
+        // Each new name in an overlay costs a round trip to its lower layer, and it has yet to look any up.
+        // But a socket is found only through the file system in which it was bound.
+        let tmpfs = &scratch.tmpdir_in_tmpfs();
+        let has_socket = self.named.values().any(|it| it.kind == Kind::Socket);
+        let tmpdir = if has_socket { &scratch.tmpdir() } else { tmpfs };
         // A directory may be younger than what is in it, so all are made side by side at first.
         let prefix = format!(".{:x}", fastrand::u64(..));
         let aside = |number: u64| tmpdir.join(format!("{prefix}-{number}"));
         for (&number, inode) in &self.named {
-            use_up(tmpdir, last, number.saturating_sub(1))?;
+            use_up(tmpfs, last, number.saturating_sub(1))?;
             match &inode.kind {
                 Kind::Directory => fs::create_dir(aside(number))?,
                 Kind::File => drop(File::create_new(aside(number))?),
@@ -115,7 +121,7 @@ impl Inodes {
             }
             last = number;
         }
-        use_up(tmpdir, last, self.highest)?;
+        use_up(tmpfs, last, self.highest)?;
         // In this order a directory comes before what is in it.
         let mut directories = BTreeSet::from([Path::new("")]);
         for (path, (number, inode)) in self.by_path() {
@@ -189,10 +195,10 @@ impl Inodes {
 }
 
 /// Takes the numbers after `last`, up to and including `until`.
-fn use_up(tmpdir: &Path, mut last: u64, until: u64) -> io::Result<()> {
+fn use_up(tmpfs: &Path, mut last: u64, until: u64) -> io::Result<()> {
     while last < until.min(NUMBER_MAX) {
         let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
-        last = fstat(open(tmpdir, flags, Mode::empty())?)?.st_ino;
+        last = fstat(open(tmpfs, flags, Mode::empty())?)?.st_ino;
     }
     Ok(())
 }

@@ -11,30 +11,60 @@ use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, mount_remount, 
 use rustix::process::geteuid;
 use rustix::thread::CapabilitySet;
 
+use super::cell::Cell;
 use super::inodes::{Bind, Inodes};
+use super::lookups::Lookups;
 use super::user::User;
-use crate::OWN_TMPDIR_PREFIX;
 use crate::host_name::HostName;
+use crate::tmpdir::CAN_WATCH;
+use crate::{OWN_TMPDIR_PREFIX, Paths, Plan, TemporaryNames, Tmpdir};
 
 /// In blocks of 512 bytes: how much `tar` reads or writes at a time.
 const TAR_BLOCKS: &str = "--blocking-factor=512";
+
+/// A move reads every file, even if it is then refused, and that must not show in their times.
+const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV).union(MountFlags::NOATIME);
 
 pub(super) struct Scratch {
     /// The path is the same on every node. Outside a stage it is an empty directory.
     path: PathBuf,
     /// That of its host name.
     tag: u32,
+    tmpfs: fs::File,
 }
 
 impl Scratch {
-    /// The warden must have a mount namespace of its own.
-    pub fn mount(user: &User, name: &HostName) -> io::Result<Self> {
-        let ours = geteuid().as_raw();
-        let path = PathBuf::from(match ours {
+    /// The `cell` must have namespaces. There are `Lookups` if the plan calls for a watch.
+    pub fn mount(
+        user: &User,
+        name: &HostName,
+        plan: &Plan,
+        paths: &Paths,
+        cell: &Cell,
+    ) -> io::Result<(Self, Option<Lookups>)> {
+        let is_asked_for = plan.tmpdir == Tmpdir::Own;
+        let is_watched = plan.observe.temporary_names
+            && plan.callers_tmpdir(paths).is_none()
+            && (*CAN_WATCH || !is_asked_for);
+        let path = PathBuf::from(match geteuid().as_raw() {
             0 => "/run/driftline-stage".to_owned(),
+            // A move needs the same path, and so cannot take a stage to a node that would not watch it.
+            uid if is_watched => format!("/tmp/driftline-stage-{uid}-watched"),
             uid => format!("/tmp/driftline-stage-{uid}"),
         });
-        Self::mount_at(path.clone(), name.tag, user).map_err(|error| {
+        let mount = || {
+            let scratch = Self::mount_at(path.clone(), name.tag, user)?;
+            let blank = TemporaryNames { directory: name.tag, is_asked_for, ..Default::default() };
+            let lookups = is_watched.then(|| Lookups::watch(&scratch.tmpdir(), FLAGS, cell, blank));
+            let lookups = lookups.transpose().map_err(|error| {
+                io::Error::other(format!(
+                    "that takes /dev/fuse and overlayfs ({error}); a TMPDIR under the node's \
+                     --shared-paths needs neither"
+                ))
+            })?;
+            scratch.furnish(user).map(|()| (scratch, lookups))
+        };
+        mount().map_err(|error| {
             io::Error::other(format!("cannot make its $TMPDIR in {}: {error}", path.display()))
         })
     }
@@ -51,16 +81,19 @@ impl Scratch {
         let half_of_all = || driftline_node::memory::total_bytes().map(|it| it / 2);
         let size = user.warrant.memory_bytes_max().map_or_else(half_of_all, Ok)?;
         let options = std::ffi::CString::new(format!("mode=755,size={size}"))?;
-        // A move reads every file, even if it is then refused, and that must not show in their times.
-        let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOATIME;
-        mount("tmpfs", &path, "tmpfs", flags, &*options)?;
-        let (scratch, (uid, gid)) = (Self { path, tag }, user.ids());
-        for directory in [scratch.tmpdir(), scratch.nameless()] {
-            DirBuilder::new().mode(0o700).create(&directory)?;
+        mount("tmpfs", &path, "tmpfs", FLAGS, &*options)?;
+        DirBuilder::new().mode(0o700).create(tmpdir_in(&path, tag))?;
+        Ok(Self { tmpfs: fs::File::open(tmpdir_in(&path, tag))?, path, tag })
+    }
+
+    fn furnish(&self, user: &User) -> io::Result<()> {
+        let (uid, gid) = user.ids();
+        DirBuilder::new().mode(0o700).create(self.nameless())?;
+        for directory in [self.tmpdir(), self.nameless()] {
             chown(directory, uid, gid)?;
         }
-        fs::create_dir(scratch.file_log())?;
-        Ok(scratch)
+        fs::create_dir(self.file_log())?;
+        Ok(())
     }
 
     /// Gives the stage its host name. Programs look their own up, so the stage's `/etc/hosts` lists it.
@@ -86,7 +119,12 @@ impl Scratch {
     }
 
     pub fn tmpdir(&self) -> PathBuf {
-        self.path.join(format!("{OWN_TMPDIR_PREFIX}{:08x}", self.tag))
+        tmpdir_in(&self.path, self.tag)
+    }
+
+    /// The same below any overlay, which has no `O_TMPFILE` before Linux 6.10.
+    pub fn tmpdir_in_tmpfs(&self) -> PathBuf {
+        super::fanotify::link_to(&self.tmpfs)
     }
 
     /// Where the files that are open and have no name are made again after a move.
@@ -135,7 +173,7 @@ impl Scratch {
     /// Makes the files for `unpack` to fill. The library is the last file that was made here.
     pub fn reserve(&self, inodes: &Inodes, user: &User, bind: Bind) -> io::Result<()> {
         let last = self.preload().metadata()?.ino();
-        user.with_file_rights(|| inodes.reserve(&self.tmpdir(), last, bind))
+        user.with_file_rights(|| inodes.reserve(self, last, bind))
     }
 
     /// Reads such an archive from its standard input.
@@ -157,6 +195,10 @@ impl Scratch {
         tar.arg(self.tmpdir());
         tar
     }
+}
+
+fn tmpdir_in(scratch: &Path, tag: u32) -> PathBuf {
+    scratch.join(format!("{OWN_TMPDIR_PREFIX}{tag:08x}"))
 }
 
 /// `scratch` is where the stage's file system is mounted.

@@ -37,19 +37,13 @@ impl Warden {
         Ok(())
     }
 
-    /// `None` if the program is to use its caller's.
-    pub(super) fn own_tmpdir(&self, plan: &Plan) -> Option<PathBuf> {
-        let is_here = |path: &OsString| {
-            self.paths.is_shared(path.as_ref()) || plan.anchor(&self.paths).is_some()
-        };
-        let is_kept = plan.callers_tmpdir.as_ref().is_some_and(is_here);
-        self.scratch.as_ref().filter(|_| !is_kept).map(Scratch::tmpdir)
-    }
-
     fn environment(&self, plan: &Plan) -> Vec<(OsString, OsString)> {
         let mut environment = plan.environment.clone();
         preload::set(&mut environment, self.scratch.as_ref().map(Scratch::preload).as_deref());
-        environment.extend(self.own_tmpdir(plan).map(|path| ("TMPDIR".into(), path.into())));
+        let callers = plan.callers_tmpdir(&self.paths).map(PathBuf::from);
+        // It is set even if the caller has none, or `rm -r $TMPDIR/*` would start at the root.
+        let tmpdir = callers.or_else(|| self.scratch.as_ref().map(Scratch::tmpdir));
+        environment.extend(tmpdir.map(|path| ("TMPDIR".into(), path.into())));
         self.observer.set_variables(&mut environment);
         if let Some((jobserver, scratch)) = plan.jobserver.as_ref().zip(self.scratch.as_ref()) {
             let ((before, after), path) = (&jobserver.flags, scratch.jobserver());

@@ -3,6 +3,7 @@
 mod foreground;
 mod fragments;
 mod jobserver;
+mod name_register;
 mod output_files;
 mod pipeline;
 mod pipes;
@@ -12,6 +13,7 @@ mod shell;
 mod stdin_file;
 mod supervision;
 mod temporary;
+mod temporary_names;
 mod words;
 
 use std::ffi::OsString;

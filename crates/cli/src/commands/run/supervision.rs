@@ -9,9 +9,10 @@ use signal_hook::consts::{SIGCONT, SIGKILL, SIGSTOP, SIGTSTP};
 
 use super::foreground::{Foreground, OUR_FAILURE};
 use super::fragments::Fragments;
+use super::output_files;
 use super::pipes::Pipes;
 use super::stdin_file::LentFile;
-use super::{output_files, temporary};
+use super::temporary_names::Names;
 use crate::crew::{Crew, ENDING, News};
 use crate::output;
 
@@ -20,6 +21,7 @@ pub struct Supervision<'a> {
     pub pipes: &'a mut Pipes,
     pub foreground: &'a Foreground,
     pub stages: usize,
+    pub temporary_names: Names,
     pub feeds_a_fifo: bool,
     pub is_recipe: bool,
     /// For a recipe, until it has exited or been stopped for an interrupt. Those of a lost one are left.
@@ -38,7 +40,6 @@ struct Progress {
     ending: Option<u8>,
     /// The signals that a recipe is yet to get, while it is stopped.
     held_signals: Vec<i32>,
-    temporary_names: temporary::Names,
     used_outputs: BTreeSet<i32>,
     /// The user has been told that the result is not a shell's.
     has_diverged: bool,
@@ -107,6 +108,7 @@ impl Supervision<'_> {
         if progress.exits[&0].is_some() {
             self.invalidate_fragments();
         }
+        self.temporary_names.check_at_end().unwrap_or_else(|error| progress.diverge(&error));
         // Under `run`, the caller is then left with what NFS itself promises. Make cannot work with that.
         if let (Err(error), true) = (self.drop_remote_caches(), self.is_recipe) {
             output::error(&error);
@@ -154,7 +156,8 @@ impl Supervision<'_> {
         if let Some((file, offset)) = self.pipes.stdin_file.as_mut().zip(activity.stdin_offset) {
             file.follow(offset).unwrap_or_else(|error| progress.diverge(&error));
         }
-        let checked = progress.temporary_names.check(&activity.temporary_names);
+        let checked =
+            activity.temporary_names.iter().try_for_each(|it| self.temporary_names.check(it));
         checked.unwrap_or_else(|error| progress.diverge(&error));
         progress.used_outputs.extend(&activity.used_outputs);
         self.fragments.iter_mut().for_each(|fragments| fragments.note(activity));

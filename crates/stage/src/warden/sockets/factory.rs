@@ -70,10 +70,14 @@ impl Factory {
         result.map_err(io::Error::other).and_then(|()| parcel::unpack_last(files))
     }
 
-    /// Until the warden has ended.
-    pub fn serve(warden: &Leash) -> io::Result<()> {
+    /// Until the warden has ended. `await_order` may do other work meanwhile.
+    pub fn serve(
+        warden: &Leash,
+        mut await_order: impl FnMut() -> io::Result<()>,
+    ) -> io::Result<()> {
         let (mut has_joined, mut has_network) = (false, false);
         loop {
+            await_order()?;
             let ((warrant, order), files) = warden.await_message::<(Warrant, Order)>()?;
             // The sockets' buffers then count as the program's memory.
             let made = once(&mut has_joined, || warrant.join_cgroup()).and_then(|()| match order {

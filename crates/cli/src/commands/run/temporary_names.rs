@@ -1,0 +1,191 @@
+//! Judging the names that stages use in temporary directories of their own.
+//!
+//! Under a shell those would have been in the caller's directory. So the command fails if that has such a
+//! name at any time while it runs, if another stage has made it meanwhile, or if a file is left behind.
+
+use std::collections::{HashMap, HashSet};
+use std::ffi::{OsStr, OsString};
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::SystemTime;
+use std::{env, fs, io, iter, thread};
+
+use anyhow::{Context, Error, Result, anyhow};
+use driftline_stage::{NameUse, TemporaryNames};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+use rustix::process::geteuid;
+
+use super::name_register::{Record, Register, hash};
+
+pub struct Names {
+    callers: PathBuf,
+    /// When that had last changed, before any stage began.
+    modified: Option<SystemTime>,
+    watch: io::Result<Arc<Watch>>,
+    register: io::Result<Register>,
+    /// What our stages have used, by its hash.
+    used: HashMap<u64, OsString>,
+    /// Those of them that may be random, as they were `Claimed`.
+    claimed: HashSet<u64>,
+    /// What stages that asked for their directories have looked for, and have not made.
+    unanswered: HashSet<(u32, OsString)>,
+    is_listed: bool,
+}
+
+struct Watch {
+    events: OwnedFd,
+    /// The hashes of the names that have come or gone in the caller's directory, unless some were lost.
+    changed: Mutex<Option<HashSet<u64>>>,
+}
+
+impl Names {
+    /// Must come before any stage starts.
+    pub fn watch() -> Self {
+        let callers = env::temp_dir();
+        Self {
+            modified: callers.metadata().and_then(|it| it.modified()).ok(),
+            watch: Watch::start(),
+            register: Register::open(),
+            callers,
+            used: HashMap::new(),
+            claimed: HashSet::new(),
+            unanswered: HashSet::new(),
+            is_listed: false,
+        }
+    }
+
+    /// Fails if it has mattered that these names are not in the caller's directory.
+    pub fn check(&mut self, report: &TemporaryNames) -> Result<()> {
+        let TemporaryNames { directory, is_asked_for, is_listed, is_partial, .. } = *report;
+        let names = report.names.iter().filter(|it| !is_a_cache(&it.0));
+        if is_asked_for {
+            for (name, how) in names {
+                match how {
+                    NameUse::Sought => self.unanswered.insert((directory, name.clone())),
+                    _ => self.unanswered.remove(&(directory, name.clone())),
+                };
+            }
+            return Ok(());
+        }
+        let records =
+            names.clone().map(|(name, how)| Record { name: hash(name), directory, how: *how });
+        self.register()?.add(records).context("cannot record a stage's temporary names")?;
+        self.is_listed |= is_listed;
+        for (name, how) in names {
+            self.claimed.extend((*how == NameUse::Claimed).then(|| hash(name)));
+            let is_leaked = *how == NameUse::LeftPrivate && self.claimed.contains(&hash(name));
+            if self.callers_has(name) {
+                return Err(self.fault("has missed", name));
+            } else if *how >= NameUse::LeftPrivate && !is_leaked {
+                return Err(self.fault("has lost what it meant to leave in", name));
+            }
+            self.used.insert(hash(name), name.clone());
+        }
+        if is_partial {
+            return Err(self.fault("has used more names than could be compared with", "".as_ref()));
+        }
+        Ok(())
+    }
+
+    /// The same, for what others have done since the stages used their names. Those have exited.
+    pub fn check_at_end(&mut self) -> Result<()> {
+        if !self.used.is_empty() {
+            let contested = self.register()?.contested()?;
+            let register = self.register.as_ref().ok();
+            let is_met =
+                |it: &u64| contested.contains(it) || register.is_some_and(|all| all.was_left(*it));
+            if let Some((_, name)) = self.used.iter().find(|it| is_met(it.0)) {
+                return Err(self.fault("has missed another stage's", name));
+            }
+        }
+        let changed = self.watch.as_ref().ok().map(|it| it.catch_up());
+        let changed = changed.as_ref().and_then(|it| it.as_ref());
+        let mut names = self.used.values().chain(self.unanswered.iter().map(|it| &it.1));
+        let has_changed = |name: &OsStr| changed.is_some_and(|it| it.contains(&hash(name)));
+        if let Some(name) = names.find(|it| has_changed(it) || self.callers_has(it)) {
+            return Err(self.fault("has missed", name));
+        }
+        let entries = self.is_listed.then(|| fs::read_dir(&self.callers)).into_iter().flatten();
+        let is_ours =
+            |it: &fs::DirEntry| it.metadata().is_ok_and(|it| it.uid() == geteuid().as_raw());
+        if let Some(entry) = entries.flatten().flatten().find(is_ours) {
+            return Err(self.fault("has listed its directory and missed", &entry.file_name()));
+        }
+        let is_in_doubt = self.is_listed || (changed.is_none() && !self.used.is_empty());
+        if is_in_doubt && self.callers.metadata().and_then(|it| it.modified()).ok() != self.modified
+        {
+            let fault = self.fault("may have missed a file that was for a while in", "".as_ref());
+            return Err(match &self.watch {
+                Ok(_) => fault,
+                Err(error) => fault.context(format!(
+                    "cannot watch a directory ({error}), see fs.inotify.max_user_instances"
+                )),
+            });
+        }
+        Ok(())
+    }
+
+    fn register(&mut self) -> Result<&mut Register> {
+        (self.register.as_mut())
+            .map_err(|error| anyhow!("cannot compare temporary names with other stages': {error}"))
+    }
+
+    fn callers_has(&self, name: &OsStr) -> bool {
+        self.callers.join(name).symlink_metadata().is_ok()
+    }
+
+    fn fault(&self, what: &str, name: &OsStr) -> Error {
+        anyhow!(
+            "a stage {what} {}, since it had a $TMPDIR of its own; set TMPDIR to a directory under \
+             the nodes' --shared-paths, or put `TMPDIR=${{TMPDIR:-/tmp}}` before its command",
+            self.callers.join(name).display()
+        )
+    }
+}
+
+impl Watch {
+    fn start() -> io::Result<Arc<Self>> {
+        let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
+        let wanted = WatchFlags::CREATE | WatchFlags::DELETE | WatchFlags::MOVE;
+        inotify::add_watch(&events, env::temp_dir(), wanted)?;
+        let watch = Arc::new(Self { events, changed: Mutex::new(Some(HashSet::new())) });
+        let its = watch.clone();
+        thread::Builder::new().spawn(move || {
+            loop {
+                poll(&mut [PollFd::new(&its.events, PollFlags::IN)], None).ok();
+                drop(its.catch_up());
+            }
+        })?;
+        Ok(watch)
+    }
+
+    fn catch_up(&self) -> MutexGuard<'_, Option<HashSet<u64>>> {
+        let mut changed = self.changed.lock().expect("no holder panics");
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let mut events = inotify::Reader::new(&self.events, &mut buffer);
+        while let Ok(event) = events.next() {
+            match changed.as_mut().zip(event.file_name()) {
+                Some((all, name)) => _ = all.insert(hash(OsStr::from_bytes(name.to_bytes()))),
+                // The queue has overflowed, or the directory has gone.
+                None => *changed = None,
+            }
+        }
+        changed
+    }
+}
+
+/// The very names under which pytest, Jest and Node.js keep what they can do without.
+fn is_a_cache(name: &OsStr) -> bool {
+    let (name, uid) = (name.to_string_lossy(), geteuid().as_raw());
+    let names_user = |(start, radix)| {
+        name.strip_prefix(start).is_some_and(|it| u32::from_str_radix(it, radix) == Ok(uid))
+    };
+    name == "node-compile-cache"
+        || name.starts_with("pytest-of-")
+        || iter::zip(["jest_", "v8-compile-cache-"], [36, 10]).any(names_user)
+}

@@ -1,0 +1,43 @@
+//! What our FUSE servers share of `linux/fuse.h`.
+
+use std::io::IoSlice;
+use std::os::fd::OwnedFd;
+
+use bytes::BufMut;
+
+pub const REQUEST_HEAD_BYTES: usize = 40;
+
+pub const LOOKUP: u32 = 1;
+pub const FORGET: u32 = 2;
+pub const GETATTR: u32 = 3;
+pub const SETATTR: u32 = 4;
+pub const OPEN: u32 = 14;
+pub const READ: u32 = 15;
+pub const WRITE: u32 = 16;
+pub const STATFS: u32 = 17;
+pub const RELEASE: u32 = 18;
+pub const INIT: u32 = 26;
+pub const OPENDIR: u32 = 27;
+pub const READDIR: u32 = 28;
+pub const RELEASEDIR: u32 = 29;
+pub const INTERRUPT: u32 = 36;
+pub const POLL: u32 = 40;
+pub const BATCH_FORGET: u32 = 42;
+pub const FALLOCATE: u32 = 43;
+pub const NOTIFY_POLL: i32 = 1;
+
+/// A reply fails only if its request has gone.
+pub fn send(device: &OwnedFd, request: u64, error: i32, body: &[u8]) {
+    let mut head = structure(8, &[(0, 16 + body.len() as u32), (4, error.cast_unsigned())]);
+    head.put_u64_ne(request);
+    rustix::io::writev(device, &[IoSlice::new(&head), IoSlice::new(body)]).ok();
+}
+
+/// Zeroes, but for these fields, by their offsets.
+pub fn structure(size: usize, fields: &[(usize, u32)]) -> Vec<u8> {
+    let mut bytes = vec![0; size];
+    for &(offset, value) in fields {
+        (&mut bytes[offset..]).put_u32_ne(value);
+    }
+    bytes
+}

@@ -1,0 +1,90 @@
+//! Which directory for temporary files a stage has, and what it reports of the names in its own.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::path::Path;
+use std::sync::LazyLock;
+
+use rustix::fs::{Access, access};
+use serde::{Deserialize, Serialize};
+
+use crate::OWN_TMPDIR_PREFIX;
+
+/// The node holds a report outside any quota.
+const NAME_BYTES_MAX: usize = 2 << 20;
+
+/// Whether this node can see which names a program uses in its own directory.
+pub(crate) static CAN_WATCH: LazyLock<bool> =
+    LazyLock::new(|| access("/dev/fuse", Access::READ_OK | Access::WRITE_OK).is_ok());
+
+/// Each path is the caller's directory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tmpdir {
+    /// The program has asked for one of its own.
+    #[default]
+    Own,
+    OwnIfWatched(OsString),
+    CallersIfShared(OsString),
+    /// The caller's if that is shared, or if the stage is bound to the caller's node anyway.
+    CallersIfHere(OsString),
+}
+
+/// The names that a program has used at the top of its own directory since the last report.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TemporaryNames {
+    /// It differs for each stage.
+    pub directory: u32,
+    /// See `Tmpdir::Own`.
+    pub is_asked_for: bool,
+    pub names: BTreeSet<(OsString, NameUse)>,
+    /// It has read the directory itself.
+    pub is_listed: bool,
+    /// Some names were dropped, as the client did not keep up.
+    pub is_partial: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum NameUse {
+    /// No file had the name. The program may have gone on to make one, which a later entry shows.
+    Sought,
+    /// The same, in a call that makes a file which must be new, as those of `mkstemp` and `mkdtemp`.
+    Claimed,
+    Made,
+    /// It was there when the program exited, and its mode lets only its owner in.
+    LeftPrivate,
+    Left,
+}
+
+impl Tmpdir {
+    /// The caller's directory, if this node must use that because it could not watch another.
+    pub(crate) fn needed(&self) -> Option<&Path> {
+        let (Self::OwnIfWatched(callers) | Self::CallersIfHere(callers)) = self else {
+            return None;
+        };
+        Some(Path::new(callers)).filter(|it| !*CAN_WATCH && !Self::is_a_stages(it))
+    }
+
+    /// Whether the path is in a directory that only one stage can see.
+    pub fn is_a_stages(path: &Path) -> bool {
+        path.is_absolute()
+            && path.iter().any(|it| it.as_encoded_bytes().starts_with(OWN_TMPDIR_PREFIX.as_bytes()))
+    }
+}
+
+impl TemporaryNames {
+    pub(crate) fn merge(earlier: &mut Option<Self>, later: Option<Self>) {
+        let Some(mut all) = later else { return };
+        if let Some(mut earlier) = earlier.take() {
+            all.names.append(&mut earlier.names);
+            all.is_listed |= earlier.is_listed;
+            all.is_partial |= earlier.is_partial;
+        }
+        let mut bytes = 0;
+        all.names.retain(|entry| {
+            bytes += entry.0.len() + size_of_val(entry);
+            bytes <= NAME_BYTES_MAX
+        });
+        all.is_partial |= bytes > NAME_BYTES_MAX;
+        *earlier = Some(all);
+    }
+}

@@ -1,0 +1,239 @@
+//! Seeing every name that a program uses at the top of its own `TMPDIR`, however it is linked.
+//!
+//! The kernel reports no failed lookup, but an overlay asks its lower layer for each name that the upper
+//! one lacks, and again before it removes one. So the stage's tmpfs is laid over an empty directory on FUSE.
+//! No other path costs anything, and neither does a read or a write. The warden uses the directory itself,
+//! so the process outside the stage serves that layer. It writes what it is asked to a log that never makes it wait.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::Path;
+
+use bytes::Buf;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{
+    AtFlags, CWD, FallocateFlags, MemfdFlags, Mode, OFlags, SealFlags, fallocate, fcntl_add_seals,
+    memfd_create, open, statat,
+};
+use rustix::io::Errno;
+use rustix::mount::{MountFlags, MoveMountFlags, mount, move_mount};
+use rustix::process::geteuid;
+use serde::{Deserialize, Serialize};
+
+use super::cell::{self, Cell};
+use super::inquiry::await_call;
+use super::plumbing::mount_fuse;
+use super::trace::Thread;
+use crate::fuse_wire::{self, *};
+use crate::leash::Leash;
+use crate::system_call::SystemCall;
+use crate::{NameUse, OWN_TMPDIR_PREFIX, TemporaryNames};
+
+/// The lower layer has only its root and this.
+const TMPDIR_NODE: u32 = 2;
+const FOREVER_SECONDS: u32 = i32::MAX as u32;
+/// The least room that the kernel accepts for a request.
+const REQUEST_BYTES: usize = 8192;
+
+/// The warden's end of the log.
+pub(super) struct Lookups {
+    log: File,
+    read_bytes: u64,
+    /// What every report starts from.
+    blank: TemporaryNames,
+}
+
+/// The server.
+pub(super) struct LowerLayer {
+    device: OwnedFd,
+    /// The same directory in the upper layer.
+    upper: OwnedFd,
+    log: File,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Entry<'a> {
+    Absent { name: &'a [u8], is_exclusive: bool },
+    Present(&'a [u8]),
+    Listed,
+}
+
+impl Lookups {
+    /// Covers the tmpfs that holds only the empty `tmpdir` with an overlay that looks the same.
+    pub fn watch(
+        tmpdir: &Path,
+        flags: MountFlags,
+        cell: &Cell,
+        blank: TemporaryNames,
+    ) -> io::Result<Self> {
+        let (top, name) = tmpdir.parent().zip(tmpdir.file_name()).ok_or(Errno::INVAL)?;
+        let [lower, upper, work] = ["lower", "upper", "work"].map(|it| top.join(it));
+        [&lower, &upper, &work].into_iter().try_for_each(fs::create_dir)?;
+        fs::set_permissions(&upper, fs::Permissions::from_mode(0o755))?;
+        let directory = open(tmpdir, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        fs::rename(tmpdir, upper.join(name))?;
+        let log = memfd_create("lookups", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+        let (device, root) = mount_fuse(libc::S_IFDIR)?;
+        cell.serve_lower_layer([device.as_fd(), directory.as_fd(), log.as_fd()])?;
+        // What follows waits for the server, and must fail if that dies.
+        drop(device);
+        move_mount(&root, "", CWD, &lower, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
+        let [lower, upper, work] = [&lower, &upper, &work].map(|it| it.display());
+        let rights = if geteuid().is_root() { "" } else { ",userxattr" };
+        // With `xino`, all files have one device, and the inode numbers of the tmpfs.
+        let options =
+            format!("lowerdir={lower},upperdir={upper},workdir={work},xino=on,index=off{rights}");
+        mount("overlay", top, "overlay", flags, &*std::ffi::CString::new(options)?)?;
+        Ok(Self { log: log.into(), read_bytes: 0, blank })
+    }
+
+    /// What has happened since the last call.
+    pub fn take(&mut self) -> io::Result<Option<TemporaryNames>> {
+        let mut bytes =
+            vec![0; self.log.metadata()?.len().saturating_sub(self.read_bytes) as usize];
+        if bytes.is_empty() {
+            return Ok(None);
+        }
+        self.log.read_exact_at(&mut bytes, self.read_bytes)?;
+        let (mut report, mut unread) = (self.blank.clone(), &bytes[..]);
+        // The last entry may be half written.
+        while let Ok((entry, rest)) = postcard::take_from_bytes(unread) {
+            unread = rest;
+            match entry {
+                Entry::Absent { name, is_exclusive } => {
+                    let how = if is_exclusive { NameUse::Claimed } else { NameUse::Sought };
+                    report.names.insert((OsStr::from_bytes(name).into(), how));
+                }
+                Entry::Present(name) => {
+                    report.names.insert((OsStr::from_bytes(name).into(), NameUse::Made));
+                    report.names.remove(&(OsStr::from_bytes(name).into(), NameUse::Sought));
+                }
+                Entry::Listed => report.is_listed = true,
+            }
+        }
+        self.read_bytes += (bytes.len() - unread.len()) as u64;
+        let free = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        fallocate(&self.log, free, 0, self.read_bytes).ok();
+        Ok(Some(report))
+    }
+
+    /// The same, with what is in `tmpdir` at the program's end. One that was killed had no time to clean up.
+    pub fn take_at_exit(
+        &mut self,
+        tmpdir: &Path,
+        is_killed: bool,
+    ) -> io::Result<Option<TemporaryNames>> {
+        let entries = Vec::from_iter(fs::read_dir(tmpdir).into_iter().flatten().flatten());
+        let (mut report, mut left) = (self.take()?, self.blank.clone());
+        for entry in entries {
+            let how = match entry.metadata().ok().filter(|_| !is_killed) {
+                Some(it) if it.mode() & 0o77 == 0 => NameUse::LeftPrivate,
+                Some(_) => NameUse::Left,
+                None => NameUse::Made,
+            };
+            left.names.insert((entry.file_name(), how));
+        }
+        TemporaryNames::merge(&mut report, Some(left).filter(|it| !it.names.is_empty()));
+        Ok(report)
+    }
+
+    /// Nobody will read the log any more.
+    pub fn close(&self) -> io::Result<()> {
+        Ok(fcntl_add_seals(&self.log, SealFlags::GROW)?)
+    }
+}
+
+impl LowerLayer {
+    /// Returns once `other` has news. The layer's files come from the `warden`, if it wants one.
+    pub fn serve_until(layer: &mut Option<Self>, warden: &Leash, other: &Leash) -> io::Result<()> {
+        loop {
+            let ours = layer.as_ref().map_or(warden.as_fd(), |it| it.device.as_fd());
+            let mut watched =
+                [other.as_fd(), ours].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+            rustix::io::retry_on_intr(|| poll(&mut watched, None))?;
+            if !watched[0].revents().is_empty() {
+                return Ok(());
+            } else if layer.is_some() {
+                layer.take_if(|it| it.serve().is_err());
+            } else {
+                let files = warden.await_message::<u8>()?.1.try_into();
+                let [device, upper, log]: [OwnedFd; 3] = files.map_err(|_| Errno::MFILE)?;
+                *layer = Some(Self { device, upper, log: log.into() });
+            }
+        }
+    }
+
+    /// Answers one request, if there is any. Fails once the file system has ended.
+    fn serve(&self) -> io::Result<()> {
+        let mut bytes = [0; REQUEST_BYTES];
+        let size = match rustix::io::read(&self.device, &mut bytes) {
+            Err(Errno::AGAIN) => return Ok(()),
+            read => read?,
+        };
+        let (head, body) = bytes[..size].split_at(REQUEST_HEAD_BYTES);
+        let (opcode, request) = ((&head[4..]).get_u32_ne(), (&head[8..]).get_u64_ne());
+        let (node, thread) = ((&head[16..]).get_u64_ne() as u32, (&head[32..]).get_i32_ne());
+        let is_programs = node == TMPDIR_NODE && thread != cell::WARDEN;
+        let mode = libc::S_IFDIR | 0o755;
+        let answer = match opcode {
+            INIT => Ok(structure(64, &[(0, 7), (4, 31)])),
+            LOOKUP if node != TMPDIR_NODE && body.starts_with(OWN_TMPDIR_PREFIX.as_bytes()) => {
+                let lasting = [(0, TMPDIR_NODE), (16, FOREVER_SECONDS), (24, FOREVER_SECONDS)];
+                Ok(structure(128, &[lasting, [(40, TMPDIR_NODE), (100, mode), (104, 2)]].concat()))
+            }
+            LOOKUP => {
+                if let (true, [name @ .., 0]) = (is_programs, body) {
+                    self.record(&match statat(&self.upper, name, AtFlags::SYMLINK_NOFOLLOW) {
+                        Ok(_) => Entry::Present(name),
+                        Err(_) => {
+                            Entry::Absent { name, is_exclusive: is_exclusive(Thread(thread)) }
+                        }
+                    });
+                }
+                Err(Errno::NOENT)
+            }
+            GETATTR => Ok(structure(104, &[(0, FOREVER_SECONDS), (16, node), (76, mode), (80, 2)])),
+            OPENDIR => {
+                if is_programs {
+                    self.record(&Entry::Listed);
+                }
+                Ok(structure(16, &[]))
+            }
+            READDIR | RELEASEDIR => Ok(Vec::new()),
+            STATFS => Ok(structure(80, &[(44, libc::NAME_MAX as u32)])),
+            FORGET | BATCH_FORGET => return Ok(()),
+            _ => Err(Errno::NOSYS),
+        };
+        let error = answer.as_ref().map_or_else(|it| -it.raw_os_error(), |_| 0);
+        fuse_wire::send(&self.device, request, error, &answer.unwrap_or_default());
+        Ok(())
+    }
+
+    /// This fails only once the log is closed.
+    fn record(&self, entry: &Entry) {
+        (&self.log).write_all(&postcard::to_stdvec(entry).expect("entries can be encoded")).ok();
+    }
+}
+
+/// Whether the thread, which waits for our answer, is making a file that must be new and only its user's.
+fn is_exclusive(thread: Thread) -> bool {
+    let Some(SystemCall { number, arguments: [_, second, third, fourth] }) = await_call(thread)
+    else {
+        return false;
+    };
+    let new = libc::O_EXCL as u64;
+    let (flags, mode) = match number {
+        libc::SYS_openat => (third, fourth),
+        libc::SYS_mkdirat => (new, third),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_open => (second, third),
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_mkdir => (new, second),
+        _ => return false,
+    };
+    flags & new != 0 && mode & 0o77 == 0
+}
