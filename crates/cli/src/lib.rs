@@ -6,6 +6,7 @@
 mod commands;
 mod crew;
 mod forecast;
+mod jobs;
 mod lab;
 mod logging;
 mod maintenance;

@@ -11,6 +11,7 @@ mod files_in_use;
 mod fuse_wire;
 mod host_name;
 mod hosted;
+pub mod jobs;
 mod kernel;
 mod leash;
 pub mod numbered;
@@ -60,6 +61,7 @@ pub fn register(programs: &mut Programs, paths: Paths) {
         let site = site.clone();
         move |bytes| make(bytes, site.clone())
     };
+    jobs::register(programs);
     programs.offer(KIND, here(Stage::launch), here(Stage::restore));
     programs.offer(WORKER_KIND, here(Stage::launch_worker), here(Stage::restore));
 }

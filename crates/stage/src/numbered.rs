@@ -25,6 +25,10 @@ pub enum Message<'a> {
 pub struct Sequence(u64);
 
 impl Sequence {
+    pub(crate) fn starting_at(number: u64) -> Self {
+        Self(number)
+    }
+
     pub fn encode(&mut self, message: Message) -> Vec<u8> {
         let (data, kind) = match message {
             Message::Data(data) => (data, DATA),

@@ -1,6 +1,7 @@
 //! The list of commands. Each one's help is the comment on its `Args`.
 
 mod arbiter;
+mod attach;
 mod balance;
 mod certs;
 mod config;
@@ -11,6 +12,7 @@ mod door;
 mod down;
 mod drain;
 mod events;
+mod jobs;
 mod join;
 mod kill;
 mod manual;
@@ -19,7 +21,7 @@ mod node;
 mod nodes;
 mod page;
 mod ps;
-mod run;
+pub mod run;
 mod serve;
 mod service;
 mod share;
@@ -50,6 +52,9 @@ pub enum Command {
     Events(events::Args),
     Run(run::Args),
     Sh(run::sh::Args),
+    Jobs(jobs::Args),
+    Attach(attach::Attach),
+    Wait(attach::Wait),
     Serve(serve::Args),
     Service(service::Args),
     Spawn(spawn::Args),
@@ -105,6 +110,9 @@ impl Command {
             Self::Events(args) => args.run(&dir()?),
             Self::Run(args) => args.run(&dir()?),
             Self::Sh(args) => args.run(cluster),
+            Self::Jobs(args) => args.run(&dir()?),
+            Self::Attach(args) => args.run(&dir()?),
+            Self::Wait(args) => args.run(&dir()?),
             Self::Serve(args) => args.run(&dir()?),
             Self::Service(args) => args.run(&dir()?),
             Self::Spawn(args) => args.run(&dir()?),

@@ -31,12 +31,8 @@ pub struct Home {
 }
 
 impl Home {
-    /// Waits while the only nodes of this machine are being drained.
     pub fn join(sockets: Sockets) -> Result<Self> {
-        let (node, socket) = match sockets.join()? {
-            Found::Joined(node, socket) => (node, socket),
-            Found::Leaving(name) => await_open_node(&sockets, &name, || true)?,
-        };
+        let (node, socket) = join_open_node(&sockets)?;
         let first_name = node.name().to_owned();
         Ok(Self {
             node,
@@ -73,6 +69,14 @@ impl Home {
             return Ok(self.node.clone());
         }
         await_open_node(&self.sockets, &self.first_name, may_wait).map(|(node, _)| node)
+    }
+}
+
+/// Waits while the only nodes of this machine are being drained.
+pub fn join_open_node(sockets: &Sockets) -> Result<(Node, PathBuf)> {
+    match sockets.join()? {
+        Found::Joined(node, socket) => Ok((node, socket)),
+        Found::Leaving(name) => await_open_node(sockets, &name, || true),
     }
 }
 

@@ -34,9 +34,10 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 pub use self::caller::ATTRIBUTES;
 use self::churn::Churn;
 use self::home::Home;
+pub use self::home::join_open_node;
 use self::isolation::Probe;
 pub use self::portable::Portable;
-use self::sockets::Sockets;
+pub use self::sockets::{LOOK_EVERY, Sockets, control_beside};
 use crate::output;
 use crate::placement::Inquiry;
 
@@ -125,6 +126,8 @@ pub struct Crew {
     post: Sender<Event>,
     events: Receiver<Event>,
     probe: Probe,
+    /// Nodes that the members are to outlive.
+    avoided: Vec<NodeId>,
 }
 
 struct Member {
@@ -198,6 +201,7 @@ impl Crew {
             post,
             events,
             probe: Probe::new(),
+            avoided: Vec::new(),
         })
     }
 
@@ -229,11 +233,20 @@ impl Crew {
         Ok((reader, self.home.make_portable(writer)))
     }
 
+    /// From now on `places` has none of these, if it has any other.
+    pub fn avoid(&mut self, nodes: Vec<NodeId>) {
+        self.avoided = nodes;
+    }
+
     /// A node for each of `count` members, the least loaded first. This command's own is used last,
     /// and for the last member, since all is lost with it.
     pub fn places(&self, count: usize, loads: Inquiry) -> Result<Vec<NodeId>> {
         let mut nodes: Vec<_> = self.home.node.nodes()?.into_iter().map(NodeId).collect();
-        let spare = usize::from(nodes.len() > count);
+        let own = nodes[0];
+        if nodes.iter().any(|it| !self.avoided.contains(it)) {
+            nodes.retain(|it| *it == own || !self.avoided.contains(it));
+        }
+        let spare = usize::from(nodes.len() > if self.avoided.is_empty() { count } else { 1 });
         nodes.get_mut(1..).unwrap_or_default().shuffle(&mut rand::rng());
         if nodes.len() > count + 1 {
             loads.sort(&mut nodes[1..]);
@@ -248,18 +261,11 @@ impl Crew {
         &mut self,
         title: &str,
         plan: &Plan,
-        streams: Vec<Endpoint>,
+        mut streams: Vec<Endpoint>,
         node: NodeId,
     ) -> Result<()> {
-        let (ours, theirs) = self.home.node.socket_pair(Framing::Messages)?;
-        let give = [theirs.into()].into_iter().chain(streams).collect();
-        self.home.node.launch(
-            driftline_stage::KIND,
-            title,
-            &postcard::to_stdvec(plan)?,
-            give,
-            node.0,
-        )?;
+        let ours = add_socket(&self.home.node, &mut streams)?;
+        launch_stage(&self.home.node, title, plan, streams, node)?;
         let (line, index, post) =
             (Arc::new(self.home.make_portable(ours)), self.members.len(), self.post.clone());
         let member = Member {
@@ -428,6 +434,24 @@ impl Crew {
         member.line = None;
         Some(News::Ended(index, exit))
     }
+}
+
+/// Puts a stage's socket before its other streams, and returns the other end.
+pub fn add_socket(node: &Node, streams: &mut Vec<Endpoint>) -> Result<Stream> {
+    let (ours, theirs) = node.socket_pair(Framing::Messages)?;
+    streams.insert(0, theirs.into());
+    Ok(ours)
+}
+
+pub fn launch_stage(
+    node: &Node,
+    title: &str,
+    plan: &Plan,
+    give: Vec<Endpoint>,
+    on: NodeId,
+) -> Result<()> {
+    node.launch(driftline_stage::KIND, title, &postcard::to_stdvec(plan)?, give, on.0)?;
+    Ok(())
 }
 
 impl Member {

@@ -5,7 +5,7 @@ use driftline_cluster::ClusterDir;
 use serde::Serialize;
 
 use super::Activity;
-use crate::output::Row;
+use crate::output::{self, Row};
 use crate::shown_id::ShownId;
 use crate::survey::{self, Located};
 
@@ -23,6 +23,8 @@ pub struct Process {
     pid: Option<u32>,
     #[serde(flatten)]
     pub activity: Activity,
+    /// The job of which it is a stage or a keeper.
+    job: Option<String>,
     command: String,
 }
 
@@ -42,6 +44,7 @@ impl From<Located> for Process {
             came_through: process.came_through,
             pid: process.pid,
             activity: process.load.into(),
+            job: process.job.map(|it| it.to_string()),
             command: process.command,
         }
     }
@@ -49,11 +52,15 @@ impl From<Located> for Process {
 
 impl Row for Process {
     const COLUMNS: &[&str] =
-        &["ID", "NODE", "STATE", "MOVES", "CPU", "MEMORY", "WRITE/S", "READ/S", "COMMAND"];
+        &["ID", "NODE", "STATE", "MOVES", "CPU", "MEMORY", "WRITE/S", "READ/S", "JOB", "COMMAND"];
 
     fn cells(&self) -> Vec<String> {
-        let Self { id, node, state, moves, activity, command, .. } = self;
+        let Self { id, node, state, moves, activity, job, command, .. } = self;
         let first = [id.to_string(), node.clone(), (*state).into(), moves.to_string()];
-        first.into_iter().chain(activity.cells()).chain([command.clone()]).collect()
+        first
+            .into_iter()
+            .chain(activity.cells())
+            .chain([output::or_dash(job.as_ref()), command.clone()])
+            .collect()
     }
 }

@@ -87,6 +87,7 @@ fn main() -> std::io::Result<()> {
         security::reserves::TESTS,
         security::scarcity::TESTS,
         security::services::TESTS,
+        security::jobs::TESTS,
         security::siege::TESTS,
         security::stalls::TESTS,
         security::stolen::TESTS,

@@ -13,6 +13,7 @@ mod fifos;
 mod files;
 mod habits;
 mod interrupts;
+mod jobs;
 mod large;
 mod loss;
 mod moves;

@@ -7,6 +7,7 @@
 mod client;
 mod drain;
 pub(crate) mod fuzzing;
+mod job_id;
 mod pipe;
 mod rights;
 mod server;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 pub use driftline_arbiter::MemberHealth;
 use driftline_core::{Id, InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, Usage};
 use driftline_pki::{AdminProof, IssuedPass, PublicKey};
+pub use job_id::JobId;
 use serde::{Deserialize, Serialize};
 
 pub use client::{Client, ClientError};
@@ -235,6 +237,7 @@ pub struct ProcessInfo {
     /// Of its process in the operating system, or of its warden.
     pub pid: Option<u32>,
     pub load: Load,
+    pub job: Option<JobId>,
 }
 
 /// The reason for the one failed restore that a fault can cause, and that passes by itself.

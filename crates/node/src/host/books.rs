@@ -155,6 +155,7 @@ impl Host {
         let pid = process.pid();
         let used = pid.and_then(|pid| self.books.gauge.read_family(pid));
         Some(ProcessInfo {
+            job: process.job_id(),
             id,
             command: process.passport.command.clone(),
             moves: process.passport.moves,

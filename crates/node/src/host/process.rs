@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Class;
 use super::books::Entry;
 use crate::cgroup::Lease;
-use crate::control::Asker;
+use crate::control::{Asker, JobId};
 use crate::program::{Anchor, Launch, Program, Programs, is_real};
 use crate::users::{Owner, REASON_CHARS_MAX, Who, visible};
 
@@ -156,6 +156,13 @@ impl Process {
     pub fn pid(&self) -> Option<u32> {
         match &self.body {
             Body::Alive(program) => program.pid(),
+            Body::Unborn(_) => None,
+        }
+    }
+
+    pub fn job_id(&self) -> Option<JobId> {
+        match &self.body {
+            Body::Alive(program) => program.job_id(),
             Body::Unborn(_) => None,
         }
     }

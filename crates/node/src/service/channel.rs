@@ -1,4 +1,4 @@
-//! A socket of messages between a service's leader and one of its followers or workers.
+//! A socket of messages between a service's leader and one of its followers or workers, or to a job's keeper.
 
 use std::collections::VecDeque;
 
@@ -13,7 +13,7 @@ use crate::program::Context;
 /// It has one read and at most one write in progress. Whoever owns it must `pump` it after each
 /// completion, and now and then.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Channel {
+pub struct Channel {
     socket: Descriptor,
     reading: Option<CallId>,
     /// The call that writes the first message.
@@ -21,7 +21,7 @@ pub(super) struct Channel {
     unsent: VecDeque<Bytes>,
 }
 
-pub(super) enum Heard<T> {
+pub enum Heard<T> {
     Message(T),
     Sent,
     /// The call may succeed another time, so the next `pump` should wait.

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant};
 
 use driftline_core::{CallError, CallId, Descriptor, Framing, Reply, Request};
+use serde::{Deserialize, Serialize};
 
 use crate::program::Context;
 
@@ -11,20 +12,29 @@ const RETRY: Duration = Duration::from_millis(200);
 pub(super) const BACKLOG: u32 = 4096;
 
 /// Tries in turn to take the name and to connect to it, until one succeeds.
-pub(super) struct Election {
+#[derive(Serialize, Deserialize)]
+pub struct Election {
     is_bidding: bool,
     call: Option<CallId>,
+    #[serde(skip, default = "Instant::now")]
     at: Instant,
 }
 
-pub(super) enum Outcome {
+pub enum Outcome {
     Won { listener: Descriptor },
     Lost { socket: Descriptor },
 }
 
-impl Election {
-    pub fn new() -> Self {
+impl Default for Election {
+    fn default() -> Self {
         Self { is_bidding: true, call: None, at: Instant::now() }
+    }
+}
+
+impl Election {
+    /// The next call is only to look for a winner.
+    pub fn abstain(&mut self) {
+        self.is_bidding &= self.call.is_some();
     }
 
     pub fn awaits(&self, call: CallId) -> bool {

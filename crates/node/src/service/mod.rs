@@ -31,18 +31,20 @@ use std::sync::Arc;
 use driftline_core::ProcessId;
 use mio::Waker;
 
+pub use self::channel::{Channel, Heard};
 use self::controller::Controller;
+pub use self::election::{Election, Outcome};
 use self::protocol::Start;
 pub use self::protocol::ToWorker;
 use self::replicas::Replicas;
 use self::store::Store;
 pub use self::worker::{Membership, WORKER_KIND, WorkerSpec};
-use crate::Identity;
 use crate::control::Refusal;
 use crate::control::service::*;
 use crate::door::Doors;
 use crate::program::{Launch, Programs};
 use crate::users::Owner;
+use crate::{Identity, RosterCache};
 
 /// A client creates a service by launching this kind on each of its homes, with [`creation`]. It gives
 /// each the writing end of a pipe, which is closed once the controller runs, or has said why it cannot.
@@ -60,9 +62,7 @@ pub(crate) struct Services {
     pub unwanted_doors: RefCell<Vec<ProcessId>>,
     /// The connections at the doors have yet to be told.
     pub has_just_been_cut_off: Cell<bool>,
-    /// Only nodes that run a controller keep this copy of it. None means that it has changed.
-    roster: RefCell<Option<Rc<[Identity]>>>,
-    wants_roster: Cell<bool>,
+    roster: Rc<RosterCache>,
     /// How often this node has given up another.
     losses: Cell<u64>,
 }
@@ -86,9 +86,13 @@ impl Dormant {
 }
 
 impl Services {
-    pub fn load(directory: PathBuf, doors: Rc<Doors>, waker: Arc<Waker>) -> Rc<Self> {
+    pub fn load(
+        directory: PathBuf,
+        doors: Rc<Doors>,
+        waker: Arc<Waker>,
+        roster: Rc<RosterCache>,
+    ) -> Rc<Self> {
         let replicas = Replicas::load(Store::new(directory, waker)).into();
-        let (roster, wants_roster, losses) = Default::default();
         let (is_leaving, is_restarting, unwanted_doors, has_just_been_cut_off) = Default::default();
         Rc::new(Self {
             doors,
@@ -98,8 +102,7 @@ impl Services {
             unwanted_doors,
             has_just_been_cut_off,
             roster,
-            wants_roster,
-            losses,
+            losses: Cell::default(),
         })
     }
 
@@ -113,15 +116,11 @@ impl Services {
     pub fn attend(&self, losses: u64, roster: impl FnOnce() -> Rc<[Identity]>) {
         self.losses.set(losses);
         self.replicas.borrow_mut().save();
-        if self.wants_roster.take() {
-            self.roster.replace(Some(roster()));
-        }
+        self.roster.refresh(roster);
     }
 
     pub fn on_roster(&self) {
-        let was_used = self.roster.take().is_some();
-        self.wants_roster
-            .set(was_used && self.replicas.borrow().iter().any(|it| it.1.running.is_some()));
+        self.roster.invalidate();
     }
 
     /// Says what is desired of the service, if this node has a copy.
@@ -187,9 +186,7 @@ impl Services {
 
     /// None until the daemon's next turn, if it has just changed or was not wanted before.
     fn roster(&self) -> Option<Rc<[Identity]>> {
-        let roster = self.roster.borrow().clone();
-        self.wants_roster.set(roster.is_none());
-        roster
+        self.roster.get()
     }
 }
 

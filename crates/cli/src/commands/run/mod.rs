@@ -1,5 +1,6 @@
 //! `driftline run`.
 
+mod detached;
 mod foreground;
 mod fragments;
 mod jobserver;
@@ -13,7 +14,7 @@ mod shell;
 mod stdin_file;
 mod supervision;
 mod temporary;
-mod temporary_names;
+pub mod temporary_names;
 mod words;
 
 use std::ffi::OsString;
@@ -22,8 +23,11 @@ use anyhow::{Context, Result};
 use driftline_client::Direction;
 use driftline_cluster::ClusterDir;
 
+pub use self::foreground::OUR_FAILURE;
+pub use self::pipeline::exit;
 use self::pipeline::{Pipeline, Stage, Stdin};
 use self::shell::{Parsed, Shell};
+pub use self::supervision::pipefail;
 use crate::{crew, output};
 
 const SYNTAX_ERROR: u8 = 2;
@@ -41,10 +45,14 @@ const SYNTAX_ERROR: u8 = 2;
 #[command(after_help = "Examples:
   driftline run 'grep -v DEBUG | sort | uniq -c' < log
   driftline run --churn 5 --verbose 'seq 50000000 | gzip | gunzip | sha256sum'
+  driftline run --detach 'zcat logs/*.gz | sort | uniq -c'
   driftline run --stdin-fifo jobs 'wc -c' & driftline run --stdout-fifo jobs 'seq 1000'")]
 pub struct Args {
     /// One argument, quoted so that your shell leaves it alone
     pipeline: OsString,
+    /// Start it as a job, which outlives this command and this machine, and print the job's id
+    #[arg(short, long, conflicts_with_all = ["churn", "verbose"])]
+    detach: bool,
     /// The first stage reads this named FIFO, which it may share with other readers
     #[arg(long, value_name = "NAME")]
     stdin_fifo: Option<String>,
@@ -67,7 +75,8 @@ impl Args {
     }
 
     fn run_pipeline(self, dir: &ClusterDir) -> Result<Option<u8>> {
-        let Self { pipeline, stdin_fifo, stdout_fifo, read_fifo, write_fifo, options } = self;
+        let Self { pipeline, detach, stdin_fifo, stdout_fifo, read_fifo, write_fifo, options } =
+            self;
         if let Some(path) = read_fifo.iter().find(|&path| write_fifo.contains(path)) {
             anyhow::bail!("one command cannot both read and write the FIFO {path}");
         }
@@ -93,6 +102,16 @@ impl Args {
         let stages = stages.into_iter().map(stage).collect();
         let stdin = stdin_fifo.map_or(Stdin::ReadAhead, Stdin::Fifo);
         let (environment, is_recipe) = (Vec::new(), false);
-        Pipeline { stages, environment, is_recipe, stdin, stdout_fifo, fifos, options }.run(dir)
+        Pipeline {
+            stages,
+            environment,
+            is_recipe,
+            is_detached: detach,
+            stdin,
+            stdout_fifo,
+            fifos,
+            options,
+        }
+        .run(dir)
     }
 }

@@ -54,6 +54,7 @@ impl Args {
             return Err(Error::new(error).context(format!("cannot run {program}")));
         };
         let pipeline = Pipeline {
+            is_detached: false,
             stages: vec![Stage { line, program: program.into(), arguments }],
             environment: vec![(INSIDE_VARIABLE.into(), "1".into())],
             is_recipe: true,

@@ -68,6 +68,18 @@ impl LentFile {
         Ok(reader)
     }
 
+    /// Adds it to the plan of a stage that must open it by its name, since nobody will serve it.
+    pub fn hand_over(self, plan: &mut Plan) -> Result<()> {
+        let StdinFile { path, inode, .. } = &self.described;
+        ensure!(
+            fs::metadata(path).is_ok_and(|found| found.ino() == *inode),
+            "a job cannot have a file without a name on stdin; give it another, or `</dev/null`"
+        );
+        plan.callers_files.extend(Some(path.clone()).filter(|it| it != StdinFile::NOTHING));
+        plan.stdin_file = Some(self.described);
+        Ok(())
+    }
+
     pub fn on_wanted(&self, offset: u64, bytes: u32) {
         self.server.iter().for_each(|server| _ = server.send((offset, bytes)));
     }

@@ -205,15 +205,23 @@ impl Supervision<'_> {
     }
 
     fn status(&self, progress: &Progress) -> Option<u8> {
-        let statuses = progress.exits.values().map(|exit| Some(exit.as_ref()?.status));
-        let statuses: Vec<_> = statuses.collect::<Option<_>>()?;
-        // A stage that was killed passes that on to the FIFO as a loss, and its status says more.
-        let is_killed = statuses.iter().any(|&it| driftline_stage::fatal_signal(it).is_some());
-        let is_whole = !progress.has_loss || (self.feeds_a_fifo && is_killed);
-        let failed = statuses.into_iter().rfind(|&status| status != 0);
+        let exits = progress.exits.values().map(Option::as_ref);
+        let status = pipefail(exits, progress.has_loss, self.feeds_a_fifo)?;
         // Make deletes a target only if its recipe was killed.
         let ours = if self.is_recipe { 128 + SIGKILL as u8 } else { OUR_FAILURE };
-        let failed = progress.has_diverged.then_some(ours).or(failed);
-        is_whole.then(|| progress.ending.or(failed).unwrap_or(0))
+        Some(progress.ending.or(progress.has_diverged.then_some(ours)).unwrap_or(status))
     }
+}
+
+/// The status of the last stage that failed, unless a stage or some bytes were lost.
+pub fn pipefail<'a>(
+    exits: impl Iterator<Item = Option<&'a Exit>>,
+    has_loss: bool,
+    feeds_a_fifo: bool,
+) -> Option<u8> {
+    let statuses: Vec<_> = exits.map(|exit| Some(exit?.status)).collect::<Option<_>>()?;
+    // A stage that was killed passes that on to the FIFO as a loss, and its status says more.
+    let is_killed = statuses.iter().any(|&it| driftline_stage::fatal_signal(it).is_some());
+    let is_whole = !has_loss || (feeds_a_fifo && is_killed);
+    is_whole.then(|| statuses.into_iter().rfind(|&status| status != 0).unwrap_or(0))
 }

@@ -7,6 +7,7 @@ pub mod confinement;
 pub mod doors;
 pub mod floods;
 pub mod hygiene;
+pub mod jobs;
 pub mod passes;
 pub mod quotas;
 pub mod reports;

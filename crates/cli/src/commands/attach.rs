@@ -1,0 +1,97 @@
+//! `driftline attach` and `driftline wait`.
+
+use std::io;
+use std::os::fd::AsFd;
+
+use anyhow::{Context, Result, ensure};
+use driftline_cluster::ClusterDir;
+use driftline_node::control::JobId;
+use driftline_stage::jobs::{Answer, Query};
+use signal_hook::consts::SIGPIPE;
+
+use super::run;
+use crate::crew::stdio;
+use crate::jobs::{Jobs, Outcome};
+use crate::output;
+
+/// Print a job's unread output until the job ends, and exit with its status
+///
+/// What has been printed is no longer kept, so a later `attach` goes on where this one has stopped. The
+/// job goes on if this command is interrupted. The status is 125 if the job is unknown or was lost.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  driftline attach 9f3a60c1d2e4 > sorted")]
+pub struct Attach {
+    /// As `run --detach` has printed it
+    job: JobId,
+}
+
+/// Wait until a job has ended, and exit with its status
+///
+/// The job's output stays for `attach`. The status is 125 if the job is unknown or was lost.
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  driftline wait 9f3a60c1d2e4 && echo done")]
+pub struct Wait {
+    /// As `run --detach` has printed it
+    job: JobId,
+}
+
+impl Attach {
+    pub fn run(self, dir: &ClusterDir) -> ! {
+        run::exit(self.copy_output(&mut Jobs::new(dir)))
+    }
+
+    fn copy_output(&self, jobs: &mut Jobs) -> Result<Option<u8>> {
+        let mut offsets = jobs.ask(self.job, Query::Status)?.outputs.map(|it| it.offset);
+        if offsets[0] > 0 {
+            output::warning(format_args!(
+                "an earlier `attach` has had the first {} bytes",
+                offsets[0]
+            ));
+        }
+        let has_bytes = |answer: &Answer| answer.outputs.iter().any(|it| it.unread > 0);
+        let is_over = |answer: &Answer| {
+            answer.outputs.iter().all(|it| it.has_ended)
+                && answer.stages.iter().all(|it| it.has_ended)
+        };
+        let (stdout, stderr) = (io::stdout(), io::stderr());
+        loop {
+            let answer =
+                jobs.ask_until(self.job, Query::Read(offsets), |it| has_bytes(it) || is_over(it))?;
+            let files = [stdout.as_fd(), stderr.as_fd()];
+            for ((chunk, offset), file) in answer.outputs.iter().zip(&mut offsets).zip(files) {
+                ensure!(
+                    chunk.offset == *offset,
+                    "another `attach` has taken the output that follows"
+                );
+                match stdio::write_all(file, &chunk.bytes) {
+                    Err(it) if it.kind() == io::ErrorKind::BrokenPipe => {
+                        return Ok(Some(128 + SIGPIPE as u8));
+                    }
+                    written => written.context("cannot write the output")?,
+                }
+                *offset += chunk.bytes.len() as u64;
+            }
+            if !has_bytes(&answer) {
+                return Ok(Outcome::of(&answer).map(Outcome::report));
+            }
+        }
+    }
+}
+
+impl Wait {
+    pub fn run(self, dir: &ClusterDir) -> ! {
+        let (job, mut has_warned) = (self.job, false);
+        let answer = Jobs::new(dir).ask_until(job, Query::Status, |answer| {
+            if answer.is_full && !answer.has_exited() && !std::mem::replace(&mut has_warned, true) {
+                output::warning(format_args!(
+                    "your jobs' unread output has reached its quota, so this one's writes wait; \
+                     `driftline attach {job}` lets it go on"
+                ));
+            }
+            answer.has_exited()
+        });
+        run::exit(answer.map(|it| Outcome::of(&it).map(Outcome::report)))
+    }
+}

@@ -1,0 +1,108 @@
+//! Handing a pipeline over to the keepers of a job, in place of supervising it.
+
+use std::io::{self, IsTerminal};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, ensure};
+use driftline_client::{Endpoint, Node, Stream};
+use driftline_cluster::ClusterDir;
+use driftline_core::NodeId;
+use driftline_node::control::JobId;
+use driftline_stage::jobs::{self, Answer, Description, Query};
+use driftline_stage::{Input, Plan};
+
+use super::stdin_file::LentFile;
+use crate::crew::{self, Crew};
+use crate::jobs::Jobs;
+use crate::{output, survey};
+
+const PLACED_WITHIN: Duration = Duration::from_secs(20);
+
+pub struct NewJob<'a> {
+    dir: &'a ClusterDir,
+    node: Node,
+    id: JobId,
+    /// What its keepers are to be given.
+    ends: Vec<Endpoint>,
+    pub stdout: Stream,
+    pub stderr: Stream,
+    stages: Vec<(String, Plan, Vec<Endpoint>, NodeId)>,
+}
+
+impl<'a> NewJob<'a> {
+    pub fn new(dir: &'a ClusterDir, crew: &mut Crew) -> Result<Self> {
+        let (node, local) = (crew.node().clone(), dir.names());
+        let roster = survey::roster(dir, node.name())?;
+        ensure!(roster.len() > 1, "a job is kept on two nodes, but this cluster has only one");
+        crew.avoid(roster.iter().filter(|it| local.contains(&it.name)).map(|it| it.id).collect());
+        let ((output, stdout), (errors, stderr)) = (node.pipe()?, node.pipe()?);
+        let (id, ends) = (JobId::from_random(rand::random()), vec![output.into(), errors.into()]);
+        Ok(Self { dir, node, id, ends, stdout, stderr, stages: Vec::new() })
+    }
+
+    /// Nobody will be there to feed it. A stage that asks for the bytes of a pipe fails its job.
+    pub fn stdin(&self, file: Option<LentFile>, plan: &mut Plan) -> Result<(Stream, Input)> {
+        let is_pipe = file.is_none() && !io::stdin().is_terminal();
+        ensure!(
+            !is_pipe || !plan.buffered,
+            "a job cannot have a pipe on stdin; give it a file, or `</dev/null`"
+        );
+        file.map_or(Ok(()), |file| file.hand_over(plan))?;
+        let (reader, writer) = self.node.pipe()?;
+        writer.close()?;
+        Ok((reader, if is_pipe { Input::OnDemand } else { Input::Own }))
+    }
+
+    /// As [`Crew::launch`], but it waits for `start`.
+    pub fn add(
+        &mut self,
+        title: String,
+        plan: Plan,
+        mut streams: Vec<Endpoint>,
+        place: NodeId,
+    ) -> Result<()> {
+        self.ends.push(crew::add_socket(&self.node, &mut streams)?.into());
+        self.stages.push((title, Plan { job: Some(self.id), ..plan }, streams, place));
+        Ok(())
+    }
+
+    /// Prints its id once it needs nothing more of this command's node.
+    pub fn start(self, feeds_a_fifo: bool) -> Result<()> {
+        let Self { dir, node, id, ends, stdout, stderr, stages } = self;
+        stdout.close().and(stderr.close())?;
+        let titles = stages.iter().map(|it| it.0.clone()).collect();
+        let description =
+            Description { id, stages: titles, started: SystemTime::now(), feeds_a_fifo };
+        let (mut jobs, place) = (Jobs::new(dir), stages.last().expect("a pipeline has a stage").3);
+        node.launch(jobs::KIND, &format!("job {id}"), &jobs::creation(description), ends, place.0)?;
+        let launch = || {
+            let (began, is_safe) = (Instant::now(), |job: &Answer| job.copies.len() > 1);
+            let job = jobs.ask_until(id, Query::Status, |it| {
+                is_safe(it) || began.elapsed() > PLACED_WITHIN
+            })?;
+            ensure!(
+                is_safe(&job),
+                "no second node takes a copy of the job; `driftline nodes` shows which are open"
+            );
+            let (own, mut places) = (NodeId(node.nodes()?[0]), Vec::new());
+            for (title, plan, streams, place) in stages {
+                crew::launch_stage(&node, &title, &plan, streams, place)?;
+                places.push(place);
+            }
+            node.exit()?;
+            let have_started =
+                |job: &Answer| job.stages.iter().all(|it| it.node.is_some() || it.has_ended);
+            let stages = jobs.ask_until(id, Query::Status, have_started)?.stages;
+            for ((stage, place), number) in stages.iter().zip(places).zip(1..) {
+                if place != own && stage.node.as_deref() == Some(node.name()) {
+                    output::warning(format_args!(
+                        "stage {number} could not leave this machine, and would be lost with it; \
+                         it may use a file that only this machine has"
+                    ));
+                }
+            }
+            output::line(id)
+        };
+        launch().inspect_err(|_| _ = crate::jobs::remove(dir, id))
+    }
+}

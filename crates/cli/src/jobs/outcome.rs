@@ -1,0 +1,65 @@
+//! The exit status of a job, by the rules of `run`.
+
+use anyhow::{Error, anyhow};
+use driftline_stage::jobs::{Answer, Description, StageSummary};
+
+use crate::commands::run::{OUR_FAILURE, pipefail, temporary};
+use crate::output;
+
+pub struct Outcome {
+    pub status: u8,
+    /// What was lost, or went otherwise than under a shell.
+    pub errors: Vec<Error>,
+}
+
+impl Outcome {
+    /// None until each stage's first process has exited or been lost.
+    pub fn of(answer: &Answer) -> Option<Self> {
+        Some(answer).filter(|it| it.has_exited())?;
+        let Description { stages: titles, feeds_a_fifo, .. } = &answer.description;
+        let (mut errors, mut names, mut has_diverged) =
+            (Vec::new(), temporary::Names::default(), false);
+        for ((stage, title), number) in answer.stages.iter().zip(titles).zip(1..) {
+            let (who, at) =
+                (format!("stage {number} (`{title}`)"), stage.node.as_deref().unwrap_or("unknown"));
+            match (&stage.exit, &stage.failure) {
+                (None, None) => {
+                    errors.push(anyhow!("{who} was lost on node {at}; run the job again"))
+                }
+                (_, Some(why)) => errors.push(anyhow!("{who} on {at}: {why}")),
+                (Some(_), None) => {}
+            }
+            if let Err(error) = names.check(&stage.activity.temporary_names) {
+                has_diverged = true;
+                errors.push(error);
+            }
+        }
+        let is_cut_short = is_cut_short(answer);
+        if is_cut_short {
+            errors
+                .push(anyhow!("the end of the output was lost with its nodes; run the job again"));
+        }
+        let exits = answer.stages.iter().map(|it| it.exit.as_ref());
+        let status = pipefail(exits, !errors.is_empty(), *feeds_a_fifo);
+        Some(Self {
+            status: status.filter(|_| !has_diverged && !is_cut_short).unwrap_or(OUR_FAILURE),
+            errors,
+        })
+    }
+
+    pub fn report(self) -> u8 {
+        self.errors.iter().for_each(output::error);
+        self.status
+    }
+}
+
+/// A keeper that was cut off can find an output ended whose last bytes others have taken.
+fn is_cut_short(answer: &Answer) -> bool {
+    let saved =
+        |stage: &StageSummary, number| stage.exit.as_ref()?.saved_bytes.get(&number).copied();
+    let last = answer.stages.last().filter(|_| !answer.description.feeds_a_fifo);
+    let stderr = answer.stages.iter().filter_map(|it| saved(it, 2)).sum();
+    let due = [last.and_then(|it| saved(it, 1)).unwrap_or(0), stderr];
+    let mut outputs = answer.outputs.iter().zip(due);
+    outputs.any(|(it, due)| it.is_cut_short || it.has_ended && it.offset + it.unread < due)
+}

@@ -1,0 +1,37 @@
+//! A job is its user's, and keeps its output within that user's quota.
+
+use super::*;
+
+crate::tests! {
+    another_user_can_neither_see_nor_read_nor_end_it,
+    a_users_jobs_share_one_quota_and_each_can_still_be_read,
+}
+
+fn detach(rig: &Rig, user: User, pipeline: &str) -> String {
+    user.runs(rig, &["run", "--detach", pipeline]).unwrap().trim().to_owned()
+}
+
+fn another_user_can_neither_see_nor_read_nor_end_it() {
+    let rig = Rig::with(USERS);
+    let id = detach(&rig, ANN, "id -u");
+    assert_eq!(BOB.runs(&rig, &["jobs", "--json"]).unwrap().trim(), "[]");
+    for command in ["attach", "wait", "jobs cancel", "jobs remove --force"] {
+        let words = Vec::from_iter(command.split(' ').chain([&*id]));
+        assert_says(BOB.runs(&rig, &words).unwrap_err(), "there is no job");
+    }
+    let by_name = BOB.node(&rig, 0).connect_to(&format!("~{}/job/{id}", ANN.uid), None);
+    assert_eq!(by_name.unwrap_err().cause(), driftline_client::Cause::Denied);
+    assert_eq!(ANN.runs(&rig, &["attach", &id]).unwrap(), "61001\n");
+}
+
+fn a_users_jobs_share_one_quota_and_each_can_still_be_read() {
+    let rig = Rig::with(&format!("{USERS} --quota-memory 24MiB"));
+    // Each alone would fit into half of that, but two must meet on some node.
+    let line = "dd if=/dev/zero bs=128K count=80 status=none";
+    let ids = Vec::from_iter((0..NODES / 2 + 1).map(|_| detach(&rig, ANN, line)));
+    eventually("the quota", || ANN.runs(&rig, &["jobs"]).ok()?.find("blocked"));
+    BOB.runs(&rig, &["wait", &detach(&rig, BOB, line)]).unwrap();
+    for id in ids.iter().rev() {
+        assert_eq!(ANN.runs(&rig, &["attach", id]).unwrap().len(), 10 << 20);
+    }
+}

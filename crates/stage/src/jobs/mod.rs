@@ -1,0 +1,33 @@
+//! Jobs: pipelines that outlive their callers. `docs/jobs.md` says what users get.
+//!
+//! Two `keeper`s, on two nodes, stand in for the caller. They share the reading ends of the job's outputs
+//! and of its stages' sockets, and each reads every `source` for itself. Commands reach either of them under
+//! a name of the job's owner, and speak the `protocol`.
+
+mod keeper;
+mod placement;
+mod protocol;
+mod record;
+mod source;
+mod usage;
+
+use std::rc::Rc;
+
+use driftline_node::program::Programs;
+
+use self::keeper::{Keeper, Site};
+pub use self::protocol::{Answer, Chunk, Description, Query, StageSummary, name_of};
+
+/// A client starts a job by launching this kind with [`creation`]. It gives the reading ends of the
+/// job's standard output and error, and then its end of each stage's socket.
+pub const KIND: &str = "job";
+
+pub fn creation(description: Description) -> bytes::Bytes {
+    Keeper::first(description).encode()
+}
+
+pub(crate) fn register(programs: &mut Programs) {
+    let site = Rc::new(Site { roster: programs.roster(), usage: Rc::default() });
+    let make = move |state: bytes::Bytes| Keeper::decode(&state, site.clone());
+    programs.offer(KIND, make.clone(), make);
+}
