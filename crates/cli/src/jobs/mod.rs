@@ -9,17 +9,21 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use driftline_client::{Cause, Node, Stream};
 use driftline_cluster::ClusterDir;
-use driftline_node::control::{JobId, Request};
+use driftline_core::ProcessId;
+use driftline_node::control::{JobId, ProcessInfo, Request};
 use driftline_stage::jobs::{Answer, Query, name_of};
 use rand::seq::SliceRandom;
 
 pub use self::outcome::Outcome;
 use crate::crew::{self, LOOK_EVERY, Sockets, control_beside};
 use crate::output;
-use crate::survey::{self, Located, TIMEOUT};
+use crate::services::listed_nodes;
+use crate::survey::{self, TIMEOUT};
 
 const POLL_MIN: Duration = Duration::from_millis(5);
 const POLL_MAX: Duration = Duration::from_millis(250);
+/// A new job mostly has its name by then, so its start need not ask every node whether it exists.
+const NAMED_WITHIN: Duration = Duration::from_millis(250);
 /// Far longer than a dead keeper's node holds on to the job's name.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -71,8 +75,9 @@ impl<'a> Jobs<'a> {
                 Err(error) => error,
             };
             // One look can miss a keeper that is moving.
-            let is_missing =
-                cause_of(&error) == Some(Cause::NoSuchName) && !ids(self.dir)?.contains(&id);
+            let is_missing = cause_of(&error) == Some(Cause::NoSuchName)
+                && waited > NAMED_WITHIN
+                && processes_of(self.dir, id)?.is_empty();
             if std::mem::replace(&mut was_missing, is_missing) && is_missing {
                 return Err(NoSuchJob(id).into());
             }
@@ -141,26 +146,32 @@ pub fn remove(dir: &ClusterDir, id: JobId) -> Result<()> {
             "job {id} has processes left; `driftline ps` shows them"
         );
         empty_rounds += 1;
-        for Located { node, process } in processes(dir)? {
-            if process.job == Some(id) {
-                (has_found, empty_rounds) = (true, 0);
-                dir.client(&node)?.call(Request::Kill(process.id), TIMEOUT).ok();
-            }
+        for (node, process) in processes_of(dir, id)? {
+            (has_found, empty_rounds) = (true, 0);
+            dir.client(&node)?.call(Request::Kill(process), TIMEOUT).ok();
         }
     }
     ensure!(has_found, NoSuchJob(id));
     Ok(())
 }
 
-/// The keepers and stages of the caller's own jobs.
-fn processes(dir: &ClusterDir) -> Result<Vec<Located>> {
-    let (mut all, user) = (survey::processes(dir)?, rustix::process::geteuid().as_raw());
-    all.retain(|it| it.process.job.is_some() && it.process.owner == Some(user));
+/// Of the caller's own jobs.
+pub fn ids(dir: &ClusterDir) -> Result<BTreeSet<JobId>> {
+    Ok(survey::processes(dir)?.iter().filter_map(|it| own_job(&it.process)).collect())
+}
+
+/// Its keepers and stages on the nodes that answer, each after the name of its node.
+fn processes_of(dir: &ClusterDir, id: JobId) -> Result<Vec<(String, ProcessId)>> {
+    let mut all = Vec::new();
+    for asked in dir.visit(listed_nodes(dir)?, |client| client.processes(TIMEOUT)) {
+        let its = asked.answer.into_iter().flatten().filter(|it| own_job(it) == Some(id));
+        all.extend(its.map(|it| (asked.name.clone(), it.id)));
+    }
     Ok(all)
 }
 
-pub fn ids(dir: &ClusterDir) -> Result<BTreeSet<JobId>> {
-    Ok(processes(dir)?.iter().filter_map(|it| it.process.job).collect())
+fn own_job(process: &ProcessInfo) -> Option<JobId> {
+    process.job.filter(|_| process.owner == Some(rustix::process::geteuid().as_raw()))
 }
 
 fn cause_of(error: &anyhow::Error) -> Option<Cause> {

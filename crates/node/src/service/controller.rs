@@ -170,7 +170,7 @@ impl Running {
             probe: Probe::new(),
             role: match start {
                 Start::Recruited => Role::Following(Follower::new(STARTER)),
-                Start::New | Start::FromDisk => Role::Electing(Election::default()),
+                Start::New | Start::FromDisk => Role::Electing(Election::new()),
             },
             is_new: start == Start::New,
             last_number: 0,
@@ -294,7 +294,7 @@ impl Running {
     /// If the service has been removed, those who hear from this controller hear that last.
     fn resign(&mut self, cx: &mut Context) {
         let removal = self.info.desired().filter(|it| it.is_removed);
-        match std::mem::replace(&mut self.role, Role::Electing(Election::default())) {
+        match std::mem::replace(&mut self.role, Role::Electing(Election::new())) {
             Role::Electing(election) => self.role = Role::Electing(election),
             Role::Following(mut follower) => {
                 removal.inspect(|&it| follower.channel.send(&ToLeader::Declined(it)));

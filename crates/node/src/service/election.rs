@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use driftline_core::{CallError, CallId, Descriptor, Framing, Reply, Request};
-use serde::{Deserialize, Serialize};
 
 use crate::program::Context;
 
@@ -12,29 +11,20 @@ const RETRY: Duration = Duration::from_millis(200);
 pub(super) const BACKLOG: u32 = 4096;
 
 /// Tries in turn to take the name and to connect to it, until one succeeds.
-#[derive(Serialize, Deserialize)]
-pub struct Election {
+pub(super) struct Election {
     is_bidding: bool,
     call: Option<CallId>,
-    #[serde(skip, default = "Instant::now")]
     at: Instant,
 }
 
-pub enum Outcome {
+pub(super) enum Outcome {
     Won { listener: Descriptor },
     Lost { socket: Descriptor },
 }
 
-impl Default for Election {
-    fn default() -> Self {
-        Self { is_bidding: true, call: None, at: Instant::now() }
-    }
-}
-
 impl Election {
-    /// The next call is only to look for a winner.
-    pub fn abstain(&mut self) {
-        self.is_bidding &= self.call.is_some();
+    pub fn new() -> Self {
+        Self { is_bidding: true, call: None, at: Instant::now() }
     }
 
     pub fn awaits(&self, call: CallId) -> bool {

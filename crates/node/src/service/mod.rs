@@ -33,7 +33,6 @@ use mio::Waker;
 
 pub use self::channel::{Channel, Heard};
 use self::controller::Controller;
-pub use self::election::{Election, Outcome};
 use self::protocol::Start;
 pub use self::protocol::ToWorker;
 use self::replicas::Replicas;

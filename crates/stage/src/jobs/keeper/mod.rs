@@ -38,8 +38,10 @@ pub(super) struct Site {
 pub(super) struct Keeper {
     record: Record,
     sources: Vec<Source>,
-    /// Grows with each election that it or an ancestor wins. It follows the clock, so that rivals do not tie.
+    /// How often a keeper of the job has been replaced.
     term: u64,
+    /// The listeners that hold the names of the latest terms.
+    terms: Vec<Descriptor>,
     role: Role,
     reception: Option<Reception>,
     #[serde(skip)]
@@ -107,7 +109,8 @@ impl Keeper {
             record,
             sources,
             term: 0,
-            role: Role::Alone(Succession::new()),
+            terms: Vec::new(),
+            role: Role::Alone(Succession::new(true)),
             reception: None,
             site: Rc::default(),
             charge: None,
@@ -219,17 +222,15 @@ impl Keeper {
                 }
                 Ok(())
             }
-            Role::Alone(succession) if succession.awaits(call) => {
-                self.on_succession(cx, call, result)
-            }
+            Role::Alone(succession) if succession.awaits(call) => self.on_succession(cx, result),
             _ => self.on_reception(cx, call, result),
         }
     }
 
     fn on_peer_lost(&mut self, cx: &mut Context) {
-        self.reception.take().into_iter().for_each(|it| it.close(cx));
+        self.reception.iter_mut().for_each(|it| it.turn_all_away(cx));
         if let Role::Paired(peer) =
-            std::mem::replace(&mut self.role, Role::Alone(Succession::new()))
+            std::mem::replace(&mut self.role, Role::Alone(Succession::new(false)))
         {
             peer.channel.close(cx);
         }

@@ -33,9 +33,9 @@ impl Reception {
         }
     }
 
-    pub fn close(self, cx: &mut Context) {
-        cx.call(Request::Close(self.listener));
-        self.clients.into_iter().for_each(|it| it.close(cx));
+    pub fn turn_all_away(&mut self, cx: &mut Context) {
+        self.accepting.take().into_iter().for_each(|it| cx.cancel(it));
+        self.clients.drain(..).for_each(|it| it.close(cx));
     }
 }
 
@@ -47,6 +47,8 @@ impl Keeper {
         call: CallId,
         result: Result<Reply, CallError>,
     ) -> Result<(), Refused> {
+        // A rival must not exit for a term that has only one copy.
+        let term = self.heard().filter(|it| it.node.id != cx.node().id).map_or(0, |_| self.term);
         let awaits = |it: &&mut Reception| {
             it.accepting == Some(call) || it.clients.iter().any(|it| it.awaits(call))
         };
@@ -61,11 +63,15 @@ impl Keeper {
             match result {
                 Ok(Reply::Opened(socket)) => {
                     let mut client = Channel::new(socket.descriptor);
-                    client.send(&self.term);
+                    client.send(&term);
                     reception.clients.push(client);
                 }
                 // The name has lapsed, and another keeper has taken it.
-                Err(CallError::Lost) => self.on_peer_lost(cx),
+                Err(CallError::Lost) => {
+                    cx.call(Request::Close(reception.listener));
+                    self.on_peer_lost(cx);
+                    self.reception = None;
+                }
                 _ => return Err(Refused),
             }
             return Ok(());

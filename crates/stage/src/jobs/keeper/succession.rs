@@ -1,90 +1,84 @@
-//! How a keeper without a peer gets one: it takes the job's name, and then starts a copy of itself.
+//! How a keeper without a peer gets one: it wins the next term, and starts a copy of itself.
 //!
-//! Its peer may only be cut off, and be trying the same. The name goes to one of them, and the other
-//! exits once it finds a later term there. Until then neither begins a read, nor answers a command.
+//! Its peer may only be cut off, and be trying the same. A term is a name, which the arbiter gives to one
+//! of them. The other exits once it meets a later term. Until then neither begins a read, nor answers a command.
+//! A keeper bids only when it has duplicated its streams, which one that is cut off from them cannot do.
 
 use std::time::{Duration, SystemTime};
 
 use driftline_core::{CallError, CallId, Descriptor, Framing, Reply, Request};
 use driftline_node::program::{Context, Launch};
-use driftline_node::service::{Channel, Election, Heard, Outcome};
 use serde::{Deserialize, Serialize};
 
-use super::{Keeper, Reception, Refused, Role, Source, further_from, wake_later};
+use super::{Keeper, Reception, Refused, Role, Source, further_from};
 use crate::jobs::{KIND, name_of};
 
-/// A keeper that has lost a stream leaves the name for this long to a peer that may still have it.
+/// A keeper that has lost a stream leaves the term for this long to a peer that may still have it.
 const HEAD_START: Duration = Duration::from_secs(15);
+const ANSWER_WITHIN: Option<Duration> = Some(Duration::from_secs(2));
+/// A keeper that has slept through more terms than this can win an old one again. It then finds the gaps in its streams.
+const TERMS_HELD: usize = 8;
+const BACKLOG: u32 = 64;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Succession {
     since: SystemTime,
-    step: Step,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Step {
-    Electing(Election),
-    /// Waits for the term of the keeper that has the name.
-    Comparing(Channel),
-    Copying(Option<(CallId, Wanted)>, Gifts),
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-enum Wanted {
-    Duplicate(Descriptor),
-    Sockets,
-    Child,
-}
-
-/// What the new keeper is to be given.
-#[derive(Default, Serialize, Deserialize)]
-struct Gifts {
-    /// Each after its original.
+    pending: Option<(CallId, Purpose)>,
+    has_won: bool,
+    /// For the new keeper, each after its original.
     duplicates: Vec<(Descriptor, Descriptor)>,
     /// This keeper's end, and the new one's.
     sockets: Option<(Descriptor, Descriptor)>,
 }
 
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Purpose {
+    Listener,
+    Duplicate(Descriptor),
+    Bid,
+    Sockets,
+    Child,
+    Rival,
+    RivalsTerm(Descriptor),
+}
+
 impl Succession {
-    pub fn new() -> Self {
-        Self { since: SystemTime::now(), step: Step::Electing(Election::default()) }
+    pub fn new(has_won: bool) -> Self {
+        let (pending, duplicates, sockets) = Default::default();
+        Self { since: SystemTime::now(), pending, has_won, duplicates, sockets }
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
-        match &self.step {
-            Step::Electing(election) => election.awaits(call),
-            Step::Comparing(channel) => channel.awaits(call),
-            Step::Copying(pending, _) => pending.is_some_and(|it| it.0 == call),
-        }
+        self.pending.is_some_and(|it| it.0 == call)
     }
 }
 
 impl Keeper {
     pub(super) fn seek_peer(&mut self, cx: &mut Context) {
-        let Role::Alone(Succession { since, step }) = &mut self.role else { return };
-        let (id, roster) = (self.record.description.id, self.site.roster.get());
-        wake_later(cx);
-        let (pending, gifts) = match step {
-            Step::Electing(election) => {
-                let has_lost = self.sources.iter().any(|it| it.position.is_lost);
-                if has_lost && since.elapsed().is_ok_and(|it| it < HEAD_START) {
-                    election.abstain();
-                }
-                return election.pump(cx, &cx.resolve(&name_of(id)).unwrap_or_default());
-            }
-            Step::Comparing(channel) => return channel.pump(cx),
-            Step::Copying(Some(_), _) => return,
-            Step::Copying(pending, gifts) => (pending, gifts),
+        let Role::Alone(succession @ Succession { pending: None, .. }) = &mut self.role else {
+            return;
         };
+        let Succession { since, pending, has_won, duplicates, sockets } = succession;
+        let (id, roster) = (self.record.description.id, self.site.roster.get());
         let open = self.sources.iter().filter_map(|it| it.descriptor);
-        let originals = Vec::from_iter(open.chain(self.reception.as_ref().map(|it| it.listener)));
-        for (_, ended) in gifts.duplicates.extract_if(.., |it| !originals.contains(&it.0)) {
+        let listeners =
+            self.reception.iter().map(|it| it.listener).chain(self.terms.iter().copied());
+        let originals = Vec::from_iter(open.chain(listeners));
+        for (_, ended) in duplicates.extract_if(.., |it| !originals.contains(&it.0)) {
             cx.call(Request::Close(ended));
         }
-        *pending = Some(match (originals.get(gifts.duplicates.len()), gifts.sockets) {
-            (Some(&next), _) => (cx.call(Request::Duplicate(next)), Wanted::Duplicate(next)),
-            (None, None) => (cx.call(Request::SocketPair(Framing::Messages)), Wanted::Sockets),
+        let yields = self.sources.iter().any(|it| it.position.is_lost)
+            && since.elapsed().is_ok_and(|it| it < HEAD_START);
+        let listen = |name| Request::Listen { name, framing: Framing::Messages, backlog: BACKLOG };
+        let name = full_name(cx, id);
+        *pending = Some(match (originals.get(duplicates.len()), *sockets) {
+            _ if self.reception.is_none() => (cx.call(listen(name)), Purpose::Listener),
+            (Some(&next), _) => (cx.call(Request::Duplicate(next)), Purpose::Duplicate(next)),
+            _ if !*has_won && yields => look_for_rival(cx, name),
+            _ if !*has_won => {
+                (cx.call(listen(format!("{name}/after-{}", self.term))), Purpose::Bid)
+            }
+            (None, None) => (cx.call(Request::SocketPair(Framing::Messages)), Purpose::Sockets),
             (None, Some((_, theirs))) => {
                 let mut numbers = 0..;
                 let mut next = || Descriptor(numbers.next().unwrap_or_default());
@@ -94,13 +88,14 @@ impl Keeper {
                 let copy = Self {
                     term: self.term,
                     reception: Some(Reception::new(next())),
+                    terms: self.terms.iter().map(|_| next()).collect(),
                     role: Role::paired(next()),
                     ..Self::new(self.record.clone(), sources)
                 };
-                let give = gifts.duplicates.iter().map(|it| it.1).chain([theirs]).collect();
+                let give = duplicates.iter().map(|it| it.1).chain([theirs]).collect();
                 let place = roster.and_then(|it| further_from(&it, cx.node(), cx.node()));
                 let launch = Launch::offered(KIND, format!("job {id}"), copy.encode());
-                (cx.spawn(give, launch, place), Wanted::Child)
+                (cx.spawn(give, launch, place), Purpose::Child)
             }
         });
     }
@@ -108,49 +103,60 @@ impl Keeper {
     pub(super) fn on_succession(
         &mut self,
         cx: &mut Context,
-        call: CallId,
         result: Result<Reply, CallError>,
     ) -> Result<(), Refused> {
-        let Role::Alone(Succession { step, .. }) = &mut self.role else { return Ok(()) };
-        match step {
-            Step::Electing(election) => match election.completed(result) {
-                Some(Outcome::Won { listener }) => {
-                    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros();
-                    self.term = self.term.saturating_add(1).max(now as u64);
-                    self.reception = Some(Reception::new(listener));
-                    *step = Step::Copying(None, Gifts::default());
-                }
-                Some(Outcome::Lost { socket }) => *step = Step::Comparing(Channel::new(socket)),
-                None => {}
-            },
-            Step::Comparing(channel) => {
-                if matches!(channel.completed::<u64>(call, result), Heard::Message(it) if it > self.term)
-                {
-                    self.exit(cx);
-                } else if let Step::Comparing(channel) =
-                    std::mem::replace(step, Succession::new().step)
-                {
-                    channel.close(cx);
-                    return Err(Refused);
+        let Role::Alone(succession) = &mut self.role else { return Ok(()) };
+        let Succession { pending, has_won, duplicates, sockets, .. } = succession;
+        let name = full_name(cx, self.record.description.id);
+        match (pending.take().ok_or(Refused)?.1, result) {
+            (Purpose::Listener, Ok(Reply::Opened(it))) => {
+                self.reception = Some(Reception::new(it.descriptor))
+            }
+            (Purpose::Listener, Err(CallError::NameInUse(_))) => {
+                *pending = Some((cx.call(Request::JoinListener { name }), Purpose::Listener));
+            }
+            (Purpose::Duplicate(original), Ok(Reply::Opened(it))) => {
+                duplicates.push((original, it.descriptor))
+            }
+            (Purpose::Duplicate(original), Err(error)) => {
+                let source = self.sources.iter_mut().find(|it| it.descriptor == Some(original));
+                if source.is_none_or(|it| it.on_error(cx, &error).is_err()) {
+                    *pending = Some(look_for_rival(cx, name));
                 }
             }
-            Step::Copying(pending, gifts) => match (pending.take().map(|it| it.1), result) {
-                (Some(Wanted::Duplicate(original)), Ok(Reply::Opened(it))) => {
-                    gifts.duplicates.push((original, it.descriptor));
-                }
-                (Some(Wanted::Duplicate(original)), Err(error)) => {
-                    let source = self.sources.iter_mut().find(|it| it.descriptor == Some(original));
-                    source.ok_or(Refused)?.on_error(cx, &error)?;
-                }
-                (_, Ok(Reply::Pair(ours, theirs))) => {
-                    gifts.sockets = Some((ours.descriptor, theirs.descriptor));
-                }
-                (_, Ok(Reply::Spawned(_))) => {
-                    self.role = Role::paired(gifts.sockets.ok_or(Refused)?.0)
-                }
-                _ => return Err(Refused),
-            },
+            (Purpose::Bid, Ok(Reply::Opened(it))) => {
+                (self.term, *has_won) = (self.term.saturating_add(1), true);
+                self.terms.push(it.descriptor);
+                let old = self.terms.drain(..self.terms.len().saturating_sub(TERMS_HELD));
+                old.for_each(|it| _ = cx.call(Request::Close(it)));
+            }
+            (Purpose::Bid, Err(_)) => *pending = Some(look_for_rival(cx, name)),
+            (Purpose::Sockets, Ok(Reply::Pair(ours, theirs))) => {
+                *sockets = Some((ours.descriptor, theirs.descriptor))
+            }
+            (Purpose::Child, Ok(_)) => self.role = Role::paired(sockets.ok_or(Refused)?.0),
+            (Purpose::Rival, Ok(Reply::Opened(it))) => {
+                let call =
+                    cx.call_within(Request::Read { from: it.descriptor, max: 1 }, ANSWER_WITHIN);
+                *pending = Some((call, Purpose::RivalsTerm(it.descriptor)));
+            }
+            (Purpose::RivalsTerm(socket), result) => {
+                cx.call(Request::Close(socket));
+                let Ok(Reply::Data { chunks, .. }) = result else { return Err(Refused) };
+                let term = postcard::from_bytes::<u64>(&chunks.concat()).ok();
+                term.filter(|&it| it > self.term).ok_or(Refused)?;
+                self.exit(cx);
+            }
+            _ => return Err(Refused),
         }
         Ok(())
     }
+}
+
+fn full_name(cx: &Context, job: super::JobId) -> String {
+    cx.resolve(&name_of(job)).unwrap_or_default()
+}
+
+fn look_for_rival(cx: &mut Context, name: String) -> (CallId, Purpose) {
+    (cx.call_within(Request::Connect { name }, ANSWER_WITHIN), Purpose::Rival)
 }
