@@ -79,6 +79,16 @@ fn a_job_gives_bashs_output_and_status_after_its_callers_node_is_killed() {
 }
 
 #[test]
+fn stages_that_were_meant_for_a_dead_node_leave_the_callers_too() {
+    let rig = Rig::new();
+    rig.signal_node("n1", Signal::KILL);
+    let id = rig.detach(&format!("{{ {AWAIT_GO}; echo 1; }} | cat | cat | cat | cat"));
+    assert!(rig.list("ps --node n0").iter().all(|it| it["pid"].is_null()));
+    rig.write("go", "");
+    assert_eq!(rig.follow("attach", &id).finish().expect(0, &[]), "1\n");
+}
+
+#[test]
 fn unread_output_outlives_each_of_its_nodes_in_turn_while_a_reader_is_attached() {
     let rig = Rig::new();
     let id = rig.detach(&format!("seq 500000; {AWAIT_GO}; seq 500001 600000"));

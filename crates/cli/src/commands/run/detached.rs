@@ -3,11 +3,11 @@
 use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use driftline_client::{Endpoint, Node, Stream};
 use driftline_cluster::ClusterDir;
-use driftline_core::NodeId;
-use driftline_node::control::JobId;
+use driftline_core::{MoveOutcome, NodeId};
+use driftline_node::control::{JobId, Request, Response};
 use driftline_stage::jobs::{self, Answer, Description, Query};
 use driftline_stage::{Input, Plan};
 
@@ -84,25 +84,37 @@ impl<'a> NewJob<'a> {
                 is_safe(&job),
                 "no second node takes a copy of the job; `driftline nodes` shows which are open"
             );
-            let (own, mut places) = (NodeId(node.nodes()?[0]), Vec::new());
             for (title, plan, streams, place) in stages {
                 crew::launch_stage(&node, &title, &plan, streams, place)?;
-                places.push(place);
             }
             node.exit()?;
             let have_started =
                 |job: &Answer| job.stages.iter().all(|it| it.node.is_some() || it.has_ended);
-            let stages = jobs.ask_until(id, Query::Status, have_started)?.stages;
-            for ((stage, place), number) in stages.iter().zip(places).zip(1..) {
-                if place != own && stage.node.as_deref() == Some(node.name()) {
-                    output::warning(format_args!(
-                        "stage {number} could not leave this machine, and would be lost with it; \
-                         it may use a file that only this machine has"
-                    ));
-                }
+            let job = jobs.ask_until(id, Query::Status, have_started)?;
+            if job.stages.iter().any(|it| it.node.as_deref() == Some(node.name())) {
+                // The job runs, so its id must be printed whatever becomes of this.
+                send_stages_away(dir, node.name(), &job).unwrap_or_else(output::warning);
             }
             output::line(id)
         };
         launch().inspect_err(|_| _ = crate::jobs::remove(dir, id))
     }
+}
+
+/// A stage starts on its caller's node if the chosen one has just died, or refuses it. The keepers' nodes live.
+fn send_stages_away(dir: &ClusterDir, home: &str, job: &Answer) -> Result<()> {
+    let mut nodes = survey::roster(dir, home)?.into_iter();
+    let target = nodes.find(|it| it.name != home && job.copies.contains(&it.name));
+    let (target, mut client) = (target.context("the job's nodes have left")?.id, dir.client(home)?);
+    let all = client.processes(survey::TIMEOUT)?.into_iter();
+    for stage in all.filter(|it| it.job == Some(job.description.id) && it.pid.is_some()) {
+        let answer = client.call(Request::Move { process: stage.id, target }, PLACED_WITHIN);
+        if let Ok(Response::Moved(MoveOutcome::Refused(why))) = answer {
+            output::warning(format_args!(
+                "`{}` stays on this machine, and would be lost with it: {why}",
+                stage.command
+            ));
+        }
+    }
+    Ok(())
 }
