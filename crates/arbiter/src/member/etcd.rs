@@ -69,15 +69,27 @@ pub struct Home {
 /// Killed when dropped.
 pub struct Etcd(Child);
 
+/// etcd parses all its flags before it prints its version, so one that would refuse ours shows it here.
+fn check_is_suitable(program: &Path) -> io::Result<()> {
+    let version = |flags: &[&str]| {
+        let output = command(program).args(flags).arg("--version").output()?;
+        let text = String::from_utf8_lossy(&output.stdout);
+        let version = text.lines().find_map(|line| line.strip_prefix("etcd Version: "));
+        io::Result::Ok(version.filter(|_| output.status.success()).map(String::from))
+    };
+    let found = version(&[])?.ok_or_else(|| io::Error::other("it is not etcd"))?;
+    version(FLAGS)?.map(drop).ok_or_else(|| {
+        io::Error::other(format!("it is version {found}, which refuses the arbiter's options"))
+    })
+}
+
 impl Installation {
     pub fn claim(program: PathBuf, data_dir: PathBuf) -> Result<Self, Error> {
         // etcd starts in another directory, where a relative path would mean something else.
         let is_path = program.components().count() > 1;
         let probe = || {
             let program = if is_path { std::path::absolute(&program)? } else { program.clone() };
-            let output = command(&program).arg("--version").output()?;
-            let works = output.status.success() && output.stdout.starts_with(b"etcd Version");
-            works.then_some(program).ok_or_else(|| io::Error::other("it is not etcd"))
+            check_is_suitable(&program).map(|()| program)
         };
         let program = probe().map_err(|source| Error::Etcd { program: program.clone(), source })?;
         let homes = data_dir.join("incarnations");

@@ -58,6 +58,21 @@ fn a_directory_with_other_files_is_left_alone() {
 }
 
 #[test]
+fn an_etcd_that_is_too_old() {
+    let sandbox = Sandbox::new();
+    let etcd = sandbox.path().join("etcd");
+    // A child writes it, since a file that a fork of this process has open could not be run.
+    let script = "#!/bin/sh\n[ \"$1\" = --version ] && echo 'etcd Version: 3.3.25' || exit 2";
+    let mut write = std::process::Command::new("sh");
+    write.args(["-c", r#"echo "$0" >"$1" && chmod +x "$1""#, script]).arg(&etcd);
+    assert!(write.status().unwrap().success());
+    let mut up = sandbox.command("up --nodes 2 --arbiter etcd");
+    let output = up.env("DRIFTLINE_ETCD", etcd).output().unwrap();
+    let said = crate::sandbox::text(&output.stderr);
+    assert!(!output.status.success() && said.contains("3.3.25") && said.contains("3.4"), "{said}");
+}
+
+#[test]
 fn wrong_usage() {
     let sandbox = Sandbox::new();
     sandbox.fails("up --nodes 0", 2, &["--nodes"]);
