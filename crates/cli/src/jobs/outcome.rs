@@ -3,7 +3,7 @@
 use anyhow::{Error, anyhow};
 use driftline_stage::jobs::{Answer, Description, StageSummary};
 
-use crate::commands::run::{OUR_FAILURE, pipefail, temporary};
+use crate::commands::run::{OUR_FAILURE, pipefail, temporary_names};
 use crate::output;
 
 pub struct Outcome {
@@ -16,9 +16,8 @@ impl Outcome {
     /// None until each stage's first process has exited or been lost.
     pub fn of(answer: &Answer) -> Option<Self> {
         Some(answer).filter(|it| it.has_exited())?;
-        let Description { stages: titles, feeds_a_fifo, .. } = &answer.description;
-        let (mut errors, mut names, mut has_diverged) =
-            (Vec::new(), temporary::Names::default(), false);
+        let Description { stages: titles, feeds_a_fifo, callers_tmpdir, .. } = &answer.description;
+        let mut errors = Vec::new();
         for ((stage, title), number) in answer.stages.iter().zip(titles).zip(1..) {
             let (who, at) =
                 (format!("stage {number} (`{title}`)"), stage.node.as_deref().unwrap_or("unknown"));
@@ -29,11 +28,10 @@ impl Outcome {
                 (_, Some(why)) => errors.push(anyhow!("{who} on {at}: {why}")),
                 (Some(_), None) => {}
             }
-            if let Err(error) = names.check(&stage.activity.temporary_names) {
-                has_diverged = true;
-                errors.push(error);
-            }
         }
+        let names = answer.stages.iter().filter_map(|it| it.activity.temporary_names.as_ref());
+        let checked = temporary_names::check_job(callers_tmpdir, names);
+        let has_diverged = checked.map_err(|error| errors.push(error)).is_err();
         let is_cut_short = is_cut_short(answer);
         if is_cut_short {
             errors

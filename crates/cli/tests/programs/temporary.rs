@@ -9,7 +9,7 @@ const PRELUDE: &str = r#"unset TMPDIR; export NAME=$(mktemp -u name.XXXXXXXX); t
     hidden() { CODE=$1 driftline run $FLAGS 'LD_PRELOAD= sh -c "$START $CODE"'; }"#;
 
 #[track_caller]
-fn ends(rig: &Rig, script: &str, status: i32, phrases: &[&str]) {
+pub fn ends(rig: &Rig, script: &str, status: i32, phrases: &[&str]) {
     bash(rig, &format!("{PRELUDE}\n{script}")).finish().expect(status, phrases);
 }
 

@@ -16,7 +16,9 @@ use std::rc::Rc;
 use driftline_node::program::Programs;
 
 use self::keeper::{Keeper, Site};
-pub use self::protocol::{Answer, Chunk, Description, Query, StageSummary, name_of};
+pub use self::protocol::{
+    Answer, Chunk, Description, Query, StageSummary, TmpdirSnapshot, name_of,
+};
 
 /// A client starts a job by launching this kind with [`creation`]. It gives the reading ends of the
 /// job's standard output and error, and then its end of each stage's socket.

@@ -2,6 +2,8 @@
 //!
 //! A keeper begins each connection with its term, a `u64`, and then gives an [`Answer`] to each [`Query`].
 
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -22,6 +24,16 @@ pub struct Description {
     pub stages: Vec<String>,
     pub started: SystemTime,
     pub feeds_a_fifo: bool,
+    /// It may be large, so an answer has it only if the job has exited and the answer brings no bytes.
+    pub callers_tmpdir: TmpdirSnapshot,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct TmpdirSnapshot {
+    pub path: OsString,
+    /// A hash of each entry's path.
+    pub names: BTreeSet<u64>,
+    pub has_users_files: bool,
 }
 
 /// Each may be repeated, to either keeper, with no further effect.

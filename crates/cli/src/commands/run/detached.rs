@@ -71,8 +71,13 @@ impl<'a> NewJob<'a> {
         let Self { dir, node, id, ends, stdout, stderr, stages } = self;
         stdout.close().and(stderr.close())?;
         let titles = stages.iter().map(|it| it.0.clone()).collect();
-        let description =
-            Description { id, stages: titles, started: SystemTime::now(), feeds_a_fifo };
+        let description = Description {
+            id,
+            stages: titles,
+            started: SystemTime::now(),
+            feeds_a_fifo,
+            callers_tmpdir: super::temporary_names::snapshot(),
+        };
         let (mut jobs, place) = (Jobs::new(dir), stages.last().expect("a pipeline has a stage").3);
         node.launch(jobs::KIND, &format!("job {id}"), &jobs::creation(description), ends, place.0)?;
         let launch = || {

@@ -8,7 +8,7 @@ use std::ffi::OsStr;
 use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use driftline_stage::NameUse;
 use rustix::process::geteuid;
@@ -33,7 +33,11 @@ pub struct Record {
 
 /// Of the path that this name would have under a shell.
 pub fn hash(name: &OsStr) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(std::env::temp_dir().join(name).as_os_str().as_encoded_bytes())
+    hash_of_path(&std::env::temp_dir().join(name))
+}
+
+pub fn hash_of_path(path: &Path) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(path.as_os_str().as_encoded_bytes())
 }
 
 impl Register {
@@ -74,19 +78,24 @@ impl Register {
     pub fn contested(&self) -> io::Result<HashSet<u64>> {
         let mut bytes = vec![0; self.log.metadata()?.len().saturating_sub(self.start) as usize];
         self.log.read_exact_at(&mut bytes, self.start)?;
-        let (mut unread, mut first_users) = (&bytes[..], HashMap::new());
-        let (mut made, mut common) = (HashSet::new(), HashSet::new());
-        while let Ok((Record { name, directory, how }, rest)) = postcard::take_from_bytes(unread) {
+        let mut unread = &bytes[..];
+        Ok(contested_among(std::iter::from_fn(|| {
+            let (record, rest) = postcard::take_from_bytes(unread).ok()?;
             unread = rest;
-            made.extend((how != NameUse::Sought).then_some(name));
-            common.extend(
-                (*first_users.entry(name).or_insert(directory) != directory).then_some(name),
-            );
-        }
-        Ok(&made & &common)
+            Some(record)
+        })))
     }
 
     fn mark(&self, name: u64) -> PathBuf {
         self.directory.join(format!("{name:016x}"))
     }
+}
+
+pub fn contested_among(records: impl IntoIterator<Item = Record>) -> HashSet<u64> {
+    let (mut made, mut common, mut first_users) = (HashSet::new(), HashSet::new(), HashMap::new());
+    for Record { name, directory, how } in records {
+        made.extend((how != NameUse::Sought).then_some(name));
+        common.extend((*first_users.entry(name).or_insert(directory) != directory).then_some(name));
+    }
+    &made & &common
 }

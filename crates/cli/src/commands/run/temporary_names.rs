@@ -9,18 +9,19 @@ use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::SystemTime;
 use std::{env, fs, io, iter, thread};
 
 use anyhow::{Context, Error, Result, anyhow};
+use driftline_stage::jobs::TmpdirSnapshot;
 use driftline_stage::{NameUse, TemporaryNames};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::process::geteuid;
 
-use super::name_register::{Record, Register, hash};
+use super::name_register::{Record, Register, contested_among, hash, hash_of_path};
 
 pub struct Names {
     callers: PathBuf,
@@ -78,10 +79,9 @@ impl Names {
         self.is_listed |= is_listed;
         for (name, how) in names {
             self.claimed.extend((*how == NameUse::Claimed).then(|| hash(name)));
-            let is_leaked = *how == NameUse::LeftPrivate && self.claimed.contains(&hash(name));
             if self.callers_has(name) {
                 return Err(self.fault("has missed", name));
-            } else if *how >= NameUse::LeftPrivate && !is_leaked {
+            } else if is_meant_to_stay(*how, self.claimed.contains(&hash(name))) {
                 return Err(self.fault("has lost what it meant to leave in", name));
             }
             self.used.insert(hash(name), name.clone());
@@ -111,8 +111,6 @@ impl Names {
             return Err(self.fault("has missed", name));
         }
         let entries = self.is_listed.then(|| fs::read_dir(&self.callers)).into_iter().flatten();
-        let is_ours =
-            |it: &fs::DirEntry| it.metadata().is_ok_and(|it| it.uid() == geteuid().as_raw());
         if let Some(entry) = entries.flatten().flatten().find(is_ours) {
             return Err(self.fault("has listed its directory and missed", &entry.file_name()));
         }
@@ -140,12 +138,66 @@ impl Names {
     }
 
     fn fault(&self, what: &str, name: &OsStr) -> Error {
-        anyhow!(
-            "a stage {what} {}, since it had a $TMPDIR of its own; set TMPDIR to a directory under \
-             the nodes' --shared-paths, or put `TMPDIR=${{TMPDIR:-/tmp}}` before its command",
-            self.callers.join(name).display()
-        )
+        fault(what, &self.callers.join(name))
     }
+}
+
+fn fault(what: &str, path: &Path) -> Error {
+    anyhow!(
+        "a stage {what} {}, since it had a $TMPDIR of its own; set TMPDIR to a directory under \
+             the nodes' --shared-paths, or put `TMPDIR=${{TMPDIR:-/tmp}}` before its command",
+        path.display()
+    )
+}
+
+/// A job has no caller to watch the directory, so it is judged by what that held at its start.
+pub fn snapshot() -> TmpdirSnapshot {
+    let path = env::temp_dir();
+    let entries = Vec::from_iter(fs::read_dir(&path).into_iter().flatten().flatten());
+    let names = entries.iter().map(|it| hash_of_path(&it.path())).collect();
+    TmpdirSnapshot { path: path.into(), names, has_users_files: entries.iter().any(is_ours) }
+}
+
+/// As [`Names::check`], given all that each stage of a job has used.
+pub fn check_job<'a>(
+    callers: &TmpdirSnapshot,
+    stages: impl Iterator<Item = &'a TemporaryNames>,
+) -> Result<()> {
+    let (directory, mut records, mut paths) =
+        (Path::new(&callers.path), Vec::new(), HashMap::new());
+    for stage in stages.filter(|it| !it.is_asked_for) {
+        if stage.is_partial || stage.is_listed && callers.has_users_files {
+            return Err(fault("may have missed a file in", directory));
+        }
+        for (name, how) in stage.names.iter().filter(|it| !is_a_cache(&it.0)) {
+            let path = directory.join(name);
+            if callers.names.contains(&hash_of_path(&path)) {
+                return Err(fault("has missed", &path));
+            } else if is_meant_to_stay(
+                *how,
+                stage.names.contains(&(name.clone(), NameUse::Claimed)),
+            ) {
+                return Err(fault("has lost what it meant to leave in", &path));
+            }
+            records.push(Record {
+                name: hash_of_path(&path),
+                directory: stage.directory,
+                how: *how,
+            });
+            paths.insert(hash_of_path(&path), path);
+        }
+    }
+    let contested = contested_among(records).into_iter().min();
+    contested.map_or(Ok(()), |it| Err(fault("has missed another stage's", &paths[&it])))
+}
+
+/// A private file with a random name has only been leaked.
+fn is_meant_to_stay(how: NameUse, is_claimed: bool) -> bool {
+    how == NameUse::Left || how == NameUse::LeftPrivate && !is_claimed
+}
+
+fn is_ours(entry: &fs::DirEntry) -> bool {
+    entry.metadata().is_ok_and(|it| it.uid() == geteuid().as_raw())
 }
 
 impl Watch {

@@ -127,13 +127,17 @@ impl Keeper {
         });
         let output =
             |index: usize| self.record.spools[index].first(self.agreed_position(index), has_bytes);
-        Answer {
+        let mut answer = Answer {
             description: self.record.description.clone(),
             stages: stages.collect(),
             outputs: std::array::from_fn(output),
             copies,
             is_full,
+        };
+        if !answer.has_exited() || answer.outputs.iter().any(|it| !it.bytes.is_empty()) {
+            answer.description.callers_tmpdir = Default::default();
         }
+        answer
     }
 
     /// An end counts once both keepers have met it at one offset. One alone may just have been cut off.
