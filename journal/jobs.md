@@ -1,7 +1,6 @@
 # Jobs: who stands in for the caller
 
 **The problem.** Every pipeline needed a live `run`, and died with its machine: a stage kills its program when its socket to the client ends, and only the client read the output and learnt the status.
-Use of the product for a day's ordinary work showed that as one of its worst gaps.
 
 ## Options
 

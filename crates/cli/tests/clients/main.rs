@@ -19,6 +19,7 @@ mod endings;
 mod examples;
 mod hand;
 mod hostile;
+mod jobs;
 mod losses;
 mod moves;
 mod networks;
@@ -64,6 +65,7 @@ fn main() -> std::io::Result<()> {
         services::endings::TESTS,
         services::servers::TESTS,
         services::drains::TESTS,
+        jobs::TESTS,
         networks::TESTS,
         recopying::TESTS,
         asynchronous::TESTS,

@@ -20,20 +20,20 @@ use crate::rig::{PATIENCE, Rig, eventually};
 
 const NAME: &str = "echo";
 
-fn start(nodes: usize, arbiter: ArbiterKind) -> Rig {
+pub fn start(nodes: usize, arbiter: ArbiterKind) -> Rig {
     let network = Some(Network::enter(Duration::ZERO).unwrap());
     let plan = Plan::new(nodes, env!("CARGO_BIN_EXE_driftline").into());
     Rig(Cluster::start(Plan { network, arbiter, ..plan }).unwrap())
 }
 
-fn driftline(rig: &Rig, arguments: &str) -> Command {
+pub fn driftline(rig: &Rig, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_driftline"));
     command.args(arguments.split_whitespace()).env("DRIFTLINE_DIR", rig.0.dir()).current_dir("/");
     command
 }
 
 #[track_caller]
-fn ok(rig: &Rig, arguments: &str) -> String {
+pub fn ok(rig: &Rig, arguments: &str) -> String {
     let output = driftline(rig, arguments).output().unwrap();
     assert!(output.status.success(), "{arguments}: {}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
