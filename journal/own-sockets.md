@@ -66,9 +66,7 @@ gunicorn 20 and `http.server` under wrk, had 20 moves each too. Every answer was
 ## What was left
 
 - **UDP.** A new socket on the target would lose the answers that are on their way, and change the sender's address. A stand-in would have to catch datagrams to any address, and nothing shows when it is closed. Either changes what works, so an open UDP socket still refuses the move.
-- **Descriptors** cannot be passed over a connection that has been carried. Nothing shows beforehand that a program will try. The call fails, or the connection is reset.
-  One that was passed before the move, and that both sides still had, was parted in silence. Now the warden looks through the machine's processes for the stage's pipes, sockets and `eventfd`s, and refuses.
-  It misses one that is still in the server's queue, and on a node that is not root, one that another user's process has.
+- **Descriptors** cannot be passed over a connection that has been carried. Nothing shows beforehand that a program will try. The call fails, or the connection is reset. [One that was passed earlier refuses the move](unix-servers.md).
 - **Unix datagrams** were carried at first. But after the server had restarted, the first one was accepted and dropped, where the kernel fails the call and `syslog` sends it again. They refuse the move.
 - **Some failures are still clean ends,** as they are without Driftline: of a child that exits with a failure or dies of `SIGTERM`, and on a node that is not root, of one that lives for only a moment. Nothing tells whose a closed socket was, so counting every failed child would reset the connections of most healthy servers.
 - **A machine's Unix server reads a clean end** when its client or the anchor is lost, since only unread bytes of its own could reset it.

@@ -9,20 +9,19 @@ Random traffic found nothing. The tests that remain are in `sockets::differences
 
 | found | now |
 | --- | --- |
-| A descriptor that had been passed over a Unix connection, and that both sides kept, was parted by a move. An event never came, a `memfd` went stale, a pipe ended cleanly, and an anchor swallowed another holder's bytes. | The move is refused while the connection is open. |
+| A descriptor that had been passed over a Unix connection, and that both sides kept, was parted by a move. An event never came, a `memfd` went stale, a pipe ended cleanly, and an anchor swallowed another holder's bytes. | [The move is refused](unix-servers.md). |
 | In a server that forks for each connection, 19 of 20 crashes ended cleanly. | 20 of 20 are resets. |
 | Killing an unrelated child during an upload to a Unix server got the uploader killed. | Fixed. |
 | A Unix server that answered and closed without reading all got its client killed at the next move. | The move is refused. |
 | After a log server's restart, a moved program's first datagram vanished with no error. | The move is refused. |
 | A move cut short `recvmsg` with `MSG_WAITALL`, a read under `SO_RCVLOWAT`, and `sendfile` to a socket. | Fixed. |
 | A move dropped `O_ASYNC`, `F_SETSIG`, `IP_MINTTL` and other rare options. | Carried, or the move is refused. `SO_COOKIE`, `IP_MTU`, `TCP_WINDOW_CLAMP`, statistics and the sizes that the kernel tunes still change. |
+| A machine's Unix server read a clean end when a moved client exited with bytes unread, where the kernel would reset it. | [Fixed](unix-servers.md). |
+| It also reads one when the anchor's node is lost. Under `--port`, a server that exits with 1 inside a wrapper script, or a child that dies of `SIGTERM`, closes its connections cleanly. | [The kernel does the same](unix-servers.md#clean-ends-that-the-kernel-gives-too). |
 
 **Still open.**
 
-- A passed descriptor is still parted in silence if its Unix connection has been closed.
-- A machine's Unix server reads a clean end when a moved client exits with bytes unread, where the kernel would reset it. It also does when the anchor's node is lost, though its client lives and the upload is cut short.
 - After a server has closed, or shut its reading down, a moved program's write can succeed where it would have failed.
-- Under `--port`, a server that exits with 1 inside a wrapper script, or a child that dies of `SIGTERM`, closes its connections cleanly, as under a shell.
 - A door without a node stays down once the three nodes on which its service was made are dead, though their machine has others.
 
 **What held.**

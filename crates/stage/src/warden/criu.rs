@@ -24,6 +24,7 @@ use crate::leash::Tree;
 
 /// In the node's environment, the path of CRIU.
 const VARIABLE: &str = "DRIFTLINE_CRIU";
+const OWN_FILTER: &str = "DRIFTLINE_OWN_FILTER";
 const PLACES: [&str; 3] = ["/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
 /// Where CRIU keeps what it has found out about the kernel, which takes longer than a whole move.
 const FINDINGS: &str = "criu.kdat";
@@ -36,14 +37,21 @@ pub(super) struct Criu {
     log: File,
 }
 
+fn places() -> Vec<PathBuf> {
+    std::env::var_os(VARIABLE).map_or(PLACES.map(PathBuf::from).into(), |path| vec![path.into()])
+}
+
+/// Whether this node's CRIU can move a program that has the node's seccomp filter.
+pub(super) fn overlooks_filter() -> bool {
+    let code = places().into_iter().find_map(|path| std::fs::read(path).ok()).unwrap_or_default();
+    memchr::memmem::find(&code, OWN_FILTER.as_bytes()).is_some()
+}
+
 impl Criu {
     /// `findings` are those of an earlier run on this node, or empty.
     pub fn new(user: &User, findings: &[u8], image_bytes_max: u64) -> io::Result<Self> {
         user.check_confined()?;
-        let places: Vec<PathBuf> = match std::env::var_os(VARIABLE) {
-            Some(path) => vec![path.into()],
-            None => PLACES.map(PathBuf::from).into(),
-        };
+        let places = places();
         let Some(program) = places.iter().find(|path| path.exists()).cloned() else {
             let place = places[0].display();
             return Err(io::Error::other(format!(
@@ -82,7 +90,7 @@ impl Criu {
         let mut command = self.complete(shell, "dump", deleted.values())?;
         // If it is killed, the children with which it tries out the kernel are found by their group.
         command.env("DRIFTLINE_UNIX_SOCKETS_ONLY", "1").process_group(0);
-        command.envs(super::filter::is_installed().then_some(("DRIFTLINE_OWN_FILTER", "1")));
+        command.envs(super::filter::is_installed().then_some((OWN_FILTER, "1")));
         for (identity, file) in deleted {
             command.env(format!("DRIFTLINE_MAPPED_{identity}"), file.as_raw_fd().to_string());
         }

@@ -37,6 +37,8 @@ pub(super) type Rule = (i64, When);
 #[derive(Clone, Copy)]
 pub(super) enum When {
     Always,
+    Is(usize, u32),
+    IsNeither(usize, [u32; 2]),
     HasAnyOf(usize, u32),
     /// This one tests both halves.
     IsNotNull(usize),
@@ -121,6 +123,10 @@ fn program(rules: &[Rule]) -> Vec<sock_filter> {
     for &(call, when) in rules {
         let mut steps = match when {
             When::Always | When::Is32Bit => Vec::new(),
+            When::Is(index, value) => vec![argument(index), skip(value, 0, 1)],
+            When::IsNeither(index, [one, other]) => {
+                vec![argument(index), skip(one, 2, 0), skip(other, 1, 0)]
+            }
             When::HasAnyOf(index, bits) => {
                 vec![argument(index), step(BPF_JMP | BPF_JSET, bits, 0, 1)]
             }

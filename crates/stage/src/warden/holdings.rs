@@ -23,7 +23,8 @@ use super::splits::Splits;
 use super::user::User;
 use crate::Paths;
 
-const DEVICES: [&str; 5] = ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
+pub(super) const DEVICES: [&str; 5] =
+    ["/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"];
 /// Descriptors that refer to nothing outside their processes.
 const SELF_CONTAINED: [&str; 5] =
     ["[eventfd]", "[eventpoll]", "[signalfd]", "[timerfd]", "[pidfd]"];

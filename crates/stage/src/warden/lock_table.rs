@@ -9,21 +9,26 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
+use std::thread;
+use std::time::Duration;
 
 use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use rustix::io::Errno;
+use rustix::process::geteuid;
 
 use super::mapping::Mapping;
 
 /// The kernel gives the machine's own pid namespace this number.
 const FIRST_PID_NAMESPACE: &str = "pid:[4026531836]";
-/// Another warden may be trying the same file.
-const TRIES: usize = 3;
+/// Between looks at a lock, in milliseconds. Another warden may be trying the same file, and may have lost
+/// its core while it has the lock.
+const PAUSES: [u64; 9] = [1, 2, 4, 8, 16, 32, 64, 128, 256];
 
 /// The node's `/proc`, which the stage's own covers.
 pub(super) struct NodesProc {
     directory: File,
     is_machines: bool,
+    is_roots: bool,
 }
 
 /// The locks that belong to open files, as they were at one moment.
@@ -37,7 +42,12 @@ impl NodesProc {
     pub fn open() -> io::Result<Self> {
         let is_machines =
             fs::read_link("/proc/self/ns/pid").is_ok_and(|it| it == *FIRST_PID_NAMESPACE);
-        Ok(Self { directory: File::open("/proc")?, is_machines })
+        Ok(Self { directory: File::open("/proc")?, is_machines, is_roots: geteuid().is_root() })
+    }
+
+    /// Whether it has every process of the machine, with their files.
+    pub fn shows_all(&self) -> bool {
+        self.is_machines && self.is_roots
     }
 
     pub fn locks(&self) -> io::Result<LockTable<'_>> {
@@ -64,8 +74,26 @@ impl NodesProc {
 }
 
 impl LockTable<'_> {
+    /// A held program's lock cannot go, so one look that finds none settles it. `as_user` is to call its
+    /// argument with only the user's rights.
+    pub fn has_one_on(
+        &self,
+        mapping: &Mapping,
+        as_user: impl Fn(&dyn Fn() -> bool) -> bool,
+    ) -> bool {
+        let finds_one = |table: &LockTable| {
+            table.lists_one_on(mapping)
+                || !mapping.is_deleted && as_user(&|| table.hides_one_on(mapping))
+        };
+        finds_one(self)
+            && PAUSES.into_iter().all(|pause| {
+                thread::sleep(Duration::from_millis(pause));
+                self.proc.locks().ok().is_none_or(|table| finds_one(&table))
+            })
+    }
+
     /// Whether the list has a lock on the file that no other program is seen to hold.
-    pub fn lists_one_on(&self, mapping: &Mapping) -> bool {
+    fn lists_one_on(&self, mapping: &Mapping) -> bool {
         let file = mapping.identity();
         let mut on_it = self.list.lines().filter_map(parse).filter(|(_, locked)| *locked == file);
         on_it.any(|(taker, _)| !self.proc.has_descriptor_with_lock(taker, &file))
@@ -73,7 +101,7 @@ impl LockTable<'_> {
 
     /// Whether the file has a lock that the list may have left out. The caller must have only the
     /// user's rights.
-    pub fn hides_one_on(&self, mapping: &Mapping) -> bool {
+    fn hides_one_on(&self, mapping: &Mapping) -> bool {
         let (path, file) = (mapping.path, mapping.identity());
         // No other lock can be beside an exclusive one.
         let mut exclusive =
@@ -91,7 +119,7 @@ impl LockTable<'_> {
             let file = File::open(format!("/proc/self/fd/{}", found.as_raw_fd())).ok()?;
             Some(flock(file, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK))
         };
-        (0..TRIES).all(|_| is_locked() == Some(true))
+        is_locked() == Some(true)
     }
 }
 
@@ -116,6 +144,12 @@ mod tests {
         let mapping = Mapping::all_in(line.as_bytes()).next().unwrap();
         assert!(!table.hides_one_on(&mapping));
         flock(&file, FlockOperation::LockShared).unwrap();
-        assert!(table.hides_one_on(&mapping));
+        assert!(table.has_one_on(&mapping, |look| look()));
+        // Another warden's try has ended by the second look.
+        assert!(!table.has_one_on(&mapping, |look| {
+            let is_locked = look();
+            flock(&file, FlockOperation::Unlock).unwrap();
+            is_locked
+        }));
     }
 }

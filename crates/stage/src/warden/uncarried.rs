@@ -133,9 +133,7 @@ fn judge_mapping(
     if rules.paths.is_same(mapping.path) || held.locked.contains(&mapping.identity()) {
         return None;
     }
-    let is_hidden =
-        || !mapping.is_deleted && rules.user.with_file_rights(|| locks.hides_one_on(mapping));
-    (locks.lists_one_on(mapping) || is_hidden()).then(|| {
+    locks.has_one_on(mapping, |look| rules.user.with_file_rights(look)).then(|| {
         format!(
             "may hold a lock on {} only by having it mapped; it can move once it has unmapped that, \
              or the lock is free",

@@ -315,8 +315,11 @@ def lost_unseen() -> None:
 def lost_peer(listener: socket.socket) -> None:
     connection = listener.accept()[0]
     connection.recv(1)
-    connection.sendall(bytes(SAVED_BYTES))
-    until(lambda: fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)) == bytes(4))
+    # An anchor only peeks at a Unix socket's last byte, which here has a small buffer to itself.
+    connection.sendall(bytes(SAVED_BYTES - 1))
+    connection.sendall(bytes(1))
+    kept = 1024 if FAMILY == socket.AF_UNIX else 0
+    until(lambda: struct.unpack("i", fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)))[0] <= kept)
     open("sent", "w").close()
     sys.stdin.read()
 
@@ -497,14 +500,12 @@ def bystander() -> None:
 
 def shares() -> None:
     connection = connect()
-    for file in [os.eventfd(0), os.pipe()[0]]:
+    for file in [os.eventfd(0), os.pipe()[0], os.memfd_create("shared")]:
         socket.send_fds(connection, [b"x"], [file])
         connection.recv(1)
         ask("stay with a process outside its stage")
     connection.sendall(b"x")
     connection.recv(1)
-    with open(os.memfd_create("shared")):
-        ask("stay a memfd")
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as log:
         log.connect("log.sock")
         ask("stay datagrams to log.sock")

@@ -2,17 +2,15 @@
 
 use std::fs::{self, Permissions};
 use std::io::{self, Write};
-use std::mem::MaybeUninit;
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
-
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, recvmsg};
+use std::process::Command;
 
 use crate::shell::open_to_all as rig;
 use crate::{Job, Rig, as_nobody};
 
-const CLIENT: &str = "/usr/bin/python3 client.py";
+pub(super) const CLIENT: &str = "/usr/bin/python3 client.py";
 const PRELUDE: &str = "
 import fcntl, os, select, socket, subprocess
 it = socket.socket(socket.AF_UNIX)
@@ -22,9 +20,13 @@ def pause() -> None:
     input()
 ";
 
-/// Returns once the program has reached its first pause, with the server's end of its connection.
 fn start(rig: &Rig, program: &str) -> (Job, UnixStream) {
-    let (mut run, path) = (as_nobody(rig, "run"), rig.path().join("server.sock"));
+    start_with(rig, "", program)
+}
+
+/// Returns once the program has reached its first pause, with the server's end of its connection.
+pub(super) fn start_with(rig: &Rig, flags: &str, program: &str) -> (Job, UnixStream) {
+    let (mut run, path) = (as_nobody(rig, &format!("run {flags}")), rig.path().join("server.sock"));
     rig.write("client.py", &format!("{PRELUDE}{program}"));
     let listener = UnixListener::bind(&path).unwrap();
     fs::set_permissions(path, Permissions::from_mode(0o777)).unwrap();
@@ -147,15 +149,69 @@ while True:
 }
 
 #[test]
-#[should_panic(expected = "the server was not told")]
+fn a_child_that_fails_or_is_terminated_ends_its_connection_as_under_a_shell() {
+    const SERVER: &str = "
+import os, signal, socket
+listener = socket.create_server(('127.0.0.1', 80))
+print('127.0.0.1:80', flush=True)
+while True:
+    with listener.accept()[0] as it:
+        if os.fork() == 0:
+            it.send(b'half')
+            os._exit(1) if it.recv(1) == b'f' else os.kill(os.getpid(), signal.SIGTERM)
+    os.wait()
+";
+    let rig = rig();
+    let flags = "serve --listen 127.0.0.1:0 --port 80 --workers 1 -- /usr/bin/python3";
+    let commands = [Command::new("/usr/bin/python3"), as_nobody(&rig, flags)];
+    let [plain, served] = commands.map(|mut command| {
+        let mut job = Job::start(command.args(["-c", SERVER]));
+        let address = job.read_line();
+        let answers = [b"f", b"t"].map(|how| {
+            let mut socket = TcpStream::connect(&address).unwrap();
+            socket.write_all(how).unwrap();
+            io::read_to_string(socket).map_err(|it| it.kind())
+        });
+        job.signal(rustix::process::Signal::TERM);
+        job.finish();
+        answers
+    });
+    assert_eq!(served, plain);
+}
+
+#[test]
 fn a_unix_server_is_reset_if_its_client_leaves_bytes_unread() {
     let rig = rig();
-    let (mut job, mut server) = start(&rig, "pause(); select.select([it], [], [])");
-    server.write_all(b"unread").unwrap();
-    rig.run(&rig.move_command(CLIENT));
+    for (is_sent_first, taken) in [(true, 0), (true, 6), (false, 5), (false, 6)] {
+        let program = format!("pause(); select.select([it], [], []); it.recv({taken})");
+        let (mut job, mut server) = start(&rig, &program);
+        let (before, after) = b"unread".split_at(if is_sent_first { 6 } else { 0 });
+        server.write_all(before).unwrap();
+        rig.ok(&rig.move_command(CLIENT));
+        server.write_all(after).unwrap();
+        rig.ok(&rig.move_command(CLIENT));
+        job.feed(b"\n");
+        job.finish().expect(0, &[]);
+        assert_eq!(io::read_to_string(server).is_err(), taken < 6, "{is_sent_first} {taken}");
+        fs::remove_file(rig.path().join("server.sock")).unwrap();
+    }
+}
+
+#[test]
+fn a_unix_server_with_a_small_buffer_echoes_a_large_upload() {
+    const PROGRAM: &str = "
+import threading
+pause()
+threading.Thread(target=it.sendall, args=[bytes(8 << 20)]).start()
+print(len(it.recv(8 << 20, socket.MSG_WAITALL)) >> 20)
+";
+    let rig = rig();
+    let (mut job, server) = start(&rig, PROGRAM);
+    rustix::net::sockopt::set_socket_send_buffer_size(&server, 4096).unwrap();
+    rig.ok(&rig.move_command(CLIENT));
     job.feed(b"\n");
-    job.finish().expect(0, &[]);
-    assert!(io::read_to_string(server).is_err(), "the server was not told");
+    assert_eq!(io::copy(&mut &server, &mut &server).unwrap(), 8 << 20);
+    assert_eq!(job.finish().expect(0, &[]), "8\n");
 }
 
 #[test]
@@ -164,7 +220,6 @@ fn a_descriptor_that_was_passed_to_a_server_stays_shared_with_it() {
 }
 
 #[test]
-#[should_panic(expected = "the move parted the two holders")]
 fn a_passed_descriptor_stays_shared_after_its_connection_has_closed() {
     stays_shared("it.close()");
 }
@@ -182,14 +237,7 @@ print(os.eventfd_read(event))
     );
     let rig = rig();
     let (mut job, server) = start(&rig, &program);
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut extras = RecvAncillaryBuffer::new(&mut space);
-    recvmsg(&server, &mut [io::IoSliceMut::new(&mut [0])], &mut extras, RecvFlags::CMSG_CLOEXEC)
-        .unwrap();
-    let Some(RecvAncillaryMessage::ScmRights(mut files)) = extras.drain().next() else {
-        panic!("no descriptor came")
-    };
-    let event = files.next().unwrap();
+    let event = super::passing::receive_file(&server);
     rig.run(&rig.move_command(CLIENT));
     rustix::io::write(event, &1_u64.to_ne_bytes()).unwrap();
     job.feed(b"\n");

@@ -3,6 +3,7 @@
 mod connections;
 mod differences;
 mod fifos;
+mod passing;
 mod servers;
 mod unix;
 

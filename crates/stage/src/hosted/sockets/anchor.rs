@@ -152,11 +152,8 @@ fn take_over(
         return Err(rustix::io::Errno::MFILE.into());
     }
     for ((id, file), copied) in ids.into_iter().zip(files).zip(copied) {
-        let (socket, mut skipped) = (Socket::new(file, sender)?, vec![0; copied]);
-        let flags = rustix::net::RecvFlags::DONTWAIT;
-        if copied > 0 && rustix::net::recv(&socket, &mut skipped[..], flags)?.0 != copied {
-            return Err(io::ErrorKind::UnexpectedEof.into());
-        }
+        let mut socket = Socket::new(file, sender)?;
+        socket.anchor(copied)?;
         table.join(id, socket)?;
     }
     Ok(())

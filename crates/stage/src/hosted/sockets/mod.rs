@@ -14,6 +14,7 @@ mod relay;
 mod server;
 mod socket;
 mod table;
+mod unread;
 
 use std::collections::BTreeSet;
 use std::io;

@@ -23,6 +23,8 @@ pub(super) enum Kind {
     Bytes,
     Urgent,
     Message,
+    /// See `unread`.
+    Receipt,
 }
 
 pub(super) fn encode(kind: Kind, data: &[u8]) -> Bytes {
@@ -50,7 +52,8 @@ impl Decoder {
                 let wanted = HEADER_BYTES.checked_sub(self.gathered.len())?;
                 self.gathered.extend(bytes.split_off(..wanted.min(bytes.len()))?);
                 let [kind, high, middle, low] = self.gathered[..] else { return Some(()) };
-                let kind = *[Kind::Bytes, Kind::Urgent, Kind::Message].get(usize::from(kind))?;
+                let kind = *[Kind::Bytes, Kind::Urgent, Kind::Message, Kind::Receipt]
+                    .get(usize::from(kind))?;
                 let length = u32::from_be_bytes([0, high, middle, low]) as usize;
                 self.begun = Some((kind, Some(length).filter(|&it| it <= CHUNK_BYTES_MAX)?));
                 self.gathered.clear();

@@ -68,6 +68,9 @@ struct ToSocket {
     /// With the most that it may bring.
     reading: Option<(CallId, u32)>,
     last_read_bytes: u32,
+    /// What the socket has taken, as a receipt counts it, and the last receipt.
+    taken: u64,
+    receipt: Option<u64>,
     /// Nothing follows the pieces.
     has_ended: bool,
     is_shut: bool,
@@ -198,8 +201,14 @@ impl Relay {
         let ready = readiness(&socket);
         self.send(&socket, ready);
         let is_readable = ready.intersects(PollFlags::IN | PollFlags::HUP | PollFlags::ERR);
-        if is_readable && self.to_stream.writes.is_empty() {
-            self.receive(&socket, ready, buffer);
+        if self.to_stream.writes.is_empty() {
+            if is_readable {
+                self.receive(&socket, ready, buffer);
+            }
+            self.give_receipt(&socket);
+        }
+        if self.to_socket.is_refused || !self.to_socket.pieces.is_empty() {
+            socket.unblock_peer();
         }
         self.account();
         let Self { to_socket, to_stream, .. } = &*self;
@@ -225,6 +234,7 @@ impl Relay {
     pub fn empty(&mut self, buffer: &mut [u8]) -> Next {
         let Some(socket) = self.socket.take() else { return Next::Event };
         while self.receive(&socket, readiness(&socket), buffer) {}
+        self.give_receipt(&socket);
         self.account();
         if self.to_stream.ending.is_some() {
             return self.close(socket);
@@ -362,6 +372,7 @@ impl Relay {
             match socket.send(piece) {
                 Ok(count) => {
                     piece.data.advance(count);
+                    to_socket.taken += count.max(1) as u64;
                     to_socket.pieces.pop_front_if(|it| it.data.is_empty());
                     to_stream.discarded = None;
                 }
@@ -383,6 +394,25 @@ impl Relay {
                 shutdown(socket, Shutdown::Write).ok();
             }
             to_socket.is_shut = true;
+        }
+    }
+
+    /// See `unread`. After a half-close the server reads a clean end, whatever is left unread.
+    fn give_receipt(&mut self, socket: &Socket) {
+        let Self { to_socket, to_stream, .. } = self;
+        let is_open = !to_stream.is_shut && !to_stream.is_refused;
+        if !is_open || self.decoder.is_none() || !socket.owes_receipts() || to_stream.was_reset {
+            return;
+        }
+        let count = match to_stream.ending {
+            Some(Ending::Reset) => return,
+            Some(_) if to_socket.is_shut || !readiness(socket).contains(PollFlags::HUP) => u64::MAX,
+            _ if socket.has_peer_read_all() => to_socket.taken,
+            _ => return,
+        };
+        if Some(count) > to_socket.receipt {
+            to_socket.receipt = Some(count);
+            to_stream.writes.push_back(records::encode(Kind::Receipt, &count.to_be_bytes()));
         }
     }
 

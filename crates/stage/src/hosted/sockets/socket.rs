@@ -15,11 +15,15 @@ use rustix::net::sockopt::{
 use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvFlags, ReturnFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, SocketAddrAny, SocketType, UCred, getpeername, getsockname,
-    recvmsg, sendmsg,
+    recv, recvmsg, sendmsg,
 };
 
 use super::records::{Kind, Piece};
-use crate::socket_calls::{is_at_mark, set_number, state, tcp_info, unacknowledged_bytes};
+use super::unread::Unread;
+use crate::socket_calls::{
+    is_at_mark, readiness, set_number, state, tcp_info, unacknowledged_bytes,
+};
+use crate::warden::is_peer_blocked;
 
 /// A peer that vanishes in silence must not hold a relay for ever.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
@@ -30,6 +34,8 @@ pub(super) struct Socket {
     pub has_messages: bool,
     /// A Unix server may ask who has sent each message, and must not be told that it was the node.
     sender: Option<UCred>,
+    /// Only an anchor's Unix socket has it.
+    unread: Option<Unread>,
 }
 
 impl Socket {
@@ -55,10 +61,45 @@ impl Socket {
             }
         }
         let has_messages = socket_type(&file)? != SocketType::STREAM;
-        Ok(Self { file, is_unix, has_messages, sender: sender.filter(|_| is_unix) })
+        Ok(Self { file, is_unix, has_messages, sender: sender.filter(|_| is_unix), unread: None })
+    }
+
+    /// Makes it an anchor's. Its first `copied` bytes have gone along with the program.
+    pub fn anchor(&mut self, copied: usize) -> Result<()> {
+        self.unread = self.is_unix.then(Unread::default);
+        let mut skipped = vec![0; copied];
+        if copied == 0 {
+            return Ok(());
+        } else if recv(&self, &mut skipped[..], self.read_flags())?.0 != copied {
+            return Err(Errno::NODATA);
+        }
+        self.unread.iter().try_for_each(|it| it.keep_last(self.as_fd(), &mut skipped, false))
+    }
+
+    /// Whether it is a stage's end of what an anchor keeps `unread`, if it leads to an anchor.
+    pub fn owes_receipts(&self) -> bool {
+        self.is_unix && self.unread.is_none()
+    }
+
+    /// For a Unix socket. The kernel counts one byte too many while it frees the last buffer. A close
+    /// frees those that are unread too, but leaves an error first.
+    pub fn has_peer_read_all(&self) -> bool {
+        unacknowledged_bytes(self).is_ok_and(|it| it <= 1)
+            && !readiness(self).contains(PollFlags::ERR)
+    }
+
+    /// No receipt can come for now, so what is kept must not fill a server's small buffer.
+    pub fn unblock_peer(&self) {
+        let blocking = self.unread.iter().filter(|it| it.is_kept() && is_peer_blocked(&self.file));
+        blocking.for_each(|it| it.release(self.as_fd()));
     }
 
     pub fn send(&self, piece: &Piece) -> Result<usize> {
+        if piece.kind == Kind::Receipt {
+            let count = u64::from_be_bytes(piece.data[..].try_into().map_err(|_| Errno::PROTO)?);
+            self.unread.iter().for_each(|it| it.on_receipt(self.as_fd(), count));
+            return Ok(piece.data.len());
+        }
         let mut flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
         flags.set(SendFlags::OOB, piece.kind == Kind::Urgent);
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
@@ -70,10 +111,29 @@ impl Socket {
     /// `None` at the end. The socket must have been found to be `ready` for reading: a read ends before
     /// an urgent byte only if it begins with another.
     pub fn receive(&self, ready: PollFlags, buffer: &mut [u8]) -> Result<Option<(Kind, usize)>> {
+        let Some(unread) = &self.unread else { return self.read(ready, buffer) };
+        if !ready.contains(PollFlags::ERR) && unread.is_all(self.as_fd()) {
+            return if ready.contains(PollFlags::RDHUP) { Ok(None) } else { Err(Errno::AGAIN) };
+        }
+        unread.release(self.as_fd());
+        let peeked = self.read(ready, buffer)?;
+        if let Some((_, count)) = peeked {
+            unread.keep_last(self.as_fd(), &mut buffer[..count], self.has_messages)?;
+            unread.on_passed_on(self.as_fd(), count);
+        }
+        Ok(peeked)
+    }
+
+    fn read_flags(&self) -> RecvFlags {
+        RecvFlags::DONTWAIT
+            | if self.unread.is_some() { RecvFlags::PEEK } else { RecvFlags::empty() }
+    }
+
+    fn read(&self, ready: PollFlags, buffer: &mut [u8]) -> Result<Option<(Kind, usize)>> {
         let is_urgent = ready.contains(PollFlags::PRI) && is_at_mark(self);
         let buffer = IoSliceMut::new(if is_urgent { &mut buffer[..1] } else { buffer });
         let mut extras = RecvAncillaryBuffer::default();
-        let read = recvmsg(self, &mut [buffer], &mut extras, RecvFlags::DONTWAIT)?;
+        let read = recvmsg(self, &mut [buffer], &mut extras, self.read_flags())?;
         if self.is_unix && read.flags.contains(ReturnFlags::CTRUNC) {
             return Err(Errno::NOTSUP);
         } else if read.flags.contains(ReturnFlags::TRUNC) {

@@ -3,6 +3,7 @@
 //! Nothing here knows how the program itself is moved. `save_sockets` gives plain data, and
 //! `restore_sockets` one descriptor for each of its `names`, which the program is to have in place of that.
 
+mod contacts;
 mod control;
 mod crashes;
 mod declared;
@@ -29,6 +30,7 @@ use rustix::io::Errno;
 use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
 
+use self::contacts::Contacts;
 use self::control::Control;
 use self::crashes::Crashes;
 use self::declared::{Declared, SavedDeclared};
@@ -37,6 +39,7 @@ pub(super) use self::description::Name;
 pub(super) use self::factory::Factory;
 use self::far_unix::FarUnix;
 use self::inside::SavedInside;
+pub(crate) use self::netlink::is_peer_blocked;
 use self::port::{Port, SavedPort};
 use self::queue::Queue;
 pub(super) use self::survey::Listing;
@@ -82,6 +85,7 @@ pub(super) struct Sockets {
     /// Those that the node has closed, and that have yet to be reset.
     lost_unix: Vec<FarUnix>,
     declared: Vec<Declared>,
+    contacts: Contacts,
     /// While the program arrives: the sockets that are bound in its `TMPDIR`, by their files' inodes.
     in_tmpdir: BTreeMap<u64, OwnedFd>,
     /// Those that are to be bound once it runs here.
@@ -132,10 +136,12 @@ impl Connection {
 }
 
 impl Sockets {
-    pub fn new(plan: &Plan) -> Self {
+    /// `may_filter` if the program could move with a filter that it does not need.
+    pub fn new(plan: &Plan, may_filter: bool) -> Self {
         Self {
             port: plan.port().map(Port::new),
             declared: plan.unix_paths.iter().cloned().map(Declared::new).collect(),
+            contacts: Contacts::new(may_filter),
             ..Self::default()
         }
     }
@@ -145,13 +151,15 @@ impl Sockets {
         let calls = [libc::SYS_bind, libc::SYS_listen, libc::SYS_connect];
         let count = if self.declared.is_empty() { self.port.as_ref().map(|_| 2) } else { Some(3) };
         let needed = calls[..count.unwrap_or(0)].iter().map(|&call| (call, filter::When::Always));
-        (needed.collect(), count.is_some())
+        (needed.chain(self.contacts.rules()).collect(), count.is_some())
     }
 
     pub fn on_filter(&mut self, is_installed: bool, cell: &cell::Cell) -> io::Result<()> {
         if self.port.is_some() || !self.declared.is_empty() {
             is_installed.then_some(()).ok_or(Errno::MFILE)?;
             self.crashes = Some(Crashes::new(cell)?);
+        } else if !is_installed {
+            self.contacts = Contacts::new(false);
         }
         Ok(())
     }
@@ -275,8 +283,12 @@ impl Warden {
         call: &filter::Call,
         on: &filter::Listener,
     ) -> Option<io::Result<()>> {
-        self.user.confined_ids().is_none_or(|ids| call.has_only(ids)).then_some(())?;
-        self.answer_for_port(call, on).or_else(|| self.answer_for_paths(call, on))
+        let is_ours = call.number != libc::SYS_socket
+            && self.user.confined_ids().is_none_or(|ids| call.has_only(ids));
+        let answer = || self.answer_for_port(call, on).or_else(|| self.answer_for_paths(call, on));
+        let answer = is_ours.then(answer).flatten();
+        self.note_contact(call, answer.is_some());
+        answer
     }
 
     /// For an order that cannot wait, or else gives it back.
@@ -322,9 +334,6 @@ impl Warden {
             more => format!("connection of `{}` to {peer}, and {more} more", holder.trim_end()),
         };
         let has_unix = own.iter().any(|it| Ends::of(&it.socket).is_none());
-        if has_unix {
-            self.check_nothing_passed()?;
-        }
         let sockets =
             Unanchored { has_unix, inodes: own.iter().map(|it| it.inode).collect(), summary };
         self.sockets.withdraw_offer();

@@ -15,10 +15,12 @@ const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const UDIAG_SHOW_VFS: u32 = 2;
 const UDIAG_SHOW_PEER: u32 = 4;
 const UDIAG_SHOW_RQLEN: u32 = 16;
+const UDIAG_SHOW_MEMINFO: u32 = 32;
 const UNIX_DIAG_BYTES: usize = 16;
 const UNIX_DIAG_VFS: u16 = 1;
 const UNIX_DIAG_PEER: u16 = 2;
 const UNIX_DIAG_RQLEN: u16 = 4;
+const UNIX_DIAG_MEMINFO: u16 = 5;
 
 /// Changes the network in which it was opened.
 pub(super) struct Routing(OwnedFd);
@@ -51,7 +53,12 @@ impl Diagnostics {
     }
 
     /// The start of one attribute. `None` too if the socket is in another network.
-    fn ask(&self, inode: u64, show: u32, wanted: u16) -> io::Result<Option<[u32; 2]>> {
+    fn ask<const N: usize>(
+        &self,
+        inode: u64,
+        show: u32,
+        wanted: u16,
+    ) -> io::Result<Option<[u32; N]>> {
         let (any, family) = (u32::MAX, u32::from_ne_bytes([libc::AF_UNIX as u8, 0, 0, 0]));
         let body = [family, any, inode as u32, show, any, any].map(u32::to_ne_bytes).concat();
         let answer = match exchange(&self.0, &message(SOCK_DIAG_BY_FAMILY, 0, &body, &[])) {
@@ -61,12 +68,22 @@ impl Diagnostics {
         let mut attributes = &answer[HEADER_BYTES + UNIX_DIAG_BYTES..];
         while let (size @ 4.., kind) = (attributes.get_u16_ne() as usize, attributes.get_u16_ne()) {
             if kind == wanted {
-                return Ok(Some([attributes.get_u32_ne(), attributes.get_u32_ne()]));
+                return Ok(Some(std::array::from_fn(|_| attributes.get_u32_ne())));
             }
             attributes.advance(size.next_multiple_of(4) - 4);
         }
         Ok(None)
     }
+}
+
+/// Whether the peer of a Unix socket may not count as writable, which takes three quarters of its buffer.
+pub(crate) fn is_peer_blocked(socket: &OwnedFd) -> bool {
+    let memory = || {
+        let kernel = Diagnostics::open().ok()?;
+        let peer = kernel.peer(rustix::fs::fstat(socket).ok()?.st_ino).ok()??;
+        kernel.ask(peer, UDIAG_SHOW_MEMINFO, UNIX_DIAG_MEMINFO).ok()?
+    };
+    memory().is_none_or(|[_, _, used, size]| used >= size / 4)
 }
 
 impl Routing {

@@ -234,7 +234,7 @@ fn judge_ip(socket: &OwnedFd, earlier: &mut BTreeSet<Ends>) -> io::Result<Verdic
     Ok(Err(format!("has a network socket at {local}, {why}")))
 }
 
-fn has_descriptors(info: &str) -> bool {
+pub(super) fn has_descriptors(info: &str) -> bool {
     field(info, "scm_fds:").is_some_and(|count| count != "0")
 }
 
