@@ -18,7 +18,8 @@ This still fails, with `EPERM` or a reset. Nothing shows beforehand that a progr
 
 The kernel resets a Unix socket whose peer is closed with bytes unread. So the anchor only peeks at the last byte, until the stage's node says that the program has read all. `SIOCOUTQ` on the far end tells it that.
 
-A kept byte keeps its whole buffer charged to the server, and a receipt waits behind an upload. So the anchor takes the byte if the server reads nothing and has no room to write. If that server then writes no more, it misses its reset.
+A kept byte keeps its whole buffer charged to the server, and a receipt waits behind an upload. So a server with a small send buffer refuses the move. If it shrinks that later, or one message takes a quarter of it,
+the anchor takes the byte when the server reads nothing and has no room to write. If that server then writes no more, it misses its reset.
 Each receipt is a write to the stream. What that adds to a round trip has not been measured.
 
 ## Files that were passed earlier
@@ -30,6 +31,10 @@ A descriptor in a queue shows only as a count, so any in a server's socket refus
 - **Looking at every move.** Built first. On a machine with 102,000 open files, `find` took 1 s to list them, and tests of 20 moves took over a minute. It also misses what a node cannot see.
 - **Hearing of `sendmsg` and `recvmsg`** would make each wait for the warden, as a filter cannot see whether a message has descriptors. The preloaded library would miss static programs.
 - **Hearing of the making of Unix sockets, and looking only after that.** Chosen. A node that cannot find the server refuses. The price is that a signal can interrupt those calls, and that root's programs with a sandbox of their own no longer move.
+
+A warden that is not root was expected to see its own user's servers. It sees none, as it is in a user namespace of its own, so there every client of a Unix server stays. The node could look in its place.
+
+The search still misses a descriptor that outsiders pass on among themselves while it runs, or keep only in an `io_uring`. Only a count of holders would show those, or a refusal of every client.
 
 ## Clean ends that the kernel gives too
 

@@ -207,8 +207,12 @@ print(len(it.recv(8 << 20, socket.MSG_WAITALL)) >> 20)
 ";
     let rig = rig();
     let (mut job, server) = start(&rig, PROGRAM);
-    rustix::net::sockopt::set_socket_send_buffer_size(&server, 4096).unwrap();
+    let resize = |size| rustix::net::sockopt::set_socket_send_buffer_size(&server, size).unwrap();
+    resize(4096);
+    rig.fails(&rig.move_command(CLIENT), 1, &["send buffer is too small"]);
+    resize(100_000);
     rig.ok(&rig.move_command(CLIENT));
+    resize(4096);
     job.feed(b"\n");
     assert_eq!(io::copy(&mut &server, &mut &server).unwrap(), 8 << 20);
     assert_eq!(job.finish().expect(0, &[]), "8\n");

@@ -67,7 +67,8 @@ fn a_node_that_cannot_see_the_server_keeps_its_client() {
 }
 
 #[test]
-fn it_moves_the_client_of_a_server_that_it_sees() {
+#[should_panic(expected = "a process that this node cannot see")]
+fn a_node_that_is_not_root_moves_a_client_that_has_passed_nothing() {
     const SERVER: &str = "
 import socket, sys
 listener = socket.create_server('own.sock', family=socket.AF_UNIX)

@@ -58,7 +58,11 @@ impl Contacts {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.servers.is_empty() && !self.has_bound && !self.has_stranger()
+        self.servers.is_empty() && !self.may_have_callers()
+    }
+
+    pub fn may_have_callers(&self) -> bool {
+        self.has_bound || self.has_stranger()
     }
 
     fn on_addressed(&mut self, inode: u64, is_harmless: bool) {

@@ -333,6 +333,15 @@ impl Warden {
             0 => format!("connection of `{}` to {peer}", holder.trim_end()),
             more => format!("connection of `{}` to {peer}, and {more} more", holder.trim_end()),
         };
+        if own
+            .iter()
+            .any(|it| Ends::of(&it.socket).is_none() && netlink::has_peer_little_room(&it.socket))
+        {
+            return Err(io::Error::other(
+                "it has a connection to a Unix server whose send buffer is too small to be relayed; it \
+                 can move once it has closed that",
+            ));
+        }
         let has_unix = own.iter().any(|it| Ends::of(&it.socket).is_none());
         let sockets =
             Unanchored { has_unix, inodes: own.iter().map(|it| it.inode).collect(), summary };

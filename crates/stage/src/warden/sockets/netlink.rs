@@ -78,12 +78,20 @@ impl Diagnostics {
 
 /// Whether the peer of a Unix socket may not count as writable, which takes three quarters of its buffer.
 pub(crate) fn is_peer_blocked(socket: &OwnedFd) -> bool {
-    let memory = || {
-        let kernel = Diagnostics::open().ok()?;
-        let peer = kernel.peer(rustix::fs::fstat(socket).ok()?.st_ino).ok()??;
-        kernel.ask(peer, UDIAG_SHOW_MEMINFO, UNIX_DIAG_MEMINFO).ok()?
-    };
-    memory().is_none_or(|[_, _, used, size]| used >= size / 4)
+    peers_memory(socket).is_none_or(|[_, _, used, size]| used >= size / 4)
+}
+
+/// Whether one of the kernel's buffers, which an anchor keeps unread, could be enough for that.
+pub(super) fn has_peer_little_room(socket: &OwnedFd) -> bool {
+    const BUFFER_BYTES_MAX: u32 = 40 << 10;
+    peers_memory(socket).is_some_and(|[.., size]| size / 4 <= BUFFER_BYTES_MAX)
+}
+
+/// What is used of its buffer for receiving, that buffer's size, and the same for sending.
+fn peers_memory(socket: &OwnedFd) -> Option<[u32; 4]> {
+    let kernel = Diagnostics::open().ok()?;
+    let peer = kernel.peer(rustix::fs::fstat(socket).ok()?.st_ino).ok()??;
+    kernel.ask(peer, UDIAG_SHOW_MEMINFO, UNIX_DIAG_MEMINFO).ok()?
 }
 
 impl Routing {

@@ -49,11 +49,11 @@ impl Warden {
                     unseen.remove(&file.map_or(Address::Abstract(name.clone()), Address::File));
                 }
             }
-            if !named.is_empty() {
+            if !named.is_empty() || contacts.may_have_callers() {
                 if files.iter().any(|it| sockets.contains_key(&it.1) && process.awaits_files(it.0))
                 {
                     return refuse(
-                        "a Unix server of this machine has yet to read descriptors, among which may be \
+                        "a process of this machine has yet to read descriptors, among which may be \
                          one of its own; try again",
                     );
                 }
