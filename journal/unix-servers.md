@@ -30,7 +30,8 @@ A descriptor in a queue shows only as a count, so any in a server's socket refus
 
 - **Looking at every move.** Built first. On a machine with 102,000 open files, `find` took 1 s to list them, and tests of 20 moves took over a minute. It also misses what a node cannot see.
 - **Hearing of `sendmsg` and `recvmsg`** would make each wait for the warden, as a filter cannot see whether a message has descriptors. The preloaded library would miss static programs.
-- **Hearing of the making of Unix sockets, and looking only after that.** Chosen. A node that cannot find the server refuses. The price is that a signal can interrupt those calls, and that root's programs with a sandbox of their own no longer move.
+- **Hearing of the making of Unix sockets, and looking only after that.** Chosen. A node that cannot find the server refuses. The price is that a signal can interrupt those calls.
+  CRIU cannot restore a sandbox beneath our filter, so root's programs that have one take ours along disarmed, and are searched for at every later move.
 
 A warden that is not root was expected to see its own user's servers. It sees none, as it is in a user namespace of its own, so there every client of a Unix server stays. The node could look in its place.
 

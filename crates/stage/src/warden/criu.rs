@@ -24,7 +24,8 @@ use crate::leash::Tree;
 
 /// In the node's environment, the path of CRIU.
 const VARIABLE: &str = "DRIFTLINE_CRIU";
-const OWN_FILTER: &str = "DRIFTLINE_OWN_FILTER";
+/// Has a dump leave out every seccomp filter, for a program that has only the node's.
+pub(super) const OWN_FILTER: &str = "DRIFTLINE_OWN_FILTER";
 const PLACES: [&str; 3] = ["/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
 /// Where CRIU keeps what it has found out about the kernel, which takes longer than a whole move.
 const FINDINGS: &str = "criu.kdat";
@@ -90,7 +91,6 @@ impl Criu {
         let mut command = self.complete(shell, "dump", deleted.values())?;
         // If it is killed, the children with which it tries out the kernel are found by their group.
         command.env("DRIFTLINE_UNIX_SOCKETS_ONLY", "1").process_group(0);
-        command.envs(super::filter::is_installed().then_some((OWN_FILTER, "1")));
         for (identity, file) in deleted {
             command.env(format!("DRIFTLINE_MAPPED_{identity}"), file.as_raw_fd().to_string());
         }

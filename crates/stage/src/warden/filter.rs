@@ -30,6 +30,9 @@ const ARCHITECTURE: u32 = if cfg!(target_arch = "aarch64") { 0xc000_00b7 } else 
 /// How many filters a program has that has added none, once it has ours.
 static FILTERS: OnceLock<u32> = OnceLock::new();
 
+/// Our filter, if the stage can do without it.
+static OPTIONAL: OnceLock<Vec<sock_filter>> = OnceLock::new();
+
 /// A call's number, and when it is to be heard.
 pub(super) type Rule = (i64, When);
 
@@ -70,6 +73,26 @@ pub(super) fn is_installed() -> bool {
 pub(super) fn is_sandboxed(status: &str) -> bool {
     field(status, "Seccomp:").is_some_and(|mode| mode != "0")
         && FILTERS.get() != Some(&count_in(status))
+}
+
+/// Whether a move must give the program this filter again. CRIU cannot restore a sandbox beneath it.
+pub(super) fn is_needed() -> bool {
+    is_installed() && OPTIONAL.get().is_none()
+}
+
+/// A program with a sandbox takes this filter along in CRIU's image, where it is made to allow every call.
+pub(super) fn disarm(image: &mut [u8]) {
+    let Some(steps) = OPTIONAL.get() else { return };
+    let encode = |verdict: u32| {
+        Vec::from_iter(steps.iter().flat_map(|it| {
+            let k = if it.k == libc::SECCOMP_RET_USER_NOTIF { verdict } else { it.k };
+            [&it.code.to_ne_bytes()[..], &[it.jt, it.jf], &k.to_ne_bytes()].concat()
+        }))
+    };
+    let [armed, disarmed] = [libc::SECCOMP_RET_USER_NOTIF, libc::SECCOMP_RET_ALLOW].map(encode);
+    while let Some(start) = memchr::memmem::find(image, &armed) {
+        image[start..][..armed.len()].copy_from_slice(&disarmed);
+    }
 }
 
 fn count_in(status: &str) -> u32 {
@@ -156,7 +179,14 @@ impl Warden {
     pub(super) fn intercept(&self, command: &mut Command) -> io::Result<Option<Promise>> {
         let (mut rules, is_needed) = self.sockets.rules();
         rules.extend(self.observer.file_calls.iter().flat_map(|_| file_calls::rules()));
+        if !rules.is_empty() && !is_needed && self.observer.file_calls.is_none() {
+            OPTIONAL.get_or_init(|| program(&rules));
+        }
         (!rules.is_empty()).then(|| install_in(command, &rules, is_needed)).transpose()
+    }
+
+    pub(super) fn has_sandbox(&self) -> io::Result<bool> {
+        Ok(self.cell.threads()?.any(|(_, thread)| is_sandboxed(&Thread(thread).text("status"))))
     }
 
     pub(super) fn hear_from(&mut self, promise: Option<Promise>) -> io::Result<()> {

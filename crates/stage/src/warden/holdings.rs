@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, statx};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
-use super::filter::{is_installed as has_own_filter, is_sandboxed};
+use super::filter::{is_needed as needs_own_filter, is_sandboxed};
 use super::fork_wiped::ForkWiped;
 use super::linkable::Linkable;
 use super::mapping::{Mapping, hexadecimal};
@@ -186,7 +186,7 @@ impl Rules<'_> {
         let uids = status.lines().find_map(|line| line.strip_prefix("Uid:")).unwrap_or_default();
         if field(status, "TracerPid:").is_some_and(|it| it != "0" && it != own_pid()) {
             Some("is being traced by a debugger".to_owned())
-        } else if has_own_filter() && is_sandboxed(status) {
+        } else if needs_own_filter() && is_sandboxed(status) {
             Some(
                 "has a seccomp sandbox, which cannot move together with the node's own filter"
                     .into(),

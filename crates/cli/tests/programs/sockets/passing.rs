@@ -111,3 +111,29 @@ fn a_server_reads_the_same_at_its_nodes_death_whether_or_not_its_client_has_move
     assert_eq!(moved, stayed);
     assert_eq!(moved.1, Err(io::ErrorKind::BrokenPipe));
 }
+
+#[test]
+fn a_program_with_a_sandbox_makes_unix_sockets_after_a_move_and_is_kept_by_what_it_passes() {
+    const PROGRAM: &str = "
+import ctypes, os, socket, struct
+allow = ctypes.create_string_buffer(struct.pack('HBBI', 6, 0, 0, 0x7fff0000))
+assert ctypes.CDLL(None).prctl(22, 2, struct.pack('HP', 1, ctypes.addressof(allow))) == 0
+print(flush=True); input()
+with socket.socket(socket.AF_UNIX) as it:
+    it.connect('server.sock'); socket.send_fds(it, [b'x'], [os.eventfd(0)])
+print(flush=True); input()
+";
+    let rig = Rig::new();
+    let listener = std::os::unix::net::UnixListener::bind(rig.path().join("server.sock")).unwrap();
+    rig.write("client.py", PROGRAM);
+    let mut job = rig.start("", CLIENT);
+    job.read_line();
+    (0..2).for_each(|_| drop(rig.ok(&rig.move_command(CLIENT))));
+    job.feed(b"\n");
+    job.read_line();
+    listener.set_nonblocking(true).unwrap();
+    let _file = receive_file(&listener.accept().unwrap().0);
+    rig.fails(&rig.move_command(CLIENT), 1, &["with a process outside its stage"]);
+    job.feed(b"\n");
+    job.finish().expect(0, &[]);
+}

@@ -62,6 +62,8 @@ pub(crate) struct SavedSockets {
     declared: Vec<SavedDeclared>,
     controls: Vec<Control>,
     inside: SavedInside,
+    /// The program then goes on without the node's filter.
+    has_sandbox: bool,
 }
 
 /// One that leads out of the stage.
@@ -198,7 +200,7 @@ impl Warden {
         listing: &Listing,
         loan: Loan,
     ) -> io::Result<SavedSockets> {
-        let mut saved = SavedSockets::default();
+        let mut saved = SavedSockets { has_sandbox: self.has_sandbox()?, ..Default::default() };
         if listing.is_empty() && loan.parcel.is_none() && self.sockets.unix.is_empty() {
             return Ok(saved);
         }
@@ -250,6 +252,9 @@ impl Warden {
 
     /// Gives the node its ends, and returns the program's.
     pub(super) fn restore_sockets(&mut self, saved: &SavedSockets) -> io::Result<Vec<OwnedFd>> {
+        if saved.has_sandbox {
+            self.sockets.contacts = Contacts::new(false);
+        }
         let mut restore = || {
             let mut sockets = self.make_stand_ins(&saved.connections)?;
             sockets.extend(self.restore_port(&saved.port)?);
