@@ -170,7 +170,7 @@ fn failure(error: &core::CallError) -> history::Failure {
         BadDescriptor Busy NoSuchProcess TooLarge Invalid WouldBlock TimedOut Cancelled
         EarlierRefused Overloaded BrokenPipe Lost Unknown WriterLost NameInUse NoSuchName WrongKind
         ConnectionRefused BacklogFull ArbiterUnavailable CutOff; TooMuchShared => Overloaded;
-        OverQuota => Overloaded; Skipped => WriterLost; Forfeited => WriterLost
+        OverQuota => Overloaded; QuotaDeadlock => Overloaded; Skipped => WriterLost; Forfeited => WriterLost
     )
 }
 

@@ -59,9 +59,9 @@ pub(crate) struct Held {
 pub(crate) struct Budget {
     bytes_max: u64,
     bytes: u64,
-    /// The copies of all shared inboxes.
+    /// The copies of the shared inboxes whose streams are not over.
     pub shared: Pool,
-    /// Those of them that are not pinned. Only these can have a reader that outlives the holder's node, and
+    /// Those of the shared inboxes that are not pinned. Only these can have a reader that outlives the holder's node, and
     /// loses bytes if a new copy is late.
     pub exposed: Pool,
     /// The bytes of the inboxes that are held here, and are being offered or sent to a new mirror.
@@ -189,8 +189,7 @@ impl Budget {
     /// what it would add to what is held.
     pub fn may_wait(&self, account: Account, bytes: u64, more: u64) -> bool {
         let fits = |held: Held| {
-            let allowed = self.bytes_allowed(held);
-            held.own_bytes().saturating_add(more) <= allowed - allowed / 4 - allowed / 16
+            held.own_bytes().saturating_add(more) <= room_to_wait(self.bytes_allowed(held))
         };
         bytes <= SMALL_WRITE_BYTES || self.held(account).is_none_or(fits)
     }
@@ -207,6 +206,28 @@ impl Budget {
                 held.own_bytes() < allowed - spare || held.queued_bytes <= allowed / 4 - spare;
             (fits || is_exempt) && held.references / 2 <= self.quota.references
         })
+    }
+
+    /// Whether so many `stuck` bytes would have a write refused, even if the account held no others.
+    pub fn is_kept_out_by(&self, account: Account, stuck: u64, bytes: u64) -> bool {
+        self.held(account).is_some_and(|held| {
+            stuck.saturating_add(bytes) > room_to_wait(self.bytes_allowed(held))
+        })
+    }
+
+    /// Whether there is room for a write that is to end a standstill, and so need leave none.
+    pub fn may_relieve(&self, account: Account, bytes: u64) -> bool {
+        self.held(account).is_some_and(|held| {
+            held.own_bytes().saturating_add(bytes) <= self.bytes_allowed(held)
+                && held.references <= self.quota.references
+        })
+    }
+
+    /// Whether so many `stuck` bytes leave no room in the quota for a write's two copies.
+    pub fn is_deadlocked(&self, account: Account, stuck: u64, bytes: u64) -> bool {
+        self.held(account).is_some_and(|held| {
+            stuck.min(held.own_bytes()) + 2 * (bytes + WRITE_OVERHEAD_BYTES) > self.quota.bytes
+        }) && !self.may_queue(account, bytes)
     }
 
     pub fn has_bytes_for(&self, account: Account, more: u64) -> bool {
@@ -251,6 +272,10 @@ impl Budget {
         (account != Account::UNLIMITED)
             .then(|| self.accounts.get(&account).copied().unwrap_or_default())
     }
+}
+
+fn room_to_wait(allowed: u64) -> u64 {
+    allowed - allowed / 4 - allowed / 16
 }
 
 fn changed(sum: u64, before: u64, after: u64) -> u64 {

@@ -23,7 +23,7 @@ impl Holder {
         writer: ReferenceId,
         number: u64,
         item: Item,
-        tight: bool,
+        pressure: Pressure,
         shed_bytes: u64,
     ) {
         let Some(writing) = self.ledger.seats.get(writer).and_then(Seat::writing) else { return };
@@ -38,12 +38,14 @@ impl Holder {
         }
         let is_close = matches!(item, Item::Close);
         let called = self.declined.has_come(writer);
+        let tight = pressure != Pressure::None;
         let size = item.size_to_admit() + shed_bytes + if tight { BEYOND_ANY_BUDGET } else { 0 };
         // An invitation keeps a writer's turn, but no memory: other inboxes may have used that up,
         // and this write may be larger than the one that was declined.
         let invited = called && self.can_hold(cx, size, self.ledger.queued_bytes());
         let fits = || !self.declined.has_waiting() && self.has_room(cx, size);
-        if shed_bytes > 0 || !(is_close || invited || fits()) {
+        let relieves = || pressure == Pressure::Standstill && self.can_relieve(cx, item.cost());
+        if shed_bytes > 0 || !(is_close || invited || fits() || relieves()) {
             cx.mark(Mark::WriteDeclined);
             if called {
                 self.declined.wait_first(writer, size);
@@ -147,7 +149,7 @@ impl Holder {
     fn can_hold(&self, cx: &Context, size: u64, taken: u64) -> bool {
         let within_budget = size <= cx.budget.free_bytes(self.ledger.account)
             && !self.replication.is_tight()
-            && (!self.shared || cx.budget.shared.may_take(self.ledger.account, taken, size));
+            && (!self.shared || self.may_share(cx, taken, size));
         // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
         let from_reserve = taken == 0 && !self.turned_down.is_empty();
         let is_awaited = from_reserve && !self.ledger.has_set_aside();
@@ -156,6 +158,15 @@ impl Holder {
             cx.budget.may_append(self.ledger.account, size % BEYOND_ANY_BUDGET, is_awaited);
         // A saved write is on a reader's node, so none is taken while no reader is here.
         (within_budget || from_reserve && has_reserve()) && within_quota && self.has_reader_here(cx)
+    }
+
+    /// Whether a reader waits for the write, and the very last of the quota holds it.
+    fn can_relieve(&self, cx: &Context, bytes: u64) -> bool {
+        self.ledger.bytes() == 0
+            && !self.turned_down.is_empty()
+            && self.has_reader_here(cx)
+            && self.has_reserve_for(cx, bytes)
+            && cx.budget.may_relieve(self.ledger.account, bytes)
     }
 
     pub(super) fn blockage(&self, cx: &Context) -> Option<Blockage> {

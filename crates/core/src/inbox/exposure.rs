@@ -48,6 +48,13 @@ impl Holder {
             || pool.has_places(account, 1) && pool.may_take_queues(account, [self.ledger.bytes()])
     }
 
+    /// Whether it may take more `bytes`, on top of those `taken`, though no reader waits for them.
+    pub(super) fn may_share(&self, cx: &Context, taken: u64, bytes: u64) -> bool {
+        let account = self.ledger.account;
+        cx.budget.shared.may_take(account, taken, bytes)
+            && (!self.is_exposed() || cx.budget.exposed.may_take(account, taken, bytes))
+    }
+
     /// Whether it may take a write that a reader waits for. A reader that merges many streams has a
     /// part of a write in each, and would wait for itself if those that are not exposed had a bound.
     pub(super) fn has_reserve_for(&self, cx: &Context, bytes: u64) -> bool {

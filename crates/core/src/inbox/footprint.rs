@@ -15,6 +15,9 @@ pub(super) struct Footprint {
     pub bytes: u64,
     pub is_shared: bool,
     pub is_pinned: bool,
+    /// Its stream is over, so any bytes are kept only for a straggler that may never be back. They are
+    /// bounded as exposed bytes, and its user, who cannot free them, does not pay for them.
+    pub has_ended: bool,
     /// It is a holder that has asked a node to take a copy, or is sending one.
     pub is_copying: bool,
     pub seats: usize,
@@ -30,6 +33,7 @@ impl Footprint {
             bytes: ledger.bytes(),
             is_shared: holder.shared,
             is_pinned: ledger.is_pinned(),
+            has_ended: ledger.ending().is_some(),
             is_copying: holder.is_recruiting(),
             seats: ledger.seats.len(),
             name: ledger.name().cloned(),
@@ -58,6 +62,11 @@ impl Footprint {
     fn record(&self, cx: &mut Context, before: &Self, after: &Self) {
         let (budget, account, is_holder) = (&mut cx.budget, self.account, self.is_holder());
         budget.record(account, before.held(), after.held());
+        budget.record(
+            Account::UNLIMITED,
+            Held::bytes(before.kept_bytes()),
+            Held::bytes(after.kept_bytes()),
+        );
         budget.record_copying(before.copying_bytes(), after.copying_bytes());
         budget.shared.record(account, is_holder, before.shared(), after.shared());
         budget.exposed.record(account, is_holder, before.exposed(), after.exposed());
@@ -68,9 +77,10 @@ impl Footprint {
     }
 
     fn held(&self) -> Held {
+        let bytes = self.bytes - self.kept_bytes();
         match self.is_holder() {
-            true => Held { seats: self.seats as u64, ..Held::queued(self.bytes) },
-            false => Held::mirrored(self.bytes),
+            true => Held { seats: self.seats as u64, ..Held::queued(bytes) },
+            false => Held::mirrored(bytes),
         }
     }
 
@@ -78,12 +88,20 @@ impl Footprint {
         if self.is_copying { self.bytes } else { 0 }
     }
 
+    fn kept_bytes(&self) -> u64 {
+        if self.has_ended { self.exposed().bytes } else { 0 }
+    }
+
     fn shared(&self) -> Tally {
-        if self.is_shared { Tally { bytes: self.bytes, inboxes: 1 } } else { Tally::default() }
+        self.tally_if(self.is_shared && !self.has_ended)
     }
 
     fn exposed(&self) -> Tally {
-        if self.is_pinned { Tally::default() } else { self.shared() }
+        self.tally_if(self.is_shared && !self.is_pinned)
+    }
+
+    fn tally_if(&self, counts: bool) -> Tally {
+        if counts { Tally { bytes: self.bytes, inboxes: 1 } } else { Tally::default() }
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 
 use super::resolved::Resolved;
+use super::standstills::Standstills;
 use crate::budget::{Account, Held};
 use crate::call::*;
 use crate::context::{Caller, Context, Parting};
@@ -34,6 +35,7 @@ pub(super) struct Shared {
     /// Openings that are to be looked at again, and when.
     pub retries: BTreeMap<Caller, Time>,
     pub resolved: Resolved,
+    pub standstills: Standstills,
     pub newborn: Vec<(ProcessId, Process)>,
 }
 
@@ -531,9 +533,20 @@ impl Calls<'_> {
         let lives =
             |it: &Description| self.endpoints.halves(it).any(|it| it.tether.outcome().is_none());
         let size = size + passed.filter(|it| !lives(it)).count() as u64 * PARCEL_BYTES;
+        let outbox = self.endpoints.references.get(writer).and_then(Reference::outbox);
+        let account = self.process.account;
+        let is_retry = problem.is_none()
+            && !chained
+            && outbox.is_some_and(|it| it.is_idle_after_a_refusal())
+            && !self.cx.budget.may_wait(account, size, size);
+        let relief = is_retry.then(|| {
+            self.shared.standstills.on_retry(self.cx, self.endpoints, (self.id, account), size)
+        });
+        let is_relief = relief == Some(Ok(true));
+        let problem = problem.or(relief.and_then(Result::err));
         let references = &mut self.endpoints.references;
         references
-            .update(self.cx, writer, |reference, cx| reference.admit(cx, size, chained, problem))
+            .update(self.cx, writer, |it, cx| it.admit(cx, size, chained, is_relief, problem))
             .transpose()?;
         let passed = pass.iter().filter_map(|&descriptor| self.process.descriptors.get(descriptor));
         let parcels: Vec<_> =

@@ -3,6 +3,7 @@
 mod calls;
 mod opening;
 mod resolved;
+mod standstills;
 
 use std::mem::take;
 
@@ -202,6 +203,7 @@ impl Processes {
 
     pub fn sweep(&mut self, now: Time) {
         self.shared.resolved.sweep(now);
+        self.shared.standstills.sweep(now);
     }
 
     /// The first step of a move: the process starts nothing more that could not be sealed halfway.

@@ -80,7 +80,7 @@ impl From<CallError> for Failure {
             CallError::Cancelled => Cause::Cancelled,
             CallError::EarlierRefused => Cause::EarlierRefused,
             CallError::Overloaded | CallError::TooMuchShared => Cause::Overloaded,
-            CallError::OverQuota(_) => Cause::OverQuota,
+            CallError::OverQuota(_) | CallError::QuotaDeadlock(_) => Cause::OverQuota,
             CallError::BrokenPipe => Cause::BrokenPipe,
             CallError::Lost => Cause::Lost,
             CallError::Unknown => Cause::Unknown,

@@ -249,15 +249,26 @@ const SCALED: Quota = Quota { bytes: 16 * LARGE as u64, references: 8_192 };
 /// Runs 24 pipelines of one account to their ends. Each stage is given as the machines that the
 /// pipelines use for it in turn, the size of its reads and the size of its writes.
 fn run_pipelines(machines: usize, stages: &[(&[Machine], usize, usize)]) {
+    run_staged(machines, stages, false)
+}
+
+/// `is_one_process` says whether a stage reads and writes in the same process.
+fn run_staged(machines: usize, stages: &[(&[Machine], usize, usize)], is_one_process: bool) {
     let mut s = Scenario::new(machines);
     (0..s.machines()).for_each(|machine| s.set_quota(machine, SCALED));
     let mut relays = Vec::new();
     for pipeline in 0..24 {
         let place = |machines: &[Machine]| machines[pipeline % machines.len()];
-        let (mut input, mut total) = (None, 0);
+        let (mut input, mut total) = (None::<End>, 0);
         for (at, &(machine, reads, writes)) in stages.iter().enumerate() {
             let next = stages.get(at + 1).map(|&(next, ..)| place(next));
-            let pipe = next.map(|next| pipe_of(&mut s, GREEDY, place(machine), next));
+            let pipe = next.map(|next| match input.filter(|_| is_one_process) {
+                Some(input) => {
+                    let (writer, reader) = pipe_in(&mut s, input.process).unwrap();
+                    (writer, s.hand_over(reader, next))
+                }
+                None => pipe_of(&mut s, GREEDY, place(machine), next),
+            });
             let rounds = if at == 0 { 4 } else { total / reads };
             let output = pipe.map(|(writer, _)| writer);
             relays.push(Relay { input, output, reads, writes, rounds, got: 0, call: None });
@@ -313,10 +324,83 @@ fn pipelines_go_on_though_their_middle_stages_write_more_than_they_read() {
 }
 
 /// The same, but the writers' copies of those large writes are in the same quota.
+/// An open defect, asserted to fail: nothing tells the node that one process waits for another's write.
 #[test]
 #[should_panic(expected = "the pipelines stand still")]
 fn pipelines_on_one_node_go_on_though_their_middle_stages_write_more_than_they_read() {
     run_pipelines(3, &[(&[0], 0, LARGE), (&[0], LARGE / 8, LARGE), (&[0], LARGE, 0)]);
+}
+
+#[test]
+fn such_pipelines_go_on_if_each_stage_is_one_process() {
+    for [first, middle, last] in
+        [[&[0][..], &[0], &[0]], [&[0, 2], &[1], &[1]], [&[0, 1], &[0, 1], &[1, 0]]]
+    {
+        run_staged(3, &[(first, 0, LARGE), (middle, LARGE / 8, LARGE), (last, LARGE / 4, 0)], true);
+    }
+}
+
+/// Each stage needs its input and its output held at once, which is more than the quota in any order.
+#[test]
+fn a_pipeline_that_cannot_fit_its_quota_is_told_so_and_one_that_waits_for_a_reader_is_not() {
+    let mut s = Scenario::new(3);
+    let stages = Vec::from_iter((0..8).map(|_| {
+        let (writer, input) = pipe_of(&mut s, GREEDY, 0, 0);
+        s.write(writer, LARGE).unwrap();
+        (input, pipe_in(&mut s, input.process).unwrap())
+    }));
+    s.set_quota(0, SCALED);
+    let insist = |s: &mut Scenario, count: usize| {
+        let due = s.now() + PROMISED;
+        while s.now() < due {
+            for &(_, (output, _)) in &stages[..count] {
+                match s.write(output, LARGE) {
+                    Err(CallError::Overloaded) => s.run(10 * MS),
+                    outcome => return Some(outcome),
+                }
+            }
+        }
+        None
+    };
+    assert_eq!(insist(&mut s, 4), None);
+    assert_eq!(insist(&mut s, 8), Some(Err(CallError::QuotaDeadlock(SCALED.bytes))));
+
+    stages.iter().for_each(|it| assert_eq!(s.read(it.0, LARGE as u32), Ok(LARGE)));
+    for (_, (output, reader)) in stages {
+        s.write(output, 8).unwrap();
+        assert_eq!(s.read(reader, LARGE as u32), Ok(8));
+    }
+}
+
+/// The sharer's node stays off, so the queues that it might still read are kept for good.
+#[test]
+fn queues_that_are_kept_for_a_dead_sharer_leave_their_user_the_quota_and_the_shared_budget() {
+    let mut s = limited(4, Limits { shared_bytes: 6 * LARGE as u64, ..Limits::default() });
+    (0..4).for_each(|machine| s.set_quota(machine, SCALED));
+    let open = |s: &mut Scenario, process, number, end| {
+        let call = s.start(process, Request::OpenFifo { name: format!("f{number}"), end });
+        s.opened(process, call)
+    };
+    let fill = |s: &mut Scenario, numbers: std::ops::Range<usize>| {
+        let job = s.spawn_of(GREEDY, 0);
+        for number in numbers {
+            open(s, job, number, Direction::Read);
+            let writer = open(s, job, number, Direction::Write);
+            let write = s.start_write(writer, LARGE);
+            s.within(PROMPT, write).unwrap();
+        }
+        job
+    };
+    let job = fill(&mut s, 0..3);
+    let doomed = s.other_than(&[0, s.mirrors()[0]]);
+    let sharer = s.spawn_of(GREEDY, doomed);
+    (0..3).for_each(|number| _ = open(&mut s, sharer, number, Direction::Read));
+    s.strike(Fault::PowerLoss(doomed));
+    s.run(LONG);
+    s.strike(Fault::Kill(job));
+    s.run(LONG);
+    assert!(s.usage(0).buffered_bytes > 3 * LARGE as u64);
+    fill(&mut s, 3..6);
 }
 
 /// Each of these waits behind an earlier write that is not read yet, and so is never declined.
