@@ -44,10 +44,33 @@ In one such run every stream then failed over a second time, and was whole only 
 
 **Tests.** `recopying::` in the simulator, and `recopying::a_second_crash_loses_no_queue_that_was_full_when_it_was_shared` on real nodes.
 
-**What is left.**
+## Only exposed streams need the bound
 
-- The default suits 100 Mbit/s. No bound on bytes keeps 5 s on a link that slows down after they were saved.
-- The ledgers themselves are bounded only by the number of streams.
+Two faults remained. Nothing bounded the number of streams, each of which needs a verdict. And the reserve [deadlocked a reader that merges FIFOs](shared-streams-on-real-nodes.md).
+
+A late copy costs bytes only if a reader outlives the holder's node. A pinned stream has no such reader: when its holder dies it is over, as a plain pipe is. So the hard bounds now count only the others, which are *exposed*.
+
+- A node has at most `shared-streams` of them, 4,000 by default, or a quarter more if it stands by for others' streams. All wake at once when their partner is missed, the empty ones too. Only pinned ones wait for a turn.
+- A pinned stream always takes the write that its reader waits for.
+- Whatever would expose a stream needs a place for it and room for its bytes, or is refused whole: an opening from another node, a reader's move, the passing of a reading end, a new FIFO without a reader.
+  A stream that moves with all its readers needs no place.
+- On a node that has exposed streams, and more bytes in all than it can copy in time, other queues are offered for a new copy only while under 3% of the budget is being copied. That holds for plain pipes too, whose seeds nothing had bounded.
+
+**Options that were not built.**
+
+- *A bound on all shared streams.* It would refuse 16,000 FIFOs that are read at home, for no gain.
+- *A charge of some KiB for each stream, in `shared-budget`.* A faster link raises that budget, but makes no verdict faster.
+- *Sending a large write in the parts that are read.* Once a byte of it is read the rest must outlive its writer, so it needs two copies, and a new one, all the same.
+
+**Measured.** Four real nodes and three etcd members, in a dev build on a few cores of a very busy machine. One node held 4,000 FIFOs with a second reader elsewhere, and refused one more. After 18 s of rest it was killed,
+and its standby 5.0 s later. None was lost, in one run with 500 bytes in each and one with empty FIFOs. Merges of 10 and 40 FIFOs with writes of 4 MiB, and of 48 with 1 MiB, ended with the right bytes, in 1.2, 5.4 and 1.5 s.
+The simulator's first run failed `small_writes_for_waiting_readers_stay_within_the_reserve`, whose streams were all pinned. It now gives each a reader elsewhere.
+
+## What is left
+
+- The defaults suit 100 Mbit/s. No bound keeps 5 s on a link or a processor that slows down after the bytes were saved.
 - After a death, a full node takes the copies for which no other has room, since they would otherwise stay single. It is then over its ceiling until they are read, so a further death can take longer.
-- Readers that take part of a write and stall can use the reserve up. Larger writes to that node's shared streams then wait until they read on, and a pipeline whose stages must write before they do stands still.
-  `recopying::readers_that_stall_in_a_write_stop_no_other_reader` is expected to fail.
+- Partly read writes of streams that are read on several nodes can use the reserve up. Larger writes to other such streams then wait, so a merge of those stands still.
+  To take the write would risk its bytes, and the node cannot tell that merge from readers that are only slow. `recopying::nor_do_they_if_each_has_a_sharer_elsewhere` is expected to fail.
+- A process whose FIFOs hold more than the reserve does not move until it has read them.
+- If every node with a reader of a stream is out of places, the queue cannot follow there, and writes wait.

@@ -26,9 +26,9 @@ for the whole 3 s. A stream now rests once its readers have been warned.
 
 These are the only three runs, in their order. The whole failover is no faster, and a client that visits many idle streams pays for each. What each change gains by itself was not measured.
 
-**A wrong guess.** Pacing streams that had saved bytes [lost some of them](shared-streams-on-real-nodes.md) to a second crash after 5 s. Now only empty ones are paced. The table above is from before that, and its FIFOs had bytes,
+**A wrong guess.** Pacing streams that had saved bytes [lost some of them](shared-streams-on-real-nodes.md) to a second crash after 5 s. Now [only pinned ones are paced](bug-a-new-copy-took-too-long.md#only-exposed-streams-need-the-bound), and the number of the others is bounded. The table above is from before that, and its FIFOs had bytes,
 so its gain in the slowest call probably no longer holds.
 
-**Cost.** Where over 512 streams fail over, an idle and empty one's single copy, or its error, lasts until its turn. The sweep still looks at every stream once a second.
+**Cost.** Where over 512 streams fail over, an idle and pinned one's single copy, or its error, lasts until its turn. The sweep still looks at every stream once a second.
 
 **Tests.** `resting::` counts the streams that ticks visit.

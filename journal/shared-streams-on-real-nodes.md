@@ -1,6 +1,6 @@
 # Resting streams, the shared budget and names, on real nodes
 
-The loss and the misleading error are fixed, with tests. The deadlock is open.
+The loss and the misleading error are fixed, with tests. So is [the deadlock](bug-a-new-copy-took-too-long.md#only-exposed-streams-need-the-bound), for FIFOs that are read on one node.
 
 [Resting streams](resting-streams.md) and the [tighter budget](bug-a-new-copy-took-too-long.md) had been tested mostly in the simulator. These runs used four to six real nodes on loopback,
 on two cores of a very busy machine, with a dev build of be48dd48 and the Python library. Each case ran once. "Before" is a build from before those changes, with the released Python library.
@@ -23,7 +23,7 @@ The survivors are exactly six times the pace of 512, which points at the paced f
 With 1,500 FIFOs, 108 still had one copy 5.0 to 5.6 s after the holder's death in one run, in which up to three clusters shared the two cores. The other runs with 1,500 showed no late copy.
 
 The pace was the cause. Streams with saved bytes now wait for no turn. The same script with a gap of 5.0 s, on two cores for each build and side by side, kept 2,048 streams before that change and all 5,000 after it, in each of two runs.
-Test: `resting::streams_with_saved_bytes_wait_for_no_turn`.
+Test: `resting::streams_with_a_reader_elsewhere_wait_for_no_turn`.
 
 ## A reader that merges FIFOs deadlocks
 

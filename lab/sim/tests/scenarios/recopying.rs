@@ -214,10 +214,24 @@ fn stalled_fifos_stop_neither_a_pipeful_nor_a_fork_nor_the_largest_write() {
 
 #[test]
 fn readers_that_stall_in_a_write_stop_no_other_reader() {
+    stall_in_writes(None);
+}
+
+/// An open defect, asserted to fail: the reserve for such streams has an end.
+#[test]
+#[should_panic(expected = "a waiting reader got nothing")]
+fn nor_do_they_if_each_has_a_sharer_elsewhere() {
+    stall_in_writes(Some(1));
+}
+
+fn stall_in_writes(sharers_on: Option<Machine>) {
     let mut s = scaled();
     for number in 0..60 {
         let [reader, writer] =
             [Direction::Read, Direction::Write].map(|it| fifo(&mut s, 0, number, it));
+        if let Some(away) = sharers_on {
+            fifo(&mut s, away, number, Direction::Read);
+        }
         let read = s.start_read(reader, 64);
         s.start_write(writer, WRITE);
         s.run(PROMPT);
