@@ -347,9 +347,10 @@ fn readers_leave_by_no_move_or_message_with_more_than_can_be_copied_in_time() {
     s.finish();
 }
 
+/// Only one other node is left, so all the seeds share one link.
 #[test]
 fn queues_that_are_read_only_at_home_hold_up_the_new_copy_of_no_other() {
-    let mut s = scaled();
+    let mut s = limited(3, Limits { shared_bytes: SHARED_BYTES, ..Limits::default() });
     begin_merge(&mut s);
     let sharers = Vec::from_iter((60..75).map(|number| {
         let writer = fifo(&mut s, 1, number, Direction::Write);
@@ -363,9 +364,11 @@ fn queues_that_are_read_only_at_home_hold_up_the_new_copy_of_no_other() {
     let standby = (1..MACHINES).find(|&it| s.node(it).id() == standby).unwrap();
     assert_ne!(standby, 2);
     s.strike(Fault::Slow(0, SLOW));
-    s.strike(Fault::PowerLoss(standby));
+    let outage = s.strike(Fault::PowerLoss(standby));
     s.run(PROMISED);
     s.strike(Fault::PowerLoss(0));
+    // A copy that reaches no other node serves no read.
+    s.heal(outage);
     s.run(LONG);
     sharers.into_iter().for_each(|it| assert_eq!(s.read(it, 1 << 20), Ok(WRITE - 64)));
 }
