@@ -19,10 +19,11 @@ So we added *harsh* stories. Each keeps to a random part of the calls and faults
 | A straggler's search ran out just as the holder's node answered again, so no node was silent and it ended (85010342, 85094505). | It goes on for 300 ms after the last silence. | |
 | Two nominees had each won one of two questions, and took the same term (85027300). | The outbid one counts a term for its own win too. | |
 | A node that was cut off made a salvage, as the old holder's had been drained and restarted (85076212). | It waits until it can ask the directory. | |
+| A straggler's node was paused in its search, just after the holder's had answered again. The 300 ms after the last silence ran out in the pause, so it ended on waking (917006346). | They count from the first try with no node silent, and anew after a pause. | `endings::a_straggler_that_is_paused_in_its_search_asks_again_before_it_ends` |
 
 The seeds are those of the commits at which they were found.
 
 **The judge** used to count words. It now also requires that no reader reads backwards, that no refused write is read, that no clean end hides a word, and that a fault explains each last error.
 Every write that was saved before the first fault is owed, and every saved write if no reader has gone.
 
-At 4021da40, 100,000 fresh varied stories, from 93000000, all passed.
+At 4021da40, 100,000 fresh varied stories, from 93000000, all passed. Of 20,000 more, from 917000000 and shortly before `3940ed2f`, one failed: the last in the table.

@@ -57,3 +57,28 @@ fn the_sharers_of_an_empty_holder_that_gets_no_verdict_can_read_what_the_winner_
         });
     }
 }
+
+/// Its search runs out in the pause, and on waking its node still takes the winner's for answering.
+#[test]
+fn a_straggler_that_is_paused_in_its_search_asks_again_before_it_ends() {
+    for delay in (0..100).map(|it| it * MS) {
+        let mut s = Scenario::new(MACHINES);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        let [cut, outage] = mute(&mut s, 0);
+        s.heal(outage);
+        s.stop_on(Mark::StandbyLost);
+        let read = s.start_read(pipe.at_holder, 8);
+        s.run(10 * MS);
+        s.heal(cut);
+        s.run(delay);
+        s.endure(Fault::Pause(0), LONG);
+        let rest = match s.result(read) {
+            Ok(_) => "16 bytes, Lost",
+            Err(CallError::CutOff) => "24 bytes, Lost",
+            Err(error) => panic!("{error:?} if it is paused after {delay} us"),
+        };
+        s.run(PROMISED);
+        drains(s, pipe.at_holder, rest).unwrap();
+    }
+}
