@@ -472,7 +472,8 @@ No byte came twice, out of order, changed or on the wrong stream, and no loss lo
 
 - **1,024 saved bytes were lost with no death** (seed 303). A sharer beside a deaf and empty standby got a final `Lost` while the holder kept bytes for it. [That is fixed](bug-a-stale-copy-ended-its-sharers.md), and three such rounds since have lost none.
 - **A writer was still refused after the healing** (seed 408 at `4021da40`, `drain-bystander`; open, with no test). Its node had a copy of a FIFO, and was isolated for 6.5 s. At the healing the node logged that the wait for a verdict was over, and the reader there got `Lost`.
-  The writer went on getting `ArbiterUnavailable`, also from its close 6.7 s later. It was not traced in the code. `0b857c69` and `b0173fc4` had just changed what such ends are told, so it may be new.
+  The writer went on getting `ArbiterUnavailable`, also from its close 6.7 s later. The record shows that a write ahead of its own was refused during the cut. Both libraries give such a failure to every later write and to the close, so as to leave no gap.
+  So the stream had rightly ended for it, but under a cause that says to try again. The core, whose answer to that close would have been *unknown*, refused no such writer in 432 simulated runs.
 - **Sharers got `WriterLost` though every byte was read** (seeds 303 and 308; [fixed](bug-an-unconfirmed-read-looked-like-a-lost-writer.md)). In each case that was traced, another sharer's node could hear but not send, and that sharer's last read returned within 0.2 s after the cut, so it could not be confirmed. The writers then closed.
   The holder cannot tell that from a sharer that never got the bytes, but limit H names only a refused read or a death. Seed 303 had this shape on no stream at `1d2b4d4e`, and on five at both `a58ee158` and `4021da40`, counting those whose error had another excuse. So it may be new too.
 - **A new connection to a declared path waits for 7 to 9 s while the arbiter is down** (seeds 403 and 409; open). The relay looks at its deadline only when a call returns. `db502cb3` stopped it from trying again after `ArbiterUnavailable`, and the waits stayed.
