@@ -42,6 +42,11 @@ The preloaded library therefore repeats those calls. Under a timer of 200 µs wi
 `SECCOMP_RET_TRACE` cannot be interrupted, but takes a permanent tracer, which shuts out debuggers and LeakSanitizer. It was not built.
 
 **A lost recipe** was judged at once, though it could write for 5 s more, and only by the files that it had reported since the interrupt. It is now judged after that wait, by every file that it has ever reported.
+That still missed a file that it first wrote after its last report. A warning was tried first, but the next make took the fragment all the same. A search of the tree would backdate whatever an editor had saved in those 10 s.
+So the first change of each name now waits until the caller's node has saved it (`warden/announcements.rs`). That costs a round trip for each file, and a recipe stands still at a new name while that node is paused.
+A move completes no report, so it has the waiting calls begin again afterwards. Tests in which a recipe first writes a file after the interrupt now pause make's shell, and not its node.
+
+**Where writes may have gone unheard,** the caller searches its tree for what changed between the interrupt and the stop. That moment is short, and each such file is named.
 
 To rename all new files, as before, would now break a repository: an interrupted `git commit` would keep its reference and lose its objects. So if an old file has changed too, a new one is only backdated,
 unless the recipe names it or make has deleted it once. A test of that failed at first because the names were sought in the recipe's files as they were after the interrupt, and the changed index was among them.
@@ -81,8 +86,7 @@ It costs each of the two machines its cached lookups on the shared mounts, once 
   The recipe makes the same calls on an old target, which must be backdated, and only make knows which it is. To leave both alone is wrong for the target. To ask the caller before each write would not help:
   the interrupt can still come between the answer and the write. Expected to fail: `interrupts::so_is_one_that_the_recipe_itself_rewrites_meanwhile`.
 - For the same reason, a target without prerequisites stays up to date if it is only backdated: its name is worked out, it is first made after the interrupt, and an old file changes too. Stderr names it. No test.
-- A lost recipe's last report may lack a file that it first wrote just then. If the line does not name that file, it stays, and stderr says to remove the recipe's target. So it does where the filter may have missed a write.
-  To hold each first write until the caller has its name would cover the lost recipe. That was not built: a recipe would stand still whenever its caller does, and before Linux 5.19 any handler could fail the call for all that time.
+- Where writes went unheard, a target outside the working directory whose place the recipe works out is not found. No search can cover every mount, and stderr says to remove the target. No test.
 - A handler without `SA_RESTART` can fail a reported call that the library does not repeat. Expected to fail: `interrupts::nor_one_of_a_static_program`.
 - `interrupts::a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node` lost its stage in 2 of 3 runs on busy cores. Two nodes that were both paused for 4.2 s went on, and after 5 s they gave each other up.
   The test pauses them for 3.5 s and a scan of `/proc`, so a slow scan may be the cause. That is not proved. The test now finds its process before the pause.

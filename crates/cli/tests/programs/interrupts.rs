@@ -45,13 +45,41 @@ fn interrupt(job: &Job) {
     kill_process_group(Pid::from_child(&job.child), Signal::INT).unwrap();
 }
 
+/// Make has looked at its target once it has taken the signal and is asleep again.
+fn await_cleanup(job: &Job) {
+    let status = || fs::read_to_string(format!("/proc/{}/status", job.child.id())).unwrap();
+    eventually("make has cleaned up", || {
+        let status = status();
+        // A child's stop leaves a `SIGCHLD` pending.
+        ["ShdPnd:\t0000000000000000", "ShdPnd:\t0000000000010000"]
+            .iter()
+            .any(|it| status.contains(it))
+            && status.contains("State:\tS")
+    });
+}
+
 fn is_up_to_date(rig: &Rig) -> bool {
     bash(rig, "make -q").finish().status == 0
 }
 
 /// A pause of make's node holds the signal up, so that the recipe is sure to write after make has cleaned up.
 fn interrupt_late(rig: &Rig, recipe: &str) {
-    let (job, node) = (start_make(rig, recipe), daemon_of(rig, "n0"));
+    interrupt_while_paused(rig, recipe, |_| daemon_of(rig, "n0"));
+}
+
+/// That node must run for a recipe to touch a file that is new to it. A pause of make's shell holds the signal up too.
+fn interrupt_before_first_write(rig: &Rig, recipe: &str) {
+    interrupt_while_paused(rig, recipe, shell_of);
+}
+
+fn shell_of(make: &Job) -> Pid {
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", make.child.id()));
+    Pid::from_raw(children.unwrap().trim().parse().unwrap()).unwrap()
+}
+
+fn interrupt_while_paused(rig: &Rig, recipe: &str, paused: impl Fn(&Job) -> Pid) {
+    let job = start_make(rig, recipe);
+    let node = paused(&job);
     eventually("it has a target", || rig.path().join("out").exists());
     let first = fs::File::open(rig.path().join("out")).unwrap();
     kill_process(node, Signal::STOP).unwrap();
@@ -127,11 +155,10 @@ fn on_unwatched_file_system(test: impl FnOnce(&Rig)) {
 #[test]
 fn nor_is_one_on_a_file_system_that_reports_no_names() {
     on_unwatched_file_system(|rig| {
-        for step in
-            ["ln source $$n", "echo >$$n", "sed \"w $$n\" source", "cp source new; mv new $$n"]
-        {
+        for step in ["ln source $$n", "echo >$$n", "sed \"w $$n\" source"] {
             interrupt_late(rig, &after_deletion(step));
         }
+        interrupt_before_first_write(rig, &after_deletion("cp source new; mv new $$n"));
         interrupt_late(rig, &after_deletion("env -i touch out"));
     });
 }
@@ -140,7 +167,7 @@ fn nor_is_one_on_a_file_system_that_reports_no_names() {
 fn nor_is_one_there_whose_name_a_program_without_the_library_works_out() {
     let steps = AWAIT_DELETION.replace("echo >$$n", "echo >new; mv new $$n") + "; ln source $$n";
     let recipe = until_interrupted(&format!("env -i sh -c '{steps}'"));
-    on_unwatched_file_system(|rig| interrupt_late(rig, &recipe));
+    on_unwatched_file_system(|rig| interrupt_before_first_write(rig, &recipe));
 }
 
 /// It makes `out` again once make has deleted that, by the call that its argument names.
@@ -173,9 +200,10 @@ fn nor_is_one_there_from_a_static_program() {
     on_unwatched_file_system(|rig| {
         compile_static(rig, "writer", STATIC_WRITER);
         rig.write("spare", "");
-        for call in ["creat", "link", "openat2", "proc", "rename"] {
+        for call in ["creat", "link", "openat2", "proc"] {
             interrupt_late(rig, &until_interrupted(&format!("./writer {call}")));
         }
+        interrupt_before_first_write(rig, &until_interrupted("./writer rename"));
     });
 }
 
@@ -203,6 +231,47 @@ fn nor_is_one_from_a_recipe_that_is_lost_before_it_has_reported_it() {
     rig.await_idle();
     assert!(said.contains("out was begun after") && said.contains("not all is known"), "{said}");
     assert!(!is_up_to_date(&rig), "{said}");
+}
+
+#[test]
+fn a_lost_recipe_begins_no_file_of_which_its_caller_has_not_heard() {
+    let rig = Rig::new();
+    let steps = "exec &>/dev/null </dev/null; mkdir ready; until [ -e go ]; do sleep 0.01; done; \
+                 mkdir tried; echo half >$$(echo tuo | rev)";
+    let job = start_make(&rig, &until_interrupted(steps));
+    let node = daemon_of(&rig, rig.stage("touch began")["node"].as_str().unwrap());
+    eventually("it is ready", || rig.path().join("ready").exists());
+    kill_process(node, Signal::STOP).unwrap();
+    interrupt(&job);
+    await_cleanup(&job);
+    rig.write("go", "");
+    eventually("it tries to write", || rig.path().join("tried").exists());
+    let said = job.finish().stderr;
+    kill_process(node, Signal::CONT).unwrap();
+    rig.await_idle();
+    assert!(!is_up_to_date(&rig), "{said}");
+}
+
+#[test]
+fn a_recipe_moves_while_its_first_writes_wait_for_its_caller() {
+    let rig = Rig::new();
+    let recipe = "n=0; until [ -e go ]; do echo $$n >f$$((++n)) || exit 1; done; \
+                  [ $$(find -name 'f[0-9]*' -size +0 | wc -l) = $$n ]";
+    let job = start_make(&rig, recipe);
+    let id = rig.stage("touch began")["id"].to_string();
+    bash(&rig, &format!("for _ in 1 2 3 4 5; do driftline move {id} || exit; done"))
+        .finish()
+        .expect(0, &[]);
+    rig.write("go", "");
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn nor_is_a_target_up_to_date_whose_writes_went_unheard() {
+    // The warden finds another file under the name that the call gives.
+    let step = "mkdir view; unshare --mount sh -c \"mount --bind . view; echo half >view/$$n\"";
+    let recipe = AWAIT_DELETION.replace("echo >$$n", &format!("{step}; sleep 1.5"));
+    interrupt_before_first_write(&Rig::new(), &until_interrupted(&format!("{recipe}; {step}")));
 }
 
 #[test]
@@ -258,7 +327,7 @@ fn new_files_stay_in_place_if_an_old_one_may_refer_to_them() {
     let rig = Rig::new();
     rig.write("index", "");
     let commit = "p=$$(echo trap | rev); echo new >$$p; echo $$p >>index";
-    interrupt_late(&rig, &after_deletion(&format!("{commit}; touch out")));
+    interrupt_before_first_write(&rig, &after_deletion(&format!("{commit}; touch out")));
     assert_eq!(bash(&rig, "cat $(cat index)").finish().expect(0, &[]), "new\n");
 }
 
@@ -266,16 +335,11 @@ fn new_files_stay_in_place_if_an_old_one_may_refer_to_them() {
 fn nor_is_an_old_target_that_is_first_written_after_it() {
     let rig = Rig::new();
     bash(&rig, "echo old >out; touch -d yesterday out").finish().expect(0, &[]);
-    let node = daemon_of(&rig, "n0");
     let job = start_make(&rig, "until [ -e go ]; do sleep 0.02; done; echo half >out; sleep 600");
+    let node = shell_of(&job);
     kill_process(node, Signal::STOP).unwrap();
     interrupt(&job);
-    // Make has looked at its target once it has taken the signal and is asleep again.
-    let status = || fs::read_to_string(format!("/proc/{}/status", job.child.id())).unwrap();
-    eventually("make has cleaned up", || {
-        let status = status();
-        status.contains("ShdPnd:\t0000000000000000") && status.contains("State:\tS")
-    });
+    await_cleanup(&job);
     rig.write("go", "");
     eventually("it writes", || fs::read(rig.path().join("out")).unwrap() == b"half\n");
     kill_process(node, Signal::CONT).unwrap();
@@ -320,7 +384,7 @@ fn so_is_one_that_is_saved_while_the_interrupt_is_held_up() {
 #[should_panic(expected = "the source is backdated")]
 fn so_is_one_that_the_recipe_itself_rewrites_meanwhile() {
     let rig = Rig::new();
-    interrupt_late(&rig, &after_deletion("echo >>source; touch out"));
+    interrupt_before_first_write(&rig, &after_deletion("echo >>source; touch out"));
     assert_eq!(bash(&rig, "[ source -nt Makefile ]").finish().status, 0, "the source is backdated");
 }
 

@@ -187,13 +187,14 @@ impl Warden {
         });
         let all =
             mem::replace(&mut self.observer.unfinished, begun.clone()).into_iter().chain(begun);
-        let is_callers = |path: &Path| {
-            (self.observer.is_anchored || self.paths.is_shared(path))
-                && !self.scratch.iter().any(|it| path.starts_with(it.path()))
-        };
         let mut seen = BTreeSet::new();
-        let written = all.filter(|(path, _)| is_callers(path) && seen.insert(path.clone()));
+        let written = all.filter(|(path, _)| self.is_callers(path) && seen.insert(path.clone()));
         written.map(|(path, change)| (path.into(), change)).collect()
+    }
+
+    pub(super) fn is_callers(&self, path: &Path) -> bool {
+        (self.observer.is_anchored || self.paths.is_shared(path))
+            && !self.scratch.iter().any(|it| path.starts_with(it.path()))
     }
 
     /// `None` if there are none, or this node is not root.

@@ -109,9 +109,9 @@ fn effect_of(call: &Call) -> Option<Effect> {
 }
 
 impl FileCalls {
-    /// The call must not have been answered yet.
-    pub fn note(&mut self, call: &Call, user: &User) {
-        let Some(effect) = effect_of(call) else { return };
+    /// Returns what the call is about to change. It must not have been answered yet.
+    pub fn note(&mut self, call: &Call, user: &User) -> Vec<(PathBuf, Change)> {
+        let Some(effect) = effect_of(call) else { return Vec::new() };
         let (no_follow, create) = (libc::O_NOFOLLOW as u32, libc::O_CREAT as u32);
         let (old, new) = (libc::O_WRONLY as u32 | no_follow, create | no_follow);
         let uses = match effect {
@@ -124,18 +124,25 @@ impl FileCalls {
             Effect::Link(place) => vec![(place, new)],
             Effect::Unlink(place) => vec![(place, old)],
             Effect::Rename(from, to) => vec![(from, old), (to, new)],
-            Effect::Unheard => return self.is_partial = true,
-            Effect::Remap => return (self.is_partial, self.is_remapped) = (true, true),
+            Effect::Unheard | Effect::Remap => {
+                self.is_partial = true;
+                self.is_remapped |= matches!(effect, Effect::Remap);
+                Vec::new()
+            }
         };
+        let mut changes = Vec::new();
         for (place, flags) in uses.into_iter().filter(|it| it.1 & WRITING != 0) {
             // The user must not learn what a set-user-ID program writes.
             let is_users = |_: &_| user.confined_ids().is_none_or(|ids| call.has_only(ids));
             match path_at(call, place).filter(is_users) {
                 None => self.is_partial = true,
-                Some(path) if self.is_remapped => self.add(path, Change::Modified),
-                Some(path) => user.with_file_rights(|| self.resolve(path, flags, call.thread)),
+                Some(path) if self.is_remapped => changes.push((path, Change::Modified)),
+                Some(path) => changes
+                    .extend(user.with_file_rights(|| Self::resolve(path, flags, call.thread))),
             }
         }
+        changes.iter().for_each(|(path, change)| self.add(path.clone(), *change));
+        changes
     }
 
     /// What the program has set out to change since the last call.
@@ -145,20 +152,21 @@ impl FileCalls {
     }
 
     /// This takes no `stat`, which for one of the stage's FUSE files would wait for the warden itself.
-    fn resolve(&mut self, mut path: PathBuf, flags: u32, thread: Thread) {
+    fn resolve(mut path: PathBuf, flags: u32, thread: Thread) -> Option<(PathBuf, Change)> {
         let has = |flag: i32| flags & flag as u32 != 0;
         for _ in 0..LINKS_MAX {
             let own = as_seen_by(thread, path);
-            let Some((parent, name)) = own.parent().zip(own.file_name()) else { return };
-            let Ok(directory) = parent.canonicalize() else { return };
+            let (parent, name) = own.parent().zip(own.file_name())?;
+            let directory = parent.canonicalize().ok()?;
             path = directory.join(name);
             match fs::read_link(&path).map_err(|error| error.kind()) {
                 Ok(target) if !has(libc::O_NOFOLLOW) => path = directory.join(target),
-                Err(io::ErrorKind::NotFound) if !has(libc::O_CREAT) => return,
-                Err(io::ErrorKind::NotFound) => return self.add(path, Change::Created),
-                _ => return self.add(path, Change::Modified),
+                Err(io::ErrorKind::NotFound) if !has(libc::O_CREAT) => return None,
+                Err(io::ErrorKind::NotFound) => return Some((path, Change::Created)),
+                _ => return Some((path, Change::Modified)),
             }
         }
+        None
     }
 
     fn add(&mut self, path: PathBuf, change: Change) {

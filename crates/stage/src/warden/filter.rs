@@ -195,21 +195,22 @@ impl Warden {
         self.sockets.on_filter(self.calls.is_some(), &self.cell)
     }
 
-    pub(super) fn answer_call(&mut self) {
-        let Some(calls) = self.calls.take() else { return };
+    pub(super) fn answer_call(&mut self) -> io::Result<()> {
+        let Some(calls) = self.calls.take() else { return Ok(()) };
         let ready = readiness(&calls);
         match ready.contains(PollFlags::IN).then(|| calls.receive()).flatten() {
             Some(call) if file_calls::includes(&call) => {
                 // While a program arrives, the only processes are CRIU's.
-                if let Some(files) = self.root.and(self.observer.file_calls.as_mut()) {
-                    files.note(&call, &self.user);
-                }
-                calls.answer(&call, None);
+                let files = self.root.and(self.observer.file_calls.as_mut());
+                let changes = files.map(|it| it.note(&call, &self.user)).unwrap_or_default();
+                self.calls = Some(calls);
+                return self.announce(call, changes);
             }
             Some(call) => calls.answer(&call, self.answer_for_sockets(&call, &calls)),
             None => {}
         }
         self.calls = Some(calls).filter(|_| !ready.contains(PollFlags::HUP));
+        Ok(())
     }
 }
 

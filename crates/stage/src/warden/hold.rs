@@ -77,7 +77,9 @@ impl Warden {
     /// A thread may have started another since the list was made, so it is made once more at the end.
     fn is_held(&mut self) -> io::Result<bool> {
         let all = self.cell.living_threads()?;
-        Ok(self.threads.hold(&all) && self.cell.living_threads()? == all)
+        let are_stopped = self.threads.hold(&all);
+        self.put_off_announced_calls();
+        Ok(are_stopped && self.cell.living_threads()? == all)
     }
 
     pub(super) fn wait_until(

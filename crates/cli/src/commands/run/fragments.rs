@@ -17,6 +17,7 @@ use std::{io, process};
 use anyhow::{Error, Result};
 use driftline_stage::{Activity, Change};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use walkdir::{DirEntry, WalkDir};
 
 use super::foreground::Foreground;
 use super::words;
@@ -80,6 +81,9 @@ impl Fragments {
         let Some(interrupt) = foreground.interrupted_at() else { return };
         let since = by_the_file_systems_clock(interrupt).unwrap_or(interrupt) - CLOCK_TICK;
         self.written.retain(|_, it| is_lost || it.last_at >= interrupt);
+        if self.is_partial {
+            self.add_unheard(since);
+        }
         if self.is_partial || is_lost {
             output::warning(format_args!(
                 "not all is known of what `{}` wrote after the interrupt; if its target is there, remove it",
@@ -109,6 +113,33 @@ impl Fragments {
                     );
                 }
                 _ => {}
+            }
+        }
+    }
+
+    /// Where the stage may have missed writes, any file that has changed since the interrupt may be the target.
+    /// That is sought below the working directory, and in the directories that the recipe names.
+    fn add_unheard(&mut self, since: SystemTime) {
+        let named = words::paths_in(self.recipe.as_bytes()).into_iter().map(|word| (word, 1));
+        let roots = named.chain([(".".into(), usize::MAX)]);
+        let walks = roots.filter_map(|(root, depth): (PathBuf, _)| {
+            Some(WalkDir::new(root.canonicalize().ok()?).max_depth(depth))
+        });
+        let new = BTreeSet::from_iter(self.absent.iter().flat_map(fs::canonicalize));
+        let now = SystemTime::now();
+        let until = by_the_file_systems_clock(now).unwrap_or(now) + CLOCK_TICK;
+        for path in walks.flatten().flatten().map(DirEntry::into_path) {
+            // The recipe stands still, so what changes during the search is another's.
+            let is_changed =
+                |it: Metadata| it.is_file() && (since..=until).contains(&changed_at(&it));
+            if fresh_metadata(&path).is_some_and(is_changed) {
+                let first_change =
+                    if new.contains(&path) { Change::Created } else { Change::Modified };
+                self.written.entry(path).or_insert(Reported {
+                    first_change,
+                    first_at: now,
+                    last_at: now,
+                });
             }
         }
     }
