@@ -26,4 +26,4 @@ The seeds are those of the commits at which they were found.
 **The judge** used to count words. It now also requires that no reader reads backwards, that no refused write is read, that no clean end hides a word, and that a fault explains each last error.
 Every write that was saved before the first fault is owed, and every saved write if no reader has gone.
 
-At 4021da40, 100,000 fresh varied stories, from 93000000, all passed. Of 20,000 more, from 917000000 and shortly before `3940ed2f`, one failed: the last in the table.
+At 4021da40, 100,000 fresh varied stories, from 93000000, all passed. Of 20,000 more, from 917000000 and shortly before `3940ed2f`, one failed: the last in the table. With its cure, 20,000 from 918000000 passed.
