@@ -161,31 +161,29 @@ int statx(int directory, const char *path, int flags, unsigned mask, struct stat
 
 /* Each function has a twin for large files. Programs built for glibc before 2.33 call those that
  * take the version of the structure first. */
-#define DEFINE(name, old_name, arguments, call, failure, ...)                       \
-    WRAP(name, arguments, call, failure, __VA_ARGS__)                               \
-    WRAP(name##64, arguments, call, failure, __VA_ARGS__)                           \
-    WRAP(old_name, WITH_VERSION arguments, call, failure, int version, __VA_ARGS__) \
-    WRAP(old_name##64, WITH_VERSION arguments, call, failure, int version, __VA_ARGS__)
+#define DEFINE(name, old_name, arguments, call, ...)                                \
+    WRAP(name, arguments, call, __VA_ARGS__)                                        \
+    WRAP(name##64, arguments, call, __VA_ARGS__)                                    \
+    WRAP(old_name, WITH_VERSION arguments, call, int version, __VA_ARGS__)          \
+    WRAP(old_name##64, WITH_VERSION arguments, call, int version, __VA_ARGS__)
 #define WITH_VERSION(...) (version, __VA_ARGS__)
-#define WRAP(name, arguments, call, failure, ...)                           \
+#define WRAP(name, arguments, call, ...)                                    \
     NEXT(int, name, __VA_ARGS__)                                            \
     int name(__VA_ARGS__) {                                                 \
         unsigned long edition;                                              \
         do {                                                                \
             edition = exchanges.edition;                                    \
-            if (next_##name ? next_##name arguments : call) return failure; \
+            if (next_##name ? next_##name arguments : call) return -1;      \
             amend(it);                                                      \
         } while (edition != exchanges.edition);                             \
         return 0;                                                           \
     }
 
-DEFINE(fstat, __fxstat, (descriptor, it), look(descriptor, 0, it, 0, 0), -1, int descriptor, struct stat *it)
-DEFINE(stat, __xstat, (path, it), look(AT_FDCWD, path, it, 0, 1), log_failure(AT_FDCWD, path), const char *path,
-       struct stat *it)
-DEFINE(lstat, __lxstat, (path, it), look(AT_FDCWD, path, it, AT_SYMLINK_NOFOLLOW, 1), log_failure(AT_FDCWD, path),
+DEFINE(fstat, __fxstat, (descriptor, it), look(descriptor, 0, it, 0, 0), int descriptor, struct stat *it)
+DEFINE(stat, __xstat, (path, it), look(AT_FDCWD, path, it, 0, 1), const char *path, struct stat *it)
+DEFINE(lstat, __lxstat, (path, it), look(AT_FDCWD, path, it, AT_SYMLINK_NOFOLLOW, 1),
        const char *path, struct stat *it)
-DEFINE(fstatat, __fxstatat, (directory, path, it, flags), look(directory, path, it, flags, 1),
-       log_failure(directory, path), int directory, const char *path, struct stat *it, int flags)
+DEFINE(fstatat, __fxstatat, (directory, path, it, flags), look(directory, path, it, flags, 1), int directory, const char *path, struct stat *it, int flags)
 
 enum { SELF = 0, CHILDREN = -1, THREAD = 1, PROCESS_CLOCK = 2, THREAD_CLOCK = 3 };
 /* The low bits of a negative clock say that it is a thread's, and whether it counts only user time or

@@ -21,15 +21,12 @@ int stat(const char *path, struct stat *it);
 __attribute__((weak)) void *_IO_fopen(const char *path, const char *mode);
 __attribute__((weak)) void *freopen64(const char *path, const char *mode, void *stream);
 
-/* The first byte of an entry. */
-enum { MODIFIED = 'm', CREATED = 'c', CREATED_PRIVATE = 'p', MISSED = 'l', OPENED = 'o' };
 enum { SETTING_BYTES = 96, HASH_DIGITS = 16, MEMORY_DEVICES = 1 };
 
 /* These are copies, since a program may overwrite its environment. */
-static char log_directory[SETTING_BYTES], tmpdir[SETTING_BYTES];
+static char log_directory[SETTING_BYTES];
 /* Each ends in a slash. */
 static char names[2 * (NAME_MAX + 1) + 2];
-static int works_in_tmpdir;
 
 /* Returns the end of the copy, which is `limit` if the text does not fit. */
 static char *append(char *to, const char *text, char *limit) {
@@ -42,20 +39,12 @@ static int starts_with(const char *text, const char *start) {
     return !*start;
 }
 
-static int is_in_tmpdir(const char *path) {
-    return *tmpdir && path && (*path == '/' ? starts_with(path, tmpdir) : works_in_tmpdir);
-}
-
 __attribute__((constructor)) static void read_settings(void) {
-    const char *directory = getenv("DRIFTLINE_FILE_LOG"), *watched = getenv("DRIFTLINE_FILE_LOG_TMPDIR");
+    const char *directory = getenv("DRIFTLINE_FILE_LOG");
     if (!directory) return;
     append(log_directory, directory, log_directory + SETTING_BYTES - 1);
     char *wanted = getenv("DRIFTLINE_FILE_LOG_NAMES"), *limit = names + sizeof names - 1;
-    if (wanted) append(append(names, wanted, limit), "/", limit);
-    if (!watched) return;
-    append(tmpdir, watched, tmpdir + SETTING_BYTES - 1);
-    char here[PATH_MAX];
-    works_in_tmpdir = syscall(__NR_getcwd, here, sizeof here) > 0 && is_in_tmpdir(here);
+    if (wanted && *wanted) append(append(names, wanted, limit), "/", limit);
 }
 
 /* Returns the end of the directory's path, or `limit`. */
@@ -74,36 +63,18 @@ static char *append_directory(char *to, int directory, char *limit) {
 }
 
 /* An entry is a symbolic link, which takes one system call and no descriptor. It is named by a hash of its
- * path, so of several changes to one file the first is kept. */
-__attribute__((noinline)) static void add_entry(char kind, int directory, const char *path) {
+ * path, so that each file has only one. */
+__attribute__((noinline)) static void add_entry(int directory, const char *path) {
     char entry[PATH_MAX], name[SETTING_BYTES + HASH_DIGITS + 1], *end = entry, *limit = entry + sizeof entry;
-    *end++ = kind;
     if (*path != '/') end = append(append_directory(end, directory, limit), "/", limit);
     if (append(end, path, limit) == limit) return;
-    unsigned long hash = kind == MISSED || kind == OPENED ? kind : 0;
-    for (const char *at = entry + 1; *at; at++) hash = (hash ^ (unsigned char)*at) * 0x100000001b3;
+    unsigned long hash = 0;
+    for (const char *at = entry; *at; at++) hash = (hash ^ (unsigned char)*at) * 0x100000001b3;
     end = append(name, log_directory, name + SETTING_BYTES);
     *end++ = '/';
     for (int i = 0; i < HASH_DIGITS; i++, hash >>= 4) *end++ = 'a' + (hash & 15);
     *end = 0;
     syscall(__NR_symlinkat, entry, (long)AT_FDCWD, name);
-}
-
-/* This comes before the change, since the program may be stopped between the two. */
-static void log_change(int directory, const char *path, char kind_if_absent) {
-    if (!is_in_tmpdir(path)) return;
-    int error = *__errno_location();
-    int is_absent = syscall(__NR_newfstatat, (long)directory, path, &(struct stat){0}, (long)AT_SYMLINK_NOFOLLOW);
-    add_entry(is_absent ? kind_if_absent : MODIFIED, directory, path);
-    *__errno_location() = error;
-}
-
-int log_failure(int directory, const char *path) {
-    if (*__errno_location() == ENOENT && is_in_tmpdir(path)) {
-        add_entry(MISSED, directory, path);
-        *__errno_location() = ENOENT;
-    }
-    return -1;
 }
 
 static void log_opening(int directory, const char *path) {
@@ -119,17 +90,15 @@ static void log_opening(int directory, const char *path) {
         if (!*name || !name[1]) return;
     }
     int error = *__errno_location();
-    add_entry(OPENED, directory, path);
+    add_entry(directory, path);
     *__errno_location() = error;
 }
 
 /* Returns the flags to use. On a pipe `O_APPEND` means nothing, but it gives the FUSE file that stands for one
  * a growing offset, which `ulimit -f` would limit. */
-static int before_open(int directory, const char *path, int flags, int mode) {
+static int before_open(int directory, const char *path, int flags) {
     struct stat found;
     log_opening(directory, path);
-    if (flags & (O_ACCMODE | O_CREAT | O_TRUNC))
-        log_change(directory, path, !(flags & O_CREAT) ? MISSED : flags & O_EXCL && !(mode & 077) ? CREATED_PRIVATE : CREATED);
     int may_be_ours = flags & O_APPEND && path && (starts_with(path, "/dev/") || starts_with(path, "/proc/"));
     return may_be_ours && !stat(path, &found) && S_ISFIFO(found.st_mode) ? flags & ~O_APPEND : flags;
 }
@@ -150,12 +119,12 @@ static int must_open_again(int directory, const char *path) {
 #define OPEN(name, directory, arguments, ...)                                                                 \
     NEXT(int, name, __VA_ARGS__, ...)                                                                         \
     int name(__VA_ARGS__, int mode) {                                                                         \
-        flags = before_open(directory, path, flags, mode);                                                    \
+        flags = before_open(directory, path, flags);                                                          \
         int file;                                                                                             \
         do file = next_##name ? next_##name arguments                                                         \
                               : syscall(__NR_openat, (long)directory, path, (long)flags, (long)mode);         \
         while (file < 0 && must_open_again(directory, path));                                                 \
-        return file < 0 ? log_failure(directory, path) : file;                                                \
+        return file;                                                                                          \
     }
 
 OPEN(open, AT_FDCWD, (path, flags, mode), const char *path, int flags)
@@ -171,12 +140,9 @@ int creat64(const char *path, int mode) { return open64(path, O_WRONLY | O_CREAT
     NEXT(void *, name, __VA_ARGS__)                                                                           \
     void *name(__VA_ARGS__) {                                                                                 \
         log_opening(AT_FDCWD, path);                                                                          \
-        if (*mode != 'r') log_change(AT_FDCWD, path, CREATED);                                                \
-        else if (mode[1] == '+' || (mode[1] && mode[2] == '+')) log_change(AT_FDCWD, path, MISSED);           \
         void *(*next)(__VA_ARGS__) = next_##name ? next_##name : other_name ? other_name : find_next(#name);  \
         void *opened = next arguments;                                                                        \
         while (!opened && may_repeat && must_open_again(AT_FDCWD, path)) opened = next arguments;             \
-        if (!opened) log_failure(AT_FDCWD, path);                                                             \
         return opened;                                                                                        \
     }
 
@@ -184,70 +150,41 @@ OPEN_STREAM(fopen, _IO_fopen, 1, (path, mode), const char *path, const char *mod
 OPEN_STREAM(fopen64, _IO_fopen, 1, (path, mode), const char *path, const char *mode)
 OPEN_STREAM(freopen, freopen64, 0, (path, mode, stream), const char *path, const char *mode, void *stream)
 
-/* `before` is done first. The call fails with -1, and `path` is then looked for in `directory`. */
-#define CALL(name, parameters, arguments, directory, before, ...)                  \
+#define CALL(name, parameters, arguments, ...)                                     \
     NEXT(int, name, UNPACK parameters)                                             \
     int name parameters {                                                          \
-        before;                                                                    \
         int result;                                                                \
         do result = next_##name ? next_##name arguments : syscall(__VA_ARGS__);    \
         while (result < 0 && *__errno_location() == EINTR);                        \
-        return result < 0 ? log_failure(directory, path) : result;                 \
+        return result;                                                             \
     }
 #define UNPACK(...) __VA_ARGS__
 #define HERE (long)AT_FDCWD
-#define LOG_DIRECTORY(at) log_change(at, path, mode & 077 ? CREATED : CREATED_PRIVATE)
-#define LOG_RENAME(at, new_at) (log_change(at, path, MISSED), log_change(new_at, new, CREATED))
 
-CALL(truncate, (const char *path, long size), (path, size), HERE, log_change(HERE, path, MISSED),
-     __NR_truncate, path, size)
-CALL(truncate64, (const char *path, long size), (path, size), HERE, log_change(HERE, path, MISSED),
-     __NR_truncate, path, size)
-CALL(mkdir, (const char *path, int mode), (path, mode), HERE, LOG_DIRECTORY(HERE),
-     __NR_mkdirat, HERE, path, (long)mode)
-CALL(mkdirat, (int at, const char *path, int mode), (at, path, mode), at, LOG_DIRECTORY(at),
-     __NR_mkdirat, (long)at, path, (long)mode)
-CALL(unlink, (const char *path), (path), HERE, log_change(HERE, path, MISSED),
-     __NR_unlinkat, HERE, path, 0l)
-CALL(unlinkat, (int at, const char *path, int flags), (at, path, flags), at, log_change(at, path, MISSED),
-     __NR_unlinkat, (long)at, path, (long)flags)
-CALL(link, (const char *old, const char *path), (old, path), HERE, log_change(HERE, path, CREATED),
-     __NR_linkat, HERE, old, HERE, path, 0l)
-CALL(linkat, (int old_at, const char *old, int at, const char *path, int flags), (old_at, old, at, path, flags), at,
-     log_change(at, path, CREATED), __NR_linkat, (long)old_at, old, (long)at, path, (long)flags)
-CALL(symlink, (const char *target, const char *path), (target, path), HERE, log_change(HERE, path, CREATED),
-     __NR_symlinkat, target, HERE, path)
-CALL(symlinkat, (const char *target, int at, const char *path), (target, at, path), at, log_change(at, path, CREATED),
+CALL(truncate, (const char *path, long size), (path, size), __NR_truncate, path, size)
+CALL(truncate64, (const char *path, long size), (path, size), __NR_truncate, path, size)
+CALL(mkdir, (const char *path, int mode), (path, mode), __NR_mkdirat, HERE, path, (long)mode)
+CALL(mkdirat, (int at, const char *path, int mode), (at, path, mode), __NR_mkdirat, (long)at, path, (long)mode)
+CALL(unlink, (const char *path), (path), __NR_unlinkat, HERE, path, 0l)
+CALL(unlinkat, (int at, const char *path, int flags), (at, path, flags), __NR_unlinkat, (long)at, path, (long)flags)
+CALL(link, (const char *old, const char *path), (old, path), __NR_linkat, HERE, old, HERE, path, 0l)
+CALL(linkat, (int old_at, const char *old, int at, const char *path, int flags), (old_at, old, at, path, flags),
+     __NR_linkat, (long)old_at, old, (long)at, path, (long)flags)
+CALL(symlink, (const char *target, const char *path), (target, path), __NR_symlinkat, target, HERE, path)
+CALL(symlinkat, (const char *target, int at, const char *path), (target, at, path),
      __NR_symlinkat, target, (long)at, path)
-CALL(rename, (const char *path, const char *new), (path, new), HERE, LOG_RENAME(HERE, HERE),
-     __NR_renameat, HERE, path, HERE, new)
-CALL(renameat, (int at, const char *path, int new_at, const char *new), (at, path, new_at, new), at,
-     LOG_RENAME(at, new_at), __NR_renameat, (long)at, path, (long)new_at, new)
-CALL(renameat2, (int at, const char *path, int new_at, const char *new, int flags), (at, path, new_at, new, flags), at,
-     LOG_RENAME(at, new_at), __NR_renameat2, (long)at, path, (long)new_at, new, (long)flags)
-CALL(utimensat, (int at, const char *path, const void *times, int flags), (at, path, times, flags), at, ,
+CALL(rename, (const char *path, const char *new), (path, new), __NR_renameat, HERE, path, HERE, new)
+CALL(renameat, (int at, const char *path, int new_at, const char *new), (at, path, new_at, new),
+     __NR_renameat, (long)at, path, (long)new_at, new)
+CALL(renameat2, (int at, const char *path, int new_at, const char *new, int flags), (at, path, new_at, new, flags),
+     __NR_renameat2, (long)at, path, (long)new_at, new, (long)flags)
+CALL(utimensat, (int at, const char *path, const void *times, int flags), (at, path, times, flags),
      __NR_utimensat, (long)at, path, times, (long)flags)
 #ifdef __NR_utime
-CALL(utime, (const char *path, const void *times), (path, times), HERE, , __NR_utime, path, times)
-CALL(utimes, (const char *path, const void *times), (path, times), HERE, , __NR_utimes, path, times)
+CALL(utime, (const char *path, const void *times), (path, times), __NR_utime, path, times)
+CALL(utimes, (const char *path, const void *times), (path, times), __NR_utimes, path, times)
 #endif
-CALL(access, (const char *path, int mode), (path, mode), HERE, ,
-     __NR_faccessat, HERE, path, (long)mode)
-CALL(eaccess, (const char *path, int mode), (path, mode), HERE, ,
-     __NR_faccessat2, HERE, path, (long)mode, (long)AT_EACCESS)
-CALL(euidaccess, (const char *path, int mode), (path, mode), HERE, ,
-     __NR_faccessat2, HERE, path, (long)mode, (long)AT_EACCESS)
-CALL(faccessat, (int at, const char *path, int mode, int flags), (at, path, mode, flags), at, ,
-     __NR_faccessat2, (long)at, path, (long)mode, (long)flags)
 
 int remove(const char *path) {
     return !unlink(path) ? 0 : *__errno_location() == EISDIR ? unlinkat(AT_FDCWD, path, AT_REMOVEDIR) : -1;
-}
-
-NEXT(int, chdir, const char *)
-
-int chdir(const char *path) {
-    if (next_chdir ? next_chdir(path) : syscall(__NR_chdir, path)) return log_failure(AT_FDCWD, path);
-    works_in_tmpdir = is_in_tmpdir(path);
-    return 0;
 }

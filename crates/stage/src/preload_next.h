@@ -14,6 +14,3 @@ static void *find_next(const char *name) {
 #define NEXT(type, name, ...)                                      \
     __attribute__((used)) static type (*next_##name)(__VA_ARGS__); \
     __attribute__((constructor)) static void find_##name(void) { next_##name = find_next(#name); }
-
-/* For a call on this path that has failed. It returns -1, and is in preload_files.c. */
-__attribute__((visibility("hidden"))) int log_failure(int directory, const char *path);

@@ -12,7 +12,7 @@ use std::{fs, io, mem};
 use super::Warden;
 use super::fanotify::mark;
 use super::file_calls::FileCalls;
-use super::file_log::{self, Entry, FileLog};
+use super::file_log::{self, FileLog};
 use super::lookups::Lookups;
 use super::reads::Reads;
 use super::scratch::Scratch;
@@ -50,7 +50,7 @@ impl Observer {
         environment.retain(|(name, _)| !name.as_bytes().starts_with(file_log::VARIABLE.as_bytes()));
         let unwatched = self.outputs.iter().filter(|_| self.output_uses.is_none());
         let names = Vec::from_iter(unwatched.filter_map(|it| Path::new(&it.path).file_name()));
-        environment.extend(self.log.iter().flat_map(|log| log.variables(None, &names)));
+        environment.extend(self.log.iter().flat_map(|log| log.variables(&names)));
     }
 }
 
@@ -155,11 +155,7 @@ impl Warden {
         activity.stdin_offset = offset.filter(|&it| observer.reported_offset.replace(it) != offset);
         let mut used = BTreeSet::new();
         observer.output_uses.iter_mut().try_for_each(|it| it.take(|path| _ = used.insert(path)))?;
-        for (path, entry) in observer.log.iter().flat_map(FileLog::take) {
-            if entry == Entry::Opened {
-                used.insert(path);
-            }
-        }
+        used.extend(observer.log.iter().flat_map(FileLog::take));
         activity.temporary_names = self.lookups.as_mut().map_or(Ok(None), Lookups::take)?;
         for path in used.into_iter().filter(|_| !observer.are_outputs_current) {
             let is_it = |it: &&OutputFile| self.user.with_file_rights(|| is_inode(&path, it.inode));
