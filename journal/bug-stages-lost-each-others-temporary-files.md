@@ -28,11 +28,39 @@ If the caller has set `TMPDIR`, a line or script that says `$TMPDIR` now means t
 That made `rm -r $TMPDIR/*`, which the guide had allowed, delete the caller's files. So a text that empties the directory keeps its own, and the caller's files stay even where they were meant.
 The check of names also failed `pytest`, for its `pytest-of-USER`. No call tells that from a result, so a short list of such names is exempt.
 
-**Open.** The check misses a failed lookup by a program without the library, since the kernel reports none. It also misses a name that exists only for a while, such as a lock by `mkdir` that two stages each take and remove.
-Both need a program whose use of the directory the search of scripts does not find. Such a program makes the same calls as one that counts on a directory of its own, so no choice is right for both.
-Links to the caller's files in the own directory, and a watch on the caller's, would each find more such cases. Neither finds a static program's lookup of a name that is made later, and neither was built.
-Expected to fail: `habits::so_does_one_that_such_a_script_only_looks_for_without_the_preloaded_library`.
+**Seeing every lookup.** That check missed a failed lookup by a program without the library, and a name that exists only for a while, such as a lock.
+And a wrong guess of the pattern for `rm` deleted the caller's files.
 
-**Test.** In `crates/cli/tests/programs`: `idioms.txt`, `habits::a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line`, `habits::a_line_that_names_the_tmpdir_of_another_stage_is_refused` and `files::a_line_that_names_a_temporary_file_of_its_callers_stays_with_that`.
+- *The caller's directory unless the line asks.* It needs no sight. But only a list of harmless programs could then let a stage leave its caller's node.
+- *Links to the caller's files, as traps.* They show in a listing, an `lstat` leaves no trace on one, and a name that is made later has none.
+- *The seccomp filter.* It cannot read a path, so every `stat` anywhere would pay a round trip. And a signal can interrupt a call that waits to be heard, so `[ -e f ]` could be false.
+- *An overlay on the tmpfs, whose lower layer is an empty directory on FUSE.* Chosen. We had been wrong about inode numbers: with `xino` the files keep those of the tmpfs.
+  The overlay asks the lower layer once for each new name at the top, and again before it removes one. The library's log of names is gone.
 
-**Cost.** Such a line does not move. A program that keeps a cache under a fixed name there, in a way that the search does not find, fails until its line asks for the caller's directory.
+`run` compares those names with the caller's directory, which it watches with inotify, and with a log in `/dev/shm` that all commands of its machine share.
+Without inotify it goes by the directory's time, and fails if in doubt. What a stage leaves is packed and put in the caller's directory.
+A bare `$TMPDIR` is the stage's own again unless the caller's is shared, as in the release, so the pattern for `rm` is gone too.
+The search of scripts stays as a hint: the caller's directory gives a shell's result, and the stage's own gives that or a failure.
+
+What did not work:
+
+- Telling a leaked `mktemp` from a result by the call that made it. `mkdir -m 700 app-1000` is the same call, and its data was dropped in silence. Hence the handing over.
+- Making a moved stage's files through the overlay. With 65,536 of them the move's connection ended first, so they are made in the tmpfs below, unless one is a socket.
+- The directory's own inode number has the top bit set, which broke the order of the library's notes.
+
+**Cost.** Sixty small compilations under `make -j8`, with a development build on two cores of a busy machine, five times each and in turn: 2.77 to 3.23 s with the caller's directory and no inotify,
+2.82 to 3.06 s with inotify, and 2.70 to 2.91 s with an overlay too. A line that leaks over 1 MiB now fails, and so does a job that leaks anything.
+A 32-bit program without large-file support cannot `stat` that directory itself, and before Linux 6.10 an overlay has no `O_TMPFILE`. Both are known from the kernel's rules, and were not run.
+
+**What no sight can decide.**
+
+- *A cache.* A tool that keeps one under a fixed name makes the same calls as one that keeps a counter there. Once the caller has that name, the line fails until it asks for the caller's directory.
+  Only a file system that all nodes share gives both their answers. Four exact names, of pytest, Jest and Node.js, stay exempt.
+- *A line that says `$TMPDIR` though its caller has none.* It means nothing to a shell, and the guide has always let it fill, list, empty and abandon that directory.
+  A program that it starts shares the directory, and its files look the same. So only a name that is sought and never made is held against the caller's.
+- *A process that outlives `run`.* It keeps the stage's directory, and no status is left to fail. To fail its calls would break every such process that spills.
+
+**Open.** A detached job has no caller to watch the directory, so it is judged only by what that held at its start.
+
+**Test.** In `crates/cli/tests/programs`: `temporary::`, `idioms.txt`, `habits::a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line` and the test after it,
+`files::a_line_that_may_have_meant_the_callers_tmpdir_fails_and_harms_nothing` and `files::a_line_that_names_a_temporary_file_of_its_callers_stays_with_that`.

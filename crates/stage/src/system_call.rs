@@ -2,8 +2,8 @@
 
 pub(crate) struct SystemCall {
     pub number: i64,
-    /// The first four.
-    pub arguments: [u64; 4],
+    /// The first three.
+    pub arguments: [u64; 3],
 }
 
 impl SystemCall {
@@ -12,6 +12,6 @@ impl SystemCall {
         let mut words = shown.split_whitespace();
         let number = words.next()?.parse().ok()?;
         let mut next = || u64::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok();
-        Some(Self { number, arguments: [next()?, next()?, next()?, next()?] })
+        Some(Self { number, arguments: [next()?, next()?, next()?] })
     }
 }

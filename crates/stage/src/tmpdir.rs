@@ -1,10 +1,11 @@
 //! Which directory for temporary files a stage has, and what it reports of the names in its own.
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::path::Path;
 use std::sync::LazyLock;
 
+use bytes::Bytes;
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,7 @@ use crate::OWN_TMPDIR_PREFIX;
 
 /// The node holds a report outside any quota.
 const NAME_BYTES_MAX: usize = 2 << 20;
+pub(crate) const LEFTOVER_BYTES_MAX: usize = 1 << 20;
 
 /// Whether this node can see which names a program uses in its own directory.
 pub(crate) static CAN_WATCH: LazyLock<bool> =
@@ -37,6 +39,8 @@ pub struct TemporaryNames {
     /// See `Tmpdir::Own`.
     pub is_asked_for: bool,
     pub names: BTreeSet<(OsString, NameUse)>,
+    /// An archive by `tar` of all that is `Left`, unless that is too large or could not be read.
+    pub leftovers: Option<Bytes>,
     /// It has read the directory itself.
     pub is_listed: bool,
     /// Some names were dropped, as the client did not keep up.
@@ -47,11 +51,8 @@ pub struct TemporaryNames {
 pub enum NameUse {
     /// No file had the name. The program may have gone on to make one, which a later entry shows.
     Sought,
-    /// The same, in a call that makes a file which must be new, as those of `mkstemp` and `mkdtemp`.
-    Claimed,
     Made,
-    /// It was there when the program exited, and its mode lets only its owner in.
-    LeftPrivate,
+    /// It was there when the program exited.
     Left,
 }
 
@@ -72,10 +73,22 @@ impl Tmpdir {
 }
 
 impl TemporaryNames {
+    /// The very names under which this user's pytest, Jest and Node.js keep what they can do without.
+    pub fn is_a_cache(name: &OsStr, uid: u32) -> bool {
+        let name = name.to_string_lossy();
+        let names_user = |(start, radix)| {
+            name.strip_prefix(start).is_some_and(|it| u32::from_str_radix(it, radix) == Ok(uid))
+        };
+        name == "node-compile-cache"
+            || name.starts_with("pytest-of-")
+            || [("jest_", 36), ("v8-compile-cache-", 10)].into_iter().any(names_user)
+    }
+
     pub(crate) fn merge(earlier: &mut Option<Self>, later: Option<Self>) {
         let Some(mut all) = later else { return };
         if let Some(mut earlier) = earlier.take() {
             all.names.append(&mut earlier.names);
+            all.leftovers = all.leftovers.or(earlier.leftovers);
             all.is_listed |= earlier.is_listed;
             all.is_partial |= earlier.is_partial;
         }

@@ -287,6 +287,8 @@ base.execute('insert into t values (7)'); base.commit()
 print(*base.execute('select a from t').fetchone())
 ";
     let apart = Apart::new();
+    // The database is left behind, and so ends up in the caller's directory.
+    std::os::unix::fs::chown(apart.path().join("local"), Some(super::NOBODY), None).unwrap();
     apart.write("shared/clerk.py", CLERK);
     let mut job = apart.start("--churn 20", "/usr/bin/python3 -u shared/clerk.py");
     assert_eq!(job.read_line(), "ready");

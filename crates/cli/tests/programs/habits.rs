@@ -128,10 +128,11 @@ fn a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line() {
     ] {
         run(missing).expect(125, &["has missed /tmp/"]);
     }
-    for leaving in
-        ["echo one >${TMPDIR:-/tmp}/$NAME.log", "umask 77; mkdir ${TMPDIR:-/tmp}/$NAME.d"]
-    {
-        run(leaving).expect(125, &["meant to leave in /tmp/"]);
+    run("seq 999999 >${TMPDIR:-/tmp}/$NAME.log").expect(125, &["meant to leave in /tmp/"]);
+    for leaving in ["echo one >", "umask 77; mkdir "] {
+        let script = format!("{leaving}${{TMPDIR:-/tmp}}/$NAME.left; printf /tmp/$NAME.left");
+        let left = run(&script).expect(0, &[]);
+        fs::remove_file(&left).or_else(|_| fs::remove_dir(&left)).expect("the caller has it");
     }
     let private =
         "echo leaked >$(mktemp); touch $(mktemp -d)/leaked; seq 99999 | sort -S 9k | tail -n 1

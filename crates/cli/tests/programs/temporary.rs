@@ -38,13 +38,27 @@ fn so_does_a_lock_that_two_stages_hold_at_once() {
 }
 
 #[test]
-fn so_does_a_private_file_that_an_earlier_stage_has_left() {
-    let script = "hidden 'mkdir -m 700 $D/$NAME' || exit 1; hidden 'test -e $D/$NAME'";
-    ends(&Rig::new(), script, 125, &["has missed another stage's /tmp/name."]);
+fn so_does_one_that_the_stages_of_two_users_hold() {
+    let rig = super::shell::open_to_all();
+    let script = format!(
+        "hidden 'mkdir $D/$NAME; : >began; cat go; rmdir $D/$NAME' & cat began
+        driftline() {{ {} \"$@\"; }}; hidden 'mkdir $D/$NAME; rmdir $D/$NAME'; : >go; wait $!",
+        super::builds::driftline_as_nobody(&rig)
+    );
+    ends(&rig, &script, 125, &["has missed another stage's /tmp/name."]);
 }
 
 #[test]
-fn so_does_a_listing_that_lacks_the_callers_files() {
+fn what_a_stage_leaves_reaches_its_callers_directory() {
+    let script = "echo '# It heeds $TMPDIR.' >script
+        CODE='mkdir -m 700 $D/$NAME; echo one >$D/$NAME/file' driftline run '. ./script; sh -c \"$START $CODE\"' &&
+        [ \"$(stat -c %a /tmp/$NAME) $(cat /tmp/$NAME/file)\" = '700 one' ] || exit 1
+        hidden 'test -e $D/$NAME'";
+    ends(&Rig::new(), script, 125, &["has missed /tmp/name."]);
+}
+
+#[test]
+fn a_listing_that_lacks_the_callers_files_fails_the_line() {
     ends(&Rig::new(), "touch /tmp/$NAME; hidden 'echo $D/name.*'", 125, &["has listed"]);
 }
 

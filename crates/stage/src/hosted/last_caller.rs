@@ -26,19 +26,17 @@ impl LastCaller {
     pub fn is_plain_write(&self, caller: Caller, size: usize, whole_bytes_max: usize) -> bool {
         // Each page of a request has at least one byte.
         size < REQUEST_PAGES
-            || self.call(caller).is_some_and(
-                |SystemCall { number, arguments: [_, _, count, _] }| {
-                    let count = count as usize;
-                    // Each piece may begin and end in the middle of a page.
-                    let pages = count.saturating_mul(2).saturating_add(size / PAGE_BYTES);
-                    match number {
-                        libc::SYS_write => count == size || count > whole_bytes_max,
-                        libc::SYS_writev => pages < REQUEST_PAGES,
-                        libc::SYS_splice | libc::SYS_sendfile => true,
-                        _ => false,
-                    }
-                },
-            )
+            || self.call(caller).is_some_and(|SystemCall { number, arguments: [_, _, count] }| {
+                let count = count as usize;
+                // Each piece may begin and end in the middle of a page.
+                let pages = count.saturating_mul(2).saturating_add(size / PAGE_BYTES);
+                match number {
+                    libc::SYS_write => count == size || count > whole_bytes_max,
+                    libc::SYS_writev => pages < REQUEST_PAGES,
+                    libc::SYS_splice | libc::SYS_sendfile => true,
+                    _ => false,
+                }
+            })
     }
 
     fn call(&self, caller: Caller) -> Option<SystemCall> {

@@ -112,8 +112,9 @@ impl Warden {
     /// The first process has ended with this status. One that was killed had no time to clean up.
     pub(super) fn report_exit(&mut self, status: u8) -> io::Result<()> {
         if let Some((lookups, scratch)) = self.lookups.as_mut().zip(self.scratch.as_ref()) {
-            self.observer.pending.temporary_names =
-                lookups.take_at_exit(&scratch.tmpdir(), status > 128)?;
+            let mut report = lookups.take_at_exit(&scratch.tmpdir(), status > 128)?;
+            report.iter_mut().for_each(|it| it.leftovers = scratch.pack_leftovers(it, &self.user));
+            self.observer.pending.temporary_names = report;
         }
         self.report_activity()?;
         self.observer.file_calls = None;

@@ -3,7 +3,7 @@
 //! The program can write whatever it likes here, so the entries are good only for its own user.
 
 use std::ffi::{OsStr, OsString};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::{fs, io};
 
 use rustix::mount::{MountFlags, mount};

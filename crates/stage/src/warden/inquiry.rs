@@ -46,7 +46,7 @@ fn identify(inquiry: &Inquiry) -> Call {
     if statistic(thread, FLAGS_FIELD).is_none_or(|it| it & libc::PF_IO_WORKER as u64 != 0) {
         return Call::Hidden;
     }
-    let Some(SystemCall { number, arguments: [arguments @ .., _] }) = await_call(thread) else {
+    let Some(SystemCall { number, arguments }) = await_call(thread) else {
         return Call::Hidden;
     };
     if READS.contains(&number) {
@@ -72,7 +72,7 @@ fn file_bytes_max(thread: Thread) -> Option<u64> {
 }
 
 /// The thread may have yet to fall asleep after its request.
-pub(super) fn await_call(thread: Thread) -> Option<SystemCall> {
+fn await_call(thread: Thread) -> Option<SystemCall> {
     let mut first_ticks = None;
     loop {
         let shown = thread.text("syscall");

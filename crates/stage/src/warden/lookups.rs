@@ -10,7 +10,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 
 use bytes::Buf;
@@ -25,12 +25,9 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use super::cell::{self, Cell};
-use super::inquiry::await_call;
 use super::plumbing::mount_fuse;
-use super::trace::Thread;
 use crate::fuse_wire::{self, *};
 use crate::leash::Leash;
-use crate::system_call::SystemCall;
 use crate::{NameUse, OWN_TMPDIR_PREFIX, TemporaryNames};
 
 /// The lower layer has only its root and this.
@@ -57,7 +54,7 @@ pub(super) struct LowerLayer {
 
 #[derive(Serialize, Deserialize)]
 enum Entry<'a> {
-    Absent { name: &'a [u8], is_exclusive: bool },
+    Absent(&'a [u8]),
     Present(&'a [u8]),
     Listed,
 }
@@ -104,9 +101,8 @@ impl Lookups {
         while let Ok((entry, rest)) = postcard::take_from_bytes(unread) {
             unread = rest;
             match entry {
-                Entry::Absent { name, is_exclusive } => {
-                    let how = if is_exclusive { NameUse::Claimed } else { NameUse::Sought };
-                    report.names.insert((OsStr::from_bytes(name).into(), how));
+                Entry::Absent(name) => {
+                    report.names.insert((OsStr::from_bytes(name).into(), NameUse::Sought));
                 }
                 Entry::Present(name) => {
                     report.names.insert((OsStr::from_bytes(name).into(), NameUse::Made));
@@ -129,14 +125,8 @@ impl Lookups {
     ) -> io::Result<Option<TemporaryNames>> {
         let entries = Vec::from_iter(fs::read_dir(tmpdir).into_iter().flatten().flatten());
         let (mut report, mut left) = (self.take()?, self.blank.clone());
-        for entry in entries {
-            let how = match entry.metadata().ok().filter(|_| !is_killed) {
-                Some(it) if it.mode() & 0o77 == 0 => NameUse::LeftPrivate,
-                Some(_) => NameUse::Left,
-                None => NameUse::Made,
-            };
-            left.names.insert((entry.file_name(), how));
-        }
+        let how = if is_killed { NameUse::Made } else { NameUse::Left };
+        left.names.extend(entries.iter().map(|it| (it.file_name(), how)));
         TemporaryNames::merge(&mut report, Some(left).filter(|it| !it.names.is_empty()));
         Ok(report)
     }
@@ -189,9 +179,7 @@ impl LowerLayer {
                 if let (true, [name @ .., 0]) = (is_programs, body) {
                     self.record(&match statat(&self.upper, name, AtFlags::SYMLINK_NOFOLLOW) {
                         Ok(_) => Entry::Present(name),
-                        Err(_) => {
-                            Entry::Absent { name, is_exclusive: is_exclusive(Thread(thread)) }
-                        }
+                        Err(_) => Entry::Absent(name),
                     });
                 }
                 Err(Errno::NOENT)
@@ -217,23 +205,4 @@ impl LowerLayer {
     fn record(&self, entry: &Entry) {
         (&self.log).write_all(&postcard::to_stdvec(entry).expect("entries can be encoded")).ok();
     }
-}
-
-/// Whether the thread, which waits for our answer, is making a file that must be new and only its user's.
-fn is_exclusive(thread: Thread) -> bool {
-    let Some(SystemCall { number, arguments: [_, second, third, fourth] }) = await_call(thread)
-    else {
-        return false;
-    };
-    let new = libc::O_EXCL as u64;
-    let (flags, mode) = match number {
-        libc::SYS_openat => (third, fourth),
-        libc::SYS_mkdirat => (new, third),
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_open => (second, third),
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_mkdir => (new, second),
-        _ => return false,
-    };
-    flags & new != 0 && mode & 0o77 == 0
 }

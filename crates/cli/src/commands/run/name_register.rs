@@ -1,25 +1,32 @@
-//! Where a user's commands on one machine tell each other which temporary names their stages use.
+//! Where the commands on one machine tell each other which temporary names their stages use.
 //!
-//! Each appends to one log, and at its end reads what was added while it ran. So of two that overlap, the
-//! later one to end sees both. A command that finds no other running empties the log.
+//! Each appends to its user's log, and at its end reads what was added to all logs while it ran. So of two
+//! that overlap, the later one to end sees both. A command that finds no other running frees its log's past.
+//! Another user can make a line fail by claiming its names, as by making those in `/tmp`.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
-use std::fs::{DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::fs::{self, File, Permissions};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use driftline_stage::NameUse;
-use rustix::process::geteuid;
+use rustix::fs::{FallocateFlags, FlockOperation, Mode, OFlags, fallocate, fcntl_lock, open};
+use rustix::process::{FlockType, fcntl_getlk, geteuid};
 use serde::{Deserialize, Serialize};
 
+const DIRECTORY: &str = "/dev/shm";
+/// The rest is random, so that nobody can take another's name first.
+const PREFIX: &str = "driftline-names.";
+/// Millions of names. Another user's log may be of any size.
+const FOREIGN_BYTES_MAX: u64 = 64 << 20;
+
 pub struct Register {
-    /// Beside the log, it has an empty file for each name that a stage has left behind.
-    directory: PathBuf,
-    log: File,
-    start: u64,
-    left_by_us: HashSet<u64>,
+    /// A lock on this shows that the command runs. It lasts until any of `logs` is closed.
+    ours: File,
+    /// Each is open at what was its end when the command began.
+    logs: HashMap<PathBuf, File>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,53 +49,68 @@ pub fn hash_of_path(path: &Path) -> u64 {
 
 impl Register {
     pub fn open() -> io::Result<Self> {
-        let uid = geteuid().as_raw();
-        let directory = PathBuf::from(format!("/dev/shm/driftline-names-{uid}"));
-        DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
-        if !directory.symlink_metadata().is_ok_and(|it| it.is_dir() && it.uid() == uid) {
-            return Err(io::Error::other(format!("{} is another user's", directory.display())));
+        let mut logs = HashMap::new();
+        open_new_logs(&mut logs)?;
+        let path = match logs.iter().find(|it| is_ours(it.1)) {
+            Some((path, _)) => path.clone(),
+            None => tempfile::Builder::new().prefix(PREFIX).tempfile_in(DIRECTORY)?.keep()?.1,
+        };
+        let ours = File::options().read(true).append(true).open(path)?;
+        ours.set_permissions(Permissions::from_mode(0o644))?;
+        fcntl_lock(&ours, FlockOperation::LockShared)?;
+        let (past, mut is_alone) = (ours.metadata()?.len(), true);
+        for log in logs.values_mut() {
+            log.seek(SeekFrom::End(0))?;
+            is_alone &= fcntl_getlk(log, &FlockType::WriteLock.into())?.is_none();
         }
-        let log =
-            File::options().read(true).append(true).create(true).open(directory.join("log"))?;
-        if log.try_lock().is_ok() {
-            log.set_len(0)?;
+        if is_alone && past > 0 {
+            fallocate(&ours, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, past)?;
         }
-        log.lock_shared()?;
-        Ok(Self { directory, start: log.metadata()?.len(), log, left_by_us: HashSet::new() })
+        Ok(Self { ours, logs })
     }
 
-    pub fn add(&mut self, records: impl Iterator<Item = Record>) -> io::Result<()> {
-        let mut bytes = Vec::new();
-        for record in records {
-            if record.how == NameUse::LeftPrivate && !self.was_left(record.name) {
-                File::create(self.mark(record.name))?;
-                self.left_by_us.insert(record.name);
-            }
-            bytes = postcard::to_extend(&record, bytes).map_err(io::Error::other)?;
-        }
-        self.log.write_all(&bytes)
-    }
-
-    /// Whether a stage of another command has left this name behind, at any time.
-    pub fn was_left(&self, name: u64) -> bool {
-        !self.left_by_us.contains(&name) && self.mark(name).exists()
+    pub fn add(&mut self, mut records: impl Iterator<Item = Record>) -> io::Result<()> {
+        let bytes = records.try_fold(Vec::new(), |bytes, it| postcard::to_extend(&it, bytes));
+        self.ours.write_all(&bytes.map_err(io::Error::other)?)
     }
 
     /// The names that one stage has made and another has used, since this was opened.
-    pub fn contested(&self) -> io::Result<HashSet<u64>> {
-        let mut bytes = vec![0; self.log.metadata()?.len().saturating_sub(self.start) as usize];
-        self.log.read_exact_at(&mut bytes, self.start)?;
-        let mut unread = &bytes[..];
-        Ok(contested_among(std::iter::from_fn(|| {
-            let (record, rest) = postcard::take_from_bytes(unread).ok()?;
-            unread = rest;
-            Some(record)
-        })))
+    pub fn contested(&mut self) -> io::Result<HashSet<u64>> {
+        open_new_logs(&mut self.logs)?;
+        let (mut records, mut allowance) = (Vec::new(), FOREIGN_BYTES_MAX);
+        for mut log in self.logs.values() {
+            let mut bytes = Vec::new();
+            if is_ours(log) {
+                log.read_to_end(&mut bytes)?;
+            } else {
+                allowance -= log.take(allowance).read_to_end(&mut bytes)? as u64;
+            }
+            let mut unread = &bytes[..];
+            while let Ok((record, rest)) = postcard::take_from_bytes(unread) {
+                records.push(record);
+                unread = rest;
+            }
+        }
+        Ok(contested_among(records))
     }
+}
 
-    fn mark(&self, name: u64) -> PathBuf {
-        self.directory.join(format!("{name:016x}"))
+fn open_new_logs(logs: &mut HashMap<PathBuf, File>) -> io::Result<()> {
+    let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    for entry in fs::read_dir(DIRECTORY)?.flatten() {
+        if entry.file_name().as_encoded_bytes().starts_with(PREFIX.as_bytes())
+            && !logs.contains_key(&entry.path())
+            && let Ok(log) = open(entry.path(), flags, Mode::empty()).map(File::from)
+            && log.metadata().is_ok_and(|it| it.is_file() && it.nlink() == 1)
+        {
+            logs.insert(entry.path(), log);
+        }
     }
+    Ok(())
+}
+
+fn is_ours(log: &File) -> bool {
+    log.metadata().is_ok_and(|it| it.uid() == geteuid().as_raw())
 }
 
 pub fn contested_among(records: impl IntoIterator<Item = Record>) -> HashSet<u64> {

@@ -108,7 +108,7 @@ impl Supervision<'_> {
         if progress.exits[&0].is_some() {
             self.invalidate_fragments();
         }
-        self.temporary_names.check_at_end().unwrap_or_else(|error| progress.diverge(&error));
+        self.temporary_names.finish().unwrap_or_else(|error| progress.diverge(&error));
         // Under `run`, the caller is then left with what NFS itself promises. Make cannot work with that.
         if let (Err(error), true) = (self.drop_remote_caches(), self.is_recipe) {
             output::error(&error);

@@ -24,6 +24,8 @@ const PLACES: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 /// How Python, Node.js, Ruby, Perl and PHP ask for the directory.
 const FUNCTIONS: [&str; 5] =
     ["gettempdir", ".tmpdir()", "Dir.tmpdir", "Spec->tmpdir", "sys_get_temp_dir"];
+/// How Python, Ruby, awk and a compiled program read the variable itself.
+const READINGS: [&str; 3] = ["['TMPDIR']", "[\"TMPDIR\"]", "\0TMPDIR\0"];
 const RANDOM_NAMES: [&str; 5] = ["mktemp", "mkstemp", "mkostemp", "mkdtemp", "XXXXXX"];
 
 /// What a text shows of its use of the temporary directory.
@@ -31,6 +33,8 @@ const RANDOM_NAMES: [&str; 5] = ["mktemp", "mkstemp", "mkostemp", "mkdtemp", "XX
 enum Usage {
     /// It counts on a `TMPDIR`, as only a stage may, and so may empty that or overwrite what is in it.
     Own,
+    /// It names the variable in some other way, and so might do the same.
+    Unclear,
     /// It makes random names in the caller's directory, and would do as well in any other.
     RandomNames,
     FixedNames,
@@ -46,8 +50,10 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
     let has_mktemp = words::paths_in(line).iter().any(|word| word.ends_with("mktemp"));
     let texts = scripts.iter().map(Vec::as_slice).chain([line]);
     let usages = BTreeSet::from_iter(texts.filter_map(usage_in));
-    let wants_own = !has_default
-        && (usages.contains(&Usage::Own) || uses.iter().any(|it| it.default.is_none()));
+    let says_own = usages.contains(&Usage::Own) || uses.iter().any(|it| it.default.is_none());
+    let wants_own = !has_default && (says_own || usages.contains(&Usage::Unclear));
+    // Such a line means nothing to a shell, so it is not held to what it would do there.
+    let asks_for_own = wants_own && says_own && !usages.contains(&Usage::FixedNames);
     let passes_names_on = usages.contains(&Usage::FixedNames) || (is_recipe && has_mktemp);
     if has_default || (!wants_own && passes_names_on) {
         files.push(tmpdir.clone());
@@ -56,8 +62,11 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
         is_set || is_recipe || has_mktemp || !usages.is_empty() || !files.is_empty();
     plan.observe.temporary_names = true;
     plan.tmpdir = match tmpdir {
-        _ if wants_own && (!is_set || Tmpdir::is_a_stages(&tmpdir)) => Tmpdir::Own,
-        _ if wants_own => Tmpdir::CallersIfShared(tmpdir.into()),
+        _ if wants_own && is_set && !Tmpdir::is_a_stages(&tmpdir) => {
+            Tmpdir::CallersIfShared(tmpdir.into())
+        }
+        _ if asks_for_own => Tmpdir::Own,
+        _ if wants_own => Tmpdir::OwnIfWatched(tmpdir.into()),
         _ if prefers_callers && !Tmpdir::is_a_stages(&tmpdir) => {
             Tmpdir::CallersIfHere(tmpdir.into())
         }
@@ -100,7 +109,14 @@ fn usage_in(text: &[u8]) -> Option<Usage> {
     let is_binary = text.contains(&0);
     let lines = Vec::from_iter(text.split(|&byte| byte == b'\n' && !is_binary).filter(asks));
     if !lines.iter().any(|line| has(line, "/tmp") || has_any(line, &FUNCTIONS)) {
-        return (!has(text, "/tmp")).then_some(Usage::Own);
+        let reads_it = |line: &&[u8]| {
+            let mut variables = words::variables_in(line);
+            !line.trim_ascii_start().starts_with(b"#")
+                && (has_any(line, &READINGS)
+                    || variables.any(|it| it.name == "TMPDIR" && it.default.is_none()))
+        };
+        let usage = if lines.iter().any(reads_it) { Usage::Own } else { Usage::Unclear };
+        return (!has(text, "/tmp")).then_some(usage);
     }
     // A long script, such as `libtool`, builds its random names over several lines.
     let parts = if text.len() > scripts::SHORT_BYTES_MAX { vec![text] } else { lines };

@@ -1,24 +1,29 @@
 //! Judging the names that stages use in temporary directories of their own.
 //!
 //! Under a shell those would have been in the caller's directory. So the command fails if that has such a
-//! name at any time while it runs, if another stage has made it meanwhile, or if a file is left behind.
+//! name at any time while it runs, or if another stage has made it meanwhile. What a stage leaves behind
+//! is put there.
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
+use std::io::Write;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::SystemTime;
-use std::{env, fs, io, iter, thread};
+use std::{env, fs, io, thread};
 
-use anyhow::{Context, Error, Result, anyhow};
+use anyhow::{Context, Error, Result, anyhow, ensure};
+use bytes::Bytes;
 use driftline_stage::jobs::TmpdirSnapshot;
 use driftline_stage::{NameUse, TemporaryNames};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
+use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::geteuid;
 
 use super::name_register::{Record, Register, contested_among, hash, hash_of_path};
@@ -31,8 +36,10 @@ pub struct Names {
     register: io::Result<Register>,
     /// What our stages have used, by its hash.
     used: HashMap<u64, OsString>,
-    /// Those of them that may be random, as they were `Claimed`.
-    claimed: HashSet<u64>,
+    /// See `TemporaryNames::leftovers`.
+    leftovers: Vec<Bytes>,
+    /// The names in those. A process that a stage has left running may go on using its own.
+    left: HashSet<OsString>,
     /// What stages that asked for their directories have looked for, and have not made.
     unanswered: HashSet<(u32, OsString)>,
     is_listed: bool,
@@ -54,7 +61,8 @@ impl Names {
             register: Register::open(),
             callers,
             used: HashMap::new(),
-            claimed: HashSet::new(),
+            leftovers: Vec::new(),
+            left: HashSet::new(),
             unanswered: HashSet::new(),
             is_listed: false,
         }
@@ -63,7 +71,9 @@ impl Names {
     /// Fails if it has mattered that these names are not in the caller's directory.
     pub fn check(&mut self, report: &TemporaryNames) -> Result<()> {
         let TemporaryNames { directory, is_asked_for, is_listed, is_partial, .. } = *report;
-        let names = report.names.iter().filter(|it| !is_a_cache(&it.0));
+        let names =
+            report.names.iter().filter(|it| !is_a_cache(&it.0) && !self.left.contains(&it.0));
+        let names = Vec::from_iter(names);
         if is_asked_for {
             for (name, how) in names {
                 match how {
@@ -74,32 +84,37 @@ impl Names {
             return Ok(());
         }
         let records =
-            names.clone().map(|(name, how)| Record { name: hash(name), directory, how: *how });
+            names.iter().map(|(name, how)| Record { name: hash(name), directory, how: *how });
         self.register()?.add(records).context("cannot record a stage's temporary names")?;
         self.is_listed |= is_listed;
         for (name, how) in names {
-            self.claimed.extend((*how == NameUse::Claimed).then(|| hash(name)));
             if self.callers_has(name) {
                 return Err(self.fault("has missed", name));
-            } else if is_meant_to_stay(*how, self.claimed.contains(&hash(name))) {
+            } else if *how == NameUse::Left && report.leftovers.is_none() {
                 return Err(self.fault("has lost what it meant to leave in", name));
             }
+            self.left.extend((*how == NameUse::Left).then(|| name.clone()));
             self.used.insert(hash(name), name.clone());
         }
         if is_partial {
             return Err(self.fault("has used more names than could be compared with", "".as_ref()));
         }
+        self.leftovers.extend(report.leftovers.clone());
         Ok(())
     }
 
-    /// The same, for what others have done since the stages used their names. Those have exited.
-    pub fn check_at_end(&mut self) -> Result<()> {
+    /// The stages have exited.
+    pub fn finish(&mut self) -> Result<()> {
+        self.check_others()?;
+        let unpacked = self.leftovers.drain(..).try_for_each(|it| unpack(&it, &self.callers));
+        unpacked.with_context(|| self.fault("has lost what it meant to leave in", "".as_ref()))
+    }
+
+    /// As `check`, for what others have done since the stages used their names.
+    fn check_others(&mut self) -> Result<()> {
         if !self.used.is_empty() {
             let contested = self.register()?.contested()?;
-            let register = self.register.as_ref().ok();
-            let is_met =
-                |it: &u64| contested.contains(it) || register.is_some_and(|all| all.was_left(*it));
-            if let Some((_, name)) = self.used.iter().find(|it| is_met(it.0)) {
+            if let Some((_, name)) = self.used.iter().find(|it| contested.contains(it.0)) {
                 return Err(self.fault("has missed another stage's", name));
             }
         }
@@ -173,10 +188,7 @@ pub fn check_job<'a>(
             let path = directory.join(name);
             if callers.names.contains(&hash_of_path(&path)) {
                 return Err(fault("has missed", &path));
-            } else if is_meant_to_stay(
-                *how,
-                stage.names.contains(&(name.clone(), NameUse::Claimed)),
-            ) {
+            } else if *how == NameUse::Left {
                 return Err(fault("has lost what it meant to leave in", &path));
             }
             records.push(Record {
@@ -191,9 +203,26 @@ pub fn check_job<'a>(
     contested.map_or(Ok(()), |it| Err(fault("has missed another stage's", &paths[&it])))
 }
 
-/// A private file with a random name has only been leaked.
-fn is_meant_to_stay(how: NameUse, is_claimed: bool) -> bool {
-    how == NameUse::Left || how == NameUse::LeftPrivate && !is_claimed
+/// It replaces no file, and enters no directory that somebody else has made meanwhile.
+fn unpack(archive: &[u8], directory: &Path) -> Result<()> {
+    let aside = tempfile::tempdir_in(directory)?;
+    let mut tar = Command::new("tar");
+    tar.args(["--extract", "--file=-", "--same-permissions", "--xattrs", "--warning=none"]);
+    let mut tar =
+        tar.current_dir(&aside).stdin(Stdio::piped()).spawn().context("cannot run tar")?;
+    tar.stdin.take().expect("it is piped").write_all(archive)?;
+    ensure!(tar.wait()?.success(), "tar has failed");
+    for entry in fs::read_dir(&aside)? {
+        let name = entry?.file_name();
+        renameat_with(
+            CWD,
+            aside.path().join(&name),
+            CWD,
+            directory.join(&name),
+            RenameFlags::NOREPLACE,
+        )?;
+    }
+    Ok(())
 }
 
 fn is_ours(entry: &fs::DirEntry) -> bool {
@@ -231,13 +260,6 @@ impl Watch {
     }
 }
 
-/// The very names under which pytest, Jest and Node.js keep what they can do without.
 fn is_a_cache(name: &OsStr) -> bool {
-    let (name, uid) = (name.to_string_lossy(), geteuid().as_raw());
-    let names_user = |(start, radix)| {
-        name.strip_prefix(start).is_some_and(|it| u32::from_str_radix(it, radix) == Ok(uid))
-    };
-    name == "node-compile-cache"
-        || name.starts_with("pytest-of-")
-        || iter::zip(["jest_", "v8-compile-cache-"], [36, 10]).any(names_user)
+    TemporaryNames::is_a_cache(name, geteuid().as_raw())
 }
