@@ -19,7 +19,8 @@ This still fails, with `EPERM` or a reset. Nothing shows beforehand that a progr
 The kernel resets a Unix socket whose peer is closed with bytes unread. So the anchor only peeks at the last byte, until the stage's node says that the program has read all. `SIOCOUTQ` on the far end tells it that.
 
 A kept byte keeps its whole buffer charged to the server, and a receipt waits behind an upload. So a server with a small send buffer refuses the move. If it shrinks that later, or one message takes a quarter of it,
-the anchor takes the byte when the server reads nothing and has no room to write. If that server then writes no more, it misses its reset.
+the server can be left without room to write while it reads nothing. At first the anchor then took the byte, and a server that wrote no more missed its reset, in silence.
+Now the byte stays, and both sides are reset once that has lasted 4.5 s. That error is needless: a second stream for receipts would avoid it, and has not been built.
 Each receipt is a write to the stream. What that adds to a round trip has not been measured.
 
 ## Files that were passed earlier

@@ -77,6 +77,9 @@ struct ToSocket {
     /// The socket takes nothing more.
     is_refused: bool,
     has_told_refusal: bool,
+    /// When the `standstill` began, and what had been `taken` by then.
+    #[serde(skip)]
+    stuck: Option<(Instant, u64)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -207,14 +210,16 @@ impl Relay {
             }
             self.give_receipt(&socket);
         }
-        if self.to_socket.is_refused || !self.to_socket.pieces.is_empty() {
+        if self.to_socket.is_refused {
             socket.unblock_peer();
         }
+        let standstill = self.standstill(&socket);
         self.account();
         let Self { to_socket, to_stream, .. } = &*self;
         let (discarded, stalled) =
             to_stream.discarded.map_or((0, Duration::ZERO), |(bytes, at)| (bytes, at.elapsed()));
-        let is_hopeless = discarded > DISCARDED_BYTES_MAX && stalled > STALL_MAX;
+        let is_hopeless =
+            discarded > DISCARDED_BYTES_MAX && stalled > STALL_MAX || standstill > Some(STALL_MAX);
         let is_spent = to_socket.is_refused || (to_socket.has_ended && to_socket.pieces.is_empty());
         let is_over = is_spent && (to_stream.ending.is_some() || to_stream.is_refused);
         if is_hopeless || is_over && (to_socket.is_refused || socket.has_delivered_all()) {
@@ -227,7 +232,17 @@ impl Relay {
         }
         let is_discarding = to_stream.has_discarded && to_stream.ending.is_none();
         self.socket = Some(socket);
-        if is_over || is_discarding { Next::Look } else { Next::Event }
+        if is_over || is_discarding || standstill.is_some() { Next::Look } else { Next::Event }
+    }
+
+    /// How long a server has had no room to write for what is kept, while the receipt that would free that waits
+    /// behind an upload which the server does not read. To free it unasked could hide a reset from the server.
+    fn standstill(&mut self, socket: &Socket) -> Option<Duration> {
+        let ToSocket { pieces, stuck, taken, .. } = &mut self.to_socket;
+        let is_stuck =
+            !pieces.is_empty() && self.to_stream.writes.is_empty() && socket.blocks_peer();
+        stuck.take_if(|it| !is_stuck || it.1 != *taken);
+        is_stuck.then(|| stuck.get_or_insert_with(|| (Instant::now(), *taken)).0.elapsed())
     }
 
     /// Takes all that a program has left in a connection which it has closed, unless more is to come.
@@ -502,6 +517,26 @@ mod tests {
             assert!(!relay.is_lost && !relay.to_socket.has_ended);
             assert_eq!(relay.to_stream.writes, ["unsaved"]);
         }
+    }
+
+    #[test]
+    fn a_server_that_a_kept_byte_blocks_behind_an_upload_is_reset_and_so_is_its_client() {
+        use std::io::{ErrorKind, Read, Write};
+        let (mut server, ours) = std::os::unix::net::UnixStream::pair().unwrap();
+        let mut socket = Socket::new(ours.into(), None).unwrap();
+        socket.anchor(0).unwrap();
+        let (mut relay, mut buffer) =
+            (Relay::plain(Descriptor(0), &vec![0; 1 << 20]), vec![0; CHUNK_BYTES_MAX]);
+        relay.socket = Some(socket);
+        rustix::net::sockopt::set_socket_send_buffer_size(&server, 1).unwrap();
+        server.write_all(&[1; 2000]).unwrap();
+        relay.exchange(&mut buffer);
+        relay.to_stream.writes.clear();
+        assert!(relay.exchange(&mut buffer) == Next::Look && !relay.is_lost);
+        relay.to_socket.stuck.as_mut().unwrap().0 -= STALL_MAX;
+        assert!(relay.exchange(&mut buffer) == Next::Closed { is_unix: true, is_reset: true });
+        let error = server.read_to_end(&mut Vec::new()).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::ConnectionReset);
     }
 
     #[test]

@@ -88,10 +88,14 @@ impl Socket {
             && !readiness(self).contains(PollFlags::ERR)
     }
 
-    /// No receipt can come for now, so what is kept must not fill a server's small buffer.
+    /// Whether what is kept leaves a server with a small buffer no room to write.
+    pub fn blocks_peer(&self) -> bool {
+        self.unread.as_ref().is_some_and(|it| it.is_kept() && is_peer_blocked(&self.file))
+    }
+
+    /// For a server that has stopped reading for good, and so would read no reset.
     pub fn unblock_peer(&self) {
-        let blocking = self.unread.iter().filter(|it| it.is_kept() && is_peer_blocked(&self.file));
-        blocking.for_each(|it| it.release(self.as_fd()));
+        self.unread.iter().filter(|_| self.blocks_peer()).for_each(|it| it.release(self.as_fd()));
     }
 
     pub fn send(&self, piece: &Piece) -> Result<usize> {
