@@ -99,6 +99,8 @@ impl Warden {
 
     /// Answers the client, which may have just stopped the program.
     pub(super) fn inspect(&mut self) -> io::Result<()> {
+        // A call that waits heeds no stop, and would make its change after this report, which names its file.
+        self.on_announced(u64::MAX);
         if self.cell.has_namespaces() && self.root.is_some_and(|root| !root.exited) {
             self.wait_until(STOP_PATIENCE, |it| {
                 let threads = it.cell.living_threads()?;
