@@ -137,7 +137,8 @@ fn is_rival(case: &Case, loss: &Read, other: &Hold, write: &Write, window: Span)
     // What a sharer leaves behind goes to those that were still sound when it was saved.
     let until = if there.to < loss.during.from { write.during.to + PROMISED } else { there.to };
     let both = window.within(there).within(span(0, until));
-    if both.is_empty() || reader.process == other.process {
+    // One that had left before the write began cannot have been left it.
+    if both.is_empty() || reader.process == other.process || there.to <= write.during.from {
         return false;
     }
     let apart = maybe_apart(case, mine, its, both);

@@ -394,6 +394,23 @@ mod after_one_fault_or_none {
         });
     }
 
+    #[test]
+    fn bytes_are_left_to_a_rival_that_had_closed_long_before_they_were_written() {
+        caught(|s, bug| {
+            let [writer, reader, rival] = shared(s);
+            s.suffer(isolate(1), 8_000);
+            if bug {
+                s.close(rival);
+            }
+            s.wait(60_000);
+            s.write(writer);
+            if !bug {
+                s.close(rival);
+            }
+            s.gets(reader, Err(Failure::Lost));
+        });
+    }
+
     /// Only the holder's own node can know that no more than a second copy is lacking.
     #[test]
     fn a_write_on_a_lone_node_that_is_not_the_holder_is_not_refused() {
