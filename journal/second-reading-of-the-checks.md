@@ -147,3 +147,41 @@ So was an editor's save of a file that the recipe had open for writing, or had w
 | Services | No right is gained. The directory must be private, the owner is checked at each start, and a low port where it is opened. |
 | The doors' handover | No right is gained. Both sides check the peer's user, and a socket goes only to its ticket, or to its port's owner. |
 | The patches to CRIU | No right is gained. It changes modes as the user, and a program with a sandbox of its own beside the node's filter is refused. |
+
+## The changes since 1a684fbe
+
+These verdicts come from reading the code. Only the tightened checker was run.
+
+### What remained of losses and wrong answers
+
+| remainder | verdict |
+| --- | --- |
+| [An interrupted recipe's fragment](bug-a-recipe-outlives-the-deletion-of-its-target.md), by a static program or without root | Fixed. The filter's `EINTR` is an explicit error, and an open defect. |
+| The same, where writes go unheard or the recipe is lost | **Not accepted; fixed** in b182637a. There was only a warning, and the next make took the fragment. A first write that still waits 200 ms after the stop can yet come after the judging. |
+| [Temporary files](bug-stages-lost-each-others-temporary-files.md) | Unseen lookups and brief locks now fail the line. **Not accepted** at e1520e26: a mere mention of `TMPDIR` in a script turned the check off, a private leftover was dropped in silence, and two users' stages could both take one lock. |
+| The same, for a cache, a bare `$TMPDIR`, or a process that outlives `run` | Accepted. Two kinds of program look alike, or no status is left to fail. |
+| The same, for a detached job | Accepted, since a job may outlive its caller's machine. A lock in its own directory excludes no other job. |
+| [The number of shared streams](bug-a-new-copy-took-too-long.md) | Accepted: one more is refused whole, and a pinned stream has no reader that outlives its holder. **Not accepted** at 33ca5726 for a move that takes all of a stream's readers along, which exposes any number until their queues have followed. |
+| [An empty holder's `Lost`](bug-a-stale-copy-ended-its-sharers.md) | Fixed. The `CutOff` in its place is limit J. |
+| [An unconfirmed read](bug-an-unconfirmed-read-looked-like-a-lost-writer.md) | Fixed. Limit H forbids a clean end, and `Skipped` is true in both runs that look alike. |
+| A few nodes on a very narrow network | The argument is accepted: a node that gets no answer before its first deadline cannot tell that from a cut. A smaller first window would only move that bound. **The campaigns of overload have yet to confirm the fix.** |
+| [A Unix server](unix-servers.md) whose anchor is lost; a failed child under `--port` | Accepted. The kernel gives the same clean end. |
+| A file that was passed out of a stage | Accepted, as the move is refused. One that waited in the queue of a stage's *caller* **was missed; fixed.** What outsiders pass among themselves only a count of holders would show. |
+| A Unix server's reset | Fixed, or the move is refused. **Not accepted** at b4f1df74 for a buffer that shrinks later, or a very large message. The line could fail. |
+
+### Checkers, scenarios and seeds
+
+| change | verdict |
+| --- | --- |
+| Missing bytes may have been left to a rival | **Too loose; tightened.** It took one that had closed long before: `bytes_are_left_to_a_rival_that_had_closed_long_before_they_were_written`. |
+| An end that was given up in its message is owed no later write | Accepted. It needs a fault on that message, and another reader at the time of the write. |
+| A read that is refused just after the others' end explains their `Skipped` | Accepted. It must have begun before, and its sharer must have met a fault by then. The audit takes no writer's fault for `Skipped`, but a history still cannot tell it from `WriterLost`. |
+| Scenarios expect `Forfeited` or `CutOff`; a status is read once its sharer has ended | Accepted. Bytes and deadlines are the same. |
+| The scenarios of new copies have a reader elsewhere | Accepted. Only such streams are bounded, and the old order has a test of its refusal. |
+| Idle streams that fail over in turn are pinned | **Looser** at 33ca5726. The holder's death was dropped, and no standby waits for its turn in any scenario. |
+| Tests of interrupts, temporary files, Unix servers and quotas | Accepted. Each keeps its assertions, or now wants the right result. One that a node without root moves a server's client is expected to fail, which is an open refusal. |
+| The simulator's shared queue carries TCP too | Stricter. |
+| A first window was chosen with which `bulk-long` passes its one seed | **Not accepted; taken back.** That test still passes by luck, and should judge several seeds. |
+| A sharer's refused status needs a cause (9ad3198f); a service's return counts from the restart (1a684fbe) | Stricter. The second test has since failed once on busy cores, at 5.87 s. |
+| Only an empty holder gives way unasked (22d11788) | Narrower than before. |
+| Seed 5961 is no longer pinned (2d1834a4) | The sweep is stricter for it. No cure is known, so that hang has no test. |
