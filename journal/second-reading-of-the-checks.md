@@ -157,8 +157,8 @@ These verdicts come from reading the code. Only the tightened checker was run.
 | remainder | verdict |
 | --- | --- |
 | [An interrupted recipe's fragment](bug-a-recipe-outlives-the-deletion-of-its-target.md), by a static program or without root | Fixed. The filter's `EINTR` is an explicit error, and an open defect. |
-| The same, where writes go unheard or the recipe is lost | **Not accepted; fixed** in b182637a. There was only a warning, and the next make took the fragment. A first write that still waits 200 ms after the stop can yet come after the judging. |
-| [Temporary files](bug-stages-lost-each-others-temporary-files.md) | Unseen lookups and brief locks now fail the line. **Not accepted** at e1520e26: a mere mention of `TMPDIR` in a script turned the check off, a private leftover was dropped in silence, and two users' stages could both take one lock. |
+| The same, where writes go unheard or the recipe is lost | **Not accepted; fixed** in b182637a. There was only a warning, and the next make took the fragment. That fix let a waiting write come after the judging, until 4ec5c09c. |
+| [Temporary files](bug-stages-lost-each-others-temporary-files.md) | Unseen lookups and brief locks now fail the line. **Not accepted; fixed** in 1fc7ce33: a mere mention of `TMPDIR` in a script turned the check off, a private leftover was dropped in silence, and two users' stages could both take one lock. |
 | The same, for a cache, a bare `$TMPDIR`, or a process that outlives `run` | Accepted. Two kinds of program look alike, or no status is left to fail. |
 | The same, for a detached job | Accepted, since a job may outlive its caller's machine. A lock in its own directory excludes no other job. |
 | [The number of shared streams](bug-a-new-copy-took-too-long.md) | Accepted: one more is refused whole, and a pinned stream has no reader that outlives its holder. **Not accepted** at 33ca5726 for a move that takes all of a stream's readers along, which exposes any number until their queues have followed. |
@@ -167,7 +167,7 @@ These verdicts come from reading the code. Only the tightened checker was run.
 | A few nodes on a very narrow network | The argument is accepted: a node that gets no answer before its first deadline cannot tell that from a cut. A smaller first window would only move that bound. **The campaigns of overload have yet to confirm the fix.** |
 | [A Unix server](unix-servers.md) whose anchor is lost; a failed child under `--port` | Accepted. The kernel gives the same clean end. |
 | A file that was passed out of a stage | Accepted, as the move is refused. One that waited in the queue of a stage's *caller* **was missed; fixed.** What outsiders pass among themselves only a count of holders would show. |
-| A Unix server's reset | Fixed, or the move is refused. **Not accepted** at b4f1df74 for a buffer that shrinks later, or a very large message. The line could fail. |
+| A Unix server's reset | Fixed, or the move is refused. **It was still silent** for a buffer that shrinks later, or a very large message. Since 23171e5a both sides get an error, if a needless one. |
 
 ### Checkers, scenarios and seeds
 
