@@ -14,12 +14,13 @@ fn main() {
     println!("cargo::rerun-if-changed=src/preload_calls.c");
     println!("cargo::rerun-if-changed=src/preload_files.c");
     println!("cargo::rerun-if-changed=src/preload_next.h");
+    println!("cargo::rerun-if-changed=src/preload_semaphores.c");
     println!("cargo::rerun-if-changed=src/preload.map");
     let library = PathBuf::from_iter([std::env::var_os("OUT_DIR").unwrap(), "preload.so".into()]);
     let mut compiler = cc::Build::new().warnings(false).debug(false).get_compiler().to_command();
     compiler.args(["-shared", "-nostdlib", "-fno-stack-protector", "-Os", "-s", "src/preload.c"]);
     compiler
-        .args(["src/preload_calls.c", "src/preload_files.c"])
+        .args(["src/preload_calls.c", "src/preload_files.c", "src/preload_semaphores.c"])
         .arg(format!("-DNOTES_MAX={NOTES_MAX}"));
     if std::env::var("CARGO_CFG_TARGET_ARCH").is_ok_and(|it| it == "x86_64") {
         compiler.arg("-Wl,--version-script=src/preload.map");

@@ -10,7 +10,8 @@
 //! files, the inode numbers of pipes and the use of resources (`warden/past.rs`).
 //!
 //! `preload_calls.c` lets a `splice` from a file reach an output, and keeps programs from an io_uring that they
-//! can do without. `preload_files.c` writes the log of `warden/file_log.rs`.
+//! can do without. `preload_files.c` writes the log of `warden/file_log.rs`, and keeps a JVM from mapping a file in
+//! `/tmp`. `preload_semaphores.c` lets the semaphores of Python's `multiprocessing` move.
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
@@ -35,6 +36,9 @@ const SANITIZER_OPTION: &str = "verify_asan_link_order=0";
 /// These two describe the table `exchanges` in `preload.c`.
 const TABLE_MARK: &[u8; 24] = b"driftline devices\0\0\0\0\0\0\0";
 const EXCHANGES_MAX: usize = 32;
+/// These two describe the `place` in `preload_semaphores.c`.
+const TMPDIR_MARK: &[u8; 24] = b"driftline tmpdir\0\0\0\0\0\0\0\0";
+const TMPDIR_BYTES: usize = 104;
 /// These describe its `notes`. `build.rs` has cut the room for those out of `LIBRARY`, after the mark.
 const NOTES_MARK: &[u8] = b"driftline notes\0";
 const NOTES_COUNT_AT: u64 = 24;
@@ -76,6 +80,7 @@ pub(crate) fn set(environment: &mut Vec<(OsString, OsString)>, path: Option<&Pat
 pub(crate) fn install(
     library: &[u8],
     path: &Path,
+    tmpdir: &Path,
     exchanges: &[(u64, u64)],
     scratch: Option<u64>,
 ) -> io::Result<Installed> {
@@ -87,13 +92,16 @@ pub(crate) fn install(
     let table: Vec<_> = head.into_iter().chain(pairs).flat_map(u64::to_ne_bytes).collect();
     let (before, after) = library.split_at(find_mark(library, NOTES_MARK)? + NOTES_MARK.len());
     let room = NOTES_MAX * NOTE_BYTES;
-    let table_at = match find_mark(library, TABLE_MARK)? + TABLE_MARK.len() {
-        at if at < before.len() => at,
-        at => at + room,
+    let behind = |mark: &[u8]| {
+        let at = find_mark(library, mark)? + mark.len();
+        io::Result::Ok(if at < before.len() { at } else { at + room })
     };
+    let tmpdir = tmpdir.as_os_str().as_bytes();
+    assert!(tmpdir.len() < TMPDIR_BYTES);
+    let blanks = [(&table[..], behind(TABLE_MARK)?), (tmpdir, behind(TMPDIR_MARK)?)];
     let write = || {
         let file = fs::File::create(path)?;
-        for (bytes, at) in [(before, 0), (after, before.len() + room), (&table, table_at)] {
+        for (bytes, at) in [(before, 0), (after, before.len() + room)].into_iter().chain(blanks) {
             file.write_all_at(bytes, at as u64)?;
         }
         file.set_permissions(Permissions::from_mode(0o555))?;

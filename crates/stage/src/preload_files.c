@@ -115,10 +115,18 @@ static int must_open_again(int directory, const char *path) {
     return is_ready || !(S_ISFIFO(found.st_mode) || S_ISCHR(found.st_mode));
 }
 
+/* A JVM maps a file of counters in /tmp, whatever $TMPDIR says, and could then never move. It does without if it can
+ * neither open nor make that file's directory. Tools that walk or remove directories use other flags. */
+static int is_denied_to_jvm(const char *path, int is_jvms_opening) {
+    static int is_jvm;
+    return path && starts_with(path, "/tmp/hsperfdata_") && (is_jvm |= is_jvms_opening) && (*__errno_location() = EACCES);
+}
+
 /* On the machines that Driftline runs on, an optional argument is passed like any other. */
 #define OPEN(name, directory, arguments, ...)                                                                 \
     NEXT(int, name, __VA_ARGS__, ...)                                                                         \
     int name(__VA_ARGS__, int mode) {                                                                         \
+        if (is_denied_to_jvm(path, (flags & ~O_CLOEXEC) == (O_RDONLY | O_NOFOLLOW))) return -1;               \
         flags = before_open(directory, path, flags);                                                          \
         int file;                                                                                             \
         do file = next_##name ? next_##name arguments                                                         \
@@ -150,9 +158,11 @@ OPEN_STREAM(fopen, _IO_fopen, 1, (path, mode), const char *path, const char *mod
 OPEN_STREAM(fopen64, _IO_fopen, 1, (path, mode), const char *path, const char *mode)
 OPEN_STREAM(freopen, freopen64, 0, (path, mode, stream), const char *path, const char *mode, void *stream)
 
-#define CALL(name, parameters, arguments, ...)                                     \
+#define CALL(...) CALL_UNLESS(0, __VA_ARGS__)
+#define CALL_UNLESS(is_denied, name, parameters, arguments, ...)                   \
     NEXT(int, name, UNPACK parameters)                                             \
     int name parameters {                                                          \
+        if (is_denied) return -1;                                                  \
         int result;                                                                \
         do result = next_##name ? next_##name arguments : syscall(__VA_ARGS__);    \
         while (result < 0 && *__errno_location() == EINTR);                        \
@@ -163,7 +173,7 @@ OPEN_STREAM(freopen, freopen64, 0, (path, mode, stream), const char *path, const
 
 CALL(truncate, (const char *path, long size), (path, size), __NR_truncate, path, size)
 CALL(truncate64, (const char *path, long size), (path, size), __NR_truncate, path, size)
-CALL(mkdir, (const char *path, int mode), (path, mode), __NR_mkdirat, HERE, path, (long)mode)
+CALL_UNLESS(is_denied_to_jvm(path, 0), mkdir, (const char *path, int mode), (path, mode), __NR_mkdirat, HERE, path, (long)mode)
 CALL(mkdirat, (int at, const char *path, int mode), (at, path, mode), __NR_mkdirat, (long)at, path, (long)mode)
 CALL(unlink, (const char *path), (path), __NR_unlinkat, HERE, path, 0l)
 CALL(unlinkat, (int at, const char *path, int flags), (at, path, flags), __NR_unlinkat, (long)at, path, (long)flags)

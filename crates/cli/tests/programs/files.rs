@@ -483,3 +483,43 @@ print(b'spare\\0' in heard)
     job.finish().expect(0, &[]);
     text(&said.stdout) == "True\n"
 }
+
+#[test]
+fn a_jvm_with_its_default_options_moves() {
+    let apart = Apart::new();
+    // The calls with which HotSpot makes the file for its counters. It does without if they fail.
+    let script = "
+import os
+place = '/tmp/hsperfdata_' + os.uname().nodename
+try: os.close(os.open(place, os.O_RDONLY | os.O_NOFOLLOW))
+except OSError: pass
+try: os.mkdir(place); os.rmdir(place); print('made')
+except OSError: print('did without')
+input()";
+    apart.write("shared/jvm.py", script);
+    let mut job = apart.start("--churn 20", "/usr/bin/python3 -u shared/jvm.py");
+    assert_eq!(job.read_line(), "did without");
+    job.await_moves(job.said(&["moved from"]).len() + 2);
+    job.feed(b"\n");
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn pools_of_python_move_however_their_workers_are_started() {
+    let apart = Apart::new();
+    let script = "
+import multiprocessing, sys
+if __name__ == '__main__':
+    with multiprocessing.get_context(sys.argv[1]).Pool(2, maxtasksperchild=2) as pool:
+        print(sum(pool.map(abs, range(10)))); input()
+        print(sum(pool.map(abs, range(1000))))";
+    apart.write("shared/pool.py", script);
+    for method in ["fork", "spawn", "forkserver"] {
+        let mut job =
+            apart.start("--churn 20", &format!("/usr/bin/python3 -u shared/pool.py {method}"));
+        assert_eq!(job.read_line(), "45");
+        job.await_moves(job.said(&["moved from"]).len() + 2);
+        job.feed(b"\n");
+        assert_eq!(job.finish().expect(0, &[]), "499500\n");
+    }
+}
