@@ -51,6 +51,7 @@ Two faults remained. Nothing bounded the number of streams, each of which needs 
 A late copy costs bytes only if a reader outlives the holder's node. A pinned stream has no such reader: when its holder dies it is over, as a plain pipe is. So the hard bounds now count only the others, which are *exposed*.
 
 - A node has at most `shared-streams` of them, 4,000 by default, or a quarter more if it stands by for others' streams. All wake at once when their partner is missed, the empty ones too. Only pinned ones wait for a turn.
+  Streams that move with all their readers at first took no place, so one move could expose any number. They now count against that further quarter, and a process that reads over 5,000 FIFOs does not move.
 - A pinned stream always takes the write that its reader waits for.
 - Whatever would expose a stream needs a place for it and room for its bytes, or is refused whole: an opening from another node, a reader's move, the passing of a reading end, a new FIFO without a reader.
   A stream that moves with all its readers needs no place.

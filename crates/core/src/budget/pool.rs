@@ -110,6 +110,12 @@ impl Pool {
             || self.counted_for(account).inboxes.saturating_add(more) <= self.max.inboxes
     }
 
+    /// The same for inboxes that only pass through the pool, which may have a quarter more.
+    pub fn has_reserve_places(&self, account: Account, more: u64) -> bool {
+        let most = self.max.inboxes.saturating_add(self.max.inboxes / 4);
+        self.has_places(account, more) || self.all.inboxes.saturating_add(more) <= most
+    }
+
     /// Whether the link would carry so many bytes in time.
     pub fn is_copied_in_time(&self, bytes: u64) -> bool {
         bytes <= self.ceiling(122)

@@ -15,8 +15,8 @@ use crate::wire::Burden;
 impl Inboxes {
     /// Whether so many readers of each of these inboxes may leave this node. A duplicate counts as none.
     ///
-    /// An inbox that all its readers leave needs no place, as it is pinned again on their new node. Its
-    /// bytes need room all the same, since that node may decline them.
+    /// An inbox that all its readers leave is soon pinned again on their new node, so its place may come
+    /// from the reserve. Its bytes need room all the same, since that node may decline them.
     pub fn may_expose(
         &self,
         cx: &Context,
@@ -32,6 +32,7 @@ impl Inboxes {
         let parted =
             entering.clone().filter(|(it, readers)| it.ledger.readers().count() > *readers);
         cx.budget.exposed.has_places(account, parted.count() as u64)
+            && cx.budget.exposed.has_reserve_places(account, entering.clone().count() as u64)
             && cx.budget.exposed.may_take_queues(account, entering.map(|it| it.0.ledger.bytes()))
     }
 }

@@ -418,6 +418,20 @@ fn a_node_without_a_place_lets_no_further_stream_be_read_on_two_nodes() {
 }
 
 #[test]
+fn a_process_takes_no_more_streams_along_than_could_fail_over_in_time() {
+    let mut s = cramped(few_places());
+    let process = s.spawn(0);
+    let open = |number| try_fifo(&mut s, process, number, Direction::Read).unwrap();
+    let readers = Vec::from_iter((0..=PLACES * 5 / 4).map(open));
+    s.run(SECOND);
+    assert_eq!(s.move_to(process, 1), MoveOutcome::Refused(MoveRefusal::TooMuchShared));
+    s.close(readers[0]).unwrap();
+    s.run(PROMPT);
+    assert_eq!(s.move_to(process, 1), MoveOutcome::Completed);
+    s.finish();
+}
+
+#[test]
 fn one_user_leaves_places_for_the_others() {
     let mut s = limited(MACHINES, few_places());
     let [greedy, modest] = [1, 2].map(|user| s.spawn_of(Account(user), 0));
