@@ -35,6 +35,7 @@ A node that waited in the kernel for 10 s while it started, beside some 3,000 ot
 
 **Cost.** While the heartbeat threads of a node and a witness are starved, a loss of power, a pause or a cut is reported only 10 s after that shortage ends. A kill is in time for the peers that had a channel to it.
 A node whose thread stands still for 4.4 s is still given up by peers that are not short of a core themselves. They see what a pause would show them, and owe an error for that.
+Test, expected to fail: `starved_nodes::the_only_node_whose_heartbeat_thread_gets_no_core_is_not_given_up`.
 
 ## Needless elections
 

@@ -68,6 +68,6 @@ With that, 1,000, 1,500, 3,000 and 6,000 writes a second gave 5, 8, 13 and 15 MB
 The rule at first needed 32 nodes, and 24 on 3,000 packets a second still collapsed. With it, two runs of those dropped 8 and 12% while opening, one of 12 nodes on 1,500 none, and none lost anything.
 The cost is that a death behind such a queue is reported after 12 s or more, and a filter late. So the rule leaves out clusters of under ten nodes. Test: `transports::meshes_behind_a_deep_queue_let_it_drain`.
 
-**Nine nodes on 1,100 packets a second still collapse** behind the same queue, which then holds 3.6 s. Two runs of two dropped half of their packets and gave no report in 70 s. That has no test.
+**Nine nodes on 1,100 packets a second still collapsed** behind the same queue, which then holds 3.6 s. Two runs of two dropped half of their packets and gave no report in 70 s. That has [an entry of its own](bug-a-few-nodes-flooded-a-narrow-network.md).
 
 At 4021da40, 300 nodes behind 40,000 packets a second were run three times, side by side. No write failed, and 1 to 2% of packets were dropped. Each run had 3,790 to 6,731 violations of promise 14.

@@ -25,6 +25,8 @@ pub(crate) struct OwnHealth {
     pub lacks_udp: bool,
     /// Its network has a deep queue that is full.
     pub is_narrow: bool,
+    /// That queue still delivers, but too late for any heartbeat to count.
+    pub is_backlogged: bool,
     pub has_witness: bool,
     /// No node at all has answered lately.
     pub is_isolated: bool,

@@ -137,6 +137,9 @@ impl Probes {
         if own.starved >= proof && now.since(own.starved) < CROWDED_LAST_CALL {
             return false;
         }
+        if own.is_backlogged && now.since(proof) < BACKLOGGED_DEADLINE {
+            return false;
+        }
         if own.is_swamped {
             return self.inquiry.and_then(|it| it.unheard).is_some_and(|(first, before)| {
                 waited.min(now.since(first)) >= CROWDED_LAST_CALL

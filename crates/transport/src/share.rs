@@ -18,6 +18,9 @@ pub(crate) const RUN_PACKETS: u32 = 4;
 /// What the members of an idle cluster may send between them, before any has heard an answer.
 const CLUSTER_RESTING_PACKETS: f64 = 2_048.0;
 const RESTING_PACKETS_MIN: f64 = 4.0;
+/// Time alone brings no window above this, which is enough for a write of 64 KiB. With more, a few nodes could
+/// put a whole deadline's worth into a narrow network before the first answer is back.
+const UNTRIED_PACKETS_MAX: f64 = 64.0;
 
 /// The part of its resting window that a node starts with, and that delay alone cuts it to. Nodes that
 /// started by filling a queue together would take it for the length of their paths.
@@ -83,6 +86,10 @@ impl Share {
 
     pub fn packets(&self) -> f64 {
         self.packets
+    }
+
+    pub fn filled(&self) -> Time {
+        self.filled
     }
 
     pub fn gauge(&self) -> &Gauge {
@@ -213,13 +220,12 @@ impl Share {
         if now < reviewed + WINDOW_MEMORY {
             return;
         }
-        self.packets = self.packets.min(self.resting.max(2.0 * f64::from(self.peak)));
-        if now > reviewed + 2 * WINDOW_MEMORY {
-            self.packets = self.packets.min(self.resting);
-        }
+        let tried = if now > reviewed + 2 * WINDOW_MEMORY { 0 } else { self.peak };
         let calm = now.since(reviewed.max(self.cut)).div_duration_f64(CONGESTION_MEMORY);
         self.packets =
             self.packets.max((self.packets * (1.0 + calm * calm.max(1.0))).min(self.resting));
+        let untried = self.resting.min(UNTRIED_PACKETS_MAX);
+        self.packets = self.packets.min(untried.max(2.0 * f64::from(tried)));
         (self.peak, self.reviewed) = (self.flight, Some(now));
     }
 

@@ -112,7 +112,7 @@ impl Transport {
             Event::Stalled { peer: it, .. } | Event::Flowing(it) | Event::Unanswered(it) => {
                 it != peer
             }
-            Event::Overrun => true,
+            Event::Overrun | Event::Burst => true,
         });
     }
 
@@ -331,7 +331,13 @@ impl Transport {
     /// Brings the budget, the schedules and the events up to date with whatever has changed for the peer.
     fn settle(&mut self, now: Time, peer: NodeId) {
         let Some((state, booking)) = self.peers.get_mut(&peer) else { return };
-        self.events.extend(state.poll_event(now, peer));
+        let event = state.poll_event(now, peer);
+        if let Some(Event::Stalled { since, .. }) = event
+            && since < self.shared.budget.filled() + OVERRUN_GAP
+        {
+            self.events.push_back(Event::Burst);
+        }
+        self.events.extend(event);
         if let Peer::Open(channel) = state {
             if channel.may_reply() && self.replies.back() != Some(&peer) {
                 self.replies.push_back(peer);

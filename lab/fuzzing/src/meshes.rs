@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftline_mesh::{Datagram, Member, Mesh, NodeId, Roster, Time};
+use driftline_mesh::{Carriage, Datagram, Member, Mesh, NodeId, Roster, Time};
 
 use crate::choices::Choices;
 
@@ -58,7 +58,7 @@ fn exchange(now: Time, meshes: &mut [Mesh], choices: &mut Choices<'_>) {
             if from == liar && choices.flag() {
                 mesh.on_carried(now, id(from), datagram.clone());
             }
-            mesh.on_datagram(now, id(from), datagram);
+            mesh.on_datagram(now, id(from), datagram, Carriage::Udp);
         }
     }
     panic!("the datagrams never end");

@@ -20,6 +20,11 @@ pub(crate) struct Queue {
 }
 
 impl Queue {
+    /// How long its last packet has still to wait.
+    pub fn delay(&self, now: Micros) -> Micros {
+        self.departures.back().map_or(0, |leaves| (leaves / 1_000).saturating_sub(now))
+    }
+
     /// Returns how long the packet takes to pass, unless it is dropped.
     pub fn pass(&mut self, capacity: Capacity, now: Micros, bytes: usize) -> Option<Micros> {
         while self.departures.pop_front_if(|leaves| *leaves <= now * 1_000).is_some() {}

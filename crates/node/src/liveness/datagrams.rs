@@ -13,13 +13,15 @@ use crate::sys;
 /// Enough to spread the cost of a call, and few enough to stay in the cache.
 pub(super) const BATCH: usize = 16;
 pub(super) const DATAGRAM_BYTES_MAX: usize = driftline_mesh::DATAGRAM_BYTES_MAX + OVERHEAD_BYTES;
-/// Room for a probe from each of thousands of peers. The kernel lowers it to `net.core.rmem_max`.
+/// Room for a probe from each of thousands of peers.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
 pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = UdpSocket::bind(address)?;
     socket.set_nonblocking(true)?;
     SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+    // The kernel lowers that to `net.core.rmem_max`, which does not bind a node that has `CAP_NET_ADMIN`.
+    sockopt::set_socket_recv_buffer_size_force(&socket, RECEIVE_BUFFER_BYTES).ok();
     if address.is_ipv4() {
         // What is never fragmented needs no identifier, which all cores would draw from one table.
         sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;

@@ -39,7 +39,7 @@ pub(super) struct Heartbeat {
     keys: Keys,
     buffers: Buffers,
     batch: Batch,
-    received: Vec<(NodeId, Datagram)>,
+    received: Vec<(NodeId, Datagram, Carriage)>,
     to_send: SendQueue,
     watchdog: Watchdog,
     /// When the next step is to come at the latest.
@@ -118,8 +118,8 @@ impl Heartbeat {
         if let Some(share) = crowding.look(now, main_loop) {
             mesh.on_waited(now, share);
         }
-        for (from, datagram) in self.received.drain(..) {
-            mesh.on_datagram(now, to_mesh(from), datagram);
+        for (from, datagram, carriage) in self.received.drain(..) {
+            mesh.on_datagram(now, to_mesh(from), datagram, carriage);
         }
         if mesh.next_deadline() <= now {
             mesh.on_time(now);
@@ -190,9 +190,9 @@ impl Heartbeat {
             if let Carriage::Lifeline { .. } = carriage {
                 self.carriers.on_lifeline(now, to_mesh(from), &datagram);
             }
-            self.received.push((from, datagram));
+            self.received.push((from, datagram, carriage));
         });
-        self.received[first..].iter_mut().for_each(|(from, it)| self.keys.verify(*from, it));
+        self.received[first..].iter_mut().for_each(|(from, it, _)| self.keys.verify(*from, it));
         strangers
     }
 
@@ -206,7 +206,7 @@ impl Heartbeat {
             {
                 self.keys.verify(from, &mut datagram);
                 self.carriers.on_udp(now, to_mesh(from), &datagram);
-                self.received.push((from, datagram));
+                self.received.push((from, datagram, Carriage::Udp));
             }
         }
         count

@@ -103,7 +103,12 @@ impl Meshes {
         self.network.report_starved(&mut self.env, machine);
     }
 
-    /// From now on all datagrams pass through one queue.
+    /// How long a packet would now stand in the shared queue.
+    pub fn queue_delay(&self) -> Micros {
+        self.env.bottleneck.as_ref().map_or(0, |(_, queue)| queue.delay(self.env.now))
+    }
+
+    /// From now on all packets pass through one queue.
     pub fn share_queue(&mut self, capacity: Capacity) {
         self.env.bottleneck = Some((capacity, Queue::default()));
     }

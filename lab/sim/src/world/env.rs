@@ -236,6 +236,18 @@ impl Env {
         self.latency() + self.impairment(from, to).delay
     }
 
+    /// How long a segment of TCP takes. It and its acknowledgement each need a place in the shared queue,
+    /// and one that finds none is sent again.
+    pub fn carry_segment(&mut self, from: HostId, to: HostId) -> Micros {
+        let queued = self.bottleneck.as_mut().map_or(0, |(capacity, queue)| {
+            let [segment, _] =
+                [SMALL_PACKET_BYTES_MAX, 0].map(|it| queue.pass(*capacity, self.now, it));
+            // The repeat follows a round trip later.
+            segment.unwrap_or(3 * queue.delay(self.now))
+        });
+        queued + self.latency_between(from, to)
+    }
+
     /// How long a datagram takes that no cut stops, unless it is lost.
     pub fn carry_datagram(&mut self, from: HostId, to: HostId) -> Option<Micros> {
         let queued = match &mut self.bottleneck {

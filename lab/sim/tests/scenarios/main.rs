@@ -25,6 +25,7 @@ mod mesh_links;
 mod mesh_overload;
 mod moving;
 mod naming;
+mod narrow_networks;
 mod needless;
 mod no_verdict;
 mod offsets;

@@ -85,6 +85,16 @@ fn the_unluckiest_node_of_a_full_machine_is_not_given_up() {
     assert_no_loss(&mut m);
 }
 
+/// An open defect, asserted to fail: its peers see just what a pause would show them, and owe an error for that.
+#[test]
+#[should_panic(expected = "a living node was given up")]
+fn the_only_node_whose_heartbeat_thread_gets_no_core_is_not_given_up() {
+    let mut m = crowd(12);
+    let starved = others(&m)[0];
+    stand_still(&mut m, &[starved], 6 * SECOND);
+    assert_no_loss(&mut m);
+}
+
 #[test]
 fn a_death_during_the_shortage_is_reported_after_it_and_a_later_one_in_time() {
     let mut m = crowd(40);

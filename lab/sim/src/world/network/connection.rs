@@ -138,7 +138,7 @@ impl<F: Payload> Connection<F> {
             wire.busy_until = wire.busy_until.max(sent);
             large |= waits;
         }
-        let due = sent + self.latency(env);
+        let due = sent + self.hops(0).map(|(from, to)| env.carry_segment(from, to)).sum::<Micros>();
         let due = self.wires[side].push(item, due, large);
         env.plan(due, Step::Arrive { connection: self.id, side });
     }

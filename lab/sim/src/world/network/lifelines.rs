@@ -60,11 +60,9 @@ pub(super) fn send(
     let due = match carriage {
         Carriage::Knock { .. } if env.lifelines.refuses_knocks => None,
         Carriage::Knock { .. } | Carriage::KnockBack { .. } if is_open => {
-            Some(env.now + env.latency_between(from, to))
+            Some(env.now + env.carry_segment(from, to))
         }
-        Carriage::Knock { .. } => {
-            connect(env, from, to).map(|at| at + env.latency_between(from, to))
-        }
+        Carriage::Knock { .. } => connect(env, from, to).map(|at| at + env.carry_segment(from, to)),
         _ => follow_lifeline(env, from, to, may_dial),
     };
     if let Some(due) = due {
@@ -144,7 +142,7 @@ fn follow_lifeline(
     if !env.passes(to, from, Packet::Segment { bytes: 0 }) {
         return None;
     }
-    let (latency, mut delay) = (env.latency_between(from, to), 0);
+    let (latency, mut delay) = (env.carry_segment(from, to), 0);
     while delay < IDLE && env.loses(from, to) {
         delay = 2 * delay + RETRANSMIT + 2 * latency;
     }
@@ -158,5 +156,5 @@ fn follow_lifeline(
 fn connect(env: &mut Env, from: HostId, to: HostId) -> Option<Micros> {
     let mut passes = |(a, b)| env.passes(a, b, Packet::Segment { bytes: 0 }) && !env.loses(a, b);
     let is_made = passes((from, to)) && passes((to, from)) && env.is_alive(to);
-    is_made.then(|| env.now + env.latency_between(from, to) + env.latency_between(to, from))
+    is_made.then(|| env.now + env.carry_segment(from, to) + env.carry_segment(to, from))
 }
