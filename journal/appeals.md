@@ -51,3 +51,8 @@ With the corrections below, no peer was lost in 1,316 runs of 26 such settings: 
 | a queue drops 20% or more, among 8 nodes or more | 8 to 33 s, by the [older rule](bug-suspicion-fed-the-overload.md) for such networks |
 
 Tests: `lab/sim/tests/scenarios/lossy_paths.rs`, and the two scenarios above.
+
+## A policer that passed for a queue
+
+Among eight nodes that lose half of all packets, about one death in fifty was late, by up to 4.6 s. Answers that a lifeline had repeated were slow, so the misses before them counted as a queue's drops, and enough of those put verdicts off.
+To time only the answers that came by UDP left 13 of 640 seeds late, probably since a question that has waited in a lifeline is answered by UDP too. Drops now put verdicts off only if no answer has been quick for 1.8 s, or the links overrun a queue. That left 1 of 640, at 5.7 s.

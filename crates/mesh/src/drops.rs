@@ -59,7 +59,10 @@ impl Drops {
         let is_late = round_trip >= self.quickest + LATE_ANSWER;
         self.late_answers = if is_late { self.late_answers.saturating_add(1) } else { 0 };
         if is_queued && missed > 0 {
-            self.outcomes = !(!self.outcomes << missed.min(MISSES_IN_A_ROW_MAX));
+            // A queue holds every answer up. Behind a policer only those are slow that a lifeline has repeated.
+            if is_overrun || now.since(self.quick) >= FRESH {
+                self.outcomes = !(!self.outcomes << missed.min(MISSES_IN_A_ROW_MAX));
+            }
             self.latest = now;
         }
         self.outcomes <<= 1;
