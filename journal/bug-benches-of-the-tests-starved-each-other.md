@@ -32,3 +32,13 @@ In that run the mesh lost the dead node after 4.4 s on the holder's node and 4.5
 Why it took so long was not traced. So the tests still take turns.
 
 **Cost.** The tests take longer, and no longer meet starved nodes by chance.
+
+## On links of datagrams
+
+At `4e6f704c` four copies of each test shared three cores again. All 8 runs of the kills passed, and 12 of 16 of the split of waits. None lost a write.
+
+- In one, three reads of a shared pipe ended 5.00 to 5.11 s after the kill. The holder's node, which was overloaded, gave its first errors after 4.66 s, and the ending took the rest. That is [the starved node's late report](bug-a-starved-node-reports-a-loss-late.md).
+- In three, which ran in the same seconds, the killed node had not rejoined 15 s after its restart. Their logs were not kept. In 18 further runs, six at a time, the wait after the load was 0.1 to 15 s, and alike in clusters that ran together.
+  So something of the whole machine probably holds a start up, while other work starts and ends hundreds of nodes. It was not found.
+
+The turns therefore still hide late errors, and stay.

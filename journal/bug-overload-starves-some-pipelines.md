@@ -76,3 +76,22 @@ The campaigns then ran once each. Those marked * had that commit in them. No run
 **Tests.** The unit tests of those files show each rule. The stalls that are left need hundreds of real daemons that are short of CPU, and come by chance, so only the campaigns show them.
 
 **Cost.** A strained node takes on a write a little later, and new connections much later: minutes, in these runs.
+
+## The campaigns on links of datagrams
+
+Date: 2027-01-08. No link-time optimisation; other work filled the rest of the machine. *Before* is `1a684fbe`. *After* has [the fix for narrow networks](bug-a-few-nodes-flooded-a-narrow-network.md), without its last corrections unless marked final.
+
+| run | cores | code | failed writes | result |
+| --- | --: | --- | --: | --- |
+| `storm-half`, `storm-quarter`, `storm-x4` | 6, 3, 12 | before | 0 | Passed. |
+| `storm-surge` | 12 | before | 0 | Missed: the overload never ended. |
+| `handoff-crashes` | 4 | before | 14,050, beside its kills | Passed. |
+| `starved-nodes` | 2 | before, after | 0 | Passed. |
+| `full-machine` | 1 | before, after, final | 0 | 321, 275 and 109 violations of promise 14. |
+| `full-machine`, on a core that compilers shared | 1 | after | 1,141 | Five nodes in turn were given up. The one whose log was read gave its own peers up in the same instant, as after a pause. What held it is not known. |
+| `tessel-tenth-half` | 2 | before | 0 | 2,275 violations of promise 14. |
+| `tessel-tenth-x4` | 4 | after | 0 | 74 violations of promise 20. Those that were read are refused dials without a cause, and were not traced. |
+| `tessel-tenth-surge` | 4 | after | 0 | Missed: the overload never ended. |
+
+`tessel-tenth-quarter` and `rebalance-quarter` were stopped after ten minutes with no report, as were first runs of `tessel-tenth-x4` and `-surge`, sooner. The other three of `rebalance` were not run.
+300 nodes behind 40,000 packets a second, on ten cores, ran once before and five times after. No write failed, and 1 to 2% of packets were dropped. They had 777, 0, 1, 735, 11 and 3,711 violations of promise 14.
