@@ -90,8 +90,8 @@ Date: 2027-01-08. No link-time optimisation; other work filled the rest of the m
 | `full-machine` | 1 | before, after, final | 0 | 321, 275 and 109 violations of promise 14. |
 | `full-machine`, on a core that compilers shared | 1 | after | 1,141 | Five nodes in turn were given up. The one whose log was read gave its own peers up in the same instant, as after a pause. What held it is not known. |
 | `tessel-tenth-half` | 2 | before | 0 | 2,275 violations of promise 14. |
-| `tessel-tenth-x4` | 4 | after | 0 | 74 violations of promise 20. Those that were read are refused dials without a cause, and were not traced. |
+| `tessel-tenth-x4` | 4 | after | 0 | 74 violations of promise 20. The two that were read are outside clients whose TCP connect to a door failed after 135 s. That is about the kernel's limit, so the door's backlog was probably full. The one that was followed was then served by another door. |
 | `tessel-tenth-surge` | 4 | after | 0 | Missed: the overload never ended. |
 
-`tessel-tenth-quarter` and `rebalance-quarter` were stopped after ten minutes with no report, as were first runs of `tessel-tenth-x4` and `-surge`, sooner. The other three of `rebalance` were not run.
+`tessel-tenth-quarter` and `rebalance-quarter` were stopped after ten minutes with no report, as were first runs of `tessel-tenth-x4` and `-surge`, sooner. So were `storm-x4`, `storm-quarter` and a further `tessel-tenth-x4` with the fix, after seven minutes, and `rebalance-x4`, after fewer. `rebalance-half` and `-surge` were not run.
 300 nodes behind 40,000 packets a second, on ten cores, ran once before and five times after. No write failed, and 1 to 2% of packets were dropped. They had 777, 0, 1, 735, 11 and 3,711 violations of promise 14.
