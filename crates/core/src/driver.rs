@@ -75,7 +75,15 @@ pub enum Input {
         process: ProcessId,
         target: NodeId,
         tag: u64,
+        overlap: Overlap,
     },
+    /// After `Effect::Approach`: what the target needs to begin with, while the process still runs.
+    Forerunner {
+        id: MoveId,
+        state: Bytes,
+    },
+    /// On either node, after `Effect::Approach` or `Effect::Expect`: the process may now be frozen.
+    Approached(MoveId),
     /// Refuses the move of a process that is about to be killed, unless that is sealed already.
     CallOff(ProcessId),
     /// Answers `Effect::Freeze` with the process's state, or the reason that there is none.
@@ -83,17 +91,28 @@ pub enum Input {
         id: MoveId,
         state: Result<Bytes, String>,
     },
-    /// Between `Effect::Restore` and its answer: this node counts the process against this account,
+    /// After `Effect::Expect` or `Effect::Restore`: this node counts the process against this account,
     /// whatever its source did. If that takes the account over its quota, the move is refused.
     Charge {
         id: MoveId,
         account: Account,
     },
-    /// Answers `Effect::Restore`.
+    /// Answers `Effect::Restore`. An error may come as early as `Effect::Expect`.
     Restored {
         id: MoveId,
         result: Result<(), String>,
     },
+}
+
+/// What a move does ahead of its turn, so that the process is frozen for less time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overlap {
+    None,
+    /// The target starts a *forerunner* of the process before that is frozen.
+    Start,
+    /// The seal follows a small state at once, which saves a round trip. The process's streams stand
+    /// still while it is restored, so this is only for one that takes no time over that.
+    Seal,
 }
 
 /// What this node carries for other nodes that have no direct path. Only the driver knows of it.
@@ -156,6 +175,18 @@ pub enum Effect {
         result: Result<Reply, CallError>,
     },
 
+    /// On the source, for `Overlap::Start`: the target has made room. The process runs on, with all its
+    /// calls, until `Input::Approached`.
+    Approach {
+        id: MoveId,
+        process: ProcessId,
+    },
+    /// On the target: start the forerunner, but do not let it act. `Restore` or `Discard` follows.
+    Expect {
+        id: MoveId,
+        process: ProcessId,
+        state: Bytes,
+    },
     /// On the source: stop the process and save its state, which must reflect every completion so
     /// far. No more come until `Thaw`. Calls are accepted until `Input::Frozen`.
     Freeze {
@@ -183,7 +214,7 @@ pub enum Effect {
         id: MoveId,
         process: ProcessId,
     },
-    /// On the target: destroy the restored process, even if it is still being restored.
+    /// On the target: destroy the forerunner or the restored process, even if it is still being restored.
     Discard {
         id: MoveId,
         process: ProcessId,

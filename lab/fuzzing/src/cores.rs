@@ -91,7 +91,8 @@ impl Cluster {
             }
             5 | 6 => {
                 let (target, tag) = (id(choices.below(NODES + 1)), self.serial);
-                self.give(host, Input::Move { process, target, tag });
+                let overlap = [Overlap::None, Overlap::Start, Overlap::Seal][tag as usize % 3];
+                self.give(host, Input::Move { process, target, tag, overlap });
             }
             7 => self.give(host, Input::Cancel { process, call: CallId(choices.byte().into()) }),
             8 => self.deliver(subject.into()),
@@ -161,6 +162,8 @@ impl Cluster {
             Effect::Query { id, query } => {
                 (from, Input::Answer { query: id, answer: self.answer(from, query) })
             }
+            Effect::Approach { id, .. } => (from, Input::Forerunner { id, state: "early".into() }),
+            Effect::Expect { id, .. } => (from, Input::Approached(id)),
             Effect::Freeze { id, .. } => (from, Input::Frozen { id, state: Ok("state".into()) }),
             Effect::Restore { id, .. } => (from, Input::Restored { id, result: Ok(()) }),
             Effect::Complete { result: Ok(Reply::Spawned(process)), .. } => {

@@ -14,7 +14,7 @@ use crate::id::{InboxId, MoveId, NodeId, ProcessId};
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::time::Time;
-use crate::timing::{FAST_TICK, PROOF_PATIENCE, TARGET_HANDICAP};
+use crate::timing::{BUSY_MAX, FAST_TICK, PROOF_PATIENCE, TARGET_HANDICAP};
 use crate::wire::*;
 
 pub(super) struct Arrival {
@@ -23,11 +23,14 @@ pub(super) struct Arrival {
     pub source: NodeId,
     pub source_dead: bool,
     pub companions: Vec<NodeId>,
+    pub seals_early: bool,
+    forerunner: Forerunner,
     ticket: Ticket,
     pub account: Account,
     reserved: Held,
     phase: Phase,
-    /// A seal that names a doubtful peer, until that has answered or has failed to.
+    /// A seal that came early, until the process is restored. Or one that names a doubtful peer, until that
+    /// has answered or has failed to.
     waiting_seal: Option<Box<Seal>>,
     /// When the seal began to wait for a peer's answer, and a serial number from then.
     sealed: Option<(Time, u64)>,
@@ -40,11 +43,19 @@ pub(super) struct Arrival {
     pub winner: Option<Winner>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Forerunner {
+    None,
+    Starting,
+    Ready,
+}
+
 enum Phase {
     /// Opens links to these peers, so that no handshake falls in the time that the process is stopped.
     Linking(Vec<NodeId>),
     Reserved,
-    Restoring,
+    /// Since then.
+    Restoring(Time),
     Ready,
     /// From here on the target may not discard the process alone.
     Prepared {
@@ -75,6 +86,8 @@ impl Arrival {
             source,
             source_dead: false,
             companions: Vec::new(),
+            seals_early: false,
+            forerunner: Forerunner::None,
             ticket,
             account,
             reserved,
@@ -101,7 +114,7 @@ impl Arrival {
 
     /// It has the process's saved state, and has yet to run it.
     pub fn has_state(&self) -> bool {
-        matches!(self.phase, Phase::Restoring | Phase::Ready)
+        matches!(self.phase, Phase::Restoring(_) | Phase::Ready)
     }
 
     pub fn is_waiting_on_node(&self) -> bool {
@@ -142,15 +155,28 @@ impl Arrival {
             (Phase::Reserved, ToTarget::Reserve { .. }) => {
                 self.send(cx, ToSource::Ticket(self.ticket))
             }
-            (Phase::Reserved, ToTarget::State(state))
+            (Phase::Reserved, ToTarget::Forerunner(_)) if self.forerunner != Forerunner::None => {
+                if self.forerunner == Forerunner::Ready {
+                    self.send(cx, ToSource::Approached);
+                }
+            }
+            (Phase::Reserved, ToTarget::State(state) | ToTarget::Forerunner(state))
                 if !cx.budget.has_bytes_for(self.account, state.len() as u64) =>
             {
                 self.refuse(cx, processes, MoveRefusal::OverQuota)
             }
+            (Phase::Reserved, ToTarget::Forerunner(state)) => {
+                self.reserved.bytes = self.reserved.bytes.saturating_add(state.len() as u64);
+                self.forerunner = Forerunner::Starting;
+                cx.effects.push(Effect::Expect { id: self.id, process: self.process, state });
+            }
             (Phase::Reserved, ToTarget::State(state)) => {
                 self.reserved.bytes = self.reserved.bytes.saturating_add(state.len() as u64);
-                self.phase = Phase::Restoring;
+                self.phase = Phase::Restoring(cx.now);
                 cx.effects.push(Effect::Restore { id: self.id, process: self.process, state });
+            }
+            (Phase::Restoring(_), ToTarget::Seal(seal)) if self.seals_early => {
+                self.waiting_seal = Some(seal)
             }
             (Phase::Ready, ToTarget::State(_)) => self.send_ready(cx),
             (Phase::Ready, ToTarget::Seal(seal)) if seal.ticket == self.ticket => {
@@ -207,7 +233,7 @@ impl Arrival {
     }
 
     pub fn on_charge(&mut self, cx: &mut Context, processes: &mut Processes, account: Account) {
-        if !matches!(self.phase, Phase::Restoring) || account == self.account {
+        if !matches!(self.phase, Phase::Reserved | Phase::Restoring(_)) || account == self.account {
             return;
         }
         let held @ Held { bytes, references, .. } = self.held();
@@ -221,6 +247,13 @@ impl Arrival {
         cx.budget.record(account, Held::NOTHING, held);
     }
 
+    pub fn on_approached(&mut self, cx: &mut Context) {
+        if self.awaits_state() && self.forerunner == Forerunner::Starting {
+            self.forerunner = Forerunner::Ready;
+            self.send(cx, ToSource::Approached);
+        }
+    }
+
     pub fn on_restored(
         &mut self,
         cx: &mut Context,
@@ -228,11 +261,14 @@ impl Arrival {
         result: Result<(), String>,
     ) {
         match (&self.phase, result) {
-            (Phase::Restoring, Ok(())) => {
+            (Phase::Restoring(_), Ok(())) => {
                 self.phase = Phase::Ready;
-                self.send_ready(cx);
+                match self.waiting_seal.take() {
+                    Some(seal) => self.on_message(cx, processes, ToTarget::Seal(seal)),
+                    None => self.send_ready(cx),
+                }
             }
-            (Phase::Restoring, Err(reason)) => {
+            (Phase::Reserved | Phase::Restoring(_), Err(reason)) => {
                 self.refuse(cx, processes, MoveRefusal::RestoreFailed(reason))
             }
             _ => {}
@@ -283,7 +319,7 @@ impl Arrival {
             Phase::Linking(peers) if peers.contains(&node) => {
                 self.refuse(cx, processes, MoveRefusal::PeerUnreachable(node))
             }
-            Phase::Ready
+            Phase::Restoring(_) | Phase::Ready
                 if self.waiting_seal.iter().any(|it| it.peers.contains(&node))
                     && node != self.source =>
             {
@@ -296,9 +332,8 @@ impl Arrival {
                 }
             }
             _ if node != self.source => {}
-            Phase::Linking(_) | Phase::Reserved | Phase::Restoring | Phase::Ready => {
-                // Only one that has been told `Ready` can have sealed.
-                self.winner = matches!(self.phase, Phase::Ready).then_some(Winner::Source);
+            Phase::Linking(_) | Phase::Reserved | Phase::Restoring(_) | Phase::Ready => {
+                self.winner = self.may_be_sealed().then_some(Winner::Source);
                 self.discard(cx, processes);
             }
             Phase::Prepared { doubt, .. } => {
@@ -360,7 +395,15 @@ impl Arrival {
             Phase::Ready if let Some(seal) = self.waiting_seal.take() => {
                 self.on_message(cx, processes, ToTarget::Seal(seal))
             }
-            Phase::Reserved | Phase::Restoring | Phase::Ready => {}
+            Phase::Restoring(since)
+                if self.waiting_seal.is_some()
+                    && cx.now.since(*since) >= BUSY_MAX
+                    && !cx.peers.has_just_woken(cx.now) =>
+            {
+                let reason = format!("it took more than {} s", BUSY_MAX.as_secs());
+                self.give_way(cx, processes, MoveRefusal::RestoreFailed(reason))
+            }
+            Phase::Reserved | Phase::Restoring(_) | Phase::Ready => {}
             Phase::Settling(unsettled) => {
                 for &node in &self.lost_to_source {
                     if cx.misses(node) || !cx.peers.is_answering(node) {
@@ -420,8 +463,20 @@ impl Arrival {
     }
 
     pub fn refuse(&mut self, cx: &mut Context, processes: &mut Processes, refusal: MoveRefusal) {
+        if self.may_be_sealed() {
+            return self.give_way(cx, processes, refusal);
+        }
         self.send(cx, ToSource::Refuse(refusal));
         self.discard(cx, processes);
+    }
+
+    /// Whether the source may have sealed, though this node is not prepared.
+    fn may_be_sealed(&self) -> bool {
+        match self.phase {
+            Phase::Reserved | Phase::Restoring(_) => self.seals_early,
+            Phase::Ready => true,
+            _ => false,
+        }
     }
 
     /// Lets a source that has sealed resume. Only for a target that is not prepared.
@@ -436,7 +491,9 @@ impl Arrival {
         stop_expecting(cx, processes, self.expected());
         release(cx, self.cargo().into_iter().flat_map(Cargo::names).collect());
         let phase = replace(&mut self.phase, Phase::Over);
-        if let Phase::Restoring | Phase::Ready | Phase::Prepared { .. } = phase {
+        if matches!(phase, Phase::Restoring(_) | Phase::Ready | Phase::Prepared { .. })
+            || self.forerunner != Forerunner::None
+        {
             cx.effects.push(Effect::Discard { id: self.id, process: self.process });
         }
     }

@@ -18,7 +18,7 @@ use crate::arbiter::Answer;
 use crate::budget::{Account, Held};
 use crate::call::{MoveOutcome, MoveRefusal};
 use crate::context::Context;
-use crate::driver::Effect;
+use crate::driver::{Effect, Overlap};
 use crate::id::{InboxId, ListenerId, MoveId, NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
 use crate::process::Processes;
@@ -118,7 +118,7 @@ impl Moves {
         processes: &mut Processes,
         process: ProcessId,
         target: NodeId,
-        tag: u64,
+        (tag, overlap): (u64, Overlap),
     ) {
         let refusal = if self.departure_of(process).is_some() {
             MoveRefusal::AlreadyMoving
@@ -131,8 +131,14 @@ impl Moves {
         } else if processes.awaits_verdict(process) {
             MoveRefusal::NoVerdict
         } else {
-            let (id, departure) =
-                Departure::begin(cx, processes, process, target, tag, self.departures.values());
+            let (id, departure) = Departure::begin(
+                cx,
+                processes,
+                process,
+                target,
+                (tag, overlap),
+                self.departures.values(),
+            );
             return drop(self.departures.insert(id, departure));
         };
         cx.effects.push(Effect::MoveEnded { process, tag, outcome: MoveOutcome::Refused(refusal) });
@@ -203,10 +209,21 @@ impl Moves {
             {
                 ToSource::Refuse(MoveRefusal::OverQuota)
             }
-            (_, ToTarget::Reserve { process, account, bytes, references, peers, companions }) => {
+            (
+                _,
+                ToTarget::Reserve {
+                    process,
+                    account,
+                    bytes,
+                    references,
+                    peers,
+                    companions,
+                    seals_early,
+                },
+            ) => {
                 let held = Held { references, ..Held::bytes(bytes) };
                 let mut arrival = Arrival::begin(cx, from, id, process, (account, held), peers);
-                arrival.companions = companions;
+                (arrival.companions, arrival.seals_early) = (companions, seals_early);
                 self.arrivals.insert(id, arrival);
                 self.waiting.insert(id);
                 return cx.budget.record(account, Held::NOTHING, held);
@@ -218,10 +235,11 @@ impl Moves {
                 self.remembered.remove(&id);
                 return;
             }
-            (Some((Winner::Target, _)), ToTarget::Doubt | ToTarget::Seal(_)) => {
-                ToSource::Settled { attached: false }
-            }
-            (_, ToTarget::State(_) | ToTarget::Seal(_)) => {
+            (
+                Some((Winner::Target, _)),
+                ToTarget::Doubt | ToTarget::State(_) | ToTarget::Seal(_),
+            ) => ToSource::Settled { attached: false },
+            (_, ToTarget::Forerunner(_) | ToTarget::State(_) | ToTarget::Seal(_)) => {
                 ToSource::Refuse(MoveRefusal::TargetSilent)
             }
             // Only a target that was prepared is told to commit, so it has run the process.
@@ -242,6 +260,15 @@ impl Moves {
         for cargo in self.arrivals.values_mut().filter_map(Arrival::cargo_mut) {
             cargo.readdress(cx, inbox, id, to).inspect(|it| it.announce_prepared(cx, to.node));
         }
+    }
+
+    pub fn on_forerunner(&mut self, cx: &mut Context, id: MoveId, state: Bytes) {
+        self.depart(cx, id, |departure, cx| departure.on_forerunner(cx, state));
+    }
+
+    pub fn on_approached(&mut self, cx: &mut Context, id: MoveId) {
+        self.depart(cx, id, |departure, cx| departure.on_approached(cx));
+        self.arrive(cx, id, Arrival::on_approached);
     }
 
     pub fn on_frozen(

@@ -21,7 +21,10 @@ pub(crate) enum ToTarget {
         peers: Vec<NodeId>,
         /// Where other ends of its streams are just now moving from the same source.
         companions: Vec<NodeId>,
+        /// The source may seal without waiting for `Ready`.
+        seals_early: bool,
     },
+    Forerunner(Bytes),
     State(Bytes),
     Seal(Box<Seal>),
     Commit,
@@ -47,6 +50,8 @@ pub(crate) struct Seal {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToSource {
     Ticket(Ticket),
+    /// The forerunner is ready for the state.
+    Approached,
     /// The process may have written on since the reservation. Its seal may hold `room` bytes at most.
     Ready {
         room: u64,
@@ -70,6 +75,7 @@ impl ToTarget {
     pub(super) fn kind(&self) -> &'static str {
         match self {
             Self::Reserve { .. } => "reserve",
+            Self::Forerunner(_) => "forerunner",
             Self::State(_) => "state",
             Self::Seal(_) => "seal",
             Self::Commit => "commit",
@@ -84,6 +90,7 @@ impl ToSource {
     pub(super) fn kind(&self) -> &'static str {
         match self {
             Self::Ticket(_) => "ticket",
+            Self::Approached => "approached",
             Self::Ready { .. } => "ready",
             Self::Refuse(_) => "refuse",
             Self::Prepared => "prepared",

@@ -25,6 +25,8 @@ use crate::users::{REASON_CHARS_MAX, visible};
 
 /// A frozen process gets no replies, so one that does not save itself is let go.
 const SAVE_PATIENCE: Duration = Duration::from_secs(10);
+/// A process is frozen once its successor has said hello, or else after this long.
+const START_PATIENCE: Duration = Duration::from_secs(20);
 const RESTORE_PATIENCE: Duration = Duration::from_secs(20);
 /// What one client may bring in one go, before the others have theirs.
 const FRAMES_PER_GO: usize = 128;
@@ -56,12 +58,40 @@ struct Papers {
     command: Option<Command>,
     inherited: u64,
     calls: Calls,
+    state: Whereabouts,
+}
+
+/// Where the client's own state is.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Whereabouts {
+    /// Behind the papers.
+    Follows,
+    /// The papers are a forerunner's, and the client still runs on its source.
+    Unsaved,
+}
+
+impl Papers {
+    fn new(command: Option<Command>, inherited: u64, calls: Calls) -> Self {
+        Self { command, inherited, calls, state: Whereabouts::Follows }
+    }
+
+    /// Returns what follows them as well.
+    fn read(saved: &Bytes) -> Result<(Self, Bytes), String> {
+        let (papers, state): (Self, _) = postcard::take_from_bytes(saved)
+            .map_err(|error| format!("its state is malformed: {error}"))?;
+        if !papers.calls.is_sound() {
+            return Err("its state is malformed: its calls do not add up".to_owned());
+        }
+        Ok((papers, saved.slice_ref(state)))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
     Running,
     Saving,
+    /// It is a forerunner, and waits for its state.
+    Starting,
     Restoring,
     /// It has done its part of a move, and is not listened to until the move is decided.
     Waiting,
@@ -71,7 +101,7 @@ enum Phase {
 impl Guest {
     pub fn connected(commons: Rc<Commons>, uid: u32, payer: Account, socket: UnixStream) -> Self {
         let wire = Wire::new(commons.clone(), socket, uid, payer);
-        let papers = Papers { command: None, inherited: 0, calls: Calls::default() };
+        let papers = Papers::new(None, 0, Calls::default());
         let mut guest = Self::new(commons, papers);
         guest.wire = Some(wire);
         guest
@@ -84,13 +114,13 @@ impl Guest {
     }
 
     pub fn restore(commons: Rc<Commons>, saved: Bytes) -> Result<Self, String> {
-        let (papers, state): (Papers, _) = postcard::take_from_bytes(&saved)
-            .map_err(|error| format!("its state is malformed: {error}"))?;
-        if !papers.calls.is_sound() {
-            return Err("its state is malformed: its calls do not add up".to_owned());
-        }
+        let (papers, state) = Papers::read(&saved)?;
+        let phase = match papers.state {
+            Whereabouts::Unsaved => Phase::Starting,
+            _ => Phase::Restoring,
+        };
         let mut guest = Self::new(commons, papers);
-        (guest.phase, guest.state) = (Phase::Restoring, saved.slice_ref(state));
+        (guest.phase, guest.state) = (phase, state);
         Ok(guest)
     }
 
@@ -129,9 +159,9 @@ impl Guest {
             let wire = Wire::new(self.commons.clone(), socket, uid, self.papers.calls.payer());
             (self.child, self.wire) = (Some(child), Some(wire));
         }
+        let (id, arriving) = (cx.process().0, self.is_arriving());
         let wire = self.wire.as_mut().ok_or(std::io::ErrorKind::NotFound)?;
         wire.watch(cx)?;
-        let (id, arriving) = (cx.process().0, self.phase == Phase::Restoring);
         let numbers = [VERSION, id.birth.0, id.serial, self.papers.inherited, arriving.into()];
         wire.send(cx, Kind::Welcome, &numbers, &[cx.node().name.clone().into()]);
         Ok(())
@@ -184,7 +214,7 @@ impl Guest {
             _ if !self.greeted => return Err(out_of_place.into()),
             Message::Restored(result) if restoring => self.finish_restoring(cx, result),
             Message::Restored(_) => return Err(out_of_place.into()),
-            _ if restoring => return Err(out_of_place.into()),
+            _ if self.is_arriving() => return Err(out_of_place.into()),
             Message::Saved { freeze, state } if freeze == self.freezes => {
                 self.finish_saving(cx, state)
             }
@@ -222,6 +252,8 @@ impl Guest {
         if !movable {
             self.finish_saving(cx, Err(NOT_MOVABLE.to_owned()));
             self.finish_restoring(cx, Err(NOT_MOVABLE.to_owned()));
+        } else if self.phase == Phase::Starting {
+            cx.approached();
         }
     }
 
@@ -308,8 +340,30 @@ impl Guest {
         }
     }
 
+    fn is_arriving(&self) -> bool {
+        matches!(self.phase, Phase::Starting | Phase::Restoring)
+    }
+
+    fn begin_arriving(&mut self, cx: &mut Context) -> Result<(), String> {
+        if !self.enrol(cx) {
+            return Err("its calls would take its user over the quota".to_owned());
+        }
+        if self.wire.is_none() {
+            self.welcome(cx).map_err(|error| error.to_string())?;
+        }
+        if self.phase == Phase::Starting {
+            cx.set_timer(PATIENCE, Instant::now() + START_PATIENCE);
+            return Ok(());
+        }
+        let state = std::mem::take(&mut self.state);
+        self.wire.iter_mut().for_each(|wire| wire.set_transfer(Transfer::Out(state.len())));
+        self.send(cx, Kind::Restore, &[], &[state]);
+        cx.set_timer(PATIENCE, Instant::now() + RESTORE_PATIENCE);
+        Ok(())
+    }
+
     fn finish_restoring(&mut self, cx: &mut Context, result: Result<(), String>) {
-        if self.phase == Phase::Restoring {
+        if self.is_arriving() {
             self.enter(Phase::Waiting);
             cx.clear_timer(PATIENCE);
             cx.restored(result);
@@ -331,7 +385,7 @@ impl Guest {
             Trouble::Gone => self.child.as_ref().map(Child::fate),
             Trouble::Misbehaved(reason) => Some(reason),
         };
-        if self.phase == Phase::Restoring {
+        if self.is_arriving() {
             return self.finish_restoring(cx, Err(reason.unwrap_or_default()));
         }
         self.enter(Phase::Over);
@@ -384,7 +438,10 @@ impl Program for Guest {
 
     fn timer(&mut self, cx: &mut Context, key: u64) {
         self.ready(cx);
-        if key == PATIENCE {
+        if key == PATIENCE && self.phase == Phase::Starting {
+            // It may be one that says nothing until it has its state.
+            cx.approached();
+        } else if key == PATIENCE {
             self.finish_saving(cx, Err(format!("it did not answer within {SAVE_PATIENCE:?}")));
             self.finish_restoring(cx, Err(format!("it was not ready within {RESTORE_PATIENCE:?}")));
         }
@@ -405,6 +462,26 @@ impl Program for Guest {
 
     fn anchor(&self) -> Option<Anchor> {
         (self.greeted && self.papers.command.is_none()).then_some(Anchor::Client)
+    }
+
+    fn approaches(&self) -> bool {
+        self.papers.command.is_some()
+    }
+
+    fn approach(&mut self, _cx: &mut Context, _last_try: Option<&str>) -> Option<Vec<u8>> {
+        let command = Some(self.papers.command.clone().filter(|_| self.greeted)?);
+        let papers = Papers::new(command, self.papers.inherited, Calls::default());
+        postcard::to_stdvec(&Papers { state: Whereabouts::Unsaved, ..papers }).ok()
+    }
+
+    fn catch_up(&mut self, cx: &mut Context, saved: Bytes) -> Pace {
+        let begun = Papers::read(&saved).and_then(|(papers, state)| {
+            self.commons.accounts.borrow_mut().write_off(&self.papers.calls);
+            (self.papers, self.state, self.phase) = (papers, state, Phase::Restoring);
+            self.begin_arriving(cx)
+        });
+        begun.unwrap_or_else(|why| self.finish_restoring(cx, Err(why)));
+        Pace::Later
     }
 
     fn freeze(&mut self, cx: &mut Context) -> Pace {
@@ -439,19 +516,10 @@ impl Program for Guest {
     }
 
     fn prepare(&mut self, cx: &mut Context) -> Pace {
-        if self.phase != Phase::Restoring {
+        if !self.is_arriving() {
             return Pace::Now;
         }
-        let over_quota = || std::io::Error::other("its calls would take its user over the quota");
-        match if self.enrol(cx) { self.welcome(cx) } else { Err(over_quota()) } {
-            Ok(()) => {
-                let state = std::mem::take(&mut self.state);
-                self.wire.iter_mut().for_each(|wire| wire.set_transfer(Transfer::Out(state.len())));
-                self.send(cx, Kind::Restore, &[], &[state]);
-                cx.set_timer(PATIENCE, Instant::now() + RESTORE_PATIENCE);
-            }
-            Err(error) => self.finish_restoring(cx, Err(error.to_string())),
-        }
+        self.begin_arriving(cx).unwrap_or_else(|why| self.finish_restoring(cx, Err(why)));
         Pace::Later
     }
 
@@ -469,7 +537,7 @@ impl Drop for Guest {
 /// How to start `command` as a client that is given so many descriptors.
 pub fn launch(command: Command, inherited: usize) -> Launch {
     let (title, calls) = (title(&command), Calls::inheriting(inherited));
-    let papers = Papers { command: Some(command), inherited: inherited as u64, calls };
+    let papers = Papers::new(Some(command), inherited as u64, calls);
     let arguments = postcard::to_stdvec(&papers).expect("papers can be encoded").into();
     Launch { kind: CLIENT.to_owned(), command: title, arguments }
 }

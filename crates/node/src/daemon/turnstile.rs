@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use driftline_core::{Input, NodeId, ProcessId};
+use driftline_core::{Input, NodeId, Overlap, ProcessId};
 
 const PLACES: usize = 8;
 /// A move to a silent node has cost nothing yet, and must not hold up the others for long.
@@ -17,7 +17,7 @@ const FROZEN_FOR_MAX: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Turnstile {
-    waiting: VecDeque<(ProcessId, NodeId, u64)>,
+    waiting: VecDeque<(ProcessId, NodeId, u64, Overlap)>,
     under_way: Vec<UnderWay>,
 }
 
@@ -32,15 +32,15 @@ impl Turnstile {
         self.waiting.len()
     }
 
-    pub fn push(&mut self, process: ProcessId, target: NodeId, tag: u64) {
-        self.waiting.push_back((process, target, tag));
+    pub fn push(&mut self, process: ProcessId, target: NodeId, tag: u64, overlap: Overlap) {
+        self.waiting.push_back((process, target, tag, overlap));
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<Input> {
         self.next_deadline(now).filter(|&at| at <= now)?;
-        let (process, target, tag) = self.waiting.pop_front()?;
+        let (process, target, tag, overlap) = self.waiting.pop_front()?;
         self.under_way.push(UnderWay { process, tag, has_place_until: now + UNANSWERED_FOR_MAX });
-        Some(Input::Move { process, target, tag })
+        Some(Input::Move { process, target, tag, overlap })
     }
 
     pub fn on_freeze(&mut self, now: Instant, process: ProcessId) {
@@ -72,7 +72,7 @@ mod tests {
     fn unanswered_moves_soon_yield_their_places_and_frozen_ones_do_not() {
         let process = |serial| ProcessId(Id { birth: NodeId(1), serial });
         let mut turnstile = Turnstile::default();
-        (0..100).for_each(|tag| turnstile.push(process(tag), NodeId(2), tag));
+        (0..100).for_each(|tag| turnstile.push(process(tag), NodeId(2), tag, Overlap::None));
         let begun =
             |turnstile: &mut Turnstile, now| std::iter::from_fn(|| turnstile.pop(now)).count();
 

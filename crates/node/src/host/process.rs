@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use driftline_core::{CallId, MoveId, NodeId};
+use driftline_core::{CallId, MoveId, NodeId, Overlap};
 use serde::{Deserialize, Serialize};
 
 use super::Class;
@@ -25,6 +25,8 @@ pub(super) struct Process {
     pub frozen: Option<MoveId>,
     /// The move that waits for it to save or restore itself.
     pub owes: Option<MoveId>,
+    /// The move that waits for it, or for its counterpart, to say that the freeze may come.
+    pub approach: Option<MoveId>,
     /// The target of its latest move from here, with its name.
     pub bound_for: Option<(NodeId, Option<String>)>,
     /// The name of the node that sent it here.
@@ -117,6 +119,7 @@ impl Process {
             body,
             frozen: None,
             owes: None,
+            approach: None,
             bound_for: None,
             timers: BTreeMap::new(),
             parked: Vec::new(),
@@ -189,6 +192,15 @@ impl Process {
         Ok(())
     }
 
+    /// A user's program may take any time to start and to restore itself. The node's own take none.
+    pub fn overlap(&self) -> Overlap {
+        match &self.body {
+            Body::Alive(it) if self.passport.started && it.approaches() => Overlap::Start,
+            _ if self.passport.stands_for_a_program() => Overlap::None,
+            _ => Overlap::Seal,
+        }
+    }
+
     pub fn save(&self) -> Result<Bytes, String> {
         let mut state = postcard::to_stdvec(&self.passport).map_err(|error| error.to_string())?;
         match &self.body {
@@ -198,7 +210,21 @@ impl Process {
         Ok(state.into())
     }
 
-    pub fn restore(state: &Bytes, programs: &Programs) -> Result<Self, String> {
+    /// `own` is the program's part of the state.
+    pub fn restore(passport: Passport, own: Bytes, programs: &Programs) -> Result<Self, String> {
+        programs.check_travels(&passport.kind)?;
+        let program = if passport.started {
+            programs.restore(&passport.kind, own)?
+        } else {
+            programs.launch(&passport.kind, own)?
+        };
+        Ok(Self { has_been_launched: true, ..Self::new(passport, Body::Alive(program)) })
+    }
+}
+
+impl Passport {
+    /// Returns the program's part of the state as well.
+    pub fn read(state: &Bytes) -> Result<(Self, Bytes), String> {
         let (mut passport, rest): (Passport, _) = postcard::take_from_bytes(state)
             .map_err(|error| format!("its state is malformed: {error}"))?;
         if passport.calls_made > u64::MAX / 2 {
@@ -211,15 +237,8 @@ impl Process {
         for text in passport.came_through.iter_mut().chain([&mut passport.command]) {
             *text = visible(text, REASON_CHARS_MAX);
         }
-        programs.check_travels(&passport.kind)?;
-        let rest = state.slice_ref(rest);
-        let program = if passport.started {
-            passport.moves = passport.moves.saturating_add(1);
-            programs.restore(&passport.kind, rest)?
-        } else {
-            programs.launch(&passport.kind, rest)?
-        };
-        Ok(Self { has_been_launched: true, ..Self::new(passport, Body::Alive(program)) })
+        passport.moves = passport.moves.saturating_add(passport.started.into());
+        Ok((passport, state.slice_ref(rest)))
     }
 }
 

@@ -3,7 +3,7 @@
 //! Each seed draws a few of the operations and a few of the faults, and leaves out the rest. A bug
 //! that needs three things together is then met far sooner than if every run did a little of all.
 
-use driftline_core::Limits;
+use driftline_core::{Limits, Overlap};
 use fastrand::Rng;
 
 use super::nemesis::Hazard;
@@ -234,6 +234,7 @@ fn draw_conditions(rng: &mut Rng, weather: Weather) -> Conditions {
         tick_lag: spread(rng, 0..=10 * MS),
         checkpoint: 0..=spread(rng, 10..=300 * MS),
         checkpoint_failures: if rng.u8(..8) == 0 { 0.15 } else { 0.0 },
+        overlaps: &[Overlap::None, Overlap::Start, Overlap::Seal],
         state_bytes: spread(rng, 0..=512) as usize,
         lease: rng.u64(5 * SECOND..=10 * SECOND),
         first_era: spread(rng, SECOND..=60 * SECOND),

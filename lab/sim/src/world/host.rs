@@ -223,6 +223,18 @@ impl World {
                 self.rules.completed(&call.request, &result, &read);
                 self.notices.push_back(Notice::Completed { process, call, result });
             }
+            Effect::Approach { id, .. } => {
+                let forerunner = Input::Forerunner { id, state: "forerunner".into() };
+                self.env.after(0, Event::Input(host, Box::new(forerunner)));
+            }
+            Effect::Expect { id, .. } => {
+                let answer = match self.env.rng.f32() < self.env.conditions.checkpoint_failures {
+                    true => Input::Restored { id, result: Err("no such program".to_owned()) },
+                    false => Input::Approached(id),
+                };
+                let delay = spread(&mut self.env.rng, self.env.conditions.checkpoint.clone());
+                self.env.after(delay, Event::Input(host, Box::new(answer)));
+            }
             Effect::Freeze { id, .. } => {
                 self.processes.freeze(host, id)?;
                 let delay = spread(&mut self.env.rng, self.env.conditions.checkpoint.clone());

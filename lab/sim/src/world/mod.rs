@@ -308,7 +308,12 @@ impl World {
         let tag = self.serial;
         self.processes.requests.insert(tag, MoveRequest { process, source, target, begun: None });
         self.recording.move_asked(&self.env, source, process, tag, to);
-        self.feed(source, Input::Move { process, target: self.env.hosts[target].id, tag })?;
+        let overlaps = self.env.conditions.overlaps;
+        let overlap = overlaps[tag as usize % overlaps.len()];
+        self.feed(
+            source,
+            Input::Move { process, target: self.env.hosts[target].id, tag, overlap },
+        )?;
         Ok(tag)
     }
 

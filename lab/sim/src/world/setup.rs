@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use driftline_core::Limits;
+use driftline_core::{Limits, Overlap};
 
 use crate::time::{MS, Micros, SECOND};
 
@@ -42,6 +42,8 @@ pub struct Conditions {
     pub checkpoint: RangeInclusive<Micros>,
     /// The share of saves and restores that fail.
     pub checkpoint_failures: f32,
+    /// Moves take these in turn.
+    pub overlaps: &'static [Overlap],
     /// The most that a process's state is padded by.
     pub state_bytes: usize,
     /// How long a node that the arbiter does not hear stays in the roster.
@@ -78,6 +80,7 @@ impl Default for Conditions {
             tick_lag: 0,
             checkpoint: MS..=MS,
             checkpoint_failures: 0.0,
+            overlaps: &[Overlap::None],
             state_bytes: 0,
             lease: 10 * SECOND,
             first_era: 60 * SECOND,
