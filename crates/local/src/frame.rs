@@ -55,6 +55,16 @@ pub fn head(kind: Kind, numbers: &[u64], data_bytes: usize, into: &mut impl BufM
     numbers.iter().for_each(|&number| into.put_u64_le(number));
 }
 
+/// Reads once into the spare capacity, and says how many bytes there were. The stream's end is an error.
+pub fn receive(socket: impl AsFd, into: &mut Vec<u8>) -> io::Result<usize> {
+    match retry_on_intr(|| recv(&socket, spare_capacity(into), RecvFlags::DONTWAIT)) {
+        Ok((0, _)) => Err(ErrorKind::UnexpectedEof.into()),
+        Ok((count, _)) => Ok(count),
+        Err(Errno::AGAIN) => Ok(0),
+        Err(error) => Err(error.into()),
+    }
+}
+
 /// Frames on their way out.
 #[derive(Default)]
 pub struct Encoder {
@@ -80,6 +90,13 @@ impl Encoder {
             }
         }
         self.unsent_bytes += HEADER_BYTES + size_of_val(numbers) + data_bytes;
+    }
+
+    /// For a frame that is made up as it goes: its [`head`], or some of its data.
+    pub fn push_piece(&mut self, piece: Bytes) {
+        self.seal_tail();
+        self.unsent_bytes += piece.len();
+        self.pieces.push_back(piece);
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -151,12 +168,7 @@ impl Decoder {
             self.buffer.reserve_exact(room - self.buffer.len());
             &mut self.buffer
         };
-        match retry_on_intr(|| recv(&socket, spare_capacity(into), RecvFlags::DONTWAIT)) {
-            Ok((0, _)) => Err(ErrorKind::UnexpectedEof.into()),
-            Ok((count, _)) => Ok(count),
-            Err(Errno::AGAIN) => Ok(0),
-            Err(error) => Err(error.into()),
-        }
+        receive(socket, into)
     }
 
     /// The next frame, if all of it has come.
@@ -226,11 +238,20 @@ impl Decoder {
         self.large.as_ref().map(|it| (it.kind, &it.numbers[..], it.data.capacity()))
     }
 
-    /// Frees the large frame that has begun, and passes over the rest of it as that comes.
-    pub fn discard_begun(&mut self) {
-        if let Some(Large { data, .. }) = self.large.take() {
-            self.unwanted_bytes = data.capacity() - data.len();
-        }
+    /// Frees the large frame that has begun, and passes over the rest of it as that comes. Returns what
+    /// had come of its data.
+    pub fn discard_begun(&mut self) -> Bytes {
+        let Some(Large { mut data, .. }) = self.large.take() else { return Bytes::new() };
+        self.unwanted_bytes = data.capacity() - data.len();
+        data.shrink_to_fit();
+        data.into()
+    }
+
+    /// Reads on in a frame that was discarded, with no `fill` since. Gives none if the socket is drained.
+    pub fn read_discarded(&mut self, socket: impl AsFd, most: usize) -> io::Result<Bytes> {
+        let mut piece = Vec::with_capacity(most.min(self.unwanted_bytes));
+        self.unwanted_bytes -= receive(socket, &mut piece)?;
+        Ok(piece.into())
     }
 
     /// The memory held for a large frame that has begun.

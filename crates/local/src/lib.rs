@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use cause::Cause;
 pub use command::Command;
-pub use frame::{Decoder, Encoder, Frame, Malformed, head};
+pub use frame::{Decoder, Encoder, Frame, Malformed, head, receive};
 pub use kind::Kind;
 
 pub const VERSION: u64 = 1;

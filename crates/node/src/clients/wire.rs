@@ -12,6 +12,7 @@ use rustix::net::sockopt::set_socket_send_buffer_size;
 
 use super::Commons;
 use crate::program::Context;
+use crate::transfer::INLINE_BYTES_MAX;
 
 /// A client with this much unread is not read from.
 const UNSENT_BYTES_PAUSE: usize = 1 << 20;
@@ -44,6 +45,11 @@ pub(super) enum Transfer {
 
 pub(super) enum Received {
     Frame(Frame),
+    /// The state that a move waits for has begun with `first`. The rest comes by `receive_piece`.
+    LargeState {
+        bytes: usize,
+        first: Bytes,
+    },
     Drained,
     /// There is more, which is to wait this long.
     Later(Duration),
@@ -107,6 +113,18 @@ impl Wire {
         }
     }
 
+    /// Begins a frame whose data follows by `send_piece`.
+    pub fn send_head(&mut self, cx: &mut Context, kind: Kind, data_bytes: usize) {
+        let mut head = Vec::new();
+        driftline_local::head(kind, &[], data_bytes, &mut head);
+        self.send_piece(cx, head.into());
+    }
+
+    pub fn send_piece(&mut self, cx: &mut Context, piece: Bytes) {
+        self.encoder.push_piece(piece);
+        self.flush(cx);
+    }
+
     /// The last frame. It is lost on a client that is far behind, which sees the socket close.
     pub fn send_last(&mut self, kind: Kind, data: Bytes) {
         self.encoder.push(kind, &[], &[data]);
@@ -157,6 +175,9 @@ impl Wire {
             }
             self.discard_unwanted_state();
             let wanted = match self.decoder.begun() {
+                Some((Kind::State, _, bytes)) if bytes > INLINE_BYTES_MAX => {
+                    break Received::LargeState { bytes, first: self.decoder.discard_begun() };
+                }
                 Some((Kind::State, ..)) => 0,
                 Some((.., size)) if size > DATA_BYTES_MAX => {
                     return Err(Malformed::TooLarge { size, max: DATA_BYTES_MAX }.into());
@@ -180,6 +201,11 @@ impl Wire {
         };
         self.settle(before - *allowed);
         Ok(received)
+    }
+
+    /// More of a large state, which is none if the socket is drained. What is never asked for is skipped.
+    pub fn receive_piece(&mut self, most: usize) -> Result<Bytes, Trouble> {
+        self.decoder.read_discarded(&self.socket, most).map_err(|_| Trouble::Gone)
     }
 
     fn discard_unwanted_state(&mut self) {

@@ -192,11 +192,12 @@ impl Process {
         Ok(())
     }
 
-    /// A user's program may take any time to start and to restore itself. The node's own take none.
+    /// A user's program may take any time to start and to restore itself.
     pub fn overlap(&self) -> Overlap {
         match &self.body {
             Body::Alive(it) if self.passport.started && it.approaches() => Overlap::Start,
             _ if self.passport.stands_for_a_program() => Overlap::None,
+            Body::Alive(it) if !it.is_restored_at_once() => Overlap::None,
             _ => Overlap::Seal,
         }
     }

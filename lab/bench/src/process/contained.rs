@@ -4,11 +4,12 @@
 //! to be checked. So a panic in its own code kills only the process. It shares nothing with the node
 //! that a panic could leave half changed, since it acts only by orders.
 
+use std::os::fd::OwnedFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Reply};
-use driftline_node::program::{Context, Program};
+use driftline_node::program::{Context, Pace, Program, Ticket};
 
 pub(super) struct Contained<P>(pub P);
 
@@ -39,6 +40,34 @@ impl<P: Program> Program for Contained<P> {
 
     fn message(&mut self, cx: &mut Context, message: Bytes) {
         self.attempt(cx, |it, cx| it.message(cx, message));
+    }
+
+    fn ready(&mut self, cx: &mut Context) {
+        self.attempt(cx, P::ready);
+    }
+
+    fn freeze(&mut self, cx: &mut Context) -> Pace {
+        self.0.freeze(cx)
+    }
+
+    fn is_restored_at_once(&self) -> bool {
+        self.0.is_restored_at_once()
+    }
+
+    fn is_fetched(&self) -> bool {
+        self.0.is_fetched()
+    }
+
+    fn fetched(&mut self, cx: &mut Context, ticket: Ticket, tunnel: OwnedFd) {
+        self.0.fetched(cx, ticket, tunnel);
+    }
+
+    fn thawed(&mut self, cx: &mut Context) {
+        self.attempt(cx, P::thawed);
+    }
+
+    fn prepare(&mut self, cx: &mut Context) -> Pace {
+        self.0.prepare(cx)
     }
 
     fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {

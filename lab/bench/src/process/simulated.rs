@@ -1,14 +1,18 @@
 //! A source, relay, sink or worker, and all the state that moves with it.
 
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
 use driftline_history::{Nanos, Piece, Record, RecordId};
-use driftline_node::program::{Context, Program};
+use driftline_node::program::{Context, Pace, Program, Ticket};
+use driftline_node::transfer::{INLINE_BYTES_MAX, Inflow, Offer, Outflow};
 use serde::{Deserialize, Serialize};
 
 use super::acceptor::{Acceptor, Outcome};
+use super::ballast::InTransit;
 use super::caller::Calls;
 use super::contained::Contained;
 use super::lane::{Lane, Step};
@@ -26,6 +30,7 @@ pub(super) struct Simulated {
     scribe: Rc<Scribe>,
     calls: Calls<Purpose>,
     state: State,
+    in_transit: Option<Box<InTransit>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,16 +53,38 @@ impl Simulated {
 
     pub fn launch(arguments: Bytes, scribe: Rc<Scribe>) -> Result<Box<dyn Program>, String> {
         let state = State::new(decode(&arguments)?)?;
-        Ok(Box::new(Contained(Self { scribe, calls: Calls::default(), state })))
+        Ok(Box::new(Contained(Self { scribe, calls: Calls::default(), state, in_transit: None })))
     }
 
     pub fn restore(saved: Bytes, scribe: Rc<Scribe>) -> Result<Box<dyn Program>, String> {
-        let ((calls, mut state), rest): ((Calls<Purpose>, State), _) =
+        let ((calls, mut state, offer), rest): ((Calls<Purpose>, State, Option<Offer>), _) =
             postcard::take_from_bytes(&saved).map_err(|error| error.to_string())?;
-        ballast::verify(state.brief.state_seed, state.brief.state_bytes as usize, rest)?;
+        let len = state.brief.state_bytes as usize;
+        if offer.is_none_or(|offer| offer.bytes != len) {
+            ballast::verify(state.brief.state_seed, len, rest)?;
+        }
         // No two moves carry the same bytes, so nothing on the way can gain by remembering them.
         state.brief.state_seed = state.brief.state_seed.wrapping_add(1);
-        Ok(Box::new(Contained(Self { scribe, calls, state })))
+        let in_transit = offer.map(|offer| Box::new(InTransit::Offered(offer)));
+        Ok(Box::new(Contained(Self { scribe, calls, state, in_transit })))
+    }
+
+    /// While its ballast is in transit the process is frozen, and this is all that it does.
+    fn pump(&mut self, cx: &mut Context) {
+        let Some(in_transit) = &mut self.in_transit else { return };
+        let has_next_seed = matches!(**in_transit, InTransit::Coming(_));
+        let pumped =
+            in_transit.pump(self.state.brief.state_seed.wrapping_sub(has_next_seed.into()));
+        let is_whole = matches!(&**in_transit, InTransit::Coming(inflow) if inflow.is_complete());
+        match pumped {
+            Ok(true) if !is_whole => cx.set_timer(TIMER, Instant::now()),
+            Ok(false) if !is_whole => {}
+            ended => {
+                self.in_transit = None;
+                cx.clear_timer(TIMER);
+                cx.restored(ended.map(drop));
+            }
+        }
     }
 
     fn split<'a, 'b>(&'a mut self, cx: &'a mut Context<'b>) -> (&'a mut State, Caller<'a, 'b>) {
@@ -96,6 +123,9 @@ impl Program for Simulated {
     }
 
     fn timer(&mut self, cx: &mut Context, _key: u64) {
+        if self.in_transit.is_some() {
+            return self.pump(cx);
+        }
         let (state, mut caller) = self.split(cx);
         state.timer = None;
         state.advance_all(&mut caller);
@@ -109,10 +139,58 @@ impl Program for Simulated {
         }
     }
 
+    fn ready(&mut self, cx: &mut Context) {
+        self.pump(cx);
+    }
+
+    fn freeze(&mut self, cx: &mut Context) -> Pace {
+        let len = self.state.brief.state_bytes as usize;
+        let outflow = (!self.is_restored_at_once()).then(|| Outflow::offer(cx, len).ok()).flatten();
+        self.in_transit = outflow.map(|outflow| Box::new(InTransit::Leaving(outflow)));
+        Pace::Now
+    }
+
+    fn is_restored_at_once(&self) -> bool {
+        self.state.brief.state_bytes as usize <= INLINE_BYTES_MAX
+    }
+
+    fn is_fetched(&self) -> bool {
+        self.in_transit.is_some()
+    }
+
+    fn fetched(&mut self, cx: &mut Context, ticket: Ticket, tunnel: OwnedFd) {
+        if let Some(InTransit::Leaving(outflow)) = self.in_transit.as_deref_mut() {
+            outflow.on_fetched(cx, ticket, tunnel);
+        }
+    }
+
+    fn thawed(&mut self, cx: &mut Context) {
+        // Its timer may have rung meanwhile.
+        if self.in_transit.take().is_some() {
+            self.timer(cx, TIMER);
+        }
+    }
+
+    fn prepare(&mut self, cx: &mut Context) -> Pace {
+        let Some(&InTransit::Offered(offer)) = self.in_transit.as_deref() else { return Pace::Now };
+        match Inflow::fetch(cx, offer) {
+            Ok(inflow) => self.in_transit = Some(Box::new(InTransit::Coming(inflow))),
+            Err(reason) => cx.restored(Err(reason)),
+        }
+        Pace::Later
+    }
+
     fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {
-        postcard::to_io(&(&self.calls, &self.state), &mut *into).map_err(|e| e.to_string())?;
+        let offer = match self.in_transit.as_deref() {
+            Some(InTransit::Leaving(outflow)) => Some(outflow.offer),
+            _ => None,
+        };
+        postcard::to_io(&(&self.calls, &self.state, offer), &mut *into)
+            .map_err(|e| e.to_string())?;
         let Brief { state_seed, state_bytes, .. } = self.state.brief;
-        ballast::append(state_seed, state_bytes as usize, into);
+        if offer.is_none() {
+            ballast::append(state_seed, state_bytes as usize, into);
+        }
         Ok(())
     }
 }

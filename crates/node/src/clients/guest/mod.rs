@@ -4,6 +4,8 @@
 //! Every reply goes through the core, refusals too. So none can follow a `Freeze` and be missing
 //! from the state that answers it.
 
+mod moves;
+
 use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::rc::Rc;
@@ -15,19 +17,16 @@ use driftline_core::{Account, CallError, CallId, Descriptor, NodeId, Reply, Requ
 use driftline_local::{Cause, Command, Frame, Kind, Malformed, VERSION};
 use serde::{Deserialize, Serialize};
 
+use self::moves::{NOT_MOVABLE, State};
 use super::account::{Calls, Charge};
 use super::child::Child;
 use super::reply::{self, Failure, Form};
-use super::wire::{Received, Transfer, Trouble, Wire};
+use super::wire::{Received, Trouble, Wire};
 use super::{Commons, Message, message, naming};
-use crate::program::{Anchor, CLIENT, Context, Launch, Pace, Program};
+use crate::program::{Anchor, CLIENT, Context, Launch, Pace, Program, Ticket};
+use crate::transfer::{Offer, Outflow};
 use crate::users::{REASON_CHARS_MAX, visible};
 
-/// A frozen process gets no replies, so one that does not save itself is let go.
-const SAVE_PATIENCE: Duration = Duration::from_secs(10);
-/// A process is frozen once its successor has said hello, or else after this long.
-const START_PATIENCE: Duration = Duration::from_secs(20);
-const RESTORE_PATIENCE: Duration = Duration::from_secs(20);
 /// What one client may bring in one go, before the others have theirs.
 const FRAMES_PER_GO: usize = 128;
 const BYTES_PER_GO: usize = 1 << 20;
@@ -44,8 +43,7 @@ pub(super) struct Guest {
     phase: Phase,
     wire: Option<Wire>,
     child: Option<Child>,
-    /// The client's state, while a move has it.
-    state: Bytes,
+    state: State,
     greeted: bool,
     freezes: u64,
     exit: Option<CallId>,
@@ -66,6 +64,8 @@ struct Papers {
 enum Whereabouts {
     /// Behind the papers.
     Follows,
+    /// It is large, and is to be fetched from the source.
+    Offered(Offer),
     /// The papers are a forerunner's, and the client still runs on its source.
     Unsaved,
 }
@@ -120,7 +120,7 @@ impl Guest {
             _ => Phase::Restoring,
         };
         let mut guest = Self::new(commons, papers);
-        (guest.phase, guest.state) = (phase, state);
+        (guest.phase, guest.state) = (phase, State::Here(state));
         Ok(guest)
     }
 
@@ -131,7 +131,7 @@ impl Guest {
             phase: Phase::Running,
             wire: None,
             child: None,
-            state: Bytes::new(),
+            state: State::NONE,
             greeted: false,
             freezes: 0,
             exit: None,
@@ -184,6 +184,13 @@ impl Guest {
             }
             match wire.receive(&mut allowed)? {
                 Received::Frame(frame) => self.on_frame(cx, frame)?,
+                Received::LargeState { .. } if !self.greeted => {
+                    return Err(Malformed::Frame(Kind::State).into());
+                }
+                Received::LargeState { bytes, first } => {
+                    let outflow = Outflow::offer(cx, bytes);
+                    self.finish_saving(cx, outflow.map(|it| State::Leaving(Box::new(it), first)));
+                }
                 Received::Drained => return Ok(()),
                 Received::Later(delay) => {
                     cx.set_timer(RESUME, Instant::now() + delay);
@@ -212,11 +219,12 @@ impl Guest {
             }
             Message::Hello { .. } => return Err(out_of_place.into()),
             _ if !self.greeted => return Err(out_of_place.into()),
+            Message::Restored(Ok(())) if !self.has_its_state() => return Err(out_of_place.into()),
             Message::Restored(result) if restoring => self.finish_restoring(cx, result),
             Message::Restored(_) => return Err(out_of_place.into()),
             _ if self.is_arriving() => return Err(out_of_place.into()),
             Message::Saved { freeze, state } if freeze == self.freezes => {
-                self.finish_saving(cx, state)
+                self.finish_saving(cx, state.map(State::Here))
             }
             Message::Saved { .. } => {}
             Message::Cancel(call) => cx.cancel(call),
@@ -326,60 +334,6 @@ impl Guest {
         self.papers.calls.begin(&mut accounts, call, Charge::listing());
     }
 
-    /// A state is awaited only within one phase, however that ends.
-    fn enter(&mut self, phase: Phase) {
-        self.phase = phase;
-        self.wire.iter_mut().for_each(|wire| wire.set_transfer(Transfer::None));
-    }
-
-    fn finish_saving(&mut self, cx: &mut Context, state: Result<Bytes, String>) {
-        if self.phase == Phase::Saving {
-            self.enter(Phase::Waiting);
-            cx.clear_timer(PATIENCE);
-            cx.saved(state.map(|state| self.state = state));
-        }
-    }
-
-    fn is_arriving(&self) -> bool {
-        matches!(self.phase, Phase::Starting | Phase::Restoring)
-    }
-
-    fn begin_arriving(&mut self, cx: &mut Context) -> Result<(), String> {
-        if !self.enrol(cx) {
-            return Err("its calls would take its user over the quota".to_owned());
-        }
-        if self.wire.is_none() {
-            self.welcome(cx).map_err(|error| error.to_string())?;
-        }
-        if self.phase == Phase::Starting {
-            cx.set_timer(PATIENCE, Instant::now() + START_PATIENCE);
-            return Ok(());
-        }
-        let state = std::mem::take(&mut self.state);
-        self.wire.iter_mut().for_each(|wire| wire.set_transfer(Transfer::Out(state.len())));
-        self.send(cx, Kind::Restore, &[], &[state]);
-        cx.set_timer(PATIENCE, Instant::now() + RESTORE_PATIENCE);
-        Ok(())
-    }
-
-    fn finish_restoring(&mut self, cx: &mut Context, result: Result<(), String>) {
-        if self.is_arriving() {
-            self.enter(Phase::Waiting);
-            cx.clear_timer(PATIENCE);
-            cx.restored(result);
-        }
-    }
-
-    fn go_on(&mut self, cx: &mut Context) {
-        self.enter(Phase::Running);
-        self.state = Bytes::new();
-        cx.clear_timer(PATIENCE);
-        if self.papers.command.is_some() || !self.greeted {
-            self.send(cx, Kind::Run, &[], &[]);
-        }
-        self.ready(cx);
-    }
-
     fn on_trouble(&mut self, cx: &mut Context, trouble: Trouble) {
         let reason = match trouble {
             Trouble::Gone => self.child.as_ref().map(Child::fate),
@@ -401,8 +355,6 @@ impl Guest {
         cx.abort();
     }
 }
-
-const NOT_MOVABLE: &str = "it supplies no save and restore; see `Movable` in its client library";
 
 impl Program for Guest {
     fn start(&mut self, cx: &mut Context) {
@@ -431,27 +383,24 @@ impl Program for Guest {
         if let Some(wire) = self.wire.as_mut().filter(|wire| wire.is_awaiting_room()) {
             wire.flush(cx);
         }
-        if let Err(trouble) = self.listen(cx) {
+        if let Err(trouble) = self.listen(cx).and_then(|()| self.pump(cx)) {
             self.on_trouble(cx, trouble);
         }
     }
 
     fn timer(&mut self, cx: &mut Context, key: u64) {
         self.ready(cx);
-        if key == PATIENCE && self.phase == Phase::Starting {
-            // It may be one that says nothing until it has its state.
-            cx.approached();
-        } else if key == PATIENCE {
-            self.finish_saving(cx, Err(format!("it did not answer within {SAVE_PATIENCE:?}")));
-            self.finish_restoring(cx, Err(format!("it was not ready within {RESTORE_PATIENCE:?}")));
+        if key == PATIENCE {
+            self.lose_patience(cx);
         }
     }
 
     fn flush(&mut self, cx: &mut Context) {
         let Some(wire) = &mut self.wire else { return };
-        let was_behind = wire.is_behind();
+        let (was_behind, was_full) = (wire.is_behind(), wire.is_awaiting_room());
         wire.flush(cx);
-        if was_behind && !wire.is_behind() {
+        let may_pump = was_full && self.phase == Phase::Restoring && !wire.is_awaiting_room();
+        if may_pump || (was_behind && !wire.is_behind()) {
             cx.set_timer(RESUME, Instant::now());
         }
     }
@@ -477,7 +426,7 @@ impl Program for Guest {
     fn catch_up(&mut self, cx: &mut Context, saved: Bytes) -> Pace {
         let begun = Papers::read(&saved).and_then(|(papers, state)| {
             self.commons.accounts.borrow_mut().write_off(&self.papers.calls);
-            (self.papers, self.state, self.phase) = (papers, state, Phase::Restoring);
+            (self.papers, self.state, self.phase) = (papers, State::Here(state), Phase::Restoring);
             self.begin_arriving(cx)
         });
         begun.unwrap_or_else(|why| self.finish_restoring(cx, Err(why)));
@@ -485,26 +434,26 @@ impl Program for Guest {
     }
 
     fn freeze(&mut self, cx: &mut Context) -> Pace {
-        self.enter(Phase::Saving);
-        if self.exit.is_some() {
-            self.finish_saving(cx, Err("it is exiting".to_owned()));
-        } else if self.anchor().is_some() {
-            self.finish_saving(cx, Err(NOT_MOVABLE.to_owned()));
-        } else {
-            self.freezes += 1;
-            self.wire.iter_mut().for_each(|wire| wire.set_transfer(Transfer::In(self.freezes)));
-            let max =
-                self.commons.accounts.borrow().state_bytes_max(self.papers.calls.payer()) as u64;
-            self.send(cx, Kind::Freeze, &[self.freezes, max], &[]);
-            cx.set_timer(PATIENCE, Instant::now() + SAVE_PATIENCE);
-        }
+        self.begin_saving(cx);
         Pace::Later
     }
 
     fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {
         postcard::to_io(&self.papers, &mut *into).map_err(|error| error.to_string())?;
-        into.extend_from_slice(&self.state);
+        if let State::Here(state) = &self.state {
+            into.extend_from_slice(state);
+        }
         Ok(())
+    }
+
+    fn is_fetched(&self) -> bool {
+        matches!(self.state, State::Leaving(..))
+    }
+
+    fn fetched(&mut self, cx: &mut Context, ticket: Ticket, tunnel: std::os::fd::OwnedFd) {
+        if let State::Leaving(outflow, _) = &mut self.state {
+            outflow.on_fetched(cx, ticket, tunnel);
+        }
     }
 
     fn thawed(&mut self, cx: &mut Context) {
