@@ -174,6 +174,9 @@ impl World {
             self.living().filter(|(_, process)| !survives(process)).map(|(id, _)| id).collect();
         for id in &lost {
             self.note(format_args!("{id} is lost"));
+            if let Stage::Saved(attempt) = self.process(*id).stage {
+                self.processes.moves.entry(attempt).and_modify(|it| it.is_mourned = !it.departed);
+            }
             self.processes.all.entry(*id).and_modify(|process| process.stage = Stage::Lost);
         }
         lost.first().copied()

@@ -56,6 +56,8 @@ pub(crate) struct Move {
     /// The target has a restored process that it has neither run nor discarded.
     pub image: bool,
     pub prepared: bool,
+    /// The process was taken for lost with its source, while its state may have been on the way.
+    pub is_mourned: bool,
     pub ran: bool,
     refused: bool,
 }
@@ -235,8 +237,18 @@ impl Processes {
             request.begun = Some(id);
         }
         let (departed, image, prepared, ran, refused) = Default::default();
-        let begun =
-            Move { process, source, target, state: None, departed, image, prepared, ran, refused };
+        let begun = Move {
+            process,
+            source,
+            target,
+            state: None,
+            departed,
+            image,
+            prepared,
+            ran,
+            refused,
+            is_mourned: false,
+        };
         self.moves.insert(id, begun);
     }
 
@@ -265,7 +277,7 @@ impl Processes {
     }
 
     pub fn restore(&mut self, host: HostId, id: MoveId, state: &Bytes) -> Checked {
-        let (attempt, _) = self.of_move(id)?;
+        let (attempt, process) = self.of_move(id)?;
         let intact = attempt.state.as_ref() == Some(state) && attempt.target == host;
         ensure!(
             intact && !attempt.ran,
@@ -273,6 +285,9 @@ impl Processes {
             "{id} restored the wrong state, or twice"
         );
         attempt.image = true;
+        if std::mem::take(&mut attempt.is_mourned) {
+            process.stage = Stage::Saved(id);
+        }
         Ok(())
     }
 
