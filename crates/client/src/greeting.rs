@@ -80,7 +80,8 @@ impl Greeting {
             return Err(io::Error::other(format!("it does not speak version {VERSION}")));
         };
         let state = (arriving != 0).then(|| expect(&socket, &mut decoder, Kind::Restore));
-        let state = state.transpose()?.map(|frame| frame.data);
+        // The move is off and the original goes on, so this copy must not act, not even on the error.
+        let state = state.map(|frame| frame.unwrap_or_else(|_| process::exit(0)).data);
         let node = String::from_utf8_lossy(&welcome.data).into();
         Ok(Self { socket, decoder, process: ProcessId(birth, serial), node, inherited, state })
     }

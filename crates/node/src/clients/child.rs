@@ -97,6 +97,10 @@ impl Child {
         }
     }
 
+    pub fn kill(&self) {
+        kill(&self.fate);
+    }
+
     /// It has left Driftline in good order, and what it does now is its own business.
     pub fn release(&mut self) {
         self.released = true;

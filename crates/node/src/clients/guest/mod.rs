@@ -479,6 +479,10 @@ impl Program for Guest {
 
 impl Drop for Guest {
     fn drop(&mut self) {
+        // To one that lacks its state, a hang-up would be an error on which it might act.
+        if !self.has_its_state() {
+            self.child.iter().for_each(Child::kill);
+        }
         self.commons.accounts.borrow_mut().write_off(&self.papers.calls);
     }
 }

@@ -106,7 +106,8 @@ impl Guest {
 
     /// Whether it has been given all of its state, and so may say that it is restored.
     pub(super) fn has_its_state(&self) -> bool {
-        !matches!(&self.state, State::Coming(inflow) if !inflow.is_complete())
+        !matches!(self.papers.state, Whereabouts::Unsaved)
+            && !matches!(&self.state, State::Coming(inflow) if !inflow.is_complete())
     }
 
     pub(super) fn begin_arriving(&mut self, cx: &mut Context) -> Result<(), String> {
