@@ -62,6 +62,10 @@ impl Deref for Scenario {
 
 /// Setting up.
 impl Scenario {
+    pub fn set_overlaps(&mut self, overlaps: &'static [driftline_core::Overlap]) {
+        self.world.set_overlaps(overlaps);
+    }
+
     pub fn new(machines: usize) -> Self {
         Self::with(Setup::plain(machines))
     }

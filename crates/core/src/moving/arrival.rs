@@ -155,11 +155,10 @@ impl Arrival {
             (Phase::Reserved, ToTarget::Reserve { .. }) => {
                 self.send(cx, ToSource::Ticket(self.ticket))
             }
-            (Phase::Reserved, ToTarget::Forerunner(_)) if self.forerunner != Forerunner::None => {
-                if self.forerunner == Forerunner::Ready {
-                    self.send(cx, ToSource::Approached);
-                }
+            (Phase::Reserved, ToTarget::Forerunner(_)) if self.forerunner == Forerunner::Ready => {
+                self.send(cx, ToSource::Approached)
             }
+            (_, ToTarget::Forerunner(_)) if self.forerunner == Forerunner::Starting => {}
             (Phase::Reserved, ToTarget::State(state) | ToTarget::Forerunner(state))
                 if !cx.budget.has_bytes_for(self.account, state.len() as u64) =>
             {

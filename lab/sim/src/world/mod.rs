@@ -300,6 +300,11 @@ impl World {
         self.feed(host, Input::Cancel { process, call })
     }
 
+    /// See `Conditions::overlaps`.
+    pub fn set_overlaps(&mut self, overlaps: &'static [driftline_core::Overlap]) {
+        self.env.conditions.overlaps = overlaps;
+    }
+
     /// Asks the node where the process last ran, which must be up, to move it. Returns the tag.
     pub fn ask_move(&mut self, process: ProcessId, to: Machine) -> Checked<u64> {
         let (source, target) = (self.process(process).host, self.tenants[to]);

@@ -8,6 +8,7 @@
 
 use std::panic::catch_unwind;
 
+use driftline_core::Overlap;
 use rayon::prelude::*;
 
 use crate::support::*;
@@ -32,6 +33,24 @@ struct Play {
 fn of_the_move_of_a_relay_with_bytes_on_both_sides() {
     let features = &["reserve", "seal", "commit", "moved", "settled"];
     enumerate("relay", &Play { script: |s| relay(s).1, features, calm: true });
+}
+
+#[test]
+fn of_a_move_with_a_forerunner() {
+    fn script(s: &mut Scenario) -> Done {
+        s.set_overlaps(&[Overlap::Start]);
+        relay(s).1
+    }
+    enumerate("forerunner", &Play { script, features: &["forerunner", "approached"], calm: true });
+}
+
+#[test]
+fn of_a_move_that_is_sealed_early() {
+    fn script(s: &mut Scenario) -> Done {
+        s.set_overlaps(&[Overlap::Seal]);
+        relay(s).1
+    }
+    enumerate("early-seal", &Play { script, features: &["state", "seal"], calm: true });
 }
 
 #[test]

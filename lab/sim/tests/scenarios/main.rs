@@ -32,6 +32,7 @@ mod offsets;
 mod open_calls;
 mod outages;
 mod overlapping;
+mod overlaps;
 mod passed_readers;
 mod paused_holder;
 mod polling;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use driftline_local::Kind;
 
 use super::{Guest, PATIENCE, Phase, RESUME, Whereabouts};
+use crate::clients::child::Child;
 use crate::clients::wire::{Transfer, Trouble};
 use crate::program::{Context, Program};
 use crate::transfer::{Inflow, Outflow, PIECES_PER_GO};
@@ -138,7 +139,12 @@ impl Guest {
     }
 
     pub(super) fn finish_restoring(&mut self, cx: &mut Context, result: Result<(), String>) {
-        if self.is_arriving() {
+        if self.phase == Phase::Starting {
+            // The early start only saves time. The program is started once more when its state has come.
+            self.child.take().iter().for_each(Child::kill);
+            (self.wire, self.greeted) = (None, false);
+            cx.approached();
+        } else if self.phase == Phase::Restoring {
             self.enter(Phase::Waiting);
             cx.clear_timer(PATIENCE);
             cx.restored(result);
