@@ -159,6 +159,8 @@ In 68 further runs, 8 to 20 at a time, the figure was at most 0.96 s. With 32 at
 it was mostly 3 to 12 s, and many runs broke a promise. Any one wait of 500 ms in the calm sets this figure, so a stall of the machine
 would explain it. So would a claim or a seat that waited out its 4.4 s just after the healing. The tests now keep the history of a run that fails.
 
+At adfe28ba it read 10.6 s, in a run of the suite beside eight builds, at a load of over 300. Streams that the partition never touched waited up to 2.1 s in that run, which points to the machine again.
+
 In the runs with a full disk some nodes panicked (status 101). Their logs were empty, so where is not known; the history's recorder is the likely place, and a full disk is now a clean error there.
 
 `crashes_during_handoffs` failed in the next run of the whole suite, at 855172b, with little else on the machine. At least four errors came
