@@ -192,13 +192,11 @@ impl Process {
         Ok(())
     }
 
-    /// A user's program may take any time to start and to restore itself.
     pub fn overlap(&self) -> Overlap {
         match &self.body {
             Body::Alive(it) if self.passport.started && it.approaches() => Overlap::Start,
-            _ if self.passport.stands_for_a_program() => Overlap::None,
-            Body::Alive(it) if !it.is_restored_at_once() => Overlap::None,
-            _ => Overlap::Seal,
+            Body::Alive(it) if it.is_restored_at_once() => Overlap::Seal,
+            _ => Overlap::None,
         }
     }
 
