@@ -9,9 +9,12 @@
 //! It also keeps device numbers as they were before a move (`warden/devices.rs`), and so the times of
 //! files, the inode numbers of pipes and the use of resources (`warden/past.rs`).
 //!
-//! `preload_calls.c` lets a `splice` from a file reach an output, and keeps programs from an io_uring that they
-//! can do without. `preload_files.c` writes the log of `warden/file_log.rs`, and keeps a JVM from mapping a file in
-//! `/tmp`. `preload_semaphores.c` lets the semaphores of Python's `multiprocessing` move.
+//! It lets a `splice` from a file reach an output, and keeps programs from an io_uring that they
+//! can do without. It writes the log of `warden/file_log.rs`, keeps a JVM from mapping a file in `/tmp`, and lets the
+//! semaphores of Python's `multiprocessing` move. Its source is `crates/preload`.
+
+#[path = "../../preload/src/layout.rs"]
+mod layout;
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
@@ -21,9 +24,15 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 
+use memchr::memmem::find;
+
+pub(crate) use layout::MARK_NANOSECONDS;
+use layout::{
+    EXCHANGES_MAX, MACHINE_MARK, Mark, NOTES_MARK, NOTES_MAX, Notes, TMPDIR_BYTES, TMPDIR_MARK,
+};
+
+/// `build.rs` has cut the room for the notes out of this.
 pub(crate) const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));
-/// Our FUSE files are known by this time of modification. `preload.c` has the same number.
-pub(crate) const MARK_NANOSECONDS: u32 = 271_828_183;
 /// The size that a FUSE input claims. At size zero the kernel would tell `splice` and `sendfile` that
 /// the input has ended, and programs that trust `fstat` would take it for empty. At this size they fail.
 /// It is a whole number of pages, as `wc -c` believes any other size without reading.
@@ -33,20 +42,6 @@ const VARIABLE: &str = "LD_PRELOAD";
 const SANITIZER_VARIABLE: &str = "ASAN_OPTIONS";
 /// Without it, the address sanitizer refuses to run behind any preloaded library.
 const SANITIZER_OPTION: &str = "verify_asan_link_order=0";
-/// These two describe the table `exchanges` in `preload.c`.
-const TABLE_MARK: &[u8; 24] = b"driftline devices\0\0\0\0\0\0\0";
-const EXCHANGES_MAX: usize = 32;
-/// These two describe the `place` in `preload_semaphores.c`.
-const TMPDIR_MARK: &[u8; 24] = b"driftline tmpdir\0\0\0\0\0\0\0\0";
-const TMPDIR_BYTES: usize = 104;
-/// These describe its `notes`. `build.rs` has cut the room for those out of `LIBRARY`, after the mark.
-const NOTES_MARK: &[u8] = b"driftline notes\0";
-const NOTES_COUNT_AT: u64 = 24;
-const NOTE_BYTES: usize = 32;
-const NOTES_MAX: usize = match usize::from_str_radix(env!("NOTES_MAX"), 10) {
-    Ok(count) => count,
-    Err(_) => panic!("build.rs gives a number"),
-};
 /// The kind and the owner of the note that Go's linker puts at the start of a program.
 const GO_NOTE: &[u8] = b"\x04\0\0\0Go\0\0";
 
@@ -90,23 +85,22 @@ pub(crate) fn install(
     let head = [fastrand::u64(..), scratch.unwrap_or(0), exchanges.len() as u64];
     let pairs = exchanges.iter().flat_map(|&(real, shown)| [real, shown]);
     let table: Vec<_> = head.into_iter().chain(pairs).flat_map(u64::to_ne_bytes).collect();
-    let (before, after) = library.split_at(find_mark(library, NOTES_MARK)? + NOTES_MARK.len());
-    let room = NOTES_MAX * NOTE_BYTES;
-    let behind = |mark: &[u8]| {
-        let at = find_mark(library, mark)? + mark.len();
+    let (before, after) = library.split_at(after_mark(library, &NOTES_MARK)?);
+    let room = size_of::<Notes>();
+    let behind = |mark| {
+        let at = after_mark(library, mark)?;
         io::Result::Ok(if at < before.len() { at } else { at + room })
     };
     let tmpdir = tmpdir.as_os_str().as_bytes();
     assert!(tmpdir.len() < TMPDIR_BYTES);
-    let blanks = [(&table[..], behind(TABLE_MARK)?), (tmpdir, behind(TMPDIR_MARK)?)];
+    let blanks = [(&table[..], behind(&MACHINE_MARK)?), (tmpdir, behind(&TMPDIR_MARK)?)];
     let write = || {
         let file = fs::File::create(path)?;
         for (bytes, at) in [(before, 0), (after, before.len() + room)].into_iter().chain(blanks) {
             file.write_all_at(bytes, at as u64)?;
         }
         file.set_permissions(Permissions::from_mode(0o555))?;
-        let notes_at = (before.len() - NOTES_MARK.len()) as u64 + NOTES_COUNT_AT;
-        io::Result::Ok(Installed { file, notes_at })
+        io::Result::Ok(Installed { file, notes_at: before.len() as u64 })
     };
     write().map_err(|error| io::Error::other(format!("cannot make {}: {error}", path.display())))
 }
@@ -151,10 +145,7 @@ pub(crate) fn reaches(process: &Path) -> io::Result<bool> {
 }
 
 /// The library may have come from another node.
-fn find_mark(library: &[u8], mark: &[u8]) -> io::Result<usize> {
-    find(library, mark).ok_or_else(|| io::Error::other("its preloaded library is damaged"))
-}
-
-fn find(bytes: &[u8], wanted: &[u8]) -> Option<usize> {
-    bytes.windows(wanted.len()).position(|it| it == wanted)
+fn after_mark(library: &[u8], mark: &Mark) -> io::Result<usize> {
+    let end = find(library, mark).map(|at| at + mark.len());
+    end.ok_or_else(|| io::Error::other("its preloaded library is damaged"))
 }

@@ -18,6 +18,7 @@ mod large;
 mod loss;
 mod moves;
 mod pipelines;
+mod preload;
 #[allow(dead_code, reason = "it is shared with the other tests of the binary")]
 #[path = "../end_to_end/sandbox.rs"]
 mod sandbox;

@@ -8,7 +8,7 @@ use std::{fs, io};
 
 use rustix::mount::{MountFlags, mount};
 
-/// `preload_files.c` reads this, and those that begin like it.
+/// `preload/src/file_log.rs` reads this, and those that begin like it.
 pub(super) const VARIABLE: &str = "DRIFTLINE_FILE_LOG";
 const ENTRIES_MAX: usize = 1 << 16;
 

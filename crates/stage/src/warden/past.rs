@@ -45,7 +45,7 @@ use crate::leash::Tree;
 const TICK: Duration = Duration::from_millis(10);
 
 /// The words of a `struct rusage` that have its peak memory, its faults, its blocks and its switches.
-/// `preload.c` has the same list.
+/// `preload/src/clocks.rs` has the same list.
 const COUNTS: [usize; 7] = [4, 8, 9, 11, 12, 16, 17];
 /// The place of the peak in a `Usage`. Of two peaks the greater holds, where all else adds up.
 const PEAK: usize = 2;

@@ -1,0 +1,179 @@
+//! Calls that name files.
+//!
+//! They begin again if a signal's handler has interrupted them. Programs do not expect that of a regular file,
+//! but a call that `stage/src/warden/filter.rs` reports can be interrupted while it waits to be heard.
+
+use core::ffi::c_char;
+use core::sync::atomic::AtomicBool;
+use core::sync::atomic::Ordering::Relaxed;
+
+use crate::file_log::log_opening;
+use crate::stat::{S_IFCHR, S_IFIFO, Stat};
+use crate::system::{self, AT_FDCWD, EINTR, EISDIR, errno};
+
+const EACCES: i32 = 13;
+pub const O_CLOEXEC: i32 = 0o2_000_000;
+pub const O_NOFOLLOW: i32 = if cfg!(target_arch = "x86_64") { 0o400_000 } else { 0o100_000 };
+const O_APPEND: i32 = 0o2000;
+/// `O_WRONLY`, `O_CREAT` and `O_TRUNC`.
+const CREAT_FLAGS: i32 = 0o1101;
+const AT_REMOVEDIR: usize = 0x200;
+const MEMORY_DEVICES: u64 = 1;
+
+type Path = *const c_char;
+
+/// The path must be null or a C string, here and below.
+unsafe fn starts_with(path: Path, starts: &[&str]) -> bool {
+    // SAFETY: the caller's promise.
+    let path = unsafe { system::text(path) }.unwrap_or_default();
+    starts.iter().any(|it| path.starts_with(it.as_bytes()))
+}
+
+/// For an opening that has failed. Only a FIFO or a device is meant to wait until it is interrupted.
+unsafe fn must_open_again(directory: i32, path: Path) -> bool {
+    if errno() != EINTR {
+        return false;
+    }
+    let found = Stat::of(directory, path);
+    // SAFETY: the caller's promise.
+    let is_descriptor = unsafe { starts_with(path, &["/dev/std", "/dev/fd/", "/proc/"]) };
+    // Such a path opens at once, as does a device such as /dev/null.
+    is_descriptor
+        || found.special_device >> 8 == MEMORY_DEVICES
+        || !matches!(found.kind(), S_IFIFO | S_IFCHR)
+}
+
+/// A JVM maps a file of counters in `/tmp`, whatever `$TMPDIR` says, and could then never move. It does without
+/// if it can neither open nor make that file's directory. Tools that walk or remove directories use other flags.
+unsafe fn is_denied_to_jvm(path: Path, is_jvms_opening: bool) -> bool {
+    static IS_JVM: AtomicBool = AtomicBool::new(false);
+    // SAFETY: the caller's promise.
+    let is_denied = unsafe { starts_with(path, &["/tmp/hsperfdata_"]) }
+        && IS_JVM.fetch_or(is_jvms_opening, Relaxed) | is_jvms_opening;
+    if is_denied {
+        system::set_errno(EACCES);
+    }
+    is_denied
+}
+
+unsafe fn open_with(directory: i32, path: Path, mut flags: i32, next: &dyn Fn(i32) -> i32) -> i32 {
+    // SAFETY: the caller's promise.
+    unsafe {
+        if is_denied_to_jvm(path, flags & !O_CLOEXEC == O_NOFOLLOW) {
+            return -1;
+        }
+        log_opening(directory, path);
+        // On a pipe `O_APPEND` means nothing, but it gives the FUSE file that stands for one a growing
+        // offset, which `ulimit -f` would limit.
+        if flags & O_APPEND != 0 && starts_with(path, &["/dev/", "/proc/"]) {
+            let mut found = Stat::of(directory, path);
+            found.amend();
+            if found.kind() == S_IFIFO {
+                flags &= !O_APPEND;
+            }
+        }
+        loop {
+            let file = next(flags);
+            if file >= 0 || !must_open_again(directory, path) {
+                return file;
+            }
+        }
+    }
+}
+
+unsafe fn open_stream(path: Path, next: &dyn Fn() -> usize) -> usize {
+    // SAFETY: the caller's promise.
+    unsafe {
+        log_opening(AT_FDCWD, path);
+        loop {
+            let stream = next();
+            if stream != 0 || !must_open_again(AT_FDCWD, path) {
+                return stream;
+            }
+        }
+    }
+}
+
+/// Each has a twin for large files. On the machines that Driftline runs on, an optional argument is passed
+/// like any other.
+macro_rules! openings {
+    ($open:ident, $openat:ident, $creat:ident, $fopen:ident) => {
+        interpose! {
+            pub fn $open(path: Path, flags: i32, mode: u32) -> i32 {
+                open_with(AT_FDCWD, path, flags, &|flags| next!($open(path, flags, mode) -> i32))
+            }
+
+            fn $openat(at: i32, path: Path, flags: i32, mode: u32) -> i32 {
+                open_with(at, path, flags, &|flags| next!($openat(at, path, flags, mode) -> i32))
+            }
+
+            fn $creat(path: Path, mode: u32) -> i32 {
+                $open(path, CREAT_FLAGS, mode)
+            }
+
+            fn $fopen(path: Path, mode: *const c_char) -> usize {
+                open_stream(path, &|| next!($fopen(path, mode) -> usize))
+            }
+        }
+    };
+}
+
+openings!(open, openat, creat, fopen);
+openings!(open64, openat64, creat64, fopen64);
+
+fn repeat(call: &dyn Fn() -> i32) -> i32 {
+    loop {
+        let result = call();
+        if result >= 0 || errno() != EINTR {
+            return result;
+        }
+    }
+}
+
+/// Every argument of these fits in a general register, and is passed on as it came.
+macro_rules! repeat {
+    ($($name:ident($($argument:ident),*);)*) => {
+        interpose! {$(
+            pub fn $name($($argument: usize),*) -> i32 {
+                repeat(&|| next!($name($($argument),*) -> i32))
+            }
+        )*}
+    };
+}
+
+repeat! {
+    truncate(path, size);
+    truncate64(path, size);
+    mkdirat(at, path, mode);
+    unlink(path);
+    unlinkat(at, path, flags);
+    link(old, path);
+    linkat(old_at, old, at, path, flags);
+    symlink(target, path);
+    symlinkat(target, at, path);
+    rename(path, new);
+    renameat(at, path, new_at, new);
+    renameat2(at, path, new_at, new, flags);
+    utimensat(at, path, times, flags);
+    utime(path, times);
+    utimes(path, times);
+}
+
+interpose! {
+    /// If this fails it has closed its stream, so it cannot be repeated.
+    fn freopen(path: Path, mode: *const c_char, stream: usize) -> usize {
+        log_opening(AT_FDCWD, path);
+        next!(freopen(path, mode, stream) -> usize)
+    }
+
+    fn mkdir(path: Path, mode: u32) -> i32 {
+        if is_denied_to_jvm(path, false) { -1 } else { repeat(&|| next!(mkdir(path, mode) -> i32)) }
+    }
+
+    fn remove(path: usize) -> i32 {
+        match unlink(path) {
+            ..0 if errno() == EISDIR => unlinkat(AT_FDCWD as usize, path, AT_REMOVEDIR),
+            result => result,
+        }
+    }
+}

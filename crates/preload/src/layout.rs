@@ -1,0 +1,23 @@
+//! What the library and the node that installs it must agree on. `stage` includes this file.
+
+/// Our FUSE files are known by this time of modification.
+pub const MARK_NANOSECONDS: u32 = 271_828_183;
+
+/// A node finds each of the library's tables by the mark at its start.
+pub type Mark = [u8; 24];
+pub const MACHINE_MARK: Mark = *b"driftline devices\0\0\0\0\0\0\0";
+pub const NOTES_MARK: Mark = *b"driftline notes\0\0\0\0\0\0\0\0\0";
+pub const TMPDIR_MARK: Mark = *b"driftline tmpdir\0\0\0\0\0\0\0\0";
+
+pub const TMPDIR_BYTES: usize = 104;
+pub const EXCHANGES_MAX: usize = 32;
+/// Every program maps the room for these, so it must stay well under the usual limit on locked memory.
+pub const NOTES_MAX: usize = 1 << 16;
+
+/// What follows `NOTES_MARK`.
+#[repr(C)]
+pub struct Notes {
+    pub count: usize,
+    /// Each is a key and three numbers, and they are in the order of their keys.
+    pub all: [[i64; 4]; NOTES_MAX],
+}

@@ -1,0 +1,59 @@
+//! The library that is preloaded into a stage's programs. `stage/src/preload.rs` says why, and installs it.
+//!
+//! It is linked against no C library, and hides no other: each function calls the next one of its name.
+//! A seccomp sandbox may kill its program for any system call that the program itself never makes. So
+//! all that is known of earlier nodes is in memory, and so are the caller's ids.
+//!
+//! A thread can be cancelled inside any of these functions, so none may own a value that needs dropping.
+
+#![no_std]
+
+#[macro_use]
+mod next;
+
+mod clocks;
+mod file_log;
+mod files;
+#[cfg(target_arch = "x86_64")]
+mod forward;
+mod layout;
+#[cfg(target_arch = "x86_64")]
+mod semaphores;
+mod splice;
+mod stat;
+mod symbols;
+mod system;
+mod tables;
+mod text;
+// Programs move only on this processor.
+#[cfg(target_arch = "x86_64")]
+mod timers;
+
+use core::ffi::c_char;
+
+/// Other libraries may call this one before it has run.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = {
+    extern "C" fn begin() {
+        clocks::follow_forks();
+        file_log::read_settings();
+    }
+    begin
+};
+
+/// The address sanitizer would refuse to run behind any preloaded library. `ASAN_OPTIONS` says the same,
+/// but a script may replace that.
+#[unsafe(no_mangle)]
+extern "C" fn __asan_default_options() -> *const c_char {
+    c"verify_asan_link_order=0".as_ptr()
+}
+
+#[cfg(panic = "abort")]
+#[panic_handler]
+fn on_panic(_: &core::panic::PanicInfo) -> ! {
+    unsafe extern "C" {
+        safe fn abort() -> !;
+    }
+    abort()
+}

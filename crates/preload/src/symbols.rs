@@ -1,0 +1,141 @@
+//! Looking a name up in the objects that the program has loaded.
+//!
+//! `dlsym` would do that, but it takes a lock and may allocate, so it would have to be asked for every
+//! name at every start. This can wait for a function's first call, even if a signal handler makes that.
+
+use core::ffi::{CStr, c_char};
+use core::iter::successors;
+
+const DT_HASH: usize = 4;
+const DT_STRTAB: usize = 5;
+const DT_SYMTAB: usize = 6;
+const DT_GNU_HASH: usize = 0x6fff_fef5;
+const DT_VERSYM: usize = 0x6fff_fff0;
+const STT_GNU_IFUNC: u8 = 10;
+/// Marks a version that is kept for old programs.
+const HIDDEN: u16 = 0x8000;
+
+/// The start of a `struct link_map`, which every loader keeps for debuggers.
+#[repr(C)]
+pub struct Object {
+    pub base: usize,
+    path: *const c_char,
+    dynamic: *const [usize; 2],
+    next: Option<&'static Object>,
+}
+
+#[repr(C)]
+struct Rendezvous {
+    version: i32,
+    first: Option<&'static Object>,
+}
+
+#[repr(C)]
+struct Symbol {
+    name: u32,
+    kind: u8,
+    visibility: u8,
+    section: u16,
+    value: usize,
+    size: usize,
+}
+
+#[repr(C)]
+struct Loaders {
+    glibc: Option<&'static Rendezvous>,
+    musl: Option<&'static &'static Rendezvous>,
+}
+
+// Stable Rust has no other way to refer to a symbol that may be missing.
+core::arch::global_asm!(
+    ".pushsection .data.rel.ro, \"aw\"",
+    ".weak _r_debug, _dl_debug_addr",
+    ".globl driftline_loaders",
+    ".hidden driftline_loaders",
+    ".balign 8",
+    "driftline_loaders: .quad _r_debug, _dl_debug_addr",
+    ".popsection",
+);
+
+unsafe extern "C" {
+    safe static driftline_loaders: Loaders;
+    safe static _DYNAMIC: [usize; 2];
+}
+
+/// In the order in which the loader searches them.
+pub fn objects() -> impl Iterator<Item = &'static Object> {
+    let loader = driftline_loaders.glibc.or(driftline_loaders.musl.copied());
+    successors(loader.and_then(|it| it.first), |it| it.next)
+}
+
+/// The first definition after this library's, and the object that has it.
+pub fn find_next(name: &[u8]) -> Option<(usize, &'static Object)> {
+    let mut later = objects().skip_while(|it| !it.is_this_library()).skip(1);
+    later.find_map(|object| Some((object.find(name)?, object)))
+}
+
+impl Object {
+    pub fn is_this_library(&self) -> bool {
+        self.dynamic == &raw const _DYNAMIC
+    }
+
+    fn table<T>(&self, wanted: usize) -> Option<*const T> {
+        // SAFETY: the section ends with a tag of zero.
+        let entries = (0..).map(|index| unsafe { *self.dynamic.add(index) });
+        let [_, at] = entries.take_while(|&[tag, _]| tag != 0).find(|&[tag, _]| tag == wanted)?;
+        // glibc has added the base to these, and musl has not.
+        Some((if at < self.base { at + self.base } else { at }) as *const T)
+    }
+
+    /// The address of the default version, or else of an old one.
+    pub fn find(&self, name: &[u8]) -> Option<usize> {
+        let (symbols, names) = (self.table::<Symbol>(DT_SYMTAB)?, self.table::<c_char>(DT_STRTAB)?);
+        let (versions, mut found) = (self.table::<u16>(DT_VERSYM), None);
+        self.visit_candidates(name, &mut |index| {
+            // SAFETY: the index is from the object's own hash table.
+            unsafe {
+                let symbol = &*symbols.add(index);
+                if symbol.section != 0
+                    && CStr::from_ptr(names.add(symbol.name as usize)).to_bytes() == name
+                    && (found.is_none() || versions.is_none_or(|it| *it.add(index) & HIDDEN == 0))
+                {
+                    found = Some(symbol);
+                }
+            }
+        });
+        let address = self.base + found?.value;
+        if found?.kind & 15 != STT_GNU_IFUNC {
+            return Some(address);
+        }
+        // SAFETY: such a symbol is a function that chooses the real one.
+        Some(unsafe { core::mem::transmute::<usize, extern "C" fn() -> usize>(address) }())
+    }
+
+    /// Gives the index of each symbol in the name's bucket, of whichever hash table the object has.
+    fn visit_candidates(&self, name: &[u8], visit: &mut dyn FnMut(usize)) -> Option<()> {
+        // SAFETY: each index below is one that the table's own numbers lead to.
+        let word = |table: *const u32, index: usize| unsafe { *table.add(index) } as usize;
+        let bytes = name.iter().map(|&byte| u32::from(byte));
+        if let Some(table) = self.table(DT_GNU_HASH) {
+            let hash = bytes.fold(5381_u32, |hash, byte| hash.wrapping_mul(33).wrapping_add(byte));
+            let (count, skipped, buckets) =
+                (word(table, 0), word(table, 1), 4 + 2 * word(table, 2));
+            let first = word(table, buckets + (hash as usize).checked_rem(count)?);
+            let has_more = |index: usize| word(table, buckets + count + index - skipped) & 1 == 0;
+            successors((first != 0).then_some(first), |&it| has_more(it).then_some(it + 1))
+                .for_each(visit);
+        } else {
+            let table = self.table(DT_HASH)?;
+            let hash = bytes.fold(0_u32, |hash, byte| {
+                let hash = (hash << 4).wrapping_add(byte);
+                (hash ^ (hash >> 24 & 0xf0)) & 0x0fff_ffff
+            });
+            let count = word(table, 0);
+            let first = word(table, 2 + (hash as usize).checked_rem(count)?);
+            successors(Some(first), |&it| Some(word(table, 2 + count + it)))
+                .take_while(|&it| it != 0)
+                .for_each(visit);
+        }
+        Some(())
+    }
+}
