@@ -7,8 +7,9 @@ use core::ffi::c_char;
 use core::sync::atomic::AtomicBool;
 use core::sync::atomic::Ordering::Relaxed;
 
+use crate::coalesce;
 use crate::file_log::log_opening;
-use crate::stat::{S_IFCHR, S_IFIFO, Stat};
+use crate::stat::{self, S_IFCHR, S_IFIFO, Stat};
 use crate::system::{self, AT_FDCWD, EINTR, EISDIR, errno};
 
 const EACCES: i32 = 13;
@@ -17,6 +18,8 @@ pub const O_NOFOLLOW: i32 = if cfg!(target_arch = "x86_64") { 0o400_000 } else {
 const O_APPEND: i32 = 0o2000;
 /// `O_WRONLY`, `O_CREAT` and `O_TRUNC`.
 const CREAT_FLAGS: i32 = 0o1101;
+/// Those, and `O_RDWR`.
+const CHANGING_FLAGS: i32 = CREAT_FLAGS | 2;
 const AT_REMOVEDIR: usize = 0x200;
 const MEMORY_DEVICES: u64 = 1;
 
@@ -57,6 +60,7 @@ unsafe fn is_denied_to_jvm(path: Path, is_jvms_opening: bool) -> bool {
 }
 
 unsafe fn open_with(directory: i32, path: Path, mut flags: i32, next: &dyn Fn(i32) -> i32) -> i32 {
+    coalesce::flush_if(&|| flags & CHANGING_FLAGS != 0 || !stat::is_plain(directory, path));
     // SAFETY: the caller's promise.
     unsafe {
         if is_denied_to_jvm(path, flags & !O_CLOEXEC == O_NOFOLLOW) {
@@ -81,9 +85,10 @@ unsafe fn open_with(directory: i32, path: Path, mut flags: i32, next: &dyn Fn(i3
     }
 }
 
-unsafe fn open_stream(path: Path, next: &dyn Fn() -> usize) -> usize {
+unsafe fn open_stream(path: Path, mode: *const c_char, next: &dyn Fn() -> usize) -> usize {
     // SAFETY: the caller's promise.
     unsafe {
+        coalesce::flush_if(&|| !starts_with(mode, &["r"]) || !stat::is_plain(AT_FDCWD, path));
         log_opening(AT_FDCWD, path);
         loop {
             let stream = next();
@@ -112,7 +117,7 @@ macro_rules! openings {
             }
 
             fn $fopen(path: Path, mode: *const c_char) -> usize {
-                open_stream(path, &|| next!($fopen(path, mode) -> usize))
+                open_stream(path, mode, &|| next!($fopen(path, mode) -> usize))
             }
         }
     };
@@ -122,6 +127,7 @@ openings!(open, openat, creat, fopen);
 openings!(open64, openat64, creat64, fopen64);
 
 fn repeat(call: &dyn Fn() -> i32) -> i32 {
+    coalesce::flush();
     loop {
         let result = call();
         if result >= 0 || errno() != EINTR {
@@ -163,6 +169,7 @@ interpose! {
     /// If this fails it has closed its stream, so it cannot be repeated.
     fn freopen(path: Path, mode: *const c_char, stream: usize) -> usize {
         log_opening(AT_FDCWD, path);
+        coalesce::pause();
         next!(freopen(path, mode, stream) -> usize)
     }
 

@@ -10,17 +10,23 @@
 
 #[macro_use]
 mod next;
+#[cfg(target_arch = "x86_64")]
+#[macro_use]
+mod forward;
 
+#[cfg(target_arch = "x86_64")]
+mod barriers;
 mod clocks;
+mod coalesce;
 mod file_log;
 mod files;
-#[cfg(target_arch = "x86_64")]
-mod forward;
+mod guard;
 mod layout;
 #[cfg(target_arch = "x86_64")]
 mod semaphores;
 mod splice;
 mod stat;
+mod stdio;
 mod symbols;
 mod system;
 mod tables;
@@ -38,8 +44,23 @@ static CONSTRUCTOR: extern "C" fn() = {
     extern "C" fn begin() {
         clocks::follow_forks();
         file_log::read_settings();
+        #[cfg(target_arch = "x86_64")]
+        if system::variable(c"DRIFTLINE_COALESCE") != Some(b"0") && stdio::install().is_some() {
+            return barriers::follow_forks();
+        }
+        coalesce::turn_off();
     }
     begin
+};
+
+/// It runs before `exit` flushes the streams.
+#[used]
+#[unsafe(link_section = ".fini_array")]
+static DESTRUCTOR: extern "C" fn() = {
+    extern "C" fn end() {
+        coalesce::turn_off();
+    }
+    end
 };
 
 /// The address sanitizer would refuse to run behind any preloaded library. `ASAN_OPTIONS` says the same,

@@ -8,7 +8,7 @@ use core::ptr::null_mut;
 
 use crate::files::{O_CLOEXEC, O_NOFOLLOW, open, unlink};
 use crate::layout::TMPDIR_BYTES;
-use crate::system::{self, errno};
+use crate::system::{self, PAGE_BYTES, errno};
 use crate::tables;
 use crate::text::Text;
 
@@ -18,7 +18,6 @@ const O_RDWR: i32 = 2;
 const NEW: i32 = 0o300;
 const READ_AND_WRITE: i32 = 3;
 const MAP_SHARED: i32 = 1;
-const PAGE_BYTES: usize = 4096;
 const NAME_BYTES: usize = "/mp-12345678".len();
 /// By this `sem_close` tells ours from the C library's.
 const SIGNATURE: [u8; 8] = *b"driftsem";

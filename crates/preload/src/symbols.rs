@@ -5,12 +5,16 @@
 
 use core::ffi::{CStr, c_char};
 use core::iter::successors;
+use core::ops::Range;
+
+use crate::system::PAGE_BYTES;
 
 const DT_HASH: usize = 4;
 const DT_STRTAB: usize = 5;
 const DT_SYMTAB: usize = 6;
 const DT_GNU_HASH: usize = 0x6fff_fef5;
 const DT_VERSYM: usize = 0x6fff_fff0;
+const PT_GNU_RELRO: u32 = 0x6474_e552;
 const STT_GNU_IFUNC: u8 = 10;
 /// Marks a version that is kept for old programs.
 const HIDDEN: u16 = 0x8000;
@@ -38,6 +42,24 @@ struct Symbol {
     section: u16,
     value: usize,
     size: usize,
+}
+
+#[repr(C)]
+struct FileHeader {
+    start: [u64; 4],
+    segments_at: usize,
+    middle: [u16; 8],
+    segments: u16,
+}
+
+#[repr(C)]
+struct Segment {
+    kind: u32,
+    offset: usize,
+    address: usize,
+    others: [usize; 2],
+    size: usize,
+    alignment: usize,
 }
 
 #[repr(C)]
@@ -77,6 +99,19 @@ pub fn find_next(name: &[u8]) -> Option<(usize, &'static Object)> {
 impl Object {
     pub fn is_this_library(&self) -> bool {
         self.dynamic == &raw const _DYNAMIC
+    }
+
+    /// The pages of a shared library that the loader has made read-only after writing to them.
+    pub fn sealed_pages(&self) -> Option<Range<usize>> {
+        // SAFETY: a shared library is mapped with its headers, from its base on.
+        let segments = unsafe {
+            let header = (self.base as *const FileHeader).as_ref()?;
+            let first = (self.base + header.segments_at) as *const Segment;
+            core::slice::from_raw_parts(first, header.segments.into())
+        };
+        let it = segments.iter().find(|it| it.kind == PT_GNU_RELRO)?;
+        let page = |offset: usize| (self.base + offset) / PAGE_BYTES * PAGE_BYTES;
+        Some(page(it.address)..page(it.address + it.size))
     }
 
     fn table<T>(&self, wanted: usize) -> Option<*const T> {

@@ -6,6 +6,7 @@
 mod balancing;
 mod builds;
 mod carried;
+mod coalescing;
 mod confinement;
 mod descriptors;
 mod drains;

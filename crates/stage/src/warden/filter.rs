@@ -177,12 +177,23 @@ impl Warden {
     /// For the command that starts or restores the program, before it gives up the warden's rights. `hear_from`
     /// must follow once it has been spawned and dropped, and no call is answered until then.
     pub(super) fn intercept(&self, command: &mut Command) -> io::Result<Option<Promise>> {
-        let (mut rules, is_needed) = self.sockets.rules();
-        rules.extend(self.observer.file_calls.iter().flat_map(|_| file_calls::rules()));
+        let (rules, is_needed) = self.rules();
         if !rules.is_empty() && !is_needed && self.observer.file_calls.is_none() {
             OPTIONAL.get_or_init(|| program(&rules));
         }
         (!rules.is_empty()).then(|| install_in(command, &rules, is_needed)).transpose()
+    }
+
+    fn rules(&self) -> (Vec<Rule>, bool) {
+        let (mut rules, is_needed) = self.sockets.rules();
+        rules.extend(self.observer.file_calls.iter().flat_map(|_| file_calls::rules()));
+        (rules, is_needed)
+    }
+
+    /// How many filters the program will have, if it adds none.
+    pub(super) fn expected_filters(&self) -> io::Result<u32> {
+        let own = count_in(&std::fs::read_to_string("/proc/self/status")?);
+        Ok(own + u32::from(!self.rules().0.is_empty()))
     }
 
     pub(super) fn has_sandbox(&self) -> io::Result<bool> {
