@@ -8,6 +8,7 @@
 //! | welcome | That of the hello. | How long the hello waited, and Noise's second message. |
 //! | packet | The nonce. | One of the transport's packets, sealed. An empty one is a goodbye, and one of a zero byte says too that the daemon has ended. |
 
+use bytes::BufMut;
 use driftline_core::{NodeId, PROTOCOL_VERSION};
 
 /// The kernel tells these datagrams from heartbeats by the top bit of their first byte.
@@ -52,9 +53,9 @@ impl Header {
         Some((Self { kind, channel: ChannelId(channel), number }, body))
     }
 
-    pub fn write(self, into: &mut Vec<u8>) {
-        into.push(self.kind as u8);
-        into.extend([self.channel.0, self.number].map(u64::to_le_bytes).as_flattened());
+    pub fn write(self, mut into: impl BufMut) {
+        into.put_u8(self.kind as u8);
+        into.put_slice([self.channel.0, self.number].map(u64::to_le_bytes).as_flattened());
     }
 
     pub fn with_body(self, body: &[u8]) -> Vec<u8> {

@@ -6,6 +6,8 @@
 //!
 //! Noise leaves two replays to its user. The transport rejects a packet that has come before, and
 //! `Keyring` rejects a hello unless its serial number is above any that has opened a channel.
+//!
+//! Packets are Noise's transport messages. `snow` would copy each one, so `ring` seals them in place.
 
 pub(super) mod fuzzing;
 
@@ -13,11 +15,12 @@ use driftline_arbiter::Entry;
 use driftline_core::NodeId;
 use driftline_mesh::Epoch;
 use driftline_pki::Endorsement;
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustc_hash::FxHashMap;
 use rustls::pki_types::CertificateDer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use snow::{Builder, HandshakeState, StatelessTransportState};
+use snow::{Builder, HandshakeState};
 
 use super::header::{ChannelId, Header, Kind, Preface};
 use crate::link::fault::Fault;
@@ -61,7 +64,8 @@ pub(super) struct Keys {
     /// The largest packet that the peer's route to this node carries.
     pub packet_bytes: usize,
     serial: u64,
-    noise: StatelessTransportState,
+    sealing: LessSafeKey,
+    opening: LessSafeKey,
     /// It only rises, so it also serves as the nonce.
     pub sealed_bytes: u64,
 }
@@ -126,8 +130,8 @@ impl Keyring {
         let chain = check(&terms, &noise, us, caller.id, &caller.name)?;
         let ours = self.terms(us, packet_bytes(&caller).min(terms.packet_bytes));
         let welcome = write(&mut noise, &ours)?;
-        let terms = Terms { packet_bytes: ours.packet_bytes, ..terms };
-        Ok(Answered { caller, call, keys: Keys::new(channel, noise, &terms, chain)?, welcome })
+        let keys = Keys::new(channel, noise, (terms.serial, ours.packet_bytes), chain)?;
+        Ok(Answered { caller, call, keys, welcome })
     }
 
     /// A channel opens with these keys. Every hello that the peer had made by then is void.
@@ -163,42 +167,59 @@ impl Hello {
             terms => terms?,
         };
         let chain = check(&terms, &hello.noise, us, peer, &hello.name)?;
-        Keys::new(channel, hello.noise, &terms, chain)
+        Keys::new(channel, hello.noise, (terms.serial, terms.packet_bytes), chain)
     }
 }
 
 impl Keys {
     fn new(
         channel: ChannelId,
-        noise: HandshakeState,
-        &Terms { serial, packet_bytes, .. }: &Terms,
+        mut noise: HandshakeState,
+        (serial, packet_bytes): (u64, usize),
         chain: Vec<CertificateDer<'static>>,
     ) -> Result<Self, Fault> {
-        let noise = noise.into_stateless_transport_mode()?;
-        Ok(Self { channel, chain, packet_bytes, serial, noise, sealed_bytes: 0 })
+        if !noise.is_handshake_finished() {
+            return Err(Fault::Malformed("an unfinished handshake"));
+        }
+        let key = |bytes: [u8; 32]| {
+            LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &bytes).expect("it has 256 bits"))
+        };
+        let (diallers, answerers) = noise.dangerously_get_raw_split();
+        let [sealing, opening] =
+            if noise.is_initiator() { [diallers, answerers] } else { [answerers, diallers] }
+                .map(key);
+        Ok(Self { channel, chain, packet_bytes, serial, sealing, opening, sealed_bytes: 0 })
     }
 
     /// Appends a datagram that is `SEAL_BYTES` longer than the packet.
     pub fn seal(&mut self, packet: &[u8], into: &mut Vec<u8>) {
-        let number = self.sealed_bytes;
-        self.sealed_bytes += (packet.len() + TAG_BYTES) as u64;
-        Header { kind: Kind::Packet, channel: self.channel, number }.write(into);
         let start = into.len();
-        into.resize(start + packet.len() + TAG_BYTES, 0);
-        let sealed = self.noise.write_message(number, packet, &mut into[start..]);
-        sealed.expect("the transport's largest packet fits a message of Noise");
+        into.extend([0; Header::BYTES]);
+        into.extend(packet);
+        self.seal_in_place(into, start);
     }
 
-    /// Returns the packet, which it puts in `scratch`.
-    pub fn open<'a>(
-        &self,
-        header: Header,
-        body: &[u8],
-        scratch: &'a mut [u8],
-    ) -> Result<&'a [u8], Fault> {
-        let length = self.noise.read_message(header.number, body, scratch)?;
-        Ok(&scratch[..length])
+    /// Makes a datagram of the bytes from `start` on, which are room for a header and then a packet.
+    pub fn seal_in_place(&mut self, bytes: &mut Vec<u8>, start: usize) {
+        let (header, packet) = bytes[start..].split_at_mut(Header::BYTES);
+        let number = self.sealed_bytes;
+        self.sealed_bytes += (packet.len() + TAG_BYTES) as u64;
+        Header { kind: Kind::Packet, channel: self.channel, number }.write(header);
+        let tag = self.sealing.seal_in_place_separate_tag(nonce(number), Aad::empty(), packet);
+        bytes.extend(tag.expect("no packet is too long for AES-GCM").as_ref());
     }
+
+    /// Turns the body of a datagram into its packet.
+    pub fn open<'a>(&self, header: Header, body: &'a mut [u8]) -> Result<&'a [u8], Fault> {
+        let packet = self.opening.open_in_place(nonce(header.number), Aad::empty(), body);
+        Ok(packet.map_err(|_| snow::Error::Decrypt)?)
+    }
+}
+
+fn nonce(number: u64) -> Nonce {
+    let mut bytes = [0; NONCE_LEN];
+    bytes[NONCE_LEN - size_of::<u64>()..].copy_from_slice(&number.to_be_bytes());
+    Nonce::assume_unique_for_key(bytes)
 }
 
 fn prologue(channel: ChannelId, preface: Preface) -> Vec<u8> {
@@ -233,4 +254,40 @@ fn check(
 ) -> Result<Vec<CertificateDer<'static>>, Fault> {
     let key = noise.get_remote_static().expect("each message of IK is bound to its sender's key");
     Ok(terms.endorsement.clone().check(&us.trust, name, peer.0, key)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The dialler's side and the answerer's.
+    fn finished_handshake() -> [HandshakeState; 2] {
+        let builder = || Builder::new("Noise_NN_25519_AESGCM_SHA256".parse().unwrap());
+        let mut dialler = builder().build_initiator().unwrap();
+        let mut answerer = builder().build_responder().unwrap();
+        read::<()>(&mut answerer, &write(&mut dialler, &()).unwrap()).unwrap();
+        read::<()>(&mut dialler, &write(&mut answerer, &()).unwrap()).unwrap();
+        [dialler, answerer]
+    }
+
+    #[test]
+    fn packets_are_transport_messages_of_noise_on_either_side() {
+        for side in 0..2 {
+            let mut sides = finished_handshake();
+            sides.rotate_left(side);
+            let [ours, theirs] = sides;
+            let mut ours = Keys::new(ChannelId(1), ours, (0, 0), Vec::new()).unwrap();
+            let theirs = theirs.into_stateless_transport_mode().unwrap();
+            for packet in [&b"first"[..], b"", b"third"] {
+                let (mut datagram, mut buffer) = (Vec::new(), [0; 64]);
+                ours.seal(packet, &mut datagram);
+                let (header, body) = Header::read(&datagram).unwrap();
+                let length = theirs.read_message(header.number, body, &mut buffer).unwrap();
+                assert_eq!(&buffer[..length], packet);
+                assert!(ours.open(header, &mut body.to_vec()).is_err(), "it was reflected");
+                let length = theirs.write_message(header.number, packet, &mut buffer).unwrap();
+                assert_eq!(ours.open(header, &mut buffer[..length]).unwrap(), packet);
+            }
+        }
+    }
 }

@@ -33,7 +33,7 @@ pub(super) use self::keys::Call;
 pub use self::keys::fuzzing::handshake;
 use self::keys::{Keyring, Keys, SEAL_BYTES};
 pub(crate) use self::port::Port;
-use self::port::{Arrival, BUFFER_BYTES, Intake};
+use self::port::{Arrival, Intake};
 use super::fault::Fault;
 use super::handshake::Introduction;
 use crate::control::ChannelUsage;
@@ -61,9 +61,6 @@ pub(super) struct Channels {
     goodbyes: Goodbyes,
     /// The channels whose goodbyes wait for the budget.
     leaving: FxHashMap<NodeId, ChannelId>,
-    /// Room for one packet on its way in, and one on its way out.
-    opened: Vec<u8>,
-    unsealed: Vec<u8>,
     has_more_to_send: bool,
     bad_datagrams: u64,
     stale_datagrams: u64,
@@ -129,8 +126,6 @@ impl Channels {
             owners: FxHashMap::default(),
             goodbyes,
             leaving: FxHashMap::default(),
-            opened: vec![0; BUFFER_BYTES],
-            unsealed: Vec::new(),
             has_more_to_send: false,
             bad_datagrams: 0,
             stale_datagrams: 0,
@@ -289,17 +284,11 @@ impl Channels {
     pub fn transmit(&mut self, us: &Introduction, peers: &Peers, source: &mut impl Source) {
         let (mut now, mut cost) = (self.now(), 0);
         while cost < TURN_BYTES
-            && let Some(transmit) = self.transport.poll_transmit(now, source, &mut self.unsealed)
+            && let Some((transmit, bytes)) = self.poll_transmit(now, source)
         {
-            cost += self.unsealed.len().max(PACKET_COST_BYTES);
+            cost += bytes.max(PACKET_COST_BYTES);
             match transmit {
-                Transmit::Packet(peer) => {
-                    let channel = self.open.get_mut(&from_mesh(peer));
-                    let Channel { keys, address, .. } = &mut **channel.expect("it was opened here");
-                    let length = self.unsealed.len() + SEAL_BYTES;
-                    self.port.post(*address, length, |into| keys.seal(&self.unsealed, into));
-                    self.unsealed.clear();
-                }
+                Transmit::Packet(_) => {}
                 Transmit::Hello(peer) => {
                     cost += TURN_BYTES / 8;
                     self.call(from_mesh(peer), us, peers);
@@ -334,11 +323,27 @@ impl Channels {
         }
     }
 
+    /// The next thing to send. If that is a packet, it has been posted, and this also gives its size.
+    fn poll_transmit(&mut self, now: Time, source: &mut impl Source) -> Option<(Transmit, usize)> {
+        let mut polled = None;
+        self.port.post(|output| {
+            let start = output.len();
+            output.extend([0; Header::BYTES]);
+            let transmit = self.transport.poll_transmit(now, source, output)?;
+            polled = Some((transmit, output.len() - start - Header::BYTES));
+            let Transmit::Packet(peer) = transmit else { return None };
+            let channel = self.open.get_mut(&from_mesh(peer)).expect("it was opened here");
+            channel.keys.seal_in_place(output, start);
+            Some(channel.address)
+        });
+        polled
+    }
+
     fn on_datagram(
         &mut self,
         now: Instant,
         arrival: Arrival,
-        datagram: &[u8],
+        datagram: &mut [u8],
         us: &Introduction,
         peers: &Peers,
         hear: &mut impl FnMut(Heard),
@@ -346,7 +351,9 @@ impl Channels {
         let (header, body) =
             Header::read(datagram).ok_or(Fault::Malformed("a datagram of no known kind"))?;
         match header.kind {
-            Kind::Packet => self.on_packet([now, arrival.at], header, body, hear)?,
+            Kind::Packet => {
+                self.on_packet([now, arrival.at], header, &mut datagram[Header::BYTES..], hear)?
+            }
             Kind::Test => {
                 self.callers.admit(us.me.id, body, arrival, peers)?;
                 let echo = Header { kind: Kind::Echo, number: 0, ..header };
@@ -382,7 +389,7 @@ impl Channels {
         &mut self,
         times: [Instant; 2],
         header: Header,
-        body: &[u8],
+        body: &mut [u8],
         hear: &mut impl FnMut(Heard),
     ) -> Result<(), Fault> {
         let [now, arrived] = times.map(|instant| self.time(instant));
@@ -394,7 +401,7 @@ impl Channels {
             return Err(Fault::Stale);
         };
         let channel = self.open.get_mut(&peer).ok_or(Fault::Stale)?;
-        let packet = channel.keys.open(header, body, &mut self.opened)?;
+        let packet = channel.keys.open(header, body)?;
         channel.welcome = None;
         if packet == WILL {
             hear(Heard::Death(peer));

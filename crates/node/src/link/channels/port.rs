@@ -23,7 +23,7 @@ use crate::token::Source;
 
 /// The most that the kernel passes as one piece.
 const RUN_BYTES_MAX: usize = 65_487;
-pub(super) const BUFFER_BYTES: usize = 1 << 16;
+const BUFFER_BYTES: usize = 1 << 16;
 /// So many runs are read in one call. Only a busy node ever touches the later buffers.
 const BUFFERS: usize = 8;
 /// The transport lets peers send only what this holds, so it bounds a long link's rate.
@@ -100,35 +100,42 @@ impl Port {
     /// Sends a datagram at once, after any that wait.
     pub(super) fn send(&mut self, to: SocketAddr, datagram: &[u8]) {
         self.flush();
-        self.post(to, datagram.len(), |into| into.extend(datagram));
+        self.post(|into| {
+            into.extend(datagram);
+            Some(to)
+        });
         self.flush();
     }
 
-    /// Sends the `length` bytes that `append` appends, by the next `flush` at the latest.
-    pub(super) fn post(
-        &mut self,
-        to: SocketAddr,
-        length: usize,
-        append: impl FnOnce(&mut Vec<u8>),
-    ) {
+    /// Sends what `append` appends to the address that it returns, by the next `flush` at the latest.
+    /// With no address, that is dropped.
+    pub(super) fn post(&mut self, append: impl FnOnce(&mut Vec<u8>) -> Option<SocketAddr>) {
         let ((receiver, size), filled) = (self.run, self.output.len());
-        let room = RUN_BYTES_MAX.min(size * self.state.max_gso_segments());
-        let fits = length <= size && filled.is_multiple_of(size) && filled + length <= room;
-        if filled == 0 || receiver != to || !fits {
-            self.flush();
+        let Some(to) = append(&mut self.output) else { return self.output.truncate(filled) };
+        let length = self.output.len() - filled;
+        if filled == 0 || receiver != to || length > size {
+            self.send_run(filled);
             self.run = (to, length);
         }
-        append(&mut self.output);
+        // A run that is complete goes now, so that the next datagram need not be moved to the front.
+        let room = RUN_BYTES_MAX.min(self.run.1 * self.state.max_gso_segments());
+        if length < self.run.1 || self.output.len() + length > room {
+            self.flush();
+        }
+    }
+
+    pub(super) fn flush(&mut self) {
+        self.send_run(self.output.len());
     }
 
     /// What the kernel refuses is lost, and the transport sends it again like any other packet.
-    pub(super) fn flush(&mut self) {
-        if !self.output.is_empty() {
+    fn send_run(&mut self, bytes: usize) {
+        if bytes > 0 {
             let (destination, segment_size) = (self.run.0, Some(self.run.1));
-            let contents = &self.output;
+            let contents = &self.output[..bytes];
             let run = Transmit { destination, contents, segment_size, ecn: None, src_ip: None };
             self.state.try_send((&self.socket).into(), &run).ok();
-            self.output.clear();
+            self.output.drain(..bytes);
         }
     }
 }
@@ -150,12 +157,12 @@ impl Intake {
     }
 
     /// The datagrams of the next run that has come.
-    pub fn next(&mut self, port: &Port) -> Option<(Arrival, std::slice::Chunks<'_, u8>)> {
+    pub fn next(&mut self, port: &Port) -> Option<(Arrival, std::slice::ChunksMut<'_, u8>)> {
         if self.runs.is_empty() && self.ready_since.take().is_some() {
             self.fill(port);
         }
         let Run { bytes, datagram_bytes, arrival } = self.runs.pop_front()?;
-        Some((arrival, self.bytes[bytes].chunks(datagram_bytes.max(1))))
+        Some((arrival, self.bytes[bytes].chunks_mut(datagram_bytes.max(1))))
     }
 
     fn fill(&mut self, port: &Port) {
