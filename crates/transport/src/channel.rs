@@ -399,7 +399,7 @@ impl Channel {
         let wanted = (pulled - range.end).saturating_add(self.backlog_bytes() as u64);
         let (number, stamp, offset) = (self.number, path::stamp(now), range.start);
         Header { kind, number, stamp, offset, wanted, ack }.encode(into);
-        into.extend_from_slice(self.outgoing.bytes(range));
+        self.outgoing.copy(range, into);
         for range in self.incoming.ranges().take(listed) {
             packet::put_range(into, received, range);
         }

@@ -13,9 +13,8 @@ use crate::packet::{Ack, SMALL_BODY_BYTES};
 pub(crate) struct Outgoing {
     /// This many bytes of the stream have arrived without a gap.
     acknowledged: u64,
-    /// The stream from `acknowledged` on begins at `start` in these.
-    bytes: Vec<u8>,
-    start: usize,
+    /// The stream from `acknowledged` on, as the driver gave it, each block with the offset of its end.
+    blocks: VecDeque<(u64, Vec<u8>)>,
     /// The segments that have been sent, in the order of the stream.
     segments: VecDeque<Segment>,
     /// Those that may still be on their way.
@@ -56,10 +55,14 @@ enum State {
 impl Outgoing {
     /// Lets `append` add to the end of the stream.
     pub fn extend<T>(&mut self, append: impl FnOnce(&mut Vec<u8>) -> T) -> T {
-        if self.start > self.bytes.len() / 2 {
-            self.bytes.drain(..std::mem::take(&mut self.start));
+        let mut block = Vec::new();
+        let result = append(&mut block);
+        if !block.is_empty() {
+            // Most channels have one small block at most, and a reply's stays until the peer next sends.
+            self.blocks.reserve_exact(self.blocks.is_empty().into());
+            self.blocks.push_back((self.end() + block.len() as u64, block));
         }
-        append(&mut self.bytes)
+        result
     }
 
     pub fn acknowledged(&self) -> u64 {
@@ -73,7 +76,7 @@ impl Outgoing {
 
     /// Whether they have been sent or not.
     pub fn unacknowledged_bytes(&self) -> usize {
-        self.bytes.len() - self.start
+        (self.end() - self.acknowledged) as usize
     }
 
     pub fn unsent_bytes(&self) -> usize {
@@ -94,9 +97,15 @@ impl Outgoing {
         self.repeats.front().map(|&(due, _)| due)
     }
 
-    pub fn bytes(&self, range: Range<u64>) -> &[u8] {
-        let index = |offset| self.start + (offset - self.acknowledged) as usize;
-        &self.bytes[index(range.start)..index(range.end)]
+    /// Appends this part of the stream.
+    pub fn copy(&self, mut range: Range<u64>, into: &mut Vec<u8>) {
+        let mut at = self.blocks.partition_point(|&(end, _)| end <= range.start);
+        while !range.is_empty() {
+            let (end, block) = &self.blocks[at];
+            let index = |offset: u64| block.len() - end.saturating_sub(offset) as usize;
+            into.extend_from_slice(&block[index(range.start)..index(range.end)]);
+            (range.start, at) = (*end, at + 1);
+        }
     }
 
     /// Makes a segment of the next unsent bytes, for the packet with this number.
@@ -173,13 +182,17 @@ impl Outgoing {
         progress
     }
 
+    fn end(&self) -> u64 {
+        self.blocks.back().map_or(self.acknowledged, |&(end, _)| end)
+    }
+
     fn forget_up_to(&mut self, received: u64) {
         while let Some(first) = self.segments.pop_front_if(|first| first.range.end <= received) {
-            self.start += (first.range.end - self.acknowledged) as usize;
             self.acknowledged = first.range.end;
         }
         self.skip_needless_repeats();
-        if self.start == self.bytes.len() {
+        while self.blocks.pop_front_if(|(end, _)| *end <= self.acknowledged).is_some() {}
+        if self.blocks.is_empty() {
             *self = Self { acknowledged: self.acknowledged, ..Self::default() };
         }
     }

@@ -1,5 +1,7 @@
 //! Lets a fuzzer speak on a link, past TLS.
 
+use std::borrow::Cow;
+
 use driftline_core::NodeId;
 
 pub use super::channels::handshake;
@@ -15,8 +17,8 @@ pub fn link(bytes: &[u8]) {
 /// The frames, and whether the stream was well formed.
 fn frames(stream: &[u8], read_bytes: usize) -> (Vec<Vec<u8>>, bool) {
     let (mut reassembly, mut frames) = (Reassembly::default(), Vec::new());
-    let mut deliver = |frame: &[u8]| {
-        _ = (Greeting::decode(frame), super::decode(NodeId(1), frame));
+    let mut deliver = |frame: Cow<[u8]>| {
+        _ = (Greeting::decode(&frame), super::decode(NodeId(1), frame.clone()));
         frames.push(frame.to_vec());
         Ok(())
     };

@@ -2,6 +2,7 @@
 //!
 //! A detour goes through TLS and the greetings twice: with the relay, and then through it with the peer.
 
+use std::borrow::Cow;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -251,7 +252,7 @@ impl Handshake {
             }
             (Stage::Securing(mut connection), Some(call)) => {
                 connection.session.flush()?;
-                let early = &mut |_: &[u8]| Err(Fault::Malformed("a frame before our hello"));
+                let early = &mut |_: Cow<[u8]>| Err(Fault::Malformed("a frame before our hello"));
                 received = connection.receive(scratch, early)?;
                 if us.trust.revoked.covers(connection.session.peer_chain()) {
                     return Err(Fault::Revoked);
