@@ -12,7 +12,6 @@ from ._bridge import Acceptor, Bridge
 from ._errors import Cause
 from ._wire import DONE, Kind, Reply
 
-_RECEIVE_BYTES = 256 << 10
 _PARTS_MAX = 256
 #: How long a thread that has dropped an endpoint gets to show that it is failing.
 _DROP_SECONDS = 0.2
@@ -26,6 +25,7 @@ class Link:
         self._pump, self._socket = pump, connection
         self.books = Books()
         self._received = bytearray()
+        self._awaits_room = True
         #: The jobs that wait for a frame of each kind that is no reply, and such frames that came early.
         self._expected, self._notices = {}, {}
         #: What waits until all has been sent.
@@ -249,18 +249,25 @@ class Link:
             return
         self._pump.soon(self._flush)
         try:
-            more = self._socket.recv(_RECEIVE_BYTES, socket.MSG_DONTWAIT)
+            count = self._socket.recv_into(self._pump.buffer, 0, socket.MSG_DONTWAIT)
         except BlockingIOError:
             return
         except ConnectionError:
-            more = b""
-        self._received += more
+            count = 0
+        self._received += self._pump.buffer[:count]
         while frame := _wire.take_frame(self._received):
             self._on_frame(*frame)
-        if more:
-            self._pump.soon(self._on_ready)
-        else:
+        if not count:
             self.hang_up(_STOPPED)
+        # A short read has emptied the socket, but does not reveal its end.
+        elif count == len(self._pump.buffer) or self._socket.fileno() in self._pump.ended:
+            self._pump.soon(self._on_ready)
+
+    def _await_room(self, is_wanted: bool) -> None:
+        """To watch for room all the time would wake the pump whenever the node reads a call."""
+        if is_wanted != self._awaits_room and self in self._pump.links:
+            self._awaits_room = is_wanted
+            self._pump.watch_for_room(self._socket, is_wanted)
 
     def _on_frame(self, kind, numbers, data):
         if kind == Kind.MESSAGE:
@@ -281,11 +288,13 @@ class Link:
                 parts = list(itertools.islice(outgoing, _PARTS_MAX))
                 sent = self._socket.sendmsg(parts, (), socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
             except (BlockingIOError, ConnectionError):
-                return  # If the node has gone, reading finds that out, after its last words.
+                # If the node has gone, reading finds that out, after its last words.
+                return self._await_room(True)
             while outgoing and sent >= len(outgoing[0]):
                 sent -= len(outgoing.popleft())
             if sent:
                 outgoing[0] = memoryview(outgoing[0])[sent:]
+        self._await_room(False)
         while self._draining:
             self._draining.pop()()
         if self.books.gone:

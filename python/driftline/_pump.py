@@ -13,6 +13,7 @@ import math
 import os
 import select
 import signal
+import socket
 import threading
 import time
 import traceback
@@ -20,6 +21,9 @@ import weakref
 
 #: The collector's threshold while a task runs. It is out of reach, and no program would choose it.
 _PAUSED = 10_000_019
+_BUFFER_BYTES = 256 << 10
+_INPUT = select.EPOLLIN | select.EPOLLRDHUP | select.EPOLLET
+_END = select.EPOLLRDHUP | select.EPOLLHUP | select.EPOLLERR
 
 _current = None
 #: Held while tasks run, so that a child is never forked from the middle of one.
@@ -60,6 +64,10 @@ class Pump:
         self.private = weakref.WeakSet()
         #: The links that are up.
         self.links = set()
+        #: The descriptors of watched sockets whose peers send no more.
+        self.ended = set()
+        #: Room for one read, which any task may use.
+        self.buffer = memoryview(bytearray(_BUFFER_BYTES))
         _thread.start_new_thread(self._run, ())
 
     def post(self, task, *arguments):
@@ -86,9 +94,13 @@ class Pump:
         """Runs `task` whenever more can be read from a socket or written to it, or it has ended."""
         self.private.add(end)
         self._watchers[end.fileno()] = task
-        self._epoll.register(end, select.EPOLLIN | select.EPOLLOUT | select.EPOLLRDHUP | select.EPOLLET)
+        self._epoll.register(end, _INPUT | select.EPOLLOUT)
+
+    def watch_for_room(self, end: socket.socket, is_wanted: bool) -> None:
+        self._epoll.modify(end, _INPUT | (select.EPOLLOUT if is_wanted else 0))
 
     def close(self, end):
+        self.ended.discard(end.fileno())
         if self._watchers.pop(end.fileno(), None):
             self._epoll.unregister(end)
         end.close()
@@ -126,8 +138,10 @@ class Pump:
             patience = self.turn(patience)
 
     def _work(self, events):
-        for descriptor, _ in events:
+        for descriptor, news in events:
             if task := self._watchers.get(descriptor):
+                if news & _END:
+                    self.ended.add(descriptor)
                 task()
         for _ in range(len(self._tasks)):
             task, arguments = self._tasks.popleft()
