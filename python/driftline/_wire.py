@@ -82,7 +82,7 @@ def take_frame(buffer):
     if len(buffer) < start + size:
         return None
     numbers = unpack_from(f"<{count}Q", buffer, _HEADER.size)
-    data = bytes(buffer[start : start + size])
+    data = bytes(memoryview(buffer)[start : start + size])
     del buffer[: start + size]
     return kind, numbers, data
 
