@@ -10,6 +10,7 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::holdings::field;
 use super::trace::Thread;
@@ -63,7 +64,9 @@ fn identify(inquiry: &Inquiry) -> Call {
     if file_bytes_max(thread).is_some_and(|max| inquiry.offset.saturating_add(size as u64) > max) {
         return Call::Ordinary;
     }
-    gather(thread, &buffers, size).map_or(Call::Ordinary, Call::LongerWrite)
+    let Some(whole) = gather(thread, &buffers, size) else { return Call::Ordinary };
+    let (part, rest) = whole.split_at(inquiry.part_bytes);
+    Call::LongerWrite { digest: xxh3_128(part), rest: whole.slice_ref(rest) }
 }
 
 /// What `ulimit -f` has set, if anything.
