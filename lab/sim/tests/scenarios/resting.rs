@@ -37,6 +37,17 @@ fn visits(s: &Scenario) -> u64 {
     s.marks().count(Mark::InboxTicked)
 }
 
+/// The most streams that one tick visits, in less time than it takes to give a node up.
+fn most_visits_of_a_tick(s: &mut Scenario) -> u64 {
+    let (limit, mut most) = (s.now() + 1_400 * MS, 0);
+    while let before = visits(s)
+        && s.step(limit)
+    {
+        most = most.max(visits(s) - before);
+    }
+    most
+}
+
 #[test]
 fn no_tick_visits_a_shared_stream_at_rest() {
     let (mut s, pipes) = shared_pipes(50);
@@ -72,13 +83,7 @@ fn idle_streams_fail_over_in_turn_and_one_that_a_call_waits_for_goes_first() {
     let outage = s.strike(Fault::ArbiterDown);
     s.strike(Fault::PowerLoss(1));
     let write = s.start_write(writer, 8);
-    let (limit, mut most) = (s.now() + 1_400 * MS, 0);
-    while let before = visits(&s)
-        && s.step(limit)
-    {
-        most = most.max(visits(&s) - before);
-    }
-    assert_eq!(most, AT_ONCE + 1, "the most streams that one tick has visited");
+    assert_eq!(most_visits_of_a_tick(&mut s), AT_ONCE + 1);
     s.heal(outage);
     s.run(2 * SECOND);
     assert_eq!(s.poll(write).map(Result::is_ok), Some(true));
@@ -86,9 +91,40 @@ fn idle_streams_fail_over_in_turn_and_one_that_a_call_waits_for_goes_first() {
     s.finish();
 }
 
-/// The standbys hear of their holder's loss all at once, as they wake.
+/// All their readers die with the holder, so no call waits for a standby.
 #[test]
-fn a_standby_whose_turn_comes_after_its_holders_loss_still_takes_over() {
+fn idle_standbys_wake_in_turn_and_hold_up_no_error() {
+    let (mut s, pipes) = shared_pipes(MANY);
+    assert_eq!(s.move_to(pipes[0].1.process, 0), MoveOutcome::Completed);
+    s.run(2 * SECOND);
+    assert_eq!(s.node(1).usage().mirrors, MANY as u64);
+    let outage = s.strike(Fault::ArbiterDown);
+    s.strike(Fault::PowerLoss(0));
+    let write = s.start_write(pipes[MANY - 1].0, 8);
+    assert_eq!(most_visits_of_a_tick(&mut s), AT_ONCE);
+    s.heal(outage);
+    s.run(3_600 * MS);
+    assert_eq!(s.poll(write).map(Result::is_ok), Some(false));
+    assert_eq!(s.node(1).usage().mirrors, 0);
+    s.finish();
+}
+
+/// The standbys hear of their holder's crash all at once.
+#[test]
+fn a_standby_whose_turn_comes_after_its_holders_loss_is_still_freed() {
+    let (mut s, pipes) = shared_pipes(MANY);
+    assert_eq!(s.move_to(pipes[0].1.process, 0), MoveOutcome::Completed);
+    s.run(2 * SECOND);
+    s.strike(Fault::Crash(0));
+    assert_eq!(s.node(1).usage().mirrors, MANY as u64);
+    assert!(most_visits_of_a_tick(&mut s) <= AT_ONCE);
+    s.run(3_600 * MS);
+    assert_eq!(s.node(1).usage().mirrors, 0);
+    s.finish();
+}
+
+#[test]
+fn standbys_that_have_slept_through_their_holders_loss_all_take_over() {
     let (mut s, pipes) = shared_pipes(MANY);
     let (writer, reader) = pipes[MANY - 1];
     assert_eq!(s.move_to(writer.process, 1), MoveOutcome::Completed);
@@ -114,13 +150,7 @@ fn streams_with_a_reader_elsewhere_wait_for_no_turn() {
         s.run(LONG);
         let outage = s.strike(Fault::ArbiterDown);
         s.strike(Fault::PowerLoss(victim));
-        let (limit, mut most) = (s.now() + 1_400 * MS, 0);
-        while let before = visits(&s)
-            && s.step(limit)
-        {
-            most = most.max(visits(&s) - before);
-        }
-        assert_eq!(most, MANY as u64, "the most streams that one tick has visited");
+        assert_eq!(most_visits_of_a_tick(&mut s), MANY as u64);
         s.heal(outage);
         s.run(2 * SECOND);
         assert_eq!(s.marks().count(Mark::HolderWon), MANY as u64);
