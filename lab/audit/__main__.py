@@ -92,7 +92,7 @@ def _judge(directories):
             print(f"    {finding.rule}: {finding.text}{'' if kind == 'findings' else f' [{kind}]'}")
         for fault in played.faults if shown else ():
             print(f"    fault: {fault}")
-        if not played.sockets.parties:
+        if not played.sockets.parties and not played.jobs.submissions:
             plants.try_on(events, findings)
         sys.stdout.flush()
     print(f"in all: {_listed(totals)}; latest of {len(delays) - 1} owed errors after {max(delays):.2f} s")
@@ -110,6 +110,17 @@ def _verdict(played, finding):
 
 
 def _figures(played):
+    if played.jobs.submissions:
+        jobs = [it for it in played.jobs.all.values() if it.name]
+        moved = collections.Counter(it["part"] for it in played.jobs.moves if it["outcome"] == "Completed")
+        return {
+            "whole jobs": sum(it.attached == it.due for it in jobs),
+            "failed jobs": sum(it.attached != it.due for it in jobs),
+            "failed starts": len(played.jobs.submissions) - len(jobs),
+            "MB": sum(it.read for it in jobs) // 10**6,
+            "stage moves": moved["stage"],
+            "keeper moves": moved["keeper"],
+        }
     if parties := played.sockets.parties.values():
         calls = [it for it in played.sockets.talks.values() if it.habit]
         return {

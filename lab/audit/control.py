@@ -20,10 +20,21 @@ class Control:
         return {node["name"]: node["id"] for node in self._ask("Roster")["Roster"]}
 
     def processes(self):
+        return [_shown(row["id"]) for row in self._rows()]
+
+    def parts_of_jobs(self) -> dict[str, tuple[str, str]]:
+        """The job of each process that has one, and whether it is a stage or a keeper."""
+        return {
+            _shown(row["id"]): (f"{row['job']:012x}", "keeper" if row["command"].startswith("job ") else "stage")
+            for row in self._rows()
+            if row["job"] is not None
+        }
+
+    def _rows(self):
         found, page = [], None
         while not page or page["next"]:
             page = self._ask({"Processes": {"after": page and page["next"]}})["Processes"]
-            found += [_shown(row["id"]) for row in page["rows"]]
+            found += page["rows"]
         return found
 
     def memory(self):

@@ -65,6 +65,10 @@ class Machines:
         subprocess.run(certs, check=True, capture_output=True)
         self.start()
 
+    @property
+    def directory(self) -> str:
+        return self._directory
+
     def control(self, node):
         return Control(self.helper, f"{self._directory}/sockets/{node}")
 

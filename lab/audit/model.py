@@ -5,6 +5,7 @@ import collections
 import math
 from types import SimpleNamespace
 
+from .jobs.model import Jobs
 from .machines import EVERYONE
 from .sockets.model import Conversations
 from .timeline import Timeline
@@ -111,7 +112,7 @@ class Round:
         self.ends, self.stopped, self.over = [], math.inf, math.inf
         self.intrusions, self.listings, self.stage_moves = [], {}, []
         self.roles, self._roles = [], {}
-        self.sockets = Conversations()
+        self.sockets, self.jobs = Conversations(), Jobs()
         self._calls, self._moves = {}, {}
         for event in events:
             if self.over == math.inf:
@@ -241,6 +242,8 @@ class Round:
                 self.sockets.take(event)
             case "party" | "talk" | "sighting" | "removal":
                 self.sockets.take(event)
+            case "submission" | "job" | "job-move" | "job-parts":
+                self.jobs.take(event)
             case "load":
                 self.load.append(event)
             case "stop":

@@ -9,13 +9,14 @@ import time
 
 from . import drains, faults, overload
 from .cast import Cast
+from .jobs import plots as jobs
 from .logs import Logs
 from .machines import NODES, Machines
 from .mover import Mover
 from .record import Record, now, wait_until
 from .sockets import plots as sockets
 
-PLOTS = faults.PLOTS | overload.PLOTS | drains.PLOTS | sockets.PLOTS
+PLOTS = faults.PLOTS | overload.PLOTS | drains.PLOTS | sockets.PLOTS | jobs.PLOTS
 _WARM_UP = 1.5
 #: Service is promised again this long after healing, so the next round begins no later.
 _RECOVERY = 5
@@ -32,8 +33,11 @@ def play(machines, directory, plot, seed):
         raise SystemExit(f"the nodes do not agree on a roster; see the logs beside {directory}")
     logs = Logs(machines)
     threading.Thread(target=_watch_load, args=(machines, record), daemon=True).start()
-    if plot in sockets.PLOTS:
-        sockets.play(machines, record, dice, plot)
+    if plot in sockets.PLOTS | jobs.PLOTS:
+        if plot in jobs.PLOTS:
+            jobs.play(machines, record, dice, plot, ids)
+        else:
+            sockets.play(machines, record, dice, plot)
         _close_record(machines, record, logs, bool(machines.await_roster(0)))
         machines.start()
         return

@@ -83,7 +83,7 @@ def _build(runner: Runner, workspace: Workspace, run_untimed: bool) -> dict[Suit
     unittest = [sys.executable, "-B", "-m", "unittest"]
     everything = ["--bins", "--tests", "--examples", "--message-format=json-render-diagnostics"]
     with pool:
-        strictness = [*unittest, "audit.strictness", "audit.sockets.strictness"]
+        strictness = [*unittest, "audit.strictness", "audit.sockets.strictness", "audit.jobs.strictness"]
         start(Step("audit/strictness", strictness, {"PYTHONPATH": "lab:python"}))
         start(Step("scripts/checks", [*unittest, "--buffer", "scripts.checks.test_checks"]))
         if not runner.run(Step("build", ["cargo", "build", *_WHOLE, *everything]), on_line):

@@ -1,6 +1,6 @@
 """The promises, as rules over a round. Each yields `Finding`s, named as in journal/audit.md."""
 
-from . import connections, delivery, failures, moves, pipelines, progress, service, upkeep
+from . import connections, delivery, failures, jobs, moves, pipelines, progress, service, upkeep
 from .harm import Harm
 
 
@@ -9,5 +9,7 @@ def check(played):
     all_rules = delivery, failures, moves, pipelines, progress, service, upkeep
     if played.sockets.parties:
         all_rules = connections, moves, upkeep
+    if played.jobs.submissions:
+        all_rules = jobs, moves, upkeep
     found = [it for rules in all_rules for it in rules.check(played, harm)]
     return sorted(found, key=lambda finding: finding.t)

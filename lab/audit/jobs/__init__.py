@@ -1,0 +1,1 @@
+"""A third cast: detached jobs, their keepers, and the commands that read them."""
