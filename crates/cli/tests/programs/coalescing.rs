@@ -243,3 +243,10 @@ fn held_bytes_move_with_their_program() {
     rig.write("stop", "");
     assert_eq!(job.finish().expect(0, &[]), "4095\n");
 }
+
+/// Expected to fail: such a program keeps stdio's blocks of 8 KiB, since smaller ones would double its round trips.
+#[test]
+#[should_panic(expected = "differs at")]
+fn a_program_that_catches_signals_cuts_its_blocks_as_on_a_pipe() {
+    assert_as_under_bash(&["signal(SIGINT, leave), burst(), mark(0)"]);
+}

@@ -136,6 +136,16 @@ impl Cgroup {
     /// cgroup waits for every processor, for tens of milliseconds, and being born in one does not.
     /// A child that cannot run its program says why on its stderr, and exits with 127.
     pub fn spawn(&self, command: &mut Command) -> io::Result<Pid> {
+        let program = command.get_program().to_owned();
+        self.spawn_or(command, |error| eprintln!("cannot run {}: {error}", program.display()))
+    }
+
+    /// The same, but such a child tells `complain`.
+    pub fn spawn_or(
+        &self,
+        command: &mut Command,
+        complain: impl FnOnce(io::Error),
+    ) -> io::Result<Pid> {
         let unified = self.0.iter().find(|branch| branch.is_unified);
         let directory = unified.and_then(|branch| {
             branch.make().ok()?;
@@ -144,8 +154,7 @@ impl Cgroup {
         let born = directory.and_then(|it| sys::fork_into_cgroup(&it).ok());
         let is_born_in_it = born.is_some();
         Ok(born.map_or_else(sys::fork, Ok)?.unwrap_or_else(|| {
-            let error = self.settle(is_born_in_it).map_or_else(|error| error, |()| command.exec());
-            eprintln!("cannot run {}: {error}", command.get_program().display());
+            complain(self.settle(is_born_in_it).map_or_else(|error| error, |()| command.exec()));
             std::process::exit(127)
         }))
     }

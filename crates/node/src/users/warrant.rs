@@ -43,6 +43,21 @@ impl Warrant {
         self.cgroup.spawn(command)
     }
 
+    /// The same, but it waits until the program runs, and fails if that cannot.
+    pub fn start_in_cgroup(&self, command: &mut Command) -> io::Result<Pid> {
+        let (reader, mut writer) = io::pipe()?;
+        let complain = move |error: io::Error| {
+            _ = io::Write::write_all(&mut writer, error.to_string().as_bytes())
+        };
+        let pid = self.cgroup.spawn_or(command, complain)?;
+        let complaint = io::read_to_string(reader)?;
+        if complaint.is_empty() {
+            return Ok(pid);
+        }
+        rustix::process::waitpid(Some(pid), rustix::process::WaitOptions::empty()).ok();
+        Err(io::Error::other(complaint))
+    }
+
     /// `None` for an administrator.
     pub fn quota(&self) -> Option<Quota> {
         self.quota

@@ -44,8 +44,10 @@ fn places() -> Vec<PathBuf> {
 
 /// Whether this node's CRIU can move a program that has the node's seccomp filter.
 pub(super) fn overlooks_filter() -> bool {
-    let code = places().into_iter().find_map(|path| std::fs::read(path).ok()).unwrap_or_default();
-    memchr::memmem::find(&code, OWN_FILTER.as_bytes()).is_some()
+    let program = places().into_iter().find_map(|path| File::open(path).ok());
+    // SAFETY: a program is replaced, and not changed in place. To read it would cost every start some milliseconds.
+    let code = program.and_then(|it| unsafe { memmap2::Mmap::map(&it) }.ok());
+    code.is_some_and(|it| memchr::memmem::find(&it, OWN_FILTER.as_bytes()).is_some())
 }
 
 impl Criu {

@@ -67,14 +67,15 @@ impl Warden {
             .retain(|&(number, _)| !plan.is_jobserver(number) && !plan.fifos.contains_key(&number));
         let [input, output, errors]: [OwnedFd; 3] = streams.try_into().expect("three are left");
         let errors = if plan.has_one_output { output.try_clone()? } else { errors };
-        // Each of those numbers is kept in use, or `spawn` might take it for a pipe of its own.
+        // Each of those numbers is kept in use, or the start might take it for a pipe of its own.
         let reserve = |(number, stream): &(i32, OwnedFd)| fcntl_dupfd_cloexec(stream, *number);
         let _reserved = inherited.iter().map(reserve).collect::<Result<Vec<_>, _>>()?;
         let mut command = Command::new(&plan.program);
-        let warrant = self.user.warrant.clone();
-        // These write files, which under the filter would wait for the warden while that waits in `spawn`.
-        let enrol =
-            move || warrant.join_cgroup().map(|()| driftline_node::memory::rank_as_program());
+        // This writes a file, which under the filter would wait for the warden while that waits for the start.
+        let enrol = || {
+            driftline_node::memory::rank_as_program();
+            Ok(())
+        };
         // SAFETY: the warden has one thread, so its child may do anything.
         unsafe { command.pre_exec(enrol) };
         let promise = self.intercept(&mut command)?;
@@ -106,7 +107,7 @@ impl Warden {
         };
         // SAFETY: the warden has one thread, so its child may do anything.
         unsafe { command.pre_exec(settle) };
-        let pid = command.spawn().map(|child| Pid::from_child(&child)).map_err(|error| {
+        let pid = self.user.warrant.start_in_cgroup(&mut command).map_err(|error| {
             let opened =
                 plan.stdin_file.iter().filter(|it| plan.buffered && it.path != StdinFile::NOTHING);
             let with: String =

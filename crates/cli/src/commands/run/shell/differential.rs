@@ -131,6 +131,21 @@ fn outcome(shell: &Shell, stages: &[OsString]) -> (String, i32, BTreeMap<OsStrin
 }
 
 #[test]
+fn the_shell_agrees_with_every_answer_that_is_given_without_it() {
+    let pieces = [
+        " ", " ", "a", "x=1", "if", "in", "done", "time", "'", "\"", "|", ";", "$", "\\", "#",
+        "\n", "-", "%",
+    ];
+    let (mut rng, shell) = (StdRng::seed_from_u64(1), Shell::find());
+    let mut text = || String::from_iter((0..5).map(|_| *pieces.choose(&mut rng).unwrap()));
+    let texts = std::iter::repeat_with(&mut text).filter(|it| is_simple_command(it.as_bytes()));
+    for text in texts.take(100) {
+        let parses = |script: String| is_accepted(&shell.check(script.as_bytes()).unwrap());
+        assert!(parses(format!("{{ {text}\n}}")) && !parses(format!("{text}|")), "{text:?}");
+    }
+}
+
+#[test]
 fn stages_do_what_the_whole_line_does() {
     let lines = std::env::var("DRIFTLINE_LINES").map_or(150, |it| it.parse().unwrap());
     let (shell, mut split) = (Shell::find(), 0);

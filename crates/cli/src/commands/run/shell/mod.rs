@@ -2,7 +2,7 @@
 //!
 //! An operator is at the top level exactly if the text before it is a whole command, and stops being
 //! one when a `|` is added. Inside quotes or brackets the first fails; after a backslash or in a
-//! comment, the second.
+//! comment, the second. Each such question costs a process, so none is asked of text that has only simple words.
 //!
 //! A list is not split. Its commands share variables, a directory, their input and temporary files,
 //! which only one shell on one node can give them. Nor is a pipeline whose stages might mean
@@ -19,6 +19,8 @@ use std::{env, io};
 const TELLING: [&[u8]; 7] = [b"$$", b"${$", b"PPID", b"LINENO", b"SHLVL", b"BASH_", b"set -"];
 /// At the start of a pipeline these concern all of it, and after a `|` they mean something else.
 const PIPELINE_WORDS: [&[u8]; 3] = [b"!", b"time", b"coproc"];
+const RESERVED_WORDS: &str =
+    "case coproc do done elif else esac fi for function if in select then time until while";
 /// These change how the lines after them are parsed.
 const SYNTAX_COMMANDS: [&[u8]; 2] = [b"shopt", b"alias"];
 
@@ -112,6 +114,9 @@ impl Shell {
     /// Whether it is a command that needs nothing of what follows. By itself the shell would let the
     /// end of the text close a here-document, whose body lies in truth in a later stage.
     fn is_complete(&self, text: &[u8]) -> io::Result<bool> {
+        if is_simple_command(text) {
+            return Ok(true);
+        }
         let parses = |end: &[u8]| {
             Ok::<_, io::Error>(is_accepted(&self.check(&[b"{ ", text, end].concat())?))
         };
@@ -122,7 +127,7 @@ impl Shell {
     fn ends_command(&self, text: &[u8], next: u8) -> io::Result<bool> {
         let parses =
             |parts: &[&[u8]]| Ok::<_, io::Error>(is_accepted(&self.check(&parts.concat())?));
-        if next == b'\n' {
+        if next == b'\n' || is_simple_command(text) {
             // It ends a comment too, but not a line that has only that, or that goes on.
             return self.is_complete(text);
         }
@@ -144,6 +149,24 @@ impl Shell {
 /// Bash exits with 0 after a syntax error inside `[[ ]]`. Its warnings do not name `-c`.
 fn is_accepted(checked: &Output) -> bool {
     checked.status.success() && !has(&checked.stderr, b": -c: ")
+}
+
+/// Whether it is a program's name and then words, with no expansion or operator that could be left open.
+fn is_simple_command(text: &[u8]) -> bool {
+    let is_plain = |byte: &u8| byte.is_ascii_alphanumeric() || b"/._+,:=%-".contains(byte);
+    let start = text.iter().take_while(|&&it| it == b' ').count();
+    let size = text[start..].iter().take_while(|&it| is_plain(it)).count();
+    let (name, mut quote) = (&text[start..][..size], None);
+    for &byte in text {
+        match (quote, byte) {
+            (None, b'\'' | b'"') => quote = Some(byte),
+            (Some(open), _) if byte == open => quote = None,
+            (Some(b'"'), b'$' | b'`' | b'\\') => return false,
+            (None, _) if byte != b' ' && !is_plain(&byte) => return false,
+            _ => {}
+        }
+    }
+    quote.is_none() && size > 0 && !RESERVED_WORDS.split(' ').any(|it| it.as_bytes() == name)
 }
 
 fn has(text: &[u8], part: &[u8]) -> bool {
