@@ -26,9 +26,11 @@ The last row is the joining of wide flushes alone, and about half of what is lef
 | Hold them for programs with threads | Not built. A thread that had to flush another's bytes could wait for a reader that waits for it. This and the last leave `sort` at 8 KiB a write. |
 | Trap every system call by syscall user dispatch, in place of a list of functions | Not built. A move injects calls, which would be trapped too. |
 | Send the blocks through a second, kernel pipe | Not built. It needs no list and no signals, but a `write(2)` would return unsaved. |
+| Hold up to 512 KiB or 1 MiB, in place of 256 KiB | No gain: medians of 1.21 and 1.26 s against 1.26, in four turns with the dev profile. |
 | Turn holding off at `popen`, and go back to 8 KiB | Failed the comparison with bash: the child's line came at another place. Its streams are now patched too. |
 
 **What differs from a pipe.** A program that is left alone, and any wide stream, keeps stdio's 8 KiB, so its unflushed output falls among a second descriptor's at other places, as it did before.
+Test, expected to fail: `coalescing::a_program_that_catches_signals_cuts_its_blocks_as_on_a_pipe`.
 A system call that bypasses the C library's functions is no barrier, and glibc's own last words, such as "double free", can precede held bytes. A kill from outside loses at most the held bytes more, as if it had come some milliseconds sooner.
 
 **Cost.** A program that passes a barrier between any two blocks now writes 4 KiB at a time where it wrote 8. That was not measured.
