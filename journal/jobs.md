@@ -37,6 +37,13 @@ Those runs had eight nodes on loopback, in the dev profile, on a few cores of a 
 - A stage whose chosen node had just died started on the caller's, and would have died with it. `run --detach` now moves such a stage to a keeper's node, and warns if that is refused.
 - Ten runs with a reader attached, six with pauses of 3.5 to 13 s of keepers' nodes and four with a kill amid moves of the keepers, all gave the right bytes and status, and ended with two keepers.
 
+## A keeper that had been given up won
+
+The [audit](audit-of-the-promises.md) cut one keeper off while the other lacked the arbiter. After the healing the first won the term, the sound one exited, and 268 kB of saved output were gone.
+The design had assumed that a keeper which was given up cannot duplicate its streams. It can: only a read tells it of the loss. So each keeper now tries a read that frees nothing before it bids.
+That alone only put the loss off by the head start of 15 s. So a keeper that has all its streams no longer exits for one that has lost some. It ends that one, and bids for the next term.
+The first form of that failed its test: the winner had read on in the streams that it still had, and so freed their bytes. A winner that has lost one stream now gives up all. If its peer is dead too, the job fails without what was still in those.
+
 ## Costs
 
 - Output is read once. To keep it for replay, read output of one job would have to give way to unread output of another.

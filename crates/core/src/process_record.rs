@@ -230,6 +230,12 @@ pub fn can_expire(request: &Request) -> bool {
     use Request::*;
     matches!(
         request,
-        Read { .. } | Borrow { .. } | Write { .. } | Accept(_) | Connect { .. } | Wait(_)
+        Read { .. }
+            | ReadAt { .. }
+            | Borrow { .. }
+            | Write { .. }
+            | Accept(_)
+            | Connect { .. }
+            | Wait(_)
     )
 }

@@ -12,6 +12,7 @@ use crate::services::{driftline, ok, start};
 crate::tests! {
     a_keeper_that_is_cut_off_is_replaced_and_goes_when_the_cut_heals,
     a_keeper_that_was_given_up_does_not_replace_one_that_lacks_only_the_arbiter,
+    a_keeper_that_was_given_up_gives_way_even_after_it_has_won,
     a_job_waits_while_a_keeper_is_cut_off_and_the_arbiter_is_down,
 }
 
@@ -86,9 +87,19 @@ fn a_keeper_that_is_cut_off_is_replaced_and_goes_when_the_cut_heals() {
     stop_counting(&rig, &id).unwrap();
 }
 
-/// Known issue, so it is expected to fail.
 fn a_keeper_that_was_given_up_does_not_replace_one_that_lacks_only_the_arbiter() {
+    give_up_a_keeper_while_the_other_lacks_the_arbiter(|_| sleep(LONG));
+}
+
+fn a_keeper_that_was_given_up_gives_way_even_after_it_has_won() {
+    give_up_a_keeper_while_the_other_lacks_the_arbiter(|rig| {
+        eventually("its new peer", || (keepers(rig).len() == 3).then_some(()));
+    });
+}
+
+fn give_up_a_keeper_while_the_other_lacks_the_arbiter(after_its_return: impl Fn(&Rig)) {
     let (rig, id, [sound, victim]) = start_apart_from_the_arbiter();
+    let kept = located(&rig, "job ").into_iter().find(|it| it.0 == sound).unwrap().1.id;
     let from_the_arbiter =
         [0, 1, 2].map(|other| Cut::Between { victim: sound, other, one_way: false });
     from_the_arbiter.iter().for_each(|it| rig.0.cut(it, Traffic::All).unwrap());
@@ -96,10 +107,15 @@ fn a_keeper_that_was_given_up_does_not_replace_one_that_lacks_only_the_arbiter()
     rig.0.cut(&cut, Traffic::All).unwrap();
     sleep(LONG);
     rig.0.heal(&cut, Traffic::All).unwrap();
-    sleep(LONG);
+    after_its_return(&rig);
+    let earlier = Vec::from_iter(located(&rig, "job ").into_iter().map(|it| it.1.id));
     from_the_arbiter.iter().for_each(|it| rig.0.heal(it, Traffic::All).unwrap());
-    let said = stop_counting(&rig, &id).expect_err("it is fixed");
-    assert!(said.contains("the end of the output was lost"), "{said}");
+    let has_gone = || {
+        let now = located(&rig, "job ");
+        now.len() == 2 && now.iter().all(|it| it.1.id == kept || !earlier.contains(&it.1.id))
+    };
+    eventually("its end", || has_gone().then_some(()));
+    stop_counting(&rig, &id).unwrap();
 }
 
 /// Known issue, so it is expected to fail.

@@ -1,6 +1,6 @@
 //! What commands and a job's keepers say to each other, encoded with postcard.
 //!
-//! A keeper begins each connection with its term, a `u64`, and then gives an [`Answer`] to each [`Query`].
+//! A keeper begins each connection with a `Greeting`, and then gives an [`Answer`] to each [`Query`].
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -44,6 +44,14 @@ pub enum Query {
     Read([u64; 2]),
     Terminate,
     Kill,
+    /// From a keeper that has all its streams, to one that has lost some.
+    GiveWay,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Greeting {
+    pub term: u64,
+    pub has_lost_a_stream: bool,
 }
 
 #[derive(Serialize, Deserialize)]

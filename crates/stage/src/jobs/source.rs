@@ -72,7 +72,7 @@ impl Source {
         is_final.then(|| self.end(cx, true)).ok_or(Refused)
     }
 
-    fn end(&mut self, cx: &mut Context, is_lost: bool) {
+    pub fn end(&mut self, cx: &mut Context, is_lost: bool) {
         if let Some(descriptor) = self.descriptor.take() {
             self.position = Position { has_ended: true, is_lost, ..self.position };
             cx.call(Request::Close(descriptor));

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Keeper, OUTPUTS, Position, Refused};
 use crate::Order;
+use crate::jobs::protocol::Greeting;
 use crate::jobs::{Answer, Query, StageSummary};
 use crate::numbered::{Message, Sequence};
 
@@ -49,6 +50,7 @@ impl Keeper {
     ) -> Result<(), Refused> {
         // A rival must not exit for a term that has only one copy.
         let term = self.heard().filter(|it| it.node.id != cx.node().id).map_or(0, |_| self.term);
+        let has_lost_a_stream = self.sources.iter().any(|it| it.position.is_lost);
         let awaits = |it: &&mut Reception| {
             it.accepting == Some(call) || it.clients.iter().any(|it| it.awaits(call))
         };
@@ -63,7 +65,7 @@ impl Keeper {
             match result {
                 Ok(Reply::Opened(socket)) => {
                     let mut client = Channel::new(socket.descriptor);
-                    client.send(&term);
+                    client.send(&Greeting { term, has_lost_a_stream });
                     reception.clients.push(client);
                 }
                 // The name has lapsed, and another keeper has taken it.
@@ -77,6 +79,7 @@ impl Keeper {
             return Ok(());
         };
         match reception.clients[index].completed(call, result) {
+            Heard::Message(Query::GiveWay) if has_lost_a_stream => self.exit(cx),
             Heard::Message(query) => {
                 self.obey(cx, query);
                 let answer = self.answer(cx, matches!(query, Query::Read(_)));
@@ -91,7 +94,7 @@ impl Keeper {
 
     fn obey(&mut self, cx: &mut Context, query: Query) {
         match query {
-            Query::Status => {}
+            Query::Status | Query::GiveWay => {}
             Query::Read(offsets) => {
                 self.record.spools.iter_mut().zip(offsets).for_each(|(it, at)| it.free_before(at));
             }

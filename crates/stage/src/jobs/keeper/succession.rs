@@ -3,15 +3,19 @@
 //! Its peer may only be cut off, and be trying the same. A term is a name, which the arbiter gives to one
 //! of them. The other exits once it meets a later term. Until then neither begins a read, nor answers a command.
 //! A keeper bids only when it has duplicated its streams, which one that is cut off from them cannot do.
+//! It also tries each, since one that was given up learns of that only by reading. A keeper that has
+//! all its streams never exits for one that has lost some: it ends that one, and bids for the term after.
 
 use std::time::{Duration, SystemTime};
 
 use driftline_core::{CallError, CallId, Descriptor, Framing, Reply, Request};
 use driftline_node::program::{Context, Launch};
+use driftline_node::service::Channel;
 use serde::{Deserialize, Serialize};
 
 use super::{Keeper, Reception, Refused, Role, Source, further_from};
-use crate::jobs::{KIND, name_of};
+use crate::jobs::protocol::Greeting;
+use crate::jobs::{KIND, Query, name_of};
 
 /// A keeper that has lost a stream leaves the term for this long to a peer that may still have it.
 const HEAD_START: Duration = Duration::from_secs(15);
@@ -27,6 +31,8 @@ pub(super) struct Succession {
     has_won: bool,
     /// For the new keeper, each after its original.
     duplicates: Vec<(Descriptor, Descriptor)>,
+    /// How many of the sources it has tried.
+    probed: usize,
     /// This keeper's end, and the new one's.
     sockets: Option<(Descriptor, Descriptor)>,
 }
@@ -35,6 +41,7 @@ pub(super) struct Succession {
 enum Purpose {
     Listener,
     Duplicate(Descriptor),
+    Probe,
     Bid,
     Sockets,
     Child,
@@ -45,7 +52,7 @@ enum Purpose {
 impl Succession {
     pub fn new(has_won: bool) -> Self {
         let (pending, duplicates, sockets) = Default::default();
-        Self { since: SystemTime::now(), pending, has_won, duplicates, sockets }
+        Self { since: SystemTime::now(), pending, has_won, duplicates, probed: 0, sockets }
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
@@ -58,7 +65,7 @@ impl Keeper {
         let Role::Alone(succession @ Succession { pending: None, .. }) = &mut self.role else {
             return;
         };
-        let Succession { since, pending, has_won, duplicates, sockets } = succession;
+        let Succession { since, pending, has_won, duplicates, probed, sockets } = succession;
         let (id, roster) = (self.record.description.id, self.site.roster.get());
         let open = self.sources.iter().filter_map(|it| it.descriptor);
         let listeners =
@@ -69,11 +76,19 @@ impl Keeper {
         }
         let yields = self.sources.iter().any(|it| it.position.is_lost)
             && since.elapsed().is_ok_and(|it| it < HEAD_START);
+        let untried = self.sources.iter().skip(*probed);
+        *probed += untried.take_while(|it| it.descriptor.is_none()).count();
+        let untried = self.sources.get(*probed).and_then(|it| it.descriptor).filter(|_| !*has_won);
         let listen = |name| Request::Listen { name, framing: Framing::Messages, backlog: BACKLOG };
         let name = full_name(cx, id);
         *pending = Some(match (originals.get(duplicates.len()), *sockets) {
             _ if self.reception.is_none() => (cx.call(listen(name)), Purpose::Listener),
             (Some(&next), _) => (cx.call(Request::Duplicate(next)), Purpose::Duplicate(next)),
+            // At offset 0 it frees nothing.
+            _ if let Some(from) = untried => {
+                let probe = Request::ReadAt { from, offset: 0, max: 1 };
+                (cx.call_within(probe, Some(Duration::ZERO)), Purpose::Probe)
+            }
             _ if !*has_won && yields => look_for_rival(cx, name),
             _ if !*has_won => {
                 (cx.call(listen(format!("{name}/after-{}", self.term))), Purpose::Bid)
@@ -106,7 +121,7 @@ impl Keeper {
         result: Result<Reply, CallError>,
     ) -> Result<(), Refused> {
         let Role::Alone(succession) = &mut self.role else { return Ok(()) };
-        let Succession { pending, has_won, duplicates, sockets, .. } = succession;
+        let Succession { pending, has_won, duplicates, probed, sockets, .. } = succession;
         let name = full_name(cx, self.record.description.id);
         match (pending.take().ok_or(Refused)?.1, result) {
             (Purpose::Listener, Ok(Reply::Opened(it))) => {
@@ -124,9 +139,21 @@ impl Keeper {
                     *pending = Some(look_for_rival(cx, name));
                 }
             }
+            (Purpose::Probe, Ok(_) | Err(CallError::WouldBlock | CallError::TimedOut)) => {
+                *probed += 1
+            }
+            (Purpose::Probe, Err(error)) => {
+                if self.sources.get_mut(*probed).is_none_or(|it| it.on_error(cx, &error).is_err()) {
+                    *pending = Some(look_for_rival(cx, name));
+                }
+            }
             (Purpose::Bid, Ok(Reply::Opened(it))) => {
                 (self.term, *has_won) = (self.term.saturating_add(1), true);
                 self.terms.push(it.descriptor);
+                // To read on in the others would free bytes that its old peer, which may have them all, still needs.
+                if self.sources.iter().any(|it| it.position.is_lost) {
+                    self.sources.iter_mut().for_each(|it| it.end(cx, true));
+                }
                 let old = self.terms.drain(..self.terms.len().saturating_sub(TERMS_HELD));
                 old.for_each(|it| _ = cx.call(Request::Close(it)));
             }
@@ -141,13 +168,31 @@ impl Keeper {
                 *pending = Some((call, Purpose::RivalsTerm(it.descriptor)));
             }
             (Purpose::RivalsTerm(socket), result) => {
-                cx.call(Request::Close(socket));
-                let Ok(Reply::Data { chunks, .. }) = result else { return Err(Refused) };
-                let term = postcard::from_bytes::<u64>(&chunks.concat()).ok();
-                term.filter(|&it| it > self.term).ok_or(Refused)?;
+                let rival = match result {
+                    Ok(Reply::Data { chunks, .. }) => {
+                        postcard::from_bytes::<Greeting>(&chunks.concat()).ok()
+                    }
+                    _ => None,
+                };
+                let rival = rival.filter(|it| it.term > self.term);
+                let is_whole = *probed >= self.sources.len()
+                    && !self.sources.iter().any(|it| it.position.is_lost);
+                let outdone = rival.filter(|it| it.has_lost_a_stream && is_whole);
+                let mut channel = Channel::new(socket);
+                if let Some(rival) = outdone {
+                    self.term = rival.term;
+                    channel.send(&Query::GiveWay);
+                    channel.flush(cx);
+                }
+                channel.close(cx);
+                *probed = 0;
+                rival.filter(|_| outdone.is_none()).ok_or(Refused)?;
                 self.exit(cx);
             }
-            _ => return Err(Refused),
+            _ => {
+                *probed = 0;
+                return Err(Refused);
+            }
         }
         Ok(())
     }
