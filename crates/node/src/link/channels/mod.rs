@@ -50,7 +50,6 @@ pub(super) struct Channels {
     intake: Option<Intake>,
     port: Port,
     transport: Transport,
-    receive_bytes: usize,
     /// When the mesh's clock began, which the transport shares.
     origin: Instant,
     keyring: Keyring,
@@ -112,12 +111,11 @@ impl Candidate {
 impl Channels {
     /// `secret` is the private half of the key in this node's entry.
     pub fn new(port: Port, secret: [u8; 32], origin: Instant, members: usize) -> io::Result<Self> {
-        let (receive_bytes, goodbyes) = (port.receive_bytes()?, Goodbyes::start(port.ip())?);
+        let (receive_bytes, goodbyes) = (port.make_room(members)?, Goodbyes::start(port.ip())?);
         Ok(Self {
             intake: Some(Intake::default()),
             port,
             transport: Transport::new(Limits { members, receive_bytes }),
-            receive_bytes,
             origin,
             keyring: Keyring::new(secret),
             dials: Dials::default(),
@@ -133,7 +131,9 @@ impl Channels {
     }
 
     pub fn set_members(&mut self, members: usize) {
-        self.transport.set_limits(Limits { members, receive_bytes: self.receive_bytes });
+        if let Ok(receive_bytes) = self.port.make_room(members) {
+            self.transport.set_limits(Limits { members, receive_bytes });
+        }
     }
 
     /// Dials until `open` or `stop_dialling`.

@@ -28,6 +28,10 @@ const BUFFER_BYTES: usize = 1 << 16;
 const BUFFERS: usize = 8;
 /// The transport lets peers send only what this holds, so it bounds a long link's rate.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
+/// In a large cluster it holds this much for each member, half of which that one may send unasked. So a
+/// write of 64 KiB needs no round trip for credit. It takes memory only while datagrams wait.
+const MEMBER_BUFFER_BYTES: usize = 136 << 10;
+const SOCKET_BUFFER_BYTES_MAX: usize = 256 << 20;
 const SOCKET_BUFFER_BYTES_MIN: usize = 1 << 20;
 
 pub(crate) struct Port {
@@ -81,9 +85,15 @@ impl Port {
         self.address.ip()
     }
 
-    /// How many bytes of datagrams can wait in the socket. The kernel keeps as much for their overhead.
-    pub(super) fn receive_bytes(&self) -> io::Result<usize> {
-        Ok(SockRef::from(&self.socket).recv_buffer_size()? / 2)
+    /// Sizes the socket for so many members, as far as the kernel allows, and returns how many bytes of
+    /// datagrams can wait in it. The kernel keeps as much for their overhead.
+    pub(super) fn make_room(&self, members: usize) -> io::Result<usize> {
+        let socket = SockRef::from(&self.socket);
+        let wanted =
+            (members * MEMBER_BUFFER_BYTES).clamp(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES_MAX);
+        socket.set_recv_buffer_size(wanted)?;
+        sockopt::set_socket_recv_buffer_size_force(&self.socket, wanted).ok();
+        Ok(socket.recv_buffer_size()? / 2)
     }
 
     /// The largest datagram that the kernel believes the route to carry.
