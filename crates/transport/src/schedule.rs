@@ -26,7 +26,8 @@ impl Schedule {
     }
 
     pub fn first(&self) -> Option<(Time, NodeId)> {
-        self.0.first().copied()
+        // A tree that has been emptied keeps its root, and to look at that would miss the cache.
+        if self.0.is_empty() { None } else { self.0.first().copied() }
     }
 
     fn peers(&self) -> impl Iterator<Item = NodeId> {
