@@ -24,6 +24,7 @@ const SOURCES: &[&str] = &[
     "crates/mesh/src",
     "crates/node/src",
     "crates/stage/src",
+    "crates/twin/src",
 ];
 
 #[derive(PartialEq, Eq)]

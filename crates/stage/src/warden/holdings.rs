@@ -10,8 +10,8 @@ use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 
+pub(super) use driftline_twin::procfs::{duplicate, field, is_one_opening, known_as};
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, statx};
-use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::filter::{is_needed as needs_own_filter, is_sandboxed};
 use super::fork_wiped::ForkWiped;
@@ -113,15 +113,6 @@ impl OpenFile {
     /// Whether the two descriptors come from one call of `open`.
     pub fn is_same(&self, other: &Self) -> bool {
         is_one_opening((self.pid, self.number), (other.pid, other.number))
-    }
-}
-
-/// Each is a process and one of its descriptors.
-pub(super) fn is_one_opening(one: (i32, i32), other: (i32, i32)) -> bool {
-    const KCMP_FILE: i32 = 0;
-    // SAFETY: the call takes five numbers.
-    unsafe {
-        libc::syscall(libc::SYS_kcmp, one.0, other.0, KCMP_FILE, one.1 as u64, other.1 as u64) == 0
     }
 }
 
@@ -433,22 +424,6 @@ fn has_spent_entry(process: &Path, info: &str) -> bool {
         events.ends_with("0000")
             && !fs::read_link(process.join("fd").join(number)).is_ok_and(is_quiet)
     })
-}
-
-/// What CRIU calls an open file that it is not to open itself.
-pub(super) fn known_as(info: &str, inode: u64) -> String {
-    let mount = field(info, "mnt_id:").and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);
-    format!("file[{mount:x}:{inode:x}]")
-}
-
-/// The first word after `name`, in a file of `/proc` that has a line for each field.
-pub(super) fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
-    text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next())
-}
-
-pub(super) fn duplicate(pid: i32, number: i32) -> io::Result<OwnedFd> {
-    let process = pidfd_open(Pid::from_raw(pid).expect("it is positive"), PidfdFlags::empty())?;
-    Ok(pidfd_getfd(process, number, PidfdGetfdFlags::empty())?)
 }
 
 fn own_pid() -> String {

@@ -11,12 +11,11 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 
 use super::calls::Rest;
-use super::trace::{Registers, Thread};
+use super::injection::Injector;
+use super::trace::{Registers, SYS_PAUSE, Thread};
 
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
 const JUMP_TO_ITSELF: [u8; 2] = [0xeb, 0xfe];
-/// Its number on x86-64. Other processors do not have this call.
-pub(super) const SYS_PAUSE: i64 = 34;
 const SEARCH_BYTES: u64 = 64 << 10;
 
 /// All that a stopped thread needs in order to go on.
@@ -35,6 +34,13 @@ pub(super) struct Parked {
 }
 
 impl Context {
+    /// The thread must be held, and is so again only after `Injector::finish`.
+    pub fn injector(&mut self, thread: Thread) -> io::Result<Injector> {
+        let place = find_call(thread, self)?;
+        self.leave_sequence(thread);
+        Injector::begin(thread, self.registers, place, is_filtered(thread))
+    }
+
     /// A restartable sequence must be abandoned when its thread is interrupted. The kernel would see
     /// to that, but not once the thread has been somewhere else.
     pub fn leave_sequence(&mut self, thread: Thread) {

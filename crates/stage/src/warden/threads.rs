@@ -173,7 +173,7 @@ impl Threads {
         else {
             return Err(io::Error::other("one of its threads ended while it was held"));
         };
-        let injector = Injector::begin(thread, context)?;
+        let injector = context.injector(thread)?;
         let result = work(&injector);
         *is_paused = injector.finish();
         result

@@ -7,10 +7,12 @@ use rustix::io::retry_on_intr;
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use serde::{Deserialize, Serialize};
 
-use super::holdings::field;
+use crate::procfs::field;
 
 /// How a stop at the start or the end of a system call is reported.
-pub(super) const CALL_STOP: i32 = libc::SIGTRAP | 0x80;
+pub const CALL_STOP: i32 = libc::SIGTRAP | 0x80;
+/// Its number on x86-64. Other processors do not have this call.
+pub const SYS_PAUSE: i64 = 34;
 const OPTIONS: i32 = libc::PTRACE_O_TRACESYSGOOD | libc::PTRACE_O_TRACEEXEC;
 /// Where the seventh debug register is in the kernel's `struct user`.
 const DEBUG_CONTROL_AT: usize = 904;
@@ -24,7 +26,7 @@ const AUDIT_ARCH_X86_64: u64 = 0xc000_003e;
 
 /// `user_regs_struct` of x86-64, the only processor on which programs move.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Registers([u64; 27]);
+pub struct Registers([u64; 27]);
 
 impl Registers {
     const RESULT: usize = 10;
@@ -96,8 +98,8 @@ impl Registers {
 }
 
 /// A thread by its id. Most requests fail unless it is traced and stopped, as when it is dying.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Thread(pub i32);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Thread(pub i32);
 
 impl Thread {
     pub fn seize(self) -> bool {

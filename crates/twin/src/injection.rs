@@ -12,29 +12,33 @@ use std::io;
 
 use rustix::io::Errno;
 
-use super::parking::{self, Context};
-use super::trace::{CALL_STOP, Registers, Thread};
+use crate::script::{self, Outcome, Script};
+use crate::trace::{CALL_STOP, Registers, SYS_PAUSE, Thread};
 
-pub(super) struct Injector {
+pub struct Injector {
     pub thread: Thread,
     registers: Registers,
     /// The address of an instruction that makes a system call.
     place: u64,
+    is_sandboxed: bool,
 }
 
 impl Injector {
     /// The thread must be held, and is so again only after `finish`.
-    pub fn begin(thread: Thread, context: &mut Context) -> io::Result<Self> {
-        let place = parking::find_call(thread, context)?;
-        if parking::is_filtered(thread) && !thread.suspend_seccomp(true) {
+    pub fn begin(
+        thread: Thread,
+        registers: Registers,
+        place: u64,
+        is_sandboxed: bool,
+    ) -> io::Result<Self> {
+        if is_sandboxed && !thread.suspend_seccomp(true) {
             return Err(io::Error::other(
                 "it has a seccomp sandbox, with which it moves only from a node that runs as root",
             ));
         }
-        context.leave_sequence(thread);
         thread.set_mask(u64::MAX);
         // The kernel lets no thread change the signal stack that it is on.
-        Ok(Self { thread, registers: context.registers.without_stack(), place })
+        Ok(Self { thread, registers: registers.without_stack(), place, is_sandboxed })
     }
 
     pub fn call(&self, number: i64, given: &[u64]) -> Result<u64, Errno> {
@@ -53,10 +57,23 @@ impl Injector {
         }
     }
 
+    /// Costs about as much as three calls. A script's calls are not checked one by one, so every thread of
+    /// the stage must be held, and this one must have no sandbox.
+    pub fn run(&self, script: &Script) -> io::Result<Outcome> {
+        if self.is_sandboxed {
+            return Err(io::Error::other("it has a seccomp sandbox"));
+        }
+        let size = script.size();
+        let room = self.call(libc::SYS_mmap, &script::room(0, size))?;
+        let outcome = script.run(self.thread, self.registers, room, || self.thread.await_stop());
+        self.call(libc::SYS_munmap, &[room, size])?;
+        outcome
+    }
+
     /// Says whether a signal has stopped the thread's process, which may have changed meanwhile.
     pub fn finish(self) -> bool {
         self.thread.suspend_seccomp(false);
-        self.thread.set_registers(self.registers.calling(self.place, parking::SYS_PAUSE, [0; 6]));
+        self.thread.set_registers(self.registers.calling(self.place, SYS_PAUSE, [0; 6]));
         self.thread.interrupt();
         self.thread.go_on(0);
         self.thread.await_stop().is_some_and(|(signal, _)| signal != libc::SIGTRAP)
@@ -83,7 +100,6 @@ mod tests {
     use std::sync::mpsc;
     use std::time::Duration;
 
-    use super::super::calls::Rest;
     use super::*;
 
     #[test]
@@ -96,8 +112,8 @@ mod tests {
             }
             assert!(thread.seize() && thread.interrupt() && thread.await_stop().is_some());
             let registers = thread.registers().unwrap();
-            let mut context = Context { registers, mask: 0, rest: Rest::Nothing };
-            let injector = Injector::begin(thread, &mut context).unwrap();
+            let place = registers.instruction() - 2;
+            let injector = Injector::begin(thread, registers, place, false).unwrap();
             let before = injector.call(libc::SYS_getpid, &[]);
             thread.write(injector.place, &[0xfeeb]).unwrap();
             sender.send([before, injector.call(libc::SYS_getpid, &[])]).ok();

@@ -1,0 +1,51 @@
+//! Copying a tree of processes to another node while it runs, so that a move stops it only for an instant.
+//!
+//! The copy is its *twin*. The target builds that under `ptrace`, and it runs none of the program's code
+//! until the caller releases it. The source sends pages in *rounds*, and the rest in one *last stop*.
+//!
+//! Only what is known to be carried is admitted. Every error leaves the original unharmed, and its text
+//! says why the program must go another way.
+
+pub mod injection;
+pub mod procfs;
+pub mod puppets;
+pub mod script;
+pub mod trace;
+
+use std::io::{self, Read, Write};
+
+pub use self::injection::Injector;
+pub use self::script::{Outcome, Script};
+pub use self::trace::Thread;
+
+/// The program that is to be copied, as its tracer has it. Reads and writes go through the tunnel to the target.
+pub trait Original: Read + Write {
+    /// Stops every thread.
+    fn hold(&mut self) -> io::Result<()>;
+
+    fn release(&mut self) -> io::Result<()>;
+
+    /// The process and the id of every held thread and zombie, each after the first of its process. It
+    /// must fail if one has rights that its user lacks, as the memory of all of them will be read.
+    fn threads(&mut self) -> io::Result<Vec<(i32, i32)>>;
+
+    /// Whether a signal has stopped the process of this held thread.
+    fn is_paused(&self, thread: Thread) -> bool;
+
+    /// Has a held thread make the calls of `work`.
+    fn inject<T>(
+        &mut self,
+        thread: Thread,
+        work: impl FnOnce(&Injector) -> io::Result<T>,
+    ) -> io::Result<T>;
+
+    /// Makes the caller's own checks ahead of the last stop. After each change to the program this is
+    /// called once while it is held, and once more when it runs again.
+    fn look(&mut self, is_held: bool) -> io::Result<()>;
+}
+
+/// Where a twin is built. Reads and writes go through the tunnel to the source.
+pub trait Site: Read + Write {
+    /// Answers any call of the twin's that a seccomp filter has reported. It must not wait, nor reap.
+    fn answer_calls(&mut self);
+}

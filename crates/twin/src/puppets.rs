@@ -1,0 +1,253 @@
+//! The threads of an unfinished twin. They are traced and stopped, and run nothing but scripts.
+
+use std::collections::BTreeMap;
+use std::io::{self, IoSlice, Read};
+use std::mem::MaybeUninit;
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
+use rustix::process::{Pid, WaitId, WaitIdOptions, WaitOptions, waitid, waitpid};
+
+use crate::injection::Injector;
+use crate::procfs::duplicate;
+use crate::script::{self, Outcome, Script};
+use crate::trace::{CALL_STOP, Registers, Thread};
+use crate::{Site, args};
+
+/// Where each process has its scripts. The kernel puts nothing near it unless it is asked to.
+pub(crate) const ROOM: Range<u64> = 0x4200_0000_0000..0x4200_0400_0000;
+/// The last word of the room is an instruction that makes a system call.
+const PLACE: u64 = ROOM.end - 8;
+const SYSCALL: u64 = 0x050f;
+/// The kernel's limit for one message.
+const PASSED_MAX: usize = 253;
+const ANSWER_EVERY: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 100_000 };
+/// A script waits for nothing but a processor and the files that it opens.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+pub struct Puppets {
+    /// Each thread, and the first of its process.
+    threads: BTreeMap<Thread, Thread>,
+    /// The processes that have been made since `take_newborn` was last called.
+    newborn: Vec<Thread>,
+    /// Those with which a program begins.
+    registers: Registers,
+}
+
+impl Puppets {
+    /// The command's program is stopped before its first instruction. The caller must have one thread.
+    pub(crate) fn spawn(mut command: Command, pid: i32) -> io::Result<Self> {
+        let (mut gate, latch) = io::pipe()?;
+        let arguments = clone_arguments(0, libc::SIGCHLD, &raw const pid as u64);
+        // SAFETY: without a stack this is `fork`, and the process has one thread.
+        match unsafe { libc::syscall(libc::SYS_clone3, &arguments, size_of_val(&arguments)) } {
+            -1 => return Err(io::Error::last_os_error()),
+            0 => {
+                drop(latch);
+                let _ = (gate.read_exact(&mut [0]), command.exec());
+                // SAFETY: the call takes a number.
+                unsafe { libc::_exit(1) }
+            }
+            _ => {}
+        }
+        let first = Thread(pid);
+        if !first.seize() {
+            first.send(libc::SIGKILL);
+        }
+        drop(latch);
+        let registers = catch_after_exec(first).ok_or_else(|| {
+            first.send(libc::SIGKILL);
+            io::Error::other("its twin could not be started")
+        })?;
+        Ok(Self { threads: [(first, first)].into(), newborn: vec![first], registers })
+    }
+
+    pub fn run(&self, thread: Thread, script: &Script, site: &mut dyn Site) -> io::Result<Outcome> {
+        if !self.threads.contains_key(&thread) {
+            return Err(Errno::SRCH.into());
+        } else if script.size() > PLACE - ROOM.start {
+            return Err(io::Error::other("it has too much state in the kernel"));
+        }
+        script.run(thread, self.registers, ROOM.start, || attend(thread, site))
+    }
+
+    /// The child has its parent's descriptors and handlers. Its memory is replaced later.
+    pub fn fork(
+        &mut self,
+        parent: Thread,
+        pid: i32,
+        exit_signal: i32,
+        site: &mut dyn Site,
+    ) -> io::Result<()> {
+        self.start(parent, clone_arguments(libc::CLONE_PTRACE, exit_signal, 0), pid, site)?;
+        self.threads.insert(Thread(pid), Thread(pid));
+        self.newborn.push(Thread(pid));
+        Ok(())
+    }
+
+    pub fn add_thread(&mut self, process: Thread, tid: i32, site: &mut dyn Site) -> io::Result<()> {
+        let shared = libc::CLONE_VM | libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND;
+        let flags = shared | libc::CLONE_SYSVSEM | libc::CLONE_THREAD | libc::CLONE_PTRACE;
+        self.start(process, clone_arguments(flags, 0, 0), tid, site)?;
+        self.threads.insert(Thread(tid), self.threads[&process]);
+        Ok(())
+    }
+
+    /// Has the thread make a call that ends it: `exit`, `exit_group`, or a `kill` of its own process. A
+    /// first thread takes the others along, and is left as a zombie for its parent.
+    pub fn end(&mut self, thread: Thread, number: i64, given: &[u64]) -> io::Result<()> {
+        self.threads.remove(&thread).ok_or(Errno::SRCH)?;
+        while let Some((&other, _)) = self.threads.iter().find(|(_, first)| **first == thread) {
+            self.end(other, libc::SYS_exit, &[0])?;
+        }
+        let arguments = std::array::from_fn(|at| given.get(at).copied().unwrap_or(0));
+        if number == libc::SYS_kill {
+            thread.set_mask(!1_u64.rotate_left(arguments[1].wrapping_sub(1) as u32));
+        }
+        thread.set_registers(self.registers.calling(PLACE, number, arguments));
+        let mut next = Some(0);
+        while let Some(signal) = next {
+            thread.go_on(signal);
+            let news = retry_on_intr(|| waitpid(Pid::from_raw(thread.0), WaitOptions::empty()))?;
+            next = news.and_then(|(_, status)| status.stopping_signal());
+        }
+        Ok(())
+    }
+
+    /// Gives the thread's process these descriptors, and returns their numbers there.
+    pub fn pass(
+        &self,
+        thread: Thread,
+        files: &[BorrowedFd],
+        site: &mut dyn Site,
+    ) -> io::Result<Vec<i32>> {
+        let parts = files.chunks(PASSED_MAX).map(|files| self.pass_few(thread, files, site));
+        Ok(parts.collect::<io::Result<Vec<_>>>()?.concat())
+    }
+
+    pub(crate) fn processes(&self) -> impl Iterator<Item = Thread> {
+        self.threads.iter().filter(|(thread, first)| thread == first).map(|(&it, _)| it)
+    }
+
+    pub(crate) fn take_newborn(&mut self) -> Vec<Thread> {
+        std::mem::take(&mut self.newborn)
+    }
+
+    /// Takes the rooms away, and returns the threads, which are still stopped.
+    pub(crate) fn cut_strings(self) -> io::Result<Vec<Thread>> {
+        let arguments = [ROOM.start, ROOM.end - ROOM.start, 0, 0, 0, 0];
+        for process in self.processes() {
+            process.set_registers(self.registers.calling(PLACE, libc::SYS_munmap, arguments));
+            process.step(0);
+        }
+        let expect = |it: Thread, stop| (it.await_stop() == Some(stop)).then_some(());
+        for process in self.processes() {
+            expect(process, (CALL_STOP, 0)).ok_or(Errno::SRCH)?;
+            process.interrupt();
+            process.go_on(0);
+        }
+        for process in self.processes() {
+            expect(process, (libc::SIGTRAP, libc::PTRACE_EVENT_STOP)).ok_or(Errno::SRCH)?;
+        }
+        Ok(self.threads.into_keys().collect())
+    }
+
+    fn start(
+        &self,
+        maker: Thread,
+        arguments: [u64; 10],
+        id: i32,
+        site: &mut dyn Site,
+    ) -> io::Result<()> {
+        let mut script = Script::default();
+        let (given, wanted) = (script.words(&arguments), script.bytes(&id.to_ne_bytes()));
+        script.point(given.at(std::mem::offset_of!(libc::clone_args, set_tid)), wanted);
+        script.call(libc::SYS_clone3, args![given, size_of_val(&arguments)]);
+        self.run(maker, &script, site)?;
+        Ok(Thread(id).await_stop().map(drop).ok_or(Errno::SRCH)?)
+    }
+
+    fn pass_few(
+        &self,
+        thread: Thread,
+        files: &[BorrowedFd],
+        site: &mut dyn Site,
+    ) -> io::Result<Vec<i32>> {
+        let integers = |bytes: &[u8]| -> Vec<_> {
+            bytes.as_chunks().0.iter().copied().map(i32::from_ne_bytes).collect()
+        };
+        let mut script = Script::default();
+        let pair = script.room(8);
+        script.call(libc::SYS_socketpair, args![libc::AF_UNIX, libc::SOCK_DGRAM, 0, pair]);
+        let ends = integers(self.run(thread, &script, site)?.bytes(pair, 8));
+        let mut space = vec![MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(files.len()))];
+        let mut control = SendAncillaryBuffer::new(&mut space);
+        control.push(SendAncillaryMessage::ScmRights(files));
+        let sender = duplicate(self.threads[&thread].0, ends[0])?;
+        sendmsg(sender, &[IoSlice::new(&[])], &mut control, SendFlags::DONTWAIT)?;
+
+        let mut script = Script::default();
+        let (head, body) = (size_of::<libc::cmsghdr>(), size_of_val(files));
+        let (control, message) =
+            (script.room(head + body), script.words(&[0, 0, 0, 0, 0, (head + body) as u64, 0]));
+        script.point(message.at(std::mem::offset_of!(libc::msghdr, msg_control)), control);
+        script.call(libc::SYS_recvmsg, args![ends[1], message, libc::MSG_DONTWAIT]);
+        ends.iter().for_each(|&end| _ = script.call(libc::SYS_close, args![end]));
+        let done = self.run(thread, &script, site)?;
+        if done.words(control) != [(head + body) as u64] {
+            return Err(Errno::MFILE.into());
+        }
+        Ok(integers(done.bytes(control.at(head), body)))
+    }
+}
+
+/// A `clone_args` that asks for the id at this address.
+fn clone_arguments(flags: i32, exit_signal: i32, id_at: u64) -> [u64; 10] {
+    [flags as u64, 0, 0, 0, exit_signal as u64, 0, 0, 0, id_at, 1]
+}
+
+/// Gives the process its room, and returns the registers with which it was to begin.
+fn catch_after_exec(first: Thread) -> Option<Registers> {
+    while first.await_stop()?.1 != libc::PTRACE_EVENT_EXEC {
+        first.go_on(0);
+    }
+    first.step(0);
+    first.await_stop().filter(|_| first.auxiliary(libc::AT_SECURE) == Some(0))?;
+    let registers = first.registers()?.without_stack();
+    first.write(registers.instruction(), &[SYSCALL])?;
+    let injector = Injector::begin(first, registers, registers.instruction(), false).ok()?;
+    let room = injector.call(libc::SYS_mmap, &script::room(ROOM.start, ROOM.end - ROOM.start));
+    injector.call(libc::SYS_close_range, &[0, u32::MAX.into()]).ok()?;
+    first.write(PLACE, &[SYSCALL])?;
+    (room == Ok(ROOM.start)).then_some(registers)
+}
+
+/// Like `Thread::await_stop`, for a thread whose calls may wait for the site's answer.
+fn attend(thread: Thread, site: &mut dyn Site) -> Option<(i32, i32)> {
+    let (pid, began) = (Pid::from_raw(thread.0)?, Instant::now());
+    let [mut child, mut usual] = [MaybeUninit::<libc::sigset_t>::zeroed(); 2];
+    // The `SIGCHLD` of the stop is let in only by `ppoll`, which it so cannot fail to end.
+    // SAFETY: a set of zeroes is empty.
+    unsafe {
+        libc::sigaddset(child.as_mut_ptr(), libc::SIGCHLD);
+        libc::pthread_sigmask(libc::SIG_BLOCK, child.as_ptr(), usual.as_mut_ptr());
+    }
+    let status = loop {
+        match waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED | WaitIdOptions::NOHANG) {
+            Ok(None) if began.elapsed() < PATIENCE => {}
+            news => break news.ok().flatten(),
+        }
+        // SAFETY: it watches no file, and reads the time and the set.
+        if unsafe { libc::ppoll(std::ptr::null_mut(), 0, &ANSWER_EVERY, usual.as_ptr()) } == 0 {
+            site.answer_calls();
+        }
+    };
+    // SAFETY: it reads the set.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, usual.as_ptr(), std::ptr::null_mut()) };
+    status?.trapping_signal().map(|code| (code & 0xff, code >> 8))
+}
