@@ -10,6 +10,7 @@ pub mod injection;
 pub mod procfs;
 pub mod puppets;
 pub mod script;
+pub mod state;
 pub mod trace;
 
 use std::io::{self, Read, Write};

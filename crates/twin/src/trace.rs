@@ -20,6 +20,9 @@ const NT_X86_XSTATE: i32 = 0x202;
 const FXSAVE_BYTES: usize = 512;
 const XSAVE_BYTES_MAX: usize = 32 << 10;
 const GET_RSEQ_CONFIGURATION: libc::c_uint = 0x420f;
+const GET_DISPATCH_CONFIG: libc::c_uint = 0x4211;
+const GET_THREAD_AREA: libc::c_uint = 25;
+const OWN_SEGMENTS: [usize; 3] = [12, 13, 14];
 const GET_SYSCALL_INFO: libc::c_uint = 0x420e;
 const SYSCALL_INFO_ENTRY: u8 = 1;
 const AUDIT_ARCH_X86_64: u64 = 0xc000_003e;
@@ -258,12 +261,35 @@ impl Thread {
 
     /// The address of its `struct rseq`.
     pub fn rseq(self) -> Option<u64> {
+        Some(self.rseq_registration()[0]).filter(|&address| address != 0)
+    }
+
+    /// Whether it has turned on syscall user dispatch, which shows only since Linux 6.4.
+    pub fn dispatches_calls(self) -> bool {
+        let mut words = [0_u64; 4];
+        // SAFETY: the kernel writes no more than the size that it is given.
+        unsafe { libc::ptrace(GET_DISPATCH_CONFIG, self.0, size_of_val(&words), &raw mut words) };
+        words[0] != 0
+    }
+
+    /// Whether it has used `set_thread_area`, as only 32-bit code does.
+    pub fn has_segments(self) -> bool {
+        OWN_SEGMENTS.into_iter().any(|index| {
+            let mut entry = [0_u32; 4];
+            // SAFETY: the kernel writes one `user_desc`.
+            unsafe { libc::ptrace(GET_THREAD_AREA, self.0, index, &raw mut entry) };
+            entry[1..3] != [0, 0]
+        })
+    }
+
+    /// The address, the size and the signature that it has given to `rseq`, or zeroes.
+    pub fn rseq_registration(self) -> [u64; 3] {
         let mut words = [0_u64; 3];
         // SAFETY: the kernel writes no more than the size that it is given.
         unsafe {
             libc::ptrace(GET_RSEQ_CONFIGURATION, self.0, size_of_val(&words), &raw mut words)
         };
-        Some(words[0]).filter(|&address| address != 0)
+        [words[0], words[1] & u64::from(u32::MAX), words[1] >> 32]
     }
 
     /// One of its files in `/proc`, or nothing if it has gone.

@@ -1,0 +1,144 @@
+//! The target's side: giving a twin the original's processes in each round, and all else in the end.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+
+use super::family::Family;
+use super::process::{self, Process};
+use super::task::Rights;
+use super::{Moment, State, malformed, signals};
+use crate::Site;
+use crate::args;
+use crate::procfs::duplicate;
+use crate::puppets::Puppets;
+use crate::script::Script;
+use crate::trace::Thread;
+
+pub struct Builder {
+    /// The files that the warden provides, by the source's names, until the twin has them.
+    given: Vec<(String, OwnedFd)>,
+    /// Those that its first process has, with their numbers there.
+    passed: Vec<((String, OwnedFd), i32)>,
+    state: Option<State>,
+}
+
+impl Builder {
+    pub fn new(given: Vec<(String, OwnedFd)>) -> Self {
+        Self { given, passed: Vec::new(), state: None }
+    }
+
+    /// Makes and ends processes and threads, until the twin has those of this `state`.
+    pub fn apply(
+        &mut self,
+        state: State,
+        twin: &mut Puppets,
+        site: &mut dyn Site,
+    ) -> io::Result<()> {
+        state.processor.check_matched_here()?;
+        let root = state.family.root()?;
+        let (family, processes) = match self.state.take() {
+            Some(old) => (old.family, old.processes),
+            None => (begin(&state, twin, site)?, Vec::new()),
+        };
+        let threads = |it: &Process| it.tasks.iter().map(|task| task.thread).collect::<Vec<_>>();
+        let fits = state
+            .family
+            .living()
+            .map(|it| it.threads.clone())
+            .eq(state.processes.iter().map(threads));
+        fits.then_some(()).ok_or_else(malformed)?;
+        let rights = Rights::of(&root.text("status"));
+        state
+            .processes
+            .iter()
+            .flat_map(|it| &it.tasks)
+            .try_for_each(|it| it.check_rights(&rights))?;
+        state.family.grow_from(&family, twin, site)?;
+        for &Process { first, adopts_orphans, .. } in &state.processes {
+            // The orphans of later rounds must go to the same parents as the original's.
+            if adopts_orphans != processes.iter().any(|it| it.first == first && it.adopts_orphans) {
+                let mut script = Script::default();
+                script.call(
+                    libc::SYS_prctl,
+                    args![libc::PR_SET_CHILD_SUBREAPER, i32::from(adopts_orphans)],
+                );
+                twin.run(first, &script, site)?;
+            }
+        }
+        self.state = Some(state);
+        self.pass_given(root, twin, site)
+    }
+
+    /// The twin must have all its memory.
+    pub fn finish(
+        mut self,
+        moment: Moment,
+        more: Vec<(String, OwnedFd)>,
+        twin: &mut Puppets,
+        site: &mut dyn Site,
+    ) -> io::Result<()> {
+        let state = self.state.take().filter(|it| it.processes.len() == moment.processes.len());
+        let State { family, tables, processes, .. } = state.ok_or_else(malformed)?;
+        let root = family.root()?;
+        self.given = more;
+        self.pass_given(root, twin, site)?;
+        let made = moment.openings.make(root, &self.passed, twin, site)?;
+        // The first process comes last, as the others get their files from it.
+        for (process, now) in processes.iter().zip(&moment.processes).rev() {
+            let openings = tables.openings_of(process.first);
+            let numbers = openings.iter().map(|&it| made.get(it).copied());
+            let mut numbers: Vec<_> = numbers.collect::<Option<_>>().ok_or_else(malformed)?;
+            if process.first != root {
+                let files = numbers.iter().map(|&it| duplicate(root.0, it));
+                let files = files.collect::<io::Result<Vec<_>>>()?;
+                numbers = pass(process.first, files.iter(), twin, site)?;
+            }
+            let (held, mut script) =
+                (BTreeMap::from_iter(openings.into_iter().zip(numbers)), Script::default());
+            tables.give(&mut script, process.first, &held)?;
+            moment.openings.complete(&mut script, process.first, &tables);
+            process.give(now, script, twin, site)?;
+        }
+        Ok(())
+    }
+
+    fn pass_given(
+        &mut self,
+        root: Thread,
+        twin: &mut Puppets,
+        site: &mut dyn Site,
+    ) -> io::Result<()> {
+        let numbers = pass(root, self.given.iter().map(|it| &it.1), twin, site)?;
+        self.passed.extend(self.given.drain(..).zip(numbers));
+        Ok(())
+    }
+}
+
+/// Prepares a new twin's only process, and returns its family.
+fn begin(state: &State, twin: &mut Puppets, site: &mut dyn Site) -> io::Result<Family> {
+    let (root, mut script) = (state.family.root()?, Script::default());
+    // If the node ignored this signal, the twin could have no zombies.
+    signals::reset(&mut script, libc::SIGCHLD);
+    let [_, most] = process::limits(root)?[libc::RLIMIT_NOFILE as usize];
+    let limit = script.words(&[most, most]);
+    script.call(libc::SYS_prlimit64, args![0, libc::RLIMIT_NOFILE as i32, limit, 0]);
+    // Once a process has threads, its table of descriptors takes milliseconds to grow.
+    let any = script.call(libc::SYS_eventfd2, args![0, 0]);
+    let high =
+        script.try_call(libc::SYS_fcntl, args![any, libc::F_DUPFD, state.tables.room_for(root)]);
+    script.try_call(libc::SYS_close, args![high]);
+    script.call(libc::SYS_close, args![any]);
+    twin.run(root, &script, site)?;
+    Family::read(root.0, &[(root.0, root.0)])
+}
+
+fn pass<'a>(
+    to: Thread,
+    files: impl Iterator<Item = &'a OwnedFd>,
+    twin: &mut Puppets,
+    site: &mut dyn Site,
+) -> io::Result<Vec<i32>> {
+    let files: Vec<_> = files.map(AsFd::as_fd).collect();
+    if files.is_empty() { Ok(Vec::new()) } else { twin.pass(to, &files, site) }
+}

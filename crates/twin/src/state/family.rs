@@ -1,0 +1,204 @@
+//! A stage's tree of processes, with their threads, groups, sessions and zombies.
+//!
+//! The twin's tree follows the original's from round to round. A process that stays is never made anew,
+//! since it already has the pages that were sent for it.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use super::{malformed, refusal, require, signals};
+use crate::Site;
+use crate::args;
+use crate::puppets::Puppets;
+use crate::script::Script;
+use crate::trace::Thread;
+
+/// Each member comes after its parent.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Family(Vec<Member>);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Member {
+    pub first: Thread,
+    /// With the first, in the order of their birth.
+    pub threads: Vec<Thread>,
+    /// The thread that has forked or adopted it, unless that is the warden.
+    parent: Option<Thread>,
+    group: i32,
+    session: i32,
+    /// The status and the name of a zombie.
+    end: Option<(i32, String)>,
+}
+
+impl Family {
+    /// Each of the `threads` comes after its process, and all are held.
+    pub fn read(root: i32, threads: &[(i32, i32)]) -> io::Result<Self> {
+        let mut unmet = BTreeMap::<_, Vec<_>>::new();
+        threads.iter().for_each(|&(pid, it)| unmet.entry(pid).or_default().push(Thread(it)));
+        let (mut found, mut members) = (vec![(root, None)], Vec::new());
+        while let Some(&(pid, parent)) = found.get(members.len()) {
+            let threads = unmet.remove(&pid).ok_or_else(malformed)?;
+            for &thread in threads.iter().filter(|_| !unmet.is_empty()) {
+                let children = thread.text("children");
+                let children = children.split_whitespace().flat_map(str::parse);
+                found.extend(children.map(|child: i32| (child, Some(thread))));
+            }
+            members.push(Member::read(Thread(pid), threads, parent)?);
+        }
+        if let Some((&orphan, _)) = unmet.first_key_value() {
+            return Err(refusal(Thread(orphan), "does not descend from the stage's first process"));
+        }
+        let family = Self(members);
+        require(family.0[0].end.is_none(), Thread(root), "has ended")?;
+        family.0.iter().try_for_each(|it| family.judge(it))?;
+        Ok(family)
+    }
+
+    /// The family of a twin, which has just these threads.
+    pub fn of_twin(&self) -> io::Result<Self> {
+        let threads = self.0.iter().flat_map(|it| it.threads.iter().map(|one| (it.first.0, one.0)));
+        Self::read(self.root()?.0, &threads.collect::<Vec<_>>())
+    }
+
+    pub fn root(&self) -> io::Result<Thread> {
+        self.0.first().map(|it| it.first).ok_or_else(malformed)
+    }
+
+    pub fn living(&self) -> impl Iterator<Item = &Member> {
+        self.0.iter().filter(|it| it.end.is_none())
+    }
+
+    /// Makes the twin's family, which is `old`, into this one.
+    pub fn grow_from(&self, old: &Self, twin: &mut Puppets, site: &mut dyn Site) -> io::Result<()> {
+        if self == old {
+            return Ok(());
+        }
+        for was in old.0.iter().rev() {
+            was.shrink_to(self.find(was.first), twin, site)?;
+        }
+        for member in &self.0 {
+            member.grow_from(old.find(member.first), twin, site)?;
+        }
+        let has_changed = |it: &&Member| {
+            it.session != it.first.0 && old.find(it.first).is_none_or(|was| was.group != it.group)
+        };
+        let mut movers: Vec<_> = self.0.iter().filter(has_changed).collect();
+        movers.sort_by_key(|it| it.group != it.first.0);
+        for member in movers {
+            let mut script = Script::default();
+            script.call(libc::SYS_setpgid, args![0, member.group]);
+            twin.run(member.first, &script, site)?;
+        }
+        for member in self.0.iter().rev() {
+            if old.find(member.first).is_none_or(|was| was.end.is_none()) {
+                member.end_if_zombie(twin, site)?;
+            }
+        }
+        let made = self.of_twin()?;
+        let is_matched = |it: &Member| made.find(it.first) == Some(it);
+        self.0.iter().try_for_each(|it| {
+            require(is_matched(it), it.first, "would have another place among its processes")
+        })
+    }
+
+    fn find(&self, first: Thread) -> Option<&Member> {
+        self.0.iter().find(|it| it.first == first)
+    }
+
+    fn judge(&self, member: &Member) -> io::Result<()> {
+        let &Member { first, parent, group, session, .. } = member;
+        let parent = self.0.iter().find(|it| parent.is_some_and(|one| it.threads.contains(&one)));
+        let is_inherited = parent.is_none_or(|it| it.session == session);
+        require(
+            session == first.0 || is_inherited,
+            first,
+            "is in another session than its parent",
+        )?;
+        // The group in which a stage starts is made before its first process, on every node.
+        let is_founded =
+            self.find(Thread(group)).map_or(group < self.0[0].first.0, |it| it.group == group);
+        require(is_founded, first, "is in a process group that has lost its leader")
+    }
+}
+
+impl Member {
+    fn read(first: Thread, threads: Vec<Thread>, parent: Option<Thread>) -> io::Result<Self> {
+        let stat = first.text("stat");
+        let (head, rest) = stat.rsplit_once(") ").ok_or_else(malformed)?;
+        let fields: Vec<_> = rest.split_whitespace().collect();
+        // `proc_pid_stat(5)` numbers the fields so.
+        let field = |number: usize| {
+            fields.get(number - 3).and_then(|it| it.parse::<i32>().ok()).ok_or_else(malformed)
+        };
+        let is_usual = field(38)? == libc::SIGCHLD;
+        require(is_usual, first, "tells its parent of its end by another signal than SIGCHLD")?;
+        let mut end = None;
+        if fields[0] == "Z" {
+            require(threads.len() == 1, first, "has outlived its first thread")?;
+            require(!libc::WCOREDUMP(field(52)?), first, "has dumped core")?;
+            end = Some((field(52)?, head.split_once('(').ok_or_else(malformed)?.1.to_owned()));
+        }
+        Ok(Self { first, threads, parent, group: field(5)?, session: field(6)?, end })
+    }
+
+    fn shrink_to(
+        &self,
+        new: Option<&Self>,
+        twin: &mut Puppets,
+        site: &mut dyn Site,
+    ) -> io::Result<()> {
+        let has_ended = |it: &&Thread| new.is_none_or(|new| !new.threads.contains(it));
+        for &thread in self.threads.iter().skip(1).filter(has_ended) {
+            twin.end(thread, libc::SYS_exit, &[0])?;
+        }
+        if new.is_none() {
+            if self.end.is_none() {
+                twin.end(self.first, libc::SYS_exit_group, &[0])?;
+            }
+            let mut script = Script::default();
+            script.call(libc::SYS_wait4, args![self.first.0, 0, libc::WNOHANG, 0]);
+            twin.run(self.parent.ok_or_else(malformed)?, &script, site)?;
+        }
+        Ok(())
+    }
+
+    fn grow_from(
+        &self,
+        old: Option<&Self>,
+        twin: &mut Puppets,
+        site: &mut dyn Site,
+    ) -> io::Result<()> {
+        if old.is_none() {
+            twin.fork(self.parent.ok_or_else(malformed)?, self.first.0, libc::SIGCHLD, site)?;
+        }
+        if self.session == self.first.0 && old.is_none_or(|old| old.session != self.session) {
+            let mut script = Script::default();
+            script.call(libc::SYS_setsid, args![]);
+            twin.run(self.first, &script, site)?;
+        }
+        let is_new = |it: &&Thread| old.is_none_or(|old| !old.threads.contains(it));
+        for thread in self.threads.iter().skip(1).filter(is_new) {
+            twin.add_thread(self.first, thread.0, site)?;
+        }
+        Ok(())
+    }
+
+    fn end_if_zombie(&self, twin: &mut Puppets, site: &mut dyn Site) -> io::Result<()> {
+        let Some((status, name)) = &self.end else { return Ok(()) };
+        let (signal, mut script) = (libc::WTERMSIG(*status), Script::default());
+        let name = script.text(name);
+        script.call(libc::SYS_prctl, args![libc::PR_SET_NAME, name]);
+        if ![0, libc::SIGKILL].contains(&signal) {
+            signals::reset(&mut script, signal);
+            // The original has dumped no core, whatever the target's limits are.
+            script.call(libc::SYS_prctl, args![libc::PR_SET_DUMPABLE, 0]);
+        }
+        twin.run(self.first, &script, site)?;
+        match signal {
+            0 => twin.end(self.first, libc::SYS_exit_group, &[libc::WEXITSTATUS(*status) as u64]),
+            _ => twin.end(self.first, libc::SYS_kill, &[self.first.0 as u64, signal as u64]),
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! All that the kernel keeps for a stage besides its memory: reading it, and giving it to a twin.
+//!
+//! Only what is known to be carried is admitted. Anything else fails with a reason, and the move is left
+//! to CRIU. The warden carries the general registers, the signal masks, the rest of each interrupted
+//! call, and the settings that CRIU would drop too.
+
+mod builder;
+mod descriptors;
+mod events;
+mod family;
+mod openings;
+mod pipes;
+mod process;
+mod processor;
+mod sharing;
+mod signals;
+mod task;
+mod timers;
+
+use std::fmt::Display;
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::builder::Builder;
+use self::descriptors::Tables;
+use self::family::Family;
+use self::openings::Openings;
+use self::process::{Process, ProcessMoment};
+use self::processor::Processor;
+use crate::Original;
+use crate::trace::Thread;
+
+/// What only a call of the program's can change.
+#[derive(Serialize, Deserialize)]
+pub struct State {
+    processor: Processor,
+    family: Family,
+    tables: Tables,
+    /// The living members of the family, in its order.
+    processes: Vec<Process>,
+}
+
+/// What harmless calls, time, signals and outsiders change too, and so is read in the last stop.
+#[derive(Serialize, Deserialize)]
+pub struct Moment {
+    openings: Openings,
+    processes: Vec<ProcessMoment>,
+}
+
+impl State {
+    /// The stage must be held. Each of the `threads` comes after its process.
+    pub fn read(
+        original: &mut impl Original,
+        root: i32,
+        threads: &[(i32, i32)],
+        external: &[String],
+    ) -> io::Result<Self> {
+        let family = Family::read(root, threads)?;
+        sharing::check_usual(&family)?;
+        let tables = Tables::read(family.living().map(|it| it.first), external)?;
+        // This spares the rounds of a move that would be refused in the end.
+        Openings::read(original, &tables, None)?;
+        let processes = family.living().map(|it| Process::read(original, it, &tables));
+        let processes = processes.collect::<io::Result<_>>()?;
+        Ok(Self { processor: Processor::here(), family, tables, processes })
+    }
+}
+
+impl Moment {
+    /// The stage must be held, and must have made only harmless calls since `state` was read.
+    pub fn read(
+        original: &mut impl Original,
+        state: &State,
+        external: &[String],
+    ) -> io::Result<Self> {
+        let openings = Openings::read(original, &state.tables, Some(external))?;
+        let processes = state.processes.iter().map(|it| ProcessMoment::read(original, it));
+        Ok(Self { openings, processes: processes.collect::<io::Result<_>>()? })
+    }
+}
+
+/// `what` completes a sentence about the thread's program.
+fn refusal(thread: Thread, what: impl Display) -> io::Error {
+    io::Error::other(format!("`{}` {what}", thread.text("comm").trim_end()))
+}
+
+fn require(holds: bool, thread: Thread, otherwise: &str) -> io::Result<()> {
+    if holds { Ok(()) } else { Err(refusal(thread, otherwise)) }
+}
+
+fn malformed() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the parts of its state do not fit together")
+}
+
+/// Whether a link in `/proc` says that its file has lost that name.
+fn is_deleted(path: &Path) -> bool {
+    path.as_os_str().as_encoded_bytes().ends_with(b" (deleted)")
+}
+
+/// The rest of the line that starts with `name`, or nothing.
+fn line<'a>(text: &'a str, name: &str) -> &'a str {
+    text.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default().trim()
+}
+
+/// The number on the line that starts with `name`.
+fn number(text: &str, name: &str, radix: u32) -> io::Result<u64> {
+    u64::from_str_radix(line(text, name), radix)
+        .map_err(|_| io::Error::other(format!("the kernel does not show its `{name}`")))
+}

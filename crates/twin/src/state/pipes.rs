@@ -1,0 +1,92 @@
+//! The pipes that have all their ends in the stage.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::os::fd::AsRawFd;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::{Mode, OFlags, fcntl_setfl, open};
+use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, tee};
+use serde::{Deserialize, Serialize};
+
+use super::require;
+use crate::Site;
+use crate::args;
+use crate::procfs::duplicate;
+use crate::puppets::Puppets;
+use crate::script::Script;
+use crate::trace::Thread;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Pipe {
+    size: usize,
+    contents: Vec<u8>,
+}
+
+/// A descriptor of a pipe.
+pub(super) struct End {
+    pub holder: (Thread, i32),
+    /// Such as `O_RDONLY`.
+    pub access: i32,
+}
+
+impl Pipe {
+    /// `ends` are all of its openings in the stage. What is in it stays there.
+    pub fn read(ends: &[End]) -> io::Result<Self> {
+        let reader = ends.iter().find(|it| it.access != libc::O_WRONLY);
+        let has_writer = ends.iter().any(|it| it.access != libc::O_RDONLY);
+        let (process, number) = reader.unwrap_or(&ends[0]).holder;
+        let mut pipe = duplicate(process.0, number)?;
+        if reader.is_none() || !has_writer {
+            let mut watched = [PollFd::new(&pipe, PollFlags::empty())];
+            let is_widowed = poll(&mut watched, Some(&Timespec::default()))? == 1;
+            require(is_widowed, process, "has a pipe whose other end is outside the stage")?;
+        }
+        let size = fcntl_getpipe_size(&pipe)?;
+        let mut contents = vec![0; rustix::io::ioctl_fionread(&pipe)? as usize];
+        if !contents.is_empty() {
+            if reader.is_none() {
+                let path = format!("/proc/self/fd/{}", pipe.as_raw_fd());
+                pipe = open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+            }
+            let (mut copy, writer) = io::pipe()?;
+            fcntl_setpipe_size(&writer, size)?;
+            tee(&pipe, writer, contents.len(), SpliceFlags::NONBLOCK)?;
+            copy.read_exact(&mut contents)?;
+        }
+        Ok(Self { size, contents })
+    }
+}
+
+/// The twin makes them, so that they count against its user. Returns the numbers of its ends of each.
+pub(super) fn make(
+    pipes: &[Pipe],
+    maker: Thread,
+    twin: &mut Puppets,
+    site: &mut dyn Site,
+) -> io::Result<Vec<[i32; 2]>> {
+    if pipes.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut script = Script::default();
+    let ask = |pipe: &Pipe| {
+        let ends = script.room(8);
+        script.call(libc::SYS_pipe2, args![ends, 0]);
+        // The kernel ignores the upper half of a descriptor, which is the other end.
+        script.call(libc::SYS_fcntl, args![ends.load(), libc::F_SETPIPE_SZ, pipe.size]);
+        ends
+    };
+    let asked: Vec<_> = pipes.iter().map(ask).collect();
+    let done = twin.run(maker, &script, site)?;
+    let fill = |(pipe, ends): (&Pipe, _)| {
+        let [both] = done.words(ends);
+        let ends = [both as i32, (both >> 32) as i32];
+        if !pipe.contents.is_empty() {
+            let writer = duplicate(maker.0, ends[1])?;
+            fcntl_setfl(&writer, OFlags::NONBLOCK)?;
+            File::from(writer).write_all(&pipe.contents)?;
+        }
+        Ok(ends)
+    };
+    pipes.iter().zip(asked).map(fill).collect()
+}

@@ -1,0 +1,235 @@
+//! What the threads of a process have in common, apart from memory and descriptors.
+
+use std::ffi::OsString;
+use std::os::unix::fs::MetadataExt;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+
+use super::descriptors::Tables;
+use super::family::Member;
+use super::signals::{self, Handlers, Queue};
+use super::task::{Task, TaskMoment};
+use super::timers::{READINGS_MAX, Readings, Timers};
+use super::{is_deleted, malformed, number, refusal, require};
+use crate::args;
+use crate::puppets::Puppets;
+use crate::script::{Outcome, Script};
+use crate::trace::Thread;
+use crate::{Original, Site};
+
+/// Its number on x86-64.
+const SYS_MODIFY_LDT: i64 = 154;
+const PR_GET_MEMORY_MERGE: i32 = 68;
+const MEMBARRIER_GET_REGISTRATIONS: i32 = 1 << 9;
+/// The barriers that fail unless the process has registered for them, which the next command does.
+const PRIVATE_BARRIERS: [i64; 3] = [1 << 3, 1 << 5, 1 << 7];
+/// No program can map this address.
+const NOWHERE: u64 = 1 << 62;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Process {
+    pub first: Thread,
+    pub tasks: Vec<Task>,
+    pub adopts_orphans: bool,
+    handlers: Handlers,
+    timers: Timers,
+    umask: u64,
+    is_dumpable: bool,
+    /// What `PR_GET_THP_DISABLE` says.
+    huge_page_ban: i64,
+    /// The commands of `membarrier` by which it has registered.
+    barriers: i64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ProcessMoment {
+    tasks: Vec<TaskMoment>,
+    /// Only if they may have changed.
+    handlers: Option<Handlers>,
+    readings: Option<Readings>,
+    pending: Queue,
+    directory: OsString,
+    /// The soft and the hard one of each resource.
+    limits: Vec<[u64; 2]>,
+    oom_score: String,
+}
+
+impl Process {
+    pub fn read(
+        original: &mut impl Original,
+        member: &Member,
+        tables: &Tables,
+    ) -> io::Result<Self> {
+        let (first, mut script) = (member.first, Script::default());
+        require(!original.is_paused(first), first, "is stopped by a signal")?;
+        let place = |path: &str| fs::metadata(path).map(|it| (it.dev(), it.ino()));
+        let has_our_root = place(&format!("/proc/{}/root", first.0))? == place("/")?;
+        require(has_our_root, first, "has changed its root directory")?;
+        let status = first.text("status");
+        let task = Task::ask(&mut script, first, &status)?;
+        let (handlers, timers) = (Handlers::ask(&mut script), Timers::ask(&mut script, first)?);
+        let (barriers, oddities) = (ask_barriers(&mut script), ask_oddities(&mut script, first));
+        let owners = tables.ask_owners(&mut script, first);
+        let [dumpable, huge_page_ban] = [libc::PR_GET_DUMPABLE, libc::PR_GET_THP_DISABLE]
+            .map(|what| script.call(libc::SYS_prctl, args![what, 0, 0, 0, 0]));
+        let adopts = script.words(&[0]);
+        script.call(libc::SYS_prctl, args![libc::PR_GET_CHILD_SUBREAPER, adopts]);
+        let done = original.inject(first, |it| it.run(&script))?;
+        oddities(&done).and(owners(&done))?;
+        let mut tasks = vec![task(&done)?];
+        for &thread in &member.threads[1..] {
+            let mut script = Script::default();
+            let task = Task::ask(&mut script, thread, &thread.text("status"))?;
+            tasks.push(task(&original.inject(thread, |it| it.run(&script))?)?);
+        }
+        Ok(Self {
+            first,
+            tasks,
+            adopts_orphans: done.words(adopts) != [0],
+            handlers: handlers(&done),
+            timers: timers(&done),
+            umask: number(&status, "Umask:", 8)?,
+            is_dumpable: done.result(dumpable) == 1,
+            huge_page_ban: done.result(huge_page_ban),
+            barriers: barriers(&done),
+        })
+    }
+
+    /// Runs the last script of each of the twin's threads. That of the first begins with `script`.
+    pub fn give(
+        &self,
+        moment: &ProcessMoment,
+        mut script: Script,
+        twin: &mut Puppets,
+        site: &mut dyn Site,
+    ) -> io::Result<()> {
+        let fits = self.tasks.len() == moment.tasks.len()
+            && self.tasks.first().is_some_and(|it| it.thread == self.first);
+        fits.then_some(()).ok_or_else(malformed)?;
+        // The children that the twin has lost on the way have left this signal behind.
+        signals::reset(&mut script, libc::SIGCHLD);
+        moment.handlers.as_ref().unwrap_or(&self.handlers).give(&mut script);
+        moment.pending.give(&mut script, self.first, None);
+        let mut has_ids = moment.readings.as_ref().map(|it| self.timers.give(&mut script, it));
+        self.give_settings(moment, &mut script);
+        for (task, now) in self.tasks.iter().zip(&moment.tasks) {
+            task.give(&mut script, self.first, now);
+            let done = twin.run(task.thread, &std::mem::take(&mut script), site)?;
+            let has_ids = has_ids.take().is_none_or(|test| test(&done));
+            require(has_ids, self.first, "has timers whose ids the target's kernel cannot give")?;
+            now.give_registers(task.thread)?;
+        }
+        Ok(())
+    }
+
+    fn give_settings(&self, moment: &ProcessMoment, script: &mut Script) {
+        let directory = script.text(&moment.directory);
+        script.call(libc::SYS_chdir, args![directory]);
+        script.call(libc::SYS_umask, args![self.umask]);
+        script.call(libc::SYS_prctl, args![libc::PR_SET_DUMPABLE, i32::from(self.is_dumpable)]);
+        let (is_banned, how) = (self.huge_page_ban & 1, self.huge_page_ban & !1);
+        script.call(libc::SYS_prctl, args![libc::PR_SET_THP_DISABLE, is_banned, how, 0, 0]);
+        for command in (0..32).map(|bit| self.barriers & 1 << bit).filter(|&it| it != 0) {
+            script.call(libc::SYS_membarrier, args![command, 0, 0]);
+        }
+        if oom_score(self.first).ok().as_ref() != Some(&moment.oom_score) {
+            let (path, score) =
+                (script.text("/proc/self/oom_score_adj"), script.text(&moment.oom_score));
+            let file = script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, libc::O_WRONLY]);
+            script.call(libc::SYS_write, args![file, score, moment.oom_score.len()]);
+            script.call(libc::SYS_close, args![file]);
+        }
+        for (resource, limit) in moment.limits.iter().enumerate() {
+            let limit = script.words(limit);
+            script.call(libc::SYS_prlimit64, args![0, resource, limit, 0]);
+        }
+    }
+}
+
+impl ProcessMoment {
+    pub fn read(original: &mut impl Original, process: &Process) -> io::Result<Self> {
+        let first = process.first;
+        let statuses: Vec<_> = process.tasks.iter().map(|it| it.thread.text("status")).collect();
+        let queues = || {
+            let own = process.tasks.iter().map(|it| Queue::of_thread(it.thread));
+            (Queue::of_process(first), own.collect::<Vec<_>>())
+        };
+        let (mut waiting, mut handlers, mut readings) = (queues(), None, None);
+        // A timer that rings between the two readings would be carried twice, or not at all.
+        for tries in
+            (1..).take_while(|_| process.handlers.are_fleeting() || !process.timers.is_empty())
+        {
+            let mut script = Script::default();
+            let asked = (Handlers::ask(&mut script), Readings::ask(&mut script, &process.timers));
+            let done = original.inject(first, |it| it.run(&script))?;
+            (handlers, readings) = (Some(asked.0(&done)), Some(asked.1(&done)));
+            if std::mem::replace(&mut waiting, queues()) == waiting {
+                break;
+            } else if tries == READINGS_MAX {
+                return Err(refusal(first, "gets signals faster than its timers can be read"));
+            }
+        }
+        let (mut pending, own) = waiting;
+        require(!original.is_paused(first), first, "is stopped by a signal")?;
+        pending.check_whole(first, &statuses[0], "ShdPnd:")?;
+        let tasks = process.tasks.iter().zip(&statuses).zip(own);
+        let tasks = tasks.map(|((task, status), own)| TaskMoment::read(task, status, own));
+        let mut tasks = tasks.collect::<io::Result<Vec<_>>>()?;
+        let mut rung = pending.take_timers();
+        rung.extend(tasks.iter_mut().flat_map(|it| it.pending.take_timers()));
+        match &mut readings {
+            Some(readings) => readings.ring(first, &process.timers, &pending, &rung)?,
+            None => require(rung.is_empty(), first, "has a signal waiting from a deleted timer")?,
+        }
+        let directory = fs::read_link(format!("/proc/{}/cwd", first.0))?;
+        require(!is_deleted(&directory), first, "works in a directory that has been removed")?;
+        let (directory, limits, oom_score) = (directory.into(), limits(first)?, oom_score(first)?);
+        Ok(Self { tasks, handlers, readings, pending, directory, limits, oom_score })
+    }
+}
+
+/// `prlimit` would need a capability that a container may withhold.
+pub(super) fn limits(process: Thread) -> io::Result<Vec<[u64; 2]>> {
+    let value = |word: &str| if word == "unlimited" { Some(u64::MAX) } else { word.parse().ok() };
+    let limit = |line: &str| {
+        let mut values = line.split_whitespace().filter_map(value);
+        Some([values.next()?, values.next()?])
+    };
+    let limits: Option<Vec<_>> = process.text("limits").lines().skip(1).map(limit).collect();
+    limits.filter(|it| it.len() > libc::RLIMIT_RTTIME as usize).ok_or_else(malformed)
+}
+
+fn oom_score(process: Thread) -> io::Result<String> {
+    fs::read_to_string(format!("/proc/{}/oom_score_adj", process.0))
+}
+
+/// Before Linux 6.3 only a barrier's failure shows that the process has not registered for it.
+fn ask_barriers(script: &mut Script) -> impl FnOnce(&Outcome) -> i64 + use<> {
+    let told = script.try_call(libc::SYS_membarrier, args![MEMBARRIER_GET_REGISTRATIONS, 0, 0]);
+    let tried = PRIVATE_BARRIERS
+        .map(|it| (it << 1, script.try_call(libc::SYS_membarrier, args![it, 0, 0])));
+    move |done| {
+        let working = tried.into_iter().filter(|&(_, call)| done.result(call) == 0);
+        working.fold(done.result(told).max(0), |all, (command, _)| all | command)
+    }
+}
+
+/// What a twin is not given, and shows only to the process itself.
+fn ask_oddities(
+    script: &mut Script,
+    first: Thread,
+) -> impl FnOnce(&Outcome) -> io::Result<()> + use<> {
+    let entry = script.room(8);
+    let segments = script.try_call(SYS_MODIFY_LDT, args![0, entry, 8]);
+    let merges = script.try_call(libc::SYS_prctl, args![PR_GET_MEMORY_MERGE, 0, 0, 0, 0]);
+    // The kernel looks for the mapping only if the key has been allocated.
+    let probe = |key: i32| script.try_call(libc::SYS_pkey_mprotect, args![NOWHERE, 1, 0, key]);
+    let keys: Vec<_> = (1..16).map(probe).collect();
+    move |done| {
+        require(done.result(segments) <= 0, first, "has segments of its own")?;
+        require(done.result(merges) <= 0, first, "lets the kernel merge its pages")?;
+        let has_key = keys.into_iter().any(|it| done.result(it) == -i64::from(libc::ENOMEM));
+        require(!has_key, first, "has protection keys")
+    }
+}
