@@ -7,16 +7,23 @@
 //! says why the program must go another way.
 
 pub mod injection;
+mod memory;
 pub mod procfs;
 pub mod puppets;
 pub mod script;
+mod source;
 pub mod state;
+mod target;
 pub mod trace;
+mod wire;
+mod witness;
 
 use std::io::{self, Read, Write};
 
 pub use self::injection::Injector;
 pub use self::script::{Outcome, Script};
+pub use self::source::{Figures, Source, Stop};
+pub use self::target::Twin;
 pub use self::trace::Thread;
 
 /// The program that is to be copied, as its tracer has it. Reads and writes go through the tunnel to the target.

@@ -1,8 +1,12 @@
-//! Looking at another process's files in `/proc`, and at its descriptors.
+//! Looking at the kernel's own file systems, and at another process's descriptors.
 
 use std::io;
 use std::os::fd::OwnedFd;
 
+use rustix::mount::{
+    FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag,
+    fsconfig_set_string, fsmount, fsopen,
+};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 /// The first word after `name`, in a file of `/proc` that has a line for each field.
@@ -28,4 +32,17 @@ pub fn is_one_opening(one: (i32, i32), other: (i32, i32)) -> bool {
     unsafe {
         libc::syscall(libc::SYS_kcmp, one.0, other.0, KCMP_FILE, one.1 as u64, other.1 as u64) == 0
     }
+}
+
+/// A file system that is mounted nowhere, and lasts as long as the descriptor.
+pub fn mount_detached(kind: &str, options: &[(&str, &str)]) -> io::Result<OwnedFd> {
+    let system = fsopen(kind, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    for &(key, value) in options {
+        match value {
+            "" => fsconfig_set_flag(&system, key)?,
+            value => fsconfig_set_string(&system, key, value)?,
+        }
+    }
+    fsconfig_create(&system)?;
+    Ok(fsmount(&system, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::MOUNT_ATTR_NOSUID)?)
 }

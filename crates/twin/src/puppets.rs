@@ -21,6 +21,8 @@ use crate::{Site, args};
 
 /// Where each process has its scripts. The kernel puts nothing near it unless it is asked to.
 pub(crate) const ROOM: Range<u64> = 0x4200_0000_0000..0x4200_0400_0000;
+/// What comes before this is for moving the vDSO.
+const SCRIPT: u64 = ROOM.start + (1 << 20);
 /// The last word of the room is an instruction that makes a system call.
 const PLACE: u64 = ROOM.end - 8;
 const SYSCALL: u64 = 0x050f;
@@ -70,10 +72,10 @@ impl Puppets {
     pub fn run(&self, thread: Thread, script: &Script, site: &mut dyn Site) -> io::Result<Outcome> {
         if !self.threads.contains_key(&thread) {
             return Err(Errno::SRCH.into());
-        } else if script.size() > PLACE - ROOM.start {
+        } else if script.size() > PLACE - SCRIPT {
             return Err(io::Error::other("it has too much state in the kernel"));
         }
-        script.run(thread, self.registers, ROOM.start, || attend(thread, site))
+        script.run(thread, self.registers, SCRIPT, || attend(thread, site))
     }
 
     /// The child has its parent's descriptors and handlers. Its memory is replaced later.

@@ -1,0 +1,124 @@
+//! Which pages a process owns, and which of those it has written.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+
+use linux_raw_sys::general::{
+    PAGE_IS_FILE, PAGE_IS_PFNZERO, PAGE_IS_PRESENT, PAGE_IS_SWAPPED, PAGE_IS_WPALLOWED,
+    PAGE_IS_WRITTEN, PM_SCAN_WP_MATCHING, page_region, pm_scan_arg,
+};
+
+use super::{PAGE, Ranges};
+use crate::trace::Thread;
+
+const PAGEMAP_SCAN: libc::Ioctl = libc::_IOWR::<pm_scan_arg>(b'f' as u32, 16);
+/// Fewer than the kernel gathers at a time, beyond which some versions misreport where they have stopped.
+const REGIONS_MAX: usize = 256;
+const ENTRIES_MAX: u64 = 8192;
+const ENTRY_IS_FILE: u64 = 1 << 61;
+const ENTRY_IS_PRESENT_OR_SWAPPED: u64 = 3 << 62;
+
+pub(super) struct Pagemap(File);
+
+#[derive(Default)]
+pub(super) struct Pages {
+    pub owned: Ranges,
+    /// Those that are still write-protected.
+    pub unwritten: Ranges,
+}
+
+impl Pagemap {
+    pub fn open(process: Thread) -> io::Result<Self> {
+        File::open(format!("/proc/{}/pagemap", process.0)).map(Self)
+    }
+
+    /// Adds the pages of a private area. If it `protects`, that is done as each page is looked at.
+    pub fn scan(
+        &self,
+        range: &Range<u64>,
+        has_file: bool,
+        protects: bool,
+        pages: &mut Pages,
+    ) -> io::Result<()> {
+        // Asking whether a page is a file's makes the kernel look beyond the page table.
+        let not_owned = u64::from(PAGE_IS_PFNZERO | if has_file { PAGE_IS_FILE } else { 0 });
+        let question = pm_scan_arg {
+            flags: if protects { PM_SCAN_WP_MATCHING.into() } else { 0 },
+            category_inverted: not_owned,
+            category_mask: not_owned,
+            category_anyof_mask: (PAGE_IS_PRESENT | PAGE_IS_SWAPPED).into(),
+            // A copy of a file's page that has been dropped looks swapped out, and still protected.
+            return_mask: (PAGE_IS_WPALLOWED | PAGE_IS_WRITTEN | PAGE_IS_SWAPPED).into(),
+            ..about(range)
+        };
+        self.ask(question, |found| {
+            pages.owned.push(found.start..found.end);
+            if found.categories == PAGE_IS_WPALLOWED.into() {
+                pages.unwritten.push(found.start..found.end);
+            }
+        })
+    }
+
+    /// The same on any kernel, with every page counted as written.
+    pub fn list(&self, range: &Range<u64>, pages: &mut Pages) -> io::Result<()> {
+        self.visit_entries(range, |page, entry| {
+            if entry & ENTRY_IS_PRESENT_OR_SWAPPED != 0 && entry & ENTRY_IS_FILE == 0 {
+                pages.owned.push(page);
+            }
+        })
+    }
+
+    /// Adds the pages of a file that the process has at hand.
+    pub fn list_used(&self, range: &Range<u64>, used: &mut Ranges) -> io::Result<()> {
+        let category_mask = (PAGE_IS_PRESENT | PAGE_IS_FILE).into();
+        self.ask(pm_scan_arg { category_mask, ..about(range) }, |it| used.push(it.start..it.end))
+    }
+
+    fn visit_entries(
+        &self,
+        range: &Range<u64>,
+        mut visit: impl FnMut(Range<u64>, u64),
+    ) -> io::Result<()> {
+        let (mut entries, end) = (Vec::new(), range.end / PAGE);
+        for first in (range.start / PAGE..end).step_by(ENTRIES_MAX as usize) {
+            entries.resize(ENTRIES_MAX.min(end - first) as usize, [0; 8]);
+            self.0.read_exact_at(entries.as_flattened_mut(), 8 * first)?;
+            for (page, &entry) in (first..).zip(&entries) {
+                visit(page * PAGE..(page + 1) * PAGE, u64::from_ne_bytes(entry));
+            }
+        }
+        Ok(())
+    }
+
+    fn ask(
+        &self,
+        mut question: pm_scan_arg,
+        mut visit: impl FnMut(&page_region),
+    ) -> io::Result<()> {
+        let mut found = [page_region { start: 0, end: 0, categories: 0 }; REGIONS_MAX];
+        while question.start < question.end {
+            question.vec = found.as_mut_ptr() as u64;
+            // SAFETY: the kernel writes to the question, and to at most `vec_len` regions.
+            match unsafe { libc::ioctl(self.0.as_raw_fd(), PAGEMAP_SCAN, &raw mut question) } {
+                -1 => return Err(io::Error::last_os_error()),
+                count => found[..count as usize].iter().for_each(&mut visit),
+            }
+            question.start = question.walk_end;
+        }
+        Ok(())
+    }
+}
+
+fn about(range: &Range<u64>) -> pm_scan_arg {
+    pm_scan_arg {
+        size: size_of::<pm_scan_arg>() as u64,
+        start: range.start,
+        end: range.end,
+        vec_len: REGIONS_MAX as u64,
+        // SAFETY: the structure is plain numbers.
+        ..unsafe { std::mem::zeroed() }
+    }
+}

@@ -1,0 +1,168 @@
+//! The target's side: giving one process of a twin its areas and pages.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use super::area::{ACCOUNTED, Area, MAY_WRITE, Map};
+use super::landmarks::Landmarks;
+use super::{Layout, PAGE, Ranges, overlap, runs, size};
+use crate::puppets::{Puppets, ROOM};
+use crate::script::Script;
+use crate::trace::Thread;
+use crate::{Site, args};
+
+pub(crate) struct Receiver {
+    process: Thread,
+    memory: File,
+    map: Map,
+    landmarks: Landmarks,
+}
+
+impl Receiver {
+    /// The process has the memory of whatever it was made from, none of which may be kept.
+    pub fn new(process: Thread, first: &Layout) -> io::Result<Self> {
+        if !first.kept.is_empty() {
+            return Err(io::Error::other("one of its twin's processes had to be made anew"));
+        }
+        let memory = File::options().write(true).open(format!("/proc/{}/mem", process.0))?;
+        Ok(Self {
+            process,
+            memory,
+            map: Map::read(process, false)?,
+            landmarks: Landmarks::default(),
+        })
+    }
+
+    pub fn apply(
+        &mut self,
+        layout: Layout,
+        puppets: &Puppets,
+        site: &mut dyn Site,
+    ) -> io::Result<()> {
+        let Layout { map, landmarks, kept, dropped, warm } = layout;
+        if !map.within(&ROOM).is_empty() {
+            return Err(io::Error::other("it has memory at the address that its twin needs"));
+        }
+        let mut run =
+            |script: &mut Script| puppets.run(self.process, &std::mem::take(script), site);
+        let script = &mut Script::default();
+        for gone in self.map.ranges(|_| true).without(&kept).iter() {
+            script.call(libc::SYS_munmap, args![gone.start, size(&gone)]);
+        }
+        if map.vdso != self.map.vdso {
+            move_vdso(script, &self.map.vdso, &map.vdso);
+        }
+        if landmarks.executable != self.landmarks.executable {
+            let path = script.text(&landmarks.executable);
+            let file = script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, libc::O_NONBLOCK]);
+            let file = run(script)?.result(file) as u32;
+            landmarks.set(script, Some(file));
+            script.call(libc::SYS_close, args![file]);
+        } else if landmarks != self.landmarks {
+            landmarks.set(script, None);
+        }
+        for areas in runs::of(&map.areas) {
+            let whole = runs::span(areas);
+            if let Some(part) = kept.within(&whole).next() {
+                adapt(script, &self.map, areas, &part);
+                continue;
+            }
+            map_anew(script, &areas[0], &whole);
+            if let Some(root) = runs::root(areas) {
+                run(script)?;
+                self.memory.write_all_at(&[0], root)?;
+                script.call(libc::SYS_madvise, args![root, PAGE, libc::MADV_DONTNEED]);
+            }
+            areas.iter().for_each(|it| furnish(script, it, &it.range));
+        }
+        for pages in dropped.iter() {
+            script.call(libc::SYS_madvise, args![pages.start, size(&pages), libc::MADV_DONTNEED]);
+        }
+        for pages in warm.iter() {
+            let advice = libc::MADV_POPULATE_READ;
+            script.try_call(libc::SYS_madvise, args![pages.start, size(&pages), advice]);
+        }
+        run(script)?;
+        if map != self.map && !has_all(&Map::read(self.process, false)?, &map) {
+            return Err(io::Error::other("its mappings came out differently in its twin"));
+        }
+        (self.map, self.landmarks) = (map, landmarks);
+        Ok(())
+    }
+
+    /// This reaches pages that the program may not write, too.
+    pub fn write(&self, pages: &Ranges, mut bytes: &[u8]) -> io::Result<()> {
+        pages.iter().try_for_each(|range| {
+            let part =
+                bytes.split_off(..size(&range) as usize).ok_or(io::ErrorKind::InvalidData)?;
+            self.memory.write_all_at(part, range.start).map_err(|error| {
+                io::Error::other(format!("a page could not be written to its twin: {error}"))
+            })
+        })
+    }
+}
+
+/// By way of the start of the room, as the old place and the new one may overlap.
+fn move_vdso(script: &mut Script, from: &[Range<u64>], to: &[Range<u64>]) {
+    let flags = libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED;
+    let aside = |part: &Range<u64>| ROOM.start + (part.start - from[0].start);
+    for old in from {
+        script.call(libc::SYS_mremap, args![old.start, size(old), size(old), flags, aside(old)]);
+    }
+    for (old, new) in from.iter().zip(to) {
+        script.call(libc::SYS_mremap, args![aside(old), size(old), size(old), flags, new.start]);
+    }
+}
+
+/// Makes a run out of the `part` of it that the twin has among its `old` areas.
+fn adapt(script: &mut Script, old: &Map, run: &[Area], part: &Range<u64>) {
+    for area in run {
+        let kept = overlap(&area.range, part);
+        if old.within(&kept).iter().any(|it| (it.access, it.flags) != (area.access, area.flags)) {
+            furnish(script, area, &kept);
+        }
+        for added in [area.range.start..kept.start, kept.end..area.range.end] {
+            if !added.is_empty() {
+                map_anew(script, area, &added);
+                furnish(script, area, &added);
+            }
+        }
+    }
+}
+
+/// Without any access yet.
+fn map_anew(script: &mut Script, like: &Area, range: &Range<u64>) {
+    let (start, flags) = (range.start, like.mmap_flags() | libc::MAP_FIXED_NOREPLACE);
+    let Some(file) = &like.file else {
+        script.call(libc::SYS_mmap, args![start, size(range), libc::PROT_NONE, flags, -1, 0]);
+        return;
+    };
+    let writes = file.is_shared && like.flags & MAY_WRITE != 0;
+    let mode = libc::O_NONBLOCK | if writes { libc::O_RDWR } else { libc::O_RDONLY };
+    let (path, offset) = (script.text(&file.path), start.wrapping_sub(file.base));
+    let file = script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, mode]);
+    script.call(libc::SYS_mmap, args![start, size(range), libc::PROT_NONE, flags, file, offset]);
+    script.call(libc::SYS_close, args![file]);
+}
+
+/// Gives this part of the area its access and its advice.
+fn furnish(script: &mut Script, area: &Area, part: &Range<u64>) {
+    if area.flags & ACCOUNTED != 0 && !area.is_writable() {
+        script.call(libc::SYS_mprotect, args![part.start, size(part), libc::PROT_WRITE]);
+    }
+    script.call(libc::SYS_mprotect, args![part.start, size(part), area.access]);
+    for advice in area.advice() {
+        script.call(libc::SYS_madvise, args![part.start, size(part), advice]);
+    }
+}
+
+/// Whether the twin has each area in one piece, and nothing else but its room.
+fn has_all(twin: &Map, wanted: &Map) -> bool {
+    let file = |it: &Area| it.file.as_ref().map(|it| (it.base, it.is_shared));
+    let is_whole = |area: &Area| matches!(twin.within(&area.range), [it] if (it.access, file(it)) == (area.access, file(area)));
+    twin.vdso == wanted.vdso
+        && twin.ranges(|it| !ROOM.contains(&it.range.start)) == wanted.ranges(|_| true)
+        && wanted.areas.iter().all(is_whole)
+}

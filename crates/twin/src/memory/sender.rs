@@ -1,0 +1,172 @@
+//! The source's side: the memory of one process, and what its twin has of that.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use super::area::{Area, Map};
+use super::landmarks::Landmarks;
+use super::pagemap::{Pagemap, Pages};
+use super::tracker::Tracker;
+use super::{Layout, PAGE, Ranges, runs, size};
+use crate::Original;
+use crate::trace::Thread;
+use crate::witness::Heard;
+
+pub(crate) struct Sender {
+    process: Thread,
+    /// These two were opened in a stop. Unlike the pid, they cannot come to mean a set-user-ID program.
+    memory: File,
+    pagemap: Pagemap,
+    tracker: Option<Tracker>,
+    landmarks: Landmarks,
+    flags: Flags,
+    twin: Copy,
+}
+
+/// What is known of the flags of the original's areas.
+enum Flags {
+    Unknown,
+    /// `smaps` has shown unusual ones here, since the last stop. It misses an area that moves meanwhile.
+    JustRead(Ranges),
+    Known(Ranges),
+}
+
+#[derive(Default)]
+struct Copy {
+    map: Map,
+    landmarks: Landmarks,
+    /// The pages that the original owned at the last survey. The twin has no others.
+    owned: Ranges,
+    /// Those that have yet to be sent.
+    due: Ranges,
+}
+
+impl Sender {
+    /// The process must be held.
+    pub fn new(original: &mut impl Original, process: Thread, tracks: bool) -> io::Result<Self> {
+        Ok(Self {
+            process,
+            memory: File::open(format!("/proc/{}/mem", process.0))?,
+            pagemap: Pagemap::open(process)?,
+            tracker: tracks.then(|| Tracker::attach(original, process)).transpose()?,
+            landmarks: Landmarks::read(original, process)?,
+            flags: Flags::Unknown,
+            twin: Copy::default(),
+        })
+    }
+
+    /// Whether the process has ended, or begun another program.
+    pub fn is_gone(&self) -> bool {
+        matches!(self.memory.read_at(&mut [0], 0), Ok(0))
+    }
+
+    /// Takes in what the process has done since the last stop. It must be held.
+    pub fn hear(&mut self, original: &mut impl Original, heard: &Heard) -> io::Result<()> {
+        if heard.is_anything_possible {
+            // Whoever was reading its memory during an `execve` keeps `is_gone` from noticing.
+            self.memory = File::open(format!("/proc/{}/mem", self.process.0))?;
+            self.pagemap = Pagemap::open(self.process)?;
+        }
+        let heap = self.landmarks.heap();
+        if heard.is_anything_possible || heard.has_moved_break {
+            self.landmarks = Landmarks::read(original, self.process)?;
+        }
+        let is_untouched = |unusual: &Ranges| {
+            let mut touched = heard.unmapped.iter().chain(heard.has_moved_break.then_some(&heap));
+            !heard.is_anything_possible && touched.all(|it| unusual.within(it).next().is_none())
+        };
+        self.flags = match std::mem::replace(&mut self.flags, Flags::Unknown) {
+            Flags::JustRead(_) if heard.has_moved_area => Flags::Unknown,
+            Flags::JustRead(it) | Flags::Known(it) if is_untouched(&it) => Flags::Known(it),
+            _ => Flags::Unknown,
+        };
+        Ok(())
+    }
+
+    pub fn knows_flags(&self) -> bool {
+        !matches!(self.flags, Flags::Unknown)
+    }
+
+    pub fn owned_pages(&self) -> u64 {
+        self.twin.owned.pages()
+    }
+
+    pub fn due_pages(&self) -> u64 {
+        self.twin.due.pages()
+    }
+
+    /// Works out which pages are due, and returns what the twin must do before it gets them, if anything.
+    /// An error may only mean that the process has just ended, if it is not held.
+    pub fn survey(&mut self, protects: bool) -> io::Result<Option<Layout>> {
+        let (map, pages) = self.look(protects).inspect_err(|_| {
+            self.flags = Flags::Unknown;
+            self.twin.due = self.twin.owned.clone();
+        })?;
+        let twin = &mut self.twin;
+        let mut kept = Ranges::default();
+        if twin.landmarks.executable == self.landmarks.executable {
+            kept = runs::kept(&twin.map, &map, &twin.owned);
+        }
+        let still_there = twin.owned.intersection(&kept);
+        let dropped = still_there.without(&pages.owned);
+        twin.due =
+            pages.owned.without(&still_there.without(&twin.due).intersection(&pages.unwritten));
+        twin.owned = pages.owned;
+        if twin.map == map && twin.landmarks == self.landmarks && dropped.is_empty() {
+            return Ok(None);
+        }
+        (twin.map, twin.landmarks) = (map.clone(), self.landmarks.clone());
+        let mut warm = Ranges::default();
+        for range in map.ranges(|it| protects && it.file.is_some()).without(&kept).iter() {
+            self.pagemap.list_used(&range, &mut warm).ok();
+        }
+        Ok(Some(Layout { map, landmarks: self.landmarks.clone(), kept, dropped, warm }))
+    }
+
+    /// Each of them must then be `read`, in order.
+    pub fn take_due(&mut self) -> Ranges {
+        std::mem::take(&mut self.twin.due)
+    }
+
+    /// Returns those that it could read, which are at the start of `bytes`. The others are due again.
+    pub fn read(&mut self, pages: &Ranges, mut bytes: &mut [u8]) -> Ranges {
+        let mut read = Ranges::default();
+        for Range { mut start, end } in pages.iter() {
+            while start < end {
+                let room = &mut bytes[..size(&(start..end)) as usize];
+                let count = self.memory.read_at(room, start).unwrap_or(0);
+                let next = start + PAGE.max(count as u64);
+                if count > 0 { &mut read } else { &mut self.twin.due }.push(start..next);
+                (start, bytes) = (next, &mut bytes[count..]);
+            }
+        }
+        read
+    }
+
+    fn look(&mut self, protects: bool) -> io::Result<(Map, Pages)> {
+        let tracker = self.tracker.as_ref().filter(|_| protects);
+        // New areas may join old ones when they are registered, which the list had better show.
+        tracker.iter().for_each(|it| it.cover(&self.twin.map));
+        let mut map = Map::read(self.process, !self.knows_flags())?;
+        if map.vdso.is_empty() {
+            return Err(io::Error::other("it has no vDSO"));
+        } else if self.knows_flags() {
+            map.inherit_flags(&self.twin.map);
+        } else {
+            self.flags = Flags::JustRead(map.ranges(Area::is_unusual));
+            tracker.iter().for_each(|it| it.cover(&map));
+        }
+        let mut pages = Pages::default();
+        for area in map.areas.iter().filter(|it| !it.is_shared()) {
+            match self.tracker {
+                Some(_) => {
+                    self.pagemap.scan(&area.range, area.file.is_some(), protects, &mut pages)
+                }
+                None => self.pagemap.list(&area.range, &mut pages),
+            }?;
+        }
+        Ok((map, pages))
+    }
+}

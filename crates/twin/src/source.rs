@@ -1,0 +1,299 @@
+//! The source's side of a move: rounds of copying while the program runs, and a last stop that is kept short.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::io;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use crate::Original;
+use crate::memory::{self, PAGE, Sender, Tracker};
+use crate::state::{Moment, State};
+use crate::trace::Thread;
+use crate::wire::{self, Answer, CHUNK_PAGES, Order, Outbox};
+use crate::witness::{Heard, Witness};
+
+/// Sending so many in the last stop takes less time than the stop of another round.
+const FEW_PAGES: u64 = 96;
+/// A program that keeps more than this written is throttled.
+const LAST_PAGES_MAX: u64 = 1024;
+/// A line of `smaps` for so many pages costs about as much as sending one.
+const WALKED_PER_SENT: u64 = 64;
+const ROUNDS_MAX: u32 = 12;
+/// After this many, a last stop takes as long as it must.
+const GIVEN_UP_MAX: u32 = 3;
+/// A throttled program is held for the first of these at a time, and runs for the second.
+const THROTTLE: [Duration; 2] = [Duration::from_millis(2), Duration::from_micros(250)];
+
+pub struct Source {
+    root: i32,
+    external: Vec<String>,
+    /// Without this, all pages go in the last stop.
+    can_track: bool,
+    witness: Option<Witness>,
+    /// As of the last stop.
+    threads: Vec<(i32, i32)>,
+    memories: BTreeMap<i32, Sender>,
+    state: Option<State>,
+    /// `Original::look` has yet to see the latest change.
+    is_look_due: bool,
+    outbox: Outbox,
+    chunk: Vec<u8>,
+    /// How many pages were due after the last round.
+    expected_pages: u64,
+    given_up: u32,
+    figures: Figures,
+}
+
+pub enum Stop {
+    /// The program is to be released, for more rounds.
+    TooLong,
+    /// If it `is_unchanged`, what `Original::look` has found still holds.
+    Ready { is_unchanged: bool },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Figures {
+    pub rounds: u32,
+    pub pages: u64,
+    pub last_pages: u64,
+    /// All the stops before the last, with those for throttling.
+    pub stops: Duration,
+    pub longest_stop: Duration,
+    pub throttled: Duration,
+}
+
+impl Source {
+    /// `external` names the open files for which the target has others, such as `pipe:[7]` or `file[1a:2]`.
+    pub fn new(root: i32, external: Vec<String>) -> Self {
+        Self {
+            root,
+            external,
+            can_track: Tracker::is_available(),
+            witness: Witness::new().ok(),
+            threads: Vec::new(),
+            memories: BTreeMap::new(),
+            state: None,
+            is_look_due: true,
+            outbox: Outbox::default(),
+            chunk: vec![0; (CHUNK_PAGES * PAGE) as usize],
+            expected_pages: 0,
+            given_up: 0,
+            figures: Figures::default(),
+        }
+    }
+
+    /// Copies in rounds, until little is left or no more is gained. The program runs before and after.
+    pub fn copy_ahead(&mut self, original: &mut impl Original) -> io::Result<()> {
+        if self.state.is_none() {
+            self.stop_briefly(original, Self::take_stock)?;
+        }
+        let mut throttles = false;
+        for _ in 0..ROUNDS_MAX {
+            let sent = self.round(original, throttles)?;
+            self.expected_pages = self.survey_running(false)?;
+            let is_stuck = self.expected_pages * 4 > sent * 3;
+            let is_hopeless = throttles || !self.can_track || self.expected_pages <= LAST_PAGES_MAX;
+            if self.expected_pages <= FEW_PAGES || is_stuck && is_hopeless {
+                break;
+            }
+            throttles |= is_stuck;
+        }
+        self.outbox.flush(original)
+    }
+
+    /// Sends the last mappings and pages, unless that would take too long. The program must be held.
+    pub fn catch_up(&mut self, original: &mut impl Original) -> io::Result<Stop> {
+        self.learn_changes(original)?;
+        let may_give_up = self.can_track && self.given_up < GIVEN_UP_MAX;
+        let allowed = LAST_PAGES_MAX.max(2 * self.expected_pages);
+        let unknown =
+            self.memories.values().filter(|it| !it.knows_flags() && self.witness.is_some());
+        let walk = unknown.map(Sender::owned_pages).sum::<u64>() / WALKED_PER_SENT;
+        if may_give_up && walk > allowed || self.survey_held()? > allowed && may_give_up {
+            self.given_up += 1;
+            self.prepare_release(original)?;
+            return Ok(Stop::TooLong);
+        }
+        self.figures.last_pages = self.due_pages();
+        let chunks = &mut self.take_chunks();
+        self.send_pages(original, chunks, Duration::MAX)?;
+        if self.due_pages() > 0 {
+            return Err(io::Error::other("it has a page that cannot be read"));
+        }
+        Ok(Stop::Ready { is_unchanged: !self.is_look_due })
+    }
+
+    /// Sends the rest, and awaits no answer. The program must have been held since `Stop::Ready`.
+    pub fn finish(
+        &mut self,
+        original: &mut impl Original,
+        external: Vec<String>,
+    ) -> io::Result<Figures> {
+        let state = self.state.as_ref().expect("it has caught up");
+        self.outbox.post(&Order::Finish)?;
+        self.outbox.post(&Moment::read(original, state, &external)?)?;
+        self.outbox.flush(original).map(|()| self.figures)
+    }
+
+    /// Returns how many pages it has sent, once the twin has them.
+    fn round(&mut self, original: &mut impl Original, throttles: bool) -> io::Result<u64> {
+        self.figures.rounds += 1;
+        let due = self.survey_running(true)?;
+        self.outbox.flush(original)?;
+        if self.can_track {
+            // A direct read pins its pages first and fills them later, unseen. No thread stops until its read
+            // is over, so after this stop every pin that is older than the protection has gone.
+            self.stop_briefly(original, Self::take_stock)?;
+        }
+        if std::mem::take(&mut self.is_look_due) {
+            original.look(false)?;
+        }
+        let chunks = &mut if self.can_track { self.take_chunks() } else { Chunks::default() };
+        while throttles && chunks.len() > 0 {
+            let send =
+                |it: &mut Self, original: &mut _| it.send_pages(original, chunks, THROTTLE[0]);
+            let stop = self.stop_briefly(original, send)?;
+            self.figures.throttled += stop;
+            self.send_pages(original, chunks, THROTTLE[1])?;
+        }
+        self.send_pages(original, chunks, Duration::MAX)?;
+        self.outbox.post(&Order::Confirm)?;
+        self.outbox.flush(original)?;
+        wire::receive::<Answer>(original)?.map(|()| due).map_err(io::Error::other)
+    }
+
+    /// Returns how long the stop was.
+    fn stop_briefly<O: Original>(
+        &mut self,
+        original: &mut O,
+        work: impl FnOnce(&mut Self, &mut O) -> io::Result<()>,
+    ) -> io::Result<Duration> {
+        let began = Instant::now();
+        original.hold().and_then(|()| work(self, original)).and(original.release())?;
+        let stop = began.elapsed();
+        self.figures.stops += stop;
+        self.figures.longest_stop = stop.max(self.figures.longest_stop);
+        Ok(stop)
+    }
+
+    fn take_stock(&mut self, original: &mut impl Original) -> io::Result<()> {
+        if self.learn_changes(original)? {
+            return self.prepare_release(original);
+        }
+        self.watch();
+        Ok(())
+    }
+
+    fn prepare_release(&mut self, original: &mut impl Original) -> io::Result<()> {
+        if self.is_look_due {
+            original.look(true)?;
+        }
+        self.watch();
+        Ok(())
+    }
+
+    fn watch(&mut self) {
+        if let Some(witness) = &mut self.witness {
+            let living = self.threads.iter().filter(|it| self.memories.contains_key(&it.0));
+            witness.watch(living.map(|it| Thread(it.1)));
+        }
+    }
+
+    /// The program must be held. Says whether it has done more than harmless things since the last stop.
+    fn learn_changes(&mut self, original: &mut impl Original) -> io::Result<bool> {
+        let (threads, known) = (original.threads()?, self.memories.len());
+        let is_living = |pid: i32| threads.contains(&(pid, pid)) && Thread(pid).mask().is_some();
+        self.memories.retain(|&pid, memory| is_living(pid) && !memory.is_gone());
+        let (mut has_new_state, mut has_new_flags) =
+            (threads != self.threads || self.memories.len() != known, false);
+        for process in threads.chunk_by(|one, next| one.0 == next.0).filter(|it| is_living(it[0].0))
+        {
+            let mut heard =
+                Heard { is_anything_possible: self.witness.is_none(), ..Heard::default() };
+            if let Some(witness) = &mut self.witness {
+                process.iter().for_each(|it| witness.hear(Thread(it.1), &mut heard));
+            }
+            has_new_state |= heard.is_anything_possible || heard.has_changed_state;
+            match self.memories.entry(process[0].0) {
+                Entry::Occupied(mut memory) => {
+                    memory.get_mut().hear(original, &heard)?;
+                    has_new_flags |= !memory.get().knows_flags();
+                }
+                Entry::Vacant(place) => {
+                    place.insert(Sender::new(original, Thread(process[0].0), self.can_track)?);
+                }
+            }
+        }
+        if self.state.is_none() {
+            self.outbox.post(&Order::Vdso(memory::vdso_digest()?))?;
+        }
+        if has_new_state || self.state.is_none() {
+            let state = State::read(original, self.root, &threads, &self.external)?;
+            self.outbox.post(&Order::State)?;
+            self.outbox.post(self.state.insert(state))?;
+        }
+        self.threads = threads;
+        self.is_look_due |= has_new_state || has_new_flags;
+        Ok(has_new_state || has_new_flags)
+    }
+
+    /// Returns how many pages are due. A process that has just ended is left for the next stop to notice.
+    fn survey_running(&mut self, protects: bool) -> io::Result<u64> {
+        self.survey(|it| it.survey(protects).or_else(|why| it.is_gone().then_some(None).ok_or(why)))
+    }
+
+    fn survey_held(&mut self) -> io::Result<u64> {
+        self.survey(|it| it.survey(false))
+    }
+
+    fn survey(
+        &mut self,
+        survey: impl Fn(&mut Sender) -> io::Result<Option<memory::Layout>>,
+    ) -> io::Result<u64> {
+        for (&pid, memory) in &mut self.memories {
+            if let Some(layout) = survey(memory)? {
+                self.outbox.post(&Order::Layout(pid, layout.into()))?;
+            }
+        }
+        self.outbox.post(&Order::Size(self.memories.values().map(Sender::owned_pages).sum()))?;
+        Ok(self.due_pages())
+    }
+
+    fn due_pages(&self) -> u64 {
+        self.memories.values().map(Sender::due_pages).sum()
+    }
+
+    fn take_chunks(&mut self) -> Chunks {
+        let of = |(&pid, memory): (&i32, &mut Sender)| {
+            memory.take_due().chunks(CHUNK_PAGES).into_iter().map(move |it| (pid, it))
+        };
+        Vec::from_iter(self.memories.iter_mut().flat_map(of)).into_iter()
+    }
+
+    /// Until none is left, or the time is up.
+    fn send_pages(
+        &mut self,
+        original: &mut impl Original,
+        chunks: &mut Chunks,
+        time: Duration,
+    ) -> io::Result<()> {
+        let began = Instant::now();
+        while began.elapsed() < time
+            && let Some((pid, wanted)) = chunks.next()
+        {
+            let memory = self.memories.get_mut(&pid).expect("no stock was taken since");
+            let pages = memory.read(&wanted, &mut self.chunk);
+            let count = pages.pages();
+            self.figures.pages += count;
+            self.outbox.post(&Order::Pages(pid, pages))?;
+            self.outbox.append(&self.chunk[..(count * PAGE) as usize]);
+            self.outbox.flush(original)?;
+        }
+        Ok(())
+    }
+}
+
+/// Pages that are to be sent, with their processes.
+type Chunks = std::vec::IntoIter<(i32, memory::Ranges)>;
