@@ -370,11 +370,12 @@ impl Crew {
         let complain = |text: String| output::error(&anyhow::anyhow!(text));
         let mut exit = None;
         match report {
-            Ok(Some(Report::Here { node, name, frozen })) => {
+            Ok(Some(Report::Here { node, name, frozen, way })) => {
+                let way = way.map_or_else(String::new, |way| format!(", {way}"));
                 match frozen.map(|time| time.as_secs_f64() * 1e3) {
                     _ if !self.options.verbose => {}
                     Some(ms) => output::note(format_args!(
-                        "{who} moved from {at} to {name}, frozen for {ms:.1} ms"
+                        "{who} moved from {at} to {name}, frozen for {ms:.1} ms{way}"
                     )),
                     None => output::note(format_args!("{who} started on {name}")),
                 }

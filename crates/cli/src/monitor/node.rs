@@ -114,6 +114,9 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
     let duties = [Duty::Open, Duty::Cordoned, Duty::Draining, Duty::Drained];
     let duties = duties.map(|duty| (duty.name(), u64::from(duty == info.identity.duty)));
     all.family("duty", "1 for its present state of maintenance.", "duty", duties);
+    let ways = [("twin", host.arrivals_by_twin), ("criu", host.arrivals_by_criu)];
+    let help = "Unmodified programs that have moved to it. Its log says why one needed CRIU.";
+    all.family("program_arrivals_total", help, "way", ways);
     all.one("cpu_seconds_total", "The daemon's own CPU time.", seconds(cost.cpu_us.total));
     add_load(&mut all, &usage.load);
     all.one("uptime_seconds", "Since it joined the cluster.", uptime.as_secs());

@@ -238,6 +238,8 @@ pub struct ProcessInfo {
     pub pid: Option<u32>,
     pub load: Load,
     pub job: Option<JobId>,
+    /// Of its last move, if it is an unmodified program.
+    pub way: Option<crate::program::Way>,
 }
 
 /// The reason for the one failed restore that a fault can cause, and that passes by itself.
@@ -278,6 +280,9 @@ pub struct HostUsage {
     /// Of the moves from here. Starting a process on another node is no move, nor is `TryMove`.
     pub moves_completed: u64,
     pub moves_refused: u64,
+    /// The unmodified programs that have come here in each way.
+    pub arrivals_by_twin: u64,
+    pub arrivals_by_criu: u64,
     /// From call to return, for a sample of the writes that both began and ended here.
     pub write_time: Histogram,
     /// How long each move from here stopped its process.

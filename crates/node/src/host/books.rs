@@ -9,6 +9,7 @@ use super::Host;
 use crate::control::{HostUsage, ProcessInfo};
 use crate::demand::{Candidate, NodeLoad, Sampler};
 use crate::load::{Gauge, Meter, Used, Window, daemon_cpu_us};
+use crate::program::Way;
 use crate::users::Owner;
 
 /// One write in this many is timed.
@@ -76,6 +77,14 @@ impl Books {
             MoveOutcome::Completed => self.usage.moves_completed += 1,
             MoveOutcome::Refused(_) => self.usage.moves_refused += 1,
             MoveOutcome::Unconfirmed => {}
+        }
+    }
+
+    pub fn on_arrived(&mut self, way: Option<&Way>) {
+        match way {
+            Some(Way::Twin) => self.usage.arrivals_by_twin += 1,
+            Some(Way::Criu(_)) => self.usage.arrivals_by_criu += 1,
+            None => {}
         }
     }
 
@@ -156,6 +165,7 @@ impl Host {
         let used = pid.and_then(|pid| self.books.gauge.read_family(pid));
         Some(ProcessInfo {
             job: process.job_id(),
+            way: process.way().cloned(),
             id,
             command: process.passport.command.clone(),
             moves: process.passport.moves,

@@ -49,14 +49,16 @@ impl Log {
             self.0.clear();
         }
         let (user, command) = (passport.owner.uid, passport.command.as_str());
+        let way =
+            process.way().filter(|_| matches!(change, Change::Arrived)).map(ToString::to_string);
         let fresh = || (Ration::new(LINES_AT_ONCE, LINE_GAP), 0);
         let (ration, held_back) = self.0.entry(user).or_insert_with(fresh);
         if ration.allows_one() {
             let unlogged = Some(std::mem::take(held_back)).filter(|&count| count > 0);
-            info!(target: "driftline::programs", process = %id, user, from, to, command, reason, unlogged, "{what}");
+            info!(target: "driftline::programs", process = %id, user, from, to, command, reason, way, unlogged, "{what}");
         } else {
             *held_back += 1;
-            debug!(target: "driftline::programs", process = %id, user, from, to, command, reason, "{what}");
+            debug!(target: "driftline::programs", process = %id, user, from, to, command, reason, way, "{what}");
         }
     }
 }

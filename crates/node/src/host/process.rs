@@ -14,7 +14,7 @@ use super::Class;
 use super::books::Entry;
 use crate::cgroup::Lease;
 use crate::control::{Asker, JobId};
-use crate::program::{Anchor, Launch, Program, Programs, is_real};
+use crate::program::{Anchor, Launch, Program, Programs, Way, is_real};
 use crate::users::{Owner, REASON_CHARS_MAX, Who, visible};
 
 const HISTORY_BYTES_MAX: usize = 1 << 20;
@@ -166,6 +166,13 @@ impl Process {
     pub fn job_id(&self) -> Option<JobId> {
         match &self.body {
             Body::Alive(program) => program.job_id(),
+            Body::Unborn(_) => None,
+        }
+    }
+
+    pub fn way(&self) -> Option<&Way> {
+        match &self.body {
+            Body::Alive(program) => program.way(),
             Body::Unborn(_) => None,
         }
     }

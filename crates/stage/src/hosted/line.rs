@@ -28,7 +28,7 @@ impl Line {
             Self::Service(service) => service,
         };
         match report {
-            Report::Here { node, name, frozen } => service.on_here(node, name, frozen),
+            Report::Here { node, name, frozen, .. } => service.on_here(node, name, frozen),
             Report::Listening => service.on_ready(),
             Report::Leaving => service.on_leaving(),
             Report::Stayed(why) => service.on_stayed(why),

@@ -6,6 +6,7 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rustix::event::PollFlags;
@@ -15,13 +16,15 @@ use rustix::process::Pid;
 use super::clocks::Clocks;
 use super::criu::Criu;
 use super::holdings::field;
+use super::images::Images;
 use super::inodes::Inodes;
 use super::past::Past;
 use super::scratch::Scratch;
 use super::stdin_file::Stdin;
 use super::trace::Thread;
 use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
-use super::{Root, Warden, copies, file_table, holdings, locks};
+use super::{Root, Warden, file_table, holdings, locks};
+use crate::Paths;
 use crate::leash::Tree;
 use crate::preload::Installed;
 
@@ -37,46 +40,16 @@ impl Warden {
         tunnel: OwnedFd,
         library: Option<Installed>,
     ) -> io::Result<()> {
-        self.cell.check_movable()?;
-        self.paths.check_covers(&tree.paths).map_err(io::Error::other)?;
-        if let Some(scratch) = &tree.scratch
-            && self.scratch.as_ref().is_none_or(|ours| ours.path() != scratch)
-        {
-            let scratch = scratch.display();
-            return Err(io::Error::other(format!(
-                "the target cannot put its $TMPDIR in {scratch}"
-            )));
-        }
-        let criu = Criu::new(&self.user, &self.findings, self.room_for(tree.memory_bytes)?)?;
-        copies::check(&tree.copies, &self.user)?;
-        copies::check_read(&tree.read, &self.user)?;
-        if let Some(writes) = &mut self.writes {
-            writes.read = tree.read.keys().map(Into::into).collect();
-            writes.fence(true)?;
-        }
-        if let Some(locks) = &tree.locks {
-            let (twin, files) = locks::take(locks, self)?;
-            self.twin = Some(twin);
-            let paths = locks.files.iter().map(|(name, path)| (name.clone(), path.into()));
-            self.handed_over = paths.collect();
-            given.extend(files);
-        }
+        let room = self.check_welcome(&tree.paths, tree.scratch.as_deref(), tree.memory_bytes)?;
+        let criu = Criu::new(&self.user, &self.findings, room)?;
+        given.extend(self.take_files(tree)?);
         self.threads.clocks = Clocks::resume(tree.clocks)?;
         let inodes =
-            self.fetch(tree, &criu, Tunnel::new(tunnel)?).map_err(|error| match error.kind() {
-                io::ErrorKind::StorageFull => {
-                    io::Error::other("the target has too little memory for it")
-                }
-                _ => error,
-            })?;
-        for (index, file) in tree.linkable.values().enumerate() {
-            given.push(file.make(index, &criu.images, &self.user)?);
-        }
-        given.extend(self.restore_sockets(&tree.sockets)?);
+            self.fetch(tree, &criu.images, &mut Tunnel::new(tunnel)?, Inodes::default())?;
+        given.extend(self.make_files(tree, &criu.images, &inodes)?);
         let nameless = self.scratch.as_ref().map(Scratch::nameless);
         file_table::mend(&criu.images, tree, nameless.as_deref())?;
         tree.splits.level(&criu.images, &tree.parked.places())?;
-        self.user.with_file_rights(|| inodes.attributes.give_to_named())?;
         let founder = self.cell.found_group()?;
         let mut bare = criu.bare();
         let promise = self.intercept(&mut bare)?;
@@ -99,22 +72,86 @@ impl Warden {
             self.shared_memory = holdings::shared_memory(self.cell.processes()?);
         }
         tree.splits.restore(&mut self.threads)?;
+        tree.fork_wiped.restore(&mut self.threads)?;
+        tree.guards.clone().remove(&mut self.threads)?;
+        self.settle(tree, &inodes, library, group)
+    }
+
+    /// Fails unless a program with these needs may be here. Returns the most memory that it may take.
+    pub(super) fn check_welcome(
+        &self,
+        paths: &Paths,
+        scratch: Option<&Path>,
+        memory_bytes: u64,
+    ) -> io::Result<u64> {
+        self.cell.check_movable()?;
+        self.user.check_confined()?;
+        self.paths.check_covers(paths).map_err(io::Error::other)?;
+        if let Some(scratch) = scratch
+            && self.scratch.as_ref().is_none_or(|ours| ours.path() != scratch)
+        {
+            let scratch = scratch.display();
+            return Err(io::Error::other(format!(
+                "the target cannot put its $TMPDIR in {scratch}"
+            )));
+        }
+        self.room_for(memory_bytes)
+    }
+
+    /// Compares the files of which this node has copies. Returns the locked ones.
+    pub(super) fn take_files(&mut self, tree: &Tree) -> io::Result<Vec<OwnedFd>> {
+        self.digests.check(&tree.copies, &self.user)?;
+        self.digests.check_read(&tree.read, &self.user)?;
+        if let Some(writes) = &mut self.writes {
+            writes.read = tree.read.keys().map(Into::into).collect();
+            writes.fence(true)?;
+        }
+        let Some(locks) = &tree.locks else { return Ok(Vec::new()) };
+        let (twin, files) = locks::take(locks, self)?;
+        self.twin = Some(twin);
+        let paths = locks.files.iter().map(|(name, path)| (name.clone(), path.into()));
+        self.handed_over = paths.collect();
+        Ok(files)
+    }
+
+    /// Returns the rest of `Tree::external_names`, once all has been fetched.
+    pub(super) fn make_files(
+        &mut self,
+        tree: &Tree,
+        images: &Images,
+        inodes: &Inodes,
+    ) -> io::Result<Vec<OwnedFd>> {
+        let linkable = tree.linkable.values().enumerate();
+        let mut files = linkable
+            .map(|(index, it)| it.make(index, images, &self.user))
+            .collect::<io::Result<Vec<_>>>()?;
+        files.extend(self.restore_sockets(&tree.sockets)?);
+        self.user.with_file_rights(|| inodes.attributes.give_to_named()).map(|()| files)
+    }
+
+    /// Completes a program that has been restored in this process group, and is held.
+    pub(super) fn settle(
+        &mut self,
+        tree: &Tree,
+        inodes: &Inodes,
+        library: Option<Installed>,
+        group: Pid,
+    ) -> io::Result<()> {
         tree.inventory.check_kept_in(&self.take_inventory()?)?;
         self.user.with_file_rights(|| inodes.attributes.give_to_nameless())?;
         if let Some((scratch, library)) = self.scratch.as_ref().zip(library) {
             self.past = Past::resume(tree, &inodes.times, &mut self.threads, scratch, &self.user)?;
             library.write_notes(&self.past.notes())?;
         }
-        tree.fork_wiped.restore(&mut self.threads)?;
         tree.sigio.restore(&mut self.threads)?;
-        tree.job_control.restore(&mut self.threads, &tree.guards)?;
-        tree.settings.restore(&mut self.threads, &tree.guards)?;
-        tree.guards.clone().remove(&mut self.threads)?;
+        tree.job_control.restore(&mut self.threads)?;
+        tree.settings.restore(&mut self.threads)?;
         if let Some(place) = &tree.stdin {
             self.stdin = Stdin::restored(place, self.cell.processes()?)?;
         }
         self.cell.set_last_pid(tree.last_pid);
         self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, group, exited: false });
+        self.note_open_files();
         Ok(())
     }
 
@@ -134,25 +171,47 @@ impl Warden {
         Ok(room)
     }
 
-    fn fetch(&mut self, tree: &Tree, criu: &Criu, mut tunnel: Tunnel) -> io::Result<Inodes> {
+    /// `inodes` are those that are known already.
+    pub(super) fn fetch(
+        &mut self,
+        tree: &Tree,
+        images: &Images,
+        tunnel: &mut Tunnel,
+        inodes: Inodes,
+    ) -> io::Result<Inodes> {
+        self.fetch_parts(tree, images, tunnel, inodes).map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull => {
+                io::Error::other("the target has too little memory for it")
+            }
+            _ => error,
+        })
+    }
+
+    pub(super) fn reserve(&mut self, tree: &Tree, inodes: &Inodes) -> io::Result<()> {
+        let mut bind = |inode, path: &_| self.sockets.bind_in_tmpdir(&tree.sockets, inode, path);
+        self.scratch.iter().try_for_each(|it| it.reserve(inodes, &self.user, &mut bind))
+    }
+
+    fn fetch_parts(
+        &mut self,
+        tree: &Tree,
+        images: &Images,
+        tunnel: &mut Tunnel,
+        mut inodes: Inodes,
+    ) -> io::Result<Inodes> {
         let mut unpacker: Option<(Pid, OwnedFd)> = None;
-        let mut inodes = Inodes::default();
         let not_unpacked = || io::Error::other("its $TMPDIR does not fit on the target");
         loop {
             match tunnel.receive(self)? {
                 Part::Bytes(Destination::Image(name), count) => {
-                    tunnel.receive_into(criu.images.append(&name)?.as_fd(), count, self)?;
+                    tunnel.receive_into(images.append(&name)?.as_fd(), count, self)?;
                 }
                 Part::Bytes(Destination::Inodes, count) => {
                     // In a file first, so that its size is bounded as the image's is.
-                    tunnel.receive_into(criu.images.append(INODES)?.as_fd(), count, self)?;
-                    let encoded = criu.images.read(INODES)?;
+                    tunnel.receive_into(images.append(INODES)?.as_fd(), count, self)?;
+                    let encoded = images.read(INODES)?;
                     inodes = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
-                    let mut bind =
-                        |inode, path: &_| self.sockets.bind_in_tmpdir(&tree.sockets, inode, path);
-                    self.scratch
-                        .iter()
-                        .try_for_each(|it| it.reserve(&inodes, &self.user, &mut bind))?;
+                    self.reserve(tree, &inodes)?;
                 }
                 Part::Bytes(Destination::Scratch, count) => {
                     let (_, input) = match &unpacker {
@@ -167,6 +226,7 @@ impl Warden {
                         }
                     })?;
                 }
+                Part::Value(_) => return Err(io::Error::other("its image is malformed")),
                 Part::End(result) => break result.map_err(io::Error::other)?,
             }
         }

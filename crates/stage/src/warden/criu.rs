@@ -15,7 +15,6 @@ use std::process::{Command, Stdio};
 use bytes::Bytes;
 use rustix::fs::{MemfdFlags, OFlags, memfd_create};
 use rustix::io::{FdFlags, fcntl_setfd};
-use rustix::process::Pid;
 use rustix::thread::{CapabilitySet, set_no_new_privs};
 
 use super::images::Images;
@@ -51,16 +50,20 @@ pub(super) fn overlooks_filter() -> bool {
 }
 
 impl Criu {
+    pub fn find() -> io::Result<PathBuf> {
+        let places = places();
+        places.iter().find(|path| path.exists()).cloned().ok_or_else(|| {
+            let place = places[0].display();
+            io::Error::other(format!(
+                "there is no CRIU at {place}; scripts/install-criu builds one"
+            ))
+        })
+    }
+
     /// `findings` are those of an earlier run on this node, or empty.
     pub fn new(user: &User, findings: &[u8], image_bytes_max: u64) -> io::Result<Self> {
         user.check_confined()?;
-        let places = places();
-        let Some(program) = places.iter().find(|path| path.exists()).cloned() else {
-            let place = places[0].display();
-            return Err(io::Error::other(format!(
-                "there is no CRIU at {place}; scripts/install-criu builds one"
-            )));
-        };
+        let program = Self::find()?;
         let images = Images::new(user.ids(), image_bytes_max)?;
         let log = memfd_create("log", MemfdFlags::CLOEXEC)?.into();
         let criu = Self { program, user: user.clone(), images, log };
@@ -76,7 +79,7 @@ impl Criu {
     /// The variables are read by the CRIU that `scripts/install-criu` builds, which says why.
     pub fn dump(
         &self,
-        root: Pid,
+        root: i32,
         external: &[String],
         deleted: &BTreeMap<String, OwnedFd>,
     ) -> io::Result<Command> {

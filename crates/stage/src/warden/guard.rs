@@ -78,11 +78,6 @@ impl Guards {
         Ok(())
     }
 
-    /// The address of memory in the process that an injected call may write to.
-    pub(super) fn spare_memory(&self, pid: i32) -> Option<u64> {
-        self.0.get(&pid)?.memory.end.checked_sub(STACK_BYTES)
-    }
-
     /// Lets CRIU go on from a stop. If it is ending, the threads that it still traces are sent into
     /// their handlers, since the code that it has left them in may no longer even be mapped.
     pub(super) fn on_stop(&self, criu: Thread, status: WaitStatus) {

@@ -14,12 +14,10 @@ pub(super) use driftline_twin::procfs::{duplicate, field, is_one_opening, known_
 use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, statx};
 
 use super::filter::{is_needed as needs_own_filter, is_sandboxed};
-use super::fork_wiped::ForkWiped;
 use super::linkable::Linkable;
 use super::mapping::{Mapping, hexadecimal};
 use super::sigio::Sigio;
 use super::sockets::Listing;
-use super::splits::Splits;
 use super::user::User;
 use crate::Paths;
 
@@ -79,8 +77,10 @@ pub(super) struct Holdings {
     /// It has shared memory without a file, and is not root's.
     pub has_shared_memory: bool,
     pub sigio: Sigio,
-    pub splits: Splits,
-    pub fork_wiped: ForkWiped,
+    /// It can take a mutex in a file without any call.
+    pub maps_for_writing: bool,
+    /// Its thorough check has had to read the machine's list of locks.
+    pub needs_lock_table: bool,
 }
 
 impl Holdings {
@@ -319,6 +319,7 @@ impl Rules<'_> {
             ));
         }
         if !is_deleted {
+            held.maps_for_writing |= access == "rw-s";
             return self
                 .judge_path("has mapped", path, access == "rw-s", held)
                 .filter(|_| path != "/dev/zero");

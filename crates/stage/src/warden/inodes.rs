@@ -139,6 +139,10 @@ impl Inodes {
         files.try_for_each(|(&number, _)| fs::remove_file(aside(number)))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.named.is_empty()
+    }
+
     /// For `tar`, with a zero after each.
     pub fn names_to_pack(&self) -> Vec<u8> {
         let mut names = b".\0".to_vec();

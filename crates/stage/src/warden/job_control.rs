@@ -8,7 +8,6 @@ use std::io;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::guard::Guards;
 use super::holdings::field;
 use super::injection::Injector;
 use super::threads::Threads;
@@ -33,19 +32,18 @@ enum Kind {
 }
 
 impl JobControl {
-    /// The threads must be held and guarded.
-    pub(super) fn of(threads: &mut Threads, guards: &Guards) -> io::Result<Self> {
+    /// The threads must be held.
+    pub(super) fn of(threads: &mut Threads) -> io::Result<Self> {
         let (held, mut corrections) = (threads.all_held(), Vec::new());
-        for &child in held.iter().filter(|it| guards.spare_memory(it.0).is_some()) {
-            let parent = field(&child.text("status"), "PPid:").and_then(|it| it.parse().ok());
-            let parent = parent.map(Thread).filter(|it| held.binary_search(it).is_ok());
-            let Some((parent, memory)) =
-                parent.and_then(|it| Some((it, guards.spare_memory(it.0)?)))
-            else {
-                continue;
-            };
+        for &child in &held {
+            let status = child.text("status");
+            let id = |name| field(&status, name).and_then(|it| it.parse().ok()).map(Thread);
+            let parent = id("PPid:").filter(|it| held.binary_search(it).is_ok());
+            let Some(parent) = parent.filter(|_| id("Tgid:") == Some(child)) else { continue };
             let options = libc::WSTOPPED | libc::WCONTINUED | libc::WNOWAIT;
-            let kind = match threads.inject(parent, |it| ask_about(it, child, options, memory))? {
+            let kind = match threads
+                .inject_with_room(parent, |it, memory| ask_about(it, child, options, memory))?
+            {
                 0 if threads.is_paused(child) => Kind::CollectedStop,
                 libc::CLD_CONTINUED => Kind::UncollectedContinuation,
                 _ => continue,
@@ -56,15 +54,13 @@ impl JobControl {
         Ok(Self(corrections))
     }
 
-    /// The threads must be held and guarded.
-    pub(super) fn restore(&self, threads: &mut Threads, guards: &Guards) -> io::Result<()> {
+    /// The threads must be held.
+    pub(super) fn restore(&self, threads: &mut Threads) -> io::Result<()> {
         for &Correction { parent, child, kind, was_signalled } in &self.0 {
             if kind == Kind::UncollectedContinuation && !threads.is_paused(child) {
-                let memory = guards.spare_memory(child.0).ok_or(Errno::SRCH)?;
-                threads.inject(child, |it| stop_and_continue(it, memory))?;
+                threads.inject_with_room(child, stop_and_continue)?;
             }
-            let memory = guards.spare_memory(parent.0).ok_or(Errno::SRCH)?;
-            threads.inject(parent, |it| {
+            threads.inject_with_room(parent, |it, memory| {
                 if kind == Kind::CollectedStop {
                     ask_about(it, child, libc::WSTOPPED, memory)?;
                 }

@@ -20,6 +20,7 @@ use rustix::thread::{
 
 use super::holdings::field;
 use super::threads::Threads;
+use super::trace::Thread;
 use super::user::User;
 
 /// It has ended and has not been reaped, so it has nothing left but its credentials.
@@ -30,6 +31,14 @@ pub(super) fn check(threads: &mut Threads, user: &User) -> io::Result<()> {
     let mut witnesses = BTreeMap::new();
     for thread in threads.all_held() {
         let status = thread.text("status");
+        // Only a thread with this flag or with a capability can enter a sandbox.
+        if !user.is_root()
+            && field(&status, "NoNewPrivs:") == Some("0")
+            && user.has_in_namespace(thread.0)
+            || ask_about(threads, thread, std::process::id())? == Err(Errno::FAULT)
+        {
+            continue;
+        }
         let id = |name| field(&status, name).and_then(|it| it.parse().ok()).ok_or(Errno::SRCH);
         let witness = match witnesses.entry((id("Uid:")?, id("Gid:")?)) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -38,9 +47,7 @@ pub(super) fn check(threads: &mut Threads, user: &User) -> io::Result<()> {
                 entry.insert(witness)
             }
         };
-        // The call has nowhere to put its answer, which it finds out only if it may give one.
-        let about = [witness.0.id().into()];
-        match threads.inject(thread, |it| Ok(it.call(libc::SYS_get_robust_list, &about)))? {
+        match ask_about(threads, thread, witness.0.id())? {
             Err(Errno::FAULT) => {}
             Err(Errno::PERM | Errno::ACCESS) => {
                 return Err(io::Error::other(format!(
@@ -53,6 +60,11 @@ pub(super) fn check(threads: &mut Threads, user: &User) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// The call has nowhere to put its answer, which it finds out only if it may give one.
+fn ask_about(threads: &mut Threads, thread: Thread, pid: u32) -> io::Result<Result<u64, Errno>> {
+    threads.inject(thread, |it| Ok(it.call(libc::SYS_get_robust_list, &[pid.into()])))
 }
 
 impl Witness {

@@ -6,6 +6,7 @@
 //! A pid namespace's `/proc/locks` leaves out those whose takers have ended, so the machine's is read.
 //! A node in a container has no such list, and tries to lock the file itself.
 
+use std::cell::OnceCell;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::AsRawFd;
@@ -34,7 +35,8 @@ pub(super) struct NodesProc {
 /// The locks that belong to open files, as they were at one moment.
 pub(super) struct LockTable<'a> {
     proc: &'a NodesProc,
-    list: String,
+    /// The first reading in a while takes tens of milliseconds, and most programs need none.
+    list: OnceCell<Option<String>>,
 }
 
 impl NodesProc {
@@ -50,8 +52,8 @@ impl NodesProc {
         self.is_machines && self.is_roots
     }
 
-    pub fn locks(&self) -> io::Result<LockTable<'_>> {
-        Ok(LockTable { proc: self, list: fs::read_to_string(self.path("locks"))? })
+    pub fn locks(&self) -> LockTable<'_> {
+        LockTable { proc: self, list: OnceCell::new() }
     }
 
     /// Those of the node and of the machine's first process, by paths that lead out of the stage's mounts.
@@ -88,14 +90,23 @@ impl LockTable<'_> {
         finds_one(self)
             && PAUSES.into_iter().all(|pause| {
                 thread::sleep(Duration::from_millis(pause));
-                self.proc.locks().ok().is_none_or(|table| finds_one(&table))
+                finds_one(&self.proc.locks())
             })
     }
 
-    /// Whether the list has a lock on the file that no other program is seen to hold.
+    /// `None` if it cannot be read.
+    pub fn list(&self) -> Option<&str> {
+        self.list.get_or_init(|| fs::read_to_string(self.proc.path("locks")).ok()).as_deref()
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.list.get().is_some()
+    }
+
+    /// Whether the list may have a lock on the file that no other program is seen to hold.
     fn lists_one_on(&self, mapping: &Mapping) -> bool {
-        let file = mapping.identity();
-        let mut on_it = self.list.lines().filter_map(parse).filter(|(_, locked)| *locked == file);
+        let (Some(list), file) = (self.list(), mapping.identity()) else { return true };
+        let mut on_it = list.lines().filter_map(parse).filter(|(_, locked)| *locked == file);
         on_it.any(|(taker, _)| !self.proc.has_descriptor_with_lock(taker, &file))
     }
 
@@ -104,8 +115,11 @@ impl LockTable<'_> {
     fn hides_one_on(&self, mapping: &Mapping) -> bool {
         let (path, file) = (mapping.path, mapping.identity());
         // No other lock can be beside an exclusive one.
-        let mut exclusive =
-            self.list.lines().filter(|it| it.contains("FLOCK") && it.contains("WRITE"));
+        let mut exclusive = self
+            .list()
+            .unwrap_or_default()
+            .lines()
+            .filter(|it| it.contains("FLOCK") && it.contains("WRITE"));
         if self.proc.is_machines || exclusive.any(|line| parse(line).is_some_and(|it| it.1 == file))
         {
             return false;
@@ -138,7 +152,7 @@ mod tests {
     #[test]
     fn a_node_in_a_container_finds_a_lock_that_its_list_leaves_out() {
         let proc = NodesProc { is_machines: false, ..NodesProc::open().unwrap() };
-        let table = LockTable { proc: &proc, list: String::new() };
+        let table = LockTable { proc: &proc, list: Some(String::new()).into() };
         let file = tempfile::NamedTempFile::new().unwrap();
         let line = format!("0-1000 r--s 0 00:01 1 {}", file.path().display());
         let mapping = Mapping::all_in(line.as_bytes()).next().unwrap();

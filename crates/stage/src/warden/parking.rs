@@ -53,17 +53,22 @@ impl Context {
 impl Parked {
     /// Changes nothing yet. The thread must be stopped.
     pub fn plan(thread: Thread, context: &Context) -> io::Result<Self> {
+        // A sandbox may forbid `pause`, so a thread that has one spins.
+        let code = if is_filtered(thread) { JUMP_TO_ITSELF } else { SYSCALL };
+        let parked = Self::nowhere(thread, context)?;
+        Ok(Self { place: find_place(thread, context, code)?, ..parked })
+    }
+
+    pub fn nowhere(thread: Thread, context: &Context) -> io::Result<Self> {
         if matches!(context.rest, Rest::Unknown) {
             return Err(io::Error::other(
                 "it was stopped twice in one wait, whose end only this kernel knows; it can move \
                  once it has been continued",
             ));
         }
-        // A sandbox may forbid `pause`, so a thread that has one spins.
-        let code = if is_filtered(thread) { JUMP_TO_ITSELF } else { SYSCALL };
-        let (place, mut context) = (find_place(thread, context, code)?, context.clone());
+        let mut context = context.clone();
         context.leave_sequence(thread);
-        Ok(Self { context, place })
+        Ok(Self { context, place: 0 })
     }
 
     /// Parks the thread, and stops tracing it.

@@ -32,7 +32,6 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::attributes::following;
-use super::guard::Guards;
 use super::holdings::field;
 use super::injection::Injector;
 use super::scratch::Scratch;
@@ -89,13 +88,9 @@ pub(super) struct Past {
 }
 
 impl Past {
-    /// The threads must be held and guarded.
-    pub fn processor_time(
-        &self,
-        threads: &mut Threads,
-        guards: &Guards,
-    ) -> io::Result<ProcessorTime> {
-        let mut shown = ProcessorTime::measure(threads, guards)?;
+    /// The threads must be held.
+    pub fn processor_time(&self, threads: &mut Threads) -> io::Result<ProcessorTime> {
+        let mut shown = ProcessorTime::measure(threads)?;
         for (thread, usage) in &mut shown.threads {
             *usage = add(*usage, self.ahead.threads.get(thread).copied().unwrap_or_default());
         }
@@ -143,7 +138,7 @@ impl Past {
         Ok(FileTimes(paths.iter().filter_map(times).collect()))
     }
 
-    /// The program has been restored, and is held with its guards.
+    /// The program has been restored, and is held.
     pub fn resume(
         tree: &Tree,
         times: &FileTimes,
@@ -168,7 +163,7 @@ impl Past {
         }
         let past = Self {
             pipes: pipes.filter_map(|&(it, shown)| Some((look_at_pipe(it)?, shown))).collect(),
-            ahead: ProcessorTime::measure(threads, &tree.guards)?.lag_behind(&tree.processor_time),
+            ahead: ProcessorTime::measure(threads)?.lag_behind(&tree.processor_time),
             files,
             renumbered,
         };
@@ -241,7 +236,7 @@ impl Process {
 
 impl ProcessorTime {
     /// By the kernel's count. `/proc` would round it to ticks, which would add up over many moves.
-    fn measure(threads: &mut Threads, guards: &Guards) -> io::Result<Self> {
+    fn measure(threads: &mut Threads) -> io::Result<Self> {
         let mut time = Self::default();
         for thread in threads.all_held() {
             let children = thread.text("children");
@@ -250,9 +245,8 @@ impl ProcessorTime {
                 .extend(children.filter_map(|it| Some((it, Process::ended(Thread(it))?))));
             let status = thread.text("status");
             let number = |name| field(&status, name).and_then(|it| it.parse().ok()).unwrap_or(0);
-            let Some(answer) = guards.spare_memory(number("Tgid:")) else { continue };
-            let usage = |injector: &Injector, whose| usage(injector, whose, answer);
-            threads.inject(thread, |it| {
+            threads.inject_with_room(thread, |it, answer| {
+                let usage = |injector: &Injector, whose| usage(injector, whose, answer);
                 time.threads.insert(thread.0, usage(it, libc::RUSAGE_THREAD)?);
                 if number("Tgid:") == thread.0 {
                     let own = usage(it, libc::RUSAGE_SELF)?;

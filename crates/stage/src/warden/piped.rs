@@ -30,6 +30,9 @@ impl Warden {
     }
 
     pub(super) fn copy_pipes(&mut self) -> io::Result<Vec<Piped>> {
+        if !self.plumbing.has_pipes() {
+            return Ok(Vec::new());
+        }
         let mut copy = file_of(&[])?;
         // SAFETY: the warden has one thread.
         let copier = match unsafe { libc::fork() } {

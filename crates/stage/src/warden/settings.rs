@@ -9,9 +9,8 @@ use std::io;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::guard::Guards;
 use super::injection::Injector;
-use super::threads::Threads;
+use super::threads::{ROOM_BYTES, Threads};
 use super::trace::Thread;
 
 const IOPRIO_WHO_PROCESS: u64 = 1;
@@ -20,7 +19,7 @@ const NICENESS_BIAS: u64 = 20;
 const PR_SET_MDWE: u64 = 65;
 const PR_GET_MDWE: u64 = 66;
 /// Room for a set of 8,192 processors, or for a memory policy and its set of nodes.
-const WORDS: usize = 128;
+const WORDS: usize = ROOM_BYTES / 8;
 const BYTES: u64 = 8 * WORDS as u64;
 const NODES_MAX: u64 = 1024;
 /// A new session keyring has one link, to the user's own.
@@ -54,16 +53,13 @@ struct Held<'a>(&'a Injector, u64);
 struct Myself(std::cell::Cell<[u64; WORDS]>);
 
 impl Settings {
-    /// The threads must be held and guarded. Fails if one has keys, which cannot be carried.
-    pub(super) fn of(threads: &mut Threads, guards: &Guards) -> io::Result<Self> {
+    /// The threads must be held. Fails if one has keys, which cannot be carried.
+    pub(super) fn of(threads: &mut Threads) -> io::Result<Self> {
         let myself = Myself([0; WORDS].into());
         let (inherited, session) = (Kind::ALL.map(|it| it.get(&myself)), session_keyring(&myself));
         let mut settings = Self::default();
         for thread in threads.all_held() {
-            let Some(memory) = thread.first().and_then(|it| guards.spare_memory(it.0)) else {
-                continue;
-            };
-            let own = threads.inject(thread, |it| {
+            let own = threads.inject_with_room(thread, |it, memory| {
                 let held = Held(it, memory);
                 if has_keys(&held, session) {
                     let why = "has keys in a keyring of its own, which cannot move";
@@ -82,13 +78,10 @@ impl Settings {
         Ok(settings)
     }
 
-    /// The threads must be held and guarded.
-    pub(super) fn restore(&self, threads: &mut Threads, guards: &Guards) -> io::Result<()> {
+    /// The threads must be held.
+    pub(super) fn restore(&self, threads: &mut Threads) -> io::Result<()> {
         for (&thread, own) in &self.0 {
-            let memory = thread.first().and_then(|it| guards.spare_memory(it.0));
-            // The address is another node's word.
-            let memory = memory.filter(|it| it.checked_add(BYTES).is_some()).ok_or(Errno::SRCH)?;
-            threads.inject(thread, |it| {
+            threads.inject_with_room(thread, |it, memory| {
                 let held = Held(it, memory);
                 let Some((kind, _)) = own.iter().find(|(kind, value)| !kind.set(&held, value))
                 else {
@@ -142,11 +135,19 @@ impl Kind {
             Self::TimerSlack => prctl(libc::PR_GET_TIMERSLACK as u64),
             Self::MemoryErrors => prctl(libc::PR_MCE_KILL_GET as u64),
             Self::WritableCode => prctl(PR_GET_MDWE),
-            // The guard's memory is new, so it is locked only after `mlockall`, and then this fails.
+            // New memory is locked only after `mlockall`, and then this `msync` fails.
             Self::LockedFuture => {
-                let flags = libc::MS_INVALIDATE as u64;
-                Ok((caller.call(libc::SYS_msync, &[memory & !0xfff, 1, flags]) == Err(Errno::BUSY))
-                    .into())
+                let kind = (libc::MAP_PRIVATE | libc::MAP_ANONYMOUS) as u64;
+                match caller.call(libc::SYS_mmap, &[0, 1, 0, kind, u64::MAX, 0]) {
+                    Ok(page) => {
+                        let synced =
+                            caller.call(libc::SYS_msync, &[page, 1, libc::MS_INVALIDATE as u64]);
+                        caller
+                            .call(libc::SYS_munmap, &[page, 1])
+                            .map(|_| (synced == Err(Errno::BUSY)).into())
+                    }
+                    Err(error) => Ok((error == Errno::AGAIN).into()),
+                }
             }
         };
         number.ok().map(|it| vec![it])
@@ -234,10 +235,10 @@ impl Caller for Held<'_> {
 
 impl Caller for Myself {
     fn call(&self, number: i64, arguments: &[u64]) -> Result<u64, Errno> {
-        let [one, two, three, four, five] =
+        let [one, two, three, four, five, six] =
             std::array::from_fn(|at| arguments.get(at).copied().unwrap_or(0));
         // SAFETY: the calls that read a setting write to no memory but this caller's own.
-        match unsafe { libc::syscall(number, one, two, three, four, five) } {
+        match unsafe { libc::syscall(number, one, two, three, four, five, six) } {
             -1 => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
             result => Ok(result as u64),
         }

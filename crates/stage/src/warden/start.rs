@@ -20,7 +20,7 @@ use crate::{Plan, StdinFile, preload};
 
 impl Warden {
     pub(super) fn start(&mut self, plan: &Plan) -> io::Result<()> {
-        let streams = self.plumb(plan, &[])?;
+        let streams = self.plumb(plan)?;
         let founder = self.cell.found_group()?;
         self.cell.scatter_pids();
         let shared = self.paths.shared().iter().map(PathBuf::as_path);

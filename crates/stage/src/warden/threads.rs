@@ -31,6 +31,7 @@ use super::sleep::Sleep;
 use super::trace::{CALL_STOP, Registers, Thread};
 use crate::leash::{Cause, Failure, Mend};
 
+pub(super) const ROOM_BYTES: usize = 1024;
 const WRITES: [i64; 3] = [libc::SYS_write, libc::SYS_writev, libc::SYS_pwritev2];
 
 #[derive(Default)]
@@ -137,15 +138,46 @@ impl Threads {
 
     /// What the held threads will be once they are parked. Nothing is changed yet.
     pub fn plan_parking(&self) -> io::Result<Lot> {
-        let plan = |(thread, held): (Thread, &Held)| match &held.context {
+        self.plan(Parked::plan)
+    }
+
+    /// The same for threads that are never parked, since their twins are traced from their birth.
+    pub fn plan_twins(&self) -> io::Result<Lot> {
+        self.plan(Parked::nowhere)
+    }
+
+    /// Fails unless each held thread may be given registers.
+    pub fn check_steerable(&self) -> io::Result<()> {
+        self.held().try_for_each(|it| self.steerable(it).map(drop))
+    }
+
+    fn plan(&self, park: fn(Thread, &Context) -> io::Result<Parked>) -> io::Result<Lot> {
+        let plan = |it: (Thread, &Held)| Ok((it.0, park(it.0, self.steerable(it)?)?));
+        self.held().map(plan).collect::<io::Result<_>>().map(Lot)
+    }
+
+    fn steerable<'a>(&self, (thread, held): (Thread, &'a Held)) -> io::Result<&'a Context> {
+        match &held.context {
             None => Err(io::Error::other("it has a 32-bit program, which cannot move")),
             Some(_) if !self.may_steer(thread) => Err(io::Error::other(
                 "it has a set-user-ID or set-group-ID program, or one that has capabilities, a user \
                  namespace of its own or a ban on debuggers, with which only root's stages move",
             )),
-            Some(context) => Ok((thread, Parked::plan(thread, context)?)),
-        };
-        self.held().map(plan).collect::<io::Result<_>>().map(Lot)
+            Some(context) => Ok(context),
+        }
+    }
+
+    /// Holds the threads of a twin, which are traced and stopped.
+    pub fn take_twins(&mut self, twins: &[Thread], mut lot: Lot) -> io::Result<()> {
+        let differ = || io::Error::other("its twin does not have the same threads and rights");
+        self.is_holding = true;
+        for &thread in twins {
+            let parked = lot.0.remove(&thread).filter(|_| self.may_steer(thread));
+            let context = Some(parked.ok_or_else(differ)?.context);
+            let held = Held { context, is_paused: false, awaits_mend: false };
+            self.traced.insert(thread, Traced::Held(held));
+        }
+        lot.0.is_empty().then_some(()).ok_or_else(differ)
     }
 
     pub fn is_holding(&self) -> bool {
@@ -177,6 +209,36 @@ impl Threads {
         let result = work(&injector);
         *is_paused = injector.finish();
         result
+    }
+
+    /// The same, with the address of `ROOM_BYTES` for those calls to use. They are borrowed from the thread's
+    /// stack, so its whole process must be held.
+    pub fn inject_with_room<T>(
+        &mut self,
+        thread: Thread,
+        work: impl FnOnce(&Injector, u64) -> io::Result<T>,
+    ) -> io::Result<T> {
+        const PAGE_BYTES: u64 = 4096;
+        let stack = match self.traced.get(&thread) {
+            Some(Traced::Held(Held { context: Some(it), .. })) => it.registers.stack(),
+            _ => 0,
+        };
+        let read = |address| thread.words::<{ ROOM_BYTES / 8 }>(address);
+        self.inject(thread, |injector| {
+            // A new thread's pointer may be just past the top of its stack.
+            let mut pages =
+                [stack.wrapping_sub(1), stack].into_iter().map(|it| it & !(PAGE_BYTES - 1));
+            let (room, before) = (pages.find_map(|it| Some((it, read(it)?)))).ok_or_else(|| {
+                io::Error::other("one of its threads has no stack just now; try again")
+            })?;
+            let result = work(injector, room);
+            let words =
+                before.into_iter().zip(read(room).unwrap_or(before)).zip((room..).step_by(8));
+            for ((word, _), address) in words.filter(|((before, now), _)| before != now) {
+                thread.write(address, &[word]);
+            }
+            result
+        })
     }
 
     pub fn park(&mut self, lot: Lot) {

@@ -10,6 +10,7 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice, tee};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// What the kernel lets any user have in a pipe.
@@ -17,11 +18,14 @@ pub(super) const PIPE_BYTES: usize = 1 << 20;
 /// Anything else at the start is a node's refusal of the tunnel.
 const MARK: [u8; 4] = *b"PAGE";
 const PART_BYTES_MAX: usize = 16 << 10;
+const VALUE_BYTES_MAX: u32 = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Part {
     /// So many bytes follow, to be appended there.
     Bytes(Destination, u64),
+    /// So many bytes follow, which encode what the reader expects at this point.
+    Value(u32),
     /// The last. Only an `Ok` says that what came is whole.
     End(Result<(), String>),
 }
@@ -56,10 +60,37 @@ impl Tunnel {
     }
 
     pub fn send(&mut self, part: &Part, wait: &mut impl Wait) -> io::Result<()> {
+        let whole = self.frame(part, &[])?;
+        self.write(&whole, wait)
+    }
+
+    pub fn send_value(&mut self, value: &impl Serialize, wait: &mut impl Wait) -> io::Result<()> {
+        let encoded = postcard::to_stdvec(value).map_err(io::Error::other)?;
+        let whole = self.frame(&Part::Value(encoded.len() as u32), &encoded)?;
+        self.write(&whole, wait)
+    }
+
+    pub fn receive_value<T: DeserializeOwned>(&mut self, wait: &mut impl Wait) -> io::Result<T> {
+        let Part::Value(count @ ..VALUE_BYTES_MAX) = self.receive(wait)? else {
+            return Err(io::Error::other("its description is too long, or malformed"));
+        };
+        let mut encoded = vec![0; count as usize];
+        self.read(&mut encoded, wait)?;
+        postcard::from_bytes(&encoded).map_err(io::Error::other)
+    }
+
+    /// For bytes that have a framing of their own, between two parts.
+    pub fn read_some(&self, into: &mut [u8], wait: &mut impl Wait) -> io::Result<usize> {
+        let mut count = 0;
+        let least = into.len().min(1);
+        let step = |_| rustix::io::read(&self.socket, &mut *into).inspect(|&it| count = it);
+        self.repeat(least, PollFlags::IN, wait, step).map(|()| count)
+    }
+
+    fn frame(&mut self, part: &Part, bytes: &[u8]) -> io::Result<Vec<u8>> {
         let encoded = postcard::to_stdvec(part).map_err(io::Error::other)?;
         let mark = if std::mem::replace(&mut self.is_marked, true) { &[][..] } else { &MARK };
-        let whole = [mark, &(encoded.len() as u32).to_le_bytes(), &encoded].concat();
-        self.write(&whole, wait)
+        Ok([mark, &(encoded.len() as u32).to_le_bytes(), &encoded, bytes].concat())
     }
 
     pub fn send_bytes(
@@ -130,7 +161,7 @@ impl Tunnel {
         })
     }
 
-    fn write(&self, bytes: &[u8], wait: &mut impl Wait) -> io::Result<()> {
+    pub fn write(&self, bytes: &[u8], wait: &mut impl Wait) -> io::Result<()> {
         let step = |done: usize| rustix::io::write(&self.socket, &bytes[done..]);
         self.repeat(bytes.len(), PollFlags::OUT, wait, step)
     }

@@ -4,7 +4,9 @@
 
 use std::collections::BTreeSet;
 use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::{fs, io};
 
 use rustix::fs::{Dir, Mode, OFlags, openat};
@@ -33,13 +35,9 @@ pub(super) fn check(
         if process.state() == Some('Z') {
             continue;
         }
-        let maps = fs::read(format!("/proc/{}/smaps", process.0))?;
+        let maps = fs::read(format!("/proc/{}/maps", process.0))?;
         let mappings: Vec<_> = Mapping::all_in(&maps).collect();
-        for area in PrivateArea::all_in(&String::from_utf8_lossy(&maps)) {
-            held.splits.note(process, &area);
-            held.fork_wiped.note(process, &area);
-        }
-        let objection = judge_process(process, held, &maps)?
+        let objection = judge_process(process, held)?
             .or_else(|| mappings.iter().find_map(|it| judge_mapping(it, rules, held, locks)))
             .or_else(|| threads.iter().find_map(|it| judge_thread(Thread(it.1), rules, &mappings)));
         if let Some(objection) = objection {
@@ -60,6 +58,25 @@ pub(super) fn check(
     }
 }
 
+/// What CRIU drops of the areas of memory. Reading their flags takes as long as walking all their pages.
+pub(super) fn areas(processes: impl Iterator<Item = i32>) -> io::Result<(Splits, ForkWiped)> {
+    let (mut splits, mut fork_wiped) = <(Splits, ForkWiped)>::default();
+    for process in processes.map(Thread).filter(|it| it.state() != Some('Z')) {
+        let maps = fs::read(format!("/proc/{}/smaps", process.0))?;
+        if has_flag(&maps, b"sl") {
+            return Err(io::Error::other(format!(
+                "`{}` has sealed some of its memory (`mseal`), which a move would undo",
+                process.text("comm").trim_end()
+            )));
+        }
+        for area in PrivateArea::all_in(&String::from_utf8_lossy(&maps)) {
+            splits.note(process, &area);
+            fork_wiped.note(process, &area);
+        }
+    }
+    Ok((splits, fork_wiped))
+}
+
 /// Where something is mounted that does not follow a mount of the machine's.
 pub(super) fn own_mounts() -> io::Result<BTreeSet<String>> {
     let table = String::from_utf8_lossy(&fs::read("/proc/self/mountinfo")?).into_owned();
@@ -67,7 +84,7 @@ pub(super) fn own_mounts() -> io::Result<BTreeSet<String>> {
     Ok(own.filter_map(|line| Some(line.split(' ').nth(4)?.to_owned())).collect())
 }
 
-fn judge_process(process: Thread, held: &Holdings, maps: &[u8]) -> io::Result<Objection> {
+fn judge_process(process: Thread, held: &Holdings) -> io::Result<Objection> {
     let link = |owner: &str, kind: &str| fs::read_link(format!("/proc/{owner}/ns/{kind}")).ok();
     let is_apart = |kind: &&str| link(&process.0.to_string(), kind) != link("self", kind);
     for &(pid, number) in held.unsure_counters.iter().filter(|it| it.0 == process.0) {
@@ -75,9 +92,7 @@ fn judge_process(process: Thread, held: &Holdings, maps: &[u8]) -> io::Result<Ob
             return Ok(Some(USES_A_SEMAPHORE.to_owned()));
         }
     }
-    Ok(if has_flag(maps, b"sl") {
-        Some("has sealed some of its memory (`mseal`), which a move would undo".to_owned())
-    } else if field(&process.text("limits"), "Max cpu time").is_some_and(|it| it != "unlimited") {
+    Ok(if field(&process.text("limits"), "Max cpu time").is_some_and(|it| it != "unlimited") {
         Some(
             "has a limit on its processor time (`ulimit -t`), which would count from zero again; it \
              moves if it is run without that"
@@ -130,7 +145,9 @@ fn judge_mapping(
     held: &Holdings,
     locks: &LockTable,
 ) -> Objection {
-    if rules.paths.is_same(mapping.path) || held.locked.contains(&mapping.identity()) {
+    let is_library = rules.is_own(mapping.path) && mapping.path.ends_with(preload::FILE_NAME);
+    if is_library || rules.paths.is_same(mapping.path) || held.locked.contains(&mapping.identity())
+    {
         return None;
     }
     locks.has_one_on(mapping, |look| rules.user.with_file_rights(look)).then(|| {
@@ -169,8 +186,9 @@ fn robust_mutexes(thread: Thread) -> Vec<u64> {
 
 /// A kernel on which their file system cannot be mounted has no such queues.
 fn message_queue() -> Option<String> {
-    let root = mount_detached("mqueue", &[]).ok()?;
-    let root = openat(&root, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    // Unmounting waits for every processor.
+    static ROOT: LazyLock<Option<OwnedFd>> = LazyLock::new(|| mount_detached("mqueue", &[]).ok());
+    let root = openat(ROOT.as_ref()?, ".", OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
     let names = Dir::new(root).ok()?.flatten().map(|it| it.file_name().to_string_lossy().into());
     names.into_iter().find(|name: &String| name != "." && name != "..")
 }

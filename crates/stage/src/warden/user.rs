@@ -66,13 +66,14 @@ impl User {
         ))
     }
 
-    /// The calling process must have one thread.
-    pub fn assume(&self, capabilities: CapabilitySet) -> io::Result<()> {
-        driftline_node::memory::rank_as_program();
-        self.take_rights(capabilities)
+    /// Whether the thread is in the user namespace in which the stage's programs start.
+    pub fn has_in_namespace(&self, thread: i32) -> bool {
+        let of = |who: &str| rustix::fs::stat(format!("/proc/{who}/ns/user"));
+        let ours = self.namespace.as_ref().map_or_else(|| of("self"), rustix::fs::fstat);
+        matches!((ours, of(&thread.to_string())), (Ok(ours), Ok(its)) if ours.st_ino == its.st_ino)
     }
 
-    /// The part of that which writes no file.
+    /// The calling process must have one thread. This writes no file.
     pub fn take_rights(&self, capabilities: CapabilitySet) -> io::Result<()> {
         if let Some(namespace) = &self.namespace {
             move_into_link_name_space(namespace.as_fd(), None)?;
@@ -106,11 +107,22 @@ impl User {
 
     /// For a command that has something to do while it still has the warden's rights.
     pub fn as_tool(&self, mut command: Command, capabilities: CapabilitySet) -> Command {
+        let rank = || {
+            driftline_node::memory::rank_as_program();
+            Ok(())
+        };
+        // SAFETY: the warden has one thread, so its child may do anything.
+        unsafe { command.pre_exec(rank) };
+        self.as_ranked_tool(command, capabilities)
+    }
+
+    /// The same, for one that sees to its own rank among what the kernel kills for memory.
+    pub fn as_ranked_tool(&self, mut command: Command, capabilities: CapabilitySet) -> Command {
         let user = self.clone();
         command.env_clear().env("PATH", TOOLS).current_dir("/");
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
         // SAFETY: the warden has one thread, so its child may do anything.
-        unsafe { command.pre_exec(move || user.assume(capabilities)) };
+        unsafe { command.pre_exec(move || user.take_rights(capabilities)) };
         command
     }
 }

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use driftline_cluster::ClusterDir;
-use driftline_core::{Duty, MoveOutcome, ProcessId};
+use driftline_core::{Duty, Id, MoveOutcome, ProcessId};
 use driftline_node::control::{Request, Response};
+use driftline_node::program::Way;
 use rand::seq::IndexedRandom;
 use serde::Serialize;
 
@@ -19,6 +20,7 @@ use crate::survey::{self, Located};
 
 /// A move that meets a fault is settled by the arbiter, which may itself be recovering.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Move a process to another node, with all its streams
 #[derive(clap::Args)]
@@ -46,6 +48,12 @@ pub struct Moved {
     from: String,
     pub to: String,
     pub took_us: u64,
+    /// `twin` or `criu`, for an unmodified program.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    way: Option<&'static str>,
+    /// Why it needed CRIU.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fallback: Option<String>,
 }
 
 impl Args {
@@ -76,7 +84,13 @@ pub fn relocate(
     let (id, to, began) = (ShownId(process.0), target.name.clone(), Instant::now());
     match dir.client(from)?.call(Request::Move { process, target: target.id }, TIMEOUT)? {
         Response::Moved(MoveOutcome::Completed) => {
-            Ok(Moved { id, from: from.into(), to, took_us: began.elapsed().as_micros() as u64 })
+            let took_us = began.elapsed().as_micros() as u64;
+            let (way, fallback) = match way_of(dir, process, &to) {
+                Some(Way::Twin) => (Some("twin"), None),
+                Some(Way::Criu(why)) => (Some("criu"), Some(why)),
+                None => (None, None),
+            };
+            Ok(Moved { id, from: from.into(), to, took_us, way, fallback })
         }
         Response::Moved(MoveOutcome::Refused(why)) => bail!("{id} stays on {from}: {why}"),
         Response::Moved(MoveOutcome::Unconfirmed) => {
@@ -90,7 +104,17 @@ pub fn relocate(
 
 impl fmt::Display for Moved {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { id, from, to, took_us } = self;
-        write!(f, "moved {id} from {from} to {to} in {:.1} ms", *took_us as f64 / 1e3)
+        let Self { id, from, to, took_us, way, fallback } = self;
+        write!(f, "moved {id} from {from} to {to} in {:.1} ms", *took_us as f64 / 1e3)?;
+        way.map_or(Ok(()), |_| write!(f, ", {}", fallback.clone().map_or(Way::Twin, Way::Criu)))
+    }
+}
+
+/// `None` too if the process has gone again.
+fn way_of(dir: &ClusterDir, process: ProcessId, node: &str) -> Option<Way> {
+    let after = process.0.serial.checked_sub(1).map(|serial| Id { serial, ..process.0 });
+    match dir.client(node).ok()?.call(Request::Processes { after }, LISTING_TIMEOUT).ok()? {
+        Response::Processes(page) => page.items.into_iter().find(|it| it.id == process)?.way,
+        _ => None,
     }
 }

@@ -107,6 +107,11 @@ pub(super) struct Loan {
 }
 
 impl SavedSockets {
+    /// Whether one of them is made by a process that borrows the pid of one of the program's.
+    pub fn needs_free_pids(&self) -> bool {
+        self.inside.names().next().is_some()
+    }
+
     pub fn names(&self) -> Vec<String> {
         let at_port = self.port.sockets.iter().map(|it| &it.0);
         self.connections

@@ -1,0 +1,316 @@
+//! The source's side of a move by a twin. `driftline_twin` does the copying, and `twin_site` is the other side.
+//!
+//! The program runs meanwhile, so the warden does its usual work whenever it uses the tunnel. Any failure here
+//! leaves the program as it was, and the same move goes on by CRIU.
+
+use std::ffi::OsString;
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use driftline_twin::{Injector, Original, Source, Stop};
+use rustix::event::PollFlags;
+use serde::{Deserialize, Serialize};
+
+use super::departure::{Attempt, Files, Stopped};
+use super::inspection::Inspection;
+use super::trace::Thread;
+use super::transfer::{Destination, Part, Tunnel, Wait};
+use super::{Devices, Settings, Warden};
+use crate::Paths;
+use crate::leash::{FromWarden, ToWarden};
+
+/// What the target must know before it can begin a twin. `Tree` describes the fields.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Outline {
+    pub root: i32,
+    pub stream_names: Vec<String>,
+    pub paths: Paths,
+    pub scratch: Option<PathBuf>,
+    pub memory_bytes: u64,
+    pub devices: Devices,
+    /// The files whose digests will be compared.
+    pub compared: Vec<OsString>,
+}
+
+pub(super) struct Precopy {
+    pub attempt: u64,
+    /// It outlasts a failure, or the target would give that up as one of its own.
+    tunnel: Option<Tunnel>,
+    /// `None` after a failure.
+    source: Option<Source>,
+    findings: Findings,
+}
+
+#[derive(Default)]
+struct Findings {
+    settings: Option<Settings>,
+    inspection: Option<Inspection>,
+}
+
+/// The program, as the twin's source sees it.
+struct Sitter<'a> {
+    duty: Duty<'a>,
+    tunnel: &'a mut Tunnel,
+    findings: &'a mut Findings,
+    /// It was held before this began, for a move that was postponed.
+    stays_held: bool,
+}
+
+/// Waits as an `Attempt` does, and obeys the orders that come for a running program.
+struct Duty<'a> {
+    attempt: Attempt<'a>,
+    is_frozen: bool,
+}
+
+impl Warden {
+    /// Fails only if the program cannot go on.
+    pub(super) fn copy_ahead(&mut self, attempt: u64) -> io::Result<()> {
+        self.precopy = None;
+        let mut precopy =
+            Precopy { attempt, tunnel: None, source: None, findings: Findings::default() };
+        let was_held = self.threads.is_holding();
+        if let Err(error) = precopy.begin(self) {
+            self.tell(&FromWarden::FellBack(error.to_string()))?;
+        }
+        if self.threads.is_holding() && !was_held {
+            self.release()?;
+        }
+        self.precopy = Some(precopy);
+        self.tell(&FromWarden::CopiedAhead { attempt })
+    }
+
+    pub(super) fn has_twin(&mut self) -> bool {
+        self.precopy.take_if(|it| it.attempt <= self.called_off);
+        self.precopy.as_ref().is_some_and(|it| it.source.is_some())
+    }
+
+    /// Begins the last stop. Returns the earlier inspection, if that is known to be true still.
+    pub(super) fn hold_and_catch_up(&mut self) -> io::Result<Option<Inspection>> {
+        let stays_held = self.threads.is_holding();
+        self.hold()?;
+        let inspection = self.with_twin(|source, sitter| {
+            sitter.stays_held = stays_held;
+            loop {
+                sitter.duty.attempt.0.living_root()?;
+                let earlier = std::mem::take(sitter.findings).inspection;
+                if let Stop::Ready { is_unchanged } = source.catch_up(sitter)? {
+                    return Ok(earlier.filter(|it| is_unchanged && !it.holdings.maps_for_writing));
+                }
+                sitter.release()?;
+                source.copy_ahead(sitter)?;
+                sitter.hold()?;
+            }
+        })?;
+        if inspection.is_none() {
+            self.hold()?;
+        }
+        Ok(inspection.flatten())
+    }
+
+    /// Sends the rest of the program, and says whether it has gone to its twin.
+    pub(super) fn finish_precopy(&mut self, stopped: &Stopped) -> io::Result<bool> {
+        let Stopped { tree, piped, files, .. } = stopped;
+        let sent = self.with_twin(|source, sitter| {
+            if tree.sockets.needs_free_pids() {
+                return Err(io::Error::other("it has sockets that lead to itself, or are unused"));
+            }
+            source.finish(sitter, tree.external_names())?;
+            sitter.tunnel.send_value(&(tree, piped, &files.inodes), &mut sitter.duty)
+        });
+        Ok(sent?.is_some())
+    }
+
+    /// The target learns of a failure here from the tunnel's end, and asks for CRIU.
+    pub(super) fn send_files_to_twin(&mut self, mut files: Files) {
+        let Some(mut precopy) = self.precopy.take() else { return };
+        let mut attempt = Attempt(self, precopy.attempt);
+        precopy.tunnel.take_if(|tunnel| attempt.send_files(&mut files, tunnel).is_err());
+        self.precopy = Some(precopy);
+    }
+
+    /// `None` if there is no twin, or if `work` fails. The twin is then given up.
+    fn with_twin<T>(
+        &mut self,
+        work: impl FnOnce(&mut Source, &mut Sitter) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
+        let mut precopy = self.precopy.take();
+        let mut result = Ok(None);
+        if let Some(Precopy { attempt, tunnel: Some(tunnel), source: slot, findings }) =
+            &mut precopy
+            && let Some(source) = slot
+        {
+            let duty = Duty { attempt: Attempt(self, *attempt), is_frozen: true };
+            result =
+                work(source, &mut Sitter { duty, tunnel, findings, stays_held: true }).map(Some);
+            slot.take_if(|_| result.is_err());
+        }
+        self.precopy = precopy;
+        result.or_else(|error| self.tell(&FromWarden::FellBack(error.to_string())).map(|()| None))
+    }
+
+    fn living_root(&self) -> io::Result<i32> {
+        let root = self.root.filter(|root| !root.exited).map(|root| root.pid.as_raw_pid());
+        root.ok_or_else(|| io::Error::other("its first process has exited"))
+    }
+}
+
+impl Precopy {
+    fn begin(&mut self, warden: &mut Warden) -> io::Result<()> {
+        let holdings = warden.check_running()?;
+        let compared = warden.compared_files(&holdings).concat();
+        let outline = Outline {
+            root: warden.living_root()?,
+            stream_names: warden.plumbing.names(),
+            paths: warden.paths.clone(),
+            scratch: warden.scratch.as_ref().map(|it| it.path().into()),
+            memory_bytes: holdings.memory_bytes,
+            devices: warden.devices.clone(),
+            compared: compared.iter().map(Into::into).collect(),
+        };
+        drop(holdings);
+        let stays_held = warden.threads.is_holding();
+        let mut duty = Duty { attempt: Attempt(warden, self.attempt), is_frozen: false };
+        let tunnel = self.tunnel.insert(loop {
+            match duty.attempt.take_tunnel()? {
+                Some(tunnel) => break tunnel,
+                None => duty.serve(&[], None)?,
+            }
+        });
+        tunnel.send_value(&outline, &mut duty)?;
+        for path in &compared {
+            let warden = &mut *duty.attempt.0;
+            warden.digests.of([path.as_path()].into_iter(), &warden.user);
+            duty.serve(&[], Some(Duration::ZERO))?;
+        }
+        // The twin's clocks will lag by as long as this reading takes to be used.
+        tunnel.receive_value::<()>(&mut duty)?;
+        tunnel.send_value(&duty.attempt.0.threads.clocks.read(), &mut duty)?;
+        let mut source = Source::new(outline.root, outline.stream_names);
+        source.copy_ahead(&mut Sitter {
+            duty,
+            tunnel,
+            findings: &mut self.findings,
+            stays_held,
+        })?;
+        self.source = Some(source);
+        Ok(())
+    }
+}
+
+impl Attempt<'_> {
+    fn send_files(&mut self, files: &mut Files, tunnel: &mut Tunnel) -> io::Result<()> {
+        self.give_locks(files)?;
+        self.send_linkable(files, tunnel)?;
+        let mut result = Ok(());
+        if let Some((tar, archive)) = self.0.spawn_packer(&files.inodes)? {
+            loop {
+                let is_ready = !self.watch(&[(archive.as_fd(), PollFlags::IN)], None)?.is_empty();
+                match rustix::io::ioctl_fionread(&archive)? as usize {
+                    0 if is_ready => break,
+                    count => tunnel.send_piped(&Destination::Scratch, &archive, count, self)?,
+                }
+            }
+            if !self.0.await_tool(tar)? {
+                result = Err("a file in its $TMPDIR could not be read".to_owned());
+            }
+        }
+        tunnel.send(&Part::End(result), self)
+    }
+}
+
+impl Duty<'_> {
+    fn serve(
+        &mut self,
+        files: &[(BorrowedFd, PollFlags)],
+        timeout: Option<Duration>,
+    ) -> io::Result<()> {
+        if self.is_frozen && self.attempt.0.threads.is_holding() {
+            return self.attempt.watch(files, timeout).map(drop);
+        }
+        let warden = &mut *self.attempt.0;
+        let is_ordinary = |it: &mut ToWarden| {
+            !self.is_frozen
+                && !matches!(
+                    it,
+                    ToWarden::CopyAhead { .. } | ToWarden::Dump { .. } | ToWarden::Resume
+                )
+        };
+        if let Some(order) = warden.orders.pop_front_if(is_ordinary) {
+            return warden.carry_out(order);
+        }
+        let lease = warden.lease.time_left();
+        self.attempt.watch(files, timeout.into_iter().chain(lease).min())?;
+        match self.attempt.0.lease.time_left() {
+            Some(Duration::ZERO) => Err(io::Error::other("its node was silent during the copy")),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Wait for Duty<'_> {
+    fn until(&mut self, socket: BorrowedFd, ready: PollFlags) -> io::Result<()> {
+        self.serve(&[(socket, ready)], None)
+    }
+}
+
+impl Read for Sitter<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        self.tunnel.read_some(into, &mut self.duty)
+    }
+}
+
+impl Write for Sitter<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if !self.duty.attempt.0.threads.is_holding() {
+            self.duty.serve(&[], Some(Duration::ZERO))?;
+        }
+        self.tunnel.write(bytes, &mut self.duty).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Original for Sitter<'_> {
+    fn hold(&mut self) -> io::Result<()> {
+        self.duty.attempt.0.hold()
+    }
+
+    fn release(&mut self) -> io::Result<()> {
+        if self.stays_held { Ok(()) } else { self.duty.attempt.0.release() }
+    }
+
+    fn threads(&mut self) -> io::Result<Vec<(i32, i32)>> {
+        let warden = &*self.duty.attempt.0;
+        warden.living_root()?;
+        warden.threads.check_steerable()?;
+        Ok(warden.cell.threads()?.collect())
+    }
+
+    fn is_paused(&self, thread: Thread) -> bool {
+        self.duty.attempt.0.threads.is_paused(thread)
+    }
+
+    fn inject<T>(
+        &mut self,
+        thread: Thread,
+        work: impl FnOnce(&Injector) -> io::Result<T>,
+    ) -> io::Result<T> {
+        self.duty.attempt.0.threads.inject(thread, work)
+    }
+
+    /// Whatever fails here is tried again in the last stop, which knows whether that was by chance.
+    fn look(&mut self, is_held: bool) -> io::Result<()> {
+        let warden = &mut *self.duty.attempt.0;
+        if is_held {
+            *self.findings =
+                Findings { settings: Some(warden.question_threads()?), inspection: None };
+        } else if let settings @ Some(_) = self.findings.settings.take() {
+            self.findings.inspection = warden.inspect_all(settings).ok();
+        }
+        Ok(())
+    }
+}
