@@ -10,7 +10,6 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rustix::event::PollFlags;
-use rustix::pipe::{PipeFlags, fcntl_setpipe_size, pipe_with};
 use rustix::process::Pid;
 
 use super::clocks::Clocks;
@@ -22,14 +21,13 @@ use super::past::Past;
 use super::scratch::Scratch;
 use super::stdin_file::Stdin;
 use super::trace::Thread;
-use super::transfer::{Destination, PIPE_BYTES, Part, Tunnel, Wait};
+use super::transfer::{Part, Tunnel, Wait};
 use super::{Root, Warden, file_table, holdings, locks};
 use crate::Paths;
 use crate::leash::Tree;
 use crate::preload::Installed;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-const INODES: &str = "inodes";
 
 impl Warden {
     /// The program is left held.
@@ -44,8 +42,7 @@ impl Warden {
         let criu = Criu::new(&self.user, &self.findings, room)?;
         given.extend(self.take_files(tree)?);
         self.threads.clocks = Clocks::resume(tree.clocks)?;
-        let inodes =
-            self.fetch(tree, &criu.images, &mut Tunnel::new(tunnel)?, Inodes::default())?;
+        let inodes = self.fetch(tree, &criu.images, &mut Tunnel::new(tunnel)?)?;
         given.extend(self.make_files(tree, &criu.images, &inodes)?);
         let nameless = self.scratch.as_ref().map(Scratch::nameless);
         file_table::mend(&criu.images, tree, nameless.as_deref())?;
@@ -171,79 +168,39 @@ impl Warden {
         Ok(room)
     }
 
-    /// `inodes` are those that are known already.
     pub(super) fn fetch(
         &mut self,
         tree: &Tree,
         images: &Images,
         tunnel: &mut Tunnel,
-        inodes: Inodes,
     ) -> io::Result<Inodes> {
-        self.fetch_parts(tree, images, tunnel, inodes).map_err(|error| match error.kind() {
-            io::ErrorKind::StorageFull => {
-                io::Error::other("the target has too little memory for it")
+        let explain = |why: &'static str| {
+            move |error: io::Error| {
+                if error.kind() == io::ErrorKind::StorageFull {
+                    io::Error::other(why)
+                } else {
+                    error
+                }
             }
-            _ => error,
-        })
-    }
-
-    pub(super) fn reserve(&mut self, tree: &Tree, inodes: &Inodes) -> io::Result<()> {
-        let mut bind = |inode, path: &_| self.sockets.bind_in_tmpdir(&tree.sockets, inode, path);
-        self.scratch.iter().try_for_each(|it| it.reserve(inodes, &self.user, &mut bind))
-    }
-
-    fn fetch_parts(
-        &mut self,
-        tree: &Tree,
-        images: &Images,
-        tunnel: &mut Tunnel,
-        mut inodes: Inodes,
-    ) -> io::Result<Inodes> {
-        let mut unpacker: Option<(Pid, OwnedFd)> = None;
-        let not_unpacked = || io::Error::other("its $TMPDIR does not fit on the target");
+        };
+        let mut inodes = Inodes::default();
         loop {
             match tunnel.receive(self)? {
-                Part::Bytes(Destination::Image(name), count) => {
-                    tunnel.receive_into(images.append(&name)?.as_fd(), count, self)?;
+                Part::Bytes(name, count) => (images.append(&name))
+                    .and_then(|file| tunnel.receive_into(file.as_fd(), count, self))
+                    .map_err(explain("the target has too little memory for it"))?,
+                Part::Files => {
+                    inodes = (self.receive_files(tunnel, &tree.sockets))
+                        .map_err(explain("its $TMPDIR does not fit on the target"))?;
                 }
-                Part::Bytes(Destination::Inodes, count) => {
-                    // In a file first, so that its size is bounded as the image's is.
-                    tunnel.receive_into(images.append(INODES)?.as_fd(), count, self)?;
-                    let encoded = images.read(INODES)?;
-                    inodes = postcard::from_bytes(&encoded).map_err(io::Error::other)?;
-                    self.reserve(tree, &inodes)?;
-                }
-                Part::Bytes(Destination::Scratch, count) => {
-                    let (_, input) = match &unpacker {
-                        Some(tar) => tar,
-                        None => unpacker.insert(self.spawn_unpacker()?),
-                    };
-                    tunnel.receive_into(input.as_fd(), count, self).map_err(|error| {
-                        if error.kind() == io::ErrorKind::BrokenPipe {
-                            not_unpacked()
-                        } else {
-                            error
-                        }
-                    })?;
-                }
-                Part::Value(_) => return Err(io::Error::other("its image is malformed")),
                 Part::End(result) => break result.map_err(io::Error::other)?,
+                Part::Value(_) | Part::Twin(_) => {
+                    return Err(io::Error::other("its image is malformed"));
+                }
             }
         }
-        let Some((tar, input)) = unpacker else { return Ok(inodes) };
-        drop(input);
-        self.await_tool(tar)?.then_some(()).ok_or_else(not_unpacked)?;
-        self.scratch.iter().try_for_each(|it| inodes.check(&it.tmpdir()))?;
-        Ok(inodes)
-    }
-
-    fn spawn_unpacker(&mut self) -> io::Result<(Pid, OwnedFd)> {
-        let scratch = self.scratch.as_ref().ok_or_else(|| io::Error::other("it has no $TMPDIR"))?;
-        let ((reader, writer), mut tar) =
-            (pipe_with(PipeFlags::CLOEXEC)?, scratch.unpack(&self.user));
-        fcntl_setpipe_size(&writer, PIPE_BYTES).ok();
-        tar.stdin(reader);
-        Ok((self.spawn_in_cgroup(tar)?, writer))
+        let place = |scratch| self.user.with_file_rights(|| self.asides.place(&inodes, scratch));
+        self.scratch.iter().try_for_each(place).map(|()| inodes)
     }
 
     /// Says whether it succeeded. A `SIGCONT` stops a thread that CRIU traces, and near the end of a
@@ -274,7 +231,7 @@ impl Warden {
     }
 
     /// Says whether it succeeded.
-    fn await_tool(&mut self, tool: Pid) -> io::Result<bool> {
+    pub(super) fn await_tool(&mut self, tool: Pid) -> io::Result<bool> {
         loop {
             match self.has_succeeded(tool) {
                 Some(verdict) => return Ok(verdict),

@@ -1,16 +1,18 @@
-//! The attributes of the files in a stage's `TMPDIR` that `tar` and CRIU leave out or never see.
+//! The attributes of the files in a stage's `TMPDIR`, with or without a name.
 
 use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{
-    AtFlags, CWD, FallocateFlags, Gid, Mode, OFlags, StatxFlags, Timespec, Timestamps, Uid, chmod,
-    chownat, fallocate, open, statx, utimensat,
+    AtFlags, CWD, FallocateFlags, FileType, Gid, Mode, OFlags, StatxFlags, Timespec, Timestamps,
+    Uid, XattrFlags, chmod, chownat, fallocate, getxattr, listxattr, open, setxattr, statx,
+    utimensat,
 };
 use serde::{Deserialize, Serialize};
 
 const BLOCK_BYTES: u64 = 512;
+const USERS: &[u8] = b"user.";
 
 /// A file without a name goes by its link in `/proc`.
 #[derive(Default, Serialize, Deserialize)]
@@ -25,6 +27,8 @@ struct Facts {
     size: u64,
     /// With those that `fallocate` has reserved, and that read as a hole.
     blocks: u64,
+    /// The extended attributes whose names begin with `USERS`, without that.
+    extended: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
 impl Attributes {
@@ -66,6 +70,11 @@ impl Facts {
             times: [file.stx_atime, file.stx_mtime].map(|it| (it.tv_sec, it.tv_nsec)),
             size: file.stx_size,
             blocks: file.stx_blocks,
+            extended: if FileType::from_raw_mode(file.stx_mode.into()).is_symlink() {
+                Vec::new()
+            } else {
+                extended(path)?
+            },
         })
     }
 
@@ -78,6 +87,9 @@ impl Facts {
             }
             let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
             fallocate(open(path, flags, Mode::empty())?, FallocateFlags::KEEP_SIZE, 0, reserved)?;
+        }
+        for (name, value) in self.extended.iter().filter(|it| !now.extended.contains(it)) {
+            setxattr(path, [USERS, name].concat(), value, XattrFlags::empty())?;
         }
         if now.owner != self.owner {
             let [user, group] = self.owner;
@@ -97,6 +109,19 @@ impl Facts {
         }
         Ok(())
     }
+}
+
+fn extended(path: &Path) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
+    let whole = |read: &dyn Fn(&mut [u8]) -> rustix::io::Result<usize>| {
+        let mut bytes = vec![0; read(&mut [])?];
+        let size = if bytes.is_empty() { 0 } else { read(&mut bytes)? };
+        bytes.truncate(size);
+        io::Result::Ok(bytes)
+    };
+    let names = whole(&|into| listxattr(path, into))?;
+    let entry =
+        |name: &[u8]| Ok((name[USERS.len()..].into(), whole(&|into| getxattr(path, name, into))?));
+    names.split(|&byte| byte == 0).filter(|it| it.starts_with(USERS)).map(entry).collect()
 }
 
 fn is_nameless(path: &Path) -> bool {

@@ -3,8 +3,7 @@
 //! Programs tell files apart by those numbers: `du` and `cp -a` to find hard links, `rm -r` to check
 //! where it is, SQLite to see whether its database was replaced. Nobody can choose a number, but a
 //! tmpfs gives them in order. So the target makes each file, empty, when its number comes up, and uses
-//! up the numbers between. `tar` then fills the files where they are. It would replace a link, a FIFO or a
-//! socket, so it is not given those.
+//! up the numbers between. They are filled where they are, and get their names last.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -13,7 +12,7 @@ use std::io;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, symlink};
 use std::path::{Component, Path, PathBuf};
 
-use rustix::fs::{CWD, FileType, Mode, OFlags, fstat, mknodat, open};
+use rustix::fs::{Access, AtFlags, CWD, FileType, Mode, OFlags, accessat, fstat, mknodat, open};
 use serde::{Deserialize, Serialize};
 
 use super::attributes::Attributes;
@@ -53,6 +52,86 @@ enum Kind {
     Link(OsString),
 }
 
+/// The files that the target has made. A directory may be younger than what is in it, so all lie side by side
+/// until the last has come.
+#[derive(Default)]
+pub(super) struct Asides {
+    directory: PathBuf,
+    prefix: u64,
+    /// With whether each is a directory.
+    made: BTreeMap<u64, bool>,
+    /// The file system has given out the numbers up to this.
+    last: u64,
+}
+
+impl Asides {
+    /// Makes the files that are new, and removes those that have gone. The caller must have only the user's rights.
+    pub fn make(&mut self, inodes: &Inodes, scratch: &Scratch, bind: Bind) -> io::Result<()> {
+        if self.last == 0 {
+            // The library is the last file that was made here.
+            (self.prefix, self.last) = (fastrand::u64(..), scratch.preload().metadata()?.ino());
+        }
+        // Each new name in an overlay costs a round trip to its lower layer, and it has yet to look any up.
+        // But a socket is found only through the file system in which it was bound.
+        let tmpfs = scratch.tmpdir_in_tmpfs();
+        self.directory = if inodes.has_socket() { scratch.tmpdir() } else { tmpfs.clone() };
+        for (number, is_directory) in
+            Vec::from_iter(self.made.extract_if(.., |it, _| !inodes.named.contains_key(it)))
+        {
+            let remove = if is_directory { fs::remove_dir } else { fs::remove_file };
+            remove(self.path(number))?;
+        }
+        for (&number, inode) in &inodes.named {
+            if self.made.insert(number, inode.kind == Kind::Directory).is_some() {
+                continue;
+            }
+            use_up(&tmpfs, self.last, number.saturating_sub(1))?;
+            let aside = |number| self.path(number);
+            match &inode.kind {
+                Kind::Directory => fs::create_dir(aside(number))?,
+                Kind::File => drop(File::create_new(aside(number))?),
+                Kind::Fifo => mknodat(CWD, aside(number), FileType::Fifo, Mode::RUSR, 0)?,
+                Kind::Socket => inodes.at_its_path(&self.directory, inode, &aside, |path| {
+                    if !bind(number, path)? {
+                        mknodat(CWD, path, FileType::Socket, Mode::RUSR, 0)?;
+                    }
+                    fs::rename(path, aside(number))
+                })?,
+                Kind::Link(to) => symlink(to, aside(number))?,
+            }
+            self.last = number;
+        }
+        Ok(())
+    }
+
+    /// Gives the files their names, after the last `make`. The caller must have only the user's rights.
+    pub fn place(&self, inodes: &Inodes, scratch: &Scratch) -> io::Result<()> {
+        use_up(&scratch.tmpdir_in_tmpfs(), self.last, inodes.highest)?;
+        // In this order a directory comes before what is in it.
+        let mut directories = BTreeSet::from([Path::new("")]);
+        for (path, (number, inode)) in inodes.by_path() {
+            // The path is another node's word, and must lead through no link.
+            if !path.components().all(|part| matches!(part, Component::Normal(_)))
+                || !path.parent().is_some_and(|it| directories.contains(it))
+            {
+                return Err(io::Error::other(format!("{path:?} is not in its $TMPDIR")));
+            }
+            let is_directory =
+                inode.kind == Kind::Directory && self.made.get(&number) == Some(&true);
+            directories.extend(is_directory.then_some(path));
+            let place = if is_directory { fs::rename } else { fs::hard_link };
+            place(self.path(number), self.directory.join(path))?;
+        }
+        let mut files = self.made.iter().filter(|(_, is_directory)| !**is_directory);
+        files.try_for_each(|(&number, _)| fs::remove_file(self.path(number)))?;
+        inodes.check(&scratch.tmpdir())
+    }
+
+    pub fn path(&self, number: u64) -> PathBuf {
+        self.directory.join(format!(".{:x}-{number}", self.prefix))
+    }
+}
+
 impl Inodes {
     /// The program must be held. `highest` is the highest number of a file that it has open. Also
     /// returns every path.
@@ -72,6 +151,11 @@ impl Inodes {
                          can move once it has removed that",
                         path.display()
                     )));
+                }
+                if kind.is_file()
+                    && accessat(CWD, entry.path(), Access::READ_OK, AtFlags::EACCESS).is_err()
+                {
+                    return Err(io::Error::other("a file in its $TMPDIR could not be read"));
                 }
                 let kind = match kind {
                     _ if kind.is_dir() => Kind::Directory,
@@ -94,68 +178,17 @@ impl Inodes {
         Ok((inodes, all))
     }
 
-    /// Makes the files in the empty `TMPDIR`, whose file system has given out the numbers up to `last`.
-    /// The caller must have only the user's rights.
-    pub fn reserve(&self, scratch: &Scratch, mut last: u64, bind: Bind) -> io::Result<()> {
-        // Each new name in an overlay costs a round trip to its lower layer, and it has yet to look any up.
-        // But a socket is found only through the file system in which it was bound.
-        let tmpfs = &scratch.tmpdir_in_tmpfs();
-        let has_socket = self.named.values().any(|it| it.kind == Kind::Socket);
-        let tmpdir = if has_socket { &scratch.tmpdir() } else { tmpfs };
-        // A directory may be younger than what is in it, so all are made side by side at first.
-        let prefix = format!(".{:x}", fastrand::u64(..));
-        let aside = |number: u64| tmpdir.join(format!("{prefix}-{number}"));
-        for (&number, inode) in &self.named {
-            use_up(tmpfs, last, number.saturating_sub(1))?;
-            match &inode.kind {
-                Kind::Directory => fs::create_dir(aside(number))?,
-                Kind::File => drop(File::create_new(aside(number))?),
-                Kind::Fifo => mknodat(CWD, aside(number), FileType::Fifo, Mode::RUSR, 0)?,
-                Kind::Socket => self.at_its_path(tmpdir, inode, &aside, |path| {
-                    if !bind(number, path)? {
-                        mknodat(CWD, path, FileType::Socket, Mode::RUSR, 0)?;
-                    }
-                    fs::rename(path, aside(number))
-                })?,
-                Kind::Link(to) => symlink(to, aside(number))?,
-            }
-            last = number;
-        }
-        use_up(tmpfs, last, self.highest)?;
-        // In this order a directory comes before what is in it.
-        let mut directories = BTreeSet::from([Path::new("")]);
-        for (path, (number, inode)) in self.by_path() {
-            // The path is another node's word, and must lead through no link.
-            if !path.components().all(|part| matches!(part, Component::Normal(_)))
-                || !path.parent().is_some_and(|it| directories.contains(it))
-            {
-                return Err(io::Error::other(format!("{path:?} is not in its $TMPDIR")));
-            }
-            directories.extend((inode.kind == Kind::Directory).then_some(path));
-            let place = if inode.kind == Kind::Directory { fs::rename } else { fs::hard_link };
-            place(aside(number), tmpdir.join(path))?;
-        }
-        let mut files = self.named.iter().filter(|(_, inode)| inode.kind != Kind::Directory);
-        files.try_for_each(|(&number, _)| fs::remove_file(aside(number)))
+    pub fn has_socket(&self) -> bool {
+        self.named.values().any(|it| it.kind == Kind::Socket)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.named.is_empty()
+    /// The number and a path of each regular file.
+    pub fn files(&self) -> impl Iterator<Item = (u64, &Path)> {
+        let files = self.named.iter().filter(|(_, inode)| inode.kind == Kind::File);
+        files.filter_map(|(&number, inode)| Some((number, Path::new(inode.paths.first()?))))
     }
 
-    /// For `tar`, with a zero after each.
-    pub fn names_to_pack(&self) -> Vec<u8> {
-        let mut names = b".\0".to_vec();
-        for (path, (_, inode)) in self.by_path() {
-            if matches!(inode.kind, Kind::Directory | Kind::File) {
-                names.extend([b"./", path.as_os_str().as_encoded_bytes(), b"\0"].concat());
-            }
-        }
-        names
-    }
-
-    /// Fails unless the files have kept their numbers through `tar`.
-    pub fn check(&self, tmpdir: &Path) -> io::Result<()> {
+    fn check(&self, tmpdir: &Path) -> io::Result<()> {
         for (path, (number, _)) in self.by_path() {
             if !tmpdir.join(path).symlink_metadata().is_ok_and(|it| it.ino() == number) {
                 let path = path.display();

@@ -169,7 +169,9 @@ impl Past {
         };
         // A change in the same tick as the move's would be taken for that.
         let now = clock_gettime(ClockId::RealtimeCoarse);
-        if past.files.values().any(|it| it[0] >= now.tv_sec * 1_000_000_000 + now.tv_nsec) {
+        if past.files.values().any(|it| it[0] >= now.tv_sec * 1_000_000_000 + now.tv_nsec)
+            && !has_fine_times(scratch)
+        {
             std::thread::sleep(TICK);
         }
         Ok(past)
@@ -301,6 +303,17 @@ pub(super) fn nameless_files(
     let links = processes.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten();
     let links = links.flatten().map(|it| it.path());
     Ok(links.filter(|it| look(it, device).is_some_and(|it| it.stx_nlink == 0)).collect())
+}
+
+/// Since Linux 6.13, a file whose times have been read gets new ones from any change, however soon.
+fn has_fine_times(scratch: &Scratch) -> bool {
+    let change = || {
+        let mode = scratch.nameless().metadata().ok()?.permissions();
+        fs::set_permissions(scratch.nameless(), mode).ok()?;
+        scratch.nameless().metadata().ok().map(|it| it.ctime_nsec())
+    };
+    let tick = clock_gettime(ClockId::RealtimeCoarse);
+    change() != change() && clock_gettime(ClockId::RealtimeCoarse) == tick
 }
 
 fn usage(injector: &Injector, whose: i32, answer: u64) -> io::Result<Usage> {

@@ -5,7 +5,7 @@
 
 use std::ffi::OsString;
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::BorrowedFd;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -14,12 +14,19 @@ use rustix::event::PollFlags;
 use serde::{Deserialize, Serialize};
 
 use super::departure::{Attempt, Files, Stopped};
+use super::inodes::Inodes;
 use super::inspection::Inspection;
+use super::scratch::Scratch;
+use super::scratch_copy::Packer;
 use super::trace::Thread;
-use super::transfer::{Destination, Part, Tunnel, Wait};
+use super::transfer::{Part, Tunnel, Wait};
 use super::{Devices, Settings, Warden};
 use crate::Paths;
 use crate::leash::{FromWarden, ToWarden};
+
+const FILE_ROUNDS_MAX: usize = 4;
+/// Sending so many takes no longer than a round of memory.
+const FEW_BYTES: u64 = 256 << 10;
 
 /// What the target must know before it can begin a twin. `Tree` describes the fields.
 #[derive(Serialize, Deserialize)]
@@ -34,6 +41,7 @@ pub(super) struct Outline {
     pub compared: Vec<OsString>,
 }
 
+#[derive(Default)]
 pub(super) struct Precopy {
     pub attempt: u64,
     /// It outlasts a failure, or the target would give that up as one of its own.
@@ -41,6 +49,7 @@ pub(super) struct Precopy {
     /// `None` after a failure.
     source: Option<Source>,
     findings: Findings,
+    packer: Packer,
 }
 
 #[derive(Default)]
@@ -54,6 +63,7 @@ struct Sitter<'a> {
     duty: Duty<'a>,
     tunnel: &'a mut Tunnel,
     findings: &'a mut Findings,
+    packer: &'a mut Packer,
     /// It was held before this began, for a move that was postponed.
     stays_held: bool,
 }
@@ -68,8 +78,7 @@ impl Warden {
     /// Fails only if the program cannot go on.
     pub(super) fn copy_ahead(&mut self, attempt: u64) -> io::Result<()> {
         self.precopy = None;
-        let mut precopy =
-            Precopy { attempt, tunnel: None, source: None, findings: Findings::default() };
+        let mut precopy = Precopy { attempt, ..Precopy::default() };
         let was_held = self.threads.is_holding();
         if let Err(error) = precopy.begin(self) {
             self.tell(&FromWarden::FellBack(error.to_string()))?;
@@ -99,7 +108,7 @@ impl Warden {
                     return Ok(earlier.filter(|it| is_unchanged && !it.holdings.maps_for_writing));
                 }
                 sitter.release()?;
-                source.copy_ahead(sitter)?;
+                sitter.copy_ahead(source)?;
                 sitter.hold()?;
             }
         })?;
@@ -111,13 +120,13 @@ impl Warden {
 
     /// Sends the rest of the program, and says whether it has gone to its twin.
     pub(super) fn finish_precopy(&mut self, stopped: &Stopped) -> io::Result<bool> {
-        let Stopped { tree, piped, files, .. } = stopped;
+        let Stopped { tree, piped, .. } = stopped;
         let sent = self.with_twin(|source, sitter| {
             if tree.sockets.needs_free_pids() {
                 return Err(io::Error::other("it has sockets that lead to itself, or are unused"));
             }
             source.finish(sitter, tree.external_names())?;
-            sitter.tunnel.send_value(&(tree, piped, &files.inodes), &mut sitter.duty)
+            sitter.tunnel.send_value(&(tree, piped), &mut sitter.duty)
         });
         Ok(sent?.is_some())
     }
@@ -126,7 +135,12 @@ impl Warden {
     pub(super) fn send_files_to_twin(&mut self, mut files: Files) {
         let Some(mut precopy) = self.precopy.take() else { return };
         let mut attempt = Attempt(self, precopy.attempt);
-        precopy.tunnel.take_if(|tunnel| attempt.send_files(&mut files, tunnel).is_err());
+        let mut send = |tunnel: &mut Tunnel| {
+            attempt.give_locks(&mut files)?;
+            attempt.send_files(&files, &mut precopy.packer, tunnel)?;
+            tunnel.send(&Part::End(Ok(())), &mut attempt)
+        };
+        precopy.tunnel.take_if(|tunnel| send(tunnel).is_err());
         self.precopy = Some(precopy);
     }
 
@@ -137,13 +151,13 @@ impl Warden {
     ) -> io::Result<Option<T>> {
         let mut precopy = self.precopy.take();
         let mut result = Ok(None);
-        if let Some(Precopy { attempt, tunnel: Some(tunnel), source: slot, findings }) =
+        if let Some(Precopy { attempt, tunnel: Some(tunnel), source: slot, findings, packer }) =
             &mut precopy
             && let Some(source) = slot
         {
             let duty = Duty { attempt: Attempt(self, *attempt), is_frozen: true };
-            result =
-                work(source, &mut Sitter { duty, tunnel, findings, stays_held: true }).map(Some);
+            result = work(source, &mut Sitter { duty, tunnel, findings, packer, stays_held: true })
+                .map(Some);
             slot.take_if(|_| result.is_err());
         }
         self.precopy = precopy;
@@ -188,35 +202,46 @@ impl Precopy {
         tunnel.receive_value::<()>(&mut duty)?;
         tunnel.send_value(&duty.attempt.0.threads.clocks.read(), &mut duty)?;
         let mut source = Source::new(outline.root, outline.stream_names);
-        source.copy_ahead(&mut Sitter {
-            duty,
-            tunnel,
-            findings: &mut self.findings,
-            stays_held,
-        })?;
+        let Self { findings, packer, .. } = self;
+        Sitter { duty, tunnel, findings, packer, stays_held }.copy_ahead(&mut source)?;
         self.source = Some(source);
         Ok(())
     }
 }
 
-impl Attempt<'_> {
-    fn send_files(&mut self, files: &mut Files, tunnel: &mut Tunnel) -> io::Result<()> {
-        self.give_locks(files)?;
-        self.send_linkable(files, tunnel)?;
-        let mut result = Ok(());
-        if let Some((tar, archive)) = self.0.spawn_packer(&files.inodes)? {
-            loop {
-                let is_ready = !self.watch(&[(archive.as_fd(), PollFlags::IN)], None)?.is_empty();
-                match rustix::io::ioctl_fionread(&archive)? as usize {
-                    0 if is_ready => break,
-                    count => tunnel.send_piped(&Destination::Scratch, &archive, count, self)?,
-                }
+impl Sitter<'_> {
+    /// Rounds of memory and of `TMPDIR` by turns, until little is left of either.
+    fn copy_ahead(&mut self, source: &mut Source) -> io::Result<()> {
+        source.copy_ahead(self)?;
+        for _ in 0..FILE_ROUNDS_MAX {
+            if self.copy_files()? < FEW_BYTES {
+                break;
             }
-            if !self.0.await_tool(tar)? {
-                result = Err("a file in its $TMPDIR could not be read".to_owned());
-            }
+            source.copy_ahead(self)?;
         }
-        tunnel.send(&Part::End(result), self)
+        if self.findings.inspection.as_ref().is_some_and(|it| it.holdings.needs_lock_table) {
+            // A second reading is quick if it comes soon after this.
+            self.duty.attempt.0.nodes_proc.locks().list();
+        }
+        Ok(())
+    }
+
+    /// Returns how many bytes it has sent.
+    fn copy_files(&mut self) -> io::Result<u64> {
+        if !self.duty.attempt.0.scratch.as_ref().map_or(Ok(false), Scratch::has_files)? {
+            return Ok(0);
+        }
+        self.hold()?;
+        let warden = &*self.duty.attempt.0;
+        let (tmpdir, user) = (warden.tmpdir()?, warden.user.clone());
+        let (inodes, _) = user.with_file_rights(|| Inodes::of(&tmpdir, 0))?;
+        // Its file can be made only once the socket has been saved.
+        if inodes.has_socket() {
+            return self.release().map(|()| 0);
+        }
+        self.packer.watch(&inodes, &tmpdir, warden.cell.processes()?);
+        self.release()?;
+        self.packer.send((&inodes, false), (&tmpdir, &user), self.tunnel, &mut self.duty)
     }
 }
 
@@ -253,6 +278,14 @@ impl Wait for Duty<'_> {
     fn until(&mut self, socket: BorrowedFd, ready: PollFlags) -> io::Result<()> {
         self.serve(&[(socket, ready)], None)
     }
+
+    fn attend(&mut self) -> io::Result<()> {
+        if self.attempt.0.threads.is_holding() {
+            Ok(())
+        } else {
+            self.serve(&[], Some(Duration::ZERO))
+        }
+    }
 }
 
 impl Read for Sitter<'_> {
@@ -263,9 +296,8 @@ impl Read for Sitter<'_> {
 
 impl Write for Sitter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if !self.duty.attempt.0.threads.is_holding() {
-            self.duty.serve(&[], Some(Duration::ZERO))?;
-        }
+        self.duty.attend()?;
+        self.tunnel.queue(&Part::Twin(bytes.len()))?;
         self.tunnel.write(bytes, &mut self.duty).map(|()| bytes.len())
     }
 

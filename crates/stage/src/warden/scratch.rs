@@ -5,7 +5,7 @@ use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use bytes::Bytes;
 use rustix::fs::{chown, statvfs, unlink};
@@ -14,15 +14,11 @@ use rustix::process::geteuid;
 use rustix::thread::CapabilitySet;
 
 use super::cell::Cell;
-use super::inodes::{Bind, Inodes};
 use super::lookups::Lookups;
 use super::user::User;
 use crate::host_name::HostName;
 use crate::tmpdir::{CAN_WATCH, LEFTOVER_BYTES_MAX};
 use crate::{NameUse, OWN_TMPDIR_PREFIX, Paths, Plan, TemporaryNames, Tmpdir};
-
-/// In blocks of 512 bytes: how much `tar` reads or writes at a time.
-const TAR_BLOCKS: &str = "--blocking-factor=512";
 
 /// A move reads every file, even if it is then refused, and that must not show in their times.
 const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV).union(MountFlags::NOATIME);
@@ -163,15 +159,6 @@ impl Scratch {
         Ok((usage.f_blocks - usage.f_bfree) * usage.f_frsize)
     }
 
-    /// Writes an archive to its standard output, of the files that its standard input names.
-    pub fn pack(&self, user: &User) -> Command {
-        let mut tar = self.tar(user);
-        // This format keeps times to the nanosecond, which `make` compares.
-        tar.args(["--create", "--format=posix", "--sparse", "--warning=none"]);
-        tar.args(["--no-recursion", "--null", "--files-from=-"]);
-        tar
-    }
-
     /// See `TemporaryNames::leftovers`.
     pub fn pack_leftovers(&self, report: &TemporaryNames, user: &User) -> Option<Bytes> {
         let is_wanted = |(name, how): &&(OsString, NameUse)| {
@@ -180,37 +167,12 @@ impl Scratch {
         let left = report.names.iter().filter(is_wanted);
         let mut paths = left.map(|it| Path::new(".").join(&it.0)).peekable();
         paths.peek().filter(|_| !report.is_asked_for)?;
-        let (mut tar, mut archive) = (self.tar(user), Vec::new());
+        let (mut tar, mut archive) = (user.tool("tar", CapabilitySet::empty()), Vec::new());
+        tar.args(["--file=-", "--numeric-owner", "--xattrs", "--directory"]).arg(self.tmpdir());
         tar.args(["--create", "--format=posix", "--sparse", "--blocking-factor=1", "--no-unquote"]);
         let mut tar = tar.args(paths).stdout(Stdio::piped()).spawn().ok()?;
         let read = tar.stdout.take()?.take(LEFTOVER_BYTES_MAX as u64 + 1).read_to_end(&mut archive);
         (tar.wait().ok()?.success() && read.ok()? <= LEFTOVER_BYTES_MAX).then(|| archive.into())
-    }
-
-    /// Makes the files for `unpack` to fill. The library is the last file that was made here.
-    pub fn reserve(&self, inodes: &Inodes, user: &User, bind: Bind) -> io::Result<()> {
-        let last = self.preload().metadata()?.ino();
-        user.with_file_rights(|| inodes.reserve(self, last, bind))
-    }
-
-    /// Reads such an archive from its standard input.
-    pub fn unpack(&self, user: &User) -> Command {
-        let mut tar = self.tar(user);
-        tar.args([
-            "--extract",
-            "--overwrite",
-            "--same-permissions",
-            "--read-full-records",
-            "--warning=none",
-        ]);
-        tar
-    }
-
-    fn tar(&self, user: &User) -> Command {
-        let mut tar = user.tool("tar", CapabilitySet::empty());
-        tar.args(["--file=-", "--numeric-owner", "--xattrs", TAR_BLOCKS, "--directory"]);
-        tar.arg(self.tmpdir());
-        tar
     }
 }
 

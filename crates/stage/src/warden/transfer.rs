@@ -1,10 +1,10 @@
-//! The bulk of a move, on the tunnel between two wardens: CRIU's files, and an archive of `TMPDIR`.
+//! The bulk of a move, on the tunnel between two wardens: CRIU's files or a twin's messages, and `TMPDIR`.
 //!
 //! After a mark come parts, each a 32-bit length and its postcard encoding. The bytes that a part
 //! announces follow it. No warden holds more than a pipeful of them.
 
 use std::fs::File;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind, IoSlice, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -18,35 +18,38 @@ pub(super) const PIPE_BYTES: usize = 1 << 20;
 /// Anything else at the start is a node's refusal of the tunnel.
 const MARK: [u8; 4] = *b"PAGE";
 const PART_BYTES_MAX: usize = 16 << 10;
-const VALUE_BYTES_MAX: u32 = 16 << 20;
+const VALUE_BYTES_MAX: u32 = 64 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Part {
-    /// So many bytes follow, to be appended there.
-    Bytes(Destination, u64),
+    /// So many bytes follow, to be appended to this file of the image.
+    Bytes(String, u64),
+    /// So many bytes follow, which are for the twin.
+    Twin(usize),
+    /// A round of `scratch_copy` follows.
+    Files,
     /// So many bytes follow, which encode what the reader expects at this point.
     Value(u32),
     /// The last. Only an `Ok` says that what came is whole.
     End(Result<(), String>),
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Destination {
-    Image(String),
-    /// The encoded `Inodes` of its `TMPDIR`, which come before the archive.
-    Inodes,
-    Scratch,
-}
-
 /// Returns when the socket may be ready. Fails if the move is off.
 pub(super) trait Wait {
     fn until(&mut self, socket: BorrowedFd, ready: PollFlags) -> io::Result<()>;
+
+    /// Does what a running program cannot wait for, in the middle of long work.
+    fn attend(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Around a socket that does not block.
 pub(super) struct Tunnel {
     socket: OwnedFd,
-    is_marked: bool,
+    /// What is to be sent before anything else.
+    queued: Vec<u8>,
+    has_seen_mark: bool,
     /// `splice` needs a pipe on one side.
     through: (OwnedFd, OwnedFd),
 }
@@ -56,18 +59,26 @@ impl Tunnel {
         let through = pipe_with(PipeFlags::CLOEXEC)?;
         fcntl_setpipe_size(&through.0, PIPE_BYTES).ok();
         rustix::net::sockopt::set_socket_send_buffer_size(&socket, PIPE_BYTES).ok();
-        Ok(Self { socket, is_marked: false, through })
+        Ok(Self { socket, queued: MARK.into(), has_seen_mark: false, through })
+    }
+
+    pub fn queue(&mut self, part: &Part) -> io::Result<()> {
+        let encoded = postcard::to_stdvec(part).map_err(io::Error::other)?;
+        self.queued.extend((encoded.len() as u32).to_le_bytes().into_iter().chain(encoded));
+        Ok(())
+    }
+
+    pub fn queue_value(&mut self, value: &impl Serialize) -> io::Result<()> {
+        let encoded = postcard::to_stdvec(value).map_err(io::Error::other)?;
+        self.queue(&Part::Value(encoded.len() as u32)).map(|()| self.queued.extend(encoded))
     }
 
     pub fn send(&mut self, part: &Part, wait: &mut impl Wait) -> io::Result<()> {
-        let whole = self.frame(part, &[])?;
-        self.write(&whole, wait)
+        self.queue(part).and_then(|()| self.write(&[], wait))
     }
 
     pub fn send_value(&mut self, value: &impl Serialize, wait: &mut impl Wait) -> io::Result<()> {
-        let encoded = postcard::to_stdvec(value).map_err(io::Error::other)?;
-        let whole = self.frame(&Part::Value(encoded.len() as u32), &encoded)?;
-        self.write(&whole, wait)
+        self.queue_value(value).and_then(|()| self.write(&[], wait))
     }
 
     pub fn receive_value<T: DeserializeOwned>(&mut self, wait: &mut impl Wait) -> io::Result<T> {
@@ -79,7 +90,7 @@ impl Tunnel {
         postcard::from_bytes(&encoded).map_err(io::Error::other)
     }
 
-    /// For bytes that have a framing of their own, between two parts.
+    /// Takes at least one of the bytes that a part announced.
     pub fn read_some(&self, into: &mut [u8], wait: &mut impl Wait) -> io::Result<usize> {
         let mut count = 0;
         let least = into.len().min(1);
@@ -87,46 +98,30 @@ impl Tunnel {
         self.repeat(least, PollFlags::IN, wait, step).map(|()| count)
     }
 
-    fn frame(&mut self, part: &Part, bytes: &[u8]) -> io::Result<Vec<u8>> {
-        let encoded = postcard::to_stdvec(part).map_err(io::Error::other)?;
-        let mark = if std::mem::replace(&mut self.is_marked, true) { &[][..] } else { &MARK };
-        Ok([mark, &(encoded.len() as u32).to_le_bytes(), &encoded, bytes].concat())
-    }
-
-    pub fn send_bytes(
-        &mut self,
-        to: &Destination,
-        bytes: &[u8],
-        wait: &mut impl Wait,
-    ) -> io::Result<()> {
-        self.send(&Part::Bytes(to.clone(), bytes.len() as u64), wait)?;
+    pub fn send_bytes(&mut self, to: &str, bytes: &[u8], wait: &mut impl Wait) -> io::Result<()> {
+        self.send(&Part::Bytes(to.into(), bytes.len() as u64), wait)?;
         self.write(bytes, wait)
     }
 
     /// The pipe must hold at least so many bytes. Nothing is sent for none.
     pub fn send_piped(
         &mut self,
-        to: &Destination,
+        to: &str,
         pipe: &OwnedFd,
         count: usize,
         wait: &mut impl Wait,
     ) -> io::Result<()> {
         if count > 0 {
-            self.send(&Part::Bytes(to.clone(), count as u64), wait)?;
+            self.send(&Part::Bytes(to.into(), count as u64), wait)?;
         }
         let step =
             |done| splice(pipe, None, &self.socket, None, count - done, SpliceFlags::empty());
         self.repeat(count, PollFlags::OUT, wait, step)
     }
 
-    pub fn send_file(
-        &mut self,
-        to: &Destination,
-        file: &OwnedFd,
-        wait: &mut impl Wait,
-    ) -> io::Result<()> {
+    pub fn send_file(&mut self, to: &str, file: &OwnedFd, wait: &mut impl Wait) -> io::Result<()> {
         let size = rustix::fs::fstat(file)?.st_size as usize;
-        self.send(&Part::Bytes(to.clone(), size as u64), wait)?;
+        self.send(&Part::Bytes(to.into(), size as u64), wait)?;
         let step = |done| rustix::fs::sendfile(&self.socket, file, None, size - done);
         self.repeat(size, PollFlags::OUT, wait, step)
     }
@@ -134,7 +129,7 @@ impl Tunnel {
     pub fn receive(&mut self, wait: &mut impl Wait) -> io::Result<Part> {
         let mut word = [0; 4];
         self.read(&mut word, wait)?;
-        let is_refusal = !std::mem::replace(&mut self.is_marked, true) && word != MARK;
+        let is_refusal = !std::mem::replace(&mut self.has_seen_mark, true) && word != MARK;
         if word == MARK {
             self.read(&mut word, wait)?;
         }
@@ -161,12 +156,19 @@ impl Tunnel {
         })
     }
 
-    pub fn write(&self, bytes: &[u8], wait: &mut impl Wait) -> io::Result<()> {
-        let step = |done: usize| rustix::io::write(&self.socket, &bytes[done..]);
-        self.repeat(bytes.len(), PollFlags::OUT, wait, step)
+    pub fn write(&mut self, bytes: &[u8], wait: &mut impl Wait) -> io::Result<()> {
+        let queued = std::mem::take(&mut self.queued);
+        let step = |done: usize| {
+            let first = done.min(queued.len());
+            rustix::io::writev(
+                &self.socket,
+                &[&queued[first..], &bytes[done - first..]].map(IoSlice::new),
+            )
+        };
+        self.repeat(queued.len() + bytes.len(), PollFlags::OUT, wait, step)
     }
 
-    fn read(&self, into: &mut [u8], wait: &mut impl Wait) -> io::Result<()> {
+    pub fn read(&self, into: &mut [u8], wait: &mut impl Wait) -> io::Result<()> {
         let count = into.len();
         self.repeat(count, PollFlags::IN, wait, |done| {
             rustix::io::read(&self.socket, &mut into[done..])

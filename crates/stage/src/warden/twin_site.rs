@@ -17,16 +17,20 @@ use rustix::thread::CapabilitySet;
 use super::Warden;
 use super::clocks::Clocks;
 use super::images::Images;
-use super::inodes::Inodes;
 use super::precopy::Outline;
-use super::transfer::Tunnel;
+use super::transfer::{Part, Tunnel};
 use crate::Plan;
 use crate::leash::{Piped, Tree};
 
 /// The clocks of two machines drift apart by far less during one move.
 const CLOCK_PATIENCE: Duration = Duration::from_secs(1);
 
-struct Workshop<'a>(&'a mut Warden, &'a mut Tunnel);
+struct Workshop<'a> {
+    warden: &'a mut Warden,
+    tunnel: &'a mut Tunnel,
+    /// Of the last `Part::Twin`.
+    bytes_left: usize,
+}
 
 impl Warden {
     /// The program is left held.
@@ -48,22 +52,24 @@ impl Warden {
         self.threads.clocks = Clocks::resume(tunnel.receive_value(self)?)?;
         let given = outline.stream_names.into_iter().zip(streams).collect();
         let (mut twin, group) = self.spawn_twin(outline.root, given)?;
-        twin.follow(&mut Workshop(self, &mut tunnel))?;
+        twin.follow(&mut Workshop { warden: self, tunnel: &mut tunnel, bytes_left: 0 })?;
 
-        let (tree, piped, inodes): (Tree, Vec<Piped>, Inodes) = tunnel.receive_value(self)?;
+        let (tree, piped): (Tree, Vec<Piped>) = tunnel.receive_value(self)?;
         if tree.has_flushed {
             self.drop_remote_caches()?;
         }
         self.plumbing.fill(&self.user.warrant.owner, &piped)?;
         let mut more = self.take_files(&tree)?;
-        self.reserve(&tree, &inodes)?;
-        let inodes = self.fetch(&tree, &images, &mut tunnel, inodes)?;
+        let inodes = self.fetch(&tree, &images, &mut tunnel)?;
         while !self.has_state {
             self.watch(&[], None)?;
         }
         more.extend(self.make_files(&tree, &images, &inodes)?);
         let names = tree.external_names().into_iter().skip(tree.stream_names.len());
-        let threads = twin.finish(&mut Workshop(self, &mut tunnel), names.zip(more).collect())?;
+        let threads = twin.finish(
+            &mut Workshop { warden: self, tunnel: &mut tunnel, bytes_left: 0 },
+            names.zip(more).collect(),
+        )?;
         self.threads.take_twins(&threads, tree.parked.clone())?;
         self.settle(&tree, &inodes, library, group)?;
         let have_caught_up = |it: &mut Self| {
@@ -93,13 +99,21 @@ impl Warden {
 
 impl Read for Workshop<'_> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        self.1.read_some(into, self.0)
+        while self.bytes_left == 0 && !into.is_empty() {
+            match self.tunnel.receive(self.warden)? {
+                Part::Twin(count) => self.bytes_left = count,
+                Part::Files => drop(self.warden.receive_files(self.tunnel, &Default::default())?),
+                _ => return Err(io::Error::other("its copy is malformed")),
+            }
+        }
+        let most = into.len().min(self.bytes_left);
+        self.tunnel.read_some(&mut into[..most], self.warden).inspect(|it| self.bytes_left -= it)
     }
 }
 
 impl Write for Workshop<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.1.write(bytes, self.0).map(|()| bytes.len())
+        self.tunnel.write(bytes, self.warden).map(|()| bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -110,6 +124,6 @@ impl Write for Workshop<'_> {
 impl Site for Workshop<'_> {
     /// Only the calls of a program that runs are told to the node, so this cannot fail.
     fn answer_calls(&mut self) {
-        self.0.answer_call().ok();
+        self.warden.answer_call().ok();
     }
 }

@@ -16,6 +16,7 @@ use super::lock_table::LockTable;
 use super::mapping::{Mapping, PrivateArea};
 use super::plumbing::mount_detached;
 use super::trace::Thread;
+use super::{ForkWiped, Splits};
 use crate::preload;
 
 /// The kernel follows a list of robust mutexes no further than this.

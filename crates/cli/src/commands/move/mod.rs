@@ -114,7 +114,7 @@ impl fmt::Display for Moved {
 fn way_of(dir: &ClusterDir, process: ProcessId, node: &str) -> Option<Way> {
     let after = process.0.serial.checked_sub(1).map(|serial| Id { serial, ..process.0 });
     match dir.client(node).ok()?.call(Request::Processes { after }, LISTING_TIMEOUT).ok()? {
-        Response::Processes(page) => page.items.into_iter().find(|it| it.id == process)?.way,
+        Response::Processes(page) => page.rows.into_iter().find(|it| it.id == process)?.way,
         _ => None,
     }
 }

@@ -132,7 +132,7 @@ fn unused(like: &Description, user: &User) -> io::Result<OwnedFd> {
     let (ours, theirs) = Leash::pair()?;
     in_child(None, || {
         user.warrant.join_cgroup()?;
-        user.assume(CapabilitySet::empty())?;
+        user.take_rights(CapabilitySet::empty())?;
         // The program may have set options in a network of its own that it may not set in the machine's.
         let socket = make()?;
         like.options.give(&socket)?;

@@ -1,0 +1,277 @@
+//! Copying the contents of the files in a stage's `TMPDIR`, in rounds of which only the last needs it held.
+//!
+//! Each round sends the pieces whose digests have changed. A large file is not even read again if it is known to
+//! be untouched: the kernel has reported no write and no close after writing, and at both rounds the program had
+//! it neither mapped nor open for writing. `inodes` makes the files, and `attributes` completes them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::fs::inotify::{CreateFlags, WatchFlags};
+use rustix::fs::{
+    AtFlags, CWD, FallocateFlags, Mode, OFlags, ResolveFlags, SeekFrom, StatxFlags, fallocate,
+    inotify, openat2, seek, statx,
+};
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::inodes::Inodes;
+use super::transfer::{Part, Tunnel, Wait};
+use super::user::User;
+use super::{Mapping, SavedSockets, Warden};
+
+const PIECE_BYTES: u64 = 128 << 10;
+
+/// The source's side.
+#[derive(Default)]
+pub(super) struct Packer {
+    /// For each inode, the length and the digest of what the target has at each offset.
+    sent: BTreeMap<u64, BTreeMap<u64, (u64, u128)>>,
+    changes: Option<OwnedFd>,
+    /// The inode behind each watch that has reported nothing yet.
+    watches: BTreeMap<i32, u64>,
+    /// As of the last `look`.
+    untouched: BTreeSet<u64>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Update {
+    inode: u64,
+    size: u64,
+    /// What the target has of it is to be dropped.
+    is_fresh: bool,
+    /// The offset and the length of each piece that follows.
+    pieces: Vec<(u64, u64)>,
+}
+
+impl Packer {
+    /// As `look`, for a round that will not be the last.
+    pub fn watch(&mut self, inodes: &Inodes, tmpdir: &Path, processes: impl Iterator<Item = i32>) {
+        let large = Vec::from_iter(inodes.files().filter(|(_, path)| {
+            tmpdir.join(path).symlink_metadata().is_ok_and(|it| it.len() > PIECE_BYTES)
+        }));
+        if self.changes.is_none() && !large.is_empty() {
+            self.changes = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
+        }
+        let writable = self.look(processes);
+        let Some(changes) = &self.changes else { return };
+        let events = WatchFlags::MODIFY
+            | WatchFlags::CLOSE_WRITE
+            | WatchFlags::ONESHOT
+            | WatchFlags::DONT_FOLLOW;
+        for (inode, path) in large.into_iter().filter(|it| !writable.contains(&it.0)) {
+            self.watches.extend(
+                inotify::add_watch(changes, tmpdir.join(path), events).map(|it| (it, inode)),
+            );
+        }
+    }
+
+    /// Finds out which files are as they were at the last round, and returns those that the program can write. The
+    /// processes must be held, and `send` must follow.
+    pub fn look(&mut self, processes: impl Iterator<Item = i32>) -> BTreeSet<u64> {
+        let writable = BTreeSet::from_iter(
+            processes.filter(|_| self.changes.is_some()).flat_map(writable_inodes),
+        );
+        self.hear_changes();
+        self.watches.retain(|_, inode| !writable.contains(inode));
+        self.untouched = self.watches.values().copied().collect();
+        writable
+    }
+
+    fn hear_changes(&mut self) {
+        let Some(changes) = &self.changes else { return };
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let mut events = inotify::Reader::new(changes, &mut buffer);
+        loop {
+            match events.next() {
+                Err(Errno::AGAIN) => break,
+                Ok(event) if event.wd() >= 0 => self.watches.remove(&event.wd()),
+                // Events have been lost.
+                _ => return (self.changes, self.watches) = Default::default(),
+            };
+        }
+    }
+
+    /// One round. Returns how many bytes of contents that was. If the program runs, a file that cannot be read
+    /// is left for the next.
+    pub fn send(
+        &mut self,
+        (inodes, is_held): (&Inodes, bool),
+        (tmpdir, user): (&Path, &User),
+        tunnel: &mut Tunnel,
+        wait: &mut impl Wait,
+    ) -> io::Result<u64> {
+        let open = |inode, path: &Path| {
+            let (flags, way) = (OFlags::NONBLOCK | OFlags::CLOEXEC, ResolveFlags::NO_SYMLINKS);
+            let file = user
+                .with_file_rights(|| openat2(CWD, tmpdir.join(path), flags, Mode::empty(), way));
+            let file = file
+                .ok()
+                .map(File::from)
+                .filter(|it| it.metadata().is_ok_and(|it| it.ino() == inode));
+            if file.is_none() && is_held {
+                return Err(io::Error::other("a file in its $TMPDIR could not be read"));
+            }
+            Ok(file)
+        };
+        let (mut updates, mut paths, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
+        for (inode, path) in inodes.files().filter(|it| !self.untouched.contains(&it.0)) {
+            let Some(file) = open(inode, path)? else {
+                self.watches.retain(|_, it| *it != inode);
+                continue;
+            };
+            let (all, sent) = (pieces_of(&file)?, self.sent.entry(inode).or_default());
+            let is_fresh =
+                sent.iter().any(|(offset, old)| all.get(offset).is_none_or(|&now| now < old.0));
+            sent.retain(|_, _| !is_fresh);
+            let mut pieces = Vec::new();
+            for piece in all {
+                if !is_held {
+                    wait.attend()?;
+                }
+                let old = sent.get(&piece.0).filter(|old| old.0 == piece.1);
+                if old.is_none() || old.map(|it| it.1) != Some(read(&file, piece, &mut buffer)?) {
+                    pieces.push(piece);
+                }
+            }
+            updates.push(Update { inode, size: file.metadata()?.len(), is_fresh, pieces });
+            paths.push(path);
+        }
+        tunnel.queue(&Part::Files)?;
+        tunnel.queue_value(&(inodes, &updates))?;
+        let mut total = 0;
+        for (Update { inode, pieces, .. }, path) in
+            updates.into_iter().zip(paths).filter(|it| !it.0.pieces.is_empty())
+        {
+            let file = match open(inode, path)? {
+                Some(file) => file,
+                None => {
+                    self.watches.retain(|_, it| *it != inode);
+                    File::open("/dev/null")?
+                }
+            };
+            for piece in pieces {
+                let digest = read(&file, piece, &mut buffer)?;
+                self.sent.entry(inode).or_default().insert(piece.0, (piece.1, digest));
+                tunnel.write(&buffer, wait)?;
+                wait.attend()?;
+                total += piece.1;
+            }
+        }
+        Ok(total)
+    }
+}
+
+impl Warden {
+    /// Takes the round that a `Part::Files` has announced. The files are left aside.
+    pub(super) fn receive_files(
+        &mut self,
+        tunnel: &mut Tunnel,
+        sockets: &SavedSockets,
+    ) -> io::Result<Inodes> {
+        let (inodes, updates): (Inodes, Vec<Update>) = tunnel.receive_value(self)?;
+        let scratch = self.scratch.as_ref().ok_or_else(|| io::Error::other("it has no $TMPDIR"))?;
+        let mut bind = |inode, path: &_| self.sockets.bind_in_tmpdir(sockets, inode, path);
+        let updates = self.user.with_file_rights(|| {
+            self.asides.make(&inodes, scratch, &mut bind)?;
+            let place = |update: Update| {
+                let path = self.asides.path(update.inode);
+                let file = open_aside(&path)?;
+                let sizes = update.is_fresh.then_some(0).into_iter().chain([update.size]);
+                sizes.into_iter().try_for_each(|size| file.set_len(size)).map(|()| (path, update))
+            };
+            updates.into_iter().map(place).collect::<io::Result<Vec<_>>>()
+        })?;
+        if self.user.warrant.memory_bytes_max().is_some()
+            && updates.iter().any(|it| !it.1.pieces.is_empty())
+        {
+            self.charge(updates.clone())?;
+        }
+        let mut buffer = Vec::new();
+        for (path, update) in updates.into_iter().filter(|it| !it.1.pieces.is_empty()) {
+            let file = self.user.with_file_rights(|| open_aside(&path))?;
+            for (offset, length) in update.pieces {
+                buffer.resize(length.min(PIECE_BYTES) as usize, 0);
+                tunnel.read(&mut buffer, self)?;
+                file.write_all_at(&buffer, offset)?;
+            }
+        }
+        Ok(inodes)
+    }
+
+    /// Pages count against the quota of the process that first asks for them, so a child in the cgroup does.
+    fn charge(&mut self, updates: Vec<(PathBuf, Update)>) -> io::Result<()> {
+        let (mut child, user) = (Command::new("true"), self.user.clone());
+        let allocate = |(path, update): &(PathBuf, Update)| {
+            let (file, mut pieces) = (open_aside(path)?, update.pieces.iter());
+            io::Result::Ok(
+                pieces
+                    .try_for_each(|it| fallocate(&file, FallocateFlags::KEEP_SIZE, it.0, it.1))?,
+            )
+        };
+        // SAFETY: the warden has one thread, so its child may do anything.
+        unsafe {
+            child.pre_exec(move || {
+                libc::_exit(
+                    user.with_file_rights(|| updates.iter().try_for_each(allocate)).is_err().into(),
+                )
+            })
+        };
+        let child = self.spawn_in_cgroup(child)?;
+        self.await_tool(child)?.then_some(()).ok_or_else(|| io::ErrorKind::StorageFull.into())
+    }
+}
+
+/// The caller must have only the user's rights.
+fn open_aside(path: &Path) -> io::Result<File> {
+    let flags = OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
+}
+
+/// The length at each offset. Holes are left out.
+fn pieces_of(file: &File) -> io::Result<BTreeMap<u64, u64>> {
+    let (mut pieces, mut offset, size) = (BTreeMap::new(), 0, file.metadata()?.len());
+    while offset < size {
+        let found = seek(file, SeekFrom::Data(offset))
+            .and_then(|it| Ok((it, seek(file, SeekFrom::Hole(it))?)));
+        let end;
+        (offset, end) = match found {
+            Err(Errno::NXIO) => break,
+            found => found?,
+        };
+        while offset < end {
+            let length = (PIECE_BYTES - offset % PIECE_BYTES).min(end - offset);
+            pieces.insert(offset, length);
+            offset += length;
+        }
+    }
+    Ok(pieces)
+}
+
+/// Returns the digest. What a running program has cut off meanwhile is whatever the buffer had.
+fn read(file: &File, (offset, length): (u64, u64), buffer: &mut Vec<u8>) -> io::Result<u128> {
+    buffer.resize(length as usize, 0);
+    match file.read_exact_at(buffer, offset) {
+        Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
+        _ => Ok(xxh3_128(buffer)),
+    }
+}
+
+/// Of all that the process has mapped, or open for writing, on any file system.
+fn writable_inodes(pid: i32) -> Vec<u64> {
+    let links = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+    // The mode of such a link is that in which the file was opened.
+    let written = links.filter(|it| it.metadata().is_ok_and(|it| it.mode() & libc::S_IWUSR != 0));
+    let open =
+        written.flat_map(|it| statx(CWD, it.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO));
+    let maps = fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
+    open.map(|it| it.stx_ino).chain(Mapping::all_in(&maps).map(|it| it.inode)).collect()
+}
