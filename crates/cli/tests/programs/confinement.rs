@@ -227,7 +227,7 @@ fn nor_does_one_on_a_file_system_that_is_mounted_during_the_dump() {
         [ $1 = dump ] || exec criu \"$@\"
         : >began; until [ -e go ]; do sleep 0.05; done; auto/late/whose -u >seen
         ./steerer $(<pid) auto/late/whose traced >>seen; exit 1";
-    let rig = Rig::with(|sandbox| {
+    let rig = Rig::without_twins(|sandbox| {
         sandbox.write("criu.sh", WRAPPER);
         let script = "install criu.sh wrapper && mkdir auto && mount -t tmpfs --make-shared none auto && \
                       exec \"$@\"";

@@ -10,7 +10,7 @@ use serde_json::Value;
 use super::{Job, Rig};
 use crate::sandbox::eventually;
 
-const COMMAND: &str = "/usr/bin/python3 -u large.py";
+pub const COMMAND: &str = "/usr/bin/python3 -u large.py";
 const LARGE: &str = "
 import hashlib, os
 heap = os.urandom(1_000_003) * 400
@@ -85,7 +85,7 @@ fn a_large_program_moves_and_no_node_holds_its_memory() {
 
 #[test]
 fn a_program_goes_on_unharmed_if_the_target_dies_halfway() {
-    let rig = Rig::new();
+    let rig = Rig::by_criu();
     let job = start(&rig);
     let Halfway { mut mover, dumper, source, target, .. } = Halfway::reach(&rig);
     rig.signal_node(target.as_str().unwrap(), Signal::KILL);
@@ -97,7 +97,7 @@ fn a_program_goes_on_unharmed_if_the_target_dies_halfway() {
 
 #[test]
 fn a_program_is_reported_lost_and_never_runs_if_the_source_dies_halfway() {
-    let rig = Rig::new();
+    let rig = Rig::by_criu();
     let job = start(&rig);
     let Halfway { mut mover, source, .. } = Halfway::reach(&rig);
     rig.signal_node(source.as_str().unwrap(), Signal::KILL);

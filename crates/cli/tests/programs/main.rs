@@ -29,6 +29,7 @@ mod signals;
 mod sockets;
 mod state;
 mod temporary;
+mod ways;
 mod whole_writes;
 
 use std::io::{BufRead, BufReader, Read, Write};
@@ -56,6 +57,19 @@ struct Rig(Sandbox);
 impl Rig {
     fn new() -> Self {
         Self::with(|sandbox| sandbox.command("up --detach --nodes 6"))
+    }
+
+    /// For tests of CRIU's part in a move.
+    fn without_twins(up: impl FnOnce(&Sandbox) -> Command) -> Self {
+        Self::with(|sandbox| {
+            let mut up = up(sandbox);
+            up.env("DRIFTLINE_NO_TWIN", "1");
+            up
+        })
+    }
+
+    fn by_criu() -> Self {
+        Self::without_twins(|sandbox| sandbox.command("up --detach --nodes 6 --users everyone"))
     }
 
     /// The calling thread gets a network of its own. CRIU lists every socket in that for each dump,

@@ -183,7 +183,7 @@ fn a_failed_dump_leaves_the_stage_running() {
 #[test]
 fn a_failed_restore_leaves_the_stage_running() {
     // The real CRIU, on a target whose copy of a file differs from the source's.
-    let rig = Rig::with(|sandbox| {
+    let rig = Rig::without_twins(|sandbox| {
         let script = "#!/bin/sh\n[ $1 = restore ] && echo more >>\"${0%/*}/held\"\nPATH=/usr/local/sbin:/usr/sbin exec criu \"$@\"\n";
         sandbox.write("criu.sh", script);
         let mut install = std::process::Command::new("install");
@@ -207,8 +207,8 @@ fn a_failed_restore_leaves_the_stage_running() {
 }
 
 #[test]
-fn without_criu_pipelines_run_and_moves_are_refused() {
-    let rig = Rig::with(|sandbox| {
+fn without_criu_or_twins_pipelines_run_and_moves_are_refused() {
+    let rig = Rig::without_twins(|sandbox| {
         let mut up = sandbox.command("up --detach --nodes 3");
         up.env("DRIFTLINE_CRIU", "/nowhere/criu");
         up

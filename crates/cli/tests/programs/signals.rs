@@ -26,7 +26,7 @@ pub fn compile_with(rig: &Rig, name: &str, source: &str, flags: &[&str]) {
 /// A cluster whose CRIU is run by this script, in which `criu` is the real one. The script works in
 /// the rig's directory.
 pub fn around_criu(script: &str) -> Rig {
-    Rig::with(|sandbox| {
+    Rig::without_twins(|sandbox| {
         let head = "#!/bin/bash\nPATH=/usr/local/sbin:/usr/sbin:$PATH; cd \"${0%/*}\"";
         sandbox.write("criu.sh", &format!("{head}\n{script}\n"));
         // A file that this process has written could still be open in a child, and would not run.
@@ -182,7 +182,7 @@ fn sigcont_makes_neither_copy_run_during_a_move() {
 /// CRIU gives up if that signal comes while its code runs in the program, and leaves that code there.
 #[test]
 fn sigcont_in_the_middle_of_a_dump_costs_only_that_move() {
-    let rig = super::shell::open_to_all();
+    let rig = Rig::by_criu();
     let job = super::large::start_by(&rig, super::as_nobody(&rig, "run"));
     let mut halfway = super::large::Halfway::reach(&rig);
     kill_process(halfway.program, Signal::CONT).unwrap();

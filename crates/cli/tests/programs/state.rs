@@ -512,7 +512,7 @@ assert file.read() == 'kept' and os.stat('d').st_mtime == 1";
 
 #[test]
 fn a_program_outlives_a_criu_that_is_killed_while_it_reads_memory() {
-    let rig = Rig::new();
+    let rig = Rig::by_criu();
     let job = super::large::start(&rig);
     let mut halfway = super::large::Halfway::reach(&rig);
     rustix::process::kill_process(halfway.dumper, rustix::process::Signal::KILL).unwrap();

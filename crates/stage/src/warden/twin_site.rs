@@ -52,7 +52,7 @@ impl Warden {
         self.threads.clocks = Clocks::resume(tunnel.receive_value(self)?)?;
         let given = outline.stream_names.into_iter().zip(streams).collect();
         let (mut twin, group) = self.spawn_twin(outline.root, given)?;
-        twin.follow(&mut Workshop { warden: self, tunnel: &mut tunnel, bytes_left: 0 })?;
+        twin.follow(&mut Workshop { warden: self, tunnel: &mut tunnel, bytes_left: 0 }, room)?;
 
         let (tree, piped): (Tree, Vec<Piped>) = tunnel.receive_value(self)?;
         if tree.has_flushed {
