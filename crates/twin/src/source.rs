@@ -111,7 +111,8 @@ impl Source {
         let unknown =
             self.memories.values().filter(|it| !it.knows_flags() && self.witness.is_some());
         let walk = unknown.map(Sender::owned_pages).sum::<u64>() / WALKED_PER_SENT;
-        if may_give_up && walk > allowed || self.survey_held()? > allowed && may_give_up {
+        let cost = if may_give_up && walk > allowed { walk } else { self.survey_held()? };
+        if may_give_up && cost > allowed {
             self.given_up += 1;
             self.prepare_release(original)?;
             return Ok(Stop::TooLong);

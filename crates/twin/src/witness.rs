@@ -188,7 +188,7 @@ impl Event {
 fn open_event(tracepoint: u64, thread: i32) -> io::Result<File> {
     let mut event = perf::perf_event_attr::default();
     (event.type_, event.config) = (perf::PERF_TYPE_TRACEPOINT, tracepoint);
-    (event.size, event.sample_type) = (perf::PERF_ATTR_SIZE_VER0, perf::PERF_SAMPLE_RAW.into());
+    (event.size, event.sample_type) = (perf::PERF_ATTR_SIZE_VER0, perf::PERF_SAMPLE_RAW);
     event.__bindgen_anon_1.sample_period = 1;
     event.set_disabled(1);
     let flags = perf::PERF_FLAG_FD_CLOEXEC.into();
