@@ -48,7 +48,7 @@ impl Receiver {
         let mut run =
             |script: &mut Script| puppets.run(self.process, &std::mem::take(script), site);
         let script = &mut Script::default();
-        for gone in self.map.ranges(|_| true).without(&kept).iter() {
+        for gone in self.map.ranges(is_programs).without(&kept).iter() {
             script.call(libc::SYS_munmap, args![gone.start, size(&gone)]);
         }
         if map.vdso != self.map.vdso {
@@ -163,6 +163,10 @@ fn has_all(twin: &Map, wanted: &Map) -> bool {
     let file = |it: &Area| it.file.as_ref().map(|it| (it.base, it.is_shared));
     let is_whole = |area: &Area| matches!(twin.within(&area.range), [it] if (it.access, file(it)) == (area.access, file(area)));
     twin.vdso == wanted.vdso
-        && twin.ranges(|it| !ROOM.contains(&it.range.start)) == wanted.ranges(|_| true)
+        && twin.ranges(is_programs) == wanted.ranges(|_| true)
         && wanted.areas.iter().all(is_whole)
+}
+
+fn is_programs(area: &Area) -> bool {
+    !ROOM.contains(&area.range.start)
 }
