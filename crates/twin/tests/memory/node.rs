@@ -22,6 +22,8 @@ struct Node {
 
 pub fn run(is_first: bool, program: &str, moves: u32) {
     rustix::process::setsid().unwrap();
+    // SAFETY: the call takes three numbers. The program is to inherit nothing from whoever runs the tests.
+    unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
     let link = io::stdin().as_fd().try_clone_to_owned().unwrap().into();
     let mut node = Node { link, registers: Registers::default() };
     if is_first {
@@ -66,11 +68,10 @@ impl Node {
         let mut rest = vec![0; usize::from_ne_bytes(length)];
         self.read_exact(&mut rest)?;
         let (registers, expected): (_, Vec<Page>) = postcard::from_bytes(&rest).unwrap();
-        // Before the kernel writes the number of its processor into it.
+        assert_eq!(twin.finish(self, Vec::new())?, [PROGRAM]);
         let found = describe_pages()?;
         let difference = found.iter().zip(&expected).find(|(found, expected)| found != expected);
         assert!(found == expected, "the twin and the original differ: {difference:x?}");
-        assert_eq!(twin.finish(self, Vec::new())?, [PROGRAM]);
         self.registers = registers;
         self.release()
     }
