@@ -48,6 +48,8 @@ pub(super) struct Cell {
     /// last as long as that does.
     to_keeper: Leash,
     keeper: Option<Pid>,
+    /// The children of `fork_helper` that have yet to be reaped.
+    pub helpers: Vec<Pid>,
     factory: Option<Factory>,
     to_lower_layer: Option<Leash>,
 }
@@ -67,6 +69,7 @@ impl Cell {
                     user_namespace: None,
                     to_keeper: Leash::new(socket),
                     keeper,
+                    helpers: Vec::new(),
                     factory: None,
                     to_lower_layer: None,
                 }
@@ -82,6 +85,7 @@ impl Cell {
                         user_namespace: init.user_namespace,
                         to_keeper: Leash::new(init.socket),
                         keeper: None,
+                        helpers: Vec::new(),
                         factory: Some(Factory(wardens)),
                         to_lower_layer: Some(to_layer),
                     },
@@ -173,6 +177,29 @@ impl Cell {
         Ok(founder)
     }
 
+    /// Has a child that is no part of the program do `work`. It has only the descriptors that are `kept`, since
+    /// any other would stay open behind the warden's back.
+    pub fn fork_helper(&mut self, mut kept: Vec<i32>, work: impl FnOnce()) -> io::Result<()> {
+        kept.sort_unstable();
+        // SAFETY: the warden has one thread.
+        match unsafe { libc::fork() } {
+            -1 => return Err(io::Error::last_os_error()),
+            // SAFETY: the child never returns, so it has no more use for those descriptors.
+            0 => unsafe {
+                let starts = [0].into_iter().chain(kept.iter().map(|it| it + 1));
+                for (start, end) in
+                    starts.zip(kept.iter().chain(&[i32::MAX])).filter(|it| it.0 < *it.1)
+                {
+                    libc::syscall(libc::SYS_close_range, start, end - 1, 0);
+                }
+                work();
+                libc::_exit(0)
+            },
+            pid => self.helpers.extend(Pid::from_raw(pid)),
+        }
+        Ok(())
+    }
+
     /// CRIU can put processes into the warden's session only by way of the first one.
     pub fn check_session(&self, first: Pid) -> io::Result<()> {
         let ours = getpid().to_string();
@@ -197,13 +224,15 @@ impl Cell {
 
     pub fn children(&self) -> io::Result<Vec<Pid>> {
         let list = fs::read_to_string("/proc/thread-self/children")?;
-        Ok(list.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?)).collect())
+        let all = list.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().ok()?));
+        Ok(all.filter(|it| !self.helpers.contains(it)).collect())
     }
 
-    /// Each process of the namespace but the init and the warden.
+    /// Each process of the namespace but the init, the warden and its helpers.
     pub fn processes(&self) -> io::Result<impl Iterator<Item = i32> + use<>> {
-        let ours = [1, getpid().as_raw_pid()];
-        Ok(numbers(fs::read_dir("/proc")?).filter(move |pid| !ours.contains(pid)))
+        let ours = [&[Pid::INIT, getpid()], &self.helpers[..]].concat();
+        Ok(numbers(fs::read_dir("/proc")?)
+            .filter(move |&pid| ours.iter().all(|it| it.as_raw_pid() != pid)))
     }
 
     /// Each thread of those, after its process.
@@ -450,6 +479,7 @@ mod tests {
             user_namespace: None,
             to_keeper,
             keeper: None,
+            helpers: Vec::new(),
             factory: None,
             to_lower_layer: None,
         };

@@ -3,62 +3,83 @@
 //! That takes each pipe's lock, with which a `splice` outside the stage can sleep for ever. No signal
 //! ends a wait for that lock, so a child does the copying, and the warden can give up on it.
 
-use std::io::{self, Read, Seek};
+use std::io;
 use std::os::fd::{AsFd, AsRawFd};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::event::PollFlags;
 
 use super::Warden;
-use crate::leash::{Piped, file_of};
+use crate::leash::{Leash, Piped};
 
 /// The program stands still for this long before its move is refused.
 const LOCK_PATIENCE: Duration = Duration::from_secs(15);
 
+/// The child, which ends when this is dropped.
+pub(super) struct PipeCopier {
+    leash: Leash,
+    owes_answer: bool,
+}
+
+type Answer = Result<Vec<Piped>, String>;
+
 impl Warden {
     /// Fails while the child of an earlier move still waits.
-    pub(super) fn check_pipes_unlocked(&self) -> io::Result<()> {
-        let waits =
-            self.pipe_copier.is_some_and(|it| self.tools.get(&it).is_some_and(Option::is_none));
-        if waits { Err(locked()) } else { Ok(()) }
-    }
-
-    /// The node's own threads may be waiting for such a lock too.
-    pub(super) fn await_still(&mut self, attempt: u64) -> io::Result<()> {
-        let is_still = self.wait_until(LOCK_PATIENCE, |warden| Ok(warden.still_for >= attempt))?;
-        is_still.then_some(()).ok_or_else(locked)
-    }
-
-    pub(super) fn copy_pipes(&mut self) -> io::Result<Vec<Piped>> {
-        if !self.plumbing.has_pipes() {
-            return Ok(Vec::new());
+    pub(super) fn start_pipe_copier(&mut self) -> io::Result<()> {
+        self.pipe_copier.take_if(|it| it.take_answer().is_err());
+        if let Some(copier) = &self.pipe_copier {
+            return if copier.owes_answer { Err(locked()) } else { Ok(()) };
+        } else if self.plumbing.pipes().next().is_none() {
+            return Ok(());
         }
-        let mut copy = file_of(&[])?;
-        // SAFETY: the warden has one thread.
-        let copier = match unsafe { libc::fork() } {
-            -1 => return Err(io::Error::last_os_error()),
-            // SAFETY: the child never returns, so it has no more use for the leash, which must close
-            // when the warden ends.
-            0 => unsafe {
-                libc::close(libc::STDIN_FILENO);
-                libc::close(self.leash.as_fd().as_raw_fd());
-                let contents = self.plumbing.contents().map_err(|error| error.to_string());
-                postcard::to_io(&contents, &copy).ok();
-                libc::_exit(0)
-            },
-            pid => Pid::from_raw(pid).expect("it is positive"),
-        };
-        self.tools.insert(copier, None);
-        self.pipe_copier = Some(copier);
-        if !self.wait_until(LOCK_PATIENCE, |warden| Ok(warden.has_succeeded(copier).is_some()))? {
-            kill_process(copier, Signal::KILL)?;
+        let (leash, its) = Leash::pair()?;
+        let kept =
+            Vec::from_iter(self.plumbing.pipes().chain([its.as_fd()]).map(|it| it.as_raw_fd()));
+        self.cell.fork_helper(kept, || {
+            while its.await_message::<u8>().is_ok() {
+                let contents: Answer = self.plumbing.contents().map_err(|error| error.to_string());
+                its.send_now(&contents, &[]).ok();
+            }
+        })?;
+        self.pipe_copier = Some(PipeCopier { leash, owes_answer: false });
+        Ok(())
+    }
+
+    pub(super) fn dismiss_pipe_copier(&mut self) {
+        self.pipe_copier.take_if(|it| !it.owes_answer);
+    }
+
+    /// Sets about the copying, once the node's own threads have left the pipes. They may be waiting for
+    /// such a lock too.
+    pub(super) fn copy_pipes(&mut self, attempt: u64) -> io::Result<()> {
+        if !self.wait_until(LOCK_PATIENCE, |warden| Ok(warden.still_for >= attempt))? {
             return Err(locked());
         }
-        let mut encoded = Vec::new();
-        copy.rewind().and_then(|()| copy.read_to_end(&mut encoded))?;
-        let contents: Result<_, String> =
-            postcard::from_bytes(&encoded).map_err(io::Error::other)?;
-        contents.map_err(io::Error::other)
+        self.start_pipe_copier()?;
+        let Some(copier) = &mut self.pipe_copier else { return Ok(()) };
+        copier.owes_answer = true;
+        copier.leash.send_now(&0_u8, &[])
+    }
+
+    pub(super) fn await_piped(&mut self) -> io::Result<Vec<Piped>> {
+        let deadline = Instant::now() + LOCK_PATIENCE;
+        while let Some(copier) = &mut self.pipe_copier {
+            if let Some(answer) = copier.take_answer()? {
+                return answer.map_err(io::Error::other);
+            }
+            let left = deadline.checked_duration_since(Instant::now()).ok_or_else(locked)?;
+            let leash = copier.leash.as_fd().try_clone_to_owned()?;
+            self.watch(&[(leash.as_fd(), PollFlags::IN)], Some(left))?;
+        }
+        Ok(Vec::new())
+    }
+}
+
+impl PipeCopier {
+    fn take_answer(&mut self) -> io::Result<Option<Answer>> {
+        let answer = self.leash.receive()?.map(|it| it.0);
+        self.owes_answer &= answer.is_none();
+        Ok(answer)
     }
 }
 
