@@ -26,7 +26,7 @@ use crate::trace::Thread;
 const HARMLESS: &[i64] = &[
     SYS_read, SYS_write, SYS_futex, SYS_readv, SYS_writev, SYS_pread64, SYS_pwrite64, SYS_lseek,
     SYS_ppoll, SYS_pselect6, SYS_epoll_pwait, SYS_clock_nanosleep, SYS_nanosleep, SYS_restart_syscall,
-    SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_rt_sigtimedwait, SYS_rt_sigsuspend, SYS_splice,
+    SYS_rt_sigprocmask, SYS_rt_sigtimedwait, SYS_rt_sigsuspend, SYS_splice,
     SYS_sendfile, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_clock_gettime, SYS_sched_yield, SYS_getpid,
     SYS_getcpu, SYS_getrusage, SYS_times, SYS_sysinfo, SYS_getrandom,
 ];
@@ -135,6 +135,8 @@ impl Heard {
             SYS_madvise if [MADV_DONTNEED, MADV_FREE, MADV_WILLNEED].contains(&third) => {}
             // If it has reaped a child, the list of threads shows that.
             SYS_wait4 if third & (WUNTRACED | WCONTINUED) == 0 => {}
+            // The return from a handler puts the signal stack back as it was when that began.
+            SYS_rt_sigreturn => self.has_changed_state = true,
             SYS_openat | SYS_close | SYS_fcntl | SYS_rt_sigaction | SYS_getdents64 => {
                 self.has_changed_state = true;
             }

@@ -18,6 +18,7 @@ const ARCH_GET_CPUID: i32 = 0x1011;
 const ARCH_GET_XCOMP_PERM: i32 = 0x1022;
 /// The registers of AMX, for which a process must ask.
 const TILE_DATA: u64 = 1 << 18;
+const SS_AUTODISARM: u64 = 1 << 31;
 const PR_GET_IO_FLUSHER: i32 = 58;
 const CAPABILITY_VERSION: u64 = 0x2008_0522;
 const IOPRIO_WHO_PROCESS: i32 = 1;
@@ -131,6 +132,8 @@ impl Task {
             require(done.result(secure_bits) == 0, thread, "has secure bits set")?;
             require(done.result(flusher) <= 0, thread, "serves a device or a file system")?;
             require(word(permitted) & TILE_DATA == 0, thread, "may use AMX")?;
+            let is_steady = done.words::<2>(signal_stack)[1] & SS_AUTODISARM == 0;
+            require(is_steady, thread, "has a signal stack that each signal disarms")?;
             require(word(cookie) == 0, thread, "uses core scheduling")?;
             Ok(Self {
                 thread,
