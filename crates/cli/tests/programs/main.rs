@@ -16,6 +16,7 @@ mod habits;
 mod interrupts;
 mod jobs;
 mod large;
+mod likeness;
 mod loss;
 mod moves;
 mod pipelines;

@@ -26,17 +26,19 @@ pub fn compile_with(rig: &Rig, name: &str, source: &str, flags: &[&str]) {
 /// A cluster whose CRIU is run by this script, in which `criu` is the real one. The script works in
 /// the rig's directory.
 pub fn around_criu(script: &str) -> Rig {
-    Rig::without_twins(|sandbox| {
-        let head = "#!/bin/bash\nPATH=/usr/local/sbin:/usr/sbin:$PATH; cd \"${0%/*}\"";
-        sandbox.write("criu.sh", &format!("{head}\n{script}\n"));
-        // A file that this process has written could still be open in a child, and would not run.
-        let mut install = Command::new("install");
-        install.args(["criu.sh", "wrapper"]).current_dir(sandbox.path());
-        assert!(install.status().unwrap().success());
-        let mut up = sandbox.command("up --detach --nodes 3 --users everyone");
-        up.env("DRIFTLINE_CRIU", sandbox.path().join("wrapper"));
-        up
-    })
+    Rig::without_twins(|sandbox| up_around_criu(sandbox, script))
+}
+
+pub fn up_around_criu(sandbox: &crate::sandbox::Sandbox, script: &str) -> Command {
+    let head = "#!/bin/bash\nPATH=/usr/local/sbin:/usr/sbin:$PATH; cd \"${0%/*}\"";
+    sandbox.write("criu.sh", &format!("{head}\n{script}\n"));
+    // A file that this process has written could still be open in a child, and would not run.
+    let mut install = Command::new("install");
+    install.args(["criu.sh", "wrapper"]).current_dir(sandbox.path());
+    assert!(install.status().unwrap().success());
+    let mut up = sandbox.command("up --detach --nodes 3 --users everyone");
+    up.env("DRIFTLINE_CRIU", sandbox.path().join("wrapper"));
+    up
 }
 
 /// Each thread waits in its own way, for as many seconds as the argument says, and then says whether

@@ -1,0 +1,217 @@
+//! A twin is like its original in all that the kernel keeps, or the program goes by CRIU.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use prost::encoding::{WireType, decode_key, decode_varint};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::shell::open_to_all;
+use super::signals::{compile, up_around_criu};
+use super::state::{COMMAND, start};
+use super::{Job, MODES, Rig, as_nobody};
+use crate::sandbox::eventually;
+
+const BY_TWIN: &str = "by a twin";
+
+/// The code asserts what must hold after its pause, and each move must say these words.
+#[track_caller]
+fn moves_saying(rig: &Rig, code: &str, words: &str) {
+    let job = start(rig, &format!("import signal, threading\n{code}"));
+    for _ in 0..if words == BY_TWIN { 2 } else { 1 } {
+        let said = rig.ok(&rig.move_command(COMMAND));
+        assert!(said.contains(words), "{code}\n{said}");
+    }
+    job.finish().expect(0, &[]);
+}
+
+/// `RESTLESS_MOVES` says how often each of the four programs moves.
+#[test]
+fn programs_that_change_their_state_at_random_see_no_move() {
+    let moves = std::env::var("RESTLESS_MOVES").map_or(25, |it| it.parse().unwrap());
+    let rig = open_to_all();
+    compile(&rig, "restless", include_str!("restless.c"));
+    let run = |seed: usize, flags: &str, steps: &str| {
+        let arguments = format!("run --verbose {} {flags}", MODES[seed % 2]);
+        let mut run = if seed == 0 { rig.command(&arguments) } else { as_nobody(&rig, &arguments) };
+        let mut job = Job::start(run.arg(format!("./restless {seed} {steps}")));
+        job.collect();
+        job
+    };
+    let jobs = [0, 1, 2, 3].map(|seed| run(seed, "--churn 50", ""));
+    (1..=moves).for_each(|count| jobs.iter().for_each(|it| _ = it.await_said(&[BY_TWIN], count)));
+    for (seed, moved) in jobs.map(Job::finish).iter().enumerate() {
+        println!("seed {seed} moved {} times", moved.moves);
+        let moved = moved.expect(0, &[]);
+        let still = run(seed, "", &moved.lines().count().to_string()).finish().expect(0, &[]);
+        let difference = moved.lines().zip(still.lines()).enumerate().find(|(_, it)| it.0 != it.1);
+        assert!(!moved.is_empty() && moved == still, "seed {seed} differs at {difference:?}");
+    }
+}
+
+#[test]
+fn a_twin_has_the_rarer_state_too() {
+    let rig = open_to_all();
+    for code in [
+        // Locks of all three kinds.
+        "files = [open(f'{tmp}/{it}', 'w+') for it in range(3)]; fcntl.flock(files[0], fcntl.LOCK_SH)
+fcntl.lockf(files[1], fcntl.LOCK_EX, 5, 3); fcntl.fcntl(files[2], 37, struct.pack('4q', 0, 9, 0, 0))
+look = lambda: [[line.split()[2:5] + line.split()[7:] for line in open(f'/proc/self/fdinfo/{it.fileno()}') if 'lock' in line] for it in files]
+was = look(); pause(); assert all(was) and look() == was",
+        // A second opening of a pipe and of a stream, a pipe without a reader, and a mere path.
+        "reader, writer = os.pipe(); os.write(writer, b'left'); os.close(reader)
+files = [writer, 1, os.open('/dev/stdout', os.O_WRONLY | os.O_APPEND), os.open('/usr', os.O_PATH),
+         os.open(f'/dev/fd/{os.pipe()[0]}', os.O_RDWR | os.O_NONBLOCK), os.open('/dev/zero', os.O_RDONLY)]
+look = lambda: [fcntl.fcntl(it, fcntl.F_GETFL) for it in files]
+was = look(); pause(); assert look() == was and os.read(os.open(f'/dev/fd/{writer}', 0), 9) == b'left'",
+        // Periodic timers whose signals wait go on ringing, and a timerfd loses no tick.
+        "signal.pthread_sigmask(0, [14, 40]); signal.setitimer(0, 0.01, 0.01); every = struct.pack('4q', 0, 10**8, 0, 10**8)
+libc.syscall(222, 1, struct.pack('qii48x', 0, 40, 0), bytes(bytearray(8))); libc.syscall(223, 0, 0, every, None)
+early = time.monotonic(); libc.timerfd_settime(ticker := libc.timerfd_create(1, 0), 0, every, None); late = time.monotonic()
+time.sleep(0.35); pause(); assert all(signal.sigtimedwait([it], 60) for it in [14, 40] * 3)
+least = (time.monotonic() - late) * 10; [ticks] = struct.unpack('q', os.read(ticker, 8))
+assert int(least) <= ticks <= (time.monotonic() - early) * 10",
+        // A session of its own, with an orphan that it has adopted.
+        "os.setsid(); reader, writer = os.pipe()
+if not os.fork():
+    if not os.fork(): os.read(reader, 1); os._exit(7)
+    os._exit(0)
+os.wait(); pause(); os.write(writer, b'x'); assert os.getsid(0) == os.getpid() and os.waitpid(0, 0)[1] == 7 << 8",
+        "assert libc.syscall(324, 16, 0, 0) == 0; open('/proc/self/oom_score_adj', 'w').write('987'); pause()
+assert libc.syscall(324, 8, 0, 0) == 0 and open('/proc/self/oom_score_adj').read() == '987\\n'",
+    ] {
+        moves_saying(&rig, code, BY_TWIN);
+    }
+}
+
+#[test]
+fn what_a_twin_would_lack_goes_by_criu_with_the_reason() {
+    let rig = open_to_all();
+    let apart = "done = threading.Event()
+threading.Thread(target=lambda: (libc.unshare(0x200), done.set(), time.sleep(600)), daemon=True).start(); done.wait()";
+    for (code, reason) in [
+        ("fcntl.fcntl(os.pipe()[0], fcntl.F_SETOWN, os.getpid())", "a file that sends signals"),
+        ("os.memfd_create('notes')", "/memfd:notes"),
+        ("file = open('/proc/self/stat')", "/stat open"),
+        ("libc.timerfd_create(1, 0)", "a timerfd that is idle"),
+        ("libc.syscall(222, 2, None, bytes(bytearray(8)))", "a timer on processor time"),
+        (apart, "a directory of its own"),
+    ] {
+        moves_saying(&rig, &format!("{code}\npause()"), reason);
+    }
+}
+
+/// A stopped program goes by CRIU, and this one keeps its images and then fails.
+const KEEPER: &str = r#"criu "$@" && mkdir images && find "$XDG_RUNTIME_DIR/" -type f -name '*.img' -exec cp -t images {} +
+exit 1"#;
+
+/// The fields in which any two copies differ, by the start of the image's name and the numbers in CRIU's schema.
+const UNLIKE: &[(&str, &str)] = &[
+    // Time passes, and a twin's timerfd is set by its deadline.
+    ("timens", ""),
+    ("inventory", "13."),
+    ("core", "3.7.1.3. 3.7.1.4. 3.7.2.3. 3.7.2.4. 3.7.3.3. 3.7.3.4. 3.7.4.9. 3.7.4.10."),
+    ("files", "12.6. 12.7. 12.8."),
+    // The kernel chooses the inode of a pipe.
+    ("files", "18.2. 9.4.6."),
+    ("pipes-data", "1."),
+    // These flags record that a process has used a capability, as a twin does to choose a pid.
+    ("core", "3.4."),
+    // Each dump has a signal stack of the warden's, wherever there is room. The tests of `driftline-twin`
+    // compare mappings and pages.
+    ("core", "5.7.1."),
+    ("mm", "14."),
+    ("pagemap", ""),
+];
+
+#[test]
+fn criu_finds_the_same_in_an_original_and_its_twin() {
+    let rig = Rig::with(|sandbox| up_around_criu(sandbox, KEEPER));
+    compile(&rig, "restless", include_str!("restless.c"));
+    for seed in 0..2 {
+        let command = format!("./restless {seed} 300 rest");
+        let mut job = Job::start(as_nobody(&rig, "run").arg(&command));
+        while !["rest", ""].contains(&&*job.read_line()) {}
+        // It keeps the `SIGCONT` that follows the first dump.
+        let [_, original] = [(); 2].map(|()| dump(&rig, &command));
+        let old = first_process(&rig, &command);
+        let said = rig.ok(&rig.move_command(&command));
+        assert!(said.contains(BY_TWIN), "{said}");
+        eventually("the original is gone", || !fs::exists(format!("/proc/{old}")).unwrap());
+        let twin = dump(&rig, &command);
+        let differences: Vec<_> = original.symmetric_difference(&twin).collect();
+        assert!(original.len() > 1000 && differences.is_empty(), "{differences:#?}");
+        job.finish().expect(0, &[]);
+    }
+}
+
+/// Each field of each of the stage's images, with its place there.
+fn dump(rig: &Rig, command: &str) -> BTreeSet<String> {
+    let (pid, images) = (first_process(rig, command), rig.path().join("images"));
+    kill_process(pid, Signal::STOP).unwrap();
+    let stat = || fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+    eventually("it has stopped", || stat().contains(") T "));
+    rig.fails(&rig.move_command(command), 1, &["CRIU"]);
+    kill_process(pid, Signal::CONT).unwrap();
+    let fields = fs::read_dir(&images).unwrap().flat_map(|it| decode(&it.unwrap())).collect();
+    fs::remove_dir_all(images).unwrap();
+    fields
+}
+
+fn first_process(rig: &Rig, command: &str) -> Pid {
+    let inner = |pid: &String| {
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        status.lines().find(|it| it.starts_with("NSpid"))?.rsplit('\t').next()?.parse().ok()
+    };
+    let all = rig.processes().into_iter().filter(|it| it.command.trim() == command);
+    let first = all.map(|it| it.pid.to_string()).min_by_key(|it| inner(it).unwrap_or(u32::MAX));
+    Pid::from_raw(first.unwrap().parse().unwrap()).unwrap()
+}
+
+/// After one or two words of magic, an image has protocol buffers, each behind its length.
+fn decode(image: &fs::DirEntry) -> Vec<String> {
+    let (name, bytes) = (image.file_name().into_string().unwrap(), fs::read(image.path()).unwrap());
+    let unlike = UNLIKE.iter().filter(|it| name.starts_with(it.0)).flat_map(|it| it.1.split(' '));
+    let (mut rest, mut kept) = (&bytes[if name == "inventory.img" { 4 } else { 8 }..], Vec::new());
+    for index in 0.. {
+        let Some((size, after)) = rest.split_first_chunk() else { break };
+        let entry;
+        (entry, rest) = after.split_at(u32::from_ne_bytes(*size) as usize);
+        for (place, value) in fields(entry).unwrap() {
+            // An epoll lists its entries by their addresses in the kernel.
+            let order =
+                if name == "files.img" && place.starts_with("9.4.") { 0 } else { kept.len() };
+            // Each node serves a stream from a file of its own.
+            if !unlike.clone().any(|it| place.starts_with(it)) && !value.starts_with("file[") {
+                kept.push(format!("{name} {index} {order} {place} = {value}"));
+            }
+            // A pipe's bytes follow the entry that counts them.
+            if name == "pipes-data.img" && place == "2." {
+                kept.push(format!(
+                    "{name} {index} = {:?}",
+                    rest.split_off(..value.parse().unwrap())
+                ));
+            }
+        }
+    }
+    kept
+}
+
+/// The place and the value of each field, if these bytes are a protocol buffer.
+fn fields(mut bytes: &[u8]) -> Option<Vec<(String, String)>> {
+    let mut all = Vec::new();
+    while !bytes.is_empty() {
+        let (number, kind) = decode_key(&mut bytes).ok()?;
+        let inner = match (kind, decode_varint(&mut bytes).ok()?) {
+            (WireType::Varint, value) => vec![(String::new(), value.to_string())],
+            (WireType::LengthDelimited, size) => {
+                let part = bytes.split_off(..size as usize)?;
+                fields(part)
+                    .unwrap_or_else(|| vec![(String::new(), part.escape_ascii().to_string())])
+            }
+            _ => return None,
+        };
+        all.extend(inner.into_iter().map(|(place, value)| (format!("{number}.{place}"), value)));
+    }
+    Some(all)
+}
