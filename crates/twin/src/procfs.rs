@@ -2,12 +2,26 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
+use std::path::Path;
 
+use rustix::buffer::spare_capacity;
+use rustix::io::retry_on_intr;
 use rustix::mount::{
     FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsconfig_set_flag,
     fsconfig_set_string, fsmount, fsopen,
 };
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
+/// The files of `/proc` claim to be empty, so `std::fs::read` would take them a few bytes at a time.
+pub fn read(path: impl AsRef<Path>) -> io::Result<Vec<u8>> {
+    let (file, mut bytes) = (std::fs::File::open(path)?, Vec::new());
+    loop {
+        bytes.reserve(4096);
+        if retry_on_intr(|| rustix::io::read(&file, spare_capacity(&mut bytes)))? == 0 {
+            return Ok(bytes);
+        }
+    }
+}
 
 /// The first word after `name`, in a file of `/proc` that has a line for each field.
 pub fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {

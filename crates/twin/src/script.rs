@@ -120,7 +120,8 @@ impl Script {
         mut await_stop: impl FnMut() -> Option<(i32, i32)>,
     ) -> io::Result<Outcome> {
         let mut image = self.image(thread, room);
-        transfer(libc::SYS_process_vm_writev, thread, room, &mut image)?;
+        let whole = || std::iter::once(room..room + self.size());
+        thread.scatter(whole(), &image)?;
         let [first, last] = [0, self.steps.len()].map(|it| room + self.entry_at(it) as u64);
         thread.set_registers(registers.calling(room, 0, [first, last, 0, 0, 0, 0]));
         thread.set_mask(!(1 << (END - 1)));
@@ -142,7 +143,7 @@ impl Script {
             await_stop();
             return Err(io::Error::other(format!("it got signal {signal} while it was held")));
         }
-        transfer(libc::SYS_process_vm_readv, thread, room, &mut image)?;
+        thread.gather(whole(), &mut image)?;
         let outcome = Outcome { image, entries_at: self.entry_at(0) };
         let mut results = self.steps.iter().zip((0..).map(|it| outcome.result(Call(it))));
         match results.find(|(step, result)| *result as u64 > step.highest) {
@@ -265,16 +266,6 @@ pub(crate) fn room(address: u64, size: u64) -> [u64; 6] {
     let access = libc::PROT_READ | libc::PROT_WRITE | libc::PROT_EXEC;
     let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE;
     [address, size, access as u64, flags as u64, u64::MAX, 0]
-}
-
-fn transfer(call: i64, thread: Thread, address: u64, bytes: &mut [u8]) -> io::Result<()> {
-    let [ours, theirs] = [bytes.as_mut_ptr() as u64, address].map(|it| [it, bytes.len() as u64]);
-    // SAFETY: each array is an `iovec`, and the kernel touches only `bytes` in this process.
-    match unsafe { libc::syscall(call, thread.0, &ours, 1_u64, &theirs, 1_u64, 0_u64) } {
-        -1 => Err(io::Error::last_os_error()),
-        count if count as usize == bytes.len() => Ok(()),
-        _ => Err(rustix::io::Errno::FAULT.into()),
-    }
 }
 
 #[cfg(target_arch = "x86_64")]

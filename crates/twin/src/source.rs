@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::Original;
-use crate::memory::{self, PAGE, Sender, Tracker};
+use crate::memory::{self, PAGE, Ranges, Sender, Tracker};
 use crate::state::{Moment, State};
 use crate::trace::Thread;
 use crate::wire::{self, Answer, CHUNK_PAGES, Order, Outbox};
@@ -18,7 +18,7 @@ use crate::witness::{Heard, Witness};
 const FEW_PAGES: u64 = 96;
 /// A program that keeps more than this written is throttled.
 const LAST_PAGES_MAX: u64 = 1024;
-/// A line of `smaps` for so many pages costs about as much as sending one.
+/// Reading `smaps` for so many pages costs about as much as sending one.
 const WALKED_PER_SENT: u64 = 64;
 const ROUNDS_MAX: u32 = 12;
 /// After this many, a last stop takes as long as it must.
@@ -87,7 +87,13 @@ impl Source {
     /// Copies in rounds, until little is left or no more is gained. The program runs before and after.
     pub fn copy_ahead(&mut self, original: &mut impl Original) -> io::Result<()> {
         if self.state.is_none() {
-            self.stop_briefly(original, Self::take_stock)?;
+            // This spares the stop the opening of most events.
+            self.witness
+                .iter_mut()
+                .for_each(|it| it.watch(Thread(self.root).siblings().into_iter()));
+            self.stop_briefly(original, |it, original| {
+                it.learn_changes(original).map(|()| it.watch())
+            })?;
         }
         let mut throttles = false;
         for _ in 0..ROUNDS_MAX {
@@ -119,7 +125,7 @@ impl Source {
         }
         self.figures.last_pages = self.due_pages();
         let chunks = &mut self.take_chunks();
-        self.send_pages(original, chunks, Duration::MAX)?;
+        self.send_pages(original, chunks, Sender::read_held, Duration::MAX)?;
         if self.due_pages() > 0 {
             return Err(io::Error::other("it has a page that cannot be read"));
         }
@@ -143,23 +149,25 @@ impl Source {
         self.figures.rounds += 1;
         let due = self.survey_running(true)?;
         self.outbox.flush(original)?;
-        if self.can_track {
-            // A direct read pins its pages first and fills them later, unseen. No thread stops until its read
-            // is over, so after this stop every pin that is older than the protection has gone.
-            self.stop_briefly(original, Self::take_stock)?;
-        }
+        // A direct read pins its pages first and fills them later, unseen. No thread stops until its read
+        // is over, so after this stop every pin that is older than the protection has gone.
+        self.stop_briefly(original, |it, original| {
+            it.learn_changes(original)?;
+            it.prepare_release(original)
+        })?;
         if std::mem::take(&mut self.is_look_due) {
             original.look(false)?;
         }
         let chunks = &mut if self.can_track { self.take_chunks() } else { Chunks::default() };
         while throttles && chunks.len() > 0 {
-            let send =
-                |it: &mut Self, original: &mut _| it.send_pages(original, chunks, THROTTLE[0]);
+            let send = |it: &mut Self, original: &mut _| {
+                it.send_pages(original, chunks, Sender::read, THROTTLE[0])
+            };
             let stop = self.stop_briefly(original, send)?;
             self.figures.throttled += stop;
-            self.send_pages(original, chunks, THROTTLE[1])?;
+            self.send_pages(original, chunks, Sender::read, THROTTLE[1])?;
         }
-        self.send_pages(original, chunks, Duration::MAX)?;
+        self.send_pages(original, chunks, Sender::read, Duration::MAX)?;
         self.outbox.post(&Order::Confirm)?;
         self.outbox.flush(original)?;
         wire::receive::<Answer>(original)?.map(|()| due).map_err(io::Error::other)
@@ -179,14 +187,6 @@ impl Source {
         Ok(stop)
     }
 
-    fn take_stock(&mut self, original: &mut impl Original) -> io::Result<()> {
-        if self.learn_changes(original)? {
-            return self.prepare_release(original);
-        }
-        self.watch();
-        Ok(())
-    }
-
     fn prepare_release(&mut self, original: &mut impl Original) -> io::Result<()> {
         if self.is_look_due {
             original.look(true)?;
@@ -202,8 +202,8 @@ impl Source {
         }
     }
 
-    /// The program must be held. Says whether it has done more than harmless things since the last stop.
-    fn learn_changes(&mut self, original: &mut impl Original) -> io::Result<bool> {
+    /// The program must be held.
+    fn learn_changes(&mut self, original: &mut impl Original) -> io::Result<()> {
         let (threads, known) = (original.threads()?, self.memories.len());
         let is_living = |pid: i32| threads.contains(&(pid, pid)) && Thread(pid).mask().is_some();
         self.memories.retain(|&pid, memory| is_living(pid) && !memory.is_gone());
@@ -237,7 +237,7 @@ impl Source {
         }
         self.threads = threads;
         self.is_look_due |= has_new_state || has_new_flags;
-        Ok(has_new_state || has_new_flags)
+        Ok(())
     }
 
     /// Returns how many pages are due. A process that has just ended is left for the next stop to notice.
@@ -278,14 +278,15 @@ impl Source {
         &mut self,
         original: &mut impl Original,
         chunks: &mut Chunks,
+        read: fn(&mut Sender, &Ranges, &mut [u8]) -> Ranges,
         time: Duration,
     ) -> io::Result<()> {
         let began = Instant::now();
         while began.elapsed() < time
             && let Some((pid, wanted)) = chunks.next()
         {
-            let memory = self.memories.get_mut(&pid).expect("no stock was taken since");
-            let pages = memory.read(&wanted, &mut self.chunk);
+            let memory = self.memories.get_mut(&pid).expect("no change was learnt since");
+            let pages = read(memory, &wanted, &mut self.chunk);
             let count = pages.pages();
             self.figures.pages += count;
             self.outbox.post(&Order::Pages(pid, pages))?;
@@ -297,4 +298,4 @@ impl Source {
 }
 
 /// Pages that are to be sent, with their processes.
-type Chunks = std::vec::IntoIter<(i32, memory::Ranges)>;
+type Chunks = std::vec::IntoIter<(i32, Ranges)>;

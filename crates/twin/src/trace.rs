@@ -1,13 +1,15 @@
 //! The requests of `ptrace`, and what `/proc` says about a thread.
 
 use std::fs::{self, File};
+use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use rustix::io::retry_on_intr;
 use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use serde::{Deserialize, Serialize};
 
-use crate::procfs::field;
+use crate::procfs::{self, field};
 
 /// How a stop at the start or the end of a system call is reported.
 pub const CALL_STOP: i32 = libc::SIGTRAP | 0x80;
@@ -294,7 +296,7 @@ impl Thread {
 
     /// One of its files in `/proc`, or nothing if it has gone.
     pub fn text(self, file: &str) -> String {
-        let bytes = fs::read(format!("/proc/{0}/task/{0}/{file}", self.0)).unwrap_or_default();
+        let bytes = procfs::read(format!("/proc/{0}/task/{0}/{file}", self.0)).unwrap_or_default();
         String::from_utf8_lossy(&bytes).into_owned()
     }
 
@@ -333,6 +335,22 @@ impl Thread {
         })
     }
 
+    /// Reads these places of a held thread's memory in one call. They must be readable to it.
+    pub fn gather(
+        self,
+        places: impl Iterator<Item = Range<u64>>,
+        into: &mut [u8],
+    ) -> io::Result<()> {
+        // SAFETY: the kernel writes only to that slice.
+        unsafe { self.transfer(libc::SYS_process_vm_readv, places, &raw mut *into) }
+    }
+
+    /// The reverse, for places that it may write.
+    pub fn scatter(self, places: impl Iterator<Item = Range<u64>>, bytes: &[u8]) -> io::Result<()> {
+        // SAFETY: the kernel only reads that slice.
+        unsafe { self.transfer(libc::SYS_process_vm_writev, places, bytes) }
+    }
+
     /// The first thread of its process.
     pub fn first(self) -> Option<Self> {
         field(&self.text("status"), "Tgid:")?.parse().ok().map(Self)
@@ -357,9 +375,24 @@ impl Thread {
 
     /// A value that the kernel gave its program at the start, such as `AT_BASE`.
     pub fn auxiliary(self, kind: libc::c_ulong) -> Option<u64> {
-        let vector = fs::read(format!("/proc/{}/auxv", self.0)).ok()?;
+        let vector = procfs::read(format!("/proc/{}/auxv", self.0)).ok()?;
         let words: Vec<_> = vector.as_chunks().0.iter().copied().map(u64::from_ne_bytes).collect();
         words.chunks_exact(2).find(|pair| pair[0] == kind).map(|pair| pair[1])
+    }
+
+    unsafe fn transfer(
+        self,
+        call: i64,
+        places: impl Iterator<Item = Range<u64>>,
+        bytes: *const [u8],
+    ) -> io::Result<()> {
+        let ours = [bytes.cast::<u8>() as u64, bytes.len() as u64];
+        let theirs = Vec::from_iter(places.map(|it| [it.start, it.end.saturating_sub(it.start)]));
+        // SAFETY: each array is an `iovec`, and the caller vouches for `bytes`.
+        let count = unsafe {
+            libc::syscall(call, self.0, &ours, 1_u64, theirs.as_ptr(), theirs.len(), 0_u64)
+        };
+        if count == bytes.len() as i64 { Ok(()) } else { Err(rustix::io::Errno::FAULT.into()) }
     }
 
     fn ask(self, request: libc::c_uint, data: i32) -> bool {

@@ -1,7 +1,7 @@
 //! The areas of a process's memory, as `/proc` lists them. Any kind that a twin cannot have is an error.
 
 use std::ffi::{OsStr, OsString};
-use std::io::{self, Read};
+use std::io;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 
@@ -73,9 +73,7 @@ impl Map {
     /// Flags are only in `smaps`, for which the kernel walks every page table.
     pub fn read(process: Thread, with_flags: bool) -> io::Result<Self> {
         let path = format!("/proc/{}/{}", process.0, if with_flags { "smaps" } else { "maps" });
-        let mut text = Vec::with_capacity(32 << 10);
-        std::fs::File::open(path)?.read_to_end(&mut text)?;
-        Self::parse(&text)
+        Self::parse(&crate::procfs::read(path)?)
     }
 
     pub fn parse(text: &[u8]) -> io::Result<Self> {

@@ -6,8 +6,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 
 use crate::script::Script;
-use crate::trace::Thread;
-use crate::{Original, args};
+use crate::{Injector, args, procfs};
 
 /// The fields of `stat` in the order of a `prctl_mm_map`. The break is not among them.
 const IN_STAT: [usize; 11] = [26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51];
@@ -22,13 +21,13 @@ pub(super) struct Landmarks {
 }
 
 impl Landmarks {
-    /// The process must be held.
-    pub fn read(original: &mut impl Original, process: Thread) -> io::Result<Self> {
+    pub fn read(injector: &Injector) -> io::Result<Self> {
+        let process = injector.thread;
         let stat = process.text("stat");
         let fields = Vec::from_iter(stat.rsplit(')').take(1).flat_map(str::split_ascii_whitespace));
         let field = |number: usize| fields.get(number - FIRST_FIELD_AFTER_NAME)?.parse().ok();
         let mut addresses = IN_STAT.map(|it| field(it).unwrap_or(0));
-        addresses[BREAK] = original.inject(process, |it| Ok(it.call(libc::SYS_brk, &[0])?))?;
+        addresses[BREAK] = injector.call(libc::SYS_brk, &[0])?;
         let executable = fs::read_link(format!("/proc/{}/exe", process.0))?.into_os_string();
         if executable.as_encoded_bytes().ends_with(b" (deleted)") {
             return Err(io::Error::other(format!("it runs {}", executable.display())));
@@ -36,7 +35,7 @@ impl Landmarks {
         Ok(Self {
             executable,
             addresses,
-            auxiliary: fs::read(format!("/proc/{}/auxv", process.0))?,
+            auxiliary: procfs::read(format!("/proc/{}/auxv", process.0))?,
         })
     }
 

@@ -85,15 +85,18 @@ impl Receiver {
             script.try_call(libc::SYS_madvise, args![pages.start, size(&pages), advice]);
         }
         run(script)?;
-        if map != self.map && !has_all(&Map::read(self.process, false)?, &map) {
+        if !has_all(&Map::read(self.process, false)?, &map) {
             return Err(io::Error::other("its mappings came out differently in its twin"));
         }
         (self.map, self.landmarks) = (map, landmarks);
         Ok(())
     }
 
-    /// This reaches pages that the program may not write, too.
     pub fn write(&self, pages: &Ranges, mut bytes: &[u8]) -> io::Result<()> {
+        if self.process.scatter(pages.iter(), bytes).is_ok() {
+            return Ok(());
+        }
+        // This is slower, but reaches pages that the program may not write.
         pages.iter().try_for_each(|range| {
             let part =
                 bytes.split_off(..size(&range) as usize).ok_or(io::ErrorKind::InvalidData)?;
@@ -160,7 +163,7 @@ fn furnish(script: &mut Script, area: &Area, part: &Range<u64>) {
 
 /// Whether the twin has each area in one piece, and nothing else but its room.
 fn has_all(twin: &Map, wanted: &Map) -> bool {
-    let file = |it: &Area| it.file.as_ref().map(|it| (it.base, it.is_shared));
+    let file = |it: &Area| it.file.as_ref().map(|it| (it.path.clone(), it.base, it.is_shared));
     let is_whole = |area: &Area| matches!(twin.within(&area.range), [it] if (it.access, file(it)) == (area.access, file(area)));
     twin.vdso == wanted.vdso
         && twin.ranges(is_programs) == wanted.ranges(|_| true)

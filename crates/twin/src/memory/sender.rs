@@ -46,14 +46,16 @@ struct Copy {
 impl Sender {
     /// The process must be held.
     pub fn new(original: &mut impl Original, process: Thread, tracks: bool) -> io::Result<Self> {
-        Ok(Self {
-            process,
-            memory: File::open(format!("/proc/{}/mem", process.0))?,
-            pagemap: Pagemap::open(process)?,
-            tracker: tracks.then(|| Tracker::attach(original, process)).transpose()?,
-            landmarks: Landmarks::read(original, process)?,
-            flags: Flags::Unknown,
-            twin: Copy::default(),
+        original.inject(process, |injector| {
+            Ok(Self {
+                process,
+                memory: File::open(format!("/proc/{}/mem", process.0))?,
+                pagemap: Pagemap::open(process)?,
+                tracker: tracks.then(|| Tracker::attach(injector)).transpose()?,
+                landmarks: Landmarks::read(injector)?,
+                flags: Flags::Unknown,
+                twin: Copy::default(),
+            })
         })
     }
 
@@ -71,7 +73,7 @@ impl Sender {
         }
         let heap = self.landmarks.heap();
         if heard.is_anything_possible || heard.has_moved_break {
-            self.landmarks = Landmarks::read(original, self.process)?;
+            self.landmarks = original.inject(self.process, Landmarks::read)?;
         }
         let is_untouched = |unusual: &Ranges| {
             let mut touched = heard.unmapped.iter().chain(heard.has_moved_break.then_some(&heap));
@@ -100,6 +102,8 @@ impl Sender {
     /// Works out which pages are due, and returns what the twin must do before it gets them, if anything.
     /// An error may only mean that the process has just ended, if it is not held.
     pub fn survey(&mut self, protects: bool) -> io::Result<Option<Layout>> {
+        // A file may have been replaced by one with the same inode, which the twin must check.
+        let has_same_files = self.knows_flags();
         let (map, pages) = self.look(protects).inspect_err(|_| {
             self.flags = Flags::Unknown;
             self.twin.due = self.twin.owned.clone();
@@ -114,7 +118,11 @@ impl Sender {
         twin.due =
             pages.owned.without(&still_there.without(&twin.due).intersection(&pages.unwritten));
         twin.owned = pages.owned;
-        if twin.map == map && twin.landmarks == self.landmarks && dropped.is_empty() {
+        if has_same_files
+            && twin.map == map
+            && twin.landmarks == self.landmarks
+            && dropped.is_empty()
+        {
             return Ok(None);
         }
         (twin.map, twin.landmarks) = (map.clone(), self.landmarks.clone());
@@ -143,6 +151,14 @@ impl Sender {
             }
         }
         read
+    }
+
+    /// The same, with one call and one copy, which takes no page that the program may not read.
+    pub fn read_held(&mut self, pages: &Ranges, bytes: &mut [u8]) -> Ranges {
+        match self.process.gather(pages.iter(), &mut bytes[..(pages.pages() * PAGE) as usize]) {
+            Ok(()) => pages.clone(),
+            Err(_) => self.read(pages, bytes),
+        }
     }
 
     fn look(&mut self, protects: bool) -> io::Result<(Map, Pages)> {

@@ -14,7 +14,7 @@ use rustix::mm::{self, MapFlags, MremapFlags, ProtFlags, UserfaultfdFlags};
 use super::area::{DROPPABLE, Map};
 use super::pagemap::{Pagemap, Pages};
 use super::{PAGE, Ranges, size};
-use crate::Original;
+use crate::Injector;
 use crate::procfs::duplicate;
 use crate::trace::Thread;
 
@@ -50,14 +50,12 @@ impl Tracker {
         }
     }
 
-    /// The process must be held. It has the descriptor only during this call.
-    pub(super) fn attach(original: &mut impl Original, process: Thread) -> io::Result<Self> {
-        original.inject(process, |injector| {
-            let theirs = injector.call(libc::SYS_userfaultfd, &[FLAGS.into()])?;
-            let ours = duplicate(process.0, theirs as i32);
-            injector.call(libc::SYS_close, &[theirs])?;
-            Self::new(ours?)
-        })
+    /// The process has the descriptor only during this call.
+    pub(super) fn attach(injector: &Injector) -> io::Result<Self> {
+        let theirs = injector.call(libc::SYS_userfaultfd, &[FLAGS.into()])?;
+        let ours = duplicate(injector.thread.0, theirs as i32);
+        injector.call(libc::SYS_close, &[theirs])?;
+        Self::new(ours?)
     }
 
     /// Registering an area by its bounds would split it if it had just grown. So this takes all that lies
