@@ -227,9 +227,9 @@ fn an_interrupted_read_takes_nothing_from_the_other_sharers() {
 }
 
 /// Two sharers of a FIFO with eight bytes, of which the first got the signal while it was frozen for a
-/// move. Its warden is stopped meanwhile, so that the move waits.
+/// move. Its warden is stopped meanwhile, so that the move waits. A move by a twin would wait before the freeze.
 fn signal_a_sharer_in_its_move(signal: Signal) -> [Ended; 2] {
-    let rig = Rig::new();
+    let rig = Rig::by_criu();
     rig.write("sip.py", SIP);
     rig.write("go", "");
     let mut rest =

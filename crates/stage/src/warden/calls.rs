@@ -251,9 +251,9 @@ pub(super) fn is_copy(number: i64) -> bool {
 }
 
 /// Whether such a call can wait for a time that counts from its start.
-pub(super) fn may_be_timed(number: i64) -> bool {
+pub(super) fn may_be_timed(number: i64, arguments: [u64; 6]) -> bool {
     number == libc::SYS_restart_syscall
-        || Timeout::of(number, [0; 6]).is_some_and(|it| !matches!(it, Timeout::Absent))
+        || Timeout::of(number, arguments).is_some_and(|it| !matches!(it, Timeout::Absent))
 }
 
 /// Whether the kernel can resume this timed wait by itself.

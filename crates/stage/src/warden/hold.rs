@@ -10,6 +10,10 @@ use super::trace::Thread;
 use super::{Warden, signals};
 
 const LOOK_EVERY: Duration = Duration::from_micros(200);
+/// A thread that has ended never stops.
+const LIST_EVERY: Duration = Duration::from_millis(1);
+/// One that a signal has stopped never gets there.
+const REENTRY_PATIENCE: Duration = Duration::from_millis(5);
 /// The parent of a `vfork` cannot stop while its child is held, so after this long everything is
 /// released, and the next try has twice the time.
 const STOP_PATIENCE: Duration = Duration::from_millis(25);
@@ -22,7 +26,7 @@ const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
 impl Warden {
     pub(super) fn hold(&mut self) -> io::Result<()> {
         for patience in (0..STOP_TRIES).map(|tries| STOP_PATIENCE * (1 << tries)) {
-            if self.wait_until(patience, Self::is_held)? && !self.threads.has_unknown_wait() {
+            if self.await_held(patience)? && !self.threads.has_unknown_wait() {
                 return self.reap();
             }
             self.release()?;
@@ -34,7 +38,7 @@ impl Warden {
     /// Holds the threads that are parked, once CRIU has ended. Says whether none has died. After a
     /// failure the program cannot go on.
     pub(super) fn hold_parked(&mut self) -> io::Result<bool> {
-        if self.threads.has_parked() && !self.wait_until(PARKED_PATIENCE, Self::is_held)? {
+        if self.threads.has_parked() && !self.await_held(PARKED_PATIENCE)? {
             return Err(io::Error::other("it could not be held again after CRIU had run"));
         }
         self.threads.check_none_strayed()?;
@@ -75,11 +79,23 @@ impl Warden {
     }
 
     /// A thread may have started another since the list was made, so it is made once more at the end.
-    fn is_held(&mut self) -> io::Result<bool> {
-        let all = self.cell.living_threads()?;
-        let are_stopped = self.threads.hold(&all);
-        self.put_off_announced_calls();
-        Ok(are_stopped && self.cell.living_threads()? == all)
+    fn await_held(&mut self, patience: Duration) -> io::Result<bool> {
+        let (mut all, mut listed_at) = (self.cell.living_threads()?, Instant::now());
+        self.wait_until(patience, |warden| {
+            let are_stopped = warden.threads.hold(&all);
+            warden.put_off_announced_calls();
+            if !are_stopped && listed_at.elapsed() < LIST_EVERY {
+                return Ok(false);
+            }
+            let earlier = std::mem::replace(&mut all, warden.cell.living_threads()?);
+            listed_at = Instant::now();
+            Ok(are_stopped && all == earlier)
+        })
+    }
+
+    /// For a warden that is about to be busy.
+    pub(super) fn await_reentry(&mut self) -> io::Result<()> {
+        self.wait_until(REENTRY_PATIENCE, |it| Ok(!it.threads.is_any_reentering())).map(drop)
     }
 
     pub(super) fn wait_until(

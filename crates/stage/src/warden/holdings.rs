@@ -79,7 +79,7 @@ pub(super) struct Holdings {
     pub sigio: Sigio,
     /// It can take a mutex in a file without any call.
     pub maps_for_writing: bool,
-    /// Its thorough check has had to read the machine's list of locks.
+    /// Its thorough check may have to read the machine's list of locks.
     pub needs_lock_table: bool,
 }
 
@@ -318,6 +318,7 @@ impl Rules<'_> {
                 path.display()
             ));
         }
+        held.needs_lock_table |= self.heeds_locks_on(path);
         if !is_deleted {
             held.maps_for_writing |= access == "rw-s";
             return self
@@ -372,6 +373,13 @@ impl Rules<'_> {
             ));
         }
         (!self.is_readable_everywhere(path)).then(|| only_here(verb, path))
+    }
+
+    /// Nobody changes the preloaded library or the files of `--same-paths`, so a lock on one protects nothing. And
+    /// every program has some of them mapped, so any user could keep all stages from moving by locking one.
+    pub fn heeds_locks_on(&self, mapped: &Path) -> bool {
+        !(self.paths.is_same(mapped)
+            || self.is_own(mapped) && mapped.ends_with(crate::preload::FILE_NAME))
     }
 
     pub fn is_own(&self, path: &Path) -> bool {

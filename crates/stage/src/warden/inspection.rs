@@ -69,7 +69,6 @@ impl Warden {
             holdings.uses_tmpdir |= self.scratch.as_ref().map_or(Ok(false), Scratch::has_files)?;
             let threads: Vec<_> = self.cell.threads()?.collect();
             uncarried::check(&rules, &mut holdings, &threads, &self.mounts, &locks)?;
-            holdings.needs_lock_table = locks.is_read();
         }
         self.check_writes(is_held)?;
         holdings.memory_bytes += self.scratch.as_ref().map_or(Ok(0), |it| it.used_bytes())?;

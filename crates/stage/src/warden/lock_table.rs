@@ -8,8 +8,9 @@
 
 use std::cell::OnceCell;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
+use std::os::unix::net::UnixStream;
 use std::thread;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use rustix::fs::{FlockOperation, Mode, OFlags, flock};
 use rustix::io::Errno;
 use rustix::process::geteuid;
 
+use super::cell::Cell;
 use super::mapping::Mapping;
 
 /// The kernel gives the machine's own pid namespace this number.
@@ -24,6 +26,8 @@ const FIRST_PID_NAMESPACE: &str = "pid:[4026531836]";
 /// Between looks at a lock, in milliseconds. Another warden may be trying the same file, and may have lost
 /// its core while it has the lock.
 const PAUSES: [u64; 9] = [1, 2, 4, 8, 16, 32, 64, 128, 256];
+
+const REREAD_AFTER: Duration = Duration::from_millis(2);
 
 /// The node's `/proc`, which the stage's own covers.
 pub(super) struct NodesProc {
@@ -54,6 +58,22 @@ impl NodesProc {
 
     pub fn locks(&self) -> LockTable<'_> {
         LockTable { proc: self, list: OnceCell::new() }
+    }
+
+    /// Has a child read the list again and again, until the result is dropped. A reading that comes soon after
+    /// another need not wait for the kernel's grace period. The result is readable once that is so.
+    pub fn keep_locks_at_hand(&self, cell: &mut Cell) -> io::Result<UnixStream> {
+        let (ours, mut its) = UnixStream::pair()?;
+        cell.fork_helper(vec![its.as_raw_fd(), self.directory.as_raw_fd()], || {
+            let lines = self.locks().list().map_or(0, |it| it.lines().count());
+            // Nobody can take a lock during a reading, so a long list is read more seldom.
+            its.set_read_timeout(Some(REREAD_AFTER * (1 + lines as u32 / 100))).ok();
+            its.write_all(&[0]).ok();
+            while its.read(&mut [0]).is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock) {
+                self.locks().list();
+            }
+        })?;
+        Ok(ours)
     }
 
     /// Those of the node and of the machine's first process, by paths that lead out of the stage's mounts.
@@ -95,12 +115,8 @@ impl LockTable<'_> {
     }
 
     /// `None` if it cannot be read.
-    pub fn list(&self) -> Option<&str> {
+    fn list(&self) -> Option<&str> {
         self.list.get_or_init(|| fs::read_to_string(self.proc.path("locks")).ok()).as_deref()
-    }
-
-    pub fn is_read(&self) -> bool {
-        self.list.get().is_some()
     }
 
     /// Whether the list may have a lock on the file that no other program is seen to hold.

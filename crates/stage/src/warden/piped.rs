@@ -18,7 +18,8 @@ const LOCK_PATIENCE: Duration = Duration::from_secs(15);
 /// The child, which ends when this is dropped.
 pub(super) struct PipeCopier {
     leash: Leash,
-    owes_answer: bool,
+    /// When the answer that it owes is given up.
+    due: Option<Instant>,
 }
 
 type Answer = Result<Vec<Piped>, String>;
@@ -27,9 +28,9 @@ impl Warden {
     /// Fails while the child of an earlier move still waits.
     pub(super) fn start_pipe_copier(&mut self) -> io::Result<()> {
         self.pipe_copier.take_if(|it| it.take_answer().is_err());
-        if let Some(copier) = &self.pipe_copier {
-            return if copier.owes_answer { Err(locked()) } else { Ok(()) };
-        } else if self.plumbing.pipes().next().is_none() {
+        if self.pipe_copier.as_ref().is_some_and(|it| it.due.is_some()) {
+            return self.await_piped().map(drop);
+        } else if self.pipe_copier.is_some() || self.plumbing.pipes().next().is_none() {
             return Ok(());
         }
         let (leash, its) = Leash::pair()?;
@@ -41,12 +42,12 @@ impl Warden {
                 its.send_now(&contents, &[]).ok();
             }
         })?;
-        self.pipe_copier = Some(PipeCopier { leash, owes_answer: false });
+        self.pipe_copier = Some(PipeCopier { leash, due: None });
         Ok(())
     }
 
     pub(super) fn dismiss_pipe_copier(&mut self) {
-        self.pipe_copier.take_if(|it| !it.owes_answer);
+        self.pipe_copier.take_if(|it| it.take_answer().is_err() || it.due.is_none());
     }
 
     /// Sets about the copying, once the node's own threads have left the pipes. They may be waiting for
@@ -57,17 +58,19 @@ impl Warden {
         }
         self.start_pipe_copier()?;
         let Some(copier) = &mut self.pipe_copier else { return Ok(()) };
-        copier.owes_answer = true;
+        copier.due = Some(Instant::now() + LOCK_PATIENCE);
         copier.leash.send_now(&0_u8, &[])
     }
 
     pub(super) fn await_piped(&mut self) -> io::Result<Vec<Piped>> {
-        let deadline = Instant::now() + LOCK_PATIENCE;
         while let Some(copier) = &mut self.pipe_copier {
             if let Some(answer) = copier.take_answer()? {
                 return answer.map_err(io::Error::other);
             }
-            let left = deadline.checked_duration_since(Instant::now()).ok_or_else(locked)?;
+            let left = copier
+                .due
+                .and_then(|it| it.checked_duration_since(Instant::now()))
+                .ok_or_else(locked)?;
             let leash = copier.leash.as_fd().try_clone_to_owned()?;
             self.watch(&[(leash.as_fd(), PollFlags::IN)], Some(left))?;
         }
@@ -78,7 +81,7 @@ impl Warden {
 impl PipeCopier {
     fn take_answer(&mut self) -> io::Result<Option<Answer>> {
         let answer = self.leash.receive()?.map(|it| it.0);
-        self.owes_answer &= answer.is_none();
+        self.due.take_if(|_| answer.is_some());
         Ok(answer)
     }
 }

@@ -5,7 +5,8 @@
 
 use std::ffi::OsString;
 use std::io::{self, Read, Write};
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ use super::transfer::{Part, Tunnel, Wait};
 use super::{Devices, Settings, Warden};
 use crate::Paths;
 use crate::leash::{FromWarden, ToWarden};
+use crate::socket_calls::readiness;
 
 const FILE_ROUNDS_MAX: usize = 4;
 /// Sending so many takes no longer than a round of memory.
@@ -50,6 +52,8 @@ pub(super) struct Precopy {
     source: Option<Source>,
     findings: Findings,
     packer: Packer,
+    /// See `NodesProc::keep_locks_at_hand`.
+    lock_reader: Option<UnixStream>,
 }
 
 #[derive(Default)]
@@ -151,8 +155,9 @@ impl Warden {
     ) -> io::Result<Option<T>> {
         let mut precopy = self.precopy.take();
         let mut result = Ok(None);
-        if let Some(Precopy { attempt, tunnel: Some(tunnel), source: slot, findings, packer }) =
-            &mut precopy
+        if let Some(Precopy {
+            attempt, tunnel: Some(tunnel), source: slot, findings, packer, ..
+        }) = &mut precopy
             && let Some(source) = slot
         {
             let duty = Duty { attempt: Attempt(self, *attempt), is_frozen: true };
@@ -183,6 +188,9 @@ impl Precopy {
             devices: warden.devices.clone(),
             compared: compared.iter().map(Into::into).collect(),
         };
+        if holdings.needs_lock_table {
+            self.lock_reader = Some(warden.nodes_proc.keep_locks_at_hand(&mut warden.cell)?);
+        }
         drop(holdings);
         let stays_held = warden.threads.is_holding();
         let mut duty = Duty { attempt: Attempt(warden, self.attempt), is_frozen: false };
@@ -201,6 +209,11 @@ impl Precopy {
         // The twin's clocks will lag by as long as this reading takes to be used.
         tunnel.receive_value::<()>(&mut duty)?;
         tunnel.send_value(&duty.attempt.0.threads.clocks.read(), &mut duty)?;
+        while let Some(reader) =
+            self.lock_reader.as_ref().filter(|it| !readiness(it).contains(PollFlags::IN))
+        {
+            duty.until(reader.as_fd(), PollFlags::IN)?;
+        }
         let mut source = Source::new(outline.root, outline.stream_names);
         let Self { findings, packer, .. } = self;
         Sitter { duty, tunnel, findings, packer, stays_held }.copy_ahead(&mut source)?;
@@ -218,10 +231,6 @@ impl Sitter<'_> {
                 break;
             }
             source.copy_ahead(self)?;
-        }
-        if self.findings.inspection.as_ref().is_some_and(|it| it.holdings.needs_lock_table) {
-            // A second reading is quick if it comes soon after this.
-            self.duty.attempt.0.nodes_proc.locks().list();
         }
         Ok(())
     }
@@ -312,7 +321,12 @@ impl Original for Sitter<'_> {
     }
 
     fn release(&mut self) -> io::Result<()> {
-        if self.stays_held { Ok(()) } else { self.duty.attempt.0.release() }
+        let warden = &mut *self.duty.attempt.0;
+        if self.stays_held {
+            Ok(())
+        } else {
+            warden.release().and_then(|()| warden.await_reentry())
+        }
     }
 
     fn threads(&mut self) -> io::Result<Vec<(i32, i32)>> {

@@ -51,9 +51,12 @@ impl Sleep {
         let began = || {
             let call = thread.text("syscall");
             let words: Vec<_> = call.split_whitespace().collect();
-            let [number, .., stack, instruction] = words[..] else { return None };
-            calls::may_be_timed(number.parse().ok()?).then_some(())?;
-            let frame = [stack, instruction].map(|it| hexadecimal(it.trim_start_matches("0x")));
+            let (number, rest) = words.split_first()?;
+            let rest: [&str; 8] = rest.try_into().ok()?;
+            let [arguments @ .., stack, instruction] =
+                rest.map(|it| hexadecimal(it.trim_start_matches("0x")));
+            calls::may_be_timed(number.parse().ok()?, arguments).then_some(())?;
+            let frame = [stack, instruction];
             let breakpoint = set_breakpoint(thread, frame[1])?;
             let (figures, stat) = (thread.text("sched"), thread.text("stat"));
             let fields: Vec<_> = stat.rsplit(')').next()?.split_whitespace().collect();

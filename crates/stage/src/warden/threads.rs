@@ -103,8 +103,9 @@ impl Threads {
         if failure.cause == Cause::BrokenPipe {
             return thread.send(libc::SIGPIPE);
         }
-        // Even a signal that it ignores interrupts a thread that is traced, and that must not show.
-        if self.traced.contains_key(&thread) && !self.is_holding && !thread.has_caught_signal() {
+        // Even a signal that it ignores interrupts a thread that is traced, and that must not show. Nor
+        // must a hold, which may be given up before the thread has stopped.
+        if self.traced.contains_key(&thread) && !thread.has_caught_signal() {
             failure.cause = Cause::Move;
         }
         self.stop_after_call(thread);
@@ -302,6 +303,11 @@ impl Threads {
         }
         threads.into_iter().for_each(|thread| self.let_go(thread));
         self.dismiss_escorts();
+    }
+
+    /// Whether a thread that was released needs the warden once more, before it is back in its call.
+    pub fn is_any_reentering(&self) -> bool {
+        self.traced.values().any(|it| matches!(it, Traced::Finishing(it) if !it.is_in_call))
     }
 
     /// The threads that run under tracing, and so may keep the warden busy for ever.

@@ -138,17 +138,13 @@ fn has_flag(maps: &[u8], wanted: &[u8]) -> bool {
     })
 }
 
-/// Nobody changes the files of `--same-paths`, so a lock on one protects nothing. And every program
-/// has some of them mapped, so any user could keep all stages from moving by locking one.
 fn judge_mapping(
     mapping: &Mapping,
     rules: &Rules,
     held: &Holdings,
     locks: &LockTable,
 ) -> Objection {
-    let is_library = rules.is_own(mapping.path) && mapping.path.ends_with(preload::FILE_NAME);
-    if is_library || rules.paths.is_same(mapping.path) || held.locked.contains(&mapping.identity())
-    {
+    if !rules.heeds_locks_on(mapping.path) || held.locked.contains(&mapping.identity()) {
         return None;
     }
     locks.has_one_on(mapping, |look| rules.user.with_file_rights(look)).then(|| {
