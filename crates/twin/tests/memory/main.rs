@@ -16,7 +16,11 @@ fn main() {
     let words = Vec::from_iter(std::env::args().skip(1));
     match Vec::from_iter(words.iter().map(String::as_str))[..] {
         ["node", rank, program, moves] => node::run(rank == "0", program, moves.parse().unwrap()),
-        ["program", name] => programs::ALL.iter().find(|it| it.0 == name).unwrap().1(),
+        ["program", name] => {
+            // SAFETY: nothing writes to it.
+            unsafe { libc::close(libc::STDOUT_FILENO) };
+            programs::ALL.iter().find(|it| it.0 == name).unwrap().1();
+        }
         _ => {
             let can_run = cfg!(target_arch = "x86_64") && rustix::process::geteuid().is_root();
             let trial = |(name, _, moves)| {
@@ -44,5 +48,9 @@ fn shuttle(program: &str, moves: u32) -> Result<(), Failed> {
     drop(errors);
     let complaints = std::io::read_to_string(complaints)?;
     let have_succeeded = nodes[0].wait()?.success() & nodes[1].wait()?.success();
-    if have_succeeded && complaints.is_empty() { Ok(()) } else { Err(complaints.into()) }
+    let is_as_expected = match program.starts_with("known_issue") {
+        true => complaints.contains("it is in two pieces"),
+        false => have_succeeded && complaints.is_empty(),
+    };
+    if is_as_expected { Ok(()) } else { Err(complaints.into()) }
 }

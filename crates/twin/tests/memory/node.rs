@@ -28,8 +28,10 @@ pub fn run(is_first: bool, program: &str, moves: u32) {
     let mut node = Node { link, registers: Registers::default() };
     if is_first {
         let mut command = Command::new(std::env::current_exe().unwrap());
-        command.args(["program", program]).stdin(Stdio::null()).stdout(Stdio::null());
-        assert_eq!(command.spawn().map(|it| it.id()).unwrap(), PROGRAM.0 as u32);
+        command.args(["program", program]).stdin(Stdio::null()).stdout(Stdio::piped());
+        // It closes that once it has started up, which takes files in /proc that no twin could have.
+        let output = command.spawn().map(|it| it.stdout).unwrap().unwrap();
+        io::read_to_string(output).unwrap();
     }
     for number in 0..moves {
         let result =

@@ -13,12 +13,13 @@ use std::time::Duration;
 use libc::*;
 
 /// The name of each test, its program, and how often that is moved.
-pub const ALL: [(&str, fn(), u32); 5] = [
+pub const ALL: [(&str, fn(), u32); 6] = [
     ("mappings_that_change_at_random_are_carried", churn, 40),
     ("the_parts_of_a_split_mapping_join_again", rejoin, 20),
     ("pages_that_a_direct_read_fills_are_carried", read_directly, 12),
     ("a_program_that_writes_faster_than_the_copy_moves", scribble, 3),
     ("a_stack_and_a_heap_grow_across_moves", grow, 20),
+    ("known_issue_a_mapping_made_during_a_move_does_not_join_an_older_one", overlay, 1000),
 ];
 
 const PAGE: usize = 4096;
@@ -143,6 +144,17 @@ fn rejoin() {
         (0..20).for_each(|_| std::thread::sleep(Duration::from_millis(1)));
         block.check();
         assert!(block.resize(6), "it is still in pieces");
+    }
+}
+
+fn overlay() {
+    loop {
+        let mut block = Block::new(2, MAP_NORESERVE);
+        block.write(0, 1);
+        std::thread::sleep(Duration::from_millis(1));
+        let flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED;
+        unsafe { mmap(block.page(1), PAGE, WRITABLE, flags, -1, 0) };
+        assert!(block.resize(4), "it is in two pieces");
     }
 }
 
