@@ -89,7 +89,7 @@ impl Map {
     }
 
     /// Works the flags out. No area with unusual ones may have come, gone or moved since `earlier`.
-    pub fn inherit_flags(&mut self, earlier: &Self) {
+    pub fn with_flags_from(mut self, earlier: &Self) -> Self {
         for area in &mut self.areas {
             let before = earlier.within(&area.range).iter().filter(|it| it.file == area.file);
             let accounted = before.clone().filter(|it| it.flags & ACCOUNTED != 0);
@@ -101,6 +101,7 @@ impl Map {
                 | if area.is_shared() { 0 } else { MAY_WRITE }
                 | if is_accounted { ACCOUNTED } else { 0 };
         }
+        self
     }
 
     /// The areas that overlap this range.

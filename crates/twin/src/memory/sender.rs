@@ -162,17 +162,17 @@ impl Sender {
     }
 
     fn look(&mut self, protects: bool) -> io::Result<(Map, Pages)> {
-        let tracker = self.tracker.as_ref().filter(|_| protects);
-        // New areas may join old ones when they are registered, which the list had better show.
-        tracker.iter().for_each(|it| it.cover(&self.twin.map));
-        let mut map = Map::read(self.process, !self.knows_flags())?;
+        let flagged = (!self.knows_flags()).then(|| Map::read(self.process, true)).transpose()?;
+        flagged.iter().for_each(|it| self.flags = Flags::JustRead(it.ranges(Area::is_unusual)));
+        let earlier = flagged.as_ref().unwrap_or(&self.twin.map);
+        let list = || Map::read(self.process, false).map(|it| it.with_flags_from(earlier));
+        if let Some(tracker) = self.tracker.as_ref().filter(|_| protects) {
+            // New areas may join old ones as they are registered, so the list is read again.
+            tracker.cover(&list()?);
+        }
+        let map = list()?;
         if map.vdso.is_empty() {
             return Err(io::Error::other("it has no vDSO"));
-        } else if self.knows_flags() {
-            map.inherit_flags(&self.twin.map);
-        } else {
-            self.flags = Flags::JustRead(map.ranges(Area::is_unusual));
-            tracker.iter().for_each(|it| it.cover(&map));
         }
         let mut pages = Pages::default();
         for area in map.areas.iter().filter(|it| !it.is_shared()) {

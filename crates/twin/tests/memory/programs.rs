@@ -16,7 +16,7 @@ use libc::*;
 pub const ALL: [(&str, fn(), u32); 6] = [
     ("mappings_that_change_at_random_are_carried", churn, 40),
     ("the_parts_of_a_split_mapping_join_again", rejoin, 20),
-    ("pages_that_a_direct_read_fills_are_carried", read_directly, 12),
+    ("pages_that_a_direct_read_fills_are_carried", read_directly, 24),
     ("a_program_that_writes_faster_than_the_copy_moves", scribble, 3),
     ("a_stack_and_a_heap_grow_across_moves", grow, 20),
     ("known_issue_a_mapping_made_during_a_move_does_not_join_an_older_one", overlay, 1000),
@@ -158,19 +158,30 @@ fn overlay() {
     }
 }
 
+/// It fills its block from the end, so that a copy from the start meets the read. And it rests once its page faults
+/// show that it was protected during a read, as the next one would have all those pages sent again.
 fn read_directly() {
-    const PAGES: usize = 512;
+    const PAGES: usize = 2048;
     let path = concat!(env!("CARGO_TARGET_TMPDIR"), "/read-directly");
-    std::fs::write(path, Vec::from_iter((0..4).flat_map(|part| vec![part; PAGES * PAGE]))).unwrap();
-    let (file, mut random) = (File::open(path).unwrap(), fastrand::Rng::with_seed(1));
+    std::fs::write(path, [1, 2].map(|part| vec![part; PAGES * PAGE]).concat()).unwrap();
+    let (file, mut block) = (File::open(path).unwrap(), Block::new(PAGES, 0));
     rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT).unwrap();
-    let mut blocks = [(); 4].map(|()| Block::new(PAGES, 0));
-    loop {
-        let (block, part) = (&mut blocks[random.usize(..4)], random.u8(..4));
+    let faults = || unsafe {
+        let mut usage = std::mem::zeroed();
+        getrusage(RUSAGE_SELF, &raw mut usage);
+        usage.ru_minflt
+    };
+    for part in [1, 2].into_iter().cycle() {
+        let before = faults();
         let bytes = unsafe { std::slice::from_raw_parts_mut(block.start.cast(), block.size()) };
-        file.read_exact_at(bytes, u64::from(part) * block.size() as u64).unwrap();
+        let mut pieces = Vec::from_iter(bytes.rchunks_mut(8 * PAGE).map(std::io::IoSliceMut::new));
+        let offset = u64::from(part - 1) * block.size() as u64;
+        assert_eq!(rustix::io::preadv(&file, &mut pieces, offset), Ok(block.size()));
         block.words.fill(u64::from_ne_bytes([part; 8]));
-        blocks.iter().for_each(Block::check);
+        if (1..PAGES as i64).contains(&(faults() - before)) {
+            (0..40).for_each(|_| std::thread::sleep(Duration::from_millis(1)));
+        }
+        block.check();
     }
 }
 
