@@ -311,7 +311,8 @@ fn time_left(thread: Thread, at: &Registers, timeout: &Timeout, sleep: &Sleep) -
 /// function of the kernel's in which it slept.
 fn resumed_call(place: &str, [first, ..]: [u64; 6]) -> Option<i64> {
     if place.contains("nanosleep") {
-        let is_clock = (first as i64) < 4096;
+        // The id of a clock of processor time is a negative `int`, which can look like an address.
+        let is_clock = (first as i64) < 4096 || place.contains("cpu");
         Some(if is_clock { libc::SYS_clock_nanosleep } else { libc::SYS_nanosleep })
     } else if place.contains("futex") {
         Some(libc::SYS_futex)
@@ -392,4 +393,16 @@ fn stream(thread: Thread, descriptor: i32) -> Option<OwnedFd> {
     let process = thread.first().filter(|_| name.to_string_lossy().starts_with("socket:"))?;
     let socket = super::holdings::duplicate(process.0, descriptor).ok();
     socket.filter(|it| rustix::net::sockopt::socket_type(it) == Ok(rustix::net::SocketType::STREAM))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_resumed_sleep_on_processor_time_is_not_taken_for_a_plain_one() {
+        let arguments = [u64::from(-6_i32 as u32), 0, 0, 0, 0, 0];
+        assert_eq!(resumed_call("do_cpu_nanosleep", arguments), Some(libc::SYS_clock_nanosleep));
+        assert_eq!(resumed_call("do_nanosleep", arguments), Some(libc::SYS_nanosleep));
+    }
 }
