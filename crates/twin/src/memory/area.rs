@@ -98,7 +98,7 @@ impl Map {
             let is_accounted = area.is_writable() && !area.is_shared() && flags & NO_RESERVE == 0
                 || accounted.within(&area.range).eq([area.range.clone()]);
             area.flags = flags
-                | if area.is_shared() { 0 } else { MAY_WRITE }
+                | if area.is_shared() && !area.is_writable() { 0 } else { MAY_WRITE }
                 | if is_accounted { ACCOUNTED } else { 0 };
         }
         self
