@@ -41,6 +41,8 @@ struct Copy {
     owned: Ranges,
     /// Those that have yet to be sent.
     due: Ranges,
+    /// The pages that it had been sent before that survey, in any version.
+    present: Ranges,
 }
 
 impl Sender {
@@ -109,15 +111,16 @@ impl Sender {
             self.twin.due = self.twin.owned.clone();
         })?;
         let twin = &mut self.twin;
-        let mut kept = Ranges::default();
+        let (present, mut kept) =
+            (twin.owned.without(&twin.due.without(&twin.present)), Ranges::default());
         if twin.landmarks.executable == self.landmarks.executable {
-            kept = runs::kept(&twin.map, &map, &twin.owned);
+            kept = runs::kept(&twin.map, &map, &present);
         }
-        let still_there = twin.owned.intersection(&kept);
+        let still_there = present.intersection(&kept);
         let dropped = still_there.without(&pages.owned);
         twin.due =
             pages.owned.without(&still_there.without(&twin.due).intersection(&pages.unwritten));
-        twin.owned = pages.owned;
+        (twin.owned, twin.present) = (pages.owned, still_there);
         if has_same_files
             && twin.map == map
             && twin.landmarks == self.landmarks
