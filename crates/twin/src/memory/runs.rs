@@ -59,6 +59,8 @@ pub(super) fn kept(old: &Map, new: &Map, pages: &Ranges) -> Ranges {
 
 /// Whether `mprotect` is all that this part of the `old` areas needs.
 fn can_become(old: &Map, part: &Range<u64>, area: &Area) -> bool {
-    let fits = |it: &Area| it.file == area.file && it.flags | area.flags & ACCOUNTED == area.flags;
+    // Where a file's run has its `root` depends on this flag.
+    let gained = if area.file.is_none() { area.flags & ACCOUNTED } else { 0 };
+    let fits = |it: &Area| it.file == area.file && it.flags | gained == area.flags;
     old.within(part).iter().all(fits)
 }
