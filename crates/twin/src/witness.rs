@@ -55,6 +55,8 @@ pub(crate) struct Heard {
     pub has_changed_state: bool,
     pub has_moved_break: bool,
     pub has_moved_area: bool,
+    /// It has called `mprotect` or `madvise`.
+    pub has_adjusted_area: bool,
     /// What was there may have gone. Any new area is private and anonymous, and has the usual flags.
     pub unmapped: Vec<Range<u64>>,
 }
@@ -131,8 +133,10 @@ impl Heard {
                 self.unmapped.push(range);
             }
             // Memory that may only be executed gets a protection key.
-            SYS_mprotect if third != PROT_EXEC => {}
-            SYS_madvise if [MADV_DONTNEED, MADV_FREE, MADV_WILLNEED].contains(&third) => {}
+            SYS_mprotect if third != PROT_EXEC => self.has_adjusted_area = true,
+            SYS_madvise if [MADV_DONTNEED, MADV_FREE, MADV_WILLNEED].contains(&third) => {
+                self.has_adjusted_area = true;
+            }
             // If it has reaped a child, the list of threads shows that.
             SYS_wait4 if third & (WUNTRACED | WCONTINUED) == 0 => {}
             // The return from a handler puts the signal stack back as it was when that began.

@@ -22,6 +22,9 @@ pub(crate) struct Sender {
     tracker: Option<Tracker>,
     landmarks: Landmarks,
     flags: Flags,
+    /// Since the last survey, nothing was heard that could reach the pages of files that it may not write. Those
+    /// are most of a small program's, and the slowest to scan.
+    has_same_code: bool,
     twin: Copy,
 }
 
@@ -56,6 +59,7 @@ impl Sender {
                 tracker: tracks.then(|| Tracker::attach(injector)).transpose()?,
                 landmarks: Landmarks::read(injector)?,
                 flags: Flags::Unknown,
+                has_same_code: false,
                 twin: Copy::default(),
             })
         })
@@ -73,6 +77,10 @@ impl Sender {
             self.memory = File::open(format!("/proc/{}/mem", self.process.0))?;
             self.pagemap = Pagemap::open(self.process)?;
         }
+        self.has_same_code = !(heard.is_anything_possible
+            || heard.has_changed_state
+            || heard.has_moved_area
+            || heard.has_adjusted_area);
         let heap = self.landmarks.heap();
         if heard.is_anything_possible || heard.has_moved_break {
             self.landmarks = original.inject(self.process, Landmarks::read)?;
@@ -165,6 +173,8 @@ impl Sender {
     }
 
     fn look(&mut self, protects: bool) -> io::Result<(Map, Pages)> {
+        let has_same_code =
+            std::mem::take(&mut self.has_same_code) && self.knows_flags() && !protects;
         let flagged = (!self.knows_flags()).then(|| Map::read(self.process, true)).transpose()?;
         flagged.iter().for_each(|it| self.flags = Flags::JustRead(it.ranges(Area::is_unusual)));
         let earlier = flagged.as_ref().unwrap_or(&self.twin.map);
@@ -179,6 +189,13 @@ impl Sender {
         }
         let mut pages = Pages::default();
         for area in map.areas.iter().filter(|it| !it.is_shared()) {
+            if has_same_code && area.file.is_some() && !area.is_writable() {
+                for range in self.twin.owned.within(&area.range) {
+                    pages.owned.push(range.clone());
+                    pages.unwritten.push(range);
+                }
+                continue;
+            }
             match self.tracker {
                 Some(_) => {
                     self.pagemap.scan(&area.range, area.file.is_some(), protects, &mut pages)
