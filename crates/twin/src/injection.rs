@@ -70,6 +70,19 @@ impl Injector {
         outcome
     }
 
+    /// For calls that may be made twice. They are made one by one in a thread that cannot run a script,
+    /// as one with a sandbox or a ban on writable code cannot.
+    pub fn ask(&self, script: &Script) -> io::Result<Outcome> {
+        self.run(script).or_else(|_| {
+            let mut arguments = script::room(0, script.size());
+            arguments[2] &= !(libc::PROT_EXEC as u64);
+            let room = self.call(libc::SYS_mmap, &arguments)?;
+            let outcome = script.run_singly(self.thread, room, |it, given| self.call(it, &given));
+            self.call(libc::SYS_munmap, &[room, script.size()])?;
+            outcome
+        })
+    }
+
     /// Says whether a signal has stopped the thread's process, which may have changed meanwhile.
     pub fn finish(self) -> bool {
         self.thread.suspend_seccomp(false);

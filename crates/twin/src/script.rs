@@ -8,6 +8,8 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStrExt;
 
+use rustix::io::Errno;
+
 use crate::trace::{Registers, Thread};
 
 /// Nothing else uses this signal.
@@ -144,6 +146,60 @@ impl Script {
             return Err(io::Error::other(format!("it got signal {signal} while it was held")));
         }
         thread.gather(whole(), &mut image)?;
+        self.judge(image)
+    }
+
+    /// Makes the calls in this process.
+    ///
+    /// # Safety
+    ///
+    /// They must touch no memory but the script's own.
+    pub unsafe fn run_here(&self) -> io::Result<Outcome> {
+        let mut room = vec![0_u8; self.size() as usize];
+        let call = |number, [one, two, three, four, five, six]: [u64; 6]| {
+            // SAFETY: the caller has promised that.
+            match unsafe { libc::syscall(number, one, two, three, four, five, six) } {
+                -1 => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
+                result => Ok(result as u64),
+            }
+        };
+        self.run_singly(Thread(std::process::id().cast_signed()), room.as_mut_ptr() as u64, call)
+    }
+
+    /// Has `call` make each call in the thread, whose room is used only for data.
+    pub(crate) fn run_singly(
+        &self,
+        thread: Thread,
+        room: u64,
+        call: impl Fn(i64, [u64; 6]) -> Result<u64, Errno>,
+    ) -> io::Result<Outcome> {
+        let (mut image, mut results) = (self.image(thread, room), Vec::new());
+        let whole = || std::iter::once(room..room + self.size());
+        thread.scatter(whole(), &image)?;
+        let address = |place: Data| room + (CODE_BYTES + place.0) as u64;
+        for step in &self.steps {
+            let arguments = std::array::from_fn(|at| match step.arguments.get(at) {
+                None => 0,
+                Some(&Argument::Number(number)) => number,
+                Some(&Argument::Address(place)) => address(place),
+                Some(&Argument::Word(place)) => thread.words(address(place)).map_or(0, |[it]| it),
+                Some(&Argument::Result(call)) => results[call.0],
+            });
+            let result =
+                call(step.number, arguments).unwrap_or_else(|it| -it.raw_os_error() as u64);
+            results.push(result);
+            if result > step.highest {
+                break;
+            }
+        }
+        thread.gather(whole(), &mut image)?;
+        for (index, result) in results.into_iter().enumerate() {
+            image[self.entry_at(index) + 8 * RESULT..][..8].copy_from_slice(&result.to_ne_bytes());
+        }
+        self.judge(image)
+    }
+
+    fn judge(&self, image: Vec<u8>) -> io::Result<Outcome> {
         let outcome = Outcome { image, entries_at: self.entry_at(0) };
         let mut results = self.steps.iter().zip((0..).map(|it| outcome.result(Call(it))));
         match results.find(|(step, result)| *result as u64 > step.highest) {

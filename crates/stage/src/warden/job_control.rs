@@ -3,6 +3,8 @@
 //! CRIU stops a stopped child anew, so that its parent would hear of that twice, and it forgets that a child
 //! was continued.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 
 use rustix::io::Errno;
@@ -35,15 +37,20 @@ impl JobControl {
     /// The threads must be held.
     pub(super) fn of(threads: &mut Threads) -> io::Result<Self> {
         let (held, mut corrections) = (threads.all_held(), Vec::new());
+        let mut with_news = BTreeMap::new();
         for &child in &held {
             let status = child.text("status");
             let id = |name| field(&status, name).and_then(|it| it.parse().ok()).map(Thread);
             let parent = id("PPid:").filter(|it| held.binary_search(it).is_ok());
             let Some(parent) = parent.filter(|_| id("Tgid:") == Some(child)) else { continue };
             let options = libc::WSTOPPED | libc::WCONTINUED | libc::WNOWAIT;
-            let kind = match threads
-                .inject_with_room(parent, |it, memory| ask_about(it, child, options, memory))?
-            {
+            let mut ask = |whom| {
+                threads.inject_with_room(parent, |it, memory| ask_about(it, whom, options, memory))
+            };
+            if let Entry::Vacant(unknown) = with_news.entry(parent) {
+                unknown.insert(ask(None)? != 0);
+            }
+            let kind = match if with_news[&parent] { ask(Some(child))? } else { 0 } {
                 0 if threads.is_paused(child) => Kind::CollectedStop,
                 libc::CLD_CONTINUED => Kind::UncollectedContinuation,
                 _ => continue,
@@ -62,7 +69,7 @@ impl JobControl {
             }
             threads.inject_with_room(parent, |it, memory| {
                 if kind == Kind::CollectedStop {
-                    ask_about(it, child, libc::WSTOPPED, memory)?;
+                    ask_about(it, Some(child), libc::WSTOPPED, memory)?;
                 }
                 if was_signalled { Ok(()) } else { discard(it, libc::SIGCHLD, memory) }
             })?;
@@ -71,10 +78,16 @@ impl JobControl {
     }
 }
 
-/// The `si_code` that `waitid` gives for the child, or zero if there is nothing to report.
-fn ask_about(parent: &Injector, child: Thread, options: i32, memory: u64) -> io::Result<i32> {
+/// The `si_code` that `waitid` gives for the child or else for any, or zero if there is nothing to report.
+fn ask_about(
+    parent: &Injector,
+    child: Option<Thread>,
+    options: i32,
+    memory: u64,
+) -> io::Result<i32> {
     let options = (options | libc::WNOHANG | libc::__WALL) as u64;
-    parent.call(libc::SYS_waitid, &[libc::P_PID.into(), child.0 as u64, memory, options])?;
+    let (kind, id) = child.map_or((libc::P_ALL, 0), |it| (libc::P_PID, it.0));
+    parent.call(libc::SYS_waitid, &[kind.into(), id as u64, memory, options])?;
     let [_, code] = parent.thread.words(memory).ok_or(Errno::SRCH)?;
     Ok(code as i32)
 }

@@ -11,7 +11,6 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 
 use super::calls::Rest;
-use super::injection::Injector;
 use super::trace::{Registers, SYS_PAUSE, Thread};
 
 const SYSCALL: [u8; 2] = [0x0f, 0x05];
@@ -34,11 +33,11 @@ pub(super) struct Parked {
 }
 
 impl Context {
-    /// The thread must be held, and is so again only after `Injector::finish`.
-    pub fn injector(&mut self, thread: Thread) -> io::Result<Injector> {
+    /// Prepares a held thread for an `Injector`. Returns where it can make calls, and whether it has a sandbox.
+    pub fn aim(&mut self, thread: Thread) -> io::Result<(u64, bool)> {
         let place = find_call(thread, self)?;
         self.leave_sequence(thread);
-        Injector::begin(thread, self.registers, place, is_filtered(thread))
+        Ok((place, is_filtered(thread)))
     }
 
     /// A restartable sequence must be abandoned when its thread is interrupted. The kernel would see

@@ -10,6 +10,7 @@
 //! so that answer is exchanged for the pipe's. A long write to a FUSE file that a move has cut short
 //! is made again from its start, and the node skips what it has saved already.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
@@ -31,7 +32,7 @@ use super::sleep::Sleep;
 use super::trace::{CALL_STOP, Registers, Thread};
 use crate::leash::{Cause, Failure, Mend};
 
-pub(super) const ROOM_BYTES: usize = 1024;
+const ROOM_BYTES: usize = size_of::<libc::rusage>();
 const WRITES: [i64; 3] = [libc::SYS_write, libc::SYS_writev, libc::SYS_pwritev2];
 
 #[derive(Default)]
@@ -90,6 +91,21 @@ struct Held {
     /// A signal has stopped its process, which is no doing of the warden's.
     is_paused: bool,
     awaits_mend: bool,
+    known: Known,
+}
+
+/// What has been found out about a held thread, and cannot change until some thread runs.
+#[derive(Default)]
+struct Known {
+    may_steer: OnceCell<bool>,
+    /// See `Context::aim`.
+    aim: Option<(u64, bool)>,
+}
+
+impl Held {
+    fn new(context: Option<Context>, is_paused: bool) -> Self {
+        Self { context, is_paused, awaits_mend: false, known: Known::default() }
+    }
 }
 
 impl Threads {
@@ -160,7 +176,7 @@ impl Threads {
     fn steerable<'a>(&self, (thread, held): (Thread, &'a Held)) -> io::Result<&'a Context> {
         match &held.context {
             None => Err(io::Error::other("it has a 32-bit program, which cannot move")),
-            Some(_) if !self.may_steer(thread) => Err(io::Error::other(
+            Some(_) if !self.may_steer_held(thread) => Err(io::Error::other(
                 "it has a set-user-ID or set-group-ID program, or one that has capabilities, a user \
                  namespace of its own or a ban on debuggers, with which only root's stages move",
             )),
@@ -175,7 +191,7 @@ impl Threads {
         for &thread in twins {
             let parked = lot.0.remove(&thread).filter(|_| self.may_steer(thread));
             let context = Some(parked.ok_or_else(differ)?.context);
-            let held = Held { context, is_paused: false, awaits_mend: false };
+            let held = Held::new(context, false);
             self.traced.insert(thread, Traced::Held(held));
         }
         lot.0.is_empty().then_some(()).ok_or_else(differ)
@@ -200,13 +216,15 @@ impl Threads {
         thread: Thread,
         work: impl FnOnce(&Injector) -> io::Result<T>,
     ) -> io::Result<T> {
-        let may_steer = self.may_steer(thread);
-        let Some(Traced::Held(Held { context: Some(context), is_paused, .. })) =
+        let may_steer = self.may_steer_held(thread);
+        let Some(Traced::Held(Held { context: Some(context), is_paused, known, .. })) =
             self.traced.get_mut(&thread).filter(|_| may_steer)
         else {
             return Err(io::Error::other("one of its threads ended while it was held"));
         };
-        let injector = context.injector(thread)?;
+        let aim @ (place, is_sandboxed) = known.aim.map_or_else(|| context.aim(thread), Ok)?;
+        known.aim = Some(aim);
+        let injector = Injector::begin(thread, context.registers, place, is_sandboxed)?;
         let result = work(&injector);
         *is_paused = injector.finish();
         result
@@ -296,6 +314,11 @@ impl Threads {
     pub fn release(&mut self, threads: impl Iterator<Item = Thread>) {
         if std::mem::take(&mut self.is_holding) {
             self.alarms.reset();
+            for traced in self.traced.values_mut() {
+                if let Traced::Held(held) = traced {
+                    held.known = Known::default();
+                }
+            }
         }
         let threads: Vec<_> = threads.collect();
         for &thread in threads.iter().filter(|it| self.traced.contains_key(it)) {
@@ -362,7 +385,10 @@ impl Threads {
             (Some(Traced::Stopping(sleep, failure)), libc::PTRACE_EVENT_STOP) => {
                 let (context, mend) = self.on_stop(thread, &sleep, failure).unzip();
                 let mend = mend.flatten();
-                self.keep(thread, Held { context, is_paused, awaits_mend: mend.is_some() });
+                self.keep(
+                    thread,
+                    Held { awaits_mend: mend.is_some(), ..Held::new(context, is_paused) },
+                );
                 return mend;
             }
             (Some(Traced::Stopping(mut sleep, failure)), 0) => {
@@ -374,7 +400,7 @@ impl Threads {
                 self.traced.insert(thread, Traced::Stopping(sleep, failure));
             }
             (Some(Traced::Finishing(Finishing { context, .. })), libc::PTRACE_EVENT_STOP) => {
-                self.keep(thread, Held { context: Some(context), is_paused, awaits_mend: false });
+                self.keep(thread, Held::new(Some(context), is_paused));
             }
             (Some(Traced::Finishing(finishing)), 0) => self.on_step(thread, finishing, signal),
             (Some(Traced::Escorted(process, entered)), 0) if signal == CALL_STOP => {
@@ -713,6 +739,12 @@ impl Threads {
             Traced::Held(held) => Some((thread, held)),
             Traced::Stopping(..) | Traced::Finishing(_) | Traced::Escorted(..) => None,
         })
+    }
+
+    /// Another thread that takes this one's id by `execve` is not stopped, and so cannot be steered.
+    fn may_steer_held(&self, thread: Thread) -> bool {
+        let Some(Traced::Held(held)) = self.traced.get(&thread) else { return false };
+        *held.known.may_steer.get_or_init(|| self.may_steer(thread)) && thread.mask().is_some()
     }
 
     fn may_steer(&self, thread: Thread) -> bool {
