@@ -40,6 +40,11 @@ pub trait Original: Read + Write {
     /// Whether a signal has stopped the process of this held thread.
     fn is_paused(&self, thread: Thread) -> bool;
 
+    /// The inode of the peer of the Unix socket with this inode, unless that has been closed.
+    fn peer_of(&self, _socket: u64) -> io::Result<Option<u64>> {
+        Err(io::Error::other("it has a pair of sockets"))
+    }
+
     /// Has a held thread make the calls of `work`.
     fn inject<T>(
         &mut self,

@@ -71,6 +71,12 @@ early = time.monotonic(); libc.timerfd_settime(ticker := libc.timerfd_create(1, 
 time.sleep(0.35); pause(); assert all(signal.sigtimedwait([it], 60) for it in [14, 40] * 3)
 least = (time.monotonic() - late) * 10; [ticks] = struct.unpack('q', os.read(ticker, 8))
 assert int(least) <= ticks <= (time.monotonic() - early) * 10",
+        // Pairs of sockets: with bytes waiting, shut one way, and closed at one end.
+        "(one, other), (alone, gone), packets = socket.socketpair(), socket.socketpair(), socket.socketpair(type=5)
+one.send(b'ab'); one.send(b'c'); one.shutdown(1); other.setsockopt(1, 7, 20000); gone.send(b'last'); gone.close()
+look = lambda: [it.getsockopt(1, option, 12) for it in (one, other, alone) for option in (7, 8, 17)]
+was = look(); pause(); other.send(b'back'); packets[0].send(b'1'); packets[0].send(b'2'); assert look() == was
+assert [it.recv(9) for it in (other, other, one, alone, alone, packets[1])] == [b'abc', b'', b'back', b'last', b'', b'1']",
         // A session of its own, with an orphan that it has adopted.
         "os.setsid(); reader, writer = os.pipe()
 if not os.fork():
@@ -91,6 +97,7 @@ fn what_a_twin_would_lack_goes_by_criu_with_the_reason() {
 threading.Thread(target=lambda: (libc.unshare(0x200), done.set(), time.sleep(600)), daemon=True).start(); done.wait()";
     for (code, reason) in [
         ("fcntl.fcntl(os.pipe()[0], fcntl.F_SETOWN, os.getpid())", "a file that sends signals"),
+        ("pair = socket.socketpair(); pair[0].setsockopt(1, 18, 5)", "has set option 18"),
         ("os.memfd_create('notes')", "/memfd:notes"),
         ("file = open('/proc/self/stat')", "/stat open"),
         ("libc.timerfd_create(1, 0)", "a timerfd that is idle"),

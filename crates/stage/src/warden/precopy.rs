@@ -340,6 +340,10 @@ impl Original for Sitter<'_> {
         self.duty.attempt.0.threads.is_paused(thread)
     }
 
+    fn peer_of(&self, socket: u64) -> io::Result<Option<u64>> {
+        super::sockets::peer_of(socket)
+    }
+
     fn inject<T>(
         &mut self,
         thread: Thread,

@@ -82,6 +82,9 @@ impl Builder {
         let State { family, tables, processes, .. } = state.ok_or_else(malformed)?;
         let root = family.root()?;
         self.given = more;
+        for pair in &moment.openings.pairs {
+            self.given.extend(pair.make(twin, site)?);
+        }
         self.pass_given(root, twin, site)?;
         let made = moment.openings.make(root, &self.passed, twin, site)?;
         // The first process comes last, as the others get their files from it.

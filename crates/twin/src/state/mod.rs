@@ -9,6 +9,7 @@ mod descriptors;
 mod events;
 mod family;
 mod openings;
+mod pairs;
 mod pipes;
 mod process;
 mod processor;
@@ -19,8 +20,10 @@ mod timers;
 
 use std::fmt::Display;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::path::Path;
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use serde::{Deserialize, Serialize};
 
 pub use self::builder::Builder;
@@ -97,6 +100,12 @@ fn malformed() -> io::Error {
 /// Whether a link in `/proc` says that its file has lost that name.
 fn is_deleted(path: &Path) -> bool {
     path.as_os_str().as_encoded_bytes().ends_with(b" (deleted)")
+}
+
+fn readiness(file: &OwnedFd) -> io::Result<PollFlags> {
+    let mut watched = [PollFd::new(file, PollFlags::IN | PollFlags::PRI | PollFlags::RDHUP)];
+    rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Timespec::default())))?;
+    Ok(watched[0].revents())
 }
 
 /// The rest of the line that starts with `name`, or nothing.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::descriptors::Tables;
 use super::events::EventFile;
+use super::pairs::{Found, Pair};
 use super::pipes::{self, End, Pipe};
 use super::{is_deleted, malformed, number, refusal, require};
 use crate::args;
@@ -40,6 +41,7 @@ pub(super) struct Openings {
     /// In the order of `Tables::holders`.
     all: Vec<Opening>,
     pipes: Vec<Pipe>,
+    pub pairs: Vec<Pair>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,7 +55,7 @@ struct Opening {
 
 #[derive(Serialize, Deserialize)]
 enum Kind {
-    /// The target's warden makes a file to take its place: a stream, a socket, or one from `O_TMPFILE`.
+    /// The target makes a file to take its place: a stream, a socket, or one from `O_TMPFILE`.
     Replaced(String),
     /// The target's warden is passed this very opening, which must be left as it is.
     Passed(String),
@@ -76,6 +78,7 @@ struct Reader<'a> {
     external: Option<&'a [String]>,
     /// The inode and the ends of each pipe.
     pipes: Vec<(u64, Vec<End>)>,
+    sockets: Vec<Found>,
 }
 
 /// A descriptor that the twin's first process has been given or has made, and its flags until it is used.
@@ -88,11 +91,12 @@ impl Openings {
         tables: &Tables,
         external: Option<&[String]>,
     ) -> io::Result<Self> {
-        let mut reader = Reader { tables, external, pipes: Vec::new() };
+        let mut reader = Reader { tables, external, pipes: Vec::new(), sockets: Vec::new() };
         let all = (0..tables.holders.len()).map(|it| reader.read(original, it));
         let all = all.collect::<io::Result<_>>()?;
         let pipes = reader.pipes.iter().filter(|_| external.is_some()).map(|it| Pipe::read(&it.1));
-        Ok(Self { all, pipes: pipes.collect::<io::Result<_>>()? })
+        let pairs = Pair::read_all(original, reader.sockets)?;
+        Ok(Self { all, pipes: pipes.collect::<io::Result<_>>()?, pairs })
     }
 
     /// The `maker` has each of the `given` files under that number. Returns its number for each opening.
@@ -219,7 +223,9 @@ impl Reader<'_> {
             )?;
             self.add_end(inode, End { holder, access: flags & libc::O_ACCMODE })
         } else if shown.starts_with("socket:") {
-            require(is_provided != Some(false), process, "has a pair of sockets")?;
+            if is_provided == Some(false) {
+                self.sockets.push(Found { holder, inode, name: name.clone(), info: info.clone() });
+            }
             Kind::Replaced(name)
         } else if let Some(kind) = shown.strip_prefix("anon_inode:") {
             Kind::Event(EventFile::read(

@@ -4,12 +4,12 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::PollFlags;
 use rustix::fs::{Mode, OFlags, fcntl_setfl, open};
 use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, tee};
 use serde::{Deserialize, Serialize};
 
-use super::require;
+use super::{readiness, require};
 use crate::Site;
 use crate::args;
 use crate::procfs::duplicate;
@@ -38,8 +38,7 @@ impl Pipe {
         let (process, number) = reader.unwrap_or(&ends[0]).holder;
         let mut pipe = duplicate(process.0, number)?;
         if reader.is_none() || !has_writer {
-            let mut watched = [PollFd::new(&pipe, PollFlags::empty())];
-            let is_widowed = poll(&mut watched, Some(&Timespec::default()))? == 1;
+            let is_widowed = readiness(&pipe)?.intersects(PollFlags::HUP | PollFlags::ERR);
             require(is_widowed, process, "has a pipe whose other end is outside the stage")?;
         }
         let size = fcntl_getpipe_size(&pipe)?;

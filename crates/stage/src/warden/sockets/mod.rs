@@ -126,6 +126,11 @@ impl SavedSockets {
     }
 }
 
+/// By the inodes of Unix sockets.
+pub(super) fn peer_of(socket: u64) -> io::Result<Option<u64>> {
+    netlink::Diagnostics::open()?.peer(socket)
+}
+
 impl Connection {
     fn new(relay: RelayId, socket: &OwnedFd, [unread, unsent]: [Queue; 2]) -> io::Result<Self> {
         let awaits_fin = [state::ESTABLISHED, state::FIN_WAIT_1, state::FIN_WAIT_2];
