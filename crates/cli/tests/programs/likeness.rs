@@ -71,6 +71,8 @@ early = time.monotonic(); libc.timerfd_settime(ticker := libc.timerfd_create(1, 
 time.sleep(0.35); pause(); assert all(signal.sigtimedwait([it], 60) for it in [14, 40] * 3)
 least = (time.monotonic() - late) * 10; [ticks] = struct.unpack('q', os.read(ticker, 8))
 assert int(least) <= ticks <= (time.monotonic() - early) * 10",
+        "signal.setitimer(2, 9); print('ready'); was = signal.getitimer(2); sys.stdin.read()
+assert (8, 0) < signal.getitimer(2) <= was",
         // Pairs of sockets: with bytes waiting, shut one way, and closed at one end.
         "(one, other), (alone, gone), packets = socket.socketpair(), socket.socketpair(), socket.socketpair(type=5)
 one.send(b'ab'); one.send(b'c'); one.shutdown(1); other.setsockopt(1, 7, 20000); gone.send(b'last'); gone.close()

@@ -5,6 +5,7 @@
 
 use std::io;
 
+use rustix::time::{ClockId, clock_getres};
 use serde::{Deserialize, Serialize};
 
 use super::signals::Queue;
@@ -88,8 +89,9 @@ impl Timers {
         let now = script.words(&readings.now);
         let until = args![libc::CLOCK_MONOTONIC, libc::TIMER_ABSTIME, now, 0];
         script.call(libc::SYS_clock_nanosleep, until);
-        for (which, value) in INTERVAL_TIMERS.into_iter().zip(&readings.intervals) {
-            let value = script.words(value);
+        for (which, value) in INTERVAL_TIMERS.into_iter().zip(readings.intervals) {
+            let value = if which == libc::ITIMER_REAL { value } else { less_a_tick(value) };
+            let value = script.words(&value);
             script.call(libc::SYS_setitimer, args![which, value, 0]);
         }
         let mut ids = Vec::new();
@@ -224,6 +226,18 @@ pub(super) fn ask_clock(script: &mut Script, clock: i32) -> Data {
     let now = script.room(size_of::<libc::timespec>());
     script.call(libc::SYS_clock_gettime, args![clock, now]);
     now
+}
+
+/// The kernel adds a tick to each timer on processor time that is set, which would add up over many moves.
+fn less_a_tick(timer @ [one, two, seconds, microseconds]: [u64; 4]) -> [u64; 4] {
+    let tick = clock_getres(ClockId::MonotonicCoarse).tv_nsec as u64;
+    match nanoseconds([seconds, microseconds.saturating_mul(1000)]) {
+        0 => timer,
+        left => {
+            let left = left.saturating_sub(tick).max(1000);
+            [one, two, left / NANOS, left % NANOS / 1000]
+        }
+    }
 }
 
 fn ask_intervals(script: &mut Script) -> [Data; 3] {
