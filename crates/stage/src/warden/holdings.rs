@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 pub(super) use driftline_twin::procfs::{duplicate, field, is_one_opening, known_as};
@@ -43,6 +44,7 @@ pub(super) struct Rules<'a> {
     pub user: &'a User,
     /// See `shared_memory`.
     pub shared_memory: &'a BTreeSet<String>,
+    pub is_held: bool,
 }
 
 /// What a move must provide for.
@@ -84,6 +86,11 @@ pub(super) struct Holdings {
 }
 
 impl Holdings {
+    /// Whether a running program could notice these, or the checks of `uncarried`.
+    pub fn need_it_held(&self) -> bool {
+        !self.unsure_counters.is_empty() || !self.linkable.is_empty()
+    }
+
     fn note_locks(&mut self, info: &str) {
         for line in info.lines().filter(|line| line.starts_with("lock:")) {
             if let [_, _, kind, _, _, _, file, ..] = line.split_whitespace().collect::<Vec<_>>()[..]
@@ -202,8 +209,12 @@ impl Rules<'_> {
         let link = process.join(format!("fd/{number}"));
         let path = fs::read_link(&link)?;
         let name = path.to_string_lossy();
-        let info = String::from_utf8_lossy(&fs::read(process.join(format!("fdinfo/{number}")))?)
-            .into_owned();
+        let info = if self.is_held {
+            String::from_utf8_lossy(&fs::read(process.join(format!("fdinfo/{number}")))?)
+                .into_owned()
+        } else {
+            sketch_info(&link)?
+        };
         let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
         let flags = OFlags::from_bits_retain(flags.unwrap_or(0));
         held.sigio.note(pid, number, flags.bits());
@@ -400,6 +411,14 @@ pub(super) fn shared_memory(processes: impl Iterator<Item = i32>) -> BTreeSet<St
         identities.extend(restored.map(|it| it.identity()));
     }
     identities
+}
+
+/// As much of a descriptor's `fdinfo` as its link shows. Reading the real one would keep the file open for a
+/// moment after a running program has closed it, with its lock or its end of a pipe.
+fn sketch_info(link: &Path) -> io::Result<String> {
+    let writes = link.symlink_metadata()?.mode() & libc::S_IWUSR != 0;
+    let mount = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID)?.stx_mnt_id;
+    Ok(format!("flags: {}\nmnt_id: {mount}", if writes { libc::O_WRONLY } else { libc::O_RDONLY }))
 }
 
 /// An NFS client gives a file such a name in place of removing it, until its own last close.

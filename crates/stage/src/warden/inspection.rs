@@ -25,17 +25,31 @@ pub(super) struct Inspection {
 }
 
 impl Warden {
-    /// The part that needs the program held.
-    pub(super) fn question_threads(&mut self) -> io::Result<Settings> {
+    /// The first part, for which the program must be held.
+    pub(super) fn inspect_held(&mut self) -> io::Result<(Holdings, Settings)> {
+        let holdings =
+            self.holding_rules(&self.plumbing.names(), true).check(self.cell.processes()?)?;
         self.threads.check_steerable()?;
         landlock::check(&mut self.threads, &self.user)?;
-        Settings::of(&mut self.threads)
+        Ok((holdings, Settings::of(&mut self.threads)?))
     }
 
-    /// The program must be held, unless its `settings` are known.
-    pub(super) fn inspect_all(&mut self, settings: Option<Settings>) -> io::Result<Inspection> {
-        let holdings = self.check(true)?;
-        let settings = settings.map_or_else(|| self.question_threads(), Ok)?;
+    /// The rest. The program may run meanwhile unless `Holdings::need_it_held`, but this may then fail by chance.
+    pub(super) fn inspect_rest(
+        &mut self,
+        (mut holdings, settings): (Holdings, Settings),
+    ) -> io::Result<Inspection> {
+        holdings.uses_tmpdir |= self.scratch.as_ref().map_or(Ok(false), Scratch::has_files)?;
+        let (threads, locks) = (Vec::from_iter(self.cell.threads()?), self.nodes_proc.locks());
+        let streams = self.plumbing.names();
+        uncarried::check(
+            &self.holding_rules(&streams, false),
+            &mut holdings,
+            &threads,
+            &self.mounts,
+            &locks,
+        )?;
+        let holdings = self.check_files(holdings)?;
         let [copies, read] = self
             .compared_files(&holdings)
             .map(|paths| self.digests.of(paths.iter().map(PathBuf::as_path), &self.user));
@@ -48,29 +62,28 @@ impl Warden {
         [copies.cloned().collect(), self.local_reads().map(PathBuf::from).collect()]
     }
 
-    /// Fails if a move would harm the program. A thorough check may also fail for a process that is just starting.
-    pub(super) fn check(&mut self, is_thorough: bool) -> io::Result<Holdings> {
-        let rules = Rules {
+    /// Finds most of what a move would harm, in a program that runs.
+    pub(super) fn glance(&mut self) -> io::Result<Holdings> {
+        let holdings =
+            self.holding_rules(&self.plumbing.names(), false).check(self.cell.processes()?)?;
+        self.check_files(holdings)
+    }
+
+    fn holding_rules<'a>(&'a self, streams: &'a [String], is_held: bool) -> Rules<'a> {
+        Rules {
             paths: &self.paths,
             scratch: self.scratch.as_ref().map(|it| it.path()),
             directory: &self.directory,
-            streams: &self.plumbing.names(),
+            streams,
             handed_over: &self.handed_over,
             user: &self.user,
             shared_memory: &self.shared_memory,
-        };
-        let mut holdings = rules.check(self.cell.processes()?)?;
-        let is_held = is_thorough && self.threads.is_holding();
-        if is_thorough {
-            if !is_held && !holdings.unsure_counters.is_empty() {
-                return Err(io::Error::other("its eventfd can be tried out only while it is held"));
-            }
-            let locks = self.nodes_proc.locks();
-            holdings.uses_tmpdir |= self.scratch.as_ref().map_or(Ok(false), Scratch::has_files)?;
-            let threads: Vec<_> = self.cell.threads()?.collect();
-            uncarried::check(&rules, &mut holdings, &threads, &self.mounts, &locks)?;
+            is_held,
         }
-        self.check_writes(is_held)?;
+    }
+
+    fn check_files(&mut self, mut holdings: Holdings) -> io::Result<Holdings> {
+        self.check_writes(self.threads.is_holding())?;
         holdings.memory_bytes += self.scratch.as_ref().map_or(Ok(0), |it| it.used_bytes())?;
         Ok(holdings)
     }

@@ -15,6 +15,7 @@ use rustix::event::PollFlags;
 use serde::{Deserialize, Serialize};
 
 use super::departure::{Attempt, Files, Stopped};
+use super::holdings::Holdings;
 use super::inodes::Inodes;
 use super::inspection::Inspection;
 use super::scratch::Scratch;
@@ -58,7 +59,7 @@ pub(super) struct Precopy {
 
 #[derive(Default)]
 struct Findings {
-    settings: Option<Settings>,
+    first_part: Option<(Holdings, Settings)>,
     inspection: Option<Inspection>,
 }
 
@@ -352,14 +353,14 @@ impl Original for Sitter<'_> {
         self.duty.attempt.0.threads.inject(thread, work)
     }
 
-    /// Whatever fails here is tried again in the last stop, which knows whether that was by chance.
+    /// What fails while it runs is tried again in the last stop, which knows whether that was by chance.
     fn look(&mut self, is_held: bool) -> io::Result<()> {
         let warden = &mut *self.duty.attempt.0;
         if is_held {
-            *self.findings =
-                Findings { settings: Some(warden.question_threads()?), inspection: None };
-        } else if let settings @ Some(_) = self.findings.settings.take() {
-            self.findings.inspection = warden.inspect_all(settings).ok();
+            let first_part = Some(warden.inspect_held()?).filter(|it| !it.0.need_it_held());
+            *self.findings = Findings { first_part, inspection: None };
+        } else if let Some(first_part) = self.findings.first_part.take() {
+            self.findings.inspection = warden.inspect_rest(first_part).ok();
         }
         Ok(())
     }
