@@ -13,6 +13,7 @@ mod drains;
 mod fifos;
 mod files;
 mod habits;
+mod interrupted_writes;
 mod interrupts;
 mod jobs;
 mod large;
