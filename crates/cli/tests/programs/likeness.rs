@@ -110,6 +110,22 @@ threading.Thread(target=lambda: (libc.unshare(0x200), done.set(), time.sleep(600
     }
 }
 
+#[test]
+fn a_periodic_timer_accounts_for_every_period_by_either_way() {
+    let rig = open_to_all();
+    for (obstacle, way) in [("", BY_TWIN), ("os.memfd_create('x')", "by CRIU")] {
+        let code = format!(
+            "{obstacle}
+signal.pthread_sigmask(0, [40]); libc.syscall(222, 1, struct.pack('qii48x', 0, 40, 0), bytes(bytearray(8)))
+early = time.monotonic(); libc.syscall(223, 0, 0, struct.pack('4q', 0, 10**7, 0, 10**7), None); late = time.monotonic()
+time.sleep(0.3); pause(); least = (time.monotonic() - late) * 100
+periods = signal.sigwaitinfo([40]).si_uid + 1 # The count of overruns is in the same place.
+assert int(least) - 1 <= periods <= (time.monotonic() - early) * 100, (least, periods)"
+        );
+        moves_saying(&rig, &code, way);
+    }
+}
+
 /// A stopped program goes by CRIU, and this one keeps its images and then fails.
 const KEEPER: &str = r#"criu "$@" && mkdir images && find "$XDG_RUNTIME_DIR/" -type f -name '*.img' -exec cp -t images {} +
 exit 1"#;

@@ -141,6 +141,7 @@ impl Warden {
             library.write_notes(&self.past.notes())?;
         }
         tree.sigio.restore(&mut self.threads)?;
+        tree.overruns.restore(&mut |it, script| self.threads.ask(it, script))?;
         tree.job_control.restore(&mut self.threads)?;
         tree.settings.restore(&mut self.threads)?;
         if let Some(place) = &tree.stdin {

@@ -53,7 +53,7 @@ impl Settings {
         let inherited = unsafe { script.run_here() }?;
         let mut settings = Self::default();
         for thread in threads.all_held() {
-            let done = threads.inject(thread, |it| it.ask(&script))?;
+            let done = threads.ask(thread, &script)?;
             if has_keys(&done, &inherited) {
                 let why = "has keys in a keyring of its own, which cannot move";
                 return Err(io::Error::other(format!(
@@ -74,7 +74,7 @@ impl Settings {
             let mut script = Script::default();
             own.iter().for_each(|(kind, value)| kind.set(&mut script, value));
             let questions: Vec<_> = own.iter().map(|it| it.0.ask(&mut script)).collect();
-            let done = threads.inject(thread, |it| it.ask(&script))?;
+            let done = threads.ask(thread, &script)?;
             let mut wanted = own.iter().zip(questions);
             if let Some(((kind, _), _)) =
                 wanted.find(|(it, asked)| asked.answer(&done).as_ref() != Some(&it.1))

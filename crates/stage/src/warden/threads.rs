@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
+use driftline_twin::{Outcome, Script};
 use rustix::process::{Pid, WaitStatus};
 use serde::{Deserialize, Serialize};
 
@@ -258,6 +259,11 @@ impl Threads {
             }
             result
         })
+    }
+
+    /// Has a held thread make the calls of a script.
+    pub fn ask(&mut self, thread: Thread, script: &Script) -> io::Result<Outcome> {
+        self.inject(thread, |it| it.ask(script))
     }
 
     pub fn park(&mut self, lot: Lot) {

@@ -48,7 +48,7 @@ impl Builder {
             .map(|it| it.threads.clone())
             .eq(state.processes.iter().map(threads));
         fits.then_some(()).ok_or_else(malformed)?;
-        let rights = Rights::of(&root.text("status"));
+        let rights = Rights::of(root, &root.text("status"));
         state
             .processes
             .iter()

@@ -134,6 +134,7 @@ impl Member {
         };
         let is_usual = field(38)? == libc::SIGCHLD;
         require(is_usual, first, "tells its parent of its end by another signal than SIGCHLD")?;
+        require(field(7)? == 0, first, "has a controlling terminal")?;
         let mut end = None;
         if fields[0] == "Z" {
             require(threads.len() == 1, first, "has outlived its first thread")?;

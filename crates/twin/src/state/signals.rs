@@ -67,6 +67,19 @@ impl Queue {
         self.0.iter().any(|it| origin(it)[0] == signal)
     }
 
+    /// For each signal of this number, the POSIX timer that has sent it, if one has.
+    pub fn timers_of(&self, signal: i32) -> impl Iterator<Item = Option<i32>> {
+        let origins = self.0.iter().map(|it| origin(it)).filter(move |it| it[0] == signal);
+        origins.map(|[_, code, sender]| (code == libc::SI_TIMER).then_some(sender))
+    }
+
+    /// For how many periods its signals stand, if they are all from POSIX timers.
+    pub fn periods(&self) -> Option<u64> {
+        let overrun = |info: &[u8]| Some(u32::from_ne_bytes(*info.as_chunks().0.get(5)?));
+        let of = |it: &Vec<u8>| overrun(it).filter(|_| origin(it)[1] == libc::SI_TIMER);
+        self.0.iter().map(|it| Some(u64::from(of(it)?) + 1)).sum()
+    }
+
     /// Takes out the signals of POSIX timers, and returns the ids of those.
     pub fn take_timers(&mut self) -> Vec<i32> {
         self.0
@@ -86,6 +99,17 @@ impl Queue {
                 }
             };
         }
+    }
+}
+
+/// Has the thread take one such signal, if any waits for it or for its process.
+pub(super) fn take(script: &mut Script, signal: i32) -> impl FnOnce(&Outcome) -> Queue + use<> {
+    const INFO_BYTES: usize = size_of::<libc::siginfo_t>();
+    let (set, info, at_once) =
+        (script.words(&[bit(signal)]), script.room(INFO_BYTES), script.words(&[0; 2]));
+    let call = script.try_call(libc::SYS_rt_sigtimedwait, args![set, info, at_once, SET_BYTES]);
+    move |done| {
+        Queue(Vec::from_iter((done.result(call) > 0).then(|| done.bytes(info, INFO_BYTES).into())))
     }
 }
 

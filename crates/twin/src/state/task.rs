@@ -81,6 +81,8 @@ pub(super) struct TaskMoment {
 pub(super) struct Rights {
     is_root: bool,
     lines: Vec<String>,
+    /// That of AppArmor or SELinux.
+    label: String,
 }
 
 /// Anybody of the same user may change these. The warden carries all but the policy, as it found them in
@@ -101,7 +103,7 @@ impl Task {
     ) -> io::Result<impl FnOnce(&Outcome) -> io::Result<Self> + use<>> {
         judge(thread, status)?;
         let (rights, has_no_new_privileges) =
-            (Rights::of(status), number(status, "NoNewPrivs:", 10)? == 1);
+            (Rights::of(thread, status), number(status, "NoNewPrivs:", 10)? == 1);
         let scheduling = Scheduling::of(thread);
         let policy = scheduling.policy & !libc::SCHED_RESET_ON_FORK;
         let is_fair = [libc::SCHED_OTHER, libc::SCHED_BATCH, libc::SCHED_IDLE].contains(&policy);
@@ -203,10 +205,14 @@ impl TaskMoment {
 }
 
 impl Rights {
-    pub fn of(status: &str) -> Self {
-        let is_root = line(status, "Uid:").split_whitespace().all(|it| it == "0");
+    pub fn of(thread: Thread, status: &str) -> Self {
+        let is_root = is_root(status);
         let names = IDS.iter().chain(CAPABILITIES.iter().filter(|_| is_root));
-        Self { is_root, lines: names.map(|it| line(status, it).to_owned()).collect() }
+        Self {
+            is_root,
+            lines: names.map(|it| line(status, it).to_owned()).collect(),
+            label: thread.text("attr/current"),
+        }
     }
 }
 
@@ -240,9 +246,13 @@ fn judge(thread: Thread, status: &str) -> io::Result<()> {
         }
     }
     let has_none = CAPABILITIES.iter().all(|it| number(status, it, 16).is_ok_and(|set| set == 0));
-    require(has_none || Rights::of(status).is_root, thread, "has capabilities")?;
+    require(has_none || is_root(status), thread, "has capabilities")?;
     require(!thread.dispatches_calls(), thread, "catches its own system calls")?;
     require(!thread.has_segments(), thread, "has segments of its own")
+}
+
+fn is_root(status: &str) -> bool {
+    line(status, "Uid:").split_whitespace().all(|it| it == "0")
 }
 
 fn namespace(thread: Thread, kind: &str) -> Option<PathBuf> {

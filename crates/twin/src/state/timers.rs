@@ -9,10 +9,10 @@ use rustix::time::{ClockId, clock_getres};
 use serde::{Deserialize, Serialize};
 
 use super::signals::Queue;
-use super::{line, refusal, require};
-use crate::args;
+use super::{line, malformed, refusal, require};
 use crate::script::{Data, Outcome, Script};
 use crate::trace::Thread;
+use crate::{args, procfs};
 
 /// How often the timers are read before a move gives up on a quiet instant between two signals.
 pub(super) const READINGS_MAX: usize = 8;
@@ -30,9 +30,9 @@ pub(super) struct Timers {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Posix {
-    id: i32,
-    clock: i32,
+pub(super) struct Posix {
+    pub id: i32,
+    pub clock: i32,
     /// The start of its `struct sigevent`.
     event: [u64; 3],
 }
@@ -48,12 +48,12 @@ pub(super) struct Readings {
 }
 
 /// In nanoseconds.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct Setting {
-    interval: u64,
+    pub interval: u64,
     /// Zero if it is not armed.
-    value: u64,
-    is_absolute: bool,
+    pub value: u64,
+    pub is_absolute: bool,
 }
 
 impl Timers {
@@ -61,13 +61,9 @@ impl Timers {
         script: &mut Script,
         first: Thread,
     ) -> io::Result<impl FnOnce(&Outcome) -> Self + use<>> {
-        let listing = std::fs::read_to_string(format!("/proc/{}/timers", first.0))?;
-        let lines: Vec<_> = listing.lines().collect();
-        let posix = lines.chunks(4).map(|it| Posix::parse(&it.join("\n")));
-        let mut posix: Vec<_> = posix
-            .collect::<Option<_>>()
-            .ok_or_else(|| refusal(first, "has a timer on processor time or on an alarm clock"))?;
-        posix.sort_by_key(|it| it.id);
+        let posix = Posix::all_of(first)?;
+        let are_plain = posix.iter().all(|it| CLOCKS.contains(&it.clock));
+        require(are_plain, first, "has a timer on processor time or on an alarm clock")?;
         let intervals = ask_intervals(script);
         Ok(move |done: &Outcome| Self {
             posix,
@@ -110,6 +106,32 @@ impl Timers {
 }
 
 impl Posix {
+    pub fn all_of(process: Thread) -> io::Result<Vec<Self>> {
+        let listing = procfs::read(format!("/proc/{}/timers", process.0))?;
+        let listing = String::from_utf8_lossy(&listing);
+        let lines: Vec<_> = listing.lines().collect();
+        let all = lines.chunks(4).map(|it| Self::parse(&it.join("\n")));
+        let mut all: Vec<_> = all.collect::<Option<_>>().ok_or_else(malformed)?;
+        all.sort_by_key(|it| it.id);
+        Ok(all)
+    }
+
+    pub fn signal(&self) -> i32 {
+        self.event[1] as i32
+    }
+
+    /// A held thread that can take its signal, if it sends one.
+    pub fn addressee(&self) -> Option<Thread> {
+        let sends = (self.event[1] >> 32) as i32 != libc::SIGEV_NONE;
+        Some(Thread(self.event[2] as i32)).filter(|it| sends && it.mask().is_some())
+    }
+
+    /// Whether `Overruns` can take its signal alone, and set it back on any node.
+    pub fn is_countable_among(&self, all: &[Self]) -> bool {
+        let is_rival = |it: &Self| it.id != self.id && it.signal() == self.signal();
+        CLOCKS.contains(&self.clock) && !all.iter().any(is_rival)
+    }
+
     fn parse(entry: &str) -> Option<Self> {
         let (signal, value) = line(entry, "signal:").split_once('/')?;
         let (how, whom) = line(entry, "notify:").split_once('.')?;
@@ -123,7 +145,7 @@ impl Posix {
         let signal = signal.parse::<u32>().ok().map_or(0, u64::from);
         Some(Self {
             id: line(entry, "ID:").parse().ok()?,
-            clock: line(entry, "ClockID:").parse().ok().filter(|it| CLOCKS.contains(it))?,
+            clock: line(entry, "ClockID:").parse().ok()?,
             event: [
                 u64::from_str_radix(value, 16).ok()?,
                 (how as u64) << 32 | signal,
@@ -181,6 +203,9 @@ impl Readings {
             let setting = setting.ok_or_else(|| {
                 refusal(first, "has a signal waiting from a timer that it has changed")
             })?;
+            let is_counted =
+                index.is_some_and(|it| timers.posix[it].is_countable_among(&timers.posix));
+            require(setting.interval == 0 || is_counted, first, "has timers that share a signal")?;
             let last = if setting.is_absolute {
                 setting.value.saturating_sub(setting.interval)
             } else {
