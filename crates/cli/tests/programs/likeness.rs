@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::shell::open_to_all;
 use super::signals::{compile, up_around_criu};
-use super::state::{COMMAND, start};
+use super::state::{COMMAND, start, stays};
 use super::{Job, MODES, Rig, as_nobody};
 use crate::sandbox::eventually;
 
@@ -108,6 +108,12 @@ threading.Thread(target=lambda: (libc.unshare(0x200), done.set(), time.sleep(600
     ] {
         moves_saying(&rig, &format!("{code}\npause()"), reason);
     }
+}
+
+#[test]
+fn a_pipe_without_a_reader_is_not_left_to_criu() {
+    let code = "os.memfd_create('x'); reader, writer = os.pipe(); os.write(writer, b'x'); os.close(reader)";
+    stays(&open_to_all(), code, &["a pipe without a reader"]);
 }
 
 #[test]

@@ -1,0 +1,46 @@
+# What a twin is given besides memory
+
+**The problem.** A twin replaces CRIU's dump and restore, so whatever it does not carry is lost without a word. The kernel has no list of a process's state.
+
+**The rule.** `crates/twin/src/state` admits only what it knows, and every refusal sends the move to CRIU with its text as the reason.
+
+| | carried | left to CRIU |
+| --- | --- | --- |
+| Processes | Trees, zombies, groups, sessions, subreapers, limits, directory, umask, `membarrier` | A stopped process, a dead first thread, a group without its leader, unusual sharing by `clone`, a terminal, another root |
+| Threads | `XSAVE`, `rseq`, robust list, signal stack, name, death signal, policy | Other ids, capabilities, security label or namespaces than a new stage has, seccomp, AMX, shadow stacks, segments, protection keys |
+| Signals and timers | Handlers, queues with their senders, interval and POSIX timers | POSIX timers on processor time, a queue that has overflowed |
+| Descriptors | Their sharing, streams, named files, plain devices, pipes, pairs of sockets, locks, `eventfd`, `signalfd`, `timerfd`, `epoll` | Files without a name, `/proc`, FIFOs, `O_ASYNC`, pidfds, an idle `timerfd` |
+
+**Two readings.** A `State` is what only a call can change, and is read again only if the witness has heard one. A `Moment` is read in the last stop.
+The target follows the tree of processes in each round, because pages need somewhere to go. It does all else at the end: one script opens every file, and each thread runs one more.
+Opening the files early was not tried. It would save one script, and on NFS would open them before the source's flush.
+
+## Wrong guesses and traps
+
+- **`rt_sigreturn` was first counted as harmless.** It puts the signal stack back. `SS_AUTODISARM` changes that with no call at all, and is refused. Both were found by reading.
+- **A `timerfd` that is due looks idle** until its interrupt has come. CRIU reads long after the stop, when a short timer has rung, but a twin reads at once. So an idle one is refused.
+- **A timer can ring between the readings of timers and of signals.** The queues are read on both sides, until they agree.
+- **The twin's clock lags a little,** so it waits for the original's last reading before it sets an interval timer.
+- **`setitimer` adds a tick** to a timer on processor time (1.004 s for 1 s). It is taken off again.
+- **The twin's own ended children leave a `SIGCHLD`.** Resetting that signal's action drops it.
+- **A second stop finds `restart_syscall`.** Rounds make that usual. The warden then took the id of the process's own clock, `0xfffffffa`, for the address of a plain `nanosleep`, which failed with `EFAULT`.
+  `deadlines_in_processor_time_are_met_after_a_move` showed it as a short sleep, and lost notes of processor time were suspected first.
+
+## Two faults that moves by CRIU had too
+
+**Missed periods of a POSIX timer were dropped.** With its signal blocked for 4 s under steady moves, a timer of 10 ms accounted for 25 of 400 periods by CRIU, and for 100 by the first twins.
+Only taking the signal tells the count. So `Overruns` takes it, and sets the timer back in both copies. A timer of 1 ms then counted 8,000 of 8,000 periods through 21 moves by twins, and through 14 by CRIU.
+A move is refused while such a signal cannot be taken alone. No call sets what `timer_getoverrun` says of a signal that was taken before the move, so that begins anew.
+
+**CRIU empties a pipe that has no reader, and resets its size.** In a first run of 1,832 moves, three of six seeded programs differed in their descriptors, and three moves had gone by CRIU.
+Runs by CRIU alone then showed this difference within four moves. It is now refused, and a twin carries it.
+
+## Fewer stops
+
+Each injected call costs two stops, and a script five. The warden's questions about a thread's settings became one script, and it looks at a held thread's rights once in each stop.
+For one move of root's `cat`, on both nodes together, calls of `waitid` fell from 98 to 70, and of `ptrace` from 318 to 252.
+
+## Tests
+
+They are in `programs/likeness.rs`. `restless.c` changes mappings, descriptors, signals, timers, threads and children by a seed, and its output must equal that of a run without moves.
+CRIU also dumps such a program before and after a move, and every field must be equal but for times, inode numbers of pipes, one flag of accounting, and what the dump itself disturbs. That includes the mappings, which the crate's own tests compare.
