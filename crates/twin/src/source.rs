@@ -242,7 +242,9 @@ impl Source {
 
     /// Returns how many pages are due. A process that has just ended is left for the next stop to notice.
     fn survey_running(&mut self, protects: bool) -> io::Result<u64> {
-        self.survey(|it| it.survey(protects).or_else(|why| it.is_gone().then_some(None).ok_or(why)))
+        self.survey(|it| {
+            it.survey(protects).or_else(|why| it.is_ending().then_some(None).ok_or(why))
+        })
     }
 
     fn survey_held(&mut self) -> io::Result<u64> {

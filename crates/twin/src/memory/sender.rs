@@ -70,6 +70,11 @@ impl Sender {
         matches!(self.memory.read_at(&mut [0], 0), Ok(0))
     }
 
+    /// The first thread of a process that exits may have let go of the memory before the others have.
+    pub fn is_ending(&self) -> bool {
+        self.is_gone() || std::fs::read_link(format!("/proc/{}/exe", self.process.0)).is_err()
+    }
+
     /// Takes in what the process has done since the last stop. It must be held.
     pub fn hear(&mut self, original: &mut impl Original, heard: &Heard) -> io::Result<()> {
         if heard.is_anything_possible {
