@@ -27,6 +27,11 @@ pub use self::state::Overruns;
 pub use self::target::Twin;
 pub use self::trace::Thread;
 
+/// What `getrusage` can be asked about.
+pub const USERS: [i32; 3] = [libc::RUSAGE_THREAD, libc::RUSAGE_SELF, libc::RUSAGE_CHILDREN];
+/// A thread's `struct rusage` for each of the `USERS`.
+pub type Usages = [[u64; 18]; 3];
+
 /// The program that is to be copied, as its tracer has it. Reads and writes go through the tunnel to the target.
 pub trait Original: Read + Write {
     /// Stops every thread.

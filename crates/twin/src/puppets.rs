@@ -140,8 +140,8 @@ impl Puppets {
         std::mem::take(&mut self.newborn)
     }
 
-    /// Takes the rooms away, and returns the threads, which are still stopped.
-    pub(crate) fn cut_strings(self) -> io::Result<Vec<Thread>> {
+    /// Takes the rooms away. The threads are still stopped.
+    pub(crate) fn cut_strings(self) -> io::Result<()> {
         let arguments = [ROOM.start, ROOM.end - ROOM.start, 0, 0, 0, 0];
         for process in self.processes() {
             process.set_registers(self.registers.calling(PLACE, libc::SYS_munmap, arguments));
@@ -156,7 +156,7 @@ impl Puppets {
         for process in self.processes() {
             expect(process, (libc::SIGTRAP, libc::PTRACE_EVENT_STOP)).ok_or(Errno::SRCH)?;
         }
-        Ok(self.threads.into_keys().collect())
+        Ok(())
     }
 
     fn start(

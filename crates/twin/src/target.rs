@@ -6,12 +6,12 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::process::Command;
 
-use crate::Site;
 use crate::memory::{self, Layout, PAGE, Receiver};
 use crate::puppets::Puppets;
 use crate::state::{Builder, Moment};
 use crate::trace::Thread;
 use crate::wire::{self, Answer, CHUNK_PAGES, Order, Outbox};
+use crate::{Site, Usages};
 
 /// Dropping one leaves its processes stopped, for the caller to kill.
 pub struct Twin {
@@ -35,17 +35,17 @@ impl Twin {
         self.obey(site, bytes_max).inspect_err(|error| _ = answer(site, &Err(error.to_string())))
     }
 
-    /// `more` has a file for each name that was added for `Source::finish`. Returns the threads. Each is
-    /// traced and stopped, with every signal blocked, and lacks only its general registers.
+    /// `more` has a file for each name that was added for `Source::finish`. Returns the threads, with what
+    /// building them has used. Each is traced and stopped, with every signal blocked, and lacks only its general registers.
     pub fn finish(
         mut self,
         site: &mut impl Site,
         more: Vec<(String, OwnedFd)>,
-    ) -> io::Result<Vec<Thread>> {
+    ) -> io::Result<BTreeMap<Thread, Usages>> {
         let is_filled = self.puppets.processes().eq(self.memories.keys().copied());
         let moment = self.moment.filter(|_| is_filled).ok_or(io::ErrorKind::InvalidData)?;
-        self.builder.finish(moment, more, &mut self.puppets, site)?;
-        self.puppets.cut_strings()
+        let threads = self.builder.finish(moment, more, &mut self.puppets, site)?;
+        self.puppets.cut_strings().map(|()| threads)
     }
 
     fn obey(&mut self, site: &mut impl Site, bytes_max: u64) -> io::Result<()> {

@@ -26,6 +26,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
+use driftline_twin::{USERS, Usages};
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, StatxTimestamp, makedev, statx};
 use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
@@ -247,16 +248,18 @@ impl ProcessorTime {
                 .extend(children.filter_map(|it| Some((it, Process::ended(Thread(it))?))));
             let status = thread.text("status");
             let number = |name| field(&status, name).and_then(|it| it.parse().ok()).unwrap_or(0);
-            threads.inject_with_room(thread, |it, answer| {
-                let usage = |injector: &Injector, whose| usage(injector, whose, answer);
-                time.threads.insert(thread.0, usage(it, libc::RUSAGE_THREAD)?);
-                if number("Tgid:") == thread.0 {
-                    let own = usage(it, libc::RUSAGE_SELF)?;
-                    let (parent, children) = (number("PPid:"), usage(it, libc::RUSAGE_CHILDREN)?);
-                    time.processes.insert(thread.0, Process { parent, own, children });
+            let is_first = number("Tgid:") == thread.0;
+            let [its, own, children] = match threads.usages_of_twin(thread) {
+                Some(known) => known,
+                None => {
+                    threads.inject_with_room(thread, |it, room| ask_usages(it, is_first, room))?
                 }
-                Ok(())
-            })?;
+            }
+            .map(usage);
+            time.threads.insert(thread.0, its);
+            if is_first {
+                time.processes.insert(thread.0, Process { parent: number("PPid:"), own, children });
+            }
         }
         Ok(time)
     }
@@ -316,15 +319,23 @@ fn has_fine_times(scratch: &Scratch) -> bool {
     change() != change() && clock_gettime(ClockId::RealtimeCoarse) == tick
 }
 
-fn usage(injector: &Injector, whose: i32, answer: u64) -> io::Result<Usage> {
-    injector.call(libc::SYS_getrusage, &[i64::from(whose) as u64, answer])?;
-    let words: [u64; 18] = injector.thread.words(answer).ok_or(Errno::SRCH)?;
+/// Only a first thread is asked about its process.
+fn ask_usages(injector: &Injector, is_first: bool, answer: u64) -> io::Result<Usages> {
+    let mut usages = Usages::default();
+    for (whose, usage) in USERS.into_iter().zip(&mut usages).take(if is_first { 3 } else { 1 }) {
+        injector.call(libc::SYS_getrusage, &[i64::from(whose) as u64, answer])?;
+        *usage = injector.thread.words(answer).ok_or(Errno::SRCH)?;
+    }
+    Ok(usages)
+}
+
+fn usage(words: [u64; 18]) -> Usage {
     // Another process can change the memory meanwhile, so this may be anything.
     let time = |at: usize| words[at].wrapping_mul(1_000_000).wrapping_add(words[at + 1]);
-    Ok(std::array::from_fn(|at| match at {
+    std::array::from_fn(|at| match at {
         0 | 1 => time(2 * at).wrapping_mul(1_000) as i64,
         _ => words[COUNTS[at - 2]] as i64,
-    }))
+    })
 }
 
 fn add(one: Usage, other: Usage) -> Usage {

@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
-use driftline_twin::{Outcome, Script};
+use driftline_twin::{Outcome, Script, Usages};
 use rustix::process::{Pid, WaitStatus};
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +101,7 @@ struct Known {
     may_steer: OnceCell<bool>,
     /// See `Context::aim`.
     aim: Option<(u64, bool)>,
+    usages: Option<Box<Usages>>,
 }
 
 impl Held {
@@ -186,16 +187,23 @@ impl Threads {
     }
 
     /// Holds the threads of a twin, which are traced and stopped.
-    pub fn take_twins(&mut self, twins: &[Thread], mut lot: Lot) -> io::Result<()> {
+    pub fn take_twins(&mut self, twins: &BTreeMap<Thread, Usages>, mut lot: Lot) -> io::Result<()> {
         let differ = || io::Error::other("its twin does not have the same threads and rights");
         self.is_holding = true;
-        for &thread in twins {
+        for (&thread, &usages) in twins {
             let parked = lot.0.remove(&thread).filter(|_| self.may_steer(thread));
             let context = Some(parked.ok_or_else(differ)?.context);
-            let held = Held::new(context, false);
+            let mut held = Held::new(context, false);
+            held.known.usages = Some(usages.into());
             self.traced.insert(thread, Traced::Held(held));
         }
         lot.0.is_empty().then_some(()).ok_or_else(differ)
+    }
+
+    /// What building this thread has used, if it is a twin's that has yet to run.
+    pub fn usages_of_twin(&self, thread: Thread) -> Option<Usages> {
+        let Traced::Held(held) = self.traced.get(&thread)? else { return None };
+        held.known.usages.as_deref().copied()
     }
 
     pub fn is_holding(&self) -> bool {

@@ -10,8 +10,8 @@ use std::sync::LazyLock;
 use std::{fs, io};
 
 use rustix::event::PollFlags;
-use rustix::pipe::fcntl_getpipe_size;
 use rustix::fs::{Dir, Mode, OFlags, openat};
+use rustix::pipe::fcntl_getpipe_size;
 
 use super::holdings::{Holdings, Objection, Rules, USES_A_SEMAPHORE, duplicate, field};
 use super::lock_table::LockTable;
@@ -83,9 +83,13 @@ pub(super) fn areas(processes: impl Iterator<Item = i32>) -> io::Result<(Splits,
 }
 
 /// CRIU takes a pipe's size and its bytes from a reader. The writer can still ask for both, or open another reader.
-pub(super) fn check_pipes(processes: impl Iterator<Item = i32>, streams: &[String]) -> io::Result<()> {
+pub(super) fn check_pipes(
+    processes: impl Iterator<Item = i32>,
+    streams: &[String],
+) -> io::Result<()> {
     for pid in processes {
-        let numbers = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flat_map(super::cell::numbers);
+        let numbers =
+            fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flat_map(super::cell::numbers);
         for number in numbers {
             let name = fs::read_link(format!("/proc/{pid}/fd/{number}"))?.display().to_string();
             if !name.starts_with("pipe:") || streams.contains(&name) {
@@ -93,7 +97,8 @@ pub(super) fn check_pipes(processes: impl Iterator<Item = i32>, streams: &[Strin
             }
             let pipe = duplicate(pid, number)?;
             if readiness(&pipe).contains(PollFlags::ERR)
-                && (rustix::io::ioctl_fionread(&pipe)? > 0 || fcntl_getpipe_size(&pipe)? != NEW_PIPE_BYTES)
+                && (rustix::io::ioctl_fionread(&pipe)? > 0
+                    || fcntl_getpipe_size(&pipe)? != NEW_PIPE_BYTES)
             {
                 return Err(io::Error::other(format!(
                     "`{}` has a pipe without a reader, whose bytes or size a move would drop; it can \

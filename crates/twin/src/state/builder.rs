@@ -8,12 +8,12 @@ use super::family::Family;
 use super::process::{self, Process};
 use super::task::Rights;
 use super::{Moment, State, malformed, signals};
-use crate::Site;
 use crate::args;
 use crate::procfs::duplicate;
 use crate::puppets::Puppets;
 use crate::script::Script;
 use crate::trace::Thread;
+use crate::{Site, Usages};
 
 pub struct Builder {
     /// The files that the warden provides, by the source's names, until the twin has them.
@@ -77,7 +77,7 @@ impl Builder {
         more: Vec<(String, OwnedFd)>,
         twin: &mut Puppets,
         site: &mut dyn Site,
-    ) -> io::Result<()> {
+    ) -> io::Result<BTreeMap<Thread, Usages>> {
         let state = self.state.take().filter(|it| it.processes.len() == moment.processes.len());
         let State { family, tables, processes, .. } = state.ok_or_else(malformed)?;
         let root = family.root()?;
@@ -87,6 +87,7 @@ impl Builder {
         }
         self.pass_given(root, twin, site)?;
         let made = moment.openings.make(root, &self.passed, twin, site)?;
+        let mut threads = BTreeMap::new();
         // The first process comes last, as the others get their files from it.
         for (process, now) in processes.iter().zip(&moment.processes).rev() {
             let openings = tables.openings_of(process.first);
@@ -101,9 +102,9 @@ impl Builder {
                 (BTreeMap::from_iter(openings.into_iter().zip(numbers)), Script::default());
             tables.give(&mut script, process.first, &held)?;
             moment.openings.complete(&mut script, process.first, &tables);
-            process.give(now, script, twin, site)?;
+            threads.extend(process.give(now, script, twin, site)?);
         }
-        Ok(())
+        Ok(threads)
     }
 
     fn pass_given(

@@ -16,7 +16,7 @@ use crate::args;
 use crate::puppets::Puppets;
 use crate::script::{Outcome, Script};
 use crate::trace::Thread;
-use crate::{Original, Site};
+use crate::{Original, Site, USERS, Usages};
 
 /// Its number on x86-64.
 const SYS_MODIFY_LDT: i64 = 154;
@@ -103,7 +103,7 @@ impl Process {
         mut script: Script,
         twin: &mut Puppets,
         site: &mut dyn Site,
-    ) -> io::Result<()> {
+    ) -> io::Result<Vec<(Thread, Usages)>> {
         let fits = self.tasks.len() == moment.tasks.len()
             && self.tasks.first().is_some_and(|it| it.thread == self.first);
         fits.then_some(()).ok_or_else(malformed)?;
@@ -113,14 +113,21 @@ impl Process {
         moment.pending.give(&mut script, self.first, None);
         let mut has_ids = moment.readings.as_ref().map(|it| self.timers.give(&mut script, it));
         self.give_settings(moment, &mut script);
+        let mut threads = Vec::new();
         for (task, now) in self.tasks.iter().zip(&moment.tasks) {
             task.give(&mut script, self.first, now);
+            let usages = USERS.map(|whose| {
+                let usage = script.room(size_of::<libc::rusage>());
+                script.call(libc::SYS_getrusage, args![whose, usage]);
+                usage
+            });
             let done = twin.run(task.thread, &std::mem::take(&mut script), site)?;
             let has_ids = has_ids.take().is_none_or(|test| test(&done));
             require(has_ids, self.first, "has timers whose ids the target's kernel cannot give")?;
             now.give_registers(task.thread)?;
+            threads.push((task.thread, usages.map(|it| done.words(it))));
         }
-        Ok(())
+        Ok(threads)
     }
 
     fn give_settings(&self, moment: &ProcessMoment, script: &mut Script) {

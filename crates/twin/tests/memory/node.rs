@@ -70,7 +70,7 @@ impl Node {
         let mut rest = vec![0; usize::from_ne_bytes(length)];
         self.read_exact(&mut rest)?;
         let (registers, expected): (_, Vec<Page>) = postcard::from_bytes(&rest).unwrap();
-        assert_eq!(twin.finish(self, Vec::new())?, [PROGRAM]);
+        assert_eq!(Vec::from_iter(twin.finish(self, Vec::new())?.into_keys()), [PROGRAM]);
         let found = describe_pages()?;
         let difference = found.iter().zip(&expected).find(|(found, expected)| found != expected);
         assert!(found == expected, "the twin and the original differ: {difference:x?}");
