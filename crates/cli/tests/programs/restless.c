@@ -23,7 +23,7 @@
 
 typedef unsigned long u64;
 enum { PAGE = 4096, AREAS = 6, PAGES = 24, FIRST = 10, FILES = 14, THREADS = 3, CHILDREN = 3, TIMERS = 3 };
-enum { ORDERS = 40, REPORTS, TO_CHILDREN = 50, FROM_CHILDREN = 60, HOUR = 3600 };
+enum { TIDY = 1, ORDERS = 40, REPORTS, TO_CHILDREN = 50, FROM_CHILDREN = 60, HOUR = 3600 };
 enum { MEMORY, DESCRIPTORS, SIGNALS, TIMING, SETTINGS, THREAD, FAMILY, SUBJECTS };
 enum { CLOSED, REGULAR, READER, WRITER, COUNTER, SIGNAL_FILE, TIMER_FILE, EPOLL };
 
@@ -226,14 +226,24 @@ static void change_threads(void) {
 
 static void step(void);
 
+// CRIU is given no pipe that has lost its reader.
+static void close_broken_pipes(void) {
+    EACH(it, FILES) {
+        struct pollfd watched = {FIRST + it};
+        if (poll(&watched, 1, 0), watched.revents & POLLERR) close(FIRST + it);
+    }
+    EACH(it, CHILDREN) if (children[it].pid && !children[it].has_ended)
+        CHECK(write(TO_CHILDREN + it, &(char){TIDY}, 1) == 1 && read(FROM_CHILDREN + it, digests, sizeof digests) > 0);
+}
+
 static void serve_as_child(void) {
     memset(threads, 0, sizeof threads), memset(children, 0, sizeof children), memset(has_timer, 0, sizeof has_timer);
     EACH(it, CHILDREN) close(TO_CHILDREN + it), close(FROM_CHILDREN + it);
     EACH(it, FILES) if (kinds[it] == EPOLL) close(FIRST + it), kinds[it] = CLOSED;
     seed += ++depth;
     char order = 0;
-    do step(), CHECK(write(REPORTS, digests, sizeof digests) > 0);
-    while (read(ORDERS, &order, 1) == 1 && !order);
+    do order ? close_broken_pipes() : step(), CHECK(write(REPORTS, digests, sizeof digests) > 0);
+    while (read(ORDERS, &order, 1) == 1 && order <= TIDY);
     EACH(it, CHILDREN) close(TO_CHILDREN + it);
     while (wait(0) > 0) {}
     if (order == SIGTERM || order == SIGKILL) kill(getpid(), order);
@@ -325,7 +335,7 @@ int main(int count, char **arguments) {
         step();
         EACH(subject, SUBJECTS) printf("%08lx%c", digests[subject] >> 32, subject == FAMILY ? '\n' : ' ');
     }
-    if (count > 3) puts("rest"), fflush(stdout), getchar();
+    if (count > 3) close_broken_pipes(), puts("rest"), fflush(stdout), getchar();
     EACH(it, CHILDREN) close(TO_CHILDREN + it);
     while (wait(0) > 0) {}
 }
