@@ -44,6 +44,8 @@ The design had assumed that a keeper which was given up cannot duplicate its str
 That alone only put the loss off by the head start of 15 s. So a keeper that has all its streams no longer exits for one that has lost some. It ends that one, and bids for the next term.
 The first form of that failed its test: the winner had read on in the streams that it still had, and so freed their bytes. A winner that has lost one stream now gives up all. If its peer is dead too, the job fails without what was still in those.
 
+`jobs remove` left 2 of about 350 jobs alive with status 0, since a keeper replaces its peer in about 10 ms, between two surveys. It now first tells both keepers to start no other.
+
 ## Costs
 
 - Output is read once. To keep it for replay, read output of one job would have to give way to unread output of another.

@@ -72,7 +72,7 @@ impl Args {
                 if !force {
                     check_is_spent(&mut jobs, id)?;
                 }
-                jobs::remove(dir, id)
+                jobs::remove(&mut jobs, id)
             }),
             None => {
                 let show = |id| Shown::new(id, jobs.ask_once(id, Query::Status).ok());

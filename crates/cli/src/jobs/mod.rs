@@ -136,9 +136,14 @@ impl<'a> Jobs<'a> {
     }
 }
 
-/// Kills its keepers and stages. A keeper replaces its peer, so this goes on until none is found.
-pub fn remove(dir: &ClusterDir, id: JobId) -> Result<()> {
-    let (began, mut has_found, mut empty_rounds) = (Instant::now(), false, 0);
+/// Kills its keepers and stages. A keeper replaces its peer faster than they can be found, so both are first told not to.
+pub fn remove(jobs: &mut Jobs, id: JobId) -> Result<()> {
+    let (dir, began, mut has_found, mut empty_rounds) = (jobs.dir, Instant::now(), false, 0);
+    while began.elapsed() < PATIENCE
+        && jobs.ask_once(id, Query::Condemn).is_ok_and(|it| !it.is_condemned)
+    {
+        thread::sleep(POLL_MIN);
+    }
     // One round can miss a process that is moving.
     while empty_rounds < 2 {
         ensure!(

@@ -44,6 +44,8 @@ pub enum Query {
     Read([u64; 2]),
     Terminate,
     Kill,
+    /// From now on a keeper that loses its peer exits, and starts no other.
+    Condemn,
     /// From a keeper that has all its streams, to one that has lost some.
     GiveWay,
 }
@@ -64,6 +66,8 @@ pub struct Answer {
     pub copies: Vec<String>,
     /// No more output is taken until some has been read.
     pub is_full: bool,
+    /// Both keepers know of a `Condemn`.
+    pub is_condemned: bool,
 }
 
 impl Answer {

@@ -102,7 +102,7 @@ impl<'a> NewJob<'a> {
             }
             output::line(id)
         };
-        launch().inspect_err(|_| _ = crate::jobs::remove(dir, id))
+        launch().inspect_err(|_| _ = crate::jobs::remove(&mut crate::jobs::Jobs::new(dir), id))
     }
 }
 

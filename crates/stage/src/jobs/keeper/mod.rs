@@ -43,6 +43,7 @@ pub(super) struct Keeper {
     /// The listeners that hold the names of the latest terms.
     terms: Vec<Descriptor>,
     role: Role,
+    is_condemned: bool,
     reception: Option<Reception>,
     #[serde(skip)]
     site: Rc<Site>,
@@ -76,6 +77,7 @@ struct Progress {
     positions: Vec<Position>,
     read: [u64; OUTPUTS],
     is_full: bool,
+    is_condemned: bool,
 }
 
 impl Role {
@@ -111,6 +113,7 @@ impl Keeper {
             term: 0,
             terms: Vec::new(),
             role: Role::Alone(Succession::new(true)),
+            is_condemned: false,
             reception: None,
             site: Rc::default(),
             charge: None,
@@ -124,6 +127,7 @@ impl Keeper {
         let is_full = self.is_at_quota(cx);
         match self.role {
             Role::Exiting => {}
+            Role::Alone(_) if self.is_condemned => self.exit(cx),
             _ if self.is_resting => {}
             Role::Alone(_) => self.seek_peer(cx),
             Role::Paired(_) => {
@@ -153,6 +157,7 @@ impl Keeper {
             positions: self.sources.iter().map(|it| it.position).collect(),
             read: self.record.spools.each_ref().map(|it| it.read),
             is_full,
+            is_condemned: self.is_condemned,
         };
         if peer.channel.is_flushed() && peer.told.as_ref() != Some(&progress) {
             peer.channel.send(peer.told.insert(progress));
@@ -211,6 +216,7 @@ impl Keeper {
                             self.sources.iter().zip(&progress.positions).any(|(own, theirs)| {
                                 own.position.has_ended && own.position.offset < theirs.offset
                             });
+                        self.is_condemned |= progress.is_condemned;
                         peer.heard = Some(progress);
                         if is_left_behind {
                             self.exit(cx);

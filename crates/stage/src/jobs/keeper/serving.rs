@@ -98,6 +98,7 @@ impl Keeper {
             Query::Read(offsets) => {
                 self.record.spools.iter_mut().zip(offsets).for_each(|(it, at)| it.free_before(at));
             }
+            Query::Condemn => self.is_condemned = true,
             Query::Terminate => self.signal(cx, libc::SIGTERM),
             Query::Kill => self.signal(cx, libc::SIGKILL),
         }
@@ -136,6 +137,7 @@ impl Keeper {
             outputs: std::array::from_fn(output),
             copies,
             is_full,
+            is_condemned: self.heard().is_some_and(|it| it.is_condemned),
         };
         if !answer.has_exited() || answer.outputs.iter().any(|it| !it.bytes.is_empty()) {
             answer.description.callers_tmpdir = Default::default();
