@@ -44,3 +44,6 @@ For one move of root's `cat`, on both nodes together, calls of `waitid` fell fro
 
 They are in `programs/likeness.rs`. `restless.c` changes mappings, descriptors, signals, timers, threads and children by a seed, and its output must equal that of a run without moves.
 CRIU also dumps such a program before and after a move, and every field must be equal but for times, inode numbers of pipes, one flag of accounting, and what the dump itself disturbs. That includes the mappings, which the crate's own tests compare.
+
+Twelve such programs made 2,764 moves in 500 s, all but one by a twin, and no output differed. Seven more were refused for a pipe without a reader. That was on three busy cores; `RESTLESS_MOVES` makes the test longer.
+Twice, under a load average of about 1,200, a program did not move for 25 s or more. The cause was not found, and it did not recur at lower loads.

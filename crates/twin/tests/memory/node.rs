@@ -50,6 +50,7 @@ impl Node {
             if let Stop::Ready { .. } = source.catch_up(self)? {
                 break;
             }
+            self.release()?;
         }
         let figures = source.finish(self, vec![errors_name()])?;
         if std::env::var_os("DRIFTLINE_TWIN_MOVES").is_some() {
