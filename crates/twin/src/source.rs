@@ -64,6 +64,16 @@ pub struct Figures {
     pub throttled: Duration,
 }
 
+impl std::fmt::Display for Figures {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let [all, longest, throttled] =
+            [self.stops, self.longest_stop, self.throttled].map(|it| it.as_secs_f64() * 1e3);
+        write!(f, "{} of {} pages in the freeze; ", self.last_pages, self.pages)?;
+        write!(f, "earlier stops of {all:.1} ms, the longest {longest:.1} ms")?;
+        if throttled > 0.0 { write!(f, "; throttled for {throttled:.1} ms") } else { Ok(()) }
+    }
+}
+
 impl Source {
     /// `external` names the open files for which the target has others, such as `pipe:[7]` or `file[1a:2]`.
     pub fn new(root: i32, external: Vec<String>) -> Self {

@@ -370,12 +370,13 @@ impl Crew {
         let complain = |text: String| output::error(&anyhow::anyhow!(text));
         let mut exit = None;
         match report {
-            Ok(Some(Report::Here { node, name, frozen, way })) => {
+            Ok(Some(Report::Here { node, name, frozen, way, figures })) => {
+                let figures = figures.map_or_else(String::new, |it| format!(" ({it})"));
                 let way = way.map_or_else(String::new, |way| format!(", {way}"));
                 match frozen.map(|time| time.as_secs_f64() * 1e3) {
                     _ if !self.options.verbose => {}
                     Some(ms) => output::note(format_args!(
-                        "{who} moved from {at} to {name}, frozen for {ms:.1} ms{way}"
+                        "{who} moved from {at} to {name}, frozen for {ms:.1} ms{way}{figures}"
                     )),
                     None => output::note(format_args!("{who} started on {name}")),
                 }

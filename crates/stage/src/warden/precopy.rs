@@ -130,8 +130,9 @@ impl Warden {
             if tree.sockets.needs_free_pids() {
                 return Err(io::Error::other("it has sockets that lead to itself, or are unused"));
             }
-            source.finish(sitter, tree.external_names())?;
-            sitter.tunnel.send_value(&(tree, piped), &mut sitter.duty)
+            let figures = source.finish(sitter, tree.external_names())?;
+            sitter.tunnel.send_value(&(tree, piped), &mut sitter.duty)?;
+            sitter.duty.attempt.0.tell(&FromWarden::Copied(figures))
         });
         Ok(sent?.is_some())
     }
