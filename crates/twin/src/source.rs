@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::Original;
+use crate::haste::Haste;
 use crate::memory::{self, PAGE, Ranges, Sender, Tracker};
 use crate::state::{Moment, State};
 use crate::trace::Thread;
@@ -44,6 +45,7 @@ pub struct Source {
     expected_pages: u64,
     given_up: u32,
     figures: Figures,
+    _haste: Haste,
 }
 
 pub enum Stop {
@@ -91,6 +93,7 @@ impl Source {
             expected_pages: 0,
             given_up: 0,
             figures: Figures::default(),
+            _haste: Haste::of_caller(),
         }
     }
 
