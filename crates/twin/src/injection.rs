@@ -12,7 +12,6 @@ use std::io;
 
 use rustix::io::Errno;
 
-use crate::haste::Haste;
 use crate::script::{self, Outcome, Script};
 use crate::trace::{CALL_STOP, Registers, SYS_PAUSE, Thread};
 
@@ -22,7 +21,6 @@ pub struct Injector {
     /// The address of an instruction that makes a system call.
     place: u64,
     is_sandboxed: bool,
-    _haste: Haste,
 }
 
 impl Injector {
@@ -40,13 +38,7 @@ impl Injector {
         }
         thread.set_mask(u64::MAX);
         // The kernel lets no thread change the signal stack that it is on.
-        Ok(Self {
-            thread,
-            registers: registers.without_stack(),
-            place,
-            is_sandboxed,
-            _haste: Haste::of(thread),
-        })
+        Ok(Self { thread, registers: registers.without_stack(), place, is_sandboxed })
     }
 
     pub fn call(&self, number: i64, given: &[u64]) -> Result<u64, Errno> {

@@ -6,7 +6,6 @@
 //! Only what is known to be carried is admitted. Every error leaves the original unharmed, and its text
 //! says why the program must go another way.
 
-mod haste;
 pub mod injection;
 mod memory;
 pub mod procfs;

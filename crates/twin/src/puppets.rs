@@ -13,7 +13,6 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use rustix::process::{Pid, WaitId, WaitIdOptions, WaitOptions, waitid, waitpid};
 
-use crate::haste::Haste;
 use crate::injection::Injector;
 use crate::procfs::duplicate;
 use crate::script::{self, Outcome, Script};
@@ -135,11 +134,6 @@ impl Puppets {
 
     pub(crate) fn processes(&self) -> impl Iterator<Item = Thread> {
         self.threads.iter().filter(|(thread, first)| thread == first).map(|(&it, _)| it)
-    }
-
-    /// No thread may be started while these last.
-    pub(crate) fn hurry(&self) -> Vec<Haste> {
-        self.threads.keys().copied().map(Haste::of).collect()
     }
 
     pub(crate) fn take_newborn(&mut self) -> Vec<Thread> {

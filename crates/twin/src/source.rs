@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 
 use crate::Original;
-use crate::haste::Haste;
 use crate::memory::{self, PAGE, Ranges, Sender, Tracker};
 use crate::state::{Moment, State};
 use crate::trace::Thread;
@@ -45,7 +44,6 @@ pub struct Source {
     expected_pages: u64,
     given_up: u32,
     figures: Figures,
-    _haste: Haste,
 }
 
 pub enum Stop {
@@ -93,7 +91,6 @@ impl Source {
             expected_pages: 0,
             given_up: 0,
             figures: Figures::default(),
-            _haste: Haste::of_caller(),
         }
     }
 

@@ -6,7 +6,6 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::process::Command;
 
-use crate::haste::Haste;
 use crate::memory::{self, Layout, PAGE, Receiver};
 use crate::puppets::Puppets;
 use crate::state::{Builder, Moment};
@@ -20,7 +19,6 @@ pub struct Twin {
     builder: Builder,
     memories: BTreeMap<Thread, Receiver>,
     moment: Option<Moment>,
-    _haste: Haste,
 }
 
 impl Twin {
@@ -29,13 +27,7 @@ impl Twin {
     /// for each of the source's `external` names. The caller must have one thread.
     pub fn spawn(command: Command, pid: i32, given: Vec<(String, OwnedFd)>) -> io::Result<Self> {
         let (puppets, builder) = (Puppets::spawn(command, pid)?, Builder::new(given));
-        Ok(Self {
-            puppets,
-            builder,
-            memories: BTreeMap::new(),
-            moment: None,
-            _haste: Haste::of_caller(),
-        })
+        Ok(Self { puppets, builder, memories: BTreeMap::new(), moment: None })
     }
 
     /// Returns once the source has sent everything. It fails if the pages come to over `bytes_max`.
@@ -52,8 +44,6 @@ impl Twin {
     ) -> io::Result<BTreeMap<Thread, Usages>> {
         let is_filled = self.puppets.processes().eq(self.memories.keys().copied());
         let moment = self.moment.filter(|_| is_filled).ok_or(io::ErrorKind::InvalidData)?;
-        let _hastes = self.puppets.hurry();
-        std::mem::forget(self._haste);
         let threads = self.builder.finish(moment, more, &mut self.puppets, site)?;
         self.puppets.cut_strings().map(|()| threads)
     }
