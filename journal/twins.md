@@ -50,6 +50,9 @@ even without the stop: each read dirtied the whole buffer again. It now rests af
 **The witness also says whether `smaps` must be read again.** While only plain anonymous mappings come and go, the flags follow from `maps`. And if no call could
 have reached the pages of code, the last stop skips those, which took Python's scan from 39 requests and 0.75 ms to 13 and 0.12 ms.
 
+**Calls by `int 0x80`** have other numbers, and the tracepoint does not say so: a 32-bit `madvise` looks like `restart_syscall`. So the kernel drops only numbers that
+are harmless both ways. The rest are recorded with `rcx` and `rip`, which `syscall` leaves equal.
+
 **The last stop is given up** if it finds over 1,024 pages and twice what the last round left, three times at most. A program that keeps more than that written is
 held for 2 ms at a time while its pages are sent. That is no help to one that can write all its pages between the last round and the freeze: with 32 MiB
 rewritten in a loop, all 8,211 pages still went in the last stop.
@@ -63,5 +66,4 @@ and 10.1 ms without, and 9.2 and 11.9 ms with, on a crowded machine. They are in
   then fails with `EFAULT`. In the twin they are one. If the move is called off after the new one was written, they stay two. `realloc` never does this. To prevent
   it, the warden would have to hear each `mmap` before it returns. A seccomp filter cannot be added for the length of a move, and one that always reported
   `mmap` would let a signal fail that with `EINTR`. Tracing every call during the rounds has not been tried.
-- **The witness cannot tell a call by `int 0x80`** in a 64-bit program from the 64-bit call with the same number, which may be a harmless one.
 - Shared memory without a name, deleted files and locked memory go by CRIU, as does any move between two builds of the kernel, whose vDSOs differ.

@@ -21,21 +21,29 @@ use crate::memory::PAGE;
 use crate::procfs::mount_detached;
 use crate::trace::Thread;
 
-/// These change only memory, or what a `Moment` has. The most common come first.
+/// These change only memory, or what a `Moment` has. So do the 32-bit calls with the same numbers, which any
+/// program can make by `int 0x80`, and which the kernel's filter takes for them. The most common come first.
 #[rustfmt::skip]
 const HARMLESS: &[i64] = &[
-    SYS_read, SYS_write, SYS_futex, SYS_readv, SYS_writev, SYS_pread64, SYS_pwrite64, SYS_lseek,
-    SYS_ppoll, SYS_pselect6, SYS_epoll_pwait, SYS_clock_nanosleep, SYS_nanosleep, SYS_restart_syscall,
-    SYS_rt_sigprocmask, SYS_rt_sigtimedwait, SYS_rt_sigsuspend, SYS_splice,
-    SYS_sendfile, SYS_fstat, SYS_newfstatat, SYS_statx, SYS_clock_gettime, SYS_sched_yield, SYS_getpid,
-    SYS_getcpu, SYS_getrusage, SYS_times, SYS_sysinfo, SYS_getrandom,
+    SYS_read, SYS_write, SYS_futex, SYS_readv, SYS_writev, SYS_pread64, SYS_pwrite64, SYS_pselect6,
+    SYS_epoll_pwait, SYS_clock_nanosleep, SYS_nanosleep, SYS_rt_sigsuspend, SYS_splice, SYS_newfstatat,
+    SYS_sched_yield, SYS_getcpu, SYS_getrusage, SYS_times, SYS_sysinfo, SYS_getrandom,
+    #[cfg(target_arch = "x86_64")] SYS_poll,
+    #[cfg(target_arch = "x86_64")] SYS_epoll_wait,
+    #[cfg(target_arch = "x86_64")] SYS_stat,
+    #[cfg(target_arch = "x86_64")] SYS_readlink,
 ];
-#[cfg(target_arch = "x86_64")]
-const OLDER_HARMLESS: &[i64] = &[SYS_poll, SYS_select, SYS_epoll_wait, SYS_stat, SYS_readlink];
-#[cfg(not(target_arch = "x86_64"))]
-const OLDER_HARMLESS: &[i64] = &[];
+/// These are as harmless, but must be recorded, as their numbers are those of `creat`, `mkdir` and the like too.
+#[rustfmt::skip]
+const HARMLESS_IF_NATIVE: &[i64] = &[
+    SYS_lseek, SYS_ppoll, SYS_restart_syscall, SYS_rt_sigprocmask, SYS_rt_sigtimedwait, SYS_sendfile,
+    SYS_fstat, SYS_statx, SYS_clock_gettime, SYS_getpid,
+    #[cfg(target_arch = "x86_64")] SYS_select,
+];
 
-const RING_BYTES: u64 = 8 * PAGE;
+/// A sample ends with `rcx` and `rip`, which the instruction for 64-bit calls makes equal.
+const SAMPLED_REGISTERS: u64 = 1 << 2 | 1 << 8;
+const RING_BYTES: u64 = 16 * PAGE;
 /// A sample has a header, the size of its data, and the fields that all tracepoints have. Then comes this.
 const CALL_AT: u64 = 20;
 
@@ -73,7 +81,7 @@ impl Witness {
         let (tracing, path) = (mount_detached("tracefs", &[])?, "events/raw_syscalls/sys_enter/id");
         let id = File::from(rustix::fs::openat(tracing, path, OFlags::CLOEXEC, Mode::empty())?);
         let tracepoint = io::read_to_string(id)?.trim().parse().map_err(io::Error::other)?;
-        let tests = HARMLESS.iter().chain(OLDER_HARMLESS).map(|it| format!("id != {it}"));
+        let tests = HARMLESS.iter().map(|it| format!("id != {it}"));
         let filter = CString::new(Vec::from_iter(tests).join(" && "))?;
         Ok(Self { tracepoint, filter, events: BTreeMap::new(), _first: open_event(tracepoint, 0)? })
     }
@@ -144,7 +152,7 @@ impl Heard {
             SYS_openat | SYS_close | SYS_fcntl | SYS_rt_sigaction | SYS_getdents64 => {
                 self.has_changed_state = true;
             }
-            _ => self.is_anything_possible = true,
+            _ => self.is_anything_possible |= !HARMLESS_IF_NATIVE.contains(&number),
         }
     }
 }
@@ -157,7 +165,7 @@ impl Event {
         rustix::event::poll(&mut watched, Some(&Default::default())) == Ok(0)
     }
 
-    /// Visits each call since the last look. Says whether none was lost.
+    /// Visits each 64-bit call that was recorded since the last look. Says whether there was no other.
     fn drain(&mut self, mut visit: impl FnMut(i64, [u64; 6])) -> bool {
         let control = self.ring.as_mut_ptr().cast::<perf::perf_event_mmap_page>();
         // SAFETY: these are aligned words of the first page, which the kernel treats as atomic too.
@@ -175,13 +183,14 @@ impl Event {
         let (mut at, end) = (tail.load(Ordering::Relaxed), head.load(Ordering::Acquire));
         let mut expected = self.count;
         while at < end {
-            if half(at) == perf::PERF_RECORD_SAMPLE.into() {
+            let next = at + (word(at) >> 48);
+            if half(at) == perf::PERF_RECORD_SAMPLE.into() && word(next - 16) == word(next - 8) {
                 let [number, given @ ..] =
                     std::array::from_fn::<_, 7, _>(|index| word(at + CALL_AT + 8 * index as u64));
                 visit(number as i64, given);
                 expected += 1;
             }
-            at += word(at) >> 48;
+            at = next;
         }
         tail.store(end, Ordering::Release);
         let mut count = [0; 8];
@@ -194,7 +203,9 @@ impl Event {
 fn open_event(tracepoint: u64, thread: i32) -> io::Result<File> {
     let mut event = perf::perf_event_attr::default();
     (event.type_, event.config) = (perf::PERF_TYPE_TRACEPOINT, tracepoint);
-    (event.size, event.sample_type) = (perf::PERF_ATTR_SIZE_VER0, perf::PERF_SAMPLE_RAW);
+    (event.size, event.sample_type) =
+        (perf::PERF_ATTR_SIZE_VER3, perf::PERF_SAMPLE_RAW | perf::PERF_SAMPLE_REGS_USER);
+    event.sample_regs_user = SAMPLED_REGISTERS;
     event.__bindgen_anon_1.sample_period = 1;
     event.set_disabled(1);
     let flags = perf::PERF_FLAG_FD_CLOEXEC.into();

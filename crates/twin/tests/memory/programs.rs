@@ -13,15 +13,17 @@ use std::time::Duration;
 use libc::*;
 
 /// The name of each test, its program, and how often that is moved.
-pub const ALL: [(&str, fn(), u32); 6] = [
+pub const ALL: [(&str, fn(), u32); 7] = [
     ("mappings_that_change_at_random_are_carried", churn, 40),
     ("the_parts_of_a_split_mapping_join_again", rejoin, 20),
     ("pages_that_a_direct_read_fills_are_carried", read_directly, 24),
     ("a_program_that_writes_faster_than_the_copy_moves", scribble, 3),
     ("a_stack_and_a_heap_grow_across_moves", grow, 20),
+    ("a_32_bit_call_is_not_taken_for_a_harmless_one", advise_by_interrupt, 20),
     ("known_issue_a_mapping_made_during_a_move_does_not_join_an_older_one", overlay, 1000),
 ];
 
+const MAP_32BIT: i32 = 0x40;
 const PAGE: usize = 4096;
 const WRITABLE: i32 = PROT_READ | PROT_WRITE;
 
@@ -182,6 +184,18 @@ fn read_directly() {
             (0..40).for_each(|_| std::thread::sleep(Duration::from_millis(1)));
         }
         block.check();
+    }
+}
+
+/// As a 64-bit call, this `madvise` would be a `restart_syscall`.
+fn advise_by_interrupt() {
+    let block = Block::new(1, MAP_32BIT);
+    for advice in [MADV_DONTDUMP, MADV_DODUMP].into_iter().cycle() {
+        #[cfg(target_arch = "x86_64")]
+        unsafe {
+            std::arch::asm!("xchg rbx, rsi; int 0x80; xchg rbx, rsi", inout("eax") 219 => _, in("rsi") block.start, in("rcx") PAGE, in("edx") advice);
+        }
+        std::thread::sleep(Duration::from_millis(1));
     }
 }
 
