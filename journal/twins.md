@@ -57,6 +57,10 @@ are harmless both ways. The rest are recorded with `rcx` and `rip`, which `sysca
 held for 2 ms at a time while its pages are sent. That is no help to one that can write all its pages between the last round and the freeze: with 32 MiB
 rewritten in a loop, all 8,211 pages still went in the last stop.
 
+At first pages were also sent between two of those holds, and a round counted as a gain if it left three quarters. Between two machines at 70 MB/s one chunk takes
+longer than a hold, so a hot heap of 1 GiB crossed 3.3 times, was throttled for 34 s, and was still frozen for 1.5 s. Now nothing is sent in between, and a round
+must halve what is due. That case has not been measured again.
+
 **Short time slices** (`sched_setattr`) for the wardens and the held threads were meant to spare them the wait for a busy processor. gzip's median freeze was 8.9
 and 10.1 ms without, and 9.2 and 11.9 ms with, on a crowded machine. They are in the commit "Ask for short time slices in a move's stops", and its revert.
 

@@ -109,7 +109,7 @@ impl Source {
         for _ in 0..ROUNDS_MAX {
             let sent = self.round(original, throttles)?;
             self.expected_pages = self.survey_running(false)?;
-            let is_stuck = self.expected_pages * 4 > sent * 3;
+            let is_stuck = self.expected_pages * 2 > sent;
             let is_hopeless = throttles || !self.can_track || self.expected_pages <= LAST_PAGES_MAX;
             if self.expected_pages <= FEW_PAGES || is_stuck && is_hopeless {
                 break;
@@ -175,7 +175,8 @@ impl Source {
             };
             let stop = self.stop_briefly(original, send)?;
             self.figures.throttled += stop;
-            self.send_pages(original, chunks, Sender::read, THROTTLE[1])?;
+            // Nothing is sent meanwhile, as on a slow link that would let it run for far longer.
+            std::thread::sleep(THROTTLE[1]);
         }
         self.send_pages(original, chunks, Sender::read, Duration::MAX)?;
         self.outbox.post(&Order::Confirm)?;
