@@ -71,7 +71,7 @@ impl Warden {
         tree.splits.restore(&mut self.threads)?;
         tree.fork_wiped.restore(&mut self.threads)?;
         tree.guards.clone().remove(&mut self.threads)?;
-        self.settle(tree, &inodes, library, group)
+        self.settle(tree, &inodes, library).map(|()| self.adopt_root(tree.root, group))
     }
 
     /// Fails unless a program with these needs may be here. Returns the most memory that it may take.
@@ -126,15 +126,14 @@ impl Warden {
         self.user.with_file_rights(|| inodes.attributes.give_to_named()).map(|()| files)
     }
 
-    /// Completes a program that has been restored in this process group, and is held.
+    /// Completes a program that has been restored, and is held.
     pub(super) fn settle(
         &mut self,
         tree: &Tree,
         inodes: &Inodes,
         library: Option<Installed>,
-        group: Pid,
     ) -> io::Result<()> {
-        tree.inventory.check_kept_in(&self.take_inventory()?)?;
+        tree.readings.inventory.check_kept_in(&self.take_inventory()?)?;
         self.user.with_file_rights(|| inodes.attributes.give_to_nameless())?;
         if let Some((scratch, library)) = self.scratch.as_ref().zip(library) {
             self.past = Past::resume(tree, &inodes.times, &mut self.threads, scratch, &self.user)?;
@@ -142,15 +141,19 @@ impl Warden {
         }
         tree.sigio.restore(&mut self.threads)?;
         tree.overruns.restore(&mut |it, script| self.threads.ask(it, script))?;
-        tree.job_control.restore(&mut self.threads)?;
+        tree.readings.job_control.restore(&mut self.threads)?;
         tree.settings.restore(&mut self.threads)?;
-        if let Some(place) = &tree.stdin {
+        if let Some(place) = &tree.readings.stdin {
             self.stdin = Stdin::restored(place, self.cell.processes()?)?;
         }
         self.cell.set_last_pid(tree.last_pid);
-        self.root = Pid::from_raw(tree.root).map(|pid| Root { pid, group, exited: false });
-        self.note_open_files();
         Ok(())
+    }
+
+    /// From now on what the program does is reported.
+    pub(super) fn adopt_root(&mut self, root: i32, group: Pid) {
+        self.root = Pid::from_raw(root).map(|pid| Root { pid, group, exited: false });
+        self.note_open_files();
     }
 
     /// The most that an image may take here, if that is enough.

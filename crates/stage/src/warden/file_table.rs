@@ -78,7 +78,7 @@ fn mend_file(
                 let flags = flags.map(|it| it & !OFlags::NOFOLLOW.bits());
                 return RegularFile { flags, ..RegularFile::default() };
             }
-            if tree.stdin.is_some()
+            if tree.readings.stdin.is_some()
                 && tree.stream_names.first().is_some_and(|it| it.as_bytes() == name)
             {
                 return RegularFile::default();

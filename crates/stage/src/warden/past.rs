@@ -74,7 +74,7 @@ struct Process {
 pub(super) struct FileTimes(Vec<(OsString, [i64; 2], u64)>);
 
 /// The device and the inode that are shown for each pipe and socket, by process and descriptor.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct PipeNumbers(Vec<([i32; 2], [u64; 2])>);
 
 /// What the notes on this node say.
@@ -157,14 +157,14 @@ impl Past {
         let (files, mut renumbered): (_, BTreeMap<_, _>) =
             user.with_file_rights(|| times.0.iter().filter_map(note).collect());
         renumbered.retain(|real, shown| real != shown);
-        let pipes = tree.pipe_numbers.0.iter();
+        let pipes = tree.readings.pipe_numbers.0.iter();
         // This forgets the memory that each process took while it was a copy of CRIU.
         for thread in threads.all_held() {
             fs::write(format!("/proc/{}/clear_refs", thread.0), "5").ok();
         }
         let past = Self {
             pipes: pipes.filter_map(|&(it, shown)| Some((look_at_pipe(it)?, shown))).collect(),
-            ahead: ProcessorTime::measure(threads)?.lag_behind(&tree.processor_time),
+            ahead: ProcessorTime::measure(threads)?.lag_behind(&tree.readings.processor_time),
             files,
             renumbered,
         };

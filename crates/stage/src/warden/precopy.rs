@@ -14,7 +14,7 @@ use driftline_twin::{Injector, Original, Source, Stop};
 use rustix::event::PollFlags;
 use serde::{Deserialize, Serialize};
 
-use super::departure::{Attempt, Files, Stopped};
+use super::departure::{Attempt, Stopped};
 use super::holdings::Holdings;
 use super::inodes::Inodes;
 use super::inspection::Inspection;
@@ -138,15 +138,13 @@ impl Warden {
     }
 
     /// The target learns of a failure here from the tunnel's end, and asks for CRIU.
-    pub(super) fn send_files_to_twin(&mut self, mut files: Files) {
+    pub(super) fn tell_twin(
+        &mut self,
+        send: impl FnOnce(&mut Attempt, &mut Packer, &mut Tunnel) -> io::Result<()>,
+    ) {
         let Some(mut precopy) = self.precopy.take() else { return };
         let mut attempt = Attempt(self, precopy.attempt);
-        let mut send = |tunnel: &mut Tunnel| {
-            attempt.give_locks(&mut files)?;
-            attempt.send_files(&files, &mut precopy.packer, tunnel)?;
-            tunnel.send(&Part::End(Ok(())), &mut attempt)
-        };
-        precopy.tunnel.take_if(|tunnel| send(tunnel).is_err());
+        precopy.tunnel.take_if(|tunnel| send(&mut attempt, &mut precopy.packer, tunnel).is_err());
         self.precopy = Some(precopy);
     }
 

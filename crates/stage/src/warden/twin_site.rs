@@ -54,15 +54,15 @@ impl Warden {
         let (mut twin, group) = self.spawn_twin(outline.root, given)?;
         twin.follow(&mut Workshop { warden: self, tunnel: &mut tunnel, bytes_left: 0 }, room)?;
 
-        let (tree, piped): (Tree, Vec<Piped>) = tunnel.receive_value(self)?;
+        let (mut tree, piped): (Tree, Vec<Piped>) = tunnel.receive_value(self)?;
         if tree.has_flushed {
             self.drop_remote_caches()?;
         }
         self.plumbing.fill(&self.user.warrant.owner, &piped)?;
         let mut more = self.take_files(&tree)?;
         let inodes = self.fetch(&tree, &images, &mut tunnel)?;
-        while !self.has_state {
-            self.watch(&[], None)?;
+        if !tree.sockets.names().is_empty() {
+            self.await_state()?;
         }
         more.extend(self.make_files(&tree, &images, &inodes)?);
         let names = tree.external_names().into_iter().skip(tree.stream_names.len());
@@ -71,12 +71,23 @@ impl Warden {
             names.zip(more).collect(),
         )?;
         self.threads.take_twins(&threads, tree.parked.clone())?;
-        self.settle(&tree, &inodes, library, group)?;
+        tree.readings = tunnel.receive_value(self)?;
+        self.settle(&tree, &inodes, library)?;
+        self.await_state()?;
+        self.adopt_root(tree.root, group);
         let have_caught_up = |it: &mut Self| {
             Ok(it.threads.clocks.read().into_iter().zip(tree.clocks).all(|(ours, its)| ours >= its))
         };
         if !self.wait_until(CLOCK_PATIENCE, have_caught_up)? {
             return Err(io::Error::other("its clocks have jumped during the copy"));
+        }
+        Ok(())
+    }
+
+    /// A forerunner would not know what to do with the news of a socket, or of a restored program.
+    fn await_state(&mut self) -> io::Result<()> {
+        while !self.has_state {
+            self.watch(&[], None)?;
         }
         Ok(())
     }
