@@ -4,7 +4,8 @@
 //! reported as restored only once it has everything. Any failure ends this warden, and the next try uses CRIU.
 
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, OwnedFd};
+use std::mem::ManuallyDrop;
+use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -36,14 +37,13 @@ impl Warden {
     /// The program is left held.
     pub(super) fn build_twin(&mut self, plan: &Plan, tunnel: OwnedFd) -> io::Result<()> {
         // The source is to hear of a failure from the node, with its reason, and not from the tunnel's end.
-        self.kept_open.push(tunnel.try_clone()?);
+        self.twins_tunnel = Some(tunnel.try_clone()?);
         let (streams, mut tunnel) = (self.plumb(plan)?, Tunnel::new(tunnel)?);
         let outline: Outline = tunnel.receive_value(self)?;
         let room =
             self.check_welcome(&outline.paths, outline.scratch.as_deref(), outline.memory_bytes)?;
-        let images = Images::new(self.user.ids(), room)?;
-        // Unmounting waits for every processor.
-        self.kept_open.push(images.as_fd().try_clone_to_owned()?);
+        // Unmounting would wait for every processor, just as the program needs its warden. It ends up empty.
+        let images = ManuallyDrop::new(Images::new(self.user.ids(), room)?);
         self.devices = outline.devices;
         let library = self.install_preload(plan, true)?;
         self.digests.of(outline.compared.iter().map(Path::new), &self.user);

@@ -1,0 +1,51 @@
+# The steps of a move by a twin
+
+A stage was frozen for 167 ms, of which CRIU took 38. The rest was the wardens' own: checks, `/proc/locks`, digests, forks, and starting the target's warden. A twin
+takes CRIU's place, and would have gained little if that had stayed in the freeze.
+
+## The order of a move
+
+1. The core reserves room. The stage sends a *forerunner*, which starts a warden with its namespaces and FUSE files, and opens the tunnel.
+2. Both wardens work out the digests of their copies of files. The twin is built, and gets memory and `$TMPDIR` in rounds. The warden's checks are made in those.
+3. The core freezes the stage. The last stop repeats the checks only if the program has made a call that could change them.
+4. The target reports the twin as restored once it has everything. From there on the move is as it was with CRIU, so the promises rest on the same commit.
+
+A failure on the source goes on with CRIU in the same move. One on the target refuses that try, and the host asks again with the reason. The other design, in which the source
+awaits the target's verdict through the tunnel, needs no second try but adds a round trip to every freeze. It was not built.
+
+## What each step gained
+
+`scripts/bench-meeting` with 5 moves a second, 30 to 40 moves each, on ten cores of a busy machine. Times are medians in ms from the freeze, by marks put into the code.
+
+| | held | pages sent | state saved | twin finished | restored | arrived |
+| --- | --: | --: | --: | --: | --: | --: |
+| First working version | 0.9 | 2.2 | 4.9 | 7.1 | 8.5 | 11.3 |
+| The pipes' copier forked ahead; fewer listings of threads and reads of `/proc`; no breakpoint for an absolute sleep | 0.5 | 1.2 | 3.4 | 5.2 | 6.8 | 8.8 |
+| The last readings taken while the twin is finished; the old copy dropped 5 ms after the commit; settings asked in one batch | 0.6 | 1.1 | 3.5 | 3.5 | 5.4 | 7.0 |
+
+The changes of one row were not timed apart, and the machine's load fell between the first two. The late drop shows by itself between the commit and the arrival: 1.14 ms became 0.76.
+What is left is a chain of wake-ups, injected calls for the processor time on both nodes, and two inventories.
+
+## Things that were not obvious
+
+- **`/proc/locks` waits for a grace period,** 22 to 50 ms, unless it has just been read. Most programs map only files whose locks do not matter, and now need no reading. For the others a child keeps
+  reading it during the move. Trying each lock with `flock` would be quick, but could fail another program's own try.
+- **A warden that waits stalls a program that runs.** A released thread may need it once more, and so does the first write on a new node. Such a stall is in no figure of a freeze.
+  So the warden waits until its threads are back in their calls, and unmounts nothing after a release.
+- **A hold that is given up cut long writes short.** A hold is released and tried again after 25 ms. A thread whose write was being failed just then got a short count, and Python without buffers
+  dropped the rest: 4 MB of 2 GB in `two_gigabytes_pass_through_moving_stages`. Rounds hold a program whose streams still flow, which made that common on a busy machine. The first guesses were a
+  stale page and the core. Six copies of the case on two cores all had short writes before the fix, and none in 1,695 moves after it.
+- **Reading `fdinfo` keeps a file open** for a moment after a running program has closed it, with its lock or its end of a pipe. It is now read only in a stop. This was suspected when a seeded
+  program's output differed once, but CRIU's emptying of a pipe without a reader could explain that too.
+- **Times do not show whether a file in `$TMPDIR` has changed,** since a write through a mapping sets none. Pieces are compared by digest. A large file is skipped only if inotify has reported nothing and it was
+  neither mapped nor open for writing at both rounds. So one that is being appended to is read whole in the last stop. This replaced `tar` for CRIU's way too.
+
+## Faults
+
+`scripts/move-faults 2` stops a warden at every second message, and kills, pauses or cuts off either node there. In 167 cases no number was lost or repeated and no copy was left, and a program
+was lost only with the node that had it.
+
+## Not done
+
+- A stage that has made a connection on its node is frozen once to find that out, and its second try builds a new twin while it is held.
+- A stage with sockets that lead to itself goes by CRIU, since those are made by a child that borrows the program's pid.
