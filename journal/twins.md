@@ -59,13 +59,30 @@ rewritten in a loop, all 8,211 pages still went in the last stop.
 
 At first pages were also sent between two of those holds, and a round counted as a gain if it left three quarters. Between two machines at 70 MB/s one chunk takes
 longer than a hold, so a hot heap of 1 GiB crossed 3.3 times, was throttled for 34 s, and was still frozen for 1.5 s. Now nothing is sent in between, and a round
-must halve what is due. That case has not been measured again.
+must halve what is due. That move then took 36 s in place of 52, and was throttled for 19 s, but its freeze grew to 2.8 s (one run each).
 
 **Short time slices** (`sched_setattr`) for the wardens and the held threads were meant to spare them the wait for a busy processor. gzip's median freeze was 8.9
 and 10.1 ms without, and 9.2 and 11.9 ms with, on a crowded machine. They are in the commit "Ask for short time slices in a move's stops", and its revert.
 
+## Results
+
+One run of `scripts/bench-freeze`, on ten cores of a busy virtual machine, with a release build without LTO from before the changes for `int 0x80` and slow links.
+Times are in ms, over 15 moves (5 at 1 GiB), all by twins. CRIU's is the median of three.
+
+| | gzip | awk | Python | `xz -T2` | `gcc -c` | shell with 3 children | 1 GiB, changing 8 MiB/s |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| Median freeze | 4.9 | 6.4 | 5.4 | 11.3 | 10.5 | 13.7 | 8.6 |
+| Longest | 5.7 | 7.9 | 5.9 | 14.0 | 13.0 | 17.9 | 9.5 |
+| CRIU alone | 26 | 30 | 43 | 70 | 174 | 47 | 1,852 |
+| Ratio | 0.19 | 0.21 | 0.13 | 0.16 | 0.06 | 0.29 | 0.005 |
+| Target | 0.05 | 0.05 | 0.05 | 0.05 | 0.1 | 0.1 | 0.005 |
+
+On its own clock a small Python saw a longest gap of 5.7 in the median move, and 10.5 in all. At 1 GiB those were 8.6 and 17.6.
+
 ## What is left
 
+- **Small programs miss their targets.** Their pages are a small part of the freeze. Most of it is reads of `/proc` and `ptrace` stops, first on the source and
+  then on the target, for one process after another.
 - **A mapping that is made during the rounds does not join an older neighbour,** as only that one is registered with the `userfaultfd`. An `mremap` across both
   then fails with `EFAULT`. In the twin they are one. If the move is called off after the new one was written, they stay two. `realloc` never does this. To prevent
   it, the warden would have to hear each `mmap` before it returns. A seccomp filter cannot be added for the length of a move, and one that always reported
