@@ -171,7 +171,8 @@ pub(crate) fn tcp_info(socket: &impl AsRawFd) -> libc::tcp_info {
     info
 }
 
-/// How many bytes were written to a TCP socket and not yet acknowledged.
+/// How many bytes were written to a TCP socket and not yet acknowledged. For a Unix socket, none means
+/// that its peer has read them all.
 pub(crate) fn unacknowledged_bytes(socket: &impl AsRawFd) -> io::Result<usize> {
     let mut count: libc::c_int = 0;
     // SAFETY: this request writes one `int`.

@@ -153,6 +153,12 @@ impl Wire {
         pid.try_into().ok().filter(|&pid| pid != std::process::id())
     }
 
+    /// Whether the client has taken all that it was sent.
+    pub fn is_read(&self) -> bool {
+        self.encoder.unsent_bytes() == 0
+            && crate::sys::unacknowledged_bytes(&*self.socket).is_ok_and(|bytes| bytes == 0)
+    }
+
     pub fn is_awaiting_room(&self) -> bool {
         self.awaiting_room
     }

@@ -34,6 +34,7 @@ const TITLE_CHARS_MAX: usize = 200;
 
 const RESUME: u64 = 0;
 const PATIENCE: u64 = 1;
+const START: u64 = 2;
 /// No process ever holds this one.
 const NO_DESCRIPTOR: Descriptor = Descriptor(u64::MAX);
 
@@ -392,6 +393,8 @@ impl Program for Guest {
         self.ready(cx);
         if key == PATIENCE {
             self.lose_patience(cx);
+        } else if key == START {
+            self.check_start(cx);
         }
     }
 

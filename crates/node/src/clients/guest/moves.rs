@@ -5,14 +5,15 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use driftline_local::Kind;
 
-use super::{Guest, PATIENCE, Phase, RESUME, Whereabouts};
+use super::{Guest, PATIENCE, Phase, RESUME, START, Whereabouts};
 use crate::clients::child::Child;
 use crate::clients::wire::{Transfer, Trouble};
 use crate::program::{Context, Program};
 use crate::transfer::{Inflow, Outflow, PIECES_PER_GO};
 
-/// Its source freezes a process once its successor has said hello, or else after this long.
+/// Its source freezes a process once its successor has said hello or read its welcome, or else after this long.
 const START_PATIENCE: Duration = Duration::from_secs(20);
+const START_POLL: Duration = Duration::from_millis(2);
 /// A frozen process gets no replies, so one that does not save itself is let go.
 const SAVE_PATIENCE: Duration = Duration::from_secs(10);
 /// From when it was given the last of its state.
@@ -131,11 +132,21 @@ impl Guest {
             }
             _ => {
                 cx.set_timer(PATIENCE, Instant::now() + START_PATIENCE);
+                self.check_start(cx);
                 return Ok(());
             }
         }
         cx.set_timer(PATIENCE, Instant::now() + RESTORE_PATIENCE);
         Ok(())
+    }
+
+    /// A program may say nothing until it has its state.
+    pub(super) fn check_start(&mut self, cx: &mut Context) {
+        match self.wire.as_ref().filter(|_| self.phase == Phase::Starting && !self.greeted) {
+            Some(wire) if wire.is_read() => cx.approached(),
+            Some(_) => cx.set_timer(START, Instant::now() + START_POLL),
+            None => {}
+        }
     }
 
     pub(super) fn finish_restoring(&mut self, cx: &mut Context, result: Result<(), String>) {
@@ -162,7 +173,6 @@ impl Guest {
 
     pub(super) fn lose_patience(&mut self, cx: &mut Context) {
         if self.phase == Phase::Starting {
-            // It may be one that says nothing until it has its state.
             return cx.approached();
         }
         self.finish_saving(cx, Err(format!("it did not answer within {SAVE_PATIENCE:?}")));
