@@ -46,6 +46,7 @@ fn main() -> std::io::Result<()> {
     match std::env::var(rig::ROLE).as_deref() {
         Ok("echo") => return echo::main(),
         Ok("redis_counter") => return redis_counter::main(),
+        Ok("late hello") => return moves::say_hello_late(),
         Ok("hand") => return hand::main(),
         Ok("shout") => return shout::main(),
         Ok("tokio_relay") => return tokio_relay::main(),

@@ -1,7 +1,8 @@
 //! Moving programs that supply save and restore. The scenes are played by both libraries.
 
 use std::fs::{self, Permissions};
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -12,8 +13,10 @@ use std::time::Duration;
 use driftline_client::{Cause, Direction, Framing, Node, ProcessId, Stream};
 
 use driftline_core::MoveOutcome;
+use driftline_local::{Kind, VERSION};
 use driftline_node::control::{Client, Incoming, Request, Response};
 
+use crate::hostile::frame;
 use crate::programs::RECORD_BYTES;
 use crate::rig::{PATIENCE, ROLE, Rig, cause, eventually, pattern, role};
 
@@ -27,6 +30,7 @@ crate::tests! {
     a_source_that_dies_in_the_restore_loses_it_and_its_copy,
     an_original_that_cannot_say_why_it_stops_runs_no_handler,
     a_large_state_moves,
+    one_that_says_hello_only_once_it_has_its_state_is_not_waited_for,
     closes_stay_required_after_a_move_and_the_end_closes_the_state,
     on_tokio_no_byte_is_lost_or_repeated_while_bytes_flow,
     on_tokio_it_moves_while_blocked_in_a_read_or_a_write,
@@ -300,6 +304,38 @@ fn a_large_state_moves() {
     rig.move_around(relay.id, 3);
     relay.passes_a_record();
     relay.ends_having_copied(2 * RECORD_BYTES);
+}
+
+/// A program with no library and no state, which speaks only when it has heard all that it is owed.
+pub fn say_hello_late() -> io::Result<()> {
+    let socket = fs::File::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let take = |bytes: usize| {
+        let mut taken = vec![0; bytes];
+        (&socket).read_exact(&mut taken).map(|()| taken)
+    };
+    let hello = frame(Kind::Hello, &[VERSION, 1, 0], b"/\0late\0");
+    loop {
+        let head = u64::from_le_bytes(take(8)?.try_into().unwrap());
+        let numbers = take(8 * (head >> 48) as usize)?;
+        let numbers = Vec::from_iter(numbers.as_chunks().0.iter().copied().map(u64::from_le_bytes));
+        take(head as u32 as usize)?;
+        (&socket).write_all(&match Kind::from_number(head >> 32 & 0xffff).unwrap() {
+            Kind::Welcome if numbers[4] == 0 => hello.clone(),
+            Kind::Restore => [hello.clone(), frame(Kind::Restored, &[], b"")].concat(),
+            Kind::Freeze => frame(Kind::State, &numbers[..1], b""),
+            Kind::Departed => return Ok(()),
+            _ => continue,
+        })?;
+    }
+}
+
+/// A node's patience with each start is 20 s.
+fn one_that_says_hello_only_once_it_has_its_state_is_not_waited_for() {
+    let rig = Rig::start();
+    let id = rig.node(0).spawn(&role("late hello"), vec![], None).unwrap();
+    let began = std::time::Instant::now();
+    rig.move_around(id, 4);
+    assert!(began.elapsed() < Duration::from_secs(40));
 }
 
 fn one_without_hooks_refuses_with_the_reason() {
