@@ -110,6 +110,10 @@ impl Holder {
     }
 
     fn depth(&self) -> Depth {
+        // Any process may yet open it by its name.
+        if self.ledger.is_open_fifo() {
+            return Depth::default();
+        }
         let depths = self
             .ways_in()
             .map(|(_, seat)| if seat.is_attached() { seat.depth } else { Depth::default() });

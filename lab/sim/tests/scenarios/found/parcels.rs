@@ -356,6 +356,27 @@ fn a_chain_whose_pipes_are_used_again_is_no_cycle() {
 }
 
 #[test]
+fn a_cycle_that_a_fifos_name_leads_to_is_kept() {
+    let mut s = lossless(2);
+    let named_reader = s.open(0, fifo(Direction::Read));
+    let opening = s.start(named_reader.process, fifo(Direction::Write));
+    let Ok(Reply::Opened(opened)) = s.result(opening) else { panic!("it did not open") };
+    let named_writer = End { descriptor: opened.descriptor, ..named_reader };
+    let (writer, reader) = pipe_beside(&mut s, named_reader);
+    send(&mut s, writer, named_reader);
+    send(&mut s, named_writer, reader);
+    s.run(60 * SECOND);
+    assert!(s.write(writer, 8).is_ok());
+    let opener = s.open(1, fifo(Direction::Read));
+    let read = s.start(opener.process, Request::Read { from: opener.descriptor, max: 64 });
+    let Ok(Reply::Data { passed, .. }) = s.result(read) else { panic!("the message is gone") };
+    assert!(
+        s.read(End { descriptor: passed[0].descriptor, ..opener }, 64).is_ok_and(|bytes| bytes > 0)
+    );
+    s.finish();
+}
+
+#[test]
 fn a_long_cycle_is_freed() {
     const PIPES: usize = 40;
     let mut s = lossless(2);
