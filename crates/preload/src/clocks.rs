@@ -1,4 +1,4 @@
-//! The clocks of processor time and the use of resources, with what the kernel has forgotten in moves.
+//! The raw clock, processor time and the use of resources, with what the kernel has forgotten in moves.
 
 use core::sync::atomic::Ordering::Relaxed;
 use core::sync::atomic::{AtomicI32, AtomicI64};
@@ -9,6 +9,7 @@ use crate::tables::{has_notes, note, on_one_node};
 
 const PROCESS_CLOCK: i32 = 2;
 pub const THREAD_CLOCK: i32 = 3;
+const RAW_CLOCK: i32 = 4;
 // The low bits of a negative clock say that it is a thread's, and whether it counts only user time or
 // is a device's.
 pub const OF_THREAD: i32 = 4;
@@ -166,8 +167,21 @@ pub fn read_processor_clock(clock: i32) -> Option<Time> {
     })
 }
 
+fn read_raw_clock() -> Option<Time> {
+    on_one_node(|| {
+        let mut time = read_clock(RAW_CLOCK)?;
+        if let Some([ahead, ..]) = note(b'w', 0) {
+            advance(&mut time, 1, ahead);
+        }
+        Some(time)
+    })
+}
+
 interpose! {
     fn clock_gettime(clock: i32, time: *mut Time) -> i32 {
+        if clock == RAW_CLOCK && !time.is_null() {
+            return read_raw_clock().map(|it| *time = it).map_or(-1, |()| 0);
+        }
         if !counts_processor_time(clock) || time.is_null() {
             return next!(clock_gettime(clock, time) -> i32);
         }

@@ -151,3 +151,29 @@ fn after_mark(library: &[u8], mark: &Mark) -> io::Result<usize> {
     let end = find(library, mark).map(|at| at + mark.len());
     end.ok_or_else(|| io::Error::other("its preloaded library is damaged"))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use rustix::time::{ClockId, clock_gettime};
+
+    use super::*;
+
+    #[test]
+    fn a_program_sees_the_raw_clock_of_the_machine_that_it_came_from() {
+        const AHEAD: i64 = 3_600;
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(FILE_NAME);
+        let notes = BTreeMap::from([((b'w', 0), [AHEAD * 1_000_000_000, 0, 0])]);
+        let library = install(LIBRARY, &path, directory.path(), &[], None, 0).unwrap();
+        library.write_notes(&notes).unwrap();
+
+        let expected = || clock_gettime(ClockId::MonotonicRaw).tv_sec + AHEAD;
+        let script = "import time; print(int(time.clock_gettime(time.CLOCK_MONOTONIC_RAW)))";
+        let (before, mut python) = (expected(), Command::new("/usr/bin/python3"));
+        let output = python.args(["-c", script]).env(VARIABLE, &path).output().unwrap();
+        let shown: i64 = String::from_utf8(output.stdout).unwrap().trim().parse().unwrap();
+        assert!((before..=expected()).contains(&shown), "{shown} is not about {before}");
+    }
+}

@@ -38,7 +38,7 @@ impl Clocks {
     }
 }
 
-fn now(clock: ClockId) -> i128 {
+pub(super) fn now(clock: ClockId) -> i128 {
     let time = clock_gettime(clock);
     i128::from(time.tv_sec) * NANOS + i128::from(time.tv_nsec)
 }

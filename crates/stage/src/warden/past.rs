@@ -1,6 +1,6 @@
 //! The records that the kernel lets nobody set: a program's processor time and its other use of resources,
-//! the inode numbers of its pipes, and when each file in its `TMPDIR` was made and last changed. The
-//! preloaded library shows them as they were before a move.
+//! its raw clock, the inode numbers of its pipes, and when each file in its `TMPDIR` was made and last
+//! changed. The preloaded library shows them as they were before a move.
 //!
 //! The target's warden writes *notes* into the library's file, which every program has mapped. Each has
 //! a letter, an id and three numbers.
@@ -15,6 +15,7 @@
 //! | `n`, the inode of a file without a name | The inode to show. |
 //! | `i`, the inode of a pipe or a socket | Its device, and the device and the inode to show. |
 //! | `j`, an inode that is shown so | The device on which a new one with that number must get another. |
+//! | `w`, zero | What to add to `CLOCK_MONOTONIC_RAW`. |
 //!
 //! Each of the first four has three more notes, with 1 to 3 in the upper half of the id. Those have the
 //! counts that follow the times in a `Usage`.
@@ -33,6 +34,7 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::attributes::following;
+use super::clocks;
 use super::holdings::field;
 use super::injection::Injector;
 use super::scratch::Scratch;
@@ -81,6 +83,7 @@ pub(crate) struct PipeNumbers(Vec<([i32; 2], [u64; 2])>);
 #[derive(Default)]
 pub(super) struct Past {
     ahead: ProcessorTime,
+    raw_ahead: i64,
     files: BTreeMap<u64, [i64; 3]>,
     /// What is shown for the inode of a file without a name, which CRIU has made anew.
     renumbered: BTreeMap<u64, u64>,
@@ -103,6 +106,14 @@ impl Past {
             process.children = add(process.children, children);
         }
         Ok(shown)
+    }
+
+    /// How far the program's raw clock is ahead of its monotonic one. A time namespace has one offset for
+    /// both, while NTP draws them apart differently on each machine.
+    pub fn raw_lead(&self) -> i64 {
+        // A delay between these readings, or between those in `raw_ahead`, can only set the clock forward.
+        let [monotonic, raw] = [ClockId::Monotonic, ClockId::MonotonicRaw].map(clocks::now);
+        self.raw_ahead.saturating_add((raw - monotonic) as i64)
     }
 
     /// The processes must be held.
@@ -165,6 +176,7 @@ impl Past {
         let past = Self {
             pipes: pipes.filter_map(|&(it, shown)| Some((look_at_pipe(it)?, shown))).collect(),
             ahead: ProcessorTime::measure(threads)?.lag_behind(&tree.readings.processor_time),
+            raw_ahead: raw_ahead(tree.raw_lead),
             files,
             renumbered,
         };
@@ -181,6 +193,7 @@ impl Past {
     pub fn notes(&self) -> BTreeMap<(u8, u64), [i64; 3]> {
         let files = self.files.iter().map(|(&inode, &times)| ((b'f', inode), times));
         let mut notes: BTreeMap<_, _> = files.collect();
+        notes.insert((b'w', 0), [self.raw_ahead, 0, 0]);
         for (&inode, &shown) in &self.renumbered {
             notes.insert((b'n', inode), [shown.cast_signed(), 0, 0]);
         }
@@ -306,6 +319,12 @@ pub(super) fn nameless_files(
     let links = processes.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten();
     let links = links.flatten().map(|it| it.path());
     Ok(links.filter(|it| look(it, device).is_some_and(|it| it.stx_nlink == 0)).collect())
+}
+
+/// What gives the raw clock this lead on this machine.
+fn raw_ahead(lead: i64) -> i64 {
+    let [raw, monotonic] = [ClockId::MonotonicRaw, ClockId::Monotonic].map(clocks::now);
+    lead.saturating_sub((raw - monotonic) as i64)
 }
 
 /// Since Linux 6.13, a file whose times have been read gets new ones from any change, however soon.
