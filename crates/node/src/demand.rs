@@ -87,7 +87,7 @@ pub(crate) struct Sample {
 /// The loop's hold on the measuring thread, which ends with it.
 pub(crate) struct Sampler {
     pub latest: Sample,
-    orders: Sender<Vec<(ProcessId, u32)>>,
+    orders: Sender<Vec<(ProcessId, Option<u32>)>>,
     samples: Receiver<Sample>,
     ordered_at: Instant,
     is_awaited: bool,
@@ -111,8 +111,13 @@ impl Sampler {
         }
     }
 
-    /// Has these programs, each with its pid, measured if that is due.
-    pub fn order(&mut self, now: Instant, programs: impl Iterator<Item = (ProcessId, u32)>) {
+    /// Has these programs, each with its pid, measured if that is due. One without a pid, such as an idle
+    /// worker, is found to use nothing.
+    pub fn order(
+        &mut self,
+        now: Instant,
+        programs: impl Iterator<Item = (ProcessId, Option<u32>)>,
+    ) {
         self.collect();
         let rested = now.saturating_duration_since(self.ordered_at);
         if self.is_awaited || rested < GAP.max(self.latest.cost * SHARE) {
@@ -137,7 +142,7 @@ struct Readings {
 }
 
 struct Reading {
-    pid: u32,
+    pid: Option<u32>,
     first_at: Instant,
     at: Instant,
     used: Used,
@@ -152,11 +157,12 @@ impl Readings {
         Self { at: Instant::now(), boot_id, busy_ticks, other_millicores, programs }
     }
 
-    fn take(&mut self, programs: Vec<(ProcessId, u32)>) -> Sample {
+    fn take(&mut self, programs: Vec<(ProcessId, Option<u32>)>) -> Sample {
         let (began, mut own_millicores) = (thread_time(), 0);
         let earlier = std::mem::take(&mut self.programs);
         for (id, pid) in programs {
-            let (used, at) = (Used::by_family(pid, THREADS_MAX), Instant::now());
+            let used = pid.map(|it| Used::by_family(it, THREADS_MAX)).unwrap_or_default();
+            let at = Instant::now();
             let mut reading = Reading { pid, first_at: at, at, used, consumption: None };
             if let Some(before) = earlier.get(&id).filter(|it| it.pid == pid) {
                 own_millicores += reading.follow(before);

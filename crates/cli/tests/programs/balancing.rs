@@ -88,3 +88,17 @@ fn balance_spreads_busy_stages_over_the_open_living_nodes_and_rests() {
     assert_eq!(moves.filter(|it| it["outcome"] == "completed").count(), 2, "{lines}");
     end(jobs);
 }
+
+#[test]
+fn idle_workers_are_not_taken_for_load() {
+    let rig = Rig::new();
+    rig.ok("serve --detach --listen 127.0.0.1:0 --workers 24 -- cat");
+    let jobs = crowd(&rig);
+    let balancer = Job::start(&mut rig.command("balance"));
+    eventually("a busy stage has left n1", || {
+        rig.list("ps").iter().any(|it| it["command"] == SPIN && it["node"] != "n1")
+    });
+    balancer.signal(Signal::INT);
+    balancer.finish();
+    end(jobs);
+}

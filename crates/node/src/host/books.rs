@@ -111,8 +111,8 @@ impl Host {
         if self.books.window.roll(now) {
             self.books.meter.note_cpu(daemon_cpu_us());
         }
-        let programs = self.processes.iter().filter_map(|(&id, it)| Some((id, it.pid()?)));
-        self.books.sampler.order(now, programs);
+        let programs = self.processes.iter().filter(|(_, it)| it.passport.stands_for_a_program());
+        self.books.sampler.order(now, programs.map(|(&id, it)| (id, it.pid())));
     }
 
     /// It is of the programs that are here now, so a start, a move or an end shows at once.
