@@ -40,9 +40,20 @@ What is left is a chain of wake-ups, injected calls for the processor time on bo
 - **Times do not show whether a file in `$TMPDIR` has changed,** since a write through a mapping sets none. Pieces are compared by digest. A large file is skipped only if inotify has reported nothing and it was
   neither mapped nor open for writing at both rounds. So one that is being appended to is read whole in the last stop. This replaced `tar` for CRIU's way too.
 
+## Writes that meet a move
+
+The aim was a p99 of 5 ms, from when a write is due until it is read. It was missed. Five runs of `scripts/bench-meeting`, of four builds on a shared machine, gave 24, 13, 131, 408 and 81 ms.
+No freeze in them took more than 37. The fourth ran beside 24 other programs that moved without rest, and the fifth on two cores.
+
+In the fifth, a warden that was blocked in the kernel was most often in `perf_event_open`, while another closed the machine's last event on the witness's tracepoint and waited for a grace period.
+A program that needs its warden just then waits too. Keeping that tracepoint registered between moves has not been tried.
+
+In `scripts/real-programs`, 191 of 205 moves went by a twin. The others were of `multiprocessing` (7), of `ffmpeg` with locked memory (6), and of a JVM that had a cgroup's file open.
+Ten jobs gave bash's output, though `cargo` and the JVM moved fewer than three times. The run was ended before `xz`, `sort`, SQLite and Node.js had finished, and left NumPy out.
+
 ## Faults
 
-`scripts/move-faults 2` stops a warden at every second message, and kills, pauses or cuts off either node there. In 167 cases no number was lost or repeated and no copy was left, and a program
+`scripts/move-faults` stops a warden at each of its messages, and kills, pauses or cuts off either node there. In 330 cases no number was lost or repeated and no copy was left, and a program
 was lost only with the node that had it.
 
 ## Not done
