@@ -49,7 +49,7 @@ In the fifth, a warden that was blocked in the kernel was most often in `perf_ev
 A program that needs its warden just then waits too. Keeping that tracepoint registered between moves has not been tried.
 
 In `scripts/real-programs`, 191 of 205 moves went by a twin. The others were of `multiprocessing` (7), of `ffmpeg` with locked memory (6), and of a JVM that had a cgroup's file open.
-Ten jobs gave bash's output, though `cargo` and the JVM moved fewer than three times. The run was ended before `xz`, `sort`, SQLite and Node.js had finished, and left NumPy out.
+Nine jobs gave bash's output, though `cargo` and the JVM moved fewer than three times. The run was ended before `xz`, `sort`, SQLite and Node.js had finished, and left NumPy out.
 
 ## Faults
 
