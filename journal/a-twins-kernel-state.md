@@ -26,7 +26,7 @@ Opening the files early was not tried. It would save one script, and on NFS woul
 - **A second stop finds `restart_syscall`.** Rounds make that usual. The warden then took the id of the process's own clock, `0xfffffffa`, for the address of a plain `nanosleep`, which failed with `EFAULT`.
   `deadlines_in_processor_time_are_met_after_a_move` showed it as a short sleep, and lost notes of processor time were suspected first.
 
-## Two faults that moves by CRIU had too
+## Faults that moves by CRIU had
 
 **Missed periods of a POSIX timer were dropped.** With its signal blocked for 4 s under steady moves, a timer of 10 ms accounted for 25 of 400 periods by CRIU, and for 100 by the first twins.
 Only taking the signal tells the count. So `Overruns` takes it, and sets the timer back in both copies. A timer of 1 ms then counted 8,000 of 8,000 periods through 21 moves by twins, and through 14 by CRIU.
@@ -34,6 +34,8 @@ A move is refused while such a signal cannot be taken alone. No call sets what `
 
 **CRIU empties a pipe that has no reader, and resets its size.** In a first run of 1,832 moves, three of six seeded programs differed in their descriptors, and three moves had gone by CRIU.
 Runs by CRIU alone then showed this difference within four moves. It is now refused, and a twin carries it.
+
+**CRIU's end looked like the parent's death** if a later thread had used `PR_SET_PDEATHSIG`, as only the first was looked at. One seeded run differed in a single digest, which matched once that signal was added to the pending ones.
 
 ## Fewer stops
 
@@ -45,5 +47,5 @@ For one move of root's `cat`, on both nodes together, calls of `waitid` fell fro
 They are in `programs/likeness.rs`. `restless.c` changes mappings, descriptors, signals, timers, threads and children by a seed, and its output must equal that of a run without moves.
 CRIU also dumps such a program before and after a move, and every field must be equal but for times, inode numbers of pipes, one flag of accounting, and what the dump itself disturbs. That includes the mappings, which the crate's own tests compare.
 
-Twelve such programs made 2,764 moves in 500 s, all but one by a twin, and no output differed. Seven more were refused for a pipe without a reader. That was on three busy cores; `RESTLESS_MOVES` makes the test longer.
+In two runs, 24 such programs made 5,745 moves in 830 s, all but one by a twin, and no output differed. Ten more were refused for a pipe without a reader. That was on three busy cores; `RESTLESS_MOVES` makes the test longer.
 Twice, under a load average of about 1,200, a program did not move for 25 s or more. The cause was not found, and it did not recur at lower loads.

@@ -117,6 +117,20 @@ fn a_pipe_without_a_reader_is_not_left_to_criu() {
 }
 
 #[test]
+fn no_move_looks_like_the_parents_death_to_a_later_thread() {
+    let rig = open_to_all();
+    for (obstacle, way) in [("", BY_TWIN), ("os.memfd_create('x')", "by CRIU")] {
+        let code = format!(
+            "{obstacle}
+signal.pthread_sigmask(0, [10]); done = threading.Event()
+threading.Thread(target=lambda: (libc.prctl(1, 10), done.set(), time.sleep(600)), daemon=True).start()
+done.wait(); pause(); assert not signal.sigpending(), '{way}'"
+        );
+        moves_saying(&rig, &code, way);
+    }
+}
+
+#[test]
 fn a_periodic_timer_accounts_for_every_period_by_either_way() {
     let rig = open_to_all();
     for (obstacle, way) in [("", BY_TWIN), ("os.memfd_create('x')", "by CRIU")] {

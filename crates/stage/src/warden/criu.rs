@@ -117,7 +117,7 @@ impl Criu {
         let mut command = self.complete(criu, "restore", given.iter())?;
         command.args(["--restore-detached", "--auto-dedup"]);
         // As CRIU's child, such a process would get that signal when CRIU ends.
-        if super::signals::heeds_parent(&self.images, tree.root)? {
+        if super::signals::heeds_parent(&self.images)? {
             command.arg("--restore-sibling");
         }
         for (file, name) in given.iter().zip(tree.external_names()) {

@@ -52,10 +52,14 @@ pub(super) fn has_trap_from(process: Thread, sender: Pid) -> bool {
     process.pending(true).into_iter().any(|info| Signal { info }.origin() == trap)
 }
 
-/// Whether the dumped process is to get a signal when its parent dies.
-pub(super) fn heeds_parent(images: &Images, pid: i32) -> io::Result<bool> {
-    let entry = read_core(images, pid)?.thread.unwrap_or_default();
-    Ok(ThreadEntry::decode(&entry[..])?.parent_death_signal.is_some_and(|it| it != 0))
+/// Whether any dumped thread has asked for a signal when its parent dies. That goes to its whole process.
+pub(super) fn heeds_parent(images: &Images) -> io::Result<bool> {
+    let thread = |name: &String| name.strip_prefix("core-")?.strip_suffix(".img")?.parse().ok();
+    images.names()?.iter().filter_map(thread).try_fold(false, |heeds, thread| {
+        let entry =
+            ThreadEntry::decode(&read_core(images, thread)?.thread.unwrap_or_default()[..])?;
+        Ok(heeds || entry.parent_death_signal.is_some_and(|it| it != 0))
+    })
 }
 
 fn read_core(images: &Images, thread: i32) -> io::Result<Core> {
