@@ -42,9 +42,26 @@ Those runs had eight nodes on loopback, in the dev profile, on a few cores of a 
 The [audit](audit-of-the-promises.md) cut one keeper off while the other lacked the arbiter. After the healing the first won the term, the sound one exited, and 268 kB of saved output were gone.
 The design had assumed that a keeper which was given up cannot duplicate its streams. It can: only a read tells it of the loss. So each keeper now tries a read that frees nothing before it bids.
 That alone only put the loss off by the head start of 15 s. So a keeper that has all its streams no longer exits for one that has lost some. It ends that one, and bids for the next term.
-The first form of that failed its test: the winner had read on in the streams that it still had, and so freed their bytes. A winner that has lost one stream now gives up all. If its peer is dead too, the job fails without what was still in those.
+The first form of that failed its test: the winner had read on in the streams that it still had, and so freed their bytes. So a winner that had lost one stream was made to give up all, which was wrong too; see below.
 
 `jobs remove` left 2 of about 350 jobs alive with status 0, since a keeper replaces its peer in about 10 ms, between two surveys. It now first tells both keepers to start no other.
+
+## A failed job lacked saved bytes
+
+The audit cut one keeper off for 6.5 s while the arbiter was paused. The job failed, and `attach` lacked the last 4,096 saved bytes.
+Without a verdict an empty stream ends, as a stage's socket mostly is, but one that has saved bytes waits. So no keeper had all its streams, and the winner closed an output that still had bytes.
+`saved_output_outlives_a_cut_of_its_holder_while_the_arbiter_is_down` stages that with a job at its quota, and lacked 245,760 bytes.
+
+| | |
+| --- | --- |
+| Read on as usual | It frees bytes that a sound rival needs, as above. |
+| Copy the rest without freeing it | Such a read must name the stream's first offset, which the lost peer may have moved. Not built. |
+| Hand all unread output to the rival | It can be 32 MiB, and needs a protocol of its own. Not built. |
+| Read on only when commands have had all earlier bytes | Chosen. A rival can then lack one chunk at most, which comes in the answer to `GiveWay`. |
+
+A keeper that was given up can lose an output that its peer still has. So losses are ranked: stdout, then stderr, then reports. The worse one bids later, and gives way if it has won nonetheless.
+No test stages two keepers that have both lost something, but not the same. Nor does one stage a winner that has read on before it gives way; only the arithmetic of that has a test.
+If one keeper has lost only stdout and the other only stderr, what was still in the stream of stderr is lost.
 
 ## Costs
 

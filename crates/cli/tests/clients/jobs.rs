@@ -1,9 +1,10 @@
 //! A job outlives a cut of either keeper's node, with the arbiter on etcd.
 
+use std::path::Path;
 use std::thread::sleep;
 use std::time::Duration;
 
-use driftline_cluster::{ArbiterKind, Cut, Traffic};
+use driftline_cluster::{ArbiterKind, Cluster, Cut, Network, Plan, Traffic};
 use driftline_node::control::{Client, ProcessInfo};
 
 use crate::rig::{PATIENCE, Rig, eventually};
@@ -13,11 +14,17 @@ crate::tests! {
     a_keeper_that_is_cut_off_is_replaced_and_goes_when_the_cut_heals,
     a_keeper_that_was_given_up_does_not_replace_one_that_lacks_only_the_arbiter,
     a_keeper_that_was_given_up_gives_way_even_after_it_has_won,
+    output_that_is_read_from_a_keeper_that_gives_way_goes_on_at_the_other,
     a_job_waits_while_a_keeper_is_cut_off_and_the_arbiter_is_down,
+    saved_output_outlives_a_cut_of_its_holder_while_the_arbiter_is_down,
+    saved_output_outlives_a_cut_of_the_other_keeper_while_the_arbiter_is_down,
 }
 
 /// Longer than it takes to give a node up.
 const LONG: Duration = Duration::from_secs(7);
+/// It ends by saying how many numbers it has written.
+const COUNTING: &str =
+    "trap 'stop=1' TERM; until [ $stop ]; do echo $((++n)); sleep 0.02; done; echo $n";
 
 fn client(rig: &Rig, node: usize) -> Client {
     Client::connect(&rig.0.node(node).socket).unwrap()
@@ -36,9 +43,7 @@ fn keepers(rig: &Rig) -> Vec<usize> {
 }
 
 /// Starts a job whose stage has a node to itself, and returns its id.
-fn start_counting(rig: &Rig) -> String {
-    // It ends by saying how many numbers it has written.
-    let line = "trap 'stop=1' TERM; until [ $stop ]; do echo $((++n)); sleep 0.02; done; echo $n";
+fn start_job(rig: &Rig, line: &str) -> String {
     let id = driftline(rig, "run --detach").arg(line).output().unwrap().stdout;
     let (stage, first) = (located(rig, "trap").remove(0), keepers(rig));
     let apart = (0..rig.0.size()).rfind(|it| *it != stage.0 && !first.contains(it)).unwrap();
@@ -63,9 +68,12 @@ fn stop_counting(rig: &Rig, id: &str) -> Result<(), String> {
 
 /// A job on nodes that have no member of the arbiter, and its keepers' nodes. The first holds its streams.
 fn start_apart_from_the_arbiter() -> (Rig, String, [usize; 2]) {
-    let rig = start(8, ArbiterKind::Etcd);
+    run_apart_from_the_arbiter(start(8, ArbiterKind::Etcd), COUNTING)
+}
+
+fn run_apart_from_the_arbiter(rig: Rig, line: &str) -> (Rig, String, [usize; 2]) {
     (0..3).for_each(|node| _ = ok(&rig, &format!("cordon n{node}")));
-    let id = start_counting(&rig);
+    let id = start_job(&rig, line);
     sleep(Duration::from_secs(2));
     let mut nodes: [usize; 2] = keepers(&rig).try_into().unwrap();
     let held = |node| client(&rig, node).inboxes(PATIENCE).unwrap().len();
@@ -75,7 +83,7 @@ fn start_apart_from_the_arbiter() -> (Rig, String, [usize; 2]) {
 
 fn a_keeper_that_is_cut_off_is_replaced_and_goes_when_the_cut_heals() {
     let rig = start(5, ArbiterKind::Etcd);
-    let id = start_counting(&rig);
+    let id = start_job(&rig, COUNTING);
     for victim in keepers(&rig) {
         let cut = Cut::Apart { victims: vec![victim], one_way: false };
         rig.0.cut(&cut, Traffic::All).unwrap();
@@ -88,18 +96,42 @@ fn a_keeper_that_is_cut_off_is_replaced_and_goes_when_the_cut_heals() {
 }
 
 fn a_keeper_that_was_given_up_does_not_replace_one_that_lacks_only_the_arbiter() {
-    give_up_a_keeper_while_the_other_lacks_the_arbiter(|_| sleep(LONG));
+    let (rig, id, nodes) = start_apart_from_the_arbiter();
+    give_up_a_keeper_while_the_other_lacks_the_arbiter(&rig, nodes, || sleep(LONG));
+    stop_counting(&rig, &id).unwrap();
 }
 
 fn a_keeper_that_was_given_up_gives_way_even_after_it_has_won() {
-    give_up_a_keeper_while_the_other_lacks_the_arbiter(|rig| {
-        eventually("its new peer", || (keepers(rig).len() == 3).then_some(()));
+    let (rig, id, nodes) = start_apart_from_the_arbiter();
+    give_up_a_keeper_while_the_other_lacks_the_arbiter(&rig, nodes, || {
+        eventually("its new peer", || (keepers(&rig).len() == 3).then_some(()));
     });
+    stop_counting(&rig, &id).unwrap();
 }
 
-fn give_up_a_keeper_while_the_other_lacks_the_arbiter(after_its_return: impl Fn(&Rig)) {
-    let (rig, id, [sound, victim]) = start_apart_from_the_arbiter();
-    let kept = located(&rig, "job ").into_iter().find(|it| it.0 == sound).unwrap().1.id;
+fn output_that_is_read_from_a_keeper_that_gives_way_goes_on_at_the_other() {
+    let dir = tempfile::tempdir().unwrap();
+    let (rig, id, nodes) = start_and_fill_the_quota(dir.path());
+    let attach = || driftline(&rig, &format!("attach {id}")).output().unwrap();
+    let first = give_up_a_keeper_while_the_other_lacks_the_arbiter(&rig, nodes, || {
+        eventually("its new peer", || (keepers(&rig).len() == 3).then_some(()));
+        attach()
+    });
+    let rest = attach();
+    assert!(rest.status.success(), "{}", String::from_utf8_lossy(&rest.stderr));
+    assert!(
+        [first.stdout, rest.stdout].concat() == std::fs::read(dir.path().join("copy")).unwrap()
+    );
+    // It is a known issue that the job is called lost meanwhile, so that is expected to fail.
+    assert_eq!(first.status.code(), Some(125), "it is fixed");
+}
+
+fn give_up_a_keeper_while_the_other_lacks_the_arbiter<T>(
+    rig: &Rig,
+    [sound, victim]: [usize; 2],
+    after_its_return: impl FnOnce() -> T,
+) -> T {
+    let kept = located(rig, "job ").into_iter().find(|it| it.0 == sound).unwrap().1.id;
     let from_the_arbiter =
         [0, 1, 2].map(|other| Cut::Between { victim: sound, other, one_way: false });
     from_the_arbiter.iter().for_each(|it| rig.0.cut(it, Traffic::All).unwrap());
@@ -107,26 +139,64 @@ fn give_up_a_keeper_while_the_other_lacks_the_arbiter(after_its_return: impl Fn(
     rig.0.cut(&cut, Traffic::All).unwrap();
     sleep(LONG);
     rig.0.heal(&cut, Traffic::All).unwrap();
-    after_its_return(&rig);
-    let earlier = Vec::from_iter(located(&rig, "job ").into_iter().map(|it| it.1.id));
+    let result = after_its_return();
+    let earlier = Vec::from_iter(located(rig, "job ").into_iter().map(|it| it.1.id));
     from_the_arbiter.iter().for_each(|it| rig.0.heal(it, Traffic::All).unwrap());
     let has_gone = || {
-        let now = located(&rig, "job ");
+        let now = located(rig, "job ");
         now.len() == 2 && now.iter().all(|it| it.1.id == kept || !earlier.contains(&it.1.id))
     };
     eventually("its end", || has_gone().then_some(()));
-    stop_counting(&rig, &id).unwrap();
+    result
 }
 
-/// Known issue, so it is expected to fail.
-fn a_job_waits_while_a_keeper_is_cut_off_and_the_arbiter_is_down() {
-    let (rig, id, [victim, _]) = start_apart_from_the_arbiter();
+fn cut_off_while_the_arbiter_is_down(rig: &Rig, victim: usize) {
     rig.0.kill_arbiter();
     let cut = Cut::Apart { victims: vec![victim], one_way: false };
     rig.0.cut(&cut, Traffic::All).unwrap();
     sleep(LONG);
     rig.0.heal(&cut, Traffic::All).unwrap();
     rig.0.restart_arbiter().unwrap();
+}
+
+/// Known issue, so it is expected to fail.
+fn a_job_waits_while_a_keeper_is_cut_off_and_the_arbiter_is_down() {
+    let (rig, id, [victim, _]) = start_apart_from_the_arbiter();
+    cut_off_while_the_arbiter_is_down(&rig, victim);
     let said = stop_counting(&rig, &id).expect_err("it is fixed");
     assert!(said.contains("stage 1"), "{said}");
+}
+
+fn saved_output_outlives_a_cut_of_its_holder_while_the_arbiter_is_down() {
+    read_all_that_was_saved_after_a_cut_of(0);
+}
+
+fn saved_output_outlives_a_cut_of_the_other_keeper_while_the_arbiter_is_down() {
+    read_all_that_was_saved_after_a_cut_of(1);
+}
+
+fn read_all_that_was_saved_after_a_cut_of(keeper: usize) {
+    let dir = tempfile::tempdir().unwrap();
+    let (rig, id, nodes) = start_and_fill_the_quota(dir.path());
+    cut_off_while_the_arbiter_is_down(&rig, nodes[keeper]);
+    let output = driftline(&rig, &format!("attach {id}")).output().unwrap();
+    let (read, saved) = (output.stdout, std::fs::read(dir.path().join("copy")).unwrap());
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(read.starts_with(&saved), "{} of {} bytes: {said}", read.len(), saved.len());
+}
+
+/// The job's last saved bytes are then only in its stream. The file `copy` gets each once it is saved.
+fn start_and_fill_the_quota(dir: &Path) -> (Rig, String, [usize; 2]) {
+    let copy = dir.join("copy");
+    let line = format!("trap - TERM; (seq 6000000 | tee --output-error=exit {})", copy.display());
+    let plan = Plan {
+        network: Some(Network::enter(Duration::ZERO).unwrap()),
+        arbiter: ArbiterKind::Etcd,
+        node_flags: vec![format!("--shared-paths={}", dir.display())],
+        ..Plan::new(8, env!("CARGO_BIN_EXE_driftline").into())
+    };
+    let (rig, id, nodes) = run_apart_from_the_arbiter(Rig(Cluster::start(plan).unwrap()), &line);
+    eventually("the quota", || ok(&rig, "jobs").contains("blocked").then_some(()));
+    sleep(Duration::from_secs(1));
+    (rig, id, nodes)
 }

@@ -46,14 +46,22 @@ pub enum Query {
     Kill,
     /// From now on a keeper that loses its peer exits, and starts no other.
     Condemn,
-    /// From a keeper that has all its streams, to one that has lost some.
+    /// From a keeper to one whose loss is worse. That answers with only its outputs.
     GiveWay,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Greeting {
     pub term: u64,
-    pub has_lost_a_stream: bool,
+    pub loss: Option<Loss>,
+}
+
+/// The most valuable stream that a keeper has lost.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Loss {
+    Reports,
+    Stderr,
+    Stdout,
 }
 
 #[derive(Serialize, Deserialize)]

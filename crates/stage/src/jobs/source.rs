@@ -40,6 +40,13 @@ impl Source {
         }
     }
 
+    pub fn skip_to(&mut self, cx: &mut Context, offset: u64) {
+        if offset > self.position.offset {
+            self.reading.take().into_iter().for_each(|it| cx.cancel(it));
+            (self.position.offset, self.was_empty) = (offset, false);
+        }
+    }
+
     /// Returns the new bytes, if any.
     pub fn completed(
         &mut self,

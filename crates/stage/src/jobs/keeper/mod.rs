@@ -18,6 +18,7 @@ use self::serving::Reception;
 use self::succession::Succession;
 use super::Description;
 use super::placement::{Separation, further_from};
+use super::protocol::Loss;
 use super::record::{OUTPUTS, Record};
 use super::source::{Position, Refused, Source};
 use super::usage::{Charge, Usage};
@@ -44,6 +45,8 @@ pub(super) struct Keeper {
     terms: Vec<Descriptor>,
     role: Role,
     is_condemned: bool,
+    /// Its first client is a rival that takes over. It lets no read begin, and exits when that one has closed.
+    is_giving_way: bool,
     reception: Option<Reception>,
     #[serde(skip)]
     site: Rc<Site>,
@@ -114,6 +117,7 @@ impl Keeper {
             terms: Vec::new(),
             role: Role::Alone(Succession::new(true)),
             is_condemned: false,
+            is_giving_way: false,
             reception: None,
             site: Rc::default(),
             charge: None,
@@ -127,13 +131,15 @@ impl Keeper {
         let is_full = self.is_at_quota(cx);
         match self.role {
             Role::Exiting => {}
-            Role::Alone(_) if self.is_condemned => self.exit(cx),
+            Role::Alone(_) if self.is_condemned || self.is_giving_way => self.exit(cx),
             _ if self.is_resting => {}
             Role::Alone(_) => self.seek_peer(cx),
             Role::Paired(_) => {
-                self.tell_peer(cx, is_full);
-                self.read_sources(cx, is_full);
-                self.keep_apart(cx);
+                if !self.is_giving_way {
+                    self.tell_peer(cx, is_full);
+                    self.read_sources(cx, is_full);
+                    self.keep_apart(cx);
+                }
                 self.reception.iter_mut().for_each(|it| it.pump(cx));
             }
         }
@@ -141,6 +147,11 @@ impl Keeper {
 
     fn heard(&self) -> Option<&Progress> {
         if let Role::Paired(peer) = &self.role { peer.heard.as_ref() } else { None }
+    }
+
+    fn loss(&self) -> Option<Loss> {
+        let first = self.sources.iter().position(|it| it.position.is_lost)?;
+        Some(*[Loss::Stdout, Loss::Stderr].get(first).unwrap_or(&Loss::Reports))
     }
 
     /// Jobs get half of the user's quota of memory, since a keeper that moves must fit into the target's.
@@ -167,7 +178,13 @@ impl Keeper {
 
     fn read_sources(&mut self, cx: &mut Context, is_full: bool) {
         let Some(theirs) = self.heard().map(|it| it.positions.clone()) else { return };
+        // A rival may still have every stream. So a read may free only bytes that a command has had.
+        let is_salvaging =
+            self.loss().is_some() && self.sources[OUTPUTS..].iter().all(|it| it.position.has_ended);
         for (index, (source, peer)) in self.sources.iter_mut().zip(theirs).enumerate() {
+            if is_salvaging && self.record.spools.get(index).is_some_and(|it| it.unread() > 0) {
+                continue;
+            }
             match self.record.spools.get(index).filter(|_| is_full && !source.position.has_ended) {
                 None => source.pump(cx, peer, CHUNK_BYTES),
                 Some(spool) if spool.unread() == 0 => source.pump(cx, peer, RESERVE_BYTES),

@@ -50,7 +50,7 @@ impl Keeper {
     ) -> Result<(), Refused> {
         // A rival must not exit for a term that has only one copy.
         let term = self.heard().filter(|it| it.node.id != cx.node().id).map_or(0, |_| self.term);
-        let has_lost_a_stream = self.sources.iter().any(|it| it.position.is_lost);
+        let loss = self.loss();
         let awaits = |it: &&mut Reception| {
             it.accepting == Some(call) || it.clients.iter().any(|it| it.awaits(call))
         };
@@ -65,7 +65,7 @@ impl Keeper {
             match result {
                 Ok(Reply::Opened(socket)) => {
                     let mut client = Channel::new(socket.descriptor);
-                    client.send(&Greeting { term, has_lost_a_stream });
+                    client.send(&Greeting { term, loss });
                     reception.clients.push(client);
                 }
                 // The name has lapsed, and another keeper has taken it.
@@ -79,7 +79,13 @@ impl Keeper {
             return Ok(());
         };
         match reception.clients[index].completed(call, result) {
-            Heard::Message(Query::GiveWay) if has_lost_a_stream => self.exit(cx),
+            Heard::Message(Query::GiveWay) if loss.is_some() => {
+                reception.clients.swap(0, index);
+                self.is_giving_way = true;
+                let outputs = self.answer(cx, true).outputs;
+                self.reception.iter_mut().for_each(|it| it.clients[0].send(&outputs));
+            }
+            Heard::Ended if self.is_giving_way && index == 0 => self.exit(cx),
             Heard::Message(query) => {
                 self.obey(cx, query);
                 let answer = self.answer(cx, matches!(query, Query::Read(_)));

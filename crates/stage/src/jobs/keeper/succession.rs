@@ -3,22 +3,24 @@
 //! Its peer may only be cut off, and be trying the same. A term is a name, which the arbiter gives to one
 //! of them. The other exits once it meets a later term. Until then neither begins a read, nor answers a command.
 //! A keeper bids only when it has duplicated its streams, which one that is cut off from them cannot do.
-//! It also tries each, since one that was given up learns of that only by reading. A keeper that has
-//! all its streams never exits for one that has lost some: it ends that one, and bids for the term after.
+//! It also tries each, since one that was given up learns of that only by reading. A keeper never exits
+//! for one whose loss is worse: it ends that one, goes on where its output stands, and bids for the term after.
 
 use std::time::{Duration, SystemTime};
 
 use driftline_core::{CallError, CallId, Descriptor, Framing, Reply, Request};
 use driftline_node::program::{Context, Launch};
 use driftline_node::service::Channel;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Keeper, Reception, Refused, Role, Source, further_from};
+use super::{Keeper, OUTPUTS, Reception, Refused, Role, Source, further_from};
 use crate::jobs::protocol::Greeting;
-use crate::jobs::{KIND, Query, name_of};
+use crate::jobs::{Chunk, KIND, Query, name_of};
 
 /// A keeper that has lost a stream leaves the term for this long to a peer that may still have it.
 const HEAD_START: Duration = Duration::from_secs(15);
+const PER_WORSE_LOSS: Duration = Duration::from_secs(2);
 const ANSWER_WITHIN: Option<Duration> = Some(Duration::from_secs(2));
 /// A keeper that has slept through more terms than this can win an old one again. It then finds the gaps in its streams.
 const TERMS_HELD: usize = 8;
@@ -47,6 +49,7 @@ enum Purpose {
     Child,
     Rival,
     RivalsTerm(Descriptor),
+    RivalsOutputs { socket: Descriptor, term: u64 },
 }
 
 impl Succession {
@@ -62,6 +65,7 @@ impl Succession {
 
 impl Keeper {
     pub(super) fn seek_peer(&mut self, cx: &mut Context) {
+        let head_start = self.loss().map(|it| HEAD_START + PER_WORSE_LOSS * it as u32);
         let Role::Alone(succession @ Succession { pending: None, .. }) = &mut self.role else {
             return;
         };
@@ -74,8 +78,7 @@ impl Keeper {
         for (_, ended) in duplicates.extract_if(.., |it| !originals.contains(&it.0)) {
             cx.call(Request::Close(ended));
         }
-        let yields = self.sources.iter().any(|it| it.position.is_lost)
-            && since.elapsed().is_ok_and(|it| it < HEAD_START);
+        let yields = head_start.is_some_and(|due| since.elapsed().is_ok_and(|it| it < due));
         let untried = self.sources.iter().skip(*probed);
         *probed += untried.take_while(|it| it.descriptor.is_none()).count();
         let untried = self.sources.get(*probed).and_then(|it| it.descriptor).filter(|_| !*has_won);
@@ -120,6 +123,7 @@ impl Keeper {
         cx: &mut Context,
         result: Result<Reply, CallError>,
     ) -> Result<(), Refused> {
+        let loss = self.loss();
         let Role::Alone(succession) = &mut self.role else { return Ok(()) };
         let Succession { pending, has_won, duplicates, probed, sockets, .. } = succession;
         let name = full_name(cx, self.record.description.id);
@@ -150,9 +154,9 @@ impl Keeper {
             (Purpose::Bid, Ok(Reply::Opened(it))) => {
                 (self.term, *has_won) = (self.term.saturating_add(1), true);
                 self.terms.push(it.descriptor);
-                // To read on in the others would free bytes that its old peer, which may have them all, still needs.
+                // To read on would free reports that its old peer, which may have every stream, still needs.
                 if self.sources.iter().any(|it| it.position.is_lost) {
-                    self.sources.iter_mut().for_each(|it| it.end(cx, true));
+                    self.sources[OUTPUTS..].iter_mut().for_each(|it| it.end(cx, true));
                 }
                 let old = self.terms.drain(..self.terms.len().saturating_sub(TERMS_HELD));
                 old.for_each(|it| _ = cx.call(Request::Close(it)));
@@ -163,31 +167,33 @@ impl Keeper {
             }
             (Purpose::Child, Ok(_)) => self.role = Role::paired(sockets.ok_or(Refused)?.0),
             (Purpose::Rival, Ok(Reply::Opened(it))) => {
-                let call =
-                    cx.call_within(Request::Read { from: it.descriptor, max: 1 }, ANSWER_WITHIN);
-                *pending = Some((call, Purpose::RivalsTerm(it.descriptor)));
+                *pending = Some((listen_to(cx, it.descriptor), Purpose::RivalsTerm(it.descriptor)));
             }
             (Purpose::RivalsTerm(socket), result) => {
-                let rival = match result {
-                    Ok(Reply::Data { chunks, .. }) => {
-                        postcard::from_bytes::<Greeting>(&chunks.concat()).ok()
-                    }
-                    _ => None,
-                };
-                let rival = rival.filter(|it| it.term > self.term);
-                let is_whole = *probed >= self.sources.len()
-                    && !self.sources.iter().any(|it| it.position.is_lost);
-                let outdone = rival.filter(|it| it.has_lost_a_stream && is_whole);
-                let mut channel = Channel::new(socket);
-                if let Some(rival) = outdone {
-                    self.term = rival.term;
+                let rival = message::<Greeting>(result).filter(|it| it.term > self.term);
+                let has_tried_all = *probed >= self.sources.len();
+                *probed = 0;
+                if let Some(Greeting { term, .. }) =
+                    rival.filter(|it| has_tried_all && loss < it.loss)
+                {
+                    let mut channel = Channel::new(socket);
                     channel.send(&Query::GiveWay);
                     channel.flush(cx);
+                    *pending =
+                        Some((listen_to(cx, socket), Purpose::RivalsOutputs { socket, term }));
+                    return Ok(());
                 }
-                channel.close(cx);
-                *probed = 0;
-                rival.filter(|_| outdone.is_none()).ok_or(Refused)?;
+                cx.call(Request::Close(socket));
+                rival.ok_or(Refused)?;
                 self.exit(cx);
+            }
+            (Purpose::RivalsOutputs { socket, term }, result) => {
+                cx.call(Request::Close(socket));
+                let outputs: [Chunk; OUTPUTS] = message(result).ok_or(Refused)?;
+                for (index, chunk) in outputs.into_iter().enumerate() {
+                    self.sources[index].skip_to(cx, self.record.spools[index].catch_up(chunk));
+                }
+                self.term = term;
             }
             _ => {
                 *probed = 0;
@@ -200,6 +206,15 @@ impl Keeper {
 
 fn full_name(cx: &Context, job: super::JobId) -> String {
     cx.resolve(&name_of(job)).unwrap_or_default()
+}
+
+fn listen_to(cx: &mut Context, rival: Descriptor) -> CallId {
+    cx.call_within(Request::Read { from: rival, max: 1 }, ANSWER_WITHIN)
+}
+
+fn message<T: DeserializeOwned>(result: Result<Reply, CallError>) -> Option<T> {
+    let Ok(Reply::Data { chunks, .. }) = result else { return None };
+    postcard::from_bytes(&chunks.concat()).ok()
 }
 
 fn look_for_rival(cx: &mut Context, name: String) -> (CallId, Purpose) {
