@@ -16,3 +16,7 @@ used to end with the lease or after ten minutes, which [lost processes](bug-a-ta
 **Tests,** expected to fail: `draining::a_node_without_names_is_drained_while_the_arbiter_is_down`,
 `draining::a_source_is_drained_though_its_target_died_in_the_move_and_stays_off`, `stragglers::a_dormant_standby_is_drained_though_its_verdict_is_forgotten`.
 On real nodes, `drains::a_target_is_drained_though_its_source_died_in_the_move_and_is_back_at_another_address`, which also shows that the drain ends once any node is started at the old address.
+
+**A reader that died in a message.** In the [audit](audit-of-the-promises.md) a drain ran out its minute on one standby, whose holder had been killed and was back. That holder had had reading ends in unread messages.
+Such an end can leave its node unrecorded, so no restart proves it dead, and the standby keeps its bytes. The simulator then shows the same endless drain, after a crash or a loss of power, and whether or not the receiver had moved.
+Why the draining standby does not take over and hand the bytes on was not traced. Test: `stragglers::a_standby_is_drained_though_its_reader_died_in_a_message_on_a_node_that_is_back`.

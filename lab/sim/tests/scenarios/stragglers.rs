@@ -441,6 +441,27 @@ fn a_dormant_standby_is_drained_though_its_verdict_is_forgotten() {
     assert!(s.drains_within(60 * SECOND, &[standby]), "the drain waits for a dead node");
 }
 
+/// A restart does not prove to the copy that a reader in a message had not left that node.
+#[test]
+#[should_panic(expected = "the drain waits for a dead reader")]
+fn a_standby_is_drained_though_its_reader_died_in_a_message_on_a_node_that_is_back() {
+    let mut s = with_seed(0, MACHINES);
+    let (sender, _) = s.socket_pair(Framing::Messages, 0, 4);
+    let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else {
+        panic!("no pipe")
+    };
+    s.write(End { descriptor: writer.descriptor, ..sender }, 24).unwrap();
+    let sending = s.start_pass(sender, 8, vec![reader.descriptor]);
+    s.result(sending).unwrap();
+    for end in [reader, writer] {
+        s.close(End { descriptor: end.descriptor, ..sender }).unwrap();
+    }
+    s.run(3 * SECOND);
+    s.endure(Fault::Crash(4), 7 * SECOND);
+    s.run(25 * SECOND);
+    assert!(s.drains_within(60 * SECOND, &[0]), "the drain waits for a dead reader");
+}
+
 /// Everybody else has closed in good order. Both copies are handed on, and the bytes are kept.
 #[test]
 fn a_straggler_of_a_broken_pipe_holds_up_no_drain() {
