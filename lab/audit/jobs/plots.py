@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from .. import drains, faults
 from ..faults import LONG, Nemesis
-from ..machines import Machines
+from ..machines import MEMBERS, Machines
 from ..model import DEADLINE
 from ..record import Record, wait_until
 from .cast import Cast
@@ -55,11 +55,18 @@ def _keepers_in_turn(it: Nemesis) -> None:
         it.hold(2 * DEADLINE + 1, **it.harm(it.dice.choice(_DEATHS + _SILENCES), node))
 
 
+def _keeper_out_without_arbiter(it: Nemesis) -> None:
+    with it.fault(**{it.dice.choice(["dead", "paused"]): it.dice.sample(MEMBERS, 2)}):
+        time.sleep(1)
+        _strike("keeper", _SILENCES)(it)
+
+
 _PLOTS: dict[str, Plot] = {
     "caller-dies": _caller_dies,
     "keeper-dies": _strike("keeper", _DEATHS),
     "keeper-out": _strike("keeper", _SILENCES),
     "keeper-long-out": _strike("keeper", _SILENCES, 13),
+    "keeper-out-without-arbiter": _keeper_out_without_arbiter,
     "keepers-in-turn": _keepers_in_turn,
     "stage-dies": _strike("stage", _DEATHS),
     "stage-out": _strike("stage", _SILENCES),
