@@ -151,6 +151,9 @@ class Interrupted(Read):
 
     def receive(self, size):
         def interrupt(_, frame):
+            # A step that is run again on a move's target must first get back to its call.
+            if self.port.endpoint._session._link._is_arriving:
+                return
             if frame.f_code.co_filename.startswith(os.path.dirname(driftline.__file__)) and self.reading:
                 self.reading = False
                 raise _Interruption
