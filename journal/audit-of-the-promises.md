@@ -6,9 +6,9 @@ Another is an independent recorder, which is not in this repository and shares n
 
 ## The promises
 
-The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at the last of those runs: 41 promises held, 15 are broken, 4 are narrowed, and 19 are not checked. *Broken* means that one of those runs or a [known issue](../docs/known-issues.md) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
+The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at the last of those runs: 41 promises held, 19 are broken, 4 are narrowed, and 21 are not checked. *Broken* means that one of those runs or a [known issue](../docs/known-issues.md) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
 *Narrowed* means that a guide now states an exception, which used to be a known issue or is not in the promise. *Not checked* means that no recorder does; the checklist names the tests of those.
-The outside recorder does not check 57 to 61, 67 or 71 to 77, so their verdicts are those of `scripts/audit`, from `ca98afab` on.
+The outside recorder does not check 57 to 61, 67, 71 to 77 or 80 to 83, so their verdicts are those of `scripts/audit`, from `ca98afab` on.
 
 | | promise | verdict | how |
 | --: | --- | --- | --- |
@@ -21,7 +21,7 @@ The outside recorder does not check 57 to 61, 67 or 71 to 77, so their verdicts 
 | 7 | Order among writers. | narrowed | An unmodified program's write of over 1 MiB, or of over 64 KiB to an inherited pipe, is saved in parts. It held for the libraries in every run. |
 | 8 | Each byte to exactly one sharer. | held | Within limit H. |
 | 9 | Each connection to exactly one sharer. | held | |
-| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU or a cut on a holder whose standby is starved, and some wrong MTUs with a further fault. A sharer that is cut off before it can confirm a read gives the others `WriterLost` (seed 303). A stalled sharer holds up a connection that Python has accepted ahead, and a read for 2 s. |
+| 10 | One sharer breaks nothing for the others. | **broken** | A wrong MTU or a cut on a holder whose standby is starved, and some wrong MTUs with a further fault. A stalled sharer holds up a connection that Python has accepted ahead, and a read for 2 s. |
 | 11 | Streams go on across moves. | held | The [loss beside a starved node](bug-a-starved-node-loses-a-moved-end.md) is fixed. |
 | 12 | The old node's death harms nothing. | held | A sharer that is cut off from both copies is [now refused a move](bug-a-straggler-that-moves-in-a-cut-is-forgotten.md). |
 | 13 | An error within 5 s. | **broken** | After a second fault or one that changes, on a starved node or a full network, and for a wrong MTU or a filter on a congested or slow path, or beside slow hubs. See also 73. |
@@ -51,14 +51,14 @@ The outside recorder does not check 57 to 61, 67 or 71 to 77, so their verdicts 
 | 37 | A move replays a step. | held | |
 | 38 | Futures are safe to drop; `fileno()` shows a loss. | not checked | See [the loss that `fileno()` hid](bug-fileno-hid-a-loss.md). |
 | 39 | Descriptors and replies. | not checked | |
-| 40 | `run` gives a shell's bytes and status. | **broken** | A program can take [a fixed name under an unshared `TMPDIR`](bug-stages-lost-each-others-temporary-files.md) for its caller's file, and [`ulimit -f` applies to outputs](bug-a-limit-on-file-size-repeated-output.md). The recorders' pipelines are simple, and held. |
+| 40 | `run` gives a shell's bytes and status. | **broken** | Unflushed output can [fall elsewhere among another stream's](larger-writes-from-stdio.md), and [`ulimit -f` applies to outputs](bug-a-limit-on-file-size-repeated-output.md). Every pipeline of the audit that gave 0 had a shell's bytes. |
 | 41 | A lost stage gives status 125. | held | The [`run` that heeded nothing](bug-a-waiting-run-heeds-nothing.md) while its node was drained is fixed. |
 | 42 | A stage's stream acts as a pipe. | not checked | Its one stated exception, `cmp -s`, is left for static programs. |
 | 43 | A moved program keeps its state. | narrowed | [The guide](../docs/run.md) excepts the kernel's own records, such as the start time. The [old size and times on NFS](bug-nfs-hid-a-moved-stages-own-changes.md) are fixed. No recorder checks these. |
 | 44 | The jobserver's tokens. | not checked | |
 | 45 | `serve` serves each connection once. | held | The workers now [outlive any loss of the node of `serve`](bug-serve-dies-with-its-first-node.md). |
 | 46 | A drained node can be switched off. | held | |
-| 47 | What `drain` and `cordon` do. | not checked | Some drains wait for the arbiter, a dead node or an exiting process. |
+| 47 | What `drain` and `cordon` do. | not checked | Some drains [wait](bug-drains-that-wait-for-others.md) for the arbiter, a dead node, an exiting process, or a reader that died in a message (seed 506). |
 | 48 | A rolling restart causes no error. | held | Other versions are not checked. |
 | 49 | Moves with `from`, batches and events. | not checked | |
 | 50 | Configuration and reloads. | not checked | |
@@ -75,7 +75,7 @@ The outside recorder does not check 57 to 61, 67 or 71 to 77, so their verdicts 
 | 61 | Calls that do not block. | held | The [borrower that was never woken](bug-a-borrower-never-saw-the-end-as-readable.md) is fixed. |
 | 62 | A program that fails is lost to its peers. | narrowed | Kills held. [The guide](../docs/client.md) lists how a Python program that outlives its own failure can still end a stream cleanly. |
 | 63 | Links, detours and partitions. | held | Two nodes whose only relay stalls are no longer a known issue. |
-| 64 | Signals, and a line means what it does to bash. | **broken** | After Ctrl-C of `make`, [a fragment can pass for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md) on NFS or on nodes that are not root, and a source that the recipe rewrites is dated 1970. No recorder checks it. |
+| 64 | Signals, and a line means what it does to bash. | **broken** | After Ctrl-C of `make`, [a fragment can stay](bug-a-recipe-outlives-the-deletion-of-its-target.md), and a source that the recipe rewrites is dated 1970. No recorder checks it. |
 | 65 | A stage takes only what it reads. | not checked | |
 | 66 | A program dies before it sees its input end. | held | |
 | 67 | Listings end during any fault. | held | |
@@ -91,6 +91,12 @@ The outside recorder does not check 57 to 61, 67 or 71 to 77, so their verdicts 
 | 77 | A detached service is repaired, and removed. | held | |
 | 78 | A socket's addresses and options. | not checked | |
 | 79 | Services on disk, and other users. | not checked | |
+| 80 | A job gives a shell's output and status. | **broken** | No run had a wrong byte, or a stage that ran twice. But [a keeper that was given up](jobs.md) can report a sound job as failed. |
+| 81 | A job outlives its caller and either keeper. | **broken** | It fails if a node with its streams is cut off or paused while no verdict can be had (seeds 501, 508 and 517). With the arbiter in reach it held. |
+| 82 | A failed job keeps its saved output. | **broken** | Seeds 501 and 508 lost some with no node's death. Each has had a fix since, and three rounds after the second lost none. |
+| 83 | Keepers are replaced, and a removal ends a job. | **broken** | A job comes back with a keeper that was away at its removal. The removals that failed with no fault (seeds 501 and 508) are fixed. |
+| 84 | `balance`. | not checked | It outlived the faults of four runs, but moved nothing, as all nodes had the same cores. |
+| 85 | The bounds on shared streams. | not checked | No run came near them. |
 
 ## Every run
 
@@ -210,6 +216,13 @@ All builds are release builds without link-time optimization. No round was repea
 | `4021da40` | 301 | 450 | all kinds | 56: drawn from every kind, and pairs | 169,174 | 4,699 | 1,712 | 0 |
 | `4021da40` | 303 | 230 | backlogs, shared pipes | 16: `one-way` | 88,561 | 2,308 | 2,694 | **1,** overloaded: 5 ends came with an error (10, 15) |
 | `4021da40` | 208 | 170 | FIFOs, backlogs, passed ends | 20: `one-way+power`, `isolate+kill`, `pause+power` | 84,460 | 1,589 | 210 | **1:** 2 ends came with an error, after a sharer's death (15) |
+| `a167e6e0` | 502 | 250 | all kinds | 21: drawn from every kind, and pairs | 132,050 | 2,640 | 7 | 0 |
+| `a167e6e0` | 503 | 170 | backlogs, shared pipes | 12: `one-way` | 136,370 | 1,716 | 887 | **1,** overloaded: 27 reads got `Skipped` |
+| `d50f6ed8` | 505 | 240 | all kinds | 35: drawn from every kind, and pairs | 135,725 | 2,531 | 11 | 0 |
+| `d50f6ed8` | 507 | 150 | passed ends, FIFOs, FIFOs with one reader | 10: `one-way`, `kill`, `power` | 79,018 | 1,536 | 14 | **1:** 1 read got `Skipped` |
+| `54d37f33` | 510 | 200 | all kinds | 33: drawn from every kind, and pairs | 34,873 | 1,848 | 1,569 | 2, overloaded: a move took 5.1 s (20) |
+| `dc7feb76` | 513 | 240 | all kinds | 35: drawn from every kind, and pairs | 92,353 | 2,388 | 1,038 | **1,** overloaded: 3 sharers got `CutOff` without end (14, 20) |
+| `dc7feb76` | 516 | 150 | passed ends, backlogs, FIFOs | 10: `one-way`, `power`, `pause` | 61,285 | 1,502 | 952 | **1,** overloaded: 6 reads got `Skipped` |
 
 Seeds 207 and 208 had other lists of faults the second time, of the same kinds. From `ca98afab` on, two rounds at a time shared ten cores.
 
@@ -269,6 +282,37 @@ It has 12 nodes and 3 members, and plays one plot a round. "The usual three" are
 | `1d2b4d4e`, seed 405 | `arbiter-restart`, `out`, `partition`, `without-arbiter` | 33,588 | 584 | 6 | passed |
 | `be48dd48`, seed 408, on two cores | `mid-move-cut`, `out`, `partition`, `overlap`, `serve-home-dies`, `rolling-restart`, `drain-bystander`, `cut` | 21,098 | 832 | 8 | **failed:** 1 error, 7.6 s after a healing (15) |
 | `4021da40`, seed 408, on two cores | `mid-move-cut`, `out`, `partition`, `overlap`, `serve-home-dies`, `rolling-restart`, `drain-bystander`, `cut` | 31,904 | 823 | 8 | **failed:** a writer was still refused 6.7 s after a healing (20); 2 errors, 7.1 s after it (15) |
+| `d50f6ed8`, seed 506 | `mid-move-crash` and `mid-move-cut` twice each, `partition`, `drain-bystander`, `process-kill`; and four of sockets, with 1,169 whole connections | 29,262 | 840 | 11 | **failed:** a drain did not end, which gave 9 more findings in the next round; 1 late error (13) |
+| `54d37f33`, seed 512, at idle priority | five of sockets | | | 0 | **did not start:** the nodes were still waiting for the arbiter |
+| `dc7feb76`, seed 514 | `mid-move-crash`, `mid-move-cut`, `partition`, `serve-home-dies`, `rolling-restart`; four of sockets, with 923 whole connections; and six of jobs | 17,543 | 644 | 15 | **failed:** 5 waits of connections, of 5.5 to 8.4 s (20) |
+| `07fc83a4`, among the tests | `mid-move-crash` | 3,824 | 129 | 1 | **failed:** 1 false alarm of a step in two places |
+| `51935e2a`, seed 517, beside another cluster | `mid-move-crash`, and three of jobs | 5,001 | 225 | 4 | **failed:** 9 moves took 5.7 to 9.9 s, while daemons waited up to 2.5 s for a core |
+
+### Jobs
+
+These are the plots that are named `jobs-`. Between them the runs played all 24, on three cores of a busy machine. A job rightly fails if it loses a stage.
+
+| commit | seed | rounds | whole jobs | failed | keepers' moves | result |
+| --- | --: | --: | --: | --: | --: | --- |
+| `a167e6e0` | 500 | 2 | 37 | 1 | 41 | passed |
+| `a167e6e0` | 501 | 21 | 285 | 29 | 423 | **failed:** a job lost 267,952 saved bytes (81, 82); 2 more failed needlessly (81); 2 outlived their removal (83); 1 false alarm |
+| `fafa29fb` | 508 | 10 | 116 | 21 | 185 | **failed:** 8 failed needlessly, of which one lost 4,096 saved bytes; 1 outlived its removal; 1 got an id though no stage had started |
+| `dc7feb76` | 514 | 6 | 95 | 3 | 173 | no finding, and no round without the arbiter |
+| `51935e2a` | 517 | 3 | 23 | 5 | 66 | **failed:** 1 failed needlessly |
+
+### Fast pipelines of real programs
+
+A script that is not in this repository runs ten lines under `run --churn`, with `balance` beside them, and compares their output with bash's. They have `sed`, `awk`, `sort`, `xz`, Perl, Python,
+and a program whose threads keep rewriting, dropping and mapping pages, and check each. The cluster and the faults are those of `scripts/audit`.
+
+| commit | seed | faults | moves | by a twin | status 0, all with bash's bytes | status 125 | of those, with no prefix of bash's bytes |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| `d50f6ed8` | 504 | 5 | 202 | | 19 | 2 | 0 |
+| `54d37f33` | 509 | 8 | 333 | 332 | 61 | 4 | 2 |
+| `54d37f33` | 511 | 21 | about 560 | 546 | 56 | 16 | 1 |
+| `dc7feb76` | 515 | 18 | about 450 | 440 | 36 | 13 | 3 |
+
+The last four of those six differed only in their last line: a stage took the loss of its writer for the end of its input, and passed half a line on. That is limit G. The output of the first two was not kept.
 
 ### Programs' own sockets, and services
 
@@ -489,6 +533,30 @@ The other findings were these, and the rounds stand as failed:
 
 The new rules for sockets gave false alarms of four kinds. They missed a program's stay of 0.1 s on a node that then died, and its first moments. They did not know that a program is killed if its half-closed Unix socket loses its peer,
 nor that a declared path, like any name, may be refused without the arbiter. Each was mended, and the kept records were checked again; only the waits were left.
+
+## The audit from `a167e6e0` on
+
+It met jobs first, then early starts and larger writes at `d50f6ed8`, and twins from `54d37f33`. No byte came twice, out of order, changed or on the wrong stream, and no page was stale. Only jobs lost saved bytes.
+The outside recorder last ran at `dc7feb76`, and `scripts/audit` at `51935e2a`. No round was aimed at the steps of a twin's move.
+
+- **A keeper that had been given up replaced the sound one** (seed 501), which ended the job and lost its saved output. [That is fixed](jobs.md#a-keeper-that-had-been-given-up-won).
+  With the fix, a job that had failed still lost its last 4,096 bytes (seed 508). `51935e2a` is meant to cure that; three rounds are too few to show it.
+- **A job fails when its streams can get no verdict** (open). They are shared streams, so a stage's write ends as unknown under limit C, and the stage is killed. A cut or a pause of one keeper's node is enough.
+  So was a partition that left all keepers and stages together, but without the arbiter. Test: `jobs::a_job_waits_while_a_keeper_is_cut_off_and_the_arbiter_is_down`.
+- **`jobs remove` succeeded and left the job,** 3 times in about 490. Its keepers replaced each other faster than it found them. Since the fix, none of 126 has been left.
+- **A drain ran out its minute on one standby** (seed 506; [open](bug-drains-that-wait-for-others.md)).
+- **Moves by CRIU on several nodes stood still together,** for 4.4 and 8.4 s (seed 514). No daemon waited over half a second for a core, but the machine's load was 226. The cause was not traced.
+  In those plots 153 of 287 moves fell back to CRIU because the record, to which other processes append, was "not the same on the target". A shared log would do the same.
+
+The other findings were these, and the rounds stand as failed:
+
+- The outside recorder is older than `Skipped`. A changed copy allows it once for each sharer, and only if another sharer has died, or was reading as it was cut off. With that, the records of seeds 503, 507 and 516 pass.
+- Seed 513 had the shape of seed 207. In a storm, with most members restarting, a stream's standby died, and the next one 3.3 s later. The holder's node lived, but it left the stream, and its sharers got `CutOff` until the round ended. Every saved write was among the reads.
+- The late error of seed 506 came to a sharer that had had `CutOff` in time. Its first read after the healing took 0.77 s to give `Lost`, where the rule allows 0.5.
+- In seed 508 a partition struck a caller's node 0.15 s into `run --detach`. That printed an id and gave 0, and the job gave 125.
+- The false alarm of seed 501 was a stage that died before any survey had seen it. The rule now takes the job's own word for where a stage was in its first half second.
+- The step in two places was the reader whose timer raises an exception. That came on the move's target before the step had repeated its call, so the actor recorded an end there, and the library rightly refused the move.
+  With the timer aimed at that moment, 10 of 14 moves did so. The timer now spares a step until it is back at its call, and none of 24 did. The rule is unchanged.
 
 ## Other hardships
 

@@ -58,6 +58,9 @@ and stages that meet at a declared path. All are one plain Python program, which
 so a reset needs a fault of that connection's own nodes. `audit/sockets/strictness.py` has a broken record for each rule of `audit/rules/connections.py`. All nodes share one network stack, so a door's reset reaches
 its client even after a power cut. Bytes that were saved before a reset are not counted, since a socket does not say which are (limit G).
 
+**Jobs.** The 24 plots named `jobs-` have a third cast (`audit/jobs/`): four lasting jobs and a stream of short ones, whose keepers and stages move all the time. Half are read as they run, and half after their end.
+`audit/jobs/strictness.py` has broken records for `audit/rules/jobs.py`. Any node's outage excuses a start that fails, and nothing times a job's error or a keeper's replacement.
+
 **A busy machine.** The record has each node's waits for a processor. A late answer is put down to that only if one unbroken wait, of a node
 that it depended on, was half a second longer than the answer was late. Those are printed, but do not fail the run. Such a wait excuses no error.
 

@@ -185,3 +185,27 @@ These verdicts come from reading the code. Only the tightened checker was run.
 | A sharer's refused status needs a cause (9ad3198f); a service's return counts from the restart (1a684fbe) | Stricter. The second test has since failed once on busy cores, at 5.87 s. |
 | Only an empty holder gives way unasked (22d11788) | Narrower than before. |
 | Seed 5961 is no longer pinned (2d1834a4) | The sweep is stricter for it. No cure is known, so that hang has no test. |
+
+## Later changes, read during the audit
+
+All were judged by reading. None was by the author of the change.
+
+| change | verdict |
+| --- | --- |
+| A reader that had closed before a write is no rival (b9b9f73d) | Stricter. |
+| A move's streams count against a reserve (9024ba1e) | Accepted. It only adds a refusal, and its test has both sides of the bound. |
+| The simulator revives a process whose state outlives its source (c5f786aa) | Accepted. Only a dead source's process that was saved and had not departed comes back, by a restore of its own state. A killed one does not. |
+| Random runs take the three overlaps of a move in turn (0935a292) | Accepted. Each kind now has a third of the moves. |
+| Packets are sealed with Noise's raw keys | Accepted. The directions and the nonce are Noise's, and a test holds both sides against `snow`. |
+| A cut write's first part is compared by its digest; a receipt counts a part of a chunk | Accepted. The link's fuzzer has not run on the new reassembly. |
+| The test of a Unix server with a small buffer is expected to fail (fafa29fb) | Accepted only as an open bug. The test was right, and a silent failure has become a needless reset. |
+| A keeper that was given up (fafa29fb); a move whose relay is paused must succeed | Stricter. |
+| `quotas::memory` moves a smaller state | **Narrower.** It no longer shows what bounds a large state at a full quota. |
+| Seed 23000000202 was to be pinned | **Not as strict.** Resting peers did not cause its late error, but the test was right. They were taken out. |
+| Seed 3621 is pinned | An open bug. Its one `CutOff` was not followed by another read, so it shows no loss, and no delivery either. |
+| A twin and its original are compared without broken pipes, and without some fields of CRIU's images | Accepted. Mappings and pages have tests of their own. All of a task's flags are left out, where the reason covers one. |
+| Whether a held thread may be steered is asked once a hold | Accepted. It cannot change its own credentials meanwhile. |
+| The calls that a twin's witness takes for harmless | No gap was found. `Map::with_flags_from` and the staging of the tests of memory were not checked. |
+| `timer_getoverrun` cannot be kept | Accepted only for static programs. The preloaded library could keep it, as it does clocks. |
+
+Standbys wait for their turn again in two new scenarios of `resting::`. Both fail if a tick wakes all resting standbys. No scenario of that file fails if a holder's *loss* wakes them all.
