@@ -35,6 +35,8 @@ pub struct Registers([u64; 27]);
 
 impl Registers {
     const RESULT: usize = 10;
+    /// The instruction that makes a call puts the address of the next one here, in `rcx`.
+    const RETURN: usize = 11;
     const ARGUMENTS: [usize; 6] = [14, 13, 12, 7, 9, 8];
     const CALL: usize = 15;
     const INSTRUCTION: usize = 16;
@@ -54,6 +56,12 @@ impl Registers {
 
     pub fn result(&self) -> i64 {
         self.0[Self::RESULT] as i64
+    }
+
+    /// Whether the kernel has set the thread back to make its `call` again, and it has yet to leave the kernel
+    /// for that. Its `result` is then a call's number.
+    pub fn is_wound_back(&self) -> bool {
+        self.call() >= 0 && self.0[Self::RETURN] == self.instruction().wrapping_add(2)
     }
 
     pub fn arguments(&self) -> [u64; 6] {

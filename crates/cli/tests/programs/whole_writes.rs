@@ -142,3 +142,37 @@ fn nor_does_a_limit_of_zero_forbid_all_output() {
     let ended = bash(&rig, "driftline run 'ulimit -f 0; echo one'").finish();
     assert_eq!(ended.status, 0, "the limit is not for pipes");
 }
+
+/// `rewind PID` leaves a blocked process stopped as it is for an instant whenever the kernel starts its call
+/// again: back at the instruction, with the call's number in place of a result.
+const REWIND: &str = r#"
+#include <sys/ptrace.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+int main(int count, char **words) {
+    struct user_regs_struct at;
+    int pid = atoi(words[1]);
+    if (ptrace(PTRACE_ATTACH, pid, 0, 0) || waitpid(pid, 0, 0) != pid || ptrace(PTRACE_GETREGS, pid, 0, &at)) return 1;
+    if (at.rax != -512) return 2;
+    at.rax = at.orig_rax, at.rip -= 2;
+    return ptrace(PTRACE_SETREGS, pid, 0, &at) || ptrace(PTRACE_DETACH, pid, 0, SIGSTOP);
+}
+"#;
+
+#[test]
+fn a_write_that_is_about_to_start_again_is_not_taken_for_one_of_one_byte() {
+    let (rig, line) = (rig(), "./writer a 5000 1 3000");
+    compile_with(&rig, "rewind", REWIND, &[]);
+    let job = rig.start("--buffered-writes", line);
+    let pids = || {
+        let copies = rig.processes().into_iter().filter(|it| it.command.trim() == line);
+        Vec::from_iter(copies.map(|it| it.pid))
+    };
+    let run = |tool: &str| bash(&rig, &format!("{tool} {}", pids()[0])).finish().expect(0, &[]);
+    await_full(&rig, line, 1);
+    run("./rewind");
+    rig.ok(&rig.move_command(line));
+    crate::sandbox::eventually("the old copy has gone", || pids().len() == 1);
+    run("kill -CONT");
+    assert!(job.finish().expect(0, &[]) == "a".repeat(5_000 * 3_000), "its output differs");
+}

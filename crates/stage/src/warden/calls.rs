@@ -97,7 +97,7 @@ impl Rest {
         }
         let (number, arguments) = (registers.call(), registers.arguments());
         match result {
-            _ if number < 0 => Self::Nothing,
+            _ if number < 0 || registers.is_wound_back() => Self::Nothing,
             ERESTARTNOINTR | ERESTARTNOHAND => Self::Again,
             EINTR | ERESTART_RESTARTBLOCK => {
                 let Some(timeout) = Timeout::of(number, arguments) else {
