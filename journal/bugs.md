@@ -8,6 +8,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
+- [A standby without readers outbids the one that has them all](bug-a-standby-without-readers-outbids-one-with-them.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
@@ -19,12 +20,13 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Partly fixed
 
+- [A few nodes flooded a narrow network with a deep queue](bug-a-few-nodes-flooded-a-narrow-network.md)
 - [Under `ulimit -f` a stage's output was repeated](bug-a-limit-on-file-size-repeated-output.md)
 - [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
 - [A new copy took far longer than five seconds](bug-a-new-copy-took-too-long.md)
 - [Make took a stale or half-made target for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
-- [A copy that was out of date told sharers that their stream was lost](bug-a-stale-copy-ended-its-sharers.md)
+- [A signal failed a write that had room](bug-a-signal-failed-a-write-that-had-room.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
 - [The benches of the end-to-end tests starved each other](bug-benches-of-the-tests-starved-each-other.md)
@@ -63,6 +65,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A standby that was cut off outbid a starved holder](bug-a-cut-off-standby-outbid-a-starved-holder.md)
 - [A standby that was cut off took over a FIFO that had no reader yet](bug-a-cut-off-standby-takes-an-unread-fifo.md)
 - [A cut that had a way round refused every move of an unmodified program](bug-a-cut-with-a-way-round-refused-moves.md)
+- [A cycle of passed ends was freed though a FIFO's name led to it](bug-a-cycle-behind-a-fifo-was-freed.md)
 - [A dead caller held up an accept](bug-a-dead-caller-holds-up-an-accept.md)
 - [A dead sharer blocked the drain of every node with a copy of its stream](bug-a-dead-sharer-blocks-every-drain.md)
 - [A holder that knew itself deposed first looked for heirs](bug-a-deposed-holder-looks-for-heirs.md)
@@ -134,6 +137,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A last reader moved to a node with no copy, just after another move was refused](bug-a-refused-move-stands-in-for-the-next.md)
 - [A Rust stream ended cleanly without a write that had been refused](bug-a-refused-write-ahead-ends-cleanly.md)
 - [A refused write was read](bug-a-refused-write-was-read.md)
+- [A write that was about to start again was taken for a short one](bug-a-restarted-write-was-taken-for-a-short-one.md)
 - [A process that resumed on its source waited anew for a lost peer](bug-a-resumed-process-waits-anew-for-a-lost-peer.md)
 - [A standby made a salvage while a swap was unanswered](bug-a-salvage-beside-an-unanswered-swap.md)
 - [A sharer that moved to a door's node swamped it](bug-a-sharer-beside-a-door-swamped-its-node.md)
@@ -145,6 +149,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A stage that had lost its `run` took its loan along](bug-a-stage-that-lost-its-run-took-its-loan-along.md)
 - [A stage was not like a child of its caller](bug-a-stage-was-no-child-of-its-caller.md)
 - [A stale address puts an error off](bug-a-stale-address-puts-an-error-off.md)
+- [A copy that was out of date told sharers that their stream was lost](bug-a-stale-copy-ended-its-sharers.md)
 - [A standby waited for ever for the consent of a dead node](bug-a-standby-awaits-the-consent-of-a-dead-node.md)
 - [A standby freed the name of a FIFO that lived on](bug-a-standby-frees-the-name-of-a-living-fifo.md)
 - [A second standby that lost an election during a renewal dropped its copy](bug-a-standby-that-loses-during-a-renewal-goes.md)
@@ -192,10 +197,12 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [An inbox swapped to a node that had just got a wrong MTU, and stayed there](bug-an-inbox-swaps-to-a-node-with-a-wrong-mtu.md)
 - [An interrupted read of a stage dropped bytes of a shared FIFO](bug-an-interrupted-read-drops-bytes.md)
 - [An io_uring escaped the guards against torn writes and lost input](bug-an-io-uring-escaped-the-guards-of-a-stage.md)
+- [An old etcd was started for ever](bug-an-old-etcd-was-started-for-ever.md)
 - [An old standby made a salvage beside the living inbox](bug-an-old-standby-salvaged-a-living-inbox.md)
 - [An opening went back to a keeper that had been lost, and held up a move](bug-an-opening-goes-back-to-a-lost-keeper.md)
 - [An opening that had moved left a lost writer behind](bug-an-opening-that-moved-left-a-lost-writer.md)
 - [An opening that was never answered counted as a lost writer](bug-an-unanswered-opening-counts-as-a-lost-writer.md)
+- [A sharer's unconfirmed read looked like a lost writer to the others](bug-an-unconfirmed-read-looked-like-a-lost-writer.md)
 - [A FIFO without readers stayed on a node with a wrong MTU](bug-an-unread-fifo-stays-behind-a-wrong-mtu.md)
 - [The arbiter's key started programs, and a final dot hid a stolen node](bug-arbiters-key-was-a-nodes.md)
 - [Several arrivals counted the same free bytes](bug-arrivals-counted-the-same-free-bytes.md)

@@ -39,11 +39,17 @@ pub struct Jobs<'a> {
     dir: &'a ClusterDir,
     node: Option<Node>,
     keeper: Option<(JobId, Stream)>,
+    named_within: Duration,
 }
 
 impl<'a> Jobs<'a> {
     pub fn new(dir: &'a ClusterDir) -> Self {
-        Self { dir, node: None, keeper: None }
+        Self { dir, node: None, keeper: None, named_within: NAMED_WITHIN }
+    }
+
+    /// For a job that was just launched. No node lists its first keeper while that is being placed.
+    pub fn expecting(dir: &'a ClusterDir, named_within: Duration) -> Self {
+        Self { named_within, ..Self::new(dir) }
     }
 
     /// Asks, ever more seldom, until an answer is the one awaited.
@@ -76,7 +82,7 @@ impl<'a> Jobs<'a> {
             };
             // One look can miss a keeper that is moving.
             let is_missing = cause_of(&error) == Some(Cause::NoSuchName)
-                && waited > NAMED_WITHIN
+                && waited > self.named_within
                 && processes_of(self.dir, id)?.is_empty();
             if std::mem::replace(&mut was_missing, is_missing) && is_missing {
                 return Err(NoSuchJob(id).into());

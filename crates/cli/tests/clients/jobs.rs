@@ -76,9 +76,35 @@ fn run_apart_from_the_arbiter(rig: Rig, line: &str) -> (Rig, String, [usize; 2])
     let id = start_job(&rig, line);
     sleep(Duration::from_secs(2));
     let mut nodes: [usize; 2] = keepers(&rig).try_into().unwrap();
-    let held = |node| client(&rig, node).inboxes(PATIENCE).unwrap().len();
+    let held =
+        |node| client(&rig, node).inboxes(PATIENCE).unwrap().iter().filter(|it| it.shared).count();
     nodes.sort_by_cached_key(|&node| std::cmp::Reverse(held(node)));
     (rig, id, nodes)
+}
+
+/// A holder that lacks the arbiter and loses its standby ends its empty streams, which is another fault, with
+/// tests of its own. Returns the node where the other keeper is then.
+fn move_off_the_standbys(rig: &Rig, holder: usize, other: usize) -> usize {
+    let keeper = located(rig, "job ").into_iter().find(|it| it.0 == other).unwrap().1.id;
+    let stands_by = |node| {
+        let id = client(rig, node).info(PATIENCE).unwrap().identity.id;
+        let inboxes = client(rig, holder).inboxes(PATIENCE).unwrap();
+        inboxes.iter().any(|it| it.shared && it.mirrors.contains(&id))
+    };
+    if !stands_by(other) {
+        return other;
+    }
+    let is_free = |&node: &usize| {
+        client(rig, node).processes(PATIENCE).unwrap().iter().all(|it| it.job.is_none())
+    };
+    let target = (3..rig.0.size())
+        .filter(is_free)
+        .find(|&it| !stands_by(it))
+        .expect("a node without a copy");
+    ok(rig, &format!("move {keeper} --to n{target}"));
+    sleep(Duration::from_secs(1));
+    assert!(!stands_by(target), "a standby has followed the keeper");
+    target
 }
 
 fn a_keeper_that_is_cut_off_is_replaced_and_goes_when_the_cut_heals() {
@@ -131,6 +157,7 @@ fn give_up_a_keeper_while_the_other_lacks_the_arbiter<T>(
     [sound, victim]: [usize; 2],
     after_its_return: impl FnOnce() -> T,
 ) -> T {
+    let victim = move_off_the_standbys(rig, sound, victim);
     let kept = located(rig, "job ").into_iter().find(|it| it.0 == sound).unwrap().1.id;
     let from_the_arbiter =
         [0, 1, 2].map(|other| Cut::Between { victim: sound, other, one_way: false });

@@ -328,7 +328,8 @@ fn a_move_round_a_cut_ends_though_its_relay_is_paused() {
         let moved = scope.spawn(|| rig.try_move(stage.id));
         eventually("the memory flows", || (most_received(&rig, 1) > 100_000).then_some(()));
         rig.0.pause(relay);
-        moved.join().unwrap().unwrap_err();
+        // The copy for its twin breaks, and the second try goes through the other relay.
+        moved.join().unwrap().unwrap();
     });
     stage.ends_whole();
 }

@@ -78,7 +78,8 @@ impl<'a> NewJob<'a> {
             feeds_a_fifo,
             callers_tmpdir: super::temporary_names::snapshot(),
         };
-        let (mut jobs, place) = (Jobs::new(dir), stages.last().expect("a pipeline has a stage").3);
+        let (mut jobs, place) =
+            (Jobs::expecting(dir, PLACED_WITHIN), stages.last().expect("a pipeline has a stage").3);
         node.launch(jobs::KIND, &format!("job {id}"), &jobs::creation(description), ends, place.0)?;
         let launch = || {
             let (began, is_safe) = (Instant::now(), |job: &Answer| job.copies.len() > 1);

@@ -109,7 +109,8 @@ fn processes() {
 ///
 /// One of the two has the standbys, which use up his quota there, and takes no more writes.
 fn memory() {
-    const BALLAST: usize = 2_000_000;
+    // Its state is twice this. One of over 1 MiB passes through the node in pieces, and takes none of the quota.
+    const BALLAST: usize = 520_000;
     let rig = small();
     let mut heavy = relay(&rig);
     let visitor =
