@@ -102,7 +102,10 @@ impl Source {
                 .iter_mut()
                 .for_each(|it| it.watch(Thread(self.root).siblings().into_iter()));
             self.stop_briefly(original, |it, original| {
-                it.learn_changes(original).map(|()| it.watch())
+                it.learn_changes(original)?;
+                it.cover();
+                it.watch();
+                Ok(())
             })?;
         }
         let mut throttles = false;
@@ -157,6 +160,12 @@ impl Source {
     /// Returns how many pages it has sent, once the twin has them.
     fn round(&mut self, original: &mut impl Original, throttles: bool) -> io::Result<u64> {
         self.figures.rounds += 1;
+        if self.memories.values().any(Sender::has_uncovered_area) {
+            self.stop_briefly(original, |it, _| {
+                it.cover();
+                Ok(())
+            })?;
+        }
         let due = self.survey_running(true)?;
         self.outbox.flush(original)?;
         // A direct read pins its pages first and fills them later, unseen. No thread stops until its read
@@ -206,6 +215,10 @@ impl Source {
         Ok(())
     }
 
+    fn cover(&mut self) {
+        self.memories.values_mut().for_each(Sender::cover);
+    }
+
     fn watch(&mut self) {
         if let Some(witness) = &mut self.witness {
             let living = self.threads.iter().filter(|it| self.memories.contains_key(&it.0));
@@ -222,8 +235,10 @@ impl Source {
             (threads != self.threads || self.memories.len() != known, false);
         for process in threads.chunk_by(|one, next| one.0 == next.0).filter(|it| is_living(it[0].0))
         {
-            let mut heard =
-                Heard { is_anything_possible: self.witness.is_none(), ..Heard::default() };
+            let has_same_threads =
+                self.threads.iter().filter(|it| it.0 == process[0].0).eq(process);
+            let is_anything_possible = self.witness.is_none() || !has_same_threads;
+            let mut heard = Heard { is_anything_possible, ..Heard::default() };
             if let Some(witness) = &mut self.witness {
                 process.iter().for_each(|it| witness.hear(Thread(it.1), &mut heard));
             }

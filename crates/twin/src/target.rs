@@ -44,6 +44,7 @@ impl Twin {
     ) -> io::Result<BTreeMap<Thread, Usages>> {
         let is_filled = self.puppets.processes().eq(self.memories.keys().copied());
         let moment = self.moment.filter(|_| is_filled).ok_or(io::ErrorKind::InvalidData)?;
+        self.memories.into_values().try_for_each(|it| it.complete(&self.puppets, site))?;
         let threads = self.builder.finish(moment, more, &mut self.puppets, site)?;
         self.puppets.cut_strings().map(|()| threads)
     }

@@ -2,6 +2,9 @@
 //!
 //! Each thread has a perf event on the entry of system calls. The kernel drops the harmless ones, and records
 //! the rest. After an unknown call or a lost record, and for a thread without an event, anything is possible.
+//! So it is if a thread has come or gone, as only those are heard that lived at both stops. No process changes
+//! another's mappings, unless they share them, which no twin is given.
+//!
 //! Only root can have such events. While one is open, each system call on the machine costs 0.1 µs more.
 
 use std::collections::BTreeMap;
@@ -63,8 +66,7 @@ pub(crate) struct Heard {
     pub has_changed_state: bool,
     pub has_moved_break: bool,
     pub has_moved_area: bool,
-    /// It has called `mprotect` or `madvise`.
-    pub has_adjusted_area: bool,
+    pub has_changed_access: bool,
     /// What was there may have gone. Any new area is private and anonymous, and has the usual flags.
     pub unmapped: Vec<Range<u64>>,
 }
@@ -141,10 +143,8 @@ impl Heard {
                 self.unmapped.push(range);
             }
             // Memory that may only be executed gets a protection key.
-            SYS_mprotect if third != PROT_EXEC => self.has_adjusted_area = true,
-            SYS_madvise if [MADV_DONTNEED, MADV_FREE, MADV_WILLNEED].contains(&third) => {
-                self.has_adjusted_area = true;
-            }
+            SYS_mprotect if third != PROT_EXEC => self.has_changed_access = true,
+            SYS_madvise if [MADV_DONTNEED, MADV_FREE, MADV_WILLNEED].contains(&third) => {}
             // If it has reaped a child, the list of threads shows that.
             SYS_wait4 if third & (WUNTRACED | WCONTINUED) == 0 => {}
             // The return from a handler puts the signal stack back as it was when that began.

@@ -1,5 +1,7 @@
 //! The two ways in which a stage moves: by a twin, and by CRIU when that fails.
 
+mod rounds;
+
 use std::fs;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -56,10 +58,12 @@ fn a_program_runs_while_its_twin_is_built_and_moves_by_criu_if_that_dies() {
     let mut job = large::start(&rig);
     let (command, original) = (rig.move_command(large::COMMAND), pid_of(&rig, large::COMMAND));
     let mut mover = rig.0.start(&command);
+    // Other tests' processes can have the same number, but not the same network.
     let name = |pid: Pid| {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
         let line = status.lines().find(|it| it.starts_with("NSpid:"))?;
-        line.split_whitespace().next_back().map(String::from)
+        let number = line.split_whitespace().next_back().map(String::from);
+        number.zip(fs::read_link(format!("/proc/{pid}/ns/net")).ok())
     };
     let (wanted, mut twin) = (name(original), None);
     while twin.is_none() {

@@ -1,6 +1,8 @@
 //! The checks and readings of a move whose results only a call of the program's can change.
 //!
 //! A move by a twin makes them while the program runs, and again in the last stop only if it has made such a call.
+//! What a harmless call or an outsider can change, such as a counter, a priority or a file's name, the twin reads in
+//! the last stop. So a move that goes on by CRIU must make them again.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -25,6 +27,11 @@ pub(super) struct Inspection {
 }
 
 impl Warden {
+    /// Both parts. The program must be held.
+    pub(super) fn inspect_whole(&mut self) -> io::Result<Inspection> {
+        self.inspect_held().and_then(|it| self.inspect_rest(it))
+    }
+
     /// The first part, for which the program must be held.
     pub(super) fn inspect_held(&mut self) -> io::Result<(Holdings, Settings)> {
         let holdings =

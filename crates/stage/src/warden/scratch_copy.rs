@@ -2,7 +2,8 @@
 //!
 //! Each round sends the pieces whose digests have changed. A large file is not even read again if it is known to
 //! be untouched: the kernel has reported no write and no close after writing, and at both rounds the program had
-//! it neither mapped nor open for writing. `inodes` makes the files, and `attributes` completes them.
+//! it neither mapped nor open for writing. Any other change takes an opening for writing that has come and gone,
+//! or a call that the kernel reports. `inodes` makes the files, and `attributes` completes them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -33,8 +34,8 @@ const PIECE_BYTES: u64 = 128 << 10;
 /// The source's side.
 #[derive(Default)]
 pub(super) struct Packer {
-    /// For each inode, the length and the digest of what the target has at each offset.
-    sent: BTreeMap<u64, BTreeMap<u64, (u64, u128)>>,
+    /// By inode.
+    sent: BTreeMap<u64, Sent>,
     changes: Option<OwnedFd>,
     /// The inode behind each watch that has reported nothing yet.
     watches: BTreeMap<i32, u64>,
@@ -42,9 +43,18 @@ pub(super) struct Packer {
     untouched: BTreeSet<u64>,
 }
 
+/// What the target has of a file: the length and the digest of each piece, by its offset, and holes elsewhere.
+///
+/// That holds whatever the program does to the file meanwhile. A digest is that of the very bytes that were sent.
+/// And an `Update` either drops all that the target has, or cuts off and overlaps no part of an earlier piece
+/// that it does not replace whole.
+#[derive(Default)]
+struct Sent(BTreeMap<u64, (u64, u128)>);
+
 #[derive(Clone, Serialize, Deserialize)]
 struct Update {
     inode: u64,
+    /// No piece reaches beyond this.
     size: u64,
     /// What the target has of it is to be dropped.
     is_fresh: bool,
@@ -123,26 +133,16 @@ impl Packer {
             Ok(file)
         };
         let (mut updates, mut paths, mut buffer) = (Vec::new(), Vec::new(), Vec::new());
+        // The target removes the others.
+        let listed = BTreeSet::from_iter(inodes.files().map(|it| it.0));
+        self.sent.retain(|it, _| listed.contains(it));
         for (inode, path) in inodes.files().filter(|it| !self.untouched.contains(&it.0)) {
             let Some(file) = open(inode, path)? else {
                 self.watches.retain(|_, it| *it != inode);
                 continue;
             };
-            let (all, sent) = (pieces_of(&file)?, self.sent.entry(inode).or_default());
-            let is_fresh =
-                sent.iter().any(|(offset, old)| all.get(offset).is_none_or(|&now| now < old.0));
-            sent.retain(|_, _| !is_fresh);
-            let mut pieces = Vec::new();
-            for piece in all {
-                if !is_held {
-                    wait.attend()?;
-                }
-                let old = sent.get(&piece.0).filter(|old| old.0 == piece.1);
-                if old.is_none() || old.map(|it| it.1) != Some(read(&file, piece, &mut buffer)?) {
-                    pieces.push(piece);
-                }
-            }
-            updates.push(Update { inode, size: file.metadata()?.len(), is_fresh, pieces });
+            let attend = || if is_held { Ok(()) } else { wait.attend() };
+            updates.push(self.sent.entry(inode).or_default().compare(inode, &file, attend)?);
             paths.push(path);
         }
         tunnel.queue(&Part::Files)?;
@@ -159,14 +159,50 @@ impl Packer {
                 }
             };
             for piece in pieces {
-                let digest = read(&file, piece, &mut buffer)?;
-                self.sent.entry(inode).or_default().insert(piece.0, (piece.1, digest));
+                self.sent.entry(inode).or_default().read(&file, piece, &mut buffer)?;
                 tunnel.write(&buffer, wait)?;
                 wait.attend()?;
                 total += piece.1;
             }
         }
         Ok(total)
+    }
+}
+
+impl Sent {
+    /// Each piece of the result must then be `read` and sent. `attend` is called before each is compared.
+    fn compare(
+        &mut self,
+        inode: u64,
+        file: &File,
+        mut attend: impl FnMut() -> io::Result<()>,
+    ) -> io::Result<Update> {
+        let size = file.metadata()?.len();
+        let all = pieces_of(file, size)?;
+        let is_fresh =
+            self.0.iter().any(|(offset, old)| all.get(offset).is_none_or(|&it| it < old.0));
+        self.0.retain(|_, _| !is_fresh);
+        let (mut pieces, mut buffer) = (Vec::new(), Vec::new());
+        for piece in all {
+            attend()?;
+            let old = self.0.get(&piece.0).filter(|old| old.0 == piece.1);
+            if old.is_none() || old.map(|it| it.1) != Some(read(file, piece, &mut buffer)?) {
+                pieces.push(piece);
+            }
+        }
+        Ok(Update { inode, size, is_fresh, pieces })
+    }
+
+    fn read(&mut self, file: &File, piece: (u64, u64), buffer: &mut Vec<u8>) -> io::Result<()> {
+        read(file, piece, buffer).map(|digest| _ = self.0.insert(piece.0, (piece.1, digest)))
+    }
+}
+
+impl Update {
+    /// Makes the target's copy ready for the pieces.
+    fn resize(&self, copy: &File) -> io::Result<()> {
+        let mut sizes = self.is_fresh.then_some(0).into_iter().chain([self.size]);
+        sizes.try_for_each(|size| copy.set_len(size))
     }
 }
 
@@ -184,9 +220,7 @@ impl Warden {
             self.asides.make(&inodes, scratch, &mut bind)?;
             let place = |update: Update| {
                 let path = self.asides.path(update.inode);
-                let file = open_aside(&path)?;
-                let sizes = update.is_fresh.then_some(0).into_iter().chain([update.size]);
-                sizes.into_iter().try_for_each(|size| file.set_len(size)).map(|()| (path, update))
+                update.resize(&open_aside(&path)?).map(|()| (path, update))
             };
             updates.into_iter().map(place).collect::<io::Result<Vec<_>>>()
         })?;
@@ -236,12 +270,12 @@ fn open_aside(path: &Path) -> io::Result<File> {
     Ok(rustix::fs::open(path, flags, Mode::empty())?.into())
 }
 
-/// The length at each offset. Holes are left out.
-fn pieces_of(file: &File) -> io::Result<BTreeMap<u64, u64>> {
-    let (mut pieces, mut offset, size) = (BTreeMap::new(), 0, file.metadata()?.len());
+/// The length at each offset, up to `size`. Holes are left out.
+fn pieces_of(file: &File, size: u64) -> io::Result<BTreeMap<u64, u64>> {
+    let (mut pieces, mut offset) = (BTreeMap::new(), 0);
     while offset < size {
         let found = seek(file, SeekFrom::Data(offset))
-            .and_then(|it| Ok((it, seek(file, SeekFrom::Hole(it))?)));
+            .and_then(|it| Ok((it, seek(file, SeekFrom::Hole(it))?.min(size))));
         let end;
         (offset, end) = match found {
             Err(Errno::NXIO) => break,
@@ -274,4 +308,54 @@ fn writable_inodes(pid: i32) -> Vec<u64> {
         written.flat_map(|it| statx(CWD, it.path(), AtFlags::STATX_DONT_SYNC, StatxFlags::INO));
     let maps = fs::read(format!("/proc/{pid}/maps")).unwrap_or_default();
     open.map(|it| it.stx_ino).chain(Mapping::all_in(&maps).map(|it| it.inode)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::fs::{MemfdFlags, memfd_create};
+
+    use super::*;
+
+    const SIZE: u64 = 4 * PIECE_BYTES;
+
+    fn contents(file: &File) -> Vec<u8> {
+        fs::read(format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(file))).unwrap()
+    }
+
+    /// The same bytes keep coming back to the same places, as when a file is saved anew.
+    fn change(file: &File, random: &mut fastrand::Rng) {
+        let (at, length) = (random.u64(..SIZE), random.u64(1..SIZE));
+        let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match random.u8(..12) {
+            0 => file.set_len(at).unwrap(),
+            1 => fallocate(file, hole, at, length).unwrap(),
+            2 => file.write_all_at(&[random.u8(..)], at).unwrap(),
+            3 | 4 => file.write_all_at(&vec![7; SIZE as usize], 0).unwrap(),
+            _ => {}
+        }
+    }
+
+    #[test]
+    fn a_file_that_is_cut_and_written_at_any_step_of_the_rounds_is_whole_after_the_last() {
+        for seed in 0..500 {
+            let [file, copy] =
+                [(); 2].map(|()| File::from(memfd_create("", MemfdFlags::CLOEXEC).unwrap()));
+            let (mut sent, mut random) = (Sent::default(), fastrand::Rng::with_seed(seed));
+            let mut buffer = Vec::new();
+            for is_held in [false, false, false, true] {
+                change(&file, &mut random);
+                let mut run = || {
+                    (!is_held).then(|| change(&file, &mut random));
+                    Ok(())
+                };
+                let update = sent.compare(0, &file, &mut run).unwrap();
+                update.resize(&copy).unwrap();
+                for piece in update.pieces {
+                    run().and_then(|()| sent.read(&file, piece, &mut buffer)).unwrap();
+                    copy.write_all_at(&buffer, piece.0).unwrap();
+                }
+            }
+            assert!(contents(&file) == contents(&copy), "seed {seed}");
+        }
+    }
 }

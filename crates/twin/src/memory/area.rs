@@ -31,7 +31,7 @@ const IMPLIED: [&str; 9] = ["rd", "wr", "ex", "sh", "mr", "me", "ms", "sd", "uw"
 /// It has been writable, and so counts as committed memory.
 pub(super) const ACCOUNTED: u16 = flag(b"ac");
 pub(super) const MAY_WRITE: u16 = flag(b"mw");
-pub(super) const DROPPABLE: u16 = flag(b"dp");
+const DROPPABLE: u16 = flag(b"dp");
 const NO_RESERVE: u16 = flag(b"nr");
 /// Those that no call takes away.
 pub(super) const LASTING: u16 =
@@ -157,6 +157,15 @@ impl Map {
 impl Area {
     pub fn is_shared(&self) -> bool {
         self.file.as_ref().is_some_and(|it| it.is_shared)
+    }
+
+    /// Whether it keeps its file open for writing.
+    pub fn may_write_file(&self) -> bool {
+        self.is_shared() && self.flags & MAY_WRITE != 0
+    }
+
+    pub fn can_be_tracked(&self) -> bool {
+        !self.is_shared() && self.flags & DROPPABLE == 0
     }
 
     pub fn is_writable(&self) -> bool {

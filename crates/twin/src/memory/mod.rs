@@ -2,7 +2,8 @@
 //!
 //! No call is replayed. The original's areas are compared with the twin's, and so are the pages that it
 //! *owns*, which are neither a file's nor the zero page. A page is sent unless it was sent before and is
-//! still write-protected. One that is no longer owned is dropped.
+//! still write-protected, for which `tracker` has the proof. One that is no longer owned is dropped. The last
+//! stop lists every area and scans every page, whatever the program was heard to do.
 
 mod area;
 mod landmarks;

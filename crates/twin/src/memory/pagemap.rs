@@ -35,7 +35,8 @@ impl Pagemap {
         File::open(format!("/proc/{}/pagemap", process.0)).map(Self)
     }
 
-    /// Adds the pages of a private area. If it `protects`, that is done as each page is looked at.
+    /// Adds the pages of a private area. If it `protects`, that is done as each page is looked at, and the kernel
+    /// leaves out any area that is not registered.
     pub fn scan(
         &self,
         range: &Range<u64>,
@@ -77,6 +78,30 @@ impl Pagemap {
         self.ask(pm_scan_arg { category_mask, ..about(range) }, |it| used.push(it.start..it.end))
     }
 
+    /// Whether all that is mapped there is registered with a `Tracker`.
+    pub fn is_tracked(&self, range: &Range<u64>) -> bool {
+        let (category_mask, mut is_tracked) = (PAGE_IS_WPALLOWED.into(), true);
+        let question = pm_scan_arg {
+            category_mask,
+            category_inverted: category_mask,
+            max_pages: 1,
+            ..about(range)
+        };
+        self.ask(question, |_| is_tracked = false).is_ok() && is_tracked
+    }
+
+    /// The pages of registered areas that are marked as unwritten.
+    pub fn marked(&self, range: &Range<u64>) -> io::Result<Ranges> {
+        let mut marked = Ranges::default();
+        let question = pm_scan_arg {
+            category_mask: (PAGE_IS_WPALLOWED | PAGE_IS_WRITTEN).into(),
+            category_inverted: PAGE_IS_WRITTEN.into(),
+            category_anyof_mask: (PAGE_IS_PRESENT | PAGE_IS_SWAPPED).into(),
+            ..about(range)
+        };
+        self.ask(question, |it| marked.push(it.start..it.end)).map(|()| marked)
+    }
+
     fn visit_entries(
         &self,
         range: &Range<u64>,
@@ -105,6 +130,9 @@ impl Pagemap {
             match unsafe { libc::ioctl(self.0.as_raw_fd(), PAGEMAP_SCAN, &raw mut question) } {
                 -1 => return Err(io::Error::last_os_error()),
                 count => found[..count as usize].iter().for_each(&mut visit),
+            }
+            if question.max_pages > 0 {
+                break;
             }
             question.start = question.walk_end;
         }

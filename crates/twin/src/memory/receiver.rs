@@ -1,11 +1,14 @@
 //! The target's side: giving one process of a twin its areas and pages.
+//!
+//! Nobody can write a file that some process runs, nor run one that a mapping may write. So the twin gets neither
+//! until the original has stopped for good, or it would hold on to them after the original has let go.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use super::area::{ACCOUNTED, Area, MAY_WRITE, Map};
+use super::area::{ACCOUNTED, Area, Map};
 use super::landmarks::Landmarks;
 use super::{Layout, PAGE, Ranges, overlap, runs, size};
 use crate::puppets::{Puppets, ROOM};
@@ -17,7 +20,9 @@ pub(crate) struct Receiver {
     process: Thread,
     memory: File,
     map: Map,
+    /// These two wait for `complete`.
     landmarks: Landmarks,
+    writing: Vec<Area>,
 }
 
 impl Receiver {
@@ -32,6 +37,7 @@ impl Receiver {
             memory,
             map: Map::read(process, false)?,
             landmarks: Landmarks::default(),
+            writing: Vec::new(),
         })
     }
 
@@ -41,27 +47,68 @@ impl Receiver {
         puppets: &Puppets,
         site: &mut dyn Site,
     ) -> io::Result<()> {
-        let Layout { map, landmarks, kept, dropped, warm } = layout;
+        let Layout { mut map, landmarks, kept, dropped, mut warm } = layout;
         if !map.within(&ROOM).is_empty() {
             return Err(io::Error::other("it has memory at the address that its twin needs"));
         }
+        warm = warm.without(&map.ranges(Area::may_write_file));
+        self.writing = map.areas.extract_if(.., |it| it.may_write_file()).collect();
+        self.landmarks = landmarks;
+        self.lay_out(map, [&kept, &dropped, &warm], puppets, site)
+    }
+
+    /// The original must have stopped for good.
+    pub fn complete(mut self, puppets: &Puppets, site: &mut dyn Site) -> io::Result<()> {
+        if !self.writing.is_empty() {
+            let (mut map, kept, none) =
+                (self.map.clone(), self.map.ranges(|_| true), Ranges::default());
+            map.areas.append(&mut self.writing);
+            map.areas.sort_by_key(|it| it.range.start);
+            self.lay_out(map, [&kept, &none, &none], puppets, site)?;
+        }
+        let (executable, mut file) = (&self.landmarks.executable, None);
+        // The kernel replaces no executable that is mapped, not even by itself.
+        if fs::read_link(format!("/proc/{}/exe", self.process.0))? != *executable {
+            let mut script = Script::default();
+            let path = script.text(executable);
+            let call = script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, libc::O_NONBLOCK]);
+            file = Some(puppets.run(self.process, &script, site)?.result(call) as u32);
+        }
+        let mut script = Script::default();
+        self.landmarks.set(&mut script, file);
+        file.inspect(|&it| _ = script.call(libc::SYS_close, args![it]));
+        puppets.run(self.process, &script, site).map(drop)
+    }
+
+    pub fn write(&self, pages: &Ranges, mut bytes: &[u8]) -> io::Result<()> {
+        if self.process.scatter(pages.iter(), bytes).is_ok() {
+            return Ok(());
+        }
+        // This is slower, but reaches pages that the program may not write.
+        pages.iter().try_for_each(|range| {
+            let part =
+                bytes.split_off(..size(&range) as usize).ok_or(io::ErrorKind::InvalidData)?;
+            self.memory.write_all_at(part, range.start).map_err(|error| {
+                io::Error::other(format!("a page could not be written to its twin: {error}"))
+            })
+        })
+    }
+
+    fn lay_out(
+        &mut self,
+        map: Map,
+        [kept, dropped, warm]: [&Ranges; 3],
+        puppets: &Puppets,
+        site: &mut dyn Site,
+    ) -> io::Result<()> {
         let mut run =
             |script: &mut Script| puppets.run(self.process, &std::mem::take(script), site);
         let script = &mut Script::default();
-        for gone in self.map.ranges(is_programs).without(&kept).iter() {
+        for gone in self.map.ranges(is_programs).without(kept).iter() {
             script.call(libc::SYS_munmap, args![gone.start, size(&gone)]);
         }
         if map.vdso != self.map.vdso {
             move_vdso(script, &self.map.vdso, &map.vdso);
-        }
-        if landmarks.executable != self.landmarks.executable {
-            let path = script.text(&landmarks.executable);
-            let file = script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, libc::O_NONBLOCK]);
-            let file = run(script)?.result(file) as u32;
-            landmarks.set(script, Some(file));
-            script.call(libc::SYS_close, args![file]);
-        } else if landmarks != self.landmarks {
-            landmarks.set(script, None);
         }
         for areas in runs::of(&map.areas) {
             let whole = runs::span(areas);
@@ -88,22 +135,8 @@ impl Receiver {
         if !has_all(&Map::read(self.process, false)?, &map) {
             return Err(io::Error::other("its mappings came out differently in its twin"));
         }
-        (self.map, self.landmarks) = (map, landmarks);
+        self.map = map;
         Ok(())
-    }
-
-    pub fn write(&self, pages: &Ranges, mut bytes: &[u8]) -> io::Result<()> {
-        if self.process.scatter(pages.iter(), bytes).is_ok() {
-            return Ok(());
-        }
-        // This is slower, but reaches pages that the program may not write.
-        pages.iter().try_for_each(|range| {
-            let part =
-                bytes.split_off(..size(&range) as usize).ok_or(io::ErrorKind::InvalidData)?;
-            self.memory.write_all_at(part, range.start).map_err(|error| {
-                io::Error::other(format!("a page could not be written to its twin: {error}"))
-            })
-        })
     }
 }
 
@@ -142,8 +175,7 @@ fn map_anew(script: &mut Script, like: &Area, range: &Range<u64>) {
         script.call(libc::SYS_mmap, args![start, size(range), libc::PROT_NONE, flags, -1, 0]);
         return;
     };
-    let writes = file.is_shared && like.flags & MAY_WRITE != 0;
-    let mode = libc::O_NONBLOCK | if writes { libc::O_RDWR } else { libc::O_RDONLY };
+    let mode = libc::O_NONBLOCK | if like.may_write_file() { libc::O_RDWR } else { libc::O_RDONLY };
     let (path, offset) = (script.text(&file.path), start.wrapping_sub(file.base));
     let file = script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, mode]);
     script.call(libc::SYS_mmap, args![start, size(range), libc::PROT_NONE, flags, file, offset]);

@@ -22,9 +22,6 @@ pub(crate) struct Sender {
     tracker: Option<Tracker>,
     landmarks: Landmarks,
     flags: Flags,
-    /// Since the last survey, nothing was heard that could reach the pages of files that it may not write. Those
-    /// are most of a small program's, and the slowest to scan.
-    has_same_code: bool,
     twin: Copy,
 }
 
@@ -59,7 +56,6 @@ impl Sender {
                 tracker: tracks.then(|| Tracker::attach(injector)).transpose()?,
                 landmarks: Landmarks::read(injector)?,
                 flags: Flags::Unknown,
-                has_same_code: false,
                 twin: Copy::default(),
             })
         })
@@ -78,14 +74,11 @@ impl Sender {
     /// Takes in what the process has done since the last stop. It must be held.
     pub fn hear(&mut self, original: &mut impl Original, heard: &Heard) -> io::Result<()> {
         if heard.is_anything_possible {
-            // Whoever was reading its memory during an `execve` keeps `is_gone` from noticing.
+            // Whoever was reading its memory during an `execve` keeps `is_gone` from noticing. The tracker then
+            // reaches no area of the new program, so all its pages count as written.
             self.memory = File::open(format!("/proc/{}/mem", self.process.0))?;
             self.pagemap = Pagemap::open(self.process)?;
         }
-        self.has_same_code = !(heard.is_anything_possible
-            || heard.has_changed_state
-            || heard.has_moved_area
-            || heard.has_adjusted_area);
         let heap = self.landmarks.heap();
         if heard.is_anything_possible || heard.has_moved_break {
             self.landmarks = original.inject(self.process, Landmarks::read)?;
@@ -96,6 +89,12 @@ impl Sender {
         };
         self.flags = match std::mem::replace(&mut self.flags, Flags::Unknown) {
             Flags::JustRead(_) if heard.has_moved_area => Flags::Unknown,
+            // It may now write a file that it could only read, which the caller must get to judge.
+            _ if heard.has_changed_access
+                && self.twin.map.areas.iter().any(Area::may_write_file) =>
+            {
+                Flags::Unknown
+            }
             Flags::JustRead(it) | Flags::Known(it) if is_untouched(&it) => Flags::Known(it),
             _ => Flags::Unknown,
         };
@@ -114,14 +113,28 @@ impl Sender {
         self.twin.due.pages()
     }
 
-    /// Works out which pages are due, and returns what the twin must do before it gets them, if anything.
+    /// Whether `cover` has anything to do.
+    pub fn has_uncovered_area(&self) -> bool {
+        let mut both = self.tracker.iter().flat_map(|it| Some((it, self.present_map().ok()?)));
+        both.any(|(tracker, map)| !tracker.uncovered(&map, &self.pagemap).is_empty())
+    }
+
+    /// Has the writes to its new areas tracked too. It must be held. The next survey meets any error again.
+    pub fn cover(&mut self) {
+        if let (Ok(map), Some(tracker)) = (self.present_map(), &mut self.tracker) {
+            tracker.cover(&map, &self.pagemap);
+        }
+    }
+
+    /// Works out which pages are due, and returns what the twin must do before it gets them, if anything. Only
+    /// if the process is held, and this `protects` nothing, is that sure to be all.
     /// An error may only mean that the process has just ended, if it is not held.
     pub fn survey(&mut self, protects: bool) -> io::Result<Option<Layout>> {
         // A file may have been replaced by one with the same inode, which the twin must check.
         let has_same_files = self.knows_flags();
         let (map, pages) = self.look(protects).inspect_err(|_| {
             self.flags = Flags::Unknown;
-            self.twin.due = self.twin.owned.clone();
+            (self.twin.due, self.twin.present) = (self.twin.owned.clone(), self.twin.owned.clone());
         })?;
         let twin = &mut self.twin;
         let (present, mut kept) =
@@ -177,30 +190,21 @@ impl Sender {
         }
     }
 
+    fn present_map(&self) -> io::Result<Map> {
+        Map::read(self.process, false).map(|it| it.with_flags_from(&self.twin.map))
+    }
+
     fn look(&mut self, protects: bool) -> io::Result<(Map, Pages)> {
-        let has_same_code =
-            std::mem::take(&mut self.has_same_code) && self.knows_flags() && !protects;
         let flagged = (!self.knows_flags()).then(|| Map::read(self.process, true)).transpose()?;
         flagged.iter().for_each(|it| self.flags = Flags::JustRead(it.ranges(Area::is_unusual)));
         let earlier = flagged.as_ref().unwrap_or(&self.twin.map);
-        let list = || Map::read(self.process, false).map(|it| it.with_flags_from(earlier));
-        if let Some(tracker) = self.tracker.as_ref().filter(|_| protects) {
-            // New areas may join old ones as they are registered, so the list is read again.
-            tracker.cover(&list()?);
-        }
-        let map = list()?;
+        let map = Map::read(self.process, false)?.with_flags_from(earlier);
+        self.tracker.iter_mut().try_for_each(|it| it.wipe(&self.pagemap))?;
         if map.vdso.is_empty() {
             return Err(io::Error::other("it has no vDSO"));
         }
         let mut pages = Pages::default();
         for area in map.areas.iter().filter(|it| !it.is_shared()) {
-            if has_same_code && area.file.is_some() && !area.is_writable() {
-                for range in self.twin.owned.within(&area.range) {
-                    pages.owned.push(range.clone());
-                    pages.unwritten.push(range);
-                }
-                continue;
-            }
             match self.tracker {
                 Some(_) => {
                     self.pagemap.scan(&area.range, area.file.is_some(), protects, &mut pages)

@@ -18,6 +18,8 @@ const PAGE: usize = 4096;
 struct Node {
     link: File,
     registers: Registers,
+    /// What it sends goes nowhere, and the answer is an error.
+    is_cut_off: bool,
 }
 
 pub fn run(is_first: bool, program: &str, moves: u32) {
@@ -25,7 +27,7 @@ pub fn run(is_first: bool, program: &str, moves: u32) {
     // SAFETY: the call takes three numbers. The program is to inherit nothing from whoever runs the tests.
     unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
     let link = io::stdin().as_fd().try_clone_to_owned().unwrap().into();
-    let mut node = Node { link, registers: Registers::default() };
+    let mut node = Node { link, registers: Registers::default(), is_cut_off: false };
     if is_first {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(["program", program]).stdin(Stdio::null()).stdout(Stdio::piped());
@@ -34,13 +36,23 @@ pub fn run(is_first: bool, program: &str, moves: u32) {
         io::read_to_string(output).unwrap();
     }
     for number in 0..moves {
-        let result =
-            if number.is_multiple_of(2) == is_first { node.send() } else { node.receive() };
+        let sends = number.is_multiple_of(2) == is_first;
+        if sends && program.ends_with("called_off") {
+            node.send_in_vain();
+        }
+        let result = if sends { node.send() } else { node.receive() };
         result.unwrap_or_else(|error| panic!("move {number} failed: {error}"));
     }
 }
 
 impl Node {
+    fn send_in_vain(&mut self) {
+        std::thread::sleep(Duration::from_millis(50));
+        self.is_cut_off = true;
+        Source::new(PROGRAM.0, vec![errors_name()]).copy_ahead(self).unwrap_err();
+        self.is_cut_off = false;
+    }
+
     fn send(&mut self) -> io::Result<()> {
         std::thread::sleep(Duration::from_millis(5));
         let mut source = Source::new(PROGRAM.0, vec![errors_name()]);
@@ -157,13 +169,17 @@ impl Site for Node {
 
 impl Read for Node {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        if self.is_cut_off {
+            std::thread::sleep(Duration::from_millis(10));
+            return Err(io::ErrorKind::TimedOut.into());
+        }
         self.link.read(into)
     }
 }
 
 impl Write for Node {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.link.write(bytes)
+        if self.is_cut_off { Ok(bytes.len()) } else { self.link.write(bytes) }
     }
 
     fn flush(&mut self) -> io::Result<()> {

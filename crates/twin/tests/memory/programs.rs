@@ -13,9 +13,12 @@ use std::time::Duration;
 use libc::*;
 
 /// The name of each test, its program, and how often that is moved.
-pub const ALL: [(&str, fn(), u32); 7] = [
+pub const ALL: [(&str, fn(), u32); 10] = [
     ("mappings_that_change_at_random_are_carried", churn, 40),
     ("the_parts_of_a_split_mapping_join_again", rejoin, 20),
+    ("writes_are_carried_after_mremap_has_joined_a_neighbour", adjoin, 20),
+    ("so_they_are_if_that_was_in_a_move_that_was_called_off", adjoin, 20),
+    ("a_constant_page_is_carried_from_wherever_it_is", keep_constant, 6),
     ("pages_that_a_direct_read_fills_are_carried", read_directly, 24),
     ("a_program_that_writes_faster_than_the_copy_moves", scribble, 3),
     ("a_stack_and_a_heap_grow_across_moves", grow, 20),
@@ -149,6 +152,49 @@ fn rejoin() {
     }
 }
 
+/// Once a page fault shows that its block is protected, it joins a page to that, and then lets the move be.
+fn adjoin() {
+    const PAGES: usize = 2048;
+    let (mut block, mut rest) = (Block::new(PAGES + 1, 0), 0_u32);
+    // Far from the others, and never written, so that it can join any area.
+    let mut spare = Block::new(1, MAP_32BIT);
+    (0..PAGES).for_each(|page| block.write(page, 1));
+    for step in 2.. {
+        std::thread::sleep(Duration::from_millis(1));
+        let before = faults();
+        block.write(0, step);
+        rest = rest.saturating_sub(1);
+        if faults() > before && rest == 0 {
+            let (flags, place) = (MREMAP_MAYMOVE | MREMAP_FIXED, block.page(PAGES));
+            assert_eq!(unsafe { mremap(spare.start, PAGE, PAGE, flags, place) }, place);
+            drop(spare);
+            (spare, rest) = (Block::new(1, MAP_32BIT), 30);
+        }
+        (0..PAGES / 10).for_each(|page| block.write(page, step));
+    }
+}
+
+/// Like a library's table of addresses, the page is a file's that was changed and is now read-only.
+fn keep_constant() {
+    let (file, flags) = (File::open("/proc/self/exe").unwrap(), MAP_PRIVATE | MAP_FIXED);
+    let start = unsafe { mmap(0xf000 as _, PAGE, WRITABLE, flags, file.as_raw_fd(), 0) };
+    assert_ne!(start, MAP_FAILED);
+    let mut block = Block { start, words: vec![0], in_file: Vec::new() };
+    block.write(0, 7);
+    block.protect(0, PROT_READ);
+    loop {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+fn faults() -> i64 {
+    unsafe {
+        let mut usage = std::mem::zeroed();
+        getrusage(RUSAGE_SELF, &raw mut usage);
+        usage.ru_minflt
+    }
+}
+
 fn overlay() {
     loop {
         let mut block = Block::new(2, MAP_NORESERVE);
@@ -168,11 +214,6 @@ fn read_directly() {
     std::fs::write(path, [1, 2].map(|part| vec![part; PAGES * PAGE]).concat()).unwrap();
     let (file, mut block) = (File::open(path).unwrap(), Block::new(PAGES, 0));
     rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT).unwrap();
-    let faults = || unsafe {
-        let mut usage = std::mem::zeroed();
-        getrusage(RUSAGE_SELF, &raw mut usage);
-        usage.ru_minflt
-    };
     for part in [1, 2].into_iter().cycle() {
         let before = faults();
         let bytes = unsafe { std::slice::from_raw_parts_mut(block.start.cast(), block.size()) };

@@ -1,0 +1,114 @@
+//! Whatever a program does between the rounds in which it is copied to its twin, the twin has in the end.
+
+use std::process::{Command, Stdio};
+
+use crate::confinement::pid_of;
+use crate::shell::open_to_all;
+use crate::signals::compile;
+use crate::{Job, Rig, as_nobody};
+
+/// The program checks itself, until its input ends.
+#[track_caller]
+fn holds_under_moves(rig: &Rig, command: &str, moves: usize) {
+    let job = Job::start(as_nobody(rig, "run -v --churn 50").arg(command));
+    job.await_said(&["by a twin"], moves);
+    job.finish().expect(0, &[]);
+}
+
+/// Each worker changes a page, a flag and the break, and ends. No thread that lives on makes such a call meanwhile.
+const WORKERS: &str = r#"
+#include <assert.h>
+#include <semaphore.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+enum { COUNT = 40, PAGE = 4096 };
+static sem_t turns[COUNT], done;
+static char *constant[COUNT], *wiped[COUNT], *end;
+static int file;
+static void *work(void *which) {
+    long it = (long)which;
+    while (sem_wait(&turns[it])) {}
+    assert(syscall(SYS_brk, 0) == (long)end);
+    end = (char *)sbrk(PAGE) + PAGE;
+    *(constant[it] = mmap(0, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0)) = 7;
+    *(wiped[it] = mmap(0, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) = 7;
+    assert(!mprotect(constant[it], PAGE, PROT_READ) && !madvise(wiped[it], PAGE, MADV_WIPEONFORK));
+    return sem_post(&done), NULL;
+}
+int main(void) {
+    pthread_t threads[COUNT];
+    int status;
+    file = open("/usr/bin/env", O_RDONLY);
+    while (!poll(&(struct pollfd){0, POLLIN}, 1, 0)) {
+        for (long it = 0; it < COUNT; it++) pthread_create(&threads[it], 0, work, (void *)it);
+        end = sbrk(0);
+        for (int it = 0; it < COUNT; it++) usleep(15000), sem_post(&turns[it]), assert(!sem_wait(&done));
+        for (int it = 0; it < COUNT; it++) pthread_join(threads[it], 0);
+        if (!fork()) {
+            for (int it = 0; it < COUNT; it++) assert(*constant[it] == 7 && *wiped[it] == 0);
+            _exit(0);
+        }
+        assert(wait(&status) > 0 && status == 0);
+        for (int it = 0; it < COUNT; it++) munmap(constant[it], PAGE), munmap(wiped[it], PAGE);
+    }
+}"#;
+
+#[test]
+fn the_calls_of_a_thread_that_has_ended_are_not_missed() {
+    let rig = open_to_all();
+    compile(&rig, "workers", WORKERS);
+    holds_under_moves(&rig, "./workers", 20);
+}
+
+/// It begins anew once a page fault shows that it is being copied, and then keeps the rounds going by writes alone.
+const SUCCESSOR: &str = r#"
+#include <sys/resource.h>
+static volatile char pages[2000][4096];
+static long faults(void) {
+    struct rusage usage;
+    return getrusage(RUSAGE_SELF, &usage), usage.ru_minflt;
+}
+int main(int count, char **words) {
+    while (!poll(&(struct pollfd){0, POLLIN}, 1, 1)) {
+        long before = faults(), is_old = pages[0][0];
+        for (int it = 0; it < 2000; it++) pages[it][0] = 1;
+        if (count == 1 && !is_old) write(1, "\n", 1);
+        if (count == 1 && is_old && faults() > before + 100) execl(words[0], words[0], "again", NULL);
+    }
+    puts("whole");
+}"#;
+
+/// Its read of the process's memory never ends, as the page that it is to fill never comes.
+const READER: &str = r#"
+#include <linux/userfaultfd.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+int main(int count, char **words) {
+    int faults = syscall(SYS_userfaultfd, 0), memory = open(words[1], O_RDONLY);
+    char *page = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    ioctl(faults, UFFDIO_API, &(struct uffdio_api){UFFD_API});
+    ioctl(faults, UFFDIO_REGISTER, &(struct uffdio_register){{(long)page, 4096}, UFFDIO_REGISTER_MODE_MISSING});
+    pread(memory, page, 1, strtol(words[2], 0, 16));
+}"#;
+
+#[test]
+fn a_program_that_begins_during_a_move_has_all_its_pages_though_the_old_ones_are_being_read() {
+    let rig = open_to_all();
+    compile(&rig, "successor", SUCCESSOR);
+    compile(&rig, "reader", READER);
+    let mut job = rig.start("", "./successor");
+    job.read_line();
+    let process = format!("/proc/{}", pid_of(&rig, "./successor"));
+    let maps = std::fs::read_to_string(format!("{process}/maps")).unwrap();
+    let mut reader = Command::new(rig.path().join("reader"));
+    reader.arg(format!("{process}/mem")).arg(maps.split_once('-').unwrap().0);
+    let mut reader = reader.stdin(Stdio::null()).spawn().unwrap();
+    let (call, wanted) = (format!("/proc/{}/syscall", reader.id()), libc::SYS_pread64);
+    crate::eventually("the read to begin", || {
+        std::fs::read_to_string(&call).unwrap().starts_with(&format!("{wanted} "))
+    });
+    let moved = rig.command(&rig.move_command("./successor")).output().unwrap();
+    reader.kill().and_then(|()| reader.wait()).unwrap();
+    assert!(crate::text(&moved.stdout).contains("by a twin"), "{moved:?}");
+    assert_eq!(job.finish().expect(0, &[]), "whole\n");
+}

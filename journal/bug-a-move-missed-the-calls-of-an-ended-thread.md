@@ -1,0 +1,25 @@
+# A move missed the calls of a thread that had ended
+
+Status: fixed.
+
+**Who found it.** An independent test of the moves. Threads that each loaded a library and ended left that with a wrong table, in 5 runs of 5. Python that imports in threads crashed.
+
+**Cause.** The witness was asked only about the threads that lived at a stop. What an ended one had done with `mmap`, `mprotect`, `madvise` or `brk` counted as not done,
+so the twin lacked read-only pages, flags, or the new break.
+
+**Fix.** If a process's threads are not those of the last stop, anything is possible.
+
+**Test.** `ways::rounds::the_calls_of_a_thread_that_has_ended_are_not_missed`, which failed in 3 runs of 3 without it. Its first version also failed with the fix, as its workers could overlap after a stop.
+
+**Cost.** The last stop reads `smaps` again if a thread has ended since the last round.
+
+## Every shortcut of the last stop
+
+| it skips | now |
+| --- | --- |
+| Pages that are marked as unwritten | Kept, [with a proof](bug-pages-went-back-to-older-values.md). |
+| The scan of files' read-only pages | [Deleted](bug-a-twin-lacked-pages-after-execve.md). |
+| The state, the flags of areas and the break, if no call was heard | Kept. A thread that came or went, an `execve`, a lost record and any unknown call make it read them again. |
+| The inspection, if no call was heard | Kept for a twin, which reads in the last stop what changes without such a call. An `mprotect` beside a shared mapping that may be written now repeats it too. A move that fell to CRIU in the last stop used the old one, and now makes its own. Both were found by reading. |
+| Pieces of `$TMPDIR` with the same digest | Kept, [with a proof](bug-a-move-zeroed-part-of-a-file.md). |
+| Large files there that nobody could write | Kept. Any change takes an opening for writing, which is either seen in a stop or reported when it is closed, or a call that is reported. |
