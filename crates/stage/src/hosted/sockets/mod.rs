@@ -154,12 +154,12 @@ impl Sockets {
         self.served().for_each(|path| path.is_listening = false);
     }
 
-    /// `dump` is the one that is wanted, and `has_crashed` says how the program has ended, if it has.
+    /// `dump` is the one that is wanted, and `status` that of the program's first process, if it has ended.
     pub fn hear(
         &mut self,
         (news, mut files): (SocketNews, Vec<OwnedFd>),
         dump: u64,
-        has_crashed: bool,
+        status: Option<u8>,
     ) -> io::Result<()> {
         match news {
             SocketNews::Made(relays) => {
@@ -199,7 +199,11 @@ impl Sockets {
                 )));
             }
             SocketNews::Vouched => {
-                let ending = if has_crashed { Ending::Reset } else { Ending::Clean };
+                // A server's clients see no exit status.
+                let has_failed =
+                    |it| it != 0 && self.is_server() || crate::fatal_signal(it).is_some();
+                let ending =
+                    if status.is_some_and(has_failed) { Ending::Reset } else { Ending::Clean };
                 for id in std::mem::take(&mut self.vouching) {
                     self.table.unproved.remove(&id);
                     self.table.wake(id).into_iter().for_each(|relay| relay.prove(ending));
