@@ -20,7 +20,7 @@ use crate::trace::{CALL_STOP, Registers, Thread};
 use crate::{Site, args};
 
 /// Where each process has its scripts. The kernel puts nothing near it unless it is asked to.
-pub(crate) const ROOM: Range<u64> = 0x4200_0000_0000..0x4200_0400_0000;
+pub const ROOM: Range<u64> = 0x4200_0000_0000..0x4200_0400_0000;
 /// What comes before this is for moving the vDSO.
 const SCRIPT: u64 = ROOM.start + (1 << 20);
 /// The last word of the room is an instruction that makes a system call.
