@@ -1,9 +1,13 @@
 //! The calls on sockets that both halves of a stage need, and that `rustix` lacks.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::net::sockopt::socket_domain;
+use rustix::net::{AddressFamily, SocketAddrAny, getpeername, getsockname};
+use serde::{Deserialize, Serialize};
 
 const SIOCATMARK: libc::Ioctl = 0x8905;
 
@@ -17,6 +21,55 @@ pub(crate) mod state {
     pub const CLOSED: u8 = 7;
     pub const CLOSE_WAIT: u8 = 8;
     pub const LISTEN: u8 = 10;
+}
+
+/// Tells one end of an open TCP connection from all others, since the kernel lets no two in one network have the
+/// same addresses. A socket whose connection has ended keeps its addresses, which a later one may have too. So it
+/// has no `Ends`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Ends {
+    network: u64,
+    local: SocketAddr,
+    peer: SocketAddr,
+}
+
+impl Ends {
+    pub fn of(socket: impl AsFd) -> Option<Self> {
+        let canonical = |address: SocketAddrAny| {
+            SocketAddr::try_from(address).ok().map(|it| (it.ip().to_canonical(), it.port()).into())
+        };
+        // This is the call that fails once the connection has ended.
+        let peer = canonical(getpeername(&socket).ok()??)?;
+        let local = canonical(getsockname(&socket).ok()?)?;
+        (tcp_info(&socket).tcpi_state != 0).then(|| Self {
+            network: network_of(&socket),
+            local,
+            peer,
+        })
+    }
+
+    /// Those of its peer, if that is in the same network.
+    pub fn of_peer(socket: impl AsFd) -> Option<Self> {
+        Self::of(socket).map(|it| Self { local: it.peer, peer: it.local, ..it })
+    }
+}
+
+/// No other socket has it until the machine restarts, whereas the numbers of inodes come round again.
+pub(crate) fn cookie(socket: impl AsFd) -> io::Result<u64> {
+    long_number(socket, libc::SO_COOKIE)
+}
+
+pub(crate) fn network_of(socket: impl AsFd) -> u64 {
+    long_number(socket, libc::SO_NETNS_COOKIE).unwrap_or_default()
+}
+
+pub(crate) fn is_unix(socket: impl AsFd) -> bool {
+    socket_domain(socket) == Ok(AddressFamily::UNIX)
+}
+
+fn long_number(socket: impl AsFd, name: i32) -> io::Result<u64> {
+    let value = option(socket, libc::SOL_SOCKET, name, size_of::<u64>())?;
+    Ok(u64::from_ne_bytes(value.try_into().unwrap_or_default()))
 }
 
 /// Some options must be asked for with their exact size.

@@ -1,5 +1,8 @@
 //! A move is invisible to a program's sleeps, signals and long calls, and no signal undoes its hold.
 
+mod repeated_waits;
+mod transfers;
+
 use std::fs;
 use std::io::Read;
 use std::process::Command;

@@ -5,18 +5,16 @@
 //! it. A program that handles no signals may never look for any of that. So the rest of such a call is
 //! worked out here, and `threads` has the thread do it before it returns to the program.
 
-use std::collections::VecDeque;
-use std::os::fd::OwnedFd;
+mod transfer;
+
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, fcntl_getfl, statx};
 use serde::{Deserialize, Serialize};
 
+use self::transfer::{Call, Transfer};
 use super::clocks::Clocks;
-use super::holdings::field;
 use super::sleep::Sleep;
 use super::trace::{Registers, Thread};
-use crate::socket_calls;
 
 /// The kernel's own results for a call that it is to start again: unless a handler forbids that, in
 /// any case, unless a handler runs, and from a deadline that it has kept.
@@ -30,14 +28,13 @@ pub(super) const EINTR: i64 = -(libc::EINTR as i64);
 const SYS_POLL: i64 = 7;
 const SYS_EPOLL_WAIT: i64 = 232;
 /// These end with `EINTR`, most of them only on a socket that has a timeout, and have then done nothing.
-const TRANSFERS: [i64; 16] = [
+const TRANSFERS: [i64; 18] = [
     libc::SYS_accept,
     libc::SYS_accept4,
     libc::SYS_connect,
     libc::SYS_recvmmsg,
     libc::SYS_sendmmsg,
     libc::SYS_semop,
-    libc::SYS_semtimedop,
     libc::SYS_io_uring_enter,
     libc::SYS_read,
     libc::SYS_readv,
@@ -47,12 +44,12 @@ const TRANSFERS: [i64; 16] = [
     libc::SYS_writev,
     libc::SYS_sendto,
     libc::SYS_sendmsg,
+    libc::SYS_sendfile,
+    libc::SYS_preadv2,
+    libc::SYS_pwritev2,
 ];
-const RECEIVES: [i64; 4] = [libc::SYS_read, libc::SYS_readv, libc::SYS_recvfrom, libc::SYS_recvmsg];
 const WALL_CLOCKS: [i32; 4] =
     [libc::CLOCK_REALTIME, libc::CLOCK_MONOTONIC, libc::CLOCK_BOOTTIME, libc::CLOCK_TAI];
-/// The kernel moves no more in one call.
-const TRANSFER_BYTES_MAX: u64 = 0x7fff_f000;
 pub(super) const SYSCALL_BYTES: u64 = 2;
 /// A function may keep data this far below its stack pointer.
 const RED_ZONE_BYTES: u64 = 128;
@@ -67,11 +64,13 @@ pub(super) enum Rest {
     Until(Duration),
     /// It waits without a limit, and no handler may run before it has begun again.
     Endless,
-    /// How many bytes are done, and the address and the length of each buffer that is left.
-    Bytes(u64, VecDeque<(u64, u64)>),
+    Transfer(Transfer),
     /// A `sendfile` or the like has copied `done` bytes, and the node has taken the next `kept` as well. The
     /// call is made again for just those, so that the program is told of them.
-    Copy { done: u64, kept: u64 },
+    Copy {
+        done: u64,
+        kept: u64,
+    },
     /// The kernel resumes a wait of some kind, which only it can do.
     Unknown,
 }
@@ -96,9 +95,16 @@ impl Rest {
             }
         }
         let (number, arguments) = (registers.call(), registers.arguments());
+        let (call, frame) =
+            (Call::of(thread, registers), [registers.stack(), registers.instruction()]);
+        let began = || {
+            let slept = sleep.length(thread, frame);
+            clocks.read()[0].saturating_sub(slept)
+        };
         match result {
             _ if number < 0 || registers.is_wound_back() => Self::Nothing,
             ERESTARTNOINTR | ERESTARTNOHAND => Self::Again,
+            EINTR if let Some(rest) = Transfer::unbegun(call, began) => Self::Transfer(rest),
             EINTR | ERESTART_RESTARTBLOCK => {
                 let Some(timeout) = Timeout::of(number, arguments) else {
                     return if result == EINTR { Self::Nothing } else { Self::Unknown };
@@ -109,34 +115,20 @@ impl Rest {
                 let now = clocks.read()[0];
                 left.and_then(|left| now.checked_add(left)).map_or(Self::Nothing, Self::Until)
             }
+            1.. if call.is_short_peek(result as u64) => {
+                registers.set_result(ERESTARTNOHAND);
+                Self::Nothing
+            }
             1.. => {
-                let Some(buffers) = buffers(thread, number, arguments) else {
-                    return Self::Nothing;
-                };
-                let mut rest = Self::Bytes(0, buffers);
-                let is_short = rest.goes_on(result);
-                match rest {
-                    _ if !is_short => Self::Nothing,
-                    _ if waits_for_all(thread, number, arguments) => rest,
-                    Self::Bytes(done, left) if RECEIVES.contains(&number) => {
-                        Self::up_to_low_mark(done, left, low_mark(thread, number, arguments))
-                    }
-                    _ => Self::Nothing,
-                }
+                Transfer::short(call, result as u64, began).map_or(Self::Nothing, Self::Transfer)
             }
             _ => Self::Nothing,
         }
     }
 
-    /// A read waits for as many bytes as `SO_RCVLOWAT` says, if it has room for them.
-    fn up_to_low_mark(done: u64, mut left: VecDeque<(u64, u64)>, mark: u64) -> Self {
-        let mut owed = mark.saturating_sub(done);
-        left.retain_mut(|(_, length)| {
-            *length = owed.min(*length);
-            owed -= *length;
-            *length > 0
-        });
-        if left.is_empty() { Self::Nothing } else { Self::Bytes(done, left) }
+    /// When the warden must end the call that it has the thread make, since no argument can say that.
+    pub fn alarm(&self) -> Option<Duration> {
+        if let Self::Transfer(it) = self { it.deadline } else { None }
     }
 
     /// `None` unless the thread has just been stopped in a copy, of which the node has kept so many bytes.
@@ -159,7 +151,7 @@ impl Rest {
                         arguments[index] = milliseconds.min(i32::MAX as u128) as u64;
                     }
                     Timeout::Timespec(index) => {
-                        arguments[index] = at.stack().checked_sub(RED_ZONE_BYTES + 16)?;
+                        arguments[index] = room_below(&at)?;
                         let seconds = left.as_secs().min(i64::MAX as u64);
                         thread.write(arguments[index], &[seconds, left.subsec_nanos().into()])?;
                     }
@@ -169,51 +161,29 @@ impl Rest {
             Self::Copy { kept, .. } => {
                 arguments[if number == libc::SYS_sendfile { 3 } else { 4 }] = *kept;
             }
-            Self::Bytes(_, buffers) => {
-                let ([descriptor, _, flags, ..], &(address, length)) =
-                    (arguments, buffers.front()?);
-                match number {
-                    libc::SYS_getrandom => (arguments[0], arguments[1]) = (address, length),
-                    libc::SYS_sendfile => arguments[3] = length,
-                    libc::SYS_readv => {
-                        (number, arguments) =
-                            (libc::SYS_read, [descriptor, address, length, 0, 0, 0])
-                    }
-                    libc::SYS_sendmsg | libc::SYS_recvmsg => {
-                        number = if number == libc::SYS_sendmsg {
-                            libc::SYS_sendto
-                        } else {
-                            libc::SYS_recvfrom
-                        };
-                        arguments = [descriptor, address, length, flags, 0, 0];
-                    }
-                    _ => {
-                        number = if number == libc::SYS_writev { libc::SYS_write } else { number };
-                        (arguments[1], arguments[2]) = (address, length);
-                    }
-                }
-            }
+            Self::Transfer(it) => (number, arguments) = it.next_call(Call::of(thread, &at), &at)?,
         }
         Some(at.calling(at.instruction().wrapping_sub(SYSCALL_BYTES), number, arguments))
     }
 
-    /// Takes in the result of a call, and says whether to make another.
-    pub fn goes_on(&mut self, result: i64) -> bool {
-        let Self::Bytes(done, buffers) = self else { return is_interruption(result) };
-        let mut count = result.max(0) as u64;
-        *done = done.saturating_add(count);
-        buffers.retain_mut(|(address, length)| {
-            let part = count.min(*length);
-            (*address, *length, count) = (address.wrapping_add(part), *length - part, count - part);
-            *length > 0
-        });
-        !buffers.is_empty() && (result > 0 || is_interruption(result))
+    /// Takes in the registers with which such a call has `ended`, and says whether to make another.
+    pub fn goes_on(
+        &mut self,
+        thread: Thread,
+        at: &Registers,
+        ended: &Registers,
+        now: Duration,
+    ) -> bool {
+        match self {
+            Self::Transfer(it) => it.goes_on(Call::of(thread, at), ended, now),
+            _ => is_interruption(ended.result()),
+        }
     }
 
     /// What the program is told. A call that has moved bytes returns their count, whatever ended it.
     pub fn result(&self, last: i64) -> i64 {
         match *self {
-            Self::Bytes(done, _) => done as i64,
+            Self::Transfer(ref it) => it.result(last),
             Self::Copy { done: 0, .. } if last == EINTR => ERESTARTSYS,
             Self::Copy { done: done @ 1.., .. } => (done as i64).saturating_add(last.max(0)),
             _ => last,
@@ -236,7 +206,7 @@ impl Timeout {
             libc::SYS_futex if second & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT => {
                 Self::Timespec(3)
             }
-            libc::SYS_epoll_pwait2 => Self::Timespec(3),
+            libc::SYS_epoll_pwait2 | libc::SYS_semtimedop => Self::Timespec(3),
             libc::SYS_io_getevents => Self::Timespec(4),
             libc::SYS_clock_nanosleep | libc::SYS_futex => Self::Absent,
             _ if TRANSFERS.contains(&number) => Self::Absent,
@@ -251,9 +221,10 @@ pub(super) fn is_copy(number: i64) -> bool {
 }
 
 /// Whether such a call can wait for a time that counts from its start.
-pub(super) fn may_be_timed(number: i64, arguments: [u64; 6]) -> bool {
+pub(super) fn may_be_timed(thread: Thread, number: i64, arguments: [u64; 6]) -> bool {
     number == libc::SYS_restart_syscall
         || Timeout::of(number, arguments).is_some_and(|it| !matches!(it, Timeout::Absent))
+        || Call { thread, number, arguments }.timeout().is_some()
 }
 
 /// Whether the kernel can resume this timed wait by itself.
@@ -273,7 +244,9 @@ pub(super) fn has_own_mask(at: &Registers) -> bool {
 pub(super) fn is_resuming(now: &Registers, then: &Registers) -> Option<bool> {
     (now.arguments() == then.arguments() && now.stack() == then.stack()).then_some(())?;
     match then.instruction().wrapping_sub(now.instruction()) {
-        0 if now.result() == ERESTART_RESTARTBLOCK => Some(now.call() == libc::SYS_restart_syscall),
+        0 if now.result() != ERESTART_RESTARTBLOCK => None,
+        0 if now.call() == libc::SYS_restart_syscall => Some(true),
+        0 if now.whole_call() == then.whole_call() => Some(false),
         SYSCALL_BYTES if now.result() == libc::SYS_restart_syscall => Some(false),
         _ => None,
     }
@@ -321,78 +294,9 @@ fn resumed_call(place: &str, [first, ..]: [u64; 6]) -> Option<i64> {
     }
 }
 
-fn buffers(thread: Thread, number: i64, arguments: [u64; 6]) -> Option<VecDeque<(u64, u64)>> {
-    let [first, second, third, fourth, ..] = arguments;
-    let [list, count] = match number {
-        libc::SYS_getrandom => return Some([(first, second)].into()),
-        libc::SYS_read | libc::SYS_write | libc::SYS_sendto | libc::SYS_recvfrom => {
-            return Some([(second, third)].into());
-        }
-        libc::SYS_sendfile => return Some([(0, fourth.min(TRANSFER_BYTES_MAX))].into()),
-        libc::SYS_readv | libc::SYS_writev => [second, third],
-        libc::SYS_recvmsg | libc::SYS_sendmsg => thread.words(second.checked_add(16)?)?,
-        _ => return None,
-    };
-    let bytes = thread.read(list, 16 * count.min(libc::UIO_MAXIOV as u64) as usize)?;
-    let word = u64::from_ne_bytes;
-    Some(bytes.as_chunks().0.chunks_exact(2).map(|it| (word(it[0]), word(it[1]))).collect())
-}
-
-/// Whether only a signal or an error makes the call return before it has done all that it was asked.
-fn waits_for_all(thread: Thread, number: i64, arguments: [u64; 6]) -> bool {
-    let [descriptor, _, third, fourth, ..] = arguments.map(|it| it as i32);
-    let link = format!("/proc/{}/fd/{descriptor}", thread.0);
-    // From the cache, since asking a FUSE file would wait for its server.
-    let file = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok();
-    let kind = file.map(|it| FileType::from_raw_mode(it.stx_mode.into()));
-    let info = thread.text(&format!("fdinfo/{descriptor}"));
-    let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
-    let blocks = flags.is_some_and(|it| it & OFlags::NONBLOCK.bits() == 0);
-    // These are `/dev/zero`, `/dev/full` and the two random ones.
-    let is_endless = kind == Some(FileType::CharacterDevice)
-        && file
-            .is_some_and(|it| it.stx_rdev_major == 1 && [5, 7, 8, 9].contains(&it.stx_rdev_minor));
-    match number {
-        libc::SYS_getrandom => true,
-        libc::SYS_read => is_endless,
-        libc::SYS_write | libc::SYS_writev => {
-            blocks && matches!(kind, Some(FileType::Fifo | FileType::Socket))
-        }
-        libc::SYS_sendto => blocks && fourth & libc::MSG_DONTWAIT == 0,
-        libc::SYS_sendmsg => blocks && third & libc::MSG_DONTWAIT == 0,
-        libc::SYS_sendfile => blocks && kind == Some(FileType::Socket),
-        libc::SYS_readv => false,
-        _ => {
-            let flags = if number == libc::SYS_recvmsg { third } else { fourth };
-            let asked = flags & (libc::MSG_WAITALL | libc::MSG_DONTWAIT | libc::MSG_PEEK);
-            blocks && asked == libc::MSG_WAITALL && stream(thread, descriptor).is_some()
-        }
-    }
-}
-
-/// The fewest bytes with which this call returns from a socket, unless that has ended.
-fn low_mark(thread: Thread, number: i64, arguments: [u64; 6]) -> u64 {
-    let flags = match number {
-        libc::SYS_recvmsg => arguments[2] as i32,
-        libc::SYS_recvfrom => arguments[3] as i32,
-        _ => 0,
-    };
-    let waits = |socket: &OwnedFd| {
-        flags & (libc::MSG_DONTWAIT | libc::MSG_PEEK | libc::MSG_OOB) == 0
-            && fcntl_getfl(socket).is_ok_and(|it| !it.contains(OFlags::NONBLOCK))
-    };
-    let socket = stream(thread, arguments[0] as i32).filter(waits);
-    socket
-        .and_then(|it| socket_calls::number(it, libc::SOL_SOCKET, libc::SO_RCVLOWAT).ok())
-        .map_or(1, |mark| mark as u64)
-}
-
-/// The socket, if it is a stream. A short datagram is whole, whatever the flags of the call that received it.
-fn stream(thread: Thread, descriptor: i32) -> Option<OwnedFd> {
-    let name = std::fs::read_link(format!("/proc/{}/fd/{descriptor}", thread.0)).ok()?;
-    let process = thread.first().filter(|_| name.to_string_lossy().starts_with("socket:"))?;
-    let socket = super::holdings::duplicate(process.0, descriptor).ok();
-    socket.filter(|it| rustix::net::sockopt::socket_type(it) == Ok(rustix::net::SocketType::STREAM))
+/// The address of sixteen bytes on the thread's stack that a call of the warden's may use.
+fn room_below(at: &Registers) -> Option<u64> {
+    at.stack().checked_sub(RED_ZONE_BYTES + 16)
 }
 
 #[cfg(test)]

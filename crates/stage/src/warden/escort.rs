@@ -17,6 +17,9 @@ use super::holdings::field;
 use super::parking::Context;
 use super::trace::{Registers, Thread};
 
+/// The kernel ignores the upper half of a call's number.
+const TAG: i64 = 1 << 40;
+
 /// The traced addressees of processes that have other threads, each with its process.
 #[derive(Default)]
 pub(super) struct Addressees(BTreeMap<Thread, Thread>);
@@ -78,14 +81,15 @@ impl Addressees {
 }
 
 impl HandedOver {
-    /// The thread is stopped, and is to go on with these registers.
+    /// The thread is stopped, and is given the registers of this wait. They are tagged, as for `alarms`, so that
+    /// no later call is taken for this one. The kernel makes no call by that number.
     pub fn insert(&mut self, thread: Thread, context: &Context) {
         self.0.retain(|thread, _| thread.state().is_some());
+        let mut registers = context.registers;
+        registers.set_call(registers.call() | TAG);
+        thread.set_registers(registers);
         if let (Rest::Until(deadline), Some(switches)) = (&context.rest, switches(thread)) {
-            self.0.insert(
-                thread,
-                Wait { registers: context.registers, deadline: *deadline, switches },
-            );
+            self.0.insert(thread, Wait { registers, deadline: *deadline, switches });
         }
     }
 
@@ -94,7 +98,10 @@ impl HandedOver {
     pub fn take_back(&mut self, thread: Thread, registers: &mut Registers) -> Option<Duration> {
         let wait = self.0.remove(&thread)?;
         let has_slept = calls::is_resuming(registers, &wait.registers)?;
-        *registers = wait.registers;
+        // It may be a later wait that looks alike, so the program's own registers must stay as they are.
+        registers.set_call(wait.registers.call());
+        registers.set_result(wait.registers.result());
+        registers.set_instruction(wait.registers.instruction());
         // This stop is one more. Any other may have come between two waits that look alike.
         (switches(thread)? <= wait.switches + 1 + u64::from(has_slept)).then_some(wait.deadline)
     }

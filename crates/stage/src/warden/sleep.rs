@@ -55,7 +55,7 @@ impl Sleep {
             let rest: [&str; 8] = rest.try_into().ok()?;
             let [arguments @ .., stack, instruction] =
                 rest.map(|it| hexadecimal(it.trim_start_matches("0x")));
-            calls::may_be_timed(number.parse().ok()?, arguments).then_some(())?;
+            calls::may_be_timed(thread, number.parse().ok()?, arguments).then_some(())?;
             let frame = [stack, instruction];
             let breakpoint = set_breakpoint(thread, frame[1])?;
             let (figures, stat) = (thread.text("sched"), thread.text("stat"));

@@ -77,12 +77,14 @@ enum Traced {
 struct Finishing {
     context: Context,
     is_in_call: bool,
+    /// When that call is to be interrupted, unless it has been.
+    alarm: Option<Duration>,
     failure: Option<Failure>,
 }
 
 impl Finishing {
     fn new(context: Context) -> Self {
-        Self { context, is_in_call: false, failure: None }
+        Self { context, is_in_call: false, alarm: None, failure: None }
     }
 }
 
@@ -365,7 +367,12 @@ impl Threads {
 
     /// How soon `ring_alarms` must be called.
     pub fn until_alarm(&self) -> Option<Duration> {
-        let deadline = self.alarms.next_deadline().filter(|_| !self.is_holding)?;
+        let of_calls = self.traced.values().filter_map(|traced| match traced {
+            Traced::Finishing(it) => it.alarm,
+            Traced::Stopping(..) | Traced::Held(_) | Traced::Escorted(..) => None,
+        });
+        let deadline =
+            of_calls.chain(self.alarms.next_deadline()).min().filter(|_| !self.is_holding)?;
         Some(deadline.saturating_sub(self.clocks.read()[0]))
     }
 
@@ -374,7 +381,15 @@ impl Threads {
         if self.until_alarm() != Some(Duration::ZERO) {
             return;
         }
-        for thread in self.alarms.ring(self.clocks.read()[0]) {
+        let now = self.clocks.read()[0];
+        for (thread, traced) in &mut self.traced {
+            if let Traced::Finishing(it) = traced
+                && it.alarm.take_if(|it| *it <= now).is_some()
+            {
+                thread.interrupt();
+            }
+        }
+        for thread in self.alarms.ring(now) {
             let mut all = thread.siblings();
             all.retain(|it| *it == thread || !self.traced.contains_key(it));
             self.interrupt(&all, Sleep::of);
@@ -533,7 +548,7 @@ impl Threads {
 
     /// A thread that does the rest of its call has entered or left a call, or has a signal.
     fn on_step(&mut self, thread: Thread, finishing: Finishing, signal: i32) {
-        let Finishing { mut context, is_in_call, failure } = finishing;
+        let Finishing { mut context, is_in_call, failure, .. } = finishing;
         let end = |context: &mut Context, result| {
             context.registers.set_result(context.rest.result(result));
             thread.set_registers(context.registers);
@@ -568,13 +583,15 @@ impl Threads {
         } else if is_again {
             return self.on_written_again(thread, context.mask, failure);
         } else {
-            let result = thread.registers().map_or(0, |it| it.result());
+            let ended = thread.registers().unwrap_or_default();
+            let (result, now) = (ended.result(), self.clocks.read()[0]);
             if result == ERESTART_RESTARTBLOCK && self.can_hand_over(thread, &context) {
                 end(&mut context, result);
                 self.handed_over.insert(thread, &context);
                 return self.leave(thread, 0);
             }
-            let goes_on = context.rest.goes_on(result) && self.set_next_call(thread, &context);
+            let goes_on = context.rest.goes_on(thread, &context.registers, &ended, now)
+                && self.set_next_call(thread, &context);
             if is_copy {
                 // Unless the node has taken its bytes back for a signal, no handler may end the call yet.
                 let is_owed = goes_on && failure.is_none_or(|it| it.cause == Cause::Move);
@@ -590,8 +607,11 @@ impl Threads {
         }
         thread.step(if signal == CALL_STOP { 0 } else { signal });
         let is_in_call = signal == CALL_STOP && !is_in_call;
-        self.traced
-            .insert(thread, Traced::Finishing(Finishing { context, is_in_call, failure: None }));
+        let alarm = context.rest.alarm().filter(|_| is_in_call);
+        self.traced.insert(
+            thread,
+            Traced::Finishing(Finishing { context, is_in_call, alarm, failure: None }),
+        );
     }
 
     fn can_hand_over(&self, thread: Thread, context: &Context) -> bool {
