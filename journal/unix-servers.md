@@ -49,5 +49,4 @@ The search still misses a descriptor that outsiders pass on among themselves whi
 
 `a_server_reads_the_same_at_its_nodes_death_whether_or_not_its_client_has_moved` shows the last. The client is told in both cases, by a reset or by `run`'s status.
 
-**Under `serve --port`,** a child that exits with a failure, dies of `SIGTERM` or crashes closes its connections cleanly under a shell too. Driftline turns some of those ends into resets, and no reset into an end.
-`a_child_that_fails_or_is_terminated_ends_its_connection_as_under_a_shell` runs one server both ways.
+**Under `serve --port`,** a child that failed closed its connections cleanly too. [That is now a reset](bug-a-failed-child-ended-its-connection-cleanly.md).

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::socket_calls::Ends;
+
 /// A stage's own number for one of its carried connections.
 pub(crate) type RelayId = u64;
 
@@ -56,7 +58,10 @@ pub(crate) enum SocketNews {
         is_full: bool,
     },
     /// One of the program's processes has, and its connections may only seem to have ended cleanly.
-    Crashed(HeldConnections),
+    /// Living processes have these.
+    Crashed(Connections),
+    /// A process of a server is about to exit with a failure, and no other has these.
+    Abandoned(Connections),
     Vouched,
     /// The program has been killed, since it would have taken the loss of this peer for a clean end.
     Killed {
@@ -64,8 +69,8 @@ pub(crate) enum SocketNews {
     },
 }
 
-/// The addresses, its own first, of each TCP connection that a living process of the program has.
-pub(crate) type HeldConnections = std::collections::BTreeSet<[std::net::SocketAddr; 2]>;
+/// The program's ends of some TCP connections.
+pub(crate) type Connections = std::collections::BTreeSet<Ends>;
 
 /// One of the sockets at a server's port.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

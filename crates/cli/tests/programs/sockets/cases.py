@@ -20,7 +20,7 @@ import sys
 import termios
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from socket import IPPROTO_TCP, SOL_SOCKET
 from typing import Any
 
@@ -245,11 +245,16 @@ def ended_peer(listener: socket.socket) -> None:
         connection.sendall(bytes(100_000))
 
 
-def crash() -> None:
+def piped() -> None:
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    crash(signal.SIGPIPE)
+
+
+def crash(how: int = signal.SIGKILL) -> None:
     connection = connect()
     ask("move 1")
     connection.sendall(b"half")
-    os.kill(os.getpid(), signal.SIGKILL)
+    os.kill(os.getpid(), how)
 
 
 def crash_peer(listener: socket.socket) -> None:
@@ -312,14 +317,27 @@ def lost_unseen() -> None:
     os.mkdir("acted")
 
 
-def lost_peer(listener: socket.socket) -> None:
-    connection = listener.accept()[0]
-    connection.recv(1)
-    # An anchor only peeks at a Unix socket's last byte, which here has a small buffer to itself.
-    connection.sendall(bytes(SAVED_BYTES - 1))
-    connection.sendall(bytes(1))
+def await_taken(connection: socket.socket) -> None:
     kept = 1024 if FAMILY == socket.AF_UNIX else 0
     until(lambda: struct.unpack("i", fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)))[0] <= kept)
+
+
+def lost_in_parts_peer(listener: socket.socket) -> None:
+    lost_peer(listener, [170_000, 100])
+
+
+def lost_peer(listener: socket.socket, parts: Sequence[int] = ()) -> None:
+    connection = listener.accept()[0]
+    connection.recv(1)
+    for size in parts:
+        connection.sendall(bytes(size - 1))
+        connection.sendall(bytes(1))
+        await_taken(connection)
+        time.sleep(0.1)
+    # An anchor only peeks at a Unix socket's last byte, which here has a small buffer to itself.
+    connection.sendall(bytes(SAVED_BYTES - 1 - sum(parts)))
+    connection.sendall(bytes(1))
+    await_taken(connection)
     open("sent", "w").close()
     sys.stdin.read()
 
@@ -489,6 +507,69 @@ def uncut_peer(listener: socket.socket) -> None:
     assert len(connection.recv(30 << 20, socket.MSG_WAITALL)) == 30 << 20
 
 
+def move_in_call(then: str) -> None:
+    """Has the stage moved once its first thread sleeps, and then makes a directory for the peer to see."""
+
+    def is_asleep() -> bool:
+        with open("/proc/self/syscall") as file:
+            return file.read().split()[0] in ["44", "45"]
+
+    def move() -> None:
+        until(is_asleep)
+        ask("move 1")
+        os.mkdir(then)
+
+    threading.Thread(target=move).start()
+
+
+def await_word(word: str) -> None:
+    until(lambda: os.path.exists(word))
+    os.rmdir(word)
+
+
+def abort(connection: socket.socket) -> None:
+    connection.setsockopt(SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    connection.close()
+
+
+def cut() -> None:
+    for is_receiving in [True, False]:
+        connection = connect()
+        select.select([connection], [], [])
+        move_in_call("moved")
+        if is_receiving:
+            assert connection.recv(30, socket.MSG_WAITALL) == b"part"
+        else:
+            try:
+                assert 0 < connection.send(bytes(50 << 20)) < 50 << 20
+            except ConnectionResetError:
+                continue
+        assert read_to_end(connection)[1] == "reset", is_receiving
+
+
+def cut_peer(listener: socket.socket) -> None:
+    for _ in range(2):
+        connection = listener.accept()[0]
+        connection.sendall(b"part")
+        await_word("moved")
+        abort(connection)
+
+
+def peeks() -> None:
+    connection = connect()
+    select.select([connection], [], [])
+    move_in_call("moved")
+    assert connection.recv(8, socket.MSG_WAITALL | socket.MSG_PEEK) == b"partrest"
+
+
+def peeks_peer(listener: socket.socket) -> None:
+    connection = listener.accept()[0]
+    connection.sendall(b"part")
+    await_word("moved")
+    connection.sendall(b"rest")
+    read_to_end(connection)
+
+
 def bystander() -> None:
     connection = connect()
     ask("move 1")
@@ -589,7 +670,7 @@ def be_peer(serve: Callable[[socket.socket], None]) -> None:
     serve(listener)
 
 
-lost_unseen_peer = lost_peer
+lost_unseen_peer, lost_in_parts, piped_peer = lost_peer, lost, crash_peer
 if sys.argv[3:]:
     be_peer(globals().get(sys.argv[1] + "_peer", echo_all))
 else:

@@ -57,6 +57,16 @@ fn a_move_cuts_no_call_short_that_waits_for_more_bytes() {
 }
 
 #[test]
+fn a_reset_during_the_rest_of_such_a_call_is_left_for_the_next() {
+    holds(&rig(), "cut", "tcp");
+}
+
+#[test]
+fn a_peek_that_waits_for_all_gets_all() {
+    holds(&rig(), "peeks", "tcp");
+}
+
+#[test]
 fn the_crash_of_another_process_leaves_an_open_connection_alone() {
     holds(&rig(), "bystander", "tcp unix");
 }
@@ -92,8 +102,21 @@ fn a_programs_crash_is_a_reset_for_its_server() {
 }
 
 #[test]
+fn so_is_its_death_of_a_broken_pipe() {
+    let rig = rig();
+    let mut case = Case::start(&rig, "", "piped tcp");
+    case.attend();
+    case.finish(141);
+}
+
+#[test]
 fn the_death_of_the_terminating_node_is_a_reset_after_every_saved_byte() {
     ["tcp", "unix"].into_iter().for_each(|family| holds(&cluster("--nodes 5"), "lost", family));
+}
+
+#[test]
+fn as_many_are_saved_if_a_large_write_follows_a_short_one() {
+    holds(&cluster("--nodes 5"), "lost_in_parts", "unix");
 }
 
 #[test]

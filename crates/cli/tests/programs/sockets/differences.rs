@@ -5,7 +5,6 @@ use std::io::{self, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::process::Command;
 
 use crate::shell::open_to_all as rig;
 use crate::{Job, Rig, as_nobody};
@@ -146,37 +145,6 @@ while True:
     }
     job.signal(rustix::process::Signal::TERM);
     job.finish().expect(0, &[]);
-}
-
-#[test]
-fn a_child_that_fails_or_is_terminated_ends_its_connection_as_under_a_shell() {
-    const SERVER: &str = "
-import os, signal, socket
-listener = socket.create_server(('127.0.0.1', 80))
-print('127.0.0.1:80', flush=True)
-while True:
-    with listener.accept()[0] as it:
-        if os.fork() == 0:
-            it.send(b'half')
-            os._exit(1) if it.recv(1) == b'f' else os.kill(os.getpid(), signal.SIGTERM)
-    os.wait()
-";
-    let rig = rig();
-    let flags = "serve --listen 127.0.0.1:0 --port 80 --workers 1 -- /usr/bin/python3";
-    let commands = [Command::new("/usr/bin/python3"), as_nobody(&rig, flags)];
-    let [plain, served] = commands.map(|mut command| {
-        let mut job = Job::start(command.args(["-c", SERVER]));
-        let address = job.read_line();
-        let answers = [b"f", b"t"].map(|how| {
-            let mut socket = TcpStream::connect(&address).unwrap();
-            socket.write_all(how).unwrap();
-            io::read_to_string(socket).map_err(|it| it.kind())
-        });
-        job.signal(rustix::process::Signal::TERM);
-        job.finish();
-        answers
-    });
-    assert_eq!(served, plain);
 }
 
 #[test]

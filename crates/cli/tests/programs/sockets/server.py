@@ -1,11 +1,20 @@
 """A worker for `serve --port 80`. The first line of each connection says what to do with it."""
 
+import contextlib
 import os
+import select
 import signal
 import socket
+import subprocess
 import sys
 import threading
 import time
+from collections.abc import Callable
+
+
+def until(holds: Callable[[], object]) -> None:
+    while not holds():
+        time.sleep(0.01)
 
 
 def read_line(connection: socket.socket) -> str:
@@ -17,8 +26,7 @@ def read_line(connection: socket.socket) -> str:
 
 def count_slowly(connection: socket.socket) -> None:
     connection.sendall(b"ready\n")
-    while not os.path.exists("killed"):
-        time.sleep(0.01)
+    until(lambda: os.path.exists("killed"))
     connection.sendall(b"x")
     time.sleep(1.5)
     count, ending = 0, "clean"
@@ -28,6 +36,40 @@ def count_slowly(connection: socket.socket) -> None:
     except ConnectionResetError:
         ending = "reset"
     os.symlink(f"{count} {ending}", "counted")
+
+
+def end(connection: socket.socket, how: str, number: int) -> None:
+    connection.sendall(b"half")
+    until(lambda: not os.path.exists(f"/proc/{os.getppid()}/fd/{connection.fileno()}"))
+    if how == "signal":
+        signal.signal(number, signal.SIG_DFL)
+        os.kill(os.getpid(), number)
+    os._exit(number)
+
+
+def run_helpers(connection: socket.socket) -> None:
+    """Programs that fail or are ended, whether or not they have the connection, and a whole answer."""
+    assert subprocess.call(["false"], stdout=connection) == 1
+    assert subprocess.call(["sh", "-c", "kill $$"]) == -signal.SIGTERM
+    connection.sendall(b"whole")
+
+
+def keep(connection: socket.socket) -> None:
+    connection.sendall(b"ready\n")
+    with contextlib.suppress(OSError):
+        connection.recv(1)
+        connection.shutdown(socket.SHUT_WR)
+    os.mkdir("kept")
+    time.sleep(600)
+
+
+def accept_late(second: socket.socket) -> None:
+    select.select([second], [], [])
+    os.mkdir("called")
+    until(lambda: os.path.exists("accept"))
+    while True:
+        connection = second.accept()[0]
+        serve(connection, read_line(connection))
 
 
 def serve(connection: socket.socket, order: str) -> None:
@@ -42,6 +84,12 @@ def serve(connection: socket.socket, order: str) -> None:
         elif order.startswith("fetch"):
             with socket.create_connection(("localhost", int(order.split()[1]))) as backend:
                 connection.sendall(backend.recv(9))
+        elif order.startswith("end"):
+            end(connection, order.split()[1], int(order.split()[2]))
+        elif order == "helpers":
+            run_helpers(connection)
+        elif order == "keep":
+            keep(connection)
         elif order == "count":
             count_slowly(connection)
         elif order.startswith("crash"):
@@ -77,6 +125,14 @@ if "control" in sys.argv:
     control.bind("control.sock")
     control.listen()
     threading.Thread(target=lambda: serve(control.accept()[0], "echo")).start()
+if "second" in sys.argv:
+    second = socket.create_server(("::", 80), family=socket.AF_INET6)
+    threading.Thread(target=accept_late, args=[second]).start()
+if "zombie" in sys.argv and os.fork() == 0:
+    os._exit(3)
+if "one_core" in sys.argv:
+    # There a later socket has a higher inode.
+    os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
 while "master" in sys.argv and os.fork():
     os.wait()
 accept_all()

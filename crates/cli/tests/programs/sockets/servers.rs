@@ -1,11 +1,14 @@
 //! `serve --port`: workers that listen for themselves. The worker is `server.py`.
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{Shutdown, TcpListener, TcpStream};
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 use std::{fs, thread};
 
+use rustix::net;
 use rustix::process::Signal;
 
 use super::cluster;
@@ -14,10 +17,10 @@ use crate::{Job, Rig, as_nobody, eventually};
 
 const WORKER: &str = "/usr/bin/python3 server.py";
 
-struct Service(Job, String);
+pub(super) struct Service(pub Job, pub String);
 
 impl Service {
-    fn start(rig: &Rig, flags: &str, worker: &str) -> Self {
+    pub fn start(rig: &Rig, flags: &str, worker: &str) -> Self {
         let mut serve = as_nobody(rig, &format!("serve --verbose {flags} -- {worker}"));
         rig.write("server.py", include_str!("server.py"));
         let mut job = Job::start(&mut serve);
@@ -26,7 +29,7 @@ impl Service {
         Self(job, address)
     }
 
-    fn of_one(rig: &Rig, manner: &str) -> Self {
+    pub fn of_one(rig: &Rig, manner: &str) -> Self {
         Self::start(
             rig,
             "--listen 127.0.0.1:0 --port 80 --workers 1",
@@ -34,7 +37,7 @@ impl Service {
         )
     }
 
-    fn call(&self, order: &str) -> TcpStream {
+    pub fn call(&self, order: &str) -> TcpStream {
         call(&self.1, order)
     }
 
@@ -45,7 +48,7 @@ impl Service {
         socket
     }
 
-    fn stop(self) {
+    pub fn stop(self) {
         self.0.signal(Signal::TERM);
         self.0.finish().expect(0, &[]);
     }
@@ -57,17 +60,17 @@ fn call(door: &str, order: &str) -> TcpStream {
     socket
 }
 
-fn finish_echo(mut socket: TcpStream, text: &str) -> String {
+pub(super) fn finish_echo(mut socket: TcpStream, text: &str) -> String {
     socket.write_all(text.as_bytes()).and_then(|()| socket.shutdown(Shutdown::Write)).unwrap();
     io::read_to_string(socket).unwrap()
 }
 
-fn worker(rig: &Rig) -> serde_json::Value {
+pub(super) fn worker(rig: &Rig) -> serde_json::Value {
     let is_it = |it: &serde_json::Value| it["command"].as_str().unwrap().contains(WORKER);
     rig.list("ps").into_iter().find(|it| is_it(it) && it["pid"].is_u64()).unwrap()
 }
 
-fn move_worker(rig: &Rig) {
+pub(super) fn move_worker(rig: &Rig) {
     rig.ok(&format!("move {}", worker(rig)["id"].as_str().unwrap()));
 }
 
@@ -182,7 +185,88 @@ fn so_is_that_of_a_child_which_has_lived_for_one_connection() {
 }
 
 #[test]
-fn so_is_the_end_of_its_service() {
+fn so_is_its_failure_or_any_other_signal_also_on_a_node_that_is_not_root() {
+    let as_user = || Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
+    let by_root: &[&str] = &["exit 1", "signal 15", "signal 13"];
+    for (start, ends) in [(rig as fn() -> Rig, by_root), (as_user, &["exit 1", "signal 11"])] {
+        let (rig, flags) =
+            (start(), "--listen 127.0.0.1:0 --port 80 --workers 1 --buffered-writes");
+        let service = Service::start(&rig, flags, &format!("{WORKER} forks"));
+        for end in ends.iter().cycle().take(20) {
+            let (mut socket, mut answer) = (service.call(&format!("end {end}")), Vec::new());
+            let ending = socket.read_to_end(&mut answer).map_err(|it| it.kind());
+            assert_eq!(
+                (&answer[..], ending),
+                (&b"half"[..], Err(ErrorKind::ConnectionReset)),
+                "{end}"
+            );
+            assert_eq!(io::read_to_string(service.call("end exit 0")).unwrap(), "half");
+            assert_eq!(io::read_to_string(service.call("helpers")).unwrap(), "whole");
+        }
+        service.stop();
+    }
+}
+
+/// The warden hears of such an exit, and must not wait for one that it has caused itself.
+#[test]
+fn a_server_moves_with_a_failed_child_and_one_that_cannot_start_says_so() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "zombie");
+    assert_eq!(finish_echo(service.call("echo"), "up"), "up");
+    (0..2).for_each(|_| move_worker(&rig));
+    assert_eq!(finish_echo(service.call("echo"), "on"), "on");
+    service.stop();
+    rig.write("script", "#!/no/such/interpreter\n");
+    fs::set_permissions(rig.path().join("script"), PermissionsExt::from_mode(0o755)).unwrap();
+    let serve = "serve --listen 127.0.0.1:0 --port 80 --workers 1 -- ./script";
+    let ended = Job::start(&mut as_nobody(&rig, serve)).finish();
+    assert!(ended.status != 0 && ended.stderr.contains("No such file"), "{}", ended.stderr);
+}
+
+/// A client that has gone and a later one have the same address and port, as behind a balancer.
+#[test]
+fn a_move_gives_no_clients_bytes_to_an_earlier_connection() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "one_core");
+    let call_from_the_same_port = |order: &str| {
+        let socket = net::socket(net::AddressFamily::INET, net::SocketType::STREAM, None).unwrap();
+        net::sockopt::set_socket_reuseaddr(&socket, true).unwrap();
+        net::sockopt::set_socket_linger(&socket, Some(Duration::ZERO)).unwrap();
+        net::bind(&socket, &SocketAddr::from(([127, 0, 0, 7], 2000))).unwrap();
+        net::connect(&socket, &service.1.parse::<SocketAddr>().unwrap()).unwrap();
+        let mut socket = TcpStream::from(socket);
+        socket.write_all(order.as_bytes()).and_then(|()| socket.read_exact(&mut [0; 6])).unwrap();
+        socket
+    };
+    for round in 0..3 {
+        drop(call_from_the_same_port("keep\n"));
+        eventually("the first has ended", || fs::remove_dir(rig.path().join("kept")).is_ok());
+        let later = call_from_the_same_port("echo\nhello\n");
+        move_worker(&rig);
+        assert_eq!(finish_echo(later, "secret"), "secret", "round {round}");
+    }
+    service.stop();
+}
+
+#[test]
+fn silent_connections_at_a_second_listener_move_too() {
+    let rig = rig();
+    let flags = "--listen 127.0.0.1:0 --listen [::1]:0 --port 80 --workers 1";
+    let mut service = Service::start(&rig, flags, &format!("{WORKER} second"));
+    let (door, stall) = (service.0.read_line(), service.begin("stall"));
+    let waiting = Vec::from_iter((0..4).map(|_| TcpStream::connect(&door).unwrap()));
+    eventually("they wait", || rig.path().join("called").exists());
+    (0..2).for_each(|_| move_worker(&rig));
+    rig.write("accept", "");
+    for socket in waiting {
+        assert_eq!(finish_echo(socket, "echo\nlate"), "late");
+    }
+    drop(stall);
+    service.stop();
+}
+
+#[test]
+fn the_end_of_its_service_is_a_reset() {
     let rig = rig();
     let service = Service::of_one(&rig, "");
     let mut socket = service.begin("stall");

@@ -191,6 +191,9 @@ impl Sockets {
                 served.on_dialled(is_full).map(|it| self.table.insert(Relay::turned_away(it)));
             }
             SocketNews::Crashed(held) => self.table.wake_all().for_each(|it| it.on_crash(&held)),
+            SocketNews::Abandoned(all) => {
+                self.table.wake_all().for_each(|it| it.on_abandoned(&all))
+            }
             SocketNews::Returned => self.loans = self.loans.saturating_sub(1),
             SocketNews::Killed { peer } => {
                 return Err(io::Error::other(format!(
@@ -199,9 +202,10 @@ impl Sockets {
                 )));
             }
             SocketNews::Vouched => {
+                let is_signal =
+                    |it| crate::fatal_signal(it).is_some() || i32::from(it) == 128 + libc::SIGPIPE;
                 // A server's clients see no exit status.
-                let has_failed =
-                    |it| it != 0 && self.is_server() || crate::fatal_signal(it).is_some();
+                let has_failed = |it| it != 0 && self.is_server() || is_signal(it);
                 let ending =
                     if status.is_some_and(has_failed) { Ending::Reset } else { Ending::Clean };
                 for id in std::mem::take(&mut self.vouching) {

@@ -45,6 +45,12 @@ impl Decoder {
         self.gathered.len()
     }
 
+    /// Of the record or the header that has begun.
+    pub fn missing_bytes(&self) -> usize {
+        let of_header = HEADER_BYTES.saturating_sub(self.gathered.len()) % HEADER_BYTES;
+        self.begun.map_or(of_header, |(_, left)| left)
+    }
+
     /// `None` if these are no records.
     pub fn decode(&mut self, mut bytes: &[u8], pieces: &mut VecDeque<Piece>) -> Option<()> {
         loop {

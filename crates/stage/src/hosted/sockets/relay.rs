@@ -19,8 +19,8 @@ use super::allowance::{CHUNK_BYTES_MAX, Charge};
 use super::records::{self, Decoder, Kind, Piece};
 use super::socket::Socket;
 use super::table::Caller;
-use crate::leash::HeldConnections;
-use crate::socket_calls::readiness;
+use crate::leash::Connections;
+use crate::socket_calls::{Ends, readiness};
 
 /// A read that waits counts as full, so an idle connection asks for little.
 const READ_BYTES_MIN: usize = 8 << 10;
@@ -50,6 +50,9 @@ pub(super) struct Relay {
     abandoning: Option<CallId>,
     #[serde(skip)]
     pub socket: Option<Socket>,
+    /// Those that the peer of its TCP socket had when that was joined.
+    #[serde(skip)]
+    pub ends: Option<Ends>,
     #[serde(skip)]
     pub charge: Option<Charge>,
 }
@@ -140,6 +143,7 @@ impl Relay {
             is_closed: false,
             abandoning: None,
             socket: None,
+            ends: None,
             charge: None,
         };
         relay.take_in(early);
@@ -160,17 +164,26 @@ impl Relay {
 
     /// Some process of the program has crashed, and has closed its files. If this connection was among
     /// them, the end has come by now, or waits behind unread bytes.
-    pub fn on_crash(&mut self, held: &HeldConnections) {
-        let is_closed = |socket: &Socket| match socket.addresses() {
-            Some([ours, peer]) => {
-                readiness(socket).contains(PollFlags::IN) && !held.contains(&[peer, ours])
-            }
+    pub fn on_crash(&mut self, held: &Connections) {
+        let is_closed = |socket: &Socket| match Ends::of_peer(socket) {
+            Some(ends) => readiness(socket).contains(PollFlags::IN) && !held.contains(&ends),
             None => readiness(socket).contains(PollFlags::HUP),
         };
         if self.socket.as_ref().is_none_or(is_closed) {
-            self.prove(Ending::Reset);
-            self.to_stream.is_suspect = true;
+            self.suspect();
         }
+    }
+
+    /// A process that fails is about to close these, or has just done so.
+    pub fn on_abandoned(&mut self, all: &Connections) {
+        if self.ends.is_some_and(|it| all.contains(&it)) {
+            self.suspect();
+        }
+    }
+
+    fn suspect(&mut self) {
+        self.prove(Ending::Reset);
+        self.to_stream.is_suspect = true;
     }
 
     pub fn is_done(&self) -> bool {
@@ -226,8 +239,8 @@ impl Relay {
             self.is_lost |= is_hopeless;
             return self.close(socket);
         }
-        if socket.is_unix && !self.is_lost && to_socket.reading.is_some() && stalled > REFUSE_AFTER
-        {
+        let is_idle = to_socket.reading.is_some() && to_socket.pieces.is_empty();
+        if socket.is_unix && !self.is_lost && is_idle && stalled > REFUSE_AFTER {
             shutdown(&socket, Shutdown::Read).ok();
         }
         let is_discarding = to_stream.has_discarded && to_stream.ending.is_none();
@@ -264,7 +277,8 @@ impl Relay {
             *call = Some(caller.call(Request::Connect { name: name.clone() }));
         }
         let Some(stream) = self.stream else { return };
-        let (room, to_socket, to_stream) = (self.room(), &mut self.to_socket, &mut self.to_stream);
+        let (next_read, to_socket, to_stream) =
+            (self.next_read(), &mut self.to_socket, &mut self.to_stream);
         if let (Some(data), None) = (to_stream.writes.front().cloned(), to_stream.writing) {
             let write = Request::Write { to: stream, data, pass: Vec::new(), chained: false };
             to_stream.writing = Some(caller.call(write));
@@ -285,9 +299,7 @@ impl Relay {
                 to_socket.reading.inspect(|&(call, _)| caller.cx.cancel(call));
                 caller.cx.call(Request::Shutdown(stream, Direction::Read));
             }
-        } else if !to_socket.has_ended && to_socket.pieces.is_empty() && to_socket.reading.is_none()
-        {
-            let max = (8 * to_socket.last_read_bytes as usize).max(READ_BYTES_MIN).min(room) as u32;
+        } else if let Some(max) = next_read {
             to_socket.reading = Some((caller.call(Request::Read { from: stream, max }), max));
         }
         let is_half_open = to_socket.has_ended && to_stream.ending.is_none();
@@ -342,6 +354,21 @@ impl Relay {
             + self.to_socket.reading.map_or(0, |(_, max)| max as usize)
             + self.decoder.as_ref().map_or(0, Decoder::held_bytes);
         self.charge.iter_mut().for_each(|charge| charge.set(bytes));
+    }
+
+    /// The most that the read which is due may bring. A write fills the stream's window until its last byte is
+    /// read, so a record that has begun is read to its end, even while the socket takes nothing.
+    fn next_read(&self) -> Option<u32> {
+        let ToSocket { pieces, reading: None, has_ended: false, last_read_bytes, .. } =
+            &self.to_socket
+        else {
+            return None;
+        };
+        let max = match pieces.is_empty() {
+            true => (8 * *last_read_bytes as usize).max(READ_BYTES_MIN).min(self.room()),
+            false => self.decoder.as_ref()?.missing_bytes(),
+        };
+        (1..=self.room()).contains(&max).then_some(max as u32)
     }
 
     fn room(&self) -> usize {

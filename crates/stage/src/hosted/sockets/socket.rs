@@ -2,7 +2,6 @@
 
 use std::io::{IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
-use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
@@ -14,8 +13,7 @@ use rustix::net::sockopt::{
 };
 use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvFlags, ReturnFlags, SendAncillaryBuffer,
-    SendAncillaryMessage, SendFlags, SocketAddrAny, SocketType, UCred, getpeername, getsockname,
-    recv, recvmsg, sendmsg,
+    SendAncillaryMessage, SendFlags, SocketType, UCred, recv, recvmsg, sendmsg,
 };
 
 use super::records::{Kind, Piece};
@@ -155,14 +153,6 @@ impl Socket {
         self.is_unix
             || unacknowledged_bytes(self).unwrap_or(0) == 0
             || tcp_info(self).tcpi_state == state::CLOSED
-    }
-
-    /// Its own and its peer's, while it is a TCP connection.
-    pub fn addresses(&self) -> Option<[SocketAddr; 2]> {
-        let canonical = |address: SocketAddrAny| {
-            SocketAddr::try_from(address).ok().map(|it| (it.ip().to_canonical(), it.port()).into())
-        };
-        Some([canonical(getsockname(self).ok()?)?, canonical(getpeername(self).ok()??)?])
     }
 
     pub fn close(self, is_reset: bool) {

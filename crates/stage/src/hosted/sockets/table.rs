@@ -17,6 +17,7 @@ use super::relay::{Next, Relay};
 use super::socket::Socket;
 use crate::hosted::turn::LOOK;
 use crate::leash::RelayId;
+use crate::socket_calls::Ends;
 
 const LOOK_AFTER: Duration = Duration::from_millis(20);
 
@@ -85,7 +86,7 @@ impl Table {
         let (poller, relay) =
             self.poller.as_ref().zip(self.relays.get_mut(&id)).ok_or(rustix::io::Errno::INVAL)?;
         epoll::add(poller, &socket, epoll::EventData::new_u64(id), On::IN | On::OUT | On::ET)?;
-        relay.socket = Some(socket);
+        (relay.ends, relay.socket) = (Ends::of_peer(&socket), Some(socket));
         Ok(())
     }
 

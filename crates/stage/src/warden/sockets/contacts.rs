@@ -6,11 +6,11 @@
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
 
-use rustix::fs::fstat;
 use rustix::net::AddressFamily;
 use rustix::net::sockopt::socket_domain;
 
 use super::description::Name;
+use crate::socket_calls::cookie;
 use crate::warden::Warden;
 use crate::warden::filter::{Call, Rule, When};
 
@@ -39,7 +39,7 @@ pub(super) enum Address {
 #[derive(Default)]
 pub(super) struct Contacts {
     made: usize,
-    /// The inodes of those that it has given an address, which is harmless or among the `servers`.
+    /// The cookies of those that it has given an address, which is harmless or among the `servers`.
     explained: BTreeSet<u64>,
     /// Those that it has called. They are no strangers if the node sees their processes.
     pub servers: BTreeSet<Address>,
@@ -65,10 +65,10 @@ impl Contacts {
         self.has_bound || self.has_stranger()
     }
 
-    fn on_addressed(&mut self, inode: u64, is_harmless: bool) {
+    fn on_addressed(&mut self, cookie: u64, is_harmless: bool) {
         self.has_strayed |=
             !is_harmless || self.explained.len() + self.servers.len() > EXPLAINED_MAX;
-        self.explained.insert(inode);
+        self.explained.insert(cookie);
         if self.has_strayed || self.explained.len() >= self.made {
             (self.made, self.explained) = Default::default();
         }
@@ -106,7 +106,7 @@ impl Warden {
             contacts.has_bound |= is_bind && !is_declared;
             // Nothing tells who calls a listener. That of a worker is for its operator.
             let is_harmless = !is_bind || is_declared || is_private || self.sockets.port.is_some();
-            contacts.on_addressed(fstat(socket).ok()?.st_ino, is_harmless);
+            contacts.on_addressed(cookie(socket).ok()?, is_harmless);
         }
         Some(())
     }

@@ -1,15 +1,14 @@
-//! Noticing that one of a program's processes has crashed, as a server's worker may while its master goes on.
+//! Noticing that one of a program's processes has crashed or failed, as a server's worker may while its master goes on.
 //!
-//! The kernel closes its connections as if it had finished, and only its parent is told otherwise. But just
-//! before that it adds to the accounts of the stage's pid namespace, if root has asked it to keep those. A node
-//! that is not root can only look at each process as it exits, or since Linux 6.15 afterwards, and so misses
-//! one that has lived for only a moment.
+//! The kernel closes its connections as if it had finished, and only its parent is told otherwise. An exit with a
+//! failure is heard through the filter, while the process still has them. A death by a signal is not. But just
+//! before the closes the kernel adds to the accounts of the stage's pid namespace, if root has asked it to keep
+//! those. A node that is not root can only look at each process as it exits, or since Linux 6.15 afterwards.
 
 use std::collections::BTreeMap;
 use std::ffi::CString;
 use std::fs::{self, File};
 use std::io;
-use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
@@ -17,12 +16,14 @@ use std::time::Duration;
 use bytes::Buf;
 use rustix::event::epoll;
 use rustix::fs::{FallocateFlags, fallocate};
-use rustix::process::{Pid, PidfdFlags, pidfd_open};
+use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
 
-use super::description::Name;
-use crate::leash::{FromWarden, SocketNews};
+use super::queue::has_shut_writing;
+use crate::leash::{Connections, FromWarden, SocketNews};
+use crate::socket_calls::Ends;
 use crate::warden::Warden;
 use crate::warden::cell::{self, Cell};
+use crate::warden::filter::{Call, Rule, When};
 use crate::warden::holdings::duplicate;
 use crate::warden::plumbing::mount_detached;
 use crate::warden::trace::Thread;
@@ -43,10 +44,20 @@ const PIDFD_INFO_EXIT: i32 = 8;
 const RECORD_BYTES: usize = 64;
 const STATUS_PLACE: usize = 4;
 const OLD_STATUS_PLACE: usize = 32;
+/// In a record's first byte: the process has begun no other program since its fork.
+const AFORK: u8 = 1;
 /// A process that exits frees its memory before it closes its files.
 const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 /// A crash can be seen before it is in the accounts, and is to be reported once.
 const LOOKS_MAX: usize = 2;
+
+/// The calls that `note_process` is to hear. A child of the GNU C library's `fork` begins with the second, and so
+/// is followed before it can crash.
+pub(super) fn rules() -> impl Iterator<Item = Rule> {
+    let birth = (libc::SYS_set_robust_list, When::IsProgramsWith(u32::MAX));
+    let failure = (libc::SYS_exit_group, When::IsProgramsWith(0xff));
+    [failure].into_iter().chain((!geteuid().is_root()).then_some(birth))
+}
 
 pub(super) struct Crashes {
     /// `None` for one that has been seen to exit.
@@ -94,8 +105,8 @@ impl Crashes {
         self.follow_new(cell)?;
         let mut has_crashed = false;
         for (&pid, file) in &mut self.processes {
-            if let Some(status) = file.as_ref().and_then(|file| exit_status(pid, file)) {
-                has_crashed |= is_crash(status);
+            if let Some((status, is_fork)) = file.as_ref().and_then(|file| exit_status(pid, file)) {
+                has_crashed |= is_crash(status, is_fork);
                 file.take().map(|file| epoll::delete(&self.exits, file));
             }
         }
@@ -104,7 +115,7 @@ impl Crashes {
         while accounts.read_exact_at(&mut record, *offset).is_ok() {
             *offset += RECORD_BYTES as u64;
             let place = if record[1] == 3 { STATUS_PLACE } else { OLD_STATUS_PLACE };
-            has_crashed |= is_crash((&record[place..]).get_i32_ne());
+            has_crashed |= is_crash((&record[place..]).get_i32_ne(), record[0] & AFORK != 0);
         }
         if *offset > was {
             fallocate(
@@ -119,6 +130,27 @@ impl Crashes {
 }
 
 impl Warden {
+    /// The thread waits in one of the calls of the `rules`.
+    pub(super) fn note_process(&mut self, call: &Call) -> io::Result<()> {
+        // While the program is being dumped or restored, it is CRIU that calls.
+        if self.root.is_none() || self.threads.has_parked() {
+            return Ok(());
+        } else if call.number != libc::SYS_exit_group {
+            return self.sockets.crashes.iter_mut().try_for_each(|it| it.follow_new(&self.cell));
+        }
+        let Some(failing) = call.thread.first() else { return Ok(()) };
+        let open = sockets_of(failing.0).filter(|it| !has_shut_writing(it));
+        let mut abandoned: Connections = open.filter_map(Ends::of).collect();
+        for other in self.cell.processes()?.filter(|&it| it != failing.0) {
+            if abandoned.is_empty() {
+                return Ok(());
+            } else if !Pid::from_raw(other).is_some_and(cell::is_exiting) {
+                sockets_of(other).filter_map(Ends::of).for_each(|it| _ = abandoned.remove(&it));
+            }
+        }
+        self.tell(&FromWarden::Sockets(SocketNews::Abandoned(abandoned)))
+    }
+
     pub(in crate::warden) fn report_crashes(&mut self) -> io::Result<()> {
         let is_closing = |(process, thread)| {
             Pid::from_raw(process).is_some_and(cell::is_exiting)
@@ -135,7 +167,7 @@ impl Warden {
         if !has_crashed {
             return Ok(());
         }
-        let held = self.cell.processes()?.flat_map(connections_of).collect();
+        let held = self.cell.processes()?.flat_map(sockets_of).filter_map(Ends::of).collect();
         self.tell(&FromWarden::Sockets(SocketNews::Crashed(held)))
     }
 }
@@ -146,8 +178,10 @@ impl AsFd for Crashes {
     }
 }
 
-fn is_crash(status: i32) -> bool {
-    libc::WIFSIGNALED(status) && SIGNALS.contains(&libc::WTERMSIG(status))
+/// A server ends the other programs that it has started by such signals as `SIGTERM` and `SIGPIPE` all the time, and
+/// they have none of its connections. A fork of itself has.
+fn is_crash(status: i32, is_fork: bool) -> bool {
+    libc::WIFSIGNALED(status) && (is_fork || SIGNALS.contains(&libc::WTERMSIG(status)))
 }
 
 /// The warden must be in a pid namespace of the stage's own.
@@ -162,15 +196,11 @@ fn keep_accounts() -> io::Result<File> {
     }
 }
 
-fn connections_of(pid: i32) -> impl Iterator<Item = [SocketAddr; 2]> {
+fn sockets_of(pid: i32) -> impl Iterator<Item = OwnedFd> {
     let numbers = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flat_map(cell::numbers);
     numbers.filter_map(move |number| {
         let name = fs::read_link(format!("/proc/{pid}/fd/{number}")).ok()?;
-        let socket = name.to_str()?.starts_with("socket:").then(|| duplicate(pid, number))?.ok()?;
-        match (Name::of(&socket).canonical(), Name::of_peer(&socket).canonical()) {
-            (Name::Ip(ours), Name::Ip(peer)) => Some([ours, peer]),
-            _ => None,
-        }
+        name.to_str()?.starts_with("socket:").then(|| duplicate(pid, number))?.ok()
     })
 }
 
@@ -180,17 +210,20 @@ fn follow(pid: i32, exits: &OwnedFd) -> Option<OwnedFd> {
     Some(file)
 }
 
-/// `None` until the process has begun to exit, and zero if it is too late to tell.
-fn exit_status(pid: i32, file: &OwnedFd) -> Option<i32> {
+/// `None` until the process has begun to exit, and zero if it is too late to tell. Also says whether it is known to
+/// have begun no other program since its fork.
+fn exit_status(pid: i32, file: &OwnedFd) -> Option<(i32, bool)> {
     let stat = Thread(pid).text("stat");
     let fields = Vec::from_iter(stat.rsplit(')').next()?.split_whitespace());
     if let (Some(flags), Some(status)) = (fields.get(6), fields.get(49)) {
-        let is_exiting = flags.parse::<u32>().ok()? & libc::PF_EXITING as u32 != 0;
-        return is_exiting.then(|| status.parse().unwrap_or(0));
+        let flags: u32 = flags.parse().ok()?;
+        let [is_exiting, is_fork] =
+            [libc::PF_EXITING, libc::PF_FORKNOEXEC].map(|it| flags & it as u32 != 0);
+        return is_exiting.then(|| (status.parse().unwrap_or(0), is_fork));
     }
     let mut info = [0; 16];
     info[0] = PIDFD_INFO_EXIT;
     // SAFETY: the kernel reads and writes as many bytes as the request says, which is all of these.
     unsafe { libc::ioctl(file.as_raw_fd(), PIDFD_GET_INFO, &raw mut info) };
-    Some(info[15])
+    Some((info[15], false))
 }

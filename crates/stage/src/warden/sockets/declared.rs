@@ -7,7 +7,7 @@ use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 
-use rustix::fs::{CWD, FileType, Mode, fstat, mknodat};
+use rustix::fs::{CWD, FileType, Mode, mknodat};
 use rustix::io::Errno;
 use rustix::net::sockopt::socket_domain;
 use rustix::net::{AddressFamily, SocketType, getpeername, listen};
@@ -20,6 +20,7 @@ use super::private_root::{PrivateRoot, unix_socket};
 use super::survey::Bound;
 use crate::UnixPath;
 use crate::leash::{FromWarden, SocketNews};
+use crate::socket_calls::cookie;
 use crate::warden::Warden;
 use crate::warden::filter::{Call, Listener};
 
@@ -30,7 +31,7 @@ pub(super) struct Declared {
 }
 
 struct Served {
-    inode: u64,
+    cookie: u64,
     name: Name,
     root: PrivateRoot,
 }
@@ -50,8 +51,10 @@ impl Declared {
         Self { path, served: None }
     }
 
-    pub fn has(&self, inode: u64) -> bool {
-        self.served.as_ref().is_some_and(|it| it.inode == inode)
+    pub fn has(&self, socket: &OwnedFd) -> bool {
+        self.served
+            .as_ref()
+            .is_some_and(|served| cookie(socket).is_ok_and(|it| it == served.cookie))
     }
 }
 
@@ -71,8 +74,7 @@ impl Warden {
         let declared = Some(&self.sockets.declared).filter(|it| !it.is_empty())?;
         if call.number == libc::SYS_listen {
             let socket = call.socket()?;
-            let inode = fstat(&socket).ok()?.st_ino;
-            let path = declared.iter().position(|it| it.has(inode))?;
+            let path = declared.iter().position(|it| it.has(&socket))?;
             let backlog = (call.arguments[1] as u32).min(super::BACKLOG_MAX);
             let listens = listen(socket, backlog.cast_signed()).map_err(io::Error::from);
             return Some(
@@ -134,7 +136,7 @@ impl Warden {
         let mode = Mode::RUSR | Mode::WUSR;
         self.user
             .with_file_rights(|| mknodat(CWD, &declared.path.path, FileType::Socket, mode, 0).ok());
-        declared.served = Some(Served { inode: fstat(&socket)?.st_ino, name, root });
+        declared.served = Some(Served { cookie: cookie(&socket)?, name, root });
         Ok(socket)
     }
 

@@ -43,10 +43,10 @@ pub(crate) use self::netlink::is_peer_blocked;
 use self::port::{Port, SavedPort};
 use self::queue::Queue;
 pub(super) use self::survey::Listing;
-use self::survey::{Ends, Found, Survey};
+use self::survey::{Found, Survey};
 use super::{Warden, cell, filter};
 use crate::leash::{FromWarden, RelayId, SocketNews, SocketOrder, Unanchored};
-use crate::socket_calls::{readiness, state, tcp_info};
+use crate::socket_calls::{Ends, is_unix, readiness, state, tcp_info};
 use crate::{Plan, parcel};
 
 /// How many sockets the node is given at a time, with which to dial a server.
@@ -163,7 +163,8 @@ impl Sockets {
         let calls = [libc::SYS_bind, libc::SYS_listen, libc::SYS_connect];
         let count = if self.declared.is_empty() { self.port.as_ref().map(|_| 2) } else { Some(3) };
         let needed = calls[..count.unwrap_or(0)].iter().map(|&call| (call, filter::When::Always));
-        (needed.chain(self.contacts.rules()).collect(), count.is_some())
+        let of_exits = self.port.iter().flat_map(|_| crashes::rules());
+        (needed.chain(of_exits).chain(self.contacts.rules()).collect(), count.is_some())
     }
 
     pub fn on_filter(&mut self, is_installed: bool, cell: &cell::Cell) -> io::Result<()> {
@@ -298,6 +299,10 @@ impl Warden {
         call: &filter::Call,
         on: &filter::Listener,
     ) -> Option<io::Result<()>> {
+        if crashes::rules().any(|it| it.0 == call.number) {
+            self.note_process(call).ok();
+            return None;
+        }
         let is_ours = call.number != libc::SYS_socket
             && self.user.confined_ids().is_none_or(|ids| call.has_only(ids));
         let answer = || self.answer_for_port(call, on).or_else(|| self.answer_for_paths(call, on));
@@ -348,16 +353,13 @@ impl Warden {
             0 => format!("connection of `{}` to {peer}", holder.trim_end()),
             more => format!("connection of `{}` to {peer}, and {more} more", holder.trim_end()),
         };
-        if own
-            .iter()
-            .any(|it| Ends::of(&it.socket).is_none() && netlink::has_peer_little_room(&it.socket))
-        {
+        if own.iter().any(|it| is_unix(&it.socket) && netlink::has_peer_little_room(&it.socket)) {
             return Err(io::Error::other(
                 "it has a connection to a Unix server whose send buffer is too small to be relayed; it \
                  can move once it has closed that",
             ));
         }
-        let has_unix = own.iter().any(|it| Ends::of(&it.socket).is_none());
+        let has_unix = own.iter().any(|it| is_unix(&it.socket));
         let sockets =
             Unanchored { has_unix, inodes: own.iter().map(|it| it.inode).collect(), summary };
         self.sockets.withdraw_offer();
@@ -382,7 +384,7 @@ impl Warden {
                 shutdown(&near, Shutdown::Read)?;
             }
             connection.description.complete(&near, &self.user)?;
-            if Ends::of(&near).is_none() {
+            if is_unix(&near) {
                 self.sockets.unix.insert(connection.relay, FarUnix::new(&far, Some(&near))?);
             }
             nears.push(near);

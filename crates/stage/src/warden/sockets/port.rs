@@ -9,7 +9,6 @@ use std::io;
 use std::os::fd::OwnedFd;
 
 use rustix::event::PollFlags;
-use rustix::fs::fstat;
 use rustix::io::Errno;
 use rustix::net::sockopt::{ipv6_v6only, set_socket_linger};
 use rustix::net::{SocketFlags, accept_with, bind, connect_unspec, listen};
@@ -18,16 +17,16 @@ use serde::{Deserialize, Serialize};
 use super::description::{Description, Name};
 use super::factory::{self, Order};
 use super::queue::Queue;
-use super::survey::{Ends, Found};
+use super::survey::Found;
 use crate::leash::{FromWarden, Listening, RelayId, SocketNews};
-use crate::socket_calls::{readiness, state, tcp_info};
+use crate::socket_calls::{Ends, cookie, network_of, readiness, state, tcp_info};
 use crate::warden::Warden;
 use crate::warden::filter::{Call, Listener};
 
 pub(super) struct Port {
     number: u16,
     /// Of the program's sockets that are bound to it.
-    pub inodes: BTreeSet<u64>,
+    cookies: BTreeSet<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -49,11 +48,11 @@ struct Waiting {
 
 impl Port {
     pub fn new(number: u16) -> Self {
-        Self { number, inodes: BTreeSet::new() }
+        Self { number, cookies: BTreeSet::new() }
     }
 
-    fn has(&self, socket: &OwnedFd) -> bool {
-        fstat(socket).is_ok_and(|it| self.inodes.contains(&it.st_ino))
+    pub fn has(&self, socket: &OwnedFd) -> bool {
+        cookie(socket).is_ok_and(|it| self.cookies.contains(&it))
     }
 }
 
@@ -99,7 +98,8 @@ impl Warden {
             saved.sockets.push((name, Description::of(&socket)?, backlog));
             sockets.push(socket);
         }
-        let taken = sockets.iter().try_for_each(|it| saved.take_waiting(it, far_ends, relays));
+        let taken = (sockets.iter().try_for_each(|it| saved.take_waiting(it, far_ends, relays)))
+            .and_then(|()| sockets.first().map_or(Ok(()), |it| saved.take_deferred(it, far_ends)));
         self.dial_again(&saved, &sockets).and(taken).map(|()| saved)
     }
 
@@ -114,7 +114,7 @@ impl Warden {
         like.options.give_early(&socket)?;
         like.complete(&socket, &self.user)?;
         bind(&socket, &like.local.address()?)?;
-        self.sockets.port.as_mut().ok_or(Errno::INVAL)?.inodes.insert(fstat(&socket)?.st_ino);
+        self.sockets.port.as_mut().ok_or(Errno::INVAL)?.cookies.insert(cookie(&socket)?);
         Ok(socket)
     }
 
@@ -133,7 +133,7 @@ impl Warden {
         };
         let mut far_ends = Vec::new();
         listen_all(saved.waiting.len())?;
-        let dialled = saved.waiting.iter().try_for_each(|waiting| {
+        let dial = |waiting: &Waiting| {
             let far = self.blank_for(&waiting.client)?;
             bind(&far, &waiting.client.address()?)?;
             factory::dial(&far, &waiting.program)?;
@@ -144,7 +144,9 @@ impl Warden {
                 None => factory::await_delivery(&far),
             }
             io::Result::Ok(())
-        });
+        };
+        // One that fails must not take those behind it along.
+        let dialled = Vec::from_iter(saved.waiting.iter().map(dial)).into_iter().collect();
         listen_all(0)?;
         if far_ends.is_empty() { dialled } else { self.give_far_ends(far_ends).and(dialled) }
     }
@@ -179,12 +181,21 @@ impl SavedPort {
             });
             far.map_or(Ok(()), |(_, far)| connect_unspec(far))?;
         }
-        // With `TCP_DEFER_ACCEPT`, a connection reaches the backlog only once its first byte is taken.
+        Ok(())
+    }
+
+    /// With `TCP_DEFER_ACCEPT`, a connection reaches the backlog only once its first byte is taken. One that is
+    /// silent in a backlog looks the same, so all of those must have been emptied.
+    fn take_deferred(
+        &mut self,
+        listener: &OwnedFd,
+        far_ends: &mut BTreeMap<RelayId, OwnedFd>,
+    ) -> io::Result<()> {
         let is_deferred = |_: &RelayId, far: &mut OwnedFd| {
             let info = tcp_info(&far);
             [state::ESTABLISHED, state::FIN_WAIT_1].contains(&info.tcpi_state)
                 && (info.tcpi_bytes_acked, info.tcpi_bytes_received) == (1, 0)
-                && Ends::network_of(far) == Ends::network_of(listener)
+                && network_of(far) == network_of(listener)
         };
         for (relay, far) in far_ends.extract_if(.., is_deferred) {
             let (client, program, unread) =

@@ -97,7 +97,7 @@ fn is_tcp(socket: &OwnedFd) -> bool {
     tcp_info(socket).tcpi_state != 0
 }
 
-fn has_shut_writing(socket: &OwnedFd) -> bool {
+pub(super) fn has_shut_writing(socket: &OwnedFd) -> bool {
     if is_tcp(socket) {
         return ![state::ESTABLISHED, state::CLOSE_WAIT].contains(&tcp_info(socket).tcpi_state);
     }

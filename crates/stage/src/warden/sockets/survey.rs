@@ -14,7 +14,7 @@ use rustix::net::{AddressFamily, SocketType, getpeername, ipproto};
 use super::description::Name;
 use super::netlink::Diagnostics;
 use super::{Sockets, options};
-use crate::socket_calls::{number, option, readiness, state, tcp_info};
+use crate::socket_calls::{Ends, number, readiness, state, tcp_info};
 use crate::warden::holdings::{duplicate, field, known_as};
 use crate::warden::trace::Thread;
 
@@ -29,25 +29,6 @@ pub(super) struct Found {
     /// What CRIU calls it.
     pub name: String,
     pub socket: OwnedFd,
-}
-
-/// Tells one end of a TCP connection from all others: its network, its address, and its peer's.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Ends(Vec<u8>, Name, Name);
-
-impl Ends {
-    pub fn of(socket: &OwnedFd) -> Option<Self> {
-        let local @ Name::Ip(_) = Name::of(socket).canonical() else { return None };
-        Some(Self(Self::network_of(socket), local, Name::of_peer(socket).canonical()))
-    }
-
-    pub fn network_of(socket: &OwnedFd) -> Vec<u8> {
-        option(socket, libc::SOL_SOCKET, libc::SO_NETNS_COOKIE, 8).unwrap_or_default()
-    }
-
-    pub fn of_peer(socket: &OwnedFd) -> Option<Self> {
-        Self::of(socket).map(|Self(network, local, peer)| Self(network, peer, local))
-    }
 }
 
 /// Pairs without names are left to CRIU, which checks that both ends are in the stage.
@@ -114,9 +95,7 @@ impl Survey {
         let is_tcp = tcp_info(&found.socket).tcpi_state != 0
             && socket_protocol(&found.socket)? == Some(ipproto::TCP);
         let list = match Name::of(&found.socket) {
-            _ if known.port.as_ref().is_some_and(|it| it.inodes.contains(&found.inode)) => {
-                &mut self.at_port
-            }
+            _ if known.port.as_ref().is_some_and(|it| it.has(&found.socket)) => &mut self.at_port,
             Name::Ip(it) if it.port() == 0 && it.ip().is_unspecified() && is_tcp => {
                 &mut self.unused
             }
@@ -170,7 +149,7 @@ impl Survey {
         let (listens, ours) = (socket_acceptconn(&found.socket)?, scratch.metadata()?.dev());
         let file = kernel.file(found.inode)?.filter(|it| it.0 == ours).map(|it| it.1);
         let is_called = listens && readiness(&found.socket).contains(PollFlags::IN);
-        let declared = known.declared.iter().position(|it| it.has(found.inode));
+        let declared = known.declared.iter().position(|it| it.has(&found.socket));
         let bound =
             Bound { file, backlog: kernel.backlog(found.inode)?.filter(|_| listens), found };
         if let Some(index) = declared {
