@@ -168,7 +168,7 @@ class Bridge(Proxy):
     def write_now(self, data):
         """As a non-blocking socket's `send`."""
         if self._lane.failure:
-            return self._lane.failure
+            return self._lane.report_failure()
         self.children.forget_those_seen()
         start = self._taken + self._unsaved()
         count = self.outer.send(data, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
