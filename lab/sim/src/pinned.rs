@@ -7,7 +7,7 @@
 use crate::failure::Failure;
 
 /// Each with the words that its failure must have.
-pub const PINNED: &[(u64, &str)] = &[(3621, "got CutOff, and nobody got")];
+pub const PINNED: &[(u64, &str)] = &[];
 
 pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {
     PINNED.iter().any(|&(pinned, words)| pinned == seed && failure.to_string().contains(words))

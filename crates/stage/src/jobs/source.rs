@@ -36,7 +36,7 @@ impl Source {
     pub fn pump(&mut self, cx: &mut Context, peer: Position, max: u32) {
         let offset = self.position.offset;
         if let (Some(from), None, true) = (self.descriptor, self.reading, offset <= peer.offset) {
-            self.reading = Some(cx.call(Request::ReadAt { from, offset, max }));
+            self.reading = Some(cx.call(Request::ReadAt { from, offset, max, is_patient: false }));
         }
     }
 

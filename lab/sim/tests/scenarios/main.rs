@@ -5,6 +5,7 @@
 
 mod asking;
 mod bad_input;
+mod census;
 mod crowded;
 mod doubting;
 mod draining;
@@ -34,12 +35,14 @@ mod outages;
 mod overlapping;
 mod overlaps;
 mod passed_readers;
+mod patient;
 mod paused_holder;
 mod polling;
 mod quotas;
 mod recopying;
 mod regrouping;
 mod resting;
+mod rival_standbys;
 mod salvaging;
 mod sharing;
 mod starved_nodes;

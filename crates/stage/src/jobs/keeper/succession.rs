@@ -89,7 +89,7 @@ impl Keeper {
             (Some(&next), _) => (cx.call(Request::Duplicate(next)), Purpose::Duplicate(next)),
             // At offset 0 it frees nothing.
             _ if let Some(from) = untried => {
-                let probe = Request::ReadAt { from, offset: 0, max: 1 };
+                let probe = Request::ReadAt { from, offset: 0, max: 1, is_patient: false };
                 (cx.call_within(probe, Some(Duration::ZERO)), Purpose::Probe)
             }
             _ if !*has_won && yields => look_for_rival(cx, name),
