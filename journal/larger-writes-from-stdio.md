@@ -1,5 +1,7 @@
 # Larger writes from stdio
 
+Status: withdrawn, but for the joining of wide flushes. It [lost output](bug-joined-stdio-lost-output.md). The last commit with it is 9078b33a, and the figures below describe that.
+
 **Problem.** Each write costs a round trip, and stdio made one for every 8 KiB, or for every 16 bytes of a wide stream. Text pipelines took 6 to 8 times bash's time, and `rev` over 100.
 
 **Choice.** The preloaded library patches glibc's tables of stream functions. stdio cuts its blocks at 4 KiB, as for a kernel pipe, and the library holds the blocks of a fast producer and writes them together.

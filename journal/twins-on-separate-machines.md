@@ -34,7 +34,7 @@ Of 5,960 moves, those under faults included, 5,931 went by twin.
 
 The freeze that `run --verbose` prints spans two wall clocks. One `md5sum` showed 0 ms in one direction and 32 to 44 ms in the other, so it is of no use for short freezes.
 
-`seq 3000000 | sed s/1/x/ | md5sum` took 1.1 s, and 8.3 s with `DRIFTLINE_COALESCE=0`.
+`seq 3000000 | sed s/1/x/ | md5sum` took 1.1 s, and 8.3 s with `DRIFTLINE_COALESCE=0`. The first figure rested on the joining of stdio's blocks, which [has been removed](bug-joined-stdio-lost-output.md).
 
 ## Faults
 

@@ -9,6 +9,8 @@ pub const FRAME_BYTES_MAX: usize = STATE_BYTES_MAX + (1 << 20);
 /// The most calls that may wait for a move to end. One more is refused ahead of its turn, and a
 /// chained write could then follow the gap, so a driver must stop a process short of this.
 pub const PARKED_MAX: usize = 1 << 17;
+/// What a kernel pipe takes, whatever its reader does.
+pub const PIPE_BYTES: usize = 64 << 10;
 
 /// What an operator may set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,7 +3,6 @@
 use core::sync::atomic::Ordering::Relaxed;
 use core::sync::atomic::{AtomicI32, AtomicI64};
 
-use crate::coalesce;
 use crate::system::{self, SECOND, Time, keeping_errno};
 use crate::tables::{has_notes, note, on_one_node};
 
@@ -154,8 +153,6 @@ fn advance(time: &mut Time, unit: i64, nanoseconds: i64) {
 }
 
 pub fn read_processor_clock(clock: i32) -> Option<Time> {
-    // While the timer of `guard` runs, the kernel advances these clocks only at each tick.
-    coalesce::turn_off();
     let is_threads = if clock < 0 { clock & OF_THREAD != 0 } else { clock == THREAD_CLOCK };
     let whose = if is_threads { Whose::Thread } else { Whose::Process };
     on_one_node(|| {
@@ -205,7 +202,6 @@ interpose! {
     }
 
     fn wait4(pid: i32, status: *mut i32, options: i32, usage: *mut Usage) -> i32 {
-        coalesce::flush();
         let pid = next!(wait4(pid, status, options, usage) -> i32);
         if pid > 0 && let Some(usage) = usage.as_mut() {
             if let Some([user, system, _]) = note(CHILD, pid as u64) {

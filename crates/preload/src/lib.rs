@@ -1,6 +1,7 @@
 //! The library that is preloaded into a stage's programs. `stage/src/preload.rs` says why, and installs it.
 //!
 //! It is linked against no C library, and hides no other: each function calls the next one of its name.
+//! `exports.txt` has those names, and `stage/build.rs` says who is given them.
 //! A seccomp sandbox may kill its program for any system call that the program itself never makes. So
 //! all that is known of earlier nodes is in memory, and so are the caller's ids.
 //!
@@ -10,30 +11,24 @@
 
 #[macro_use]
 mod next;
-#[cfg(target_arch = "x86_64")]
-#[macro_use]
-mod forward;
 
-#[cfg(target_arch = "x86_64")]
-mod barriers;
 mod clocks;
-mod coalesce;
 mod file_log;
+#[macro_use]
 mod files;
-mod guard;
+mod io_uring;
 mod layout;
-#[cfg(target_arch = "x86_64")]
 mod semaphores;
+mod sockets;
 mod splice;
 mod stat;
-mod stdio;
 mod symbols;
 mod system;
 mod tables;
 mod text;
-// Programs move only on this processor.
-#[cfg(target_arch = "x86_64")]
 mod timers;
+#[cfg(target_arch = "x86_64")]
+mod wide_streams;
 
 use core::ffi::c_char;
 
@@ -45,22 +40,9 @@ static CONSTRUCTOR: extern "C" fn() = {
         clocks::follow_forks();
         file_log::read_settings();
         #[cfg(target_arch = "x86_64")]
-        if system::variable(c"DRIFTLINE_COALESCE") != Some(b"0") && stdio::install().is_some() {
-            return barriers::follow_forks();
-        }
-        coalesce::turn_off();
+        wide_streams::install();
     }
     begin
-};
-
-/// It runs before `exit` flushes the streams.
-#[used]
-#[unsafe(link_section = ".fini_array")]
-static DESTRUCTOR: extern "C" fn() = {
-    extern "C" fn end() {
-        coalesce::turn_off();
-    }
-    end
 };
 
 /// The address sanitizer would refuse to run behind any preloaded library. `ASAN_OPTIONS` says the same,

@@ -22,7 +22,7 @@ pub unsafe fn address(cache: &AtomicUsize, name: *const c_char) -> usize {
         // musl has no twins for large files, and its loader takes the plain function for one.
         let plain = || symbols::find_next(name.strip_suffix(b"64")?);
         let found = symbols::find_next(name).or_else(plain);
-        cache.store(found.map_or(missing as *const () as usize, |it| it.0), Relaxed);
+        cache.store(found.unwrap_or(missing as *const () as usize), Relaxed);
     }
     cache.load(Relaxed)
 }

@@ -9,18 +9,10 @@ use crate::tables::{self, note, on_one_node};
 const S_IFMT: u32 = 0o170_000;
 pub const S_IFIFO: u32 = 0o010_000;
 pub const S_IFCHR: u32 = 0o020_000;
-const S_IFDIR: u32 = 0o040_000;
 const S_IFREG: u32 = 0o100_000;
 const S_IFSOCK: u32 = 0o140_000;
 const FSTAT: usize = system::number(5, 80);
 const NEWFSTATAT: usize = system::number(262, 79);
-const STATX: usize = system::number(332, 291);
-/// `AT_EMPTY_PATH` and `AT_STATX_DONT_SYNC`.
-const FROM_CACHE: usize = 0x1000 | 0x4000;
-const STATX_BASIC_STATS: usize = 0x7ff;
-const FCNTL: usize = system::number(72, 25);
-const F_GETFL: usize = 3;
-const O_NONBLOCK: isize = 0o4000;
 /// A bit of the minor number that no machine has enough file systems to need.
 const DEVICE_ASIDE: u64 = 1 << 31;
 /// The kernel's own numbers for pipes are below this.
@@ -47,7 +39,7 @@ pub struct Stat {
     unused: [u64; if cfg!(target_arch = "x86_64") { 3 } else { 1 }],
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 #[repr(C)]
 struct Timestamp {
     seconds: i64,
@@ -55,7 +47,6 @@ struct Timestamp {
     unused: u32,
 }
 
-#[derive(Default)]
 #[repr(C)]
 struct Statx {
     head: [u32; 7],
@@ -87,14 +78,6 @@ struct Answer {
 }
 
 impl Answer {
-    /// What the kernel remembers, which costs a FUSE file no round trip.
-    fn cached(at: i32, path: *const c_char) -> Option<Self> {
-        let mut it = Statx::default();
-        let arguments = [at as _, path as _, FROM_CACHE, STATX_BASIC_STATS, &raw mut it as _];
-        // SAFETY: the kernel checks the path, and has room for its answer.
-        (unsafe { system::call(STATX, arguments) } == 0).then(|| it.answer())
-    }
-
     fn is_stream(&self) -> bool {
         (self.mode & S_IFMT, self.inode, self.modified)
             == (S_IFREG, 1, [0, MARK_NANOSECONDS.into()])
@@ -221,22 +204,6 @@ amend!(__xstat, __xstat64, __lxstat, __lxstat64: (version: i32, path: Path) -> S
 amend!(fstatat, fstatat64: (at: i32, path: Path) -> Stat (flags));
 amend!(__fxstatat, __fxstatat64: (version: i32, at: i32, path: Path) -> Stat (flags));
 amend!(statx: (at: i32, path: Path, flags: i32, mask: u32) -> Statx ());
-
-pub fn is_blocking_stream(file: i32) -> bool {
-    // SAFETY: the call takes two numbers.
-    let flags = unsafe { system::call(FCNTL, [file as _, F_GETFL]) };
-    flags & O_NONBLOCK == 0 && Answer::cached(file, c"".as_ptr()).is_some_and(|it| it.is_stream())
-}
-
-/// Whether it is a file or a directory, at whose other end there is no process.
-pub fn is_plain(at: i32, path: *const c_char) -> bool {
-    Answer::cached(at, path)
-        .is_some_and(|it| matches!(it.mode & S_IFMT, S_IFREG | S_IFDIR) && !it.is_stream())
-}
-
-pub fn is_plain_file(file: i32) -> bool {
-    is_plain(file, c"".as_ptr())
-}
 
 /// Whether the program is told that it is a pipe.
 pub fn seems_a_pipe(file: i32) -> bool {

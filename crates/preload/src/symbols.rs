@@ -90,14 +90,14 @@ pub fn objects() -> impl Iterator<Item = &'static Object> {
     successors(loader.and_then(|it| it.first), |it| it.next)
 }
 
-/// The first definition after this library's, and the object that has it.
-pub fn find_next(name: &[u8]) -> Option<(usize, &'static Object)> {
+/// The first definition after this library's.
+pub fn find_next(name: &[u8]) -> Option<usize> {
     let mut later = objects().skip_while(|it| !it.is_this_library()).skip(1);
-    later.find_map(|object| Some((object.find(name)?, object)))
+    later.find_map(|object| object.find(name))
 }
 
 impl Object {
-    pub fn is_this_library(&self) -> bool {
+    fn is_this_library(&self) -> bool {
         self.dynamic == &raw const _DYNAMIC
     }
 

@@ -4,7 +4,6 @@ use core::arch::asm;
 use core::ffi::{CStr, c_char};
 
 pub const EINTR: i32 = 4;
-pub const EISDIR: i32 = 21;
 pub const EINVAL: i32 = 22;
 pub const ENOSYS: i32 = 38;
 pub const AT_FDCWD: i32 = -100;
@@ -46,18 +45,6 @@ pub fn variable(name: &CStr) -> Option<&'static [u8]> {
 pub unsafe fn text<'a>(start: *const c_char) -> Option<&'a [u8]> {
     // SAFETY: the caller's promise.
     (!start.is_null()).then(|| unsafe { CStr::from_ptr(start) }.to_bytes())
-}
-
-/// Memory that is never given back.
-pub fn map(size: usize) -> Option<&'static mut [u8]> {
-    const MMAP: usize = number(9, 222);
-    const READ_AND_WRITE: usize = 3;
-    const PRIVATE_AND_ANONYMOUS: usize = 0x22;
-    // SAFETY: the kernel chooses a free place.
-    unsafe {
-        let start = call(MMAP, [0, size, READ_AND_WRITE, PRIVATE_AND_ANONYMOUS, usize::MAX, 0]);
-        (start > 0).then(|| core::slice::from_raw_parts_mut(start as *mut u8, size))
-    }
 }
 
 /// The number of a system call on this processor.

@@ -15,14 +15,13 @@ struct Machine {
     /// Differs on each node.
     edition: u64,
     scratch: u64,
-    filters: u64,
     count: usize,
     exchanges: [[u64; 2]; EXCHANGES_MAX],
 }
 
 static MACHINE: Marked<Machine> = Marked(
     MACHINE_MARK,
-    Machine { edition: 0, scratch: 0, filters: 0, count: 0, exchanges: [[0; 2]; EXCHANGES_MAX] },
+    Machine { edition: 0, scratch: 0, count: 0, exchanges: [[0; 2]; EXCHANGES_MAX] },
 );
 #[used]
 static TMPDIR: Marked<[u8; TMPDIR_BYTES]> = Marked(TMPDIR_MARK, [0; TMPDIR_BYTES]);
@@ -52,11 +51,6 @@ pub fn scratch_device() -> u64 {
 /// The path of the stage's own `$TMPDIR`, and then zeros.
 pub fn tmpdir() -> [u8; TMPDIR_BYTES] {
     core::array::from_fn(|index| load(&TMPDIR.1[index]))
-}
-
-/// How many a program has here, if it is in no sandbox of its own.
-pub fn seccomp_filters() -> u64 {
-    load(&MACHINE.1.filters)
 }
 
 /// Each real device number, with the one to show for it.

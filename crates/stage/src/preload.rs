@@ -11,7 +11,7 @@
 //!
 //! It lets a `splice` from a file reach an output, and keeps programs from an io_uring that they
 //! can do without. It writes the log of `warden/file_log.rs`, keeps a JVM from mapping a file in `/tmp`, and lets the
-//! semaphores of Python's `multiprocessing` move. It joins the blocks of stdio into large writes.
+//! semaphores of Python's `multiprocessing` move. It joins the pieces in which glibc flushes a wide stream.
 //! Its source is `crates/preload`.
 
 #[path = "../../preload/src/layout.rs"]
@@ -72,19 +72,18 @@ pub(crate) fn set(environment: &mut Vec<(OsString, OsString)>, path: Option<&Pat
 }
 
 /// Writes this node's copy, which shows the second device number of each pair for the first. A program
-/// that has moved also has `scratch`, the device of its `TMPDIR`. One with more seccomp `filters` is in a sandbox.
+/// that has moved also has `scratch`, the device of its `TMPDIR`.
 pub(crate) fn install(
     library: &[u8],
     path: &Path,
     tmpdir: &Path,
     exchanges: &[(u64, u64)],
     scratch: Option<u64>,
-    filters: u32,
 ) -> io::Result<Installed> {
     if exchanges.len() > EXCHANGES_MAX {
         return Err(io::Error::other("too many of the --shared-paths have other device numbers"));
     }
-    let head = [fastrand::u64(..), scratch.unwrap_or(0), filters.into(), exchanges.len() as u64];
+    let head = [fastrand::u64(..), scratch.unwrap_or(0), exchanges.len() as u64];
     let pairs = exchanges.iter().flat_map(|&(real, shown)| [real, shown]);
     let table: Vec<_> = head.into_iter().chain(pairs).flat_map(u64::to_ne_bytes).collect();
     let (before, after) = library.split_at(after_mark(library, &NOTES_MARK)?);
@@ -166,7 +165,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(FILE_NAME);
         let notes = BTreeMap::from([((b'w', 0), [AHEAD * 1_000_000_000, 0, 0])]);
-        let library = install(LIBRARY, &path, directory.path(), &[], None, 0).unwrap();
+        let library = install(LIBRARY, &path, directory.path(), &[], None).unwrap();
         library.write_notes(&notes).unwrap();
 
         let expected = || clock_gettime(ClockId::MonotonicRaw).tv_sec + AHEAD;

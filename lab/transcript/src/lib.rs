@@ -192,7 +192,7 @@ fn status(status: core::Status) -> history::Status {
 fn interests(
     list: &[(core::Descriptor, core::Interest)],
 ) -> Vec<(history::Descriptor, history::Interest)> {
-    let interest = |of| namesake!(of, core::Interest => history::Interest: Readable Writable Loss; Broken => Writable; ConfirmedLoss => Loss; Recalled => Readable);
+    let interest = |of| namesake!(of, core::Interest => history::Interest: Readable Writable Loss; Broken => Writable; Unfilled => Writable; ConfirmedLoss => Loss; Recalled => Readable);
     list.iter().map(|&(on, of)| (descriptor(on), interest(of))).collect()
 }
 

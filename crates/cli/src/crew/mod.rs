@@ -31,7 +31,7 @@ use driftline_stage::{Activity, Exit, Input, Order, Plan, Report, UnixPath};
 use rand::seq::SliceRandom;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
-pub use self::caller::ATTRIBUTES;
+pub use self::caller::{ATTRIBUTES, CLOSED};
 use self::churn::Churn;
 use self::home::Home;
 pub use self::home::join_open_node;

@@ -254,7 +254,10 @@ fn an_interrupt_ends_run_though_nobody_reads_its_stderr() {
     rig.ok("drain n0 --timeout 60s");
     rustix::process::kill_process(Pid::from_child(&run), Signal::INT).unwrap();
     eventually("it ends", || run.try_wait().unwrap().is_some());
-    assert_eq!(run.wait().unwrap().code(), Some(130));
+    assert_eq!(
+        std::os::unix::process::ExitStatusExt::signal(&run.wait().unwrap()),
+        Some(libc::SIGINT)
+    );
 }
 
 /// Four stages leave one node free, so `run` has to go beside one of them.

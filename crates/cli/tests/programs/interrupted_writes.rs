@@ -1,6 +1,9 @@
 //! A handler without `SA_RESTART` fails only a write that waits for room, as on a pipe.
 
+use std::process::Command;
+
 use crate::Rig;
+use crate::sandbox::eventually;
 use crate::signals::compile;
 
 /// Under a timer it makes so many writes of a size, with a pause after each, and says whether one has failed.
@@ -53,4 +56,31 @@ fn one_that_waits_for_a_stalled_reader_is_and_delivers_nothing() {
     let ended = job.finish();
     ended.expect(0, &[&format!("errno {} after {}.", libc::EINTR, ended.stdout.len())]);
     assert!(ended.stdout.len() >= 64 << 10);
+}
+
+/// A stream's window also ends after about 4,000 writes, however short.
+#[test]
+fn a_write_for_which_a_pipe_would_have_room_never_fails() {
+    let rig = Rig::new();
+    compile(&rig, "writer", WRITER);
+    let impatient = "python3 -c 'import os, sys\nos.set_blocking(1, False)\n\
+                     for it in [65536] + [1] * 9000: os.write(1, bytes(it))\nprint(\"errno 0\", file=sys.stderr)'";
+    for (writer, name, first) in
+        [("./writer 5000 9000 1 0", "./writer", 1), (impatient, "python3", 65536)]
+    {
+        let reader = format!("head -c {first} >/dev/null; cat go; wc -c");
+        assert!(Command::new("mkfifo").arg(rig.path().join("go")).status().unwrap().success());
+        let reader = rig.start("--stdin-fifo bytes", &reader);
+        let writer = rig.start("--stdout-fifo bytes", writer);
+        let is_held_up =
+            || rig.list("streams").iter().any(|it| it.to_string().contains("slow-reader"));
+        eventually(name, || is_held_up() || !writer.said(&["rrno"]).is_empty());
+        // So that some signals come meanwhile.
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        rig.write("go", "");
+        writer.finish().expect(0, &["errno 0"]);
+        let unread = if first == 1 { "8999\n" } else { "9000\n" };
+        assert_eq!(reader.finish().expect(0, &[]), unread);
+        std::fs::remove_file(rig.path().join("go")).unwrap();
+    }
 }

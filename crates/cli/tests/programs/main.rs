@@ -5,14 +5,15 @@
 
 mod balancing;
 mod builds;
+mod callers;
 mod carried;
-mod coalescing;
 mod confinement;
 mod descriptors;
 mod drains;
 mod fifos;
 mod files;
 mod habits;
+mod interrupted_calls;
 mod interrupted_writes;
 mod interrupts;
 mod jobs;
@@ -30,13 +31,14 @@ mod shell;
 mod signals;
 mod sockets;
 mod state;
+mod stdio;
 mod temporary;
 mod ways;
 mod whole_writes;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::ops::Deref;
-use std::os::unix::process::CommandExt;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
@@ -194,6 +196,7 @@ struct Job {
 }
 
 struct Ended {
+    /// As a shell shows it.
     status: i32,
     stdout: Vec<u8>,
     /// Without what `--verbose` adds.
@@ -288,8 +291,9 @@ impl Job {
         let is_move = |line: &&str| line.contains(") moved from ");
         let lines = || log.iter().map(|(_, line)| line.as_str());
         let others = lines().filter(|line| !is_move(line) && !line.contains(") started on "));
+        let status = self.child.wait().unwrap();
         Ended {
-            status: self.child.wait().unwrap().code().unwrap_or(-1),
+            status: status.code().or(status.signal().map(|it| 128 + it)).unwrap(),
             stdout: self.collector.map_or_else(Vec::new, |it| it.join().unwrap()),
             stderr: others.collect::<Vec<_>>().join("\n"),
             moves: lines().filter(is_move).count(),

@@ -49,3 +49,45 @@ fn it_does_not_hide_a_library_with_the_older_kind_of_hash_table() {
                 LD_PRELOAD=$LD_PRELOAD:./fake.so date +%s";
     assert_eq!(rig.start("", line).finish().expect(0, &[]), "7\n");
 }
+
+/// Each program's own library has these names for variables, and one for a function that is not the C library's.
+#[test]
+fn it_leaves_a_library_its_own_names() {
+    let rig = Rig::new();
+    let names = "times, clock, link, open, stat, utime, socket, rename, truncate, syscall, splice";
+    let sum = names.replace(", ", " + ++");
+    let own = format!(
+        "int {names}; int count(void) {{ return ++{sum}; }} int remove(long it) {{ return it; }}"
+    );
+    rig.write("own.c", &own);
+    rig.write(
+        "main.c",
+        "int count(), remove(long); int main(void) { return count() + remove(20); }",
+    );
+    let line = "cc -w -shared -fPIC -o own.so own.c && cc -w main.c ./own.so && ./a.out";
+    rig.start("", line).finish().expect(31, &[]);
+}
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn it_gives_an_old_program_the_old_version_of_a_call() {
+    let rig = Rig::new();
+    let main = r#"__asm__(".symver posix_spawn, posix_spawn@GLIBC_2.2.5");
+        int main(void) { int pid; return posix_spawn(&pid, "script", 0, 0, (char *[]){"script", 0}, 0) || wait(0) < 0; }"#;
+    rig.write("main.c", main);
+    rig.write("script", "echo without a first line");
+    let ended = rig.start("", "chmod +x script && cc -w main.c && ./a.out").finish();
+    assert_eq!(ended.expect(0, &[]), "without a first line\n");
+}
+
+#[test]
+fn it_exports_only_what_glibc_does_and_each_name_under_a_version() {
+    let list =
+        "objdump -T $1 | awk '/ \\.text/ { gsub(/[()]/, \"\"); print $NF, $(NF - 1) }' | sort";
+    let line = format!(
+        "list() {{ {list}; }}; list ${{LD_PRELOAD##*:}} >ours; list $(cc -print-file-name=libc.so.6) >theirs
+         grep -v ' DRIFTLINE' ours | comm -23 - theirs; grep -c GLIBC ours >&2"
+    );
+    let rig = Rig::new();
+    assert_eq!(rig.start("", &line).finish().expect(0, &[]), "__asan_default_options Base\n");
+}

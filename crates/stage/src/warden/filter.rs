@@ -212,12 +212,6 @@ impl Warden {
         (rules, is_needed)
     }
 
-    /// How many filters the program will have, if it adds none.
-    pub(super) fn expected_filters(&self) -> io::Result<u32> {
-        let own = count_in(&std::fs::read_to_string("/proc/self/status")?);
-        Ok(own + u32::from(!self.rules().0.is_empty()))
-    }
-
     pub(super) fn has_sandbox(&self) -> io::Result<bool> {
         Ok(self.cell.threads()?.any(|(_, thread)| is_sandboxed(&Thread(thread).text("status"))))
     }

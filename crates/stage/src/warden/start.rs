@@ -83,7 +83,7 @@ impl Warden {
         command.process_group(group.as_raw_pid());
         command.stdin(input).stdout(output).stderr(errors);
         let (user, directory) = (self.user.clone(), plan.directory.clone());
-        let attributes = plan.attributes.clone();
+        let (attributes, closed) = (plan.attributes.clone(), plan.closed.clone());
         let is_here = |it: &StdinFile| self.paths.is_everywhere(it.path.as_ref());
         let is_served = plan.served_file().is_some();
         let file = plan.stdin_file.clone().filter(|it| !is_served || is_here(it));
@@ -103,6 +103,8 @@ impl Warden {
                 Leash::new(to_warden.try_clone()?).send_now(&0_u8, &[rustix::stdio::stdin()])?;
             }
             renumber(&inherited)?;
+            // SAFETY: nothing in this process uses a standard descriptor any more.
+            closed.iter().for_each(|&number| unsafe { rustix::io::close(number) });
             attributes.apply()
         };
         // SAFETY: the warden has one thread, so its child may do anything.

@@ -134,7 +134,7 @@ impl Program<'_> {
             }
             (_, Ok(Reply::Ready(ready))) => match *ready.first()? {
                 (of, Interest::Readable) => (Op::Read, of, 0.8),
-                (of, Interest::Writable) => (Op::Write, of, 0.8),
+                (of, Interest::Writable | Interest::Unfilled) => (Op::Write, of, 0.8),
                 (
                     of,
                     Interest::Loss

@@ -4,6 +4,7 @@
 //! pipes for much longer. Those bytes need a carrier, so the child outlives its parent when it must.
 //! Until then the two act as one: the child gets each signal from its parent, once, and dies with it.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
@@ -68,7 +69,8 @@ enum FromParent {
 
 /// Does `work` in a child, and returns only in the parent. The process must have one thread.
 ///
-/// There is no status if a stage or some bytes were lost, of which the user has been told.
+/// There is no status if a stage or some bytes were lost, of which the user has been told. If the status is that
+/// of a signal which this command was sent, it dies of that, since only then does a shell stop its script.
 pub fn split(work: impl FnOnce(&Foreground) -> Option<u8>) -> Result<Option<u8>> {
     let (ours, theirs) =
         socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
@@ -86,8 +88,8 @@ pub fn split(work: impl FnOnce(&Foreground) -> Option<u8>) -> Result<Option<u8>>
             let signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
             let socket = UnixStream::from(ours);
             socket.set_nonblocking(true)?;
-            let (takes_signals, status) = Default::default();
-            Parent { child, socket, signals, quiet_at, takes_signals, status }.wait()
+            let (takes_signals, forwarded, status) = Default::default();
+            Parent { child, socket, signals, quiet_at, takes_signals, forwarded, status }.wait()
         }
         ForkResult::Child => {
             drop(ours);
@@ -174,6 +176,7 @@ struct Parent {
     /// No signal that has yet to be read was sent before this.
     quiet_at: SystemTime,
     takes_signals: bool,
+    forwarded: BTreeSet<i32>,
     status: Option<u8>,
 }
 
@@ -197,6 +200,9 @@ impl Parent {
             }
             self.forward_signals()?;
         }
+        // An interrupt is not to be forgotten over a loss.
+        let fatal = self.status.map_or(Some(SIGINT), driftline_stage::fatal_signal);
+        fatal.filter(|it| self.forwarded.contains(it)).into_iter().for_each(die_of);
         Ok(self.status)
     }
 
@@ -233,7 +239,10 @@ impl Parent {
             }
             match signal {
                 SIGCHLD => {}
-                _ if self.takes_signals => drop(send(&self.socket, &message)),
+                _ if self.takes_signals => {
+                    self.forwarded.insert(signal);
+                    send(&self.socket, &message).ok();
+                }
                 SIGTSTP => kill(self.child, Signal::SIGSTOP)?,
                 _ => die_of(signal),
             }

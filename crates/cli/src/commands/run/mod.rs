@@ -23,7 +23,7 @@ use anyhow::{Context, Result};
 use driftline_client::Direction;
 use driftline_cluster::ClusterDir;
 
-pub use self::foreground::OUR_FAILURE;
+pub use self::foreground::{OUR_FAILURE, die_of};
 pub use self::pipeline::exit;
 use self::pipeline::{Pipeline, Stage, Stdin};
 use self::shell::{Parsed, Shell};

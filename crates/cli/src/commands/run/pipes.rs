@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use driftline_client::{Cause, Stream};
 use driftline_core::Direction;
 use driftline_stage::{Exit, Inherited, NamedJobserver, Plan};
-use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat};
+use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::{FdFlags, fcntl_getfd};
 use rustix::stdio::{dup2_stderr, dup2_stdin, dup2_stdout};
 
@@ -280,10 +280,22 @@ fn open_nothing() -> io::Result<File> {
     File::options().read(true).write(true).open("/dev/null")
 }
 
-/// Whether standard output and error are one file, in which their order shows.
+/// Whether a write to standard output does just what one to standard error would, so that one can carry both.
 pub fn outputs_are_one() -> bool {
-    let identity = |file: BorrowedFd| fstat(file).ok().map(|it| (it.st_dev, it.st_ino));
-    identity(io::stdout().as_fd()).is_some_and(|it| Some(it) == identity(io::stderr().as_fd()))
+    const KCMP_FILE: i32 = 0;
+    let describe = |file: BorrowedFd| {
+        let (found, flags) = (fstat(file).ok()?, fcntl_getfl(file).ok()?);
+        let has_offset = !flags.contains(OFlags::APPEND) && tell(file).is_ok();
+        (flags & OFlags::ACCMODE != OFlags::RDONLY && !has_offset)
+            .then_some((found.st_dev, found.st_ino))
+    };
+    let pid = std::process::id();
+    // SAFETY: the call takes only numbers.
+    let is_one_opening =
+        unsafe { libc::syscall(libc::SYS_kcmp, pid, pid, KCMP_FILE, 1_usize, 2_usize) } == 0;
+    is_one_opening
+        || describe(io::stdout().as_fd())
+            .is_some_and(|it| Some(it) == describe(io::stderr().as_fd()))
 }
 
 fn on_demand(

@@ -9,7 +9,7 @@ use std::{env, process};
 use anyhow::{Error, Result};
 use signal_hook::consts::SIGKILL;
 
-use super::foreground::die_of;
+use super::die_of;
 use super::pipeline::{self, Pipeline, Stage, Stdin};
 use super::shell::Shell;
 use crate::crew;

@@ -5,7 +5,7 @@ use std::os::fd::OwnedFd;
 
 use anyhow::{Context, Error, Result};
 use driftline_stage::{Activity, Exit, OutputFile, remote_caches};
-use signal_hook::consts::{SIGCONT, SIGKILL, SIGSTOP, SIGTSTP};
+use signal_hook::consts::{SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTSTP};
 
 use super::foreground::{Foreground, OUR_FAILURE};
 use super::fragments::Fragments;
@@ -38,6 +38,7 @@ struct Progress {
     has_loss: bool,
     /// A signal that came when only the output was left, which nobody may be taking.
     ending: Option<u8>,
+    is_interrupted: bool,
     /// The signals that a recipe is yet to get, while it is stopped.
     held_signals: Vec<i32>,
     used_outputs: BTreeSet<i32>,
@@ -134,6 +135,7 @@ impl Supervision<'_> {
     }
 
     fn on_signal(&self, signal: i32, progress: &mut Progress) {
+        progress.is_interrupted |= signal == SIGINT;
         if signal == SIGTSTP {
             // The kernel would drop SIGTSTP for a stage that has begun a session of its own.
             self.crew.signal(SIGSTOP);
@@ -209,7 +211,16 @@ impl Supervision<'_> {
         let status = pipefail(exits, progress.has_loss, self.feeds_a_fifo)?;
         // Make deletes a target only if its recipe was killed.
         let ours = if self.is_recipe { 128 + SIGKILL as u8 } else { OUR_FAILURE };
-        Some(progress.ending.or(progress.has_diverged.then_some(ours)).unwrap_or(status))
+        // A later stage may fail for its input's early end, before the interrupt has reached it too.
+        let mut statuses = progress.exits.values().flatten().map(|it| it.status);
+        let interrupted = statuses.find(|&it| progress.is_interrupted && it == 128 + SIGINT as u8);
+        Some(
+            progress
+                .ending
+                .or(interrupted)
+                .or(progress.has_diverged.then_some(ours))
+                .unwrap_or(status),
+        )
     }
 }
 

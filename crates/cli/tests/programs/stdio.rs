@@ -1,4 +1,4 @@
-//! The joining of stdio's blocks into large writes, against the same program on a kernel pipe.
+//! What stdio has written by each point in a program, against the same program on a kernel pipe.
 
 use std::io::Read;
 use std::process::Command;
@@ -7,7 +7,7 @@ use rustix::process::Signal;
 
 use crate::{Ended, Job, Rig, numbers};
 
-/// `burst` prints fast, and leaves some blocks held. `report` says how many writes the process has made.
+/// `burst` prints fast. `report` says how many writes the process has made.
 const PRELUDE: &str = r#"
 #define _GNU_SOURCE
 #include <assert.h>
@@ -89,15 +89,15 @@ fn writes(ended: Ended) -> usize {
 }
 
 #[test]
-fn a_fast_producer_makes_few_writes_unless_that_is_turned_off_or_its_library_is_unknown() {
+fn only_the_pieces_of_a_wide_stream_are_joined() {
     let rig = Rig::new();
-    let cases = ["lines(2000000), report()", "wide(), report()"];
+    let cases = ["burst(), report()", "wide(), report()"];
     let count = |line: &str| writes(rig.start("", line).finish());
     build(&rig, "cc", &cases);
-    let [blocks, pieces] = ["./case 0", "./case 1"].map(|line| writes(under_bash(&rig, line)));
-    assert!(count("./case 0") < blocks / 8);
-    assert!(count("./case 1") < pieces / 100);
-    assert!(count("DRIFTLINE_COALESCE=0 ./case 0") >= blocks / 2);
+    let [blocks, pieces] =
+        ["./case 0; :", "./case 1; :"].map(|line| writes(under_bash(&rig, line)));
+    assert_eq!(count("./case 0; :"), blocks);
+    assert!(count("./case 1; :") < pieces / 50);
     build(&rig, "musl-gcc", &["burst(), report()"]);
     assert_eq!(count("./case 0; :"), writes(under_bash(&rig, "./case 0; :")));
 }
@@ -133,7 +133,7 @@ fn and_against_other_descriptors() {
     ]);
 }
 
-/// `vanish` ends the program without the library's knowing, so what is still held is missed.
+/// `vanish` ends the program without the C library's knowing.
 #[test]
 fn a_programs_own_flushes_and_buffers_are_obeyed() {
     assert_as_under_bash(&[
@@ -231,7 +231,7 @@ fn a_reader_that_leaves_is_noticed_and_one_that_stalls_keeps_no_signal_out() {
 }
 
 #[test]
-fn held_bytes_move_with_their_program() {
+fn buffered_bytes_move_with_their_program() {
     let rig = Rig::new();
     let program = r#"for (long i = 1; i % 4096 || access("stop", F_OK); i++) printf("%ld\n", i)"#;
     build(&rig, "cc", &[program]);
@@ -244,9 +244,25 @@ fn held_bytes_move_with_their_program() {
     assert_eq!(job.finish().expect(0, &[]), "4095\n");
 }
 
-/// Expected to fail: such a program keeps stdio's blocks of 8 KiB, since smaller ones would double its round trips.
 #[test]
-#[should_panic(expected = "differs at")]
 fn a_program_that_catches_signals_cuts_its_blocks_as_on_a_pipe() {
-    assert_as_under_bash(&["signal(SIGINT, leave), burst(), mark(0)"]);
+    assert_as_under_bash(&["signal(SIGINT, leave), burst(), mark(0)", "wide(), mark(0)"]);
+}
+
+#[test]
+fn a_kill_or_a_raw_call_finds_no_block_held_back() {
+    assert_as_under_bash(&[
+        "burst(), vanish()",
+        "burst(), raw(SYS_kill, getpid(), SIGKILL, 0)",
+        r#"burst(), raw(SYS_write, 1, (long)"raw\n", 4), burst()"#,
+    ]);
+}
+
+#[test]
+fn python_holds_no_more_than_for_a_pipe() {
+    let rig = Rig::new();
+    let line = "env -u PYTHONUNBUFFERED python3 -c 'import os\nfor it in range(9999): print(it)\nos._exit(0)'";
+    let [ours, theirs] =
+        [rig.start("", line).finish(), under_bash(&rig, line)].map(|it| it.expect(0, &[]).len());
+    assert_eq!(ours, theirs);
 }

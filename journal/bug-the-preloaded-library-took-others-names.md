@@ -1,0 +1,26 @@
+# The preloaded library took other libraries' names
+
+Status: fixed under glibc
+
+**Found by** an independent test of `run` and make.
+
+**How it showed.** A shared library with a variable called `times` crashed. A program built for an old glibc got the new `pthread_kill`, and hung.
+
+**Cause.** The library exported some 270 names, nearly all without a version. The loader gives such a name to everybody who asks for it, whatever they meant.
+
+**Fix.** Some 200 went with [the joining of stdio](bug-joined-stdio-lost-output.md). `crates/preload/exports.txt` lists the rest, each under glibc's own versions of that one function.
+A reference to glibc names a version, and a reference to a library's own symbol does not.
+
+| option | outcome |
+| --- | --- |
+| Default versions | Not built. glibc gives a name's only default to those who name no version. |
+| Hidden versions only | Not built. musl ignores them, so its programs would lose the library. |
+| Choose at load time, by an indirect function | Not built. Other libraries are relocated before this one, and musl has none. |
+| Hidden versions, and two defaults | Chosen. musl takes the first default, and glibc takes neither. No linker makes that, so the build sets the bit. |
+
+`dlsym` names no version either. So the `stat` family, but for `stat` itself, and `clock_gettime` keep one default.
+musl has no versions, so under it a library's own `times` is still taken.
+
+**Test.** `preload::it_leaves_a_library_its_own_names`, `it_gives_an_old_program_the_old_version_of_a_call` and `it_exports_only_what_glibc_does_and_each_name_under_a_version`. Each fails at 9078b33a.
+
+**Cost.** A program that finds `open` or `stat` by `dlsym`, or through a sanitizer, gets glibc's own.
