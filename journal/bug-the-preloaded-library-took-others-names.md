@@ -18,9 +18,10 @@ A reference to glibc names a version, and a reference to a library's own symbol 
 | Choose at load time, by an indirect function | Not built. Other libraries are relocated before this one, and musl has none. |
 | Hidden versions, and two defaults | Chosen. musl takes the first default, and glibc takes neither. No linker makes that, so the build sets the bit. |
 
-`dlsym` names no version either. So the `stat` family, but for `stat` itself, and `clock_gettime` keep one default.
+`dlsym` names no version either, and the tests that call `syscall` and `clock` through `ctypes` failed. So the library stands in front of that too.
+The `stat` family, but for `stat` itself, and `clock_gettime` keep one default, for sanitizers and other preloaded libraries.
 musl has no versions, so under it a library's own `times` is still taken.
 
 **Test.** `preload::it_leaves_a_library_its_own_names`, `it_gives_an_old_program_the_old_version_of_a_call` and `it_exports_only_what_glibc_does_and_each_name_under_a_version`. Each fails at 9078b33a.
 
-**Cost.** A program that finds `open` or `stat` by `dlsym`, or through a sanitizer, gets glibc's own.
+**Cost.** A sanitizer, or a library that is preloaded in front of this one, gets glibc's own `open` and `stat`.

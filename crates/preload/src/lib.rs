@@ -13,6 +13,7 @@
 mod next;
 
 mod clocks;
+mod dlsym;
 mod file_log;
 #[macro_use]
 mod files;

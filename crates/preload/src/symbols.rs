@@ -97,7 +97,7 @@ pub fn find_next(name: &[u8]) -> Option<usize> {
 }
 
 impl Object {
-    fn is_this_library(&self) -> bool {
+    pub fn is_this_library(&self) -> bool {
         self.dynamic == &raw const _DYNAMIC
     }
 

@@ -91,3 +91,15 @@ fn it_exports_only_what_glibc_does_and_each_name_under_a_version() {
     let rig = Rig::new();
     assert_eq!(rig.start("", &line).finish().expect(0, &[]), "__asan_default_options Base\n");
 }
+
+/// Both searches depend on who asks.
+#[test]
+fn a_library_that_looks_a_name_up_searches_from_its_own_place() {
+    let rig = Rig::new();
+    let own = r#"void *dlsym(void *, const char *); int own(void) { return 1; }
+        int check(void) { return (dlsym((void *)-1, "own") != 0) + 2 * (dlsym(0, "own") != own); }"#;
+    rig.write("own.c", own);
+    let call = "import ctypes; exit(ctypes.CDLL('./own.so').check())";
+    let line = format!("cc -w -shared -fPIC -o own.so own.c && python3 -c \"{call}\"");
+    rig.start("", &line).finish().expect(0, &[]);
+}
