@@ -1,5 +1,7 @@
 //! State of the kernel's that CRIU or `tar` would change, and that the wardens carry or refuse.
 
+mod by_criu;
+
 use super::Rig;
 use super::shell::open_to_all;
 use super::state::{COMMAND, moves, start, stays};
@@ -101,6 +103,18 @@ assert os.readlink('d/l') == '../f' and open('-a\\\\n').read() == 'x'";
 }
 
 #[test]
+fn so_do_they_keep_extended_attributes_and_the_access_control_list_that_a_directory_hands_down() {
+    let code = "
+name, acl = 'system.posix_acl_default', struct.pack('<I', 2) + b''.join(struct.pack('<HHi', it, 7, -1) for it in (1, 4, 32))
+os.chdir(tmp); os.mkdir('d'); os.setxattr('d', name, acl); open('f', 'w')
+try: os.setxattr('f', 'user.note', b'kept') # A tmpfs has these since Linux 6.6.
+except OSError: pass
+look = lambda: [(it, os.getxattr(path, it)) for path in 'df' for it in os.listxattr(path)]
+was = look(); pause(); assert (name, acl) in was == look()";
+    moves(&open_to_all(), code);
+}
+
+#[test]
 fn so_does_an_empty_tmpdir_keep_its_mode_and_times() {
     let code = "os.chmod(tmp, 0o750); os.utime(tmp, (1, 2)); pause(); it = os.stat(tmp)\n\
                 assert (it.st_mode & 0o777, it.st_atime, it.st_mtime) == (0o750, 1, 2)";
@@ -143,4 +157,26 @@ fn a_program_that_can_do_without_an_io_uring_gets_none_and_moves() {
                 assert (libc.syscall(425, 8, bytes(120)), ctypes.get_errno()) == (-1, 38)\n\
                 assert (libc.syscall(3, -1), ctypes.get_errno(), libc.syscall(39)) == (-1, 9, os.getpid()); pause()";
     moves(&open_to_all(), code);
+}
+
+/// Expected to fail: no call sets that count, and setting the timer clears it.
+#[test]
+#[should_panic(expected = "the count has been reset")]
+fn a_timer_remembers_the_overruns_of_the_signal_that_was_taken_last() {
+    let code = "
+import signal
+signal.pthread_sigmask(0, [40]); libc.syscall(222, 1, struct.pack('qii48x', 0, 40, 0), bytes(bytearray(8)))
+libc.syscall(223, 0, 0, struct.pack('4q', 0, 10**7, 0, 1), None); time.sleep(0.1); signal.sigwait([40])
+was = libc.syscall(225, 0); assert was > 0; pause(); assert libc.syscall(225, 0) == was, 'the count has been reset'";
+    moves(&open_to_all(), code);
+}
+
+/// Expected to fail: the kernel lets such a node map no id but its own into the stage's user namespace.
+#[test]
+#[should_panic(expected = "the owner is hidden")]
+fn a_stage_of_a_node_that_is_not_root_sees_who_owns_a_file() {
+    let rig = Rig::with(|sandbox| super::as_nobody(sandbox, "up --detach --nodes 3"));
+    let mut run = super::as_nobody(&rig, "run --buffered-writes");
+    let owner = super::Job::start(run.arg("stat -c %u /usr/bin/env")).finish().expect(0, &[]);
+    assert_eq!(owner, "0\n", "the owner is hidden");
 }

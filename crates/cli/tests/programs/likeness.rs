@@ -95,8 +95,6 @@ assert libc.syscall(324, 8, 0, 0) == 0 and open('/proc/self/oom_score_adj').read
 #[test]
 fn what_a_twin_would_lack_goes_by_criu_with_the_reason() {
     let rig = open_to_all();
-    let apart = "done = threading.Event()
-threading.Thread(target=lambda: (libc.unshare(0x200), done.set(), time.sleep(600)), daemon=True).start(); done.wait()";
     for (code, reason) in [
         ("fcntl.fcntl(os.pipe()[0], fcntl.F_SETOWN, os.getpid())", "a file that sends signals"),
         ("pair = socket.socketpair(); pair[0].setsockopt(1, 18, 5)", "has set option 18"),
@@ -104,7 +102,6 @@ threading.Thread(target=lambda: (libc.unshare(0x200), done.set(), time.sleep(600
         ("file = open('/proc/self/stat')", "/stat open"),
         ("libc.timerfd_create(1, 0)", "a timerfd that is idle"),
         ("libc.syscall(222, 2, None, bytes(bytearray(8)))", "a timer on processor time"),
-        (apart, "a directory of its own"),
     ] {
         moves_saying(&rig, &format!("{code}\npause()"), reason);
     }

@@ -13,7 +13,10 @@ pub const COMMAND: &str = "/usr/bin/python3 -u case.py";
 
 /// As an ordinary user, with a `TMPDIR` of the stage's own.
 pub fn start(rig: &Rig, code: &str) -> Job {
-    let mut run = as_nobody(rig, "run");
+    start_by(rig, as_nobody(rig, "run"), code)
+}
+
+pub fn start_by(rig: &Rig, mut run: std::process::Command, code: &str) -> Job {
     rig.write("case.py", &format!("{PRELUDE}{code}"));
     let mut job = Job::start(run.arg(COMMAND).env_remove("TMPDIR"));
     assert_eq!(job.read_line(), "ready", "{}", job.last_words());
@@ -258,7 +261,8 @@ fn nor_does_it_lose_one_to_a_move_that_is_refused() {
     job.finish().expect(0, &[]);
 }
 
-/// Whether a `signalfd` is ready depends on who asks, so nobody but the program may take its event.
+/// Whether a `signalfd` is ready depends on who asks, so nobody but the program may take its event. Nothing shows
+/// for whose signals the entry waits, so the move is refused.
 #[test]
 fn nor_that_of_a_signalfd_in_an_epoll_that_a_child_has_inherited() {
     let code = "
@@ -268,7 +272,10 @@ poller.register(os.eventfd(1), select.EPOLLET | select.EPOLLIN); assert poller.p
 poller.register(it := libc.signalfd(-1, struct.pack('Q120x', 1), 0), select.EPOLLIN)
 if not os.fork(): os.close(writer); os.read(reader, 1); os._exit(0)
 os.kill(os.getpid(), 1); pause(); assert it in dict(poller.poll(0)); os.close(writer); os.wait()";
-    moves(&rig(), code);
+    let rig = rig();
+    let job = start(&rig, code);
+    (0..2).for_each(|_| rig.fails(&rig.move_command(COMMAND), 1, &["watches a signalfd"]));
+    job.finish().expect(0, &[]);
 }
 
 /// Its user could not ask for that priority, and a target raises none on another node's word.

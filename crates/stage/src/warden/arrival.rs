@@ -22,11 +22,13 @@ use super::scratch::Scratch;
 use super::stdin_file::Stdin;
 use super::trace::Thread;
 use super::transfer::{Part, Tunnel, Wait};
-use super::{Root, Warden, file_table, holdings, locks};
+use super::{Root, Warden, file_table, holdings, locks, signals};
 use crate::Paths;
 use crate::leash::Tree;
 use crate::preload::Installed;
 
+/// The clocks of two machines drift apart by far less during one move.
+const CLOCK_PATIENCE: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 impl Warden {
@@ -42,7 +44,13 @@ impl Warden {
         let criu = Criu::new(&self.user, &self.findings, room)?;
         given.extend(self.take_files(tree)?);
         self.threads.clocks = Clocks::resume(tree.clocks)?;
-        let inodes = self.fetch(tree, &criu.images, &mut Tunnel::new(tunnel)?)?;
+        let mut tunnel = Tunnel::new(tunnel)?;
+        let inodes = self.fetch(tree, &criu.images, &mut tunnel)?;
+        // CRIU gives each timer the time that it had left, which must not count from before the end of the dump.
+        let dumped_at = tunnel.receive_value(self)?;
+        self.await_clocks(dumped_at)?;
+        let portrait = &tree.readings.inventory.portrait;
+        signals::mend_zombies(&criu.images, &portrait.zombies)?;
         given.extend(self.make_files(tree, &criu.images, &inodes)?);
         let nameless = self.scratch.as_ref().map(Scratch::nameless);
         file_table::mend(&criu.images, tree, nameless.as_deref())?;
@@ -71,6 +79,8 @@ impl Warden {
         tree.splits.restore(&mut self.threads)?;
         tree.fork_wiped.restore(&mut self.threads)?;
         tree.guards.clone().remove(&mut self.threads)?;
+        let threads = Vec::from_iter(self.cell.threads()?);
+        portrait.restore(&threads, &mut |it, script| self.threads.ask(it, script))?;
         self.settle(tree, &inodes, library).map(|()| self.adopt_root(tree.root, group))
     }
 
@@ -147,6 +157,18 @@ impl Warden {
             self.stdin = Stdin::restored(place, self.cell.processes()?)?;
         }
         self.cell.set_last_pid(tree.last_pid);
+        Ok(())
+    }
+
+    /// Until the program's clocks show no less than they did on the source. They lag by as long as the readings
+    /// from which they go on have taken to come.
+    pub(super) fn await_clocks(&mut self, sources: [Duration; 2]) -> io::Result<()> {
+        let lags = sources.into_iter().zip(self.threads.clocks.read());
+        let lag = lags.map(|(its, ours)| its.saturating_sub(ours)).max().unwrap_or_default();
+        if lag > CLOCK_PATIENCE {
+            return Err(io::Error::other("its clocks have jumped during the copy"));
+        }
+        std::thread::sleep(lag);
         Ok(())
     }
 

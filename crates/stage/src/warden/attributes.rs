@@ -6,13 +6,12 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{
     AtFlags, CWD, FallocateFlags, FileType, Gid, Mode, OFlags, StatxFlags, Timespec, Timestamps,
-    Uid, XattrFlags, chmod, chownat, fallocate, getxattr, listxattr, open, setxattr, statx,
-    utimensat,
+    Uid, XattrFlags, chmod, chownat, fallocate, getxattr, getxattr_query, listxattr,
+    listxattr_query, open, setxattr, statx, utimensat,
 };
 use serde::{Deserialize, Serialize};
 
 const BLOCK_BYTES: u64 = 512;
-const USERS: &[u8] = b"user.";
 
 /// A file without a name goes by its link in `/proc`.
 #[derive(Default, Serialize, Deserialize)]
@@ -27,7 +26,7 @@ struct Facts {
     size: u64,
     /// With those that `fallocate` has reserved, and that read as a hole.
     blocks: u64,
-    /// The extended attributes whose names begin with `USERS`, without that.
+    /// With access control lists, and without the labels that each machine gives its files itself.
     extended: Vec<(Vec<u8>, Vec<u8>)>,
 }
 
@@ -88,13 +87,13 @@ impl Facts {
             let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
             fallocate(open(path, flags, Mode::empty())?, FallocateFlags::KEEP_SIZE, 0, reserved)?;
         }
-        for (name, value) in self.extended.iter().filter(|it| !now.extended.contains(it)) {
-            setxattr(path, [USERS, name].concat(), value, XattrFlags::empty())?;
-        }
         if now.owner != self.owner {
             let [user, group] = self.owner;
             let (user, group) = (Uid::from_raw_unchecked(user), Gid::from_raw_unchecked(group));
             chownat(CWD, path, Some(user), Some(group), following(path))?;
+        }
+        for (name, value) in self.extended.iter().filter(|it| !now.extended.contains(it)) {
+            setxattr(path, &name[..], value, XattrFlags::empty())?;
         }
         // The calls above can change the mode and the times.
         let now = Self::of(path)?;
@@ -112,16 +111,19 @@ impl Facts {
 }
 
 fn extended(path: &Path) -> io::Result<Vec<(Vec<u8>, Vec<u8>)>> {
-    let whole = |read: &dyn Fn(&mut [u8]) -> rustix::io::Result<usize>| {
-        let mut bytes = vec![0; read(&mut [])?];
+    let whole = |size, read: &dyn Fn(&mut [u8]) -> rustix::io::Result<usize>| {
+        let mut bytes = vec![0; size];
         let size = if bytes.is_empty() { 0 } else { read(&mut bytes)? };
         bytes.truncate(size);
         io::Result::Ok(bytes)
     };
-    let names = whole(&|into| listxattr(path, into))?;
-    let entry =
-        |name: &[u8]| Ok((name[USERS.len()..].into(), whole(&|into| getxattr(path, name, into))?));
-    names.split(|&byte| byte == 0).filter(|it| it.starts_with(USERS)).map(entry).collect()
+    let names = whole(listxattr_query(path)?, &|into| listxattr(path, into))?;
+    let entry = |name: &[u8]| {
+        let value = whole(getxattr_query(path, name)?, &|into| getxattr(path, name, into))?;
+        Ok((name.into(), value))
+    };
+    let is_label = |name: &[u8]| name.starts_with(b"security.") && name != b"security.capability";
+    names.split(|&byte| byte == 0).filter(|it| !it.is_empty() && !is_label(it)).map(entry).collect()
 }
 
 fn is_nameless(path: &Path) -> bool {

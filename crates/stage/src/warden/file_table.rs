@@ -98,11 +98,11 @@ fn without_sigio(flags: u32) -> u32 {
     flags & !OFlags::ASYNC.bits()
 }
 
-/// A `timerfd` that has expired shows no time left. CRIU would set one with an absolute time to ring
-/// again at once, and a periodic one never to ring again.
+/// `Portrait` sets each `timerfd` again that was not idle, or just due, when the program stopped. One that has expired
+/// shows no time left. CRIU would set one with an absolute time to ring early, and a periodic one never to ring again.
 fn mend_timer(timer: &Timer) -> Timer {
     if (timer.seconds, timer.nanoseconds) != (Some(0), Some(0)) {
-        return Timer::default();
+        return Timer { flags: Some(0), ..Timer::default() };
     }
     let is_unread = timer.ticks.is_some_and(|ticks| ticks > 0);
     Timer {

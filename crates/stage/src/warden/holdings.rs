@@ -17,6 +17,7 @@ use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, statx};
 use super::filter::{is_needed as needs_own_filter, is_sandboxed};
 use super::linkable::Linkable;
 use super::mapping::{Mapping, hexadecimal};
+use super::removed::Removed;
 use super::sigio::Sigio;
 use super::sockets::Listing;
 use super::user::User;
@@ -72,6 +73,10 @@ pub(super) struct Holdings {
     pub linkable: BTreeMap<String, (PathBuf, OwnedFd)>,
     /// Files that are mapped and have no name, by device and inode. Only root can get at them.
     pub deleted: BTreeMap<String, OwnedFd>,
+    /// Files that have lost their last name, and were not in `TMPDIR`.
+    pub removed: Vec<Removed>,
+    /// How much of each piece of shared memory without a file is mapped, by its identity.
+    shared_bytes: BTreeMap<String, u64>,
     /// The process and the number of each `eventfd` of which the kernel does not say whether it is a semaphore.
     pub unsure_counters: Vec<(i32, i32)>,
     /// They are judged only once it is held: a copy of one would keep it open behind the program's back.
@@ -157,6 +162,10 @@ impl Rules<'_> {
         held.memory_bytes += (number("RssAnon:") + number("RssShmem:") + number("VmSwap:")) << 10;
         if let Some(objection) = self.judge_status(&status) {
             return Ok(Some(objection));
+        }
+        // It holds nothing, and only root may look.
+        if field(&status, "State:") == Some("Z") {
+            return Ok(None);
         }
         held.posix_locked.clear();
         for entry in fs::read_dir(process.join("fd"))? {
@@ -279,6 +288,8 @@ impl Rules<'_> {
                 held.memory_bytes += if is_own { 0 } else { file.stx_blocks * 512 };
                 if Linkable::is_one(&path, file.stx_ino) {
                     held.linkable.insert(known_as, (path, duplicate(pid, number)?));
+                } else if !is_own && !name.starts_with("/memfd:") {
+                    held.removed.push(Removed::open(path, &file, (pid, number), writes));
                 }
                 None
             }
@@ -338,18 +349,27 @@ impl Rules<'_> {
         }
         let name = path.to_string_lossy();
         let is_anonymous = name == "/dev/zero" || self.shared_memory.contains(&mapping.identity());
+        let is_memory =
+            name == "/dev/zero" || name.starts_with("/memfd:") || name.starts_with("/SYSV");
+        let link = process.join(format!("map_files/{:x}-{:x}", range.start, range.end));
+        if !is_memory && !self.is_own(path) && !Linkable::is_named_so(path, inode) {
+            held.removed.push(Removed::mapped(mapping, link.clone()));
+        }
         if self.user.is_root() {
             return None;
         } else if is_anonymous && offset == 0 {
             held.has_shared_memory = true;
-            return None;
+            // Without root's rights, CRIU reads all of it where the first process has mapped it.
+            let bytes = range.end - range.start;
+            let why = "has only a part of some shared memory mapped, with which only root's programs move";
+            let others = *held.shared_bytes.entry(mapping.identity()).or_insert(bytes);
+            return (others != bytes).then(|| why.to_owned());
         }
         // Without root's rights, CRIU takes these for whole pieces of memory that no file has.
-        if name == "/dev/zero" || name.starts_with("/memfd:") || name.starts_with("/SYSV") {
+        if is_memory {
             return Some(format!("has {name} mapped, with which only root's programs move"));
         }
         let (major, minor) = device.split_once(':')?;
-        let link = process.join(format!("map_files/{:x}-{:x}", range.start, range.end));
         match rustix::fs::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()) {
             Ok(file) => {
                 let identity = format!("{}_{}_{inode}", hexadecimal(major), hexadecimal(minor));

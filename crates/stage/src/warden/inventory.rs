@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use driftline_twin::Portrait;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
@@ -24,9 +25,13 @@ const LASTING_FLAGS: OFlags = (OFlags::ACCMODE.union(OFlags::APPEND).union(OFlag
     .union(OFlags::SYNC)
     .union(OFlags::PATH);
 
-/// For each process, what it has, in the words of a refusal.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Inventory(BTreeMap<i32, BTreeSet<String>>);
+pub(crate) struct Inventory {
+    /// For each process, what it has, in the words of a refusal.
+    files: BTreeMap<i32, BTreeSet<String>>,
+    /// The rest, for a move by CRIU. A twin is given only what it is known to keep.
+    pub(super) portrait: Portrait,
+}
 
 pub(super) struct Clerk<'a> {
     pub paths: &'a Paths,
@@ -39,8 +44,8 @@ pub(super) struct Clerk<'a> {
 
 impl Inventory {
     pub fn check_kept_in(&self, later: &Self) -> io::Result<()> {
-        for (pid, had) in &self.0 {
-            let has = later.0.get(pid);
+        for (pid, had) in &self.files {
+            let has = later.files.get(pid);
             if let Some(lost) = had.iter().find(|&it| has.is_none_or(|has| !has.contains(it))) {
                 let name = Thread(*pid).text("comm");
                 return Err(io::Error::other(format!(
@@ -58,7 +63,8 @@ impl Clerk<'_> {
     /// The processes must be held.
     pub fn take(&self, processes: impl Iterator<Item = i32>) -> io::Result<Inventory> {
         let living = processes.filter(|&pid| Thread(pid).state() != Some('Z'));
-        living.map(|pid| Ok((pid, self.list(pid)?))).collect::<io::Result<_>>().map(Inventory)
+        let files = living.map(|pid| Ok((pid, self.list(pid)?))).collect::<io::Result<_>>()?;
+        Ok(Inventory { files, portrait: Portrait::default() })
     }
 
     fn list(&self, pid: i32) -> io::Result<BTreeSet<String>> {
@@ -71,6 +77,10 @@ impl Clerk<'_> {
         for mapping in Mapping::all_in(&maps).filter(|it| !it.is_deleted) {
             let inode = self.inode(mapping.path, mapping.inode);
             items.insert(format!("{}{inode} mapped", mapping.path.display()));
+        }
+        let program = fs::read_link(process.join("exe"))?;
+        if !program.as_os_str().as_encoded_bytes().ends_with(b" (deleted)") {
+            items.insert(format!("{} as its program", program.display()));
         }
         let link = process.join("cwd");
         let (path, directory) = (fs::read_link(&link)?, statx_cached(&link)?);

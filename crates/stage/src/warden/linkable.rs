@@ -33,6 +33,11 @@ impl Linkable {
         path.file_name().is_some_and(|name| *name == *format!("#{inode} (deleted)"))
     }
 
+    /// The same for the path of a `Mapping`.
+    pub(super) fn is_named_so(path: &Path, inode: u64) -> bool {
+        path.ends_with(format!("#{inode}"))
+    }
+
     /// Also returns the file, open for reading.
     pub(super) fn of(path: &Path, held: &OwnedFd, user: &User) -> io::Result<(Self, OwnedFd)> {
         let directory = path.parent().unwrap_or(path);

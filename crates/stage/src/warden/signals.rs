@@ -4,6 +4,7 @@
 //! in between is not in the image, and if a timer sent it, neither is that. It is still pending in the
 //! parked original, and is copied from there into the image.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -32,18 +33,25 @@ pub(super) fn add_missed(images: &Images, threads: &[(i32, i32)]) -> io::Result<
         // In a protocol buffer, a list that comes a second time is joined to the first.
         if let Some(task) = core.task.as_mut().filter(|_| pid == thread) {
             let signals = timers.missed(shared, Task::decode(&task[..])?.signals);
-            Task { timers: None, signals }.encode(task)?;
+            Task { signals, ..Task::default() }.encode(task)?;
         }
         if let Some(entry) = &mut core.thread {
             let signals = timers.missed(own, ThreadEntry::decode(&entry[..])?.signals);
             ThreadEntry { parent_death_signal: None, signals }.encode(entry)?;
         }
-        let entry = core.encode_to_vec();
-        let length = (entry.len() as u32).to_ne_bytes();
-        File::from(images.open(&format!("core-{thread}.img"), OFlags::WRONLY)?)
-            .write_all_at(&[&length[..], &entry].concat(), LENGTH_AT as u64)?;
+        write_core(images, thread, &core)?;
     }
     Ok(())
+}
+
+/// Gives each zombie its status in the image. Unless CRIU is root, it reads zero for one that was not dumpable.
+pub(super) fn mend_zombies(images: &Images, zombies: &BTreeMap<Thread, i32>) -> io::Result<()> {
+    zombies.iter().try_for_each(|(zombie, &status)| {
+        let mut core = read_core(images, zombie.0)?;
+        let task = Task { status: Some(status.cast_unsigned()), ..Task::default() };
+        task.encode(core.task.get_or_insert_default())?;
+        write_core(images, zombie.0, &core)
+    })
 }
 
 /// Whether a `SIGTRAP` that `sender` has sent waits for this process, which must be held.
@@ -67,6 +75,14 @@ fn read_core(images: &Images, thread: i32) -> io::Result<Core> {
     Ok(Core::decode(image.get(LENGTH_AT + 4..).unwrap_or_default())?)
 }
 
+/// It must be no shorter than the one that it replaces.
+fn write_core(images: &Images, thread: i32, core: &Core) -> io::Result<()> {
+    let entry = core.encode_to_vec();
+    let length = (entry.len() as u32).to_ne_bytes();
+    File::from(images.open(&format!("core-{thread}.img"), OFlags::WRONLY)?)
+        .write_all_at(&[&length[..], &entry].concat(), LENGTH_AT as u64)
+}
+
 /// All that CRIU's `core_entry` holds on x86-64.
 #[derive(Message)]
 struct Core {
@@ -85,6 +101,8 @@ struct Core {
 /// The part of its `task_core_entry` that matters here.
 #[derive(Message)]
 struct Task {
+    #[prost(uint32, optional, tag = 2)]
+    status: Option<u32>,
     #[prost(message, tag = 7)]
     timers: Option<Timers>,
     #[prost(message, tag = 10)]

@@ -9,7 +9,6 @@ use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
-use std::time::Duration;
 
 use driftline_twin::{Site, Twin};
 use rustix::process::Pid;
@@ -22,9 +21,6 @@ use super::precopy::Outline;
 use super::transfer::{Part, Tunnel};
 use crate::Plan;
 use crate::leash::{Piped, Tree};
-
-/// The clocks of two machines drift apart by far less during one move.
-const CLOCK_PATIENCE: Duration = Duration::from_secs(1);
 
 struct Workshop<'a> {
     warden: &'a mut Warden,
@@ -75,13 +71,7 @@ impl Warden {
         self.settle(&tree, &inodes, library)?;
         self.await_state()?;
         self.adopt_root(tree.root, group);
-        let have_caught_up = |it: &mut Self| {
-            Ok(it.threads.clocks.read().into_iter().zip(tree.clocks).all(|(ours, its)| ours >= its))
-        };
-        if !self.wait_until(CLOCK_PATIENCE, have_caught_up)? {
-            return Err(io::Error::other("its clocks have jumped during the copy"));
-        }
-        Ok(())
+        self.await_clocks(tree.clocks)
     }
 
     /// A forerunner would not know what to do with the news of a socket, or of a restored program.

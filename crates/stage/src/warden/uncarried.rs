@@ -25,7 +25,6 @@ use crate::socket_calls::readiness;
 /// The kernel follows a list of robust mutexes no further than this.
 const ROBUST_LIST_MAX: usize = 2048;
 const NEW_PIPE_BYTES: usize = 64 << 10;
-const NAMESPACES: [&str; 4] = ["ipc", "mnt", "net", "uts"];
 
 /// Each thread comes after its process. `mounts` is what `own_mounts` said before the program began.
 pub(super) fn check(
@@ -119,8 +118,6 @@ pub(super) fn own_mounts() -> io::Result<BTreeSet<String>> {
 }
 
 fn judge_process(process: Thread, held: &Holdings) -> io::Result<Objection> {
-    let link = |owner: &str, kind: &str| fs::read_link(format!("/proc/{owner}/ns/{kind}")).ok();
-    let is_apart = |kind: &&str| link(&process.0.to_string(), kind) != link("self", kind);
     for &(pid, number) in held.unsure_counters.iter().filter(|it| it.0 == process.0) {
         if is_semaphore(&duplicate(pid, number)?.into())? {
             return Ok(Some(USES_A_SEMAPHORE.to_owned()));
@@ -132,8 +129,6 @@ fn judge_process(process: Thread, held: &Holdings) -> io::Result<Objection> {
              moves if it is run without that"
                 .to_owned(),
         )
-    } else if let Some(kind) = NAMESPACES.into_iter().find(is_apart) {
-        Some(format!("is in a {kind} namespace of its own, which cannot move"))
     } else if held.uses_tmpdir && !preload::reaches(Path::new(&format!("/proc/{}", process.0)))? {
         Some(
             "is static, written in Go, or without Driftline's LD_PRELOAD, so it would see the files \

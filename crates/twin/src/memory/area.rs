@@ -1,5 +1,6 @@
 //! The areas of a process's memory, as `/proc` lists them. Any kind that a twin cannot have is an error.
 
+use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::ops::Range;
@@ -27,6 +28,9 @@ const FLAGS: [(&str, Origin); 12] = [
 ];
 /// Those that follow from the rest, or from tracking.
 const IMPLIED: [&str; 9] = ["rd", "wr", "ex", "sh", "mr", "me", "ms", "sd", "uw"];
+
+/// Those that change no result, or that follow from another.
+const HINTS: [&str; 9] = ["ac", "nr", "dp", "lf", "nh", "hg", "sr", "rr", "mg"];
 
 /// It has been writable, and so counts as committed memory.
 pub(super) const ACCOUNTED: u16 = flag(b"ac");
@@ -209,6 +213,26 @@ impl Area {
         }
         Ok(())
     }
+}
+
+/// Completes a sentence for each stretch of the process's memory that has some flag. This admits any kind of area.
+pub(crate) fn describe_flags(process: Thread) -> io::Result<Vec<String>> {
+    let (smaps, mut flagged) = (process.text("smaps"), BTreeMap::<_, Ranges>::new());
+    let mut area = None;
+    for line in smaps.lines() {
+        if let Some(names) = line.strip_prefix("VmFlags:") {
+            let is_told = |it: &&str| !IMPLIED.contains(it) && !HINTS.contains(it);
+            for name in names.split_ascii_whitespace().filter(is_told) {
+                area.iter().cloned().for_each(|it| flagged.entry(name).or_default().push(it));
+            }
+        } else if !line.starts_with(|it: char| it.is_ascii_uppercase()) {
+            let mut bounds = line.split([' ', '-']).map(|it| u64::from_str_radix(it, 16));
+            let mut next = || bounds.next().and_then(Result::ok).ok_or(io::ErrorKind::InvalidData);
+            area = Some(next()?..next()?).filter(|_| !line.contains(" [v"));
+        }
+    }
+    let each = flagged.iter().flat_map(|(name, all)| all.iter().map(move |it| (name, it)));
+    Ok(each.map(|(name, it)| format!("has the flag `{name}` on its memory at {it:x?}")).collect())
 }
 
 const fn flag(&[first, second]: &[u8; 2]) -> u16 {

@@ -19,6 +19,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use self::area::Map;
+pub(crate) use self::area::describe_flags;
 use self::landmarks::Landmarks;
 pub(crate) use self::ranges::Ranges;
 pub(crate) use self::receiver::Receiver;

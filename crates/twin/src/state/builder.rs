@@ -134,7 +134,7 @@ fn begin(state: &State, twin: &mut Puppets, site: &mut dyn Site) -> io::Result<F
     script.try_call(libc::SYS_close, args![high]);
     script.call(libc::SYS_close, args![any]);
     twin.run(root, &script, site)?;
-    Family::read(root.0, &[(root.0, root.0)])
+    Family::read(root.0, &[(root.0, root.0)], &mut |it, script| twin.run(it, script, site))
 }
 
 fn pass<'a>(

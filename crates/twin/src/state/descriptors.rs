@@ -86,9 +86,19 @@ impl Tables {
         self.of(process).iter().map(|it| it.opening).collect()
     }
 
+    pub fn numbers_of(&self, process: Thread) -> impl Iterator<Item = i32> {
+        self.of(process).iter().map(|it| it.number)
+    }
+
+    pub fn sharers(&self, opening: usize) -> impl Iterator<Item = Thread> {
+        let tables = self.tables.iter();
+        tables
+            .filter(move |(_, table)| table.iter().any(|it| it.opening == opening))
+            .map(|it| *it.0)
+    }
+
     pub fn is_shared(&self, opening: usize) -> bool {
-        self.tables.values().filter(|table| table.iter().any(|it| it.opening == opening)).count()
-            > 1
+        self.sharers(opening).count() > 1
     }
 
     /// A bound on the numbers that the process uses while it is given its table.

@@ -5,14 +5,13 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-use super::timers::{self, CLOCKS, Setting};
-use super::{line, malformed, number, refusal, require, sharing};
+use super::tickers::Ticker;
+use super::timers::CLOCKS;
+use super::{injecting, line, malformed, number, refusal, require, sharing};
 use crate::Original;
 use crate::args;
 use crate::script::{Call, Script};
 use crate::trace::Thread;
-
-const TFD_IOC_SET_TICKS: u64 = 0x4008_5400;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum EventFile {
@@ -21,11 +20,7 @@ pub(super) enum EventFile {
         is_semaphore: bool,
     },
     Signals(u64),
-    Timer {
-        clock: i32,
-        setting: Setting,
-        ticks: u64,
-    },
+    Timer(Ticker),
     /// The entries go by the numbers of the `holder`'s descriptors.
     Epoll {
         holder: Thread,
@@ -55,12 +50,13 @@ impl EventFile {
                 is_semaphore: number(info, "eventfd-semaphore:", 10)? == 1,
             }),
             "[signalfd]" => number(info, "sigmask:", 16).map(Self::Signals),
-            "[timerfd]" => read_timer(original, holder, info),
+            "[timerfd]" => read_timer(original, holder),
             "[eventpoll]" => read_epoll(holder, info, is_shared),
             _ => Err(refusal(holder.0, format!("uses {}", kind.trim_matches(['[', ']'])))),
         }
     }
 
+    /// A timer has yet to be set.
     pub fn make(&self, script: &mut Script) -> Call {
         match *self {
             Self::Counter { count, is_semaphore } => {
@@ -74,16 +70,8 @@ impl EventFile {
                 let set = script.words(&[set]);
                 script.call(libc::SYS_signalfd4, args![-1, set, 8, 0])
             }
-            Self::Timer { clock, setting, ticks } => {
-                let file = script.call(libc::SYS_timerfd_create, args![clock, 0]);
-                let (setting, ticks) = setting.rewound_by(ticks);
-                let (flags, value) = setting.write(script);
-                script.call(libc::SYS_timerfd_settime, args![file, flags, value, 0]);
-                if ticks > 0 {
-                    let ticks = script.words(&[ticks]);
-                    script.call(libc::SYS_ioctl, args![file, TFD_IOC_SET_TICKS, ticks]);
-                }
-                file
+            Self::Timer(Ticker { clock, .. }) => {
+                script.call(libc::SYS_timerfd_create, args![clock, 0])
             }
             Self::Epoll { .. } => script.call(libc::SYS_epoll_create1, args![0]),
         }
@@ -99,36 +87,50 @@ impl EventFile {
     }
 }
 
-/// The count of ticks is read on both sides of the time, as one that came in between would count twice.
-fn read_timer(
-    original: &mut impl Original,
-    (process, file): (Thread, i32),
-    info: &str,
-) -> io::Result<EventFile> {
-    let (clock, flags) =
-        (number(info, "clockid:", 10)? as i32, number(info, "settime flags:", 8)? as i32);
-    let is_plain = CLOCKS.contains(&clock) && flags & libc::TFD_TIMER_CANCEL_ON_SET == 0;
-    require(is_plain, process, "has a timerfd that watches its machine's clock")?;
-    let mut script = Script::default();
-    let left = script.room(size_of::<libc::itimerspec>());
-    // This also counts the periods that have passed since the first unread tick.
-    script.call(libc::SYS_timerfd_gettime, args![file, left]);
-    let now = timers::ask_clock(&mut script, clock);
-    let mut ticks = number(info, "ticks:", 10)?;
-    for _ in 0..timers::READINGS_MAX {
-        let done = original.inject(process, |it| it.run(&script))?;
-        let later = number(&process.text(&format!("fdinfo/{file}")), "ticks:", 10)?;
-        let left @ [_, _, seconds, nanoseconds] = done.words(left);
-        // One that is due shows no time and no tick until its interrupt has come, as an idle one does.
-        let is_clear = (seconds, nanoseconds) != (0, 0) || (ticks > 0 && left == [0; 4]);
-        if std::mem::replace(&mut ticks, later) == later && is_clear {
-            let has_deadline =
-                clock != libc::CLOCK_REALTIME || flags & libc::TFD_TIMER_ABSTIME != 0;
-            let now = has_deadline.then(|| timers::nanoseconds(done.words(now)));
-            return Ok(EventFile::Timer { clock, setting: Setting::new(left, now), ticks });
-        }
+impl Entry {
+    /// Those in an epoll's `fdinfo`.
+    pub fn all_in(info: &str) -> io::Result<Vec<Self>> {
+        let parse = |line: &str| {
+            let [_, number, _, events, _, data, ..] =
+                line.split_whitespace().collect::<Vec<_>>()[..]
+            else {
+                return None;
+            };
+            let (events, data) =
+                (u32::from_str_radix(events, 16).ok()?, u64::from_str_radix(data, 16).ok()?);
+            Some(Self { number: number.parse().ok()?, events, data })
+        };
+        let entries = info.lines().filter(|it| it.starts_with("tfd:")).map(parse);
+        entries.collect::<Option<_>>().ok_or_else(malformed)
     }
-    Err(refusal(process, "has a timerfd that is idle or just due"))
+
+    /// For an epoll that several processes share. An entry for a `signalfd` waits for the signals of the one that
+    /// added it, which nothing shows.
+    pub fn check_none_for_signals(holder: Thread, entries: &[Self]) -> io::Result<()> {
+        let info = |it: &Self| holder.text(&format!("fdinfo/{}", it.number));
+        let is_clear = entries.iter().all(|it| line(&info(it), "sigmask:").is_empty());
+        require(is_clear, holder, "shares an epoll that watches a signalfd")
+    }
+
+    pub fn describe(&self, (holder, epoll): (Thread, i32)) -> String {
+        // A one-shot entry that has fired waits for these again once it is added anew.
+        let events = self.events | (libc::EPOLLERR | libc::EPOLLHUP) as u32;
+        let what = match sharing::is_watched(holder, epoll, self.number) {
+            true => "descriptor",
+            false => "what was once descriptor",
+        };
+        format!("as an epoll that watches {what} {} ({events:#x}, {:#x})", self.number, self.data)
+    }
+}
+
+fn read_timer(original: &mut impl Original, holder: (Thread, i32)) -> io::Result<EventFile> {
+    let ticker = Ticker::read(holder, &mut injecting(original))?;
+    let ticker =
+        ticker.ok_or_else(|| refusal(holder.0, "has a timerfd that is idle or just due"))?;
+    let is_plain =
+        CLOCKS.contains(&ticker.clock) && ticker.flags & libc::TFD_TIMER_CANCEL_ON_SET == 0;
+    require(is_plain, holder.0, "has a timerfd that watches its machine's clock")?;
+    Ok(EventFile::Timer(ticker))
 }
 
 fn read_epoll(
@@ -136,27 +138,16 @@ fn read_epoll(
     info: &str,
     is_shared: bool,
 ) -> io::Result<EventFile> {
-    let parse = |line: &str| {
-        let [_, number, _, events, _, data, ..] = line.split_whitespace().collect::<Vec<_>>()[..]
-        else {
-            return None;
-        };
-        let (events, data) =
-            (u32::from_str_radix(events, 16).ok()?, u64::from_str_radix(data, 16).ok()?);
-        Some(Entry { number: number.parse().ok()?, events, data })
-    };
-    let entries = info.lines().filter(|it| it.starts_with("tfd:")).map(parse);
-    let (entries, mut seen) =
-        (entries.collect::<Option<Vec<_>>>().ok_or_else(malformed)?, BTreeSet::new());
+    let (entries, mut seen) = (Entry::all_in(info)?, BTreeSet::new());
     for &Entry { number, events, .. } in &entries {
         let is_in_place = seen.insert(number) && sharing::is_watched(holder, epoll, number);
         require(is_in_place, holder, "has an epoll that watches a descriptor that it has closed")?;
         // Every new entry waits for errors.
         let is_armed = events & libc::EPOLLERR as u32 != 0;
         require(is_armed, holder, "has a one-shot entry in an epoll, which has fired")?;
-        // Such an entry waits for the signals of the process that added it, which nothing shows.
-        let is_signals = || !line(&holder.text(&format!("fdinfo/{number}")), "sigmask:").is_empty();
-        require(!(is_shared && is_signals()), holder, "shares an epoll that watches a signalfd")?;
+    }
+    if is_shared {
+        Entry::check_none_for_signals(holder, &entries)?;
     }
     Ok(EventFile::Epoll { holder, entries })
 }

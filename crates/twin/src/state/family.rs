@@ -8,7 +8,7 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
-use super::{malformed, refusal, require, signals};
+use super::{Run, malformed, refusal, require, signals};
 use crate::Site;
 use crate::args;
 use crate::puppets::Puppets;
@@ -32,34 +32,37 @@ pub(super) struct Member {
     end: Option<(i32, String)>,
 }
 
+/// The fields of a process's `stat`.
+pub(super) struct Stat {
+    name: String,
+    rest: Vec<String>,
+}
+
 impl Family {
     /// Each of the `threads` comes after its process, and all are held.
-    pub fn read(root: i32, threads: &[(i32, i32)]) -> io::Result<Self> {
+    pub fn read(root: i32, threads: &[(i32, i32)], run: Run) -> io::Result<Self> {
         let mut unmet = BTreeMap::<_, Vec<_>>::new();
         threads.iter().for_each(|&(pid, it)| unmet.entry(pid).or_default().push(Thread(it)));
         let (mut found, mut members) = (vec![(root, None)], Vec::new());
         while let Some(&(pid, parent)) = found.get(members.len()) {
             let threads = unmet.remove(&pid).ok_or_else(malformed)?;
             for &thread in threads.iter().filter(|_| !unmet.is_empty()) {
-                let children = thread.text("children");
-                let children = children.split_whitespace().flat_map(str::parse);
-                found.extend(children.map(|child: i32| (child, Some(thread))));
+                found.extend(children_of(thread).into_iter().map(|child| (child.0, Some(thread))));
             }
-            members.push(Member::read(Thread(pid), threads, parent)?);
+            members.push(Member::read(Thread(pid), threads, parent, run)?);
         }
         if let Some((&orphan, _)) = unmet.first_key_value() {
             return Err(refusal(Thread(orphan), "does not descend from the stage's first process"));
         }
         let family = Self(members);
-        require(family.0[0].end.is_none(), Thread(root), "has ended")?;
         family.0.iter().try_for_each(|it| family.judge(it))?;
         Ok(family)
     }
 
     /// The family of a twin, which has just these threads.
-    pub fn of_twin(&self) -> io::Result<Self> {
+    fn of_twin(&self, run: Run) -> io::Result<Self> {
         let threads = self.0.iter().flat_map(|it| it.threads.iter().map(|one| (it.first.0, one.0)));
-        Self::read(self.root()?.0, &threads.collect::<Vec<_>>())
+        Self::read(self.root()?.0, &threads.collect::<Vec<_>>(), run)
     }
 
     pub fn root(&self) -> io::Result<Thread> {
@@ -96,7 +99,7 @@ impl Family {
                 member.end_if_zombie(twin, site)?;
             }
         }
-        let made = self.of_twin()?;
+        let made = self.of_twin(&mut |it, script| twin.run(it, script, site))?;
         let is_matched = |it: &Member| made.find(it.first) == Some(it);
         self.0.iter().try_for_each(|it| {
             require(is_matched(it), it.first, "would have another place among its processes")
@@ -124,24 +127,25 @@ impl Family {
 }
 
 impl Member {
-    fn read(first: Thread, threads: Vec<Thread>, parent: Option<Thread>) -> io::Result<Self> {
-        let stat = first.text("stat");
-        let (head, rest) = stat.rsplit_once(") ").ok_or_else(malformed)?;
-        let fields: Vec<_> = rest.split_whitespace().collect();
-        // `proc_pid_stat(5)` numbers the fields so.
-        let field = |number: usize| {
-            fields.get(number - 3).and_then(|it| it.parse::<i32>().ok()).ok_or_else(malformed)
-        };
-        let is_usual = field(38)? == libc::SIGCHLD;
+    fn read(
+        first: Thread,
+        threads: Vec<Thread>,
+        parent: Option<Thread>,
+        run: Run,
+    ) -> io::Result<Self> {
+        let stat = Stat::of(first)?;
+        let is_usual = stat.field(Stat::EXIT_SIGNAL)? == libc::SIGCHLD;
         require(is_usual, first, "tells its parent of its end by another signal than SIGCHLD")?;
-        require(field(7)? == 0, first, "has a controlling terminal")?;
-        let mut end = None;
-        if fields[0] == "Z" {
+        require(stat.field(Stat::TERMINAL)? == 0, first, "has a controlling terminal")?;
+        let (group, session, mut end) =
+            (stat.field(Stat::GROUP)?, stat.field(Stat::SESSION)?, None);
+        if stat.rest[0] == "Z" {
             require(threads.len() == 1, first, "has outlived its first thread")?;
-            require(!libc::WCOREDUMP(field(52)?), first, "has dumped core")?;
-            end = Some((field(52)?, head.split_once('(').ok_or_else(malformed)?.1.to_owned()));
+            let status = status_of(parent.ok_or_else(|| refusal(first, "has ended"))?, first, run)?;
+            require(!libc::WCOREDUMP(status), first, "has dumped core")?;
+            end = Some((status, stat.name));
         }
-        Ok(Self { first, threads, parent, group: field(5)?, session: field(6)?, end })
+        Ok(Self { first, threads, parent, group, session, end })
     }
 
     fn shrink_to(
@@ -201,5 +205,47 @@ impl Member {
             0 => twin.end(self.first, libc::SYS_exit_group, &[libc::WEXITSTATUS(*status) as u64]),
             _ => twin.end(self.first, libc::SYS_kill, &[self.first.0 as u64, signal as u64]),
         }
+    }
+}
+
+impl Stat {
+    /// `proc_pid_stat(5)` numbers the fields so.
+    pub const PARENT: usize = 4;
+    pub const GROUP: usize = 5;
+    pub const SESSION: usize = 6;
+    pub const TERMINAL: usize = 7;
+    pub const EXIT_SIGNAL: usize = 38;
+
+    pub fn of(process: Thread) -> io::Result<Self> {
+        let stat = process.text("stat");
+        let (head, rest) = stat.rsplit_once(") ").ok_or_else(malformed)?;
+        let name = head.split_once('(').ok_or_else(malformed)?.1.to_owned();
+        Ok(Self { name, rest: rest.split(' ').map(String::from).collect() })
+    }
+
+    pub fn field(&self, number: usize) -> io::Result<i32> {
+        self.rest.get(number - 3).and_then(|it| it.parse().ok()).ok_or_else(malformed)
+    }
+}
+
+/// Those that this very thread has forked or adopted.
+pub(super) fn children_of(thread: Thread) -> Vec<Thread> {
+    thread.text("children").split_whitespace().flat_map(str::parse).map(Thread).collect()
+}
+
+/// What `wait` will say of a zombie. Its parent is asked, since `/proc` shows zero to all but root if the zombie
+/// was not dumpable, as one that a move has made is not.
+pub(super) fn status_of(parent: Thread, zombie: Thread, run: Run) -> io::Result<i32> {
+    const DUMPED: i32 = 0x80;
+    let mut script = Script::default();
+    let info = script.room(size_of::<libc::siginfo_t>());
+    let options = libc::WEXITED | libc::WNOHANG | libc::WNOWAIT | libc::__WALL;
+    script.call(libc::SYS_waitid, args![libc::P_PID, zombie.0, info, options, 0]);
+    let [_, code, _, status] = run(parent, &script)?.words(info).map(|it| it as i32);
+    match code {
+        libc::CLD_EXITED => Ok(status << 8),
+        libc::CLD_KILLED => Ok(status),
+        libc::CLD_DUMPED => Ok(status | DUMPED),
+        _ => Err(refusal(zombie, "has outlived its first thread")),
     }
 }

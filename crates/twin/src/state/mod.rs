@@ -1,22 +1,25 @@
 //! All that the kernel keeps for a stage besides its memory: reading it, and giving it to a twin.
 //!
 //! Only what is known to be carried is admitted. Anything else fails with a reason, and the move is left
-//! to CRIU. The warden carries the general registers, the signal masks, the rest of each interrupted
+//! to CRIU, as far as `portrait` allows. The warden carries the general registers, the signal masks, the rest of each interrupted
 //! call, and the settings that CRIU would drop too.
 
 mod builder;
 mod descriptors;
 mod events;
 mod family;
+mod oddities;
 mod openings;
 mod overruns;
 mod pairs;
 mod pipes;
+mod portrait;
 mod process;
 mod processor;
 mod sharing;
 mod signals;
 mod task;
+mod tickers;
 mod timers;
 
 use std::fmt::Display;
@@ -32,10 +35,15 @@ use self::descriptors::Tables;
 use self::family::Family;
 use self::openings::Openings;
 pub use self::overruns::Overruns;
+pub use self::portrait::Portrait;
 use self::process::{Process, ProcessMoment};
 use self::processor::Processor;
 use crate::Original;
+use crate::script::{Outcome, Script};
 use crate::trace::Thread;
+
+/// Has a held thread run a script.
+pub type Run<'a> = &'a mut dyn FnMut(Thread, &Script) -> io::Result<Outcome>;
 
 /// What only a call of the program's can change.
 #[derive(Serialize, Deserialize)]
@@ -62,8 +70,8 @@ impl State {
         threads: &[(i32, i32)],
         external: &[String],
     ) -> io::Result<Self> {
-        let family = Family::read(root, threads)?;
-        sharing::check_usual(&family)?;
+        let family = Family::read(root, threads, &mut injecting(original))?;
+        sharing::check_usual(family.living().map(|it| &it.threads[..]))?;
         let tables = Tables::read(family.living().map(|it| it.first), external)?;
         // This spares the rounds of a move that would be refused in the end.
         Openings::read(original, &tables, None)?;
@@ -84,6 +92,10 @@ impl Moment {
         let processes = state.processes.iter().map(|it| ProcessMoment::read(original, it));
         Ok(Self { openings, processes: processes.collect::<io::Result<_>>()? })
     }
+}
+
+fn injecting(original: &mut impl Original) -> impl FnMut(Thread, &Script) -> io::Result<Outcome> {
+    |thread, script| original.inject(thread, |it| it.run(script))
 }
 
 /// `what` completes a sentence about the thread's program.

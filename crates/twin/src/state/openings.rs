@@ -122,6 +122,9 @@ impl Openings {
         let done = twin.run(maker, &script, site)?;
         let numbers: Vec<_> = calls.into_iter().map(|it| done.result(it) as i32).collect();
         for (opening, &number) in self.all.iter().zip(&numbers) {
+            if let Kind::Event(EventFile::Timer(ticker)) = &opening.kind {
+                ticker.set((maker, number), &mut |it, script| twin.run(it, script, site))?;
+            }
             if let Kind::Named { path, looks } = &opening.kind
                 && Looks::of(&look_at((maker, number))?) != *looks
             {
@@ -275,11 +278,11 @@ fn open(script: &mut Script, path: &OsString, flags: i32) -> Call {
     script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, flags])
 }
 
-fn link((process, number): (Thread, i32)) -> String {
+pub(super) fn link((process, number): (Thread, i32)) -> String {
     format!("/proc/{}/fd/{number}", process.0)
 }
 
 /// From the cache, since asking a FUSE file would wait for its server.
-fn look_at(holder: (Thread, i32)) -> io::Result<Statx> {
+pub(super) fn look_at(holder: (Thread, i32)) -> io::Result<Statx> {
     Ok(statx(CWD, link(holder), AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?)
 }

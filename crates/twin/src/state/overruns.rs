@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use super::signals::{self, Queue};
 use super::timers::{self, Posix, READINGS_MAX, Setting, nanoseconds};
-use super::{malformed, require};
+use super::{Run, malformed, require};
 use crate::args;
-use crate::script::{Outcome, Script};
+use crate::script::Script;
 use crate::trace::Thread;
 
 const UNCOUNTABLE: &str = "has a signal waiting from a periodic timer whose missed periods cannot be \
@@ -29,9 +29,6 @@ struct Beat {
     /// The end of the first period that the program has not heard of, by its monotonic clock.
     due: i128,
 }
-
-/// Has a held thread run a script.
-type Run<'a> = &'a mut dyn FnMut(Thread, &Script) -> io::Result<Outcome>;
 
 impl Overruns {
     /// The processes must be held.

@@ -5,8 +5,8 @@ use std::os::fd::{AsRawFd, OwnedFd};
 
 use rustix::event::PollFlags;
 use rustix::net::sockopt::{
-    set_socket_recv_buffer_size, set_socket_send_buffer_size, socket_recv_buffer_size,
-    socket_send_buffer_size, socket_type,
+    set_socket_recv_buffer_size, set_socket_send_buffer_size, socket_domain,
+    socket_recv_buffer_size, socket_send_buffer_size, socket_type,
 };
 use rustix::net::{
     AddressFamily, RecvFlags, SendFlags, Shutdown, SocketAddrAny, SocketFlags, SocketType,
@@ -124,9 +124,7 @@ impl End {
             && getpeername(&socket).is_ok_and(|it| it.is_some_and(is_nameless))
             && kind != SocketType::DGRAM;
         require(is_paired, process, "has a Unix socket that is unused or for datagrams")?;
-        let (new, _peer) = socketpair(AddressFamily::UNIX, kind, SocketFlags::CLOEXEC, None)?;
-        let mut compared = (1..=OPTIONS_MAX).filter(|it| !UNCOMPARED.contains(it));
-        if let Some(it) = compared.find(|&it| option(&socket, it) != option(&new, it)) {
+        if let Some((it, _)) = changed_options(&socket)?.first() {
             return Err(refusal(process, format!("has set option {it} on a pair of sockets")));
         }
         let mut unread = vec![0; rustix::io::ioctl_fionread(&socket)? as usize];
@@ -142,6 +140,19 @@ impl End {
         let (name, buffer_bytes) = (found.name.clone(), buffer_bytes(&socket)?);
         Ok((Self { name, unread, gets_no_more, buffer_bytes }, socket))
     }
+}
+
+/// Those in which a Unix socket differs from a new one, each with the start of its value.
+pub(super) fn changed_options(socket: &OwnedFd) -> io::Result<Vec<(i32, [i32; 4])>> {
+    if socket_domain(socket)? != AddressFamily::UNIX {
+        return Ok(Vec::new());
+    }
+    let (new, _peer) =
+        socketpair(AddressFamily::UNIX, socket_type(socket)?, SocketFlags::CLOEXEC, None)?;
+    let compared = (1..=OPTIONS_MAX).filter(|it| !UNCOMPARED.contains(it));
+    let changed = compared.filter(|&it| option(socket, it) != option(&new, it));
+    let start = |it| option(socket, it).and_then(|all| all.first_chunk().copied());
+    Ok(changed.map(|it| (it, start(it).unwrap_or_default())).collect())
 }
 
 fn buffer_bytes(socket: &OwnedFd) -> io::Result<[usize; 2]> {

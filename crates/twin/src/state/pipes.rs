@@ -48,10 +48,16 @@ impl Pipe {
                 let path = format!("/proc/self/fd/{}", pipe.as_raw_fd());
                 pipe = open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
             }
-            let (mut copy, writer) = io::pipe()?;
-            fcntl_setpipe_size(&writer, size)?;
-            tee(&pipe, writer, contents.len(), SpliceFlags::NONBLOCK)?;
-            copy.read_exact(&mut contents)?;
+            let (mut copy, mut writer) = io::pipe()?;
+            fcntl_setpipe_size(&writer, 2 * size).or_else(|_| fcntl_setpipe_size(&writer, size))?;
+            fcntl_setfl(&writer, OFlags::NONBLOCK)?;
+            let count = contents.len();
+            tee(&pipe, &writer, count, SpliceFlags::NONBLOCK)?;
+            // Only a read shows where a packet ends, by stopping there. This byte shows it of the last one too.
+            contents.resize(count + writer.write(&[0]).unwrap_or(0), 0);
+            let otherwise = "has packets waiting in a pipe; it can move once it has read them";
+            require(copy.read(&mut contents)? == contents.len(), process, otherwise)?;
+            contents.truncate(count);
         }
         Ok(Self { size, contents })
     }

@@ -11,21 +11,16 @@ use super::family::Member;
 use super::signals::{self, Handlers, Queue};
 use super::task::{Task, TaskMoment};
 use super::timers::{READINGS_MAX, Readings, Timers};
-use super::{is_deleted, malformed, number, refusal, require};
+use super::{is_deleted, malformed, number, oddities, refusal, require};
 use crate::args;
 use crate::puppets::Puppets;
 use crate::script::{Outcome, Script};
 use crate::trace::Thread;
 use crate::{Original, Site, USERS, Usages};
 
-/// Its number on x86-64.
-const SYS_MODIFY_LDT: i64 = 154;
-const PR_GET_MEMORY_MERGE: i32 = 68;
 const MEMBARRIER_GET_REGISTRATIONS: i32 = 1 << 9;
 /// The barriers that fail unless the process has registered for them, which the next command does.
 const PRIVATE_BARRIERS: [i64; 3] = [1 << 3, 1 << 5, 1 << 7];
-/// No program can map this address.
-const NOWHERE: u64 = 1 << 62;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Process {
@@ -69,14 +64,14 @@ impl Process {
         let status = first.text("status");
         let task = Task::ask(&mut script, first, &status)?;
         let (handlers, timers) = (Handlers::ask(&mut script), Timers::ask(&mut script, first)?);
-        let (barriers, oddities) = (ask_barriers(&mut script), ask_oddities(&mut script, first));
+        let (barriers, oddities) = (ask_barriers(&mut script), oddities::ask_process(&mut script));
         let owners = tables.ask_owners(&mut script, first);
         let [dumpable, huge_page_ban] = [libc::PR_GET_DUMPABLE, libc::PR_GET_THP_DISABLE]
             .map(|what| script.call(libc::SYS_prctl, args![what, 0, 0, 0, 0]));
         let adopts = script.words(&[0]);
         script.call(libc::SYS_prctl, args![libc::PR_GET_CHILD_SUBREAPER, adopts]);
         let done = original.inject(first, |it| it.run(&script))?;
-        oddities(&done).and(owners(&done))?;
+        oddities::refuse(first, &oddities(&done)).and(owners(&done))?;
         let mut tasks = vec![task(&done)?];
         for &thread in &member.threads[1..] {
             let mut script = Script::default();
@@ -219,24 +214,5 @@ fn ask_barriers(script: &mut Script) -> impl FnOnce(&Outcome) -> i64 + use<> {
     move |done| {
         let working = tried.into_iter().filter(|&(_, call)| done.result(call) == 0);
         working.fold(done.result(told).max(0), |all, (command, _)| all | command)
-    }
-}
-
-/// What a twin is not given, and shows only to the process itself.
-fn ask_oddities(
-    script: &mut Script,
-    first: Thread,
-) -> impl FnOnce(&Outcome) -> io::Result<()> + use<> {
-    let entry = script.room(8);
-    let segments = script.try_call(SYS_MODIFY_LDT, args![0, entry, 8]);
-    let merges = script.try_call(libc::SYS_prctl, args![PR_GET_MEMORY_MERGE, 0, 0, 0, 0]);
-    // The kernel looks for the mapping only if the key has been allocated.
-    let probe = |key: i32| script.try_call(libc::SYS_pkey_mprotect, args![NOWHERE, 1, 0, key]);
-    let keys: Vec<_> = (1..16).map(probe).collect();
-    move |done| {
-        require(done.result(segments) <= 0, first, "has segments of its own")?;
-        require(done.result(merges) <= 0, first, "lets the kernel merge its pages")?;
-        let has_key = keys.into_iter().any(|it| done.result(it) == -i64::from(libc::ENOMEM));
-        require(!has_key, first, "has protection keys")
     }
 }

@@ -3,7 +3,6 @@
 use std::cmp::Ordering;
 use std::io;
 
-use super::family::Family;
 use super::{refusal, require};
 use crate::trace::Thread;
 
@@ -13,21 +12,24 @@ const KCMP_FILES: i32 = 2;
 const KCMP_FS: i32 = 3;
 const KCMP_EPOLL_TFD: i32 = 7;
 
-/// A twin's threads share their memory, descriptors and directories, and its processes do not.
-pub(super) fn check_usual(family: &Family) -> io::Result<()> {
+/// A twin's threads share their memory, descriptors and directories, and its processes do not. Each of
+/// these `processes` is a list of threads.
+pub(super) fn check_usual<'a>(processes: impl Iterator<Item = &'a [Thread]>) -> io::Result<()> {
+    let processes = Vec::from_iter(processes);
     for kind in [KCMP_VM, KCMP_FILES, KCMP_FS] {
         let mut sorted = Vec::new();
-        for member in family.living() {
-            let with_first = |&other: &Thread| compare(kind, (other, 0), (member.first, 0));
-            for thread in &member.threads[1..] {
+        for threads in &processes {
+            let first = threads[0];
+            let with_first = |&other: &Thread| compare(kind, (other, 0), (first, 0));
+            for thread in &threads[1..] {
                 let otherwise = "has a thread with descriptors or a directory of its own";
-                require(with_first(thread)?.is_eq(), member.first, otherwise)?;
+                require(with_first(thread)?.is_eq(), first, otherwise)?;
             }
             let Err(place) = search(&sorted, with_first)? else {
                 let what = "shares its memory, descriptors or directory with another process";
-                return Err(refusal(member.first, what));
+                return Err(refusal(first, what));
             };
-            sorted.insert(place, member.first);
+            sorted.insert(place, first);
         }
     }
     Ok(())

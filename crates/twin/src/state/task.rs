@@ -1,25 +1,15 @@
 //! What each thread has for itself.
 
 use std::io;
-use std::path::PathBuf;
-use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
 use super::signals::Queue;
-use super::{line, number, refusal, require};
+use super::{line, number, oddities, require};
 use crate::args;
 use crate::script::{Outcome, Script};
 use crate::trace::Thread;
 
-/// Its number on x86-64.
-const SYS_ARCH_PRCTL: i64 = 158;
-const ARCH_GET_CPUID: i32 = 0x1011;
-const ARCH_GET_XCOMP_PERM: i32 = 0x1022;
-/// The registers of AMX, for which a process must ask.
-const TILE_DATA: u64 = 1 << 18;
-const SS_AUTODISARM: u64 = 1 << 31;
-const PR_GET_IO_FLUSHER: i32 = 58;
 const CAPABILITY_VERSION: u64 = 0x2008_0522;
 const IOPRIO_WHO_PROCESS: i32 = 1;
 
@@ -27,31 +17,6 @@ const IOPRIO_WHO_PROCESS: i32 = 1;
 const IDS: [&str; 4] = ["Uid:", "Gid:", "Groups:", "CapBnd:"];
 /// Root's twin is born with these too. Any other's drops them all in the end.
 const CAPABILITIES: [&str; 4] = ["CapInh:", "CapPrm:", "CapEff:", "CapAmb:"];
-/// The lines that must be as the node has handed them down, each with what it means if they are not.
-const INHERITED: [(&str, &str); 5] = [
-    ("Speculation_Store_Bypass:", "has restricted speculation"),
-    ("SpeculationIndirectBranch:", "has restricted speculation"),
-    ("x86_Thread_features:", "has a shadow stack"),
-    ("x86_Thread_features_locked:", "has a shadow stack"),
-    ("untag_mask:", "has tags in its addresses"),
-];
-/// Each link in a thread's `ns`, and the warden's that it must equal.
-const NAMESPACES: [(&str, &str); 8] = [
-    ("cgroup", "cgroup"),
-    ("ipc", "ipc"),
-    ("mnt", "mnt"),
-    ("net", "net"),
-    ("uts", "uts"),
-    ("pid_for_children", "pid"),
-    ("time", "time_for_children"),
-    ("time_for_children", "time_for_children"),
-];
-
-/// A warden changes none of this once it has a program.
-static WARDENS: LazyLock<(String, [Option<PathBuf>; 8])> = LazyLock::new(|| {
-    let warden = Thread(std::process::id().cast_signed());
-    (warden.text("status"), NAMESPACES.map(|(_, kind)| namespace(warden, kind)))
-});
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Task {
@@ -101,42 +66,25 @@ impl Task {
         thread: Thread,
         status: &str,
     ) -> io::Result<impl FnOnce(&Outcome) -> io::Result<Self> + use<>> {
-        judge(thread, status)?;
+        oddities::check_movable(thread)?;
+        let has_none =
+            CAPABILITIES.iter().all(|it| number(status, it, 16).is_ok_and(|set| set == 0));
+        require(has_none || is_root(status), thread, "has capabilities")?;
         let (rights, has_no_new_privileges) =
             (Rights::of(thread, status), number(status, "NoNewPrivs:", 10)? == 1);
-        let scheduling = Scheduling::of(thread);
-        let policy = scheduling.policy & !libc::SCHED_RESET_ON_FORK;
-        let is_fair = [libc::SCHED_OTHER, libc::SCHED_BATCH, libc::SCHED_IDLE].contains(&policy);
-        require(is_fair, thread, "is scheduled in real time")?;
-        let [name, tid_address, parent_death_signal, counter] =
-            [libc::PR_GET_NAME, libc::PR_GET_TID_ADDRESS, libc::PR_GET_PDEATHSIG, libc::PR_GET_TSC]
-                .map(|what| {
-                    let answer = script.words(&[0; 2]);
-                    script.call(libc::SYS_prctl, args![what, answer]);
-                    answer
-                });
-        let [signal_stack, robust_list, permitted, cookie] =
-            [(); 4].map(|()| script.words(&[0; 3]));
+        let (scheduling, oddities) = (Scheduling::of(thread), oddities::ask_thread(script, status));
+        let [name, tid_address, parent_death_signal] =
+            [libc::PR_GET_NAME, libc::PR_GET_TID_ADDRESS, libc::PR_GET_PDEATHSIG].map(|what| {
+                let answer = script.words(&[0; 2]);
+                script.call(libc::SYS_prctl, args![what, answer]);
+                answer
+            });
+        let [signal_stack, robust_list] = [(); 2].map(|()| script.words(&[0; 3]));
         script.call(libc::SYS_sigaltstack, args![0, signal_stack]);
         script.call(libc::SYS_get_robust_list, args![0, robust_list, robust_list.at(8)]);
-        let secure_bits = script.call(libc::SYS_prctl, args![libc::PR_GET_SECUREBITS]);
-        let flusher = script.try_call(libc::SYS_prctl, args![PR_GET_IO_FLUSHER, 0, 0, 0, 0]);
-        let cpuid = script.try_call(SYS_ARCH_PRCTL, args![ARCH_GET_CPUID]);
-        script.try_call(SYS_ARCH_PRCTL, args![ARCH_GET_XCOMP_PERM, permitted]);
-        script.try_call(
-            libc::SYS_prctl,
-            args![libc::PR_SCHED_CORE, libc::PR_SCHED_CORE_GET, 0, 0, cookie],
-        );
         Ok(move |done: &Outcome| {
             let word = |place| done.words::<1>(place)[0];
-            let may_ask = word(counter) == libc::PR_TSC_ENABLE as u64 && done.result(cpuid) != 0;
-            require(may_ask, thread, "has forbidden itself RDTSC or CPUID")?;
-            require(done.result(secure_bits) == 0, thread, "has secure bits set")?;
-            require(done.result(flusher) <= 0, thread, "serves a device or a file system")?;
-            require(word(permitted) & TILE_DATA == 0, thread, "may use AMX")?;
-            let is_steady = done.words::<2>(signal_stack)[1] & SS_AUTODISARM == 0;
-            require(is_steady, thread, "has a signal stack that each signal disarms")?;
-            require(word(cookie) == 0, thread, "uses core scheduling")?;
+            oddities::refuse(thread, &oddities(done))?;
             Ok(Self {
                 thread,
                 rights,
@@ -205,6 +153,13 @@ impl TaskMoment {
 }
 
 impl Rights {
+    /// Those that a thread has chosen, and its node has not.
+    pub fn describe(status: &str) -> impl Iterator<Item = String> {
+        let names = IDS[..if is_root(status) { IDS.len() } else { 2 }].iter().chain(&CAPABILITIES);
+        let ban = ["NoNewPrivs:"].iter().filter(|it| line(status, it) == "1");
+        names.chain(ban).map(|it| format!("has the rights `{it} {}`", line(status, it)))
+    }
+
     pub fn of(thread: Thread, status: &str) -> Self {
         let is_root = is_root(status);
         let names = IDS.iter().chain(CAPABILITIES.iter().filter(|_| is_root));
@@ -234,27 +189,6 @@ impl Scheduling {
     }
 }
 
-/// Refuses what shows from outside.
-fn judge(thread: Thread, status: &str) -> io::Result<()> {
-    let (wardens, namespaces) = &*WARDENS;
-    for (name, otherwise) in INHERITED {
-        require(line(status, name) == line(wardens, name), thread, otherwise)?;
-    }
-    for ((kind, _), wardens) in NAMESPACES.iter().zip(namespaces) {
-        if namespace(thread, kind) != *wardens {
-            return Err(refusal(thread, format!("has a namespace of its own ({kind})")));
-        }
-    }
-    let has_none = CAPABILITIES.iter().all(|it| number(status, it, 16).is_ok_and(|set| set == 0));
-    require(has_none || is_root(status), thread, "has capabilities")?;
-    require(!thread.dispatches_calls(), thread, "catches its own system calls")?;
-    require(!thread.has_segments(), thread, "has segments of its own")
-}
-
 fn is_root(status: &str) -> bool {
     line(status, "Uid:").split_whitespace().all(|it| it == "0")
-}
-
-fn namespace(thread: Thread, kind: &str) -> Option<PathBuf> {
-    std::fs::read_link(format!("/proc/{}/ns/{kind}", thread.0)).ok()
 }

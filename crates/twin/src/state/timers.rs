@@ -3,7 +3,7 @@
 //! A twin's clocks go on through the move, so a timer keeps its deadline where the kernel takes one.
 //! Elsewhere it gets the time that it had left, and is late by the length of the move, but never early.
 
-use std::io;
+use std::{fmt, io};
 
 use rustix::time::{ClockId, clock_getres};
 use serde::{Deserialize, Serialize};
@@ -155,6 +155,12 @@ impl Posix {
     }
 }
 
+impl fmt::Display for Posix {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "timer {} on clock {}, with the event {:x?}", self.id, self.clock, self.event)
+    }
+}
+
 impl Readings {
     pub fn ask(script: &mut Script, timers: &Timers) -> impl FnOnce(&Outcome) -> Self + use<> {
         let ask = |timer: &Posix| {
@@ -225,15 +231,6 @@ impl Setting {
         let now = now.filter(|_| left > 0);
         let value = left.saturating_add(now.unwrap_or(0));
         Self { interval: nanoseconds([one, two]), value, is_absolute: now.is_some() }
-    }
-
-    /// Sets a periodic timer back, so that the kernel counts its unread ticks again, along with those that
-    /// come during the move. Returns the ticks that cannot be had so.
-    pub fn rewound_by(self, ticks: u64) -> (Self, u64) {
-        match self.value.saturating_sub(self.interval.saturating_mul(ticks)) {
-            value @ 1.. if self.is_absolute && self.interval > 0 => (Self { value, ..self }, 0),
-            _ => (self, ticks),
-        }
     }
 
     /// The flags and the value for `timer_settime` or `timerfd_settime`.

@@ -1,0 +1,91 @@
+//! The time at which a `timerfd` rings, for a move by either way.
+//!
+//! It keeps its deadline. One with unread ticks is set back to the first of them, so that the kernel counts them all
+//! again, along with those that come during the move.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+
+use super::timers::{self, READINGS_MAX, Setting, nanoseconds};
+use super::{Run, number};
+use crate::args;
+use crate::script::Script;
+use crate::trace::Thread;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Ticker {
+    pub clock: i32,
+    /// Those with which it was set.
+    pub flags: i32,
+    interval: u64,
+    /// The first tick that the program has not read, by the `reference` clock.
+    due: u64,
+}
+
+impl Ticker {
+    /// `None` if it shows no time and no tick. It is then idle, or due and its interrupt has yet to come.
+    pub fn read((process, file): (Thread, i32), run: Run) -> io::Result<Option<Self>> {
+        let info = || process.text(&format!("fdinfo/{file}"));
+        let first = info();
+        let (clock, flags) =
+            (number(&first, "clockid:", 10)? as i32, number(&first, "settime flags:", 8)? as i32);
+        let mut script = Script::default();
+        let setting = script.room(size_of::<libc::itimerspec>());
+        // This also counts the periods that have passed since the first unread tick.
+        script.call(libc::SYS_timerfd_gettime, args![file, setting]);
+        let now = timers::ask_clock(&mut script, reference(clock, flags));
+        // The ticks are read on both sides of the time, as one that came in between would count twice.
+        let mut ticks = number(&first, "ticks:", 10)?;
+        for _ in 0..READINGS_MAX {
+            let (done, later) = (run(process, &script)?, number(&info(), "ticks:", 10)?);
+            let [interval, left, now] =
+                [setting, setting.at(16), now].map(|it| nanoseconds(done.words(it)));
+            let is_spent = ticks > 0 && (interval, left) == (0, 0);
+            if std::mem::replace(&mut ticks, later) == later && (left > 0 || is_spent) {
+                let due = now.saturating_add(left).saturating_sub(interval.saturating_mul(ticks));
+                let due = if is_spent { 0 } else { due };
+                return Ok(Some(Self { clock, flags, interval, due }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The descriptor must be a `timerfd` with this clock.
+    pub fn set(&self, (process, file): (Thread, i32), run: Run) -> io::Result<()> {
+        let (mut value, mut is_absolute) = (self.due, true);
+        let reference = reference(self.clock, self.flags);
+        if reference != base(self.clock) {
+            let mut script = Script::default();
+            let clocks = [reference, base(self.clock)].map(|it| timers::ask_clock(&mut script, it));
+            let done = run(process, &script)?;
+            let [now, its] = clocks.map(|it| nanoseconds(done.words(it)));
+            // Only a time of day can lie in the past.
+            is_absolute = self.due <= now;
+            value = if is_absolute { its.saturating_sub(now - self.due) } else { self.due - now };
+        }
+        let mut script = Script::default();
+        let setting = Setting { interval: self.interval, value: value.max(1), is_absolute };
+        let (flags, setting) = setting.write(&mut script);
+        let flags = flags | self.flags & libc::TFD_TIMER_CANCEL_ON_SET;
+        script.call(libc::SYS_timerfd_settime, args![file, flags, setting, 0]);
+        run(process, &script).map(drop)
+    }
+}
+
+/// The clock by which its deadline is kept. A time from now does not follow the steps of the time of day.
+fn reference(clock: i32, flags: i32) -> i32 {
+    match base(clock) {
+        libc::CLOCK_REALTIME if flags & libc::TFD_TIMER_ABSTIME == 0 => libc::CLOCK_MONOTONIC,
+        clock => clock,
+    }
+}
+
+/// An alarm clock can be read only on a machine with a battery's clock.
+fn base(clock: i32) -> i32 {
+    match clock {
+        libc::CLOCK_REALTIME_ALARM => libc::CLOCK_REALTIME,
+        libc::CLOCK_BOOTTIME_ALARM => libc::CLOCK_BOOTTIME,
+        clock => clock,
+    }
+}
