@@ -59,6 +59,10 @@ impl Keys {
         self.current.send_if_modified(|current| current.trust.revoked.add(revoked))
     }
 
+    pub fn revoked(&self) -> Revoked {
+        self.current.borrow().trust.revoked.clone()
+    }
+
     pub fn connector(&self) -> TlsConnector {
         self.current.borrow().connector.clone()
     }

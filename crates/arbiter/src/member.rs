@@ -159,7 +159,7 @@ impl Member {
     async fn answer_member(&self, mut channel: Channel, request: Request) -> io::Result<()> {
         let tenure = || self.tenure.borrow().clone().ok_or(ErrorKind::NotConnected);
         match request {
-            Request::Status => return peers::report(channel, &self.status).await,
+            Request::Status => return self.peers.report(channel, &self.status).await,
             Request::Tunnel(to) => return tunnel::accept(channel, to, tenure()?).await,
             Request::Found(founding) => channel.send(&self.offers.try_send(founding).is_ok()),
             Request::Admit(applicant) => {

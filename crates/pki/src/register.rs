@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use crate::Error;
+use crate::{Error, Revoked};
 
 /// Oldest first. As text, each is a line: its serial number, its name, and `valid` or `revoked`.
 #[derive(Default)]
@@ -47,6 +47,19 @@ impl Register {
         Ok(all.len())
     }
 
+    /// Enters a certificate that a register from a backup lacks. Says whether it did.
+    pub fn recall(&mut self, serial: u128, name: &str) -> bool {
+        let is_missing = self.0.iter().all(|issued| issued.serial != serial);
+        self.0.extend(is_missing.then(|| Issued { serial, name: name.to_owned(), revoked: false }));
+        is_missing
+    }
+
+    pub fn take_in(&mut self, revoked: &Revoked) {
+        for issued in &mut self.0 {
+            issued.revoked |= revoked.contains(&issued.serial.to_be_bytes());
+        }
+    }
+
     pub fn revoked(&self) -> impl Iterator<Item = u128> {
         self.0.iter().filter(|issued| issued.revoked).map(|issued| issued.serial)
     }
@@ -64,7 +77,7 @@ impl FromStr for Register {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self, Error> {
-        let parse = |line: &str| match line.split(' ').collect::<Vec<_>>()[..] {
+        let parse = |line: &str| match line.split_whitespace().collect::<Vec<_>>()[..] {
             [serial, name, state @ ("valid" | "revoked")] => Some(Issued {
                 serial: u128::from_str_radix(serial, 16).ok()?,
                 name: name.to_owned(),
@@ -72,8 +85,10 @@ impl FromStr for Register {
             }),
             _ => None,
         };
-        let lines =
-            text.lines().map(|line| parse(line).ok_or_else(|| Error::Register(line.into())));
+        let lines = text
+            .lines()
+            .filter(|line| !line.trim().is_empty())
+            .map(|line| parse(line).ok_or_else(|| Error::Register(line.into())));
         lines.collect::<Result<_, _>>().map(Self)
     }
 }

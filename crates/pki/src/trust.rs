@@ -44,6 +44,10 @@ impl Revoked {
         self.0.is_empty()
     }
 
+    pub(crate) fn serials(&self) -> impl Iterator<Item = &[u8]> {
+        self.0.iter().map(Vec::as_slice)
+    }
+
     pub(crate) fn contains(&self, serial: &[u8]) -> bool {
         self.0.contains(serial)
     }

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use driftline_pki::Revoked;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -13,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::channel::Channel;
 use crate::tls::Dialer;
 use crate::wire::Hello;
-use crate::wire::member::{Request, Status};
+use crate::wire::member::{Report, Request, Status};
 
 const POLL_EVERY: Duration = Duration::from_millis(100);
 /// A member that is silent for this long is out of reach.
@@ -95,24 +96,32 @@ impl Peers {
     }
 
     async fn poll(&self, seat: usize) -> io::Result<Infallible> {
-        let first = self.request::<Status>(seat, Request::Status);
-        let (mut status, mut channel) = timeout(PATIENCE, first).await??;
+        let first = self.request::<Report>(seat, Request::Status);
+        let (mut report, mut channel) = timeout(PATIENCE, first).await??;
         loop {
+            let Report { status, revoked } = report;
+            revoked.inspect(|revoked| _ = self.dialer.keys.learn(revoked));
             if status.next.seat != seat {
                 return Err(io::Error::other("another member answers at its address"));
             }
             self.contacts.send_modify(|contacts| contacts[seat] = Contact::Answering(status));
             sleep(POLL_EVERY).await;
             channel.send(&());
-            status = timeout(PATIENCE, channel.receive()).await??;
+            report = timeout(PATIENCE, channel.receive()).await??;
         }
     }
-}
 
-/// The other side of a poll.
-pub async fn report(mut channel: Channel, status: &watch::Sender<Status>) -> io::Result<()> {
-    loop {
-        channel.send(&*status.borrow());
-        timeout(PATIENCE * 2, channel.receive::<()>()).await??;
+    /// The other side of a poll.
+    pub async fn report(
+        &self,
+        mut channel: Channel,
+        status: &watch::Sender<Status>,
+    ) -> io::Result<()> {
+        let mut told = Revoked::default();
+        loop {
+            let revoked = told.add(&self.dialer.keys.revoked()).then(|| told.clone());
+            channel.send(&Report { status: *status.borrow(), revoked });
+            timeout(PATIENCE * 2, channel.receive::<()>()).await??;
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use driftline_pki::Revoked;
 use serde::{Deserialize, Serialize};
 
 use crate::nonce;
@@ -16,7 +17,7 @@ pub struct Incarnation {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered by a `Status`, and by another for each `()` that follows.
+    /// Answered by a `Report`, and by another for each `()` that follows.
     Status,
     /// Answered by `()`, after which the connection is a pipe to that etcd's peer socket.
     Tunnel(Incarnation),
@@ -26,6 +27,14 @@ pub enum Request {
     Admit(Applicant),
     /// This learner has caught up, so give it its seat's vote. Answered by the ledger.
     Promote(Applicant),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub status: Status,
+    /// All that the member knows to be revoked, in its first report and whenever that has grown. A
+    /// member takes a seat only on others' statuses, so one with an old `ca.pem` has caught up by then.
+    pub revoked: Option<Revoked>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! `driftline certs`.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -62,7 +62,7 @@ impl Args {
             "`ca` is the authority's own name; choose another"
         );
         let is_new = !Authority::has_files_in(&out);
-        let mut authority = if is_new { Authority::generate()? } else { Authority::load(&out)? };
+        let mut authority = if is_new { Authority::generate()? } else { load(&out)? };
         authority.lifetime = valid_for;
         let issued = names.iter().map(|name| authority.issue(name, &[]));
         let issued = issued.collect::<Result<Vec<_>, _>>()?;
@@ -79,7 +79,7 @@ impl Args {
     }
 
     fn revoke(self, which: Which) -> Result<()> {
-        let mut authority = Authority::load(&self.out)?;
+        let mut authority = load(&self.out)?;
         let counts = self.names.iter().map(|name| authority.revoke(name, which));
         let counts = counts.collect::<Result<Vec<_>, _>>()?;
         authority.save(&self.out)?;
@@ -93,4 +93,16 @@ impl Args {
         ));
         Ok(())
     }
+}
+
+fn load(directory: &Path) -> Result<Authority> {
+    let authority = Authority::load(directory)?;
+    if !authority.unregistered.is_empty() {
+        output::warning(format_args!(
+            "the register lacked the certificates of {}, and has them now. If it is from a backup, it may \
+             lack others that have since been replaced; only a new authority ends those",
+            output::some_of(&Vec::from_iter(authority.unregistered.iter().map(String::as_str)))
+        ));
+    }
+    Ok(authority)
 }

@@ -15,6 +15,7 @@ crate::tests! {
     the_authority_itself_is_replaced,
     a_revoked_node_is_cut_off_by_the_embedded_arbiter,
     a_revoked_node_is_cut_off_by_etcd,
+    a_member_with_an_old_list_lets_no_revoked_node_in,
     a_node_of_another_cluster_is_refused,
 }
 
@@ -134,6 +135,24 @@ fn revocation(rig: Rig) {
     let roster = || ROOT.control(&rig, 0).info(PATIENCE).unwrap().roster_size as usize;
     eventually("it leaves the roster", || (roster() == NODES - 1).then_some(()));
     witness.ends_whole();
+}
+
+fn a_member_with_an_old_list_lets_no_revoked_node_in() {
+    let rig = Rig::on_etcd(USERS);
+    let (list, stolen) = (pki(&rig).join("ca.pem"), rig.0.dir().join("stolen"));
+    certs(&rig, &pki(&rig), &["thief"]);
+    assert!(Command::new("cp").arg("-r").arg(pki(&rig)).arg(&stolen).status().unwrap().success());
+    certs(&rig, &pki(&rig), &["--revoke", "thief"]);
+    reload(&rig, 1);
+    fs::copy(stolen.join("ca.pem"), list).unwrap();
+    // In the end no member has ever read the revocation from its own disk.
+    for node in 0..NODES {
+        rig.0.kill(node);
+        rig.0.restart(node).unwrap();
+    }
+    let roster = || ROOT.control(&rig, 0).info(PATIENCE).unwrap().roster_size as usize;
+    eventually("the roster is whole", || (roster() == NODES).then_some(()));
+    is_kept_out(&rig, "thief", &stolen);
 }
 
 fn a_node_of_another_cluster_is_refused() {
