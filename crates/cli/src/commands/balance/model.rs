@@ -233,3 +233,12 @@ fn programs_that_cannot_move_are_seldom_tried_and_others_go_instead() {
     assert_eq!(model.counts(), [10, 4]);
     assert!(model.refused <= 10 * 10, "{}", model.refused);
 }
+
+#[test]
+fn a_node_that_is_cordoned_during_a_sweep_is_not_asked() {
+    let (mut policy, mut rng) = (Policy::default(), StdRng::seed_from_u64(1));
+    policy.set_open_nodes((0..2 * ASKED_A_STEP as u64).map(NodeId));
+    let asked = policy.next_to_ask(Duration::ZERO, &mut rng);
+    policy.set_open_nodes(asked.iter().copied());
+    assert!(policy.next_to_ask(STEP, &mut rng).iter().all(|node| asked.contains(node)));
+}

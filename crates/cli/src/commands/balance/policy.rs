@@ -94,6 +94,7 @@ impl Policy {
     pub fn set_open_nodes(&mut self, open: impl Iterator<Item = NodeId>) {
         let mut before = std::mem::take(&mut self.nodes);
         self.nodes = open.map(|id| (id, before.remove(&id).unwrap_or_default())).collect();
+        self.unasked.retain(|id| self.nodes.contains_key(id));
     }
 
     /// The nodes to ask for their load in this step.
