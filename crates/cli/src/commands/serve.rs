@@ -7,7 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
@@ -20,7 +20,8 @@ use driftline_node::control::service::{
 use driftline_stage::Input;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use crate::services::{self, COPIES_MIN, Log, POLL, creation};
+use super::run::die_of;
+use crate::services::{COPIES_MIN, Log, POLL, creation};
 use crate::{crew, output, survey};
 
 /// A service that is starting is given up when nothing has got ready for this long...
@@ -81,7 +82,9 @@ struct Started<'a> {
     key: Key,
     desired: Desired,
     log: Log<'a>,
-    is_interrupted: Arc<AtomicBool>,
+    /// The one that has come, or 0.
+    signal: Arc<AtomicUsize>,
+    is_announced: bool,
 }
 
 impl Args {
@@ -91,21 +94,19 @@ impl Args {
         check_name(&name).map_err(anyhow::Error::msg)?;
         let key = Key { owner: rustix::process::geteuid().as_raw(), name };
         let spec = self.spec(dir, program)?;
-        let earlier = if self.name.is_some() { services::look_up(dir, &key)? } else { None };
-        if earlier.as_ref().is_some_and(|it| !it.desired.is_removed) {
-            bail!("there is a service `{}` already; remove it, or choose another name", key.name);
-        }
-        let id = services::next_stamp(earlier.map_or(0, |it| it.desired.id));
+        let (id, held) =
+            self.name.as_ref().map(|_| creation::reserve(dir, &key)).transpose()?.unzip();
+        let id = id.unwrap_or_else(creation::first_id);
         let desired = Desired { id, is_removed: false, version: id, workers: self.workers };
         let homes = spec.homes.clone();
         let definition = Definition { name: key.name.clone(), desired, spec };
         definition.check().map_err(anyhow::Error::msg)?;
 
-        let is_interrupted = Arc::<AtomicBool>::default();
+        let came = Arc::<AtomicUsize>::default();
         for signal in
             [SIGHUP, SIGINT, SIGTERM].into_iter().filter(|&it| !crew::ATTRIBUTES.ignores(it))
         {
-            signal_hook::flag::register(signal, is_interrupted.clone())?;
+            signal_hook::flag::register_usize(signal, came.clone(), signal as usize)?;
         }
         for (index, home) in homes.iter().enumerate() {
             // The leader starts a controller on any further home that fails here.
@@ -115,13 +116,17 @@ impl Args {
                 creation::tie(dir, home, &key, id);
             }
         }
+        drop(held);
         let mut log = Log::new(dir, key.clone(), self.options.verbose, homes.clone());
         log.is_caller = !self.detach;
-        let mut service = Started { key, desired, log, is_interrupted };
-        let goes_on = service.attend(self.detach);
+        let mut service = Started { key, desired, log, signal: came, is_announced: false };
+        let goes_on = service.attend(dir, self.detach);
         if !matches!(goes_on, Ok(true)) {
+            // SIGTERM and SIGHUP are how one that serves is asked to end. Ctrl-C must also stop its script.
+            let fatal = service.signal().filter(|&it| it == SIGINT || !service.is_announced);
             let nodes = BTreeSet::from_iter(service.log.copies.into_iter().chain(homes));
             creation::untie(dir, nodes.into_iter().collect(), &service.key, service.desired);
+            fatal.into_iter().for_each(die_of);
         }
         goes_on.map(drop)
     }
@@ -156,9 +161,13 @@ impl Args {
 
 impl Started<'_> {
     /// Says whether the service is to go on without this command.
-    fn attend(&mut self, detaches: bool) -> Result<bool> {
+    fn attend(&mut self, dir: &ClusterDir, detaches: bool) -> Result<bool> {
         let Some(status) = self.await_ready()? else { return Ok(false) };
+        if detaches {
+            creation::publish(dir, &self.key, self.desired)?;
+        }
         status.doors.iter().try_for_each(|door| output::line(door.address))?;
+        self.is_announced = true;
         let name = self.key.name.clone();
         if detaches {
             output::note(format_args!(
@@ -174,7 +183,7 @@ impl Started<'_> {
     fn await_ready(&mut self) -> Result<Option<Status>> {
         let (mut most, mut progress_at) = (0, Instant::now());
         let mut status = Status::default();
-        while !self.is_interrupted.load(Ordering::Relaxed) {
+        while self.signal().is_none() {
             match self.log.poll(&mut io::stderr())? {
                 Some((desired, _)) if self.is_ended_by(desired) => {
                     bail!("the service `{}` was removed or replaced as it started", self.key.name)
@@ -213,7 +222,7 @@ impl Started<'_> {
     /// Says whether it was removed. Otherwise a signal came.
     fn follow(&mut self) -> Result<bool> {
         let mut heard_at = Instant::now();
-        while !self.is_interrupted.load(Ordering::Relaxed) {
+        while self.signal().is_none() {
             match self.log.poll(&mut io::stderr()) {
                 Ok(Some((it, _))) if self.is_ended_by(it) => return Ok(true),
                 Ok(_) => heard_at = Instant::now(),
@@ -229,6 +238,10 @@ impl Started<'_> {
         }
         self.log.poll(&mut io::stderr()).ok();
         Ok(false)
+    }
+
+    fn signal(&self) -> Option<i32> {
+        Some(self.signal.load(Ordering::Relaxed) as i32).filter(|&it| it != 0)
     }
 
     fn is_ended_by(&self, news: Desired) -> bool {

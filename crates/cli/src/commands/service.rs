@@ -5,7 +5,7 @@ use std::{fmt, io, thread};
 
 use anyhow::{Result, bail};
 use driftline_cluster::ClusterDir;
-use driftline_node::control::service::{Desired, DoorState, Key, WORKERS_MAX, WorkerStatus};
+use driftline_node::control::service::{DoorState, Key, WORKERS_MAX, WorkerStatus};
 use serde::Serialize;
 
 use crate::options::{Format, Listing};
@@ -99,22 +99,15 @@ impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
         match self.action {
             Action::List(listing) => {
-                let all = services::survey(dir, services::listed_nodes(dir)?, None)?;
-                let live = all.iter().filter(|it| !it.desired.is_removed);
+                let all = services::survey_all(dir, None)?.0;
+                let live = all.iter().filter(|it| it.is_shown());
                 listing.print(&Vec::from_iter(live.map(Shown::from)))
             }
             Action::Show { name, format } => {
                 format.print(&Shown::from(&services::find(dir, &name)?))
             }
-            Action::Scale { name, workers } => {
-                let service = services::find(dir, &name)?;
-                let version = services::next_stamp(service.desired.version);
-                let nodes = service.current().map(|(node, _)| node.clone()).collect();
-                services::change(dir, nodes, &name, Desired { version, workers, ..service.desired })
-            }
-            Action::Remove { name } => {
-                services::remove(dir, &name, services::find(dir, &name)?.desired)
-            }
+            Action::Scale { name, workers } => services::scale(dir, &name, workers),
+            Action::Remove { name } => services::remove(dir, &name),
             Action::Logs { name, follow, verbose } => {
                 logs(dir, &services::find(dir, &name)?, follow, verbose)
             }
@@ -144,6 +137,11 @@ impl From<&Service> for Shown {
             .current()
             .filter_map(|(node, it)| Some(format!("{node}: {}", it.problem.as_ref()?)))
             .collect();
+        if service.desired.is_removed {
+            problems.push("it has been removed, and its leader has yet to hear of that".into());
+        } else if service.current().next().is_none() {
+            problems.push("no node with a copy of it answers".into());
+        }
         let mut doors = Vec::new();
         for door in status.doors {
             let state = match door.state {

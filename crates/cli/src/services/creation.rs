@@ -3,18 +3,48 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use driftline_client::Node;
 use driftline_cluster::ClusterDir;
 use driftline_local::socket_beside;
-use driftline_node::control::service::{Definition, Desired, Key, Request};
+use driftline_node::control::service::{Definition, Desired, Key, Replica, Request};
 use driftline_node::control::{self, Client, ClientError, Incoming};
 use driftline_node::service::{CONTROLLER_KIND, creation};
 
-use super::{POLL, ask, survey};
+use super::standing::{Held, establish, exclude_others};
+use super::{POLL, UNCHANGED, await_disks, listed_nodes, next_stamp, survey, tell};
 use crate::survey::TIMEOUT;
 
 const TIE_RETRY: Duration = Duration::from_millis(200);
+
+/// The identifier for a service whose name nobody else can have thought of.
+pub fn first_id() -> u64 {
+    next_stamp(0)
+}
+
+/// Returns the new service's identifier. No other command takes the name until the rest is dropped.
+pub fn reserve(dir: &ClusterDir, key: &Key) -> Result<(u64, Held)> {
+    let held = exclude_others(dir, key).context(UNCHANGED)?;
+    let earlier = establish(dir, key, None).context(UNCHANGED)?;
+    if let Some(earlier) = earlier.as_ref().filter(|it| it.is_live()) {
+        let place = earlier.current().next().map_or(", on nodes that do not answer", |_| "");
+        bail!(
+            "there is a service `{}` already{place}; remove it, or choose another name",
+            key.name
+        );
+    }
+    // Every node hears of the identifier just below, as of a removed service's. So the next one is greater
+    // than this, though that machine's clock is behind and nobody hears of this service again.
+    let below = next_stamp(earlier.map_or(0, |it| it.desired.id.saturating_add(1)));
+    let floor = Desired { id: below, is_removed: true, version: below, workers: 0 };
+    tell(dir, listed_nodes(dir)?, key, floor)?;
+    Ok((below.saturating_add(1), held))
+}
+
+/// Tells every node that the name is taken, so that it stays so while all its copies are out of reach.
+pub fn publish(dir: &ClusterDir, key: &Key, desired: Desired) -> Result<()> {
+    await_disks(dir, tell(dir, listed_nodes(dir)?, key, desired)?, key, desired)
+}
 
 pub fn create(dir: &ClusterDir, home: &str, definition: &Definition) -> Result<()> {
     let id = dir.client(home)?.info(TIMEOUT)?.identity.id;
@@ -54,13 +84,11 @@ pub fn tie(dir: &ClusterDir, home: &str, key: &Key, id: u64) {
 
 /// Does what this command's end would, and waits until the nodes that answer have closed their doors.
 pub fn untie(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) {
-    let told =
-        dir.visit(nodes, |client| ask(client, Request::Change(key.clone(), desired.removed())));
-    let nodes: Vec<_> = told.into_iter().filter(|it| it.answer.is_ok()).map(|it| it.name).collect();
+    let nodes = tell(dir, nodes, key, desired.removed()).unwrap_or_default();
     let runs = || {
         let service = survey(dir, nodes.clone(), Some(key)).unwrap_or_default().pop();
-        service
-            .is_some_and(|it| it.desired.id == desired.id && it.current().any(|it| it.1.is_running))
+        let runs_still = |it: &Replica| it.desired.id == desired.id && it.is_running;
+        service.is_some_and(|it| it.replicas.iter().any(|it| runs_still(&it.1)))
     };
     let began = Instant::now();
     while runs() && began.elapsed() < TIMEOUT {

@@ -2,6 +2,7 @@
 
 pub mod creation;
 mod log;
+mod standing;
 
 use std::collections::BTreeMap;
 use std::thread;
@@ -13,6 +14,7 @@ use driftline_node::control::service::{Desired, Key, Replica, Request, Response,
 use driftline_node::control::{self, Client, ClientError};
 
 pub use self::log::Log;
+use self::standing::establish;
 use crate::survey;
 
 pub const POLL: Duration = Duration::from_millis(50);
@@ -21,6 +23,7 @@ pub const COPIES_MIN: usize = 2;
 /// A node that is silent for longer is left out, since every service is on several.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 const SAVE_PATIENCE: Duration = Duration::from_secs(20);
+const UNCHANGED: &str = "nothing was changed";
 
 /// All that the nodes which answered know of one name.
 pub struct Service {
@@ -28,6 +31,8 @@ pub struct Service {
     pub desired: Desired,
     /// By node. Some may be behind.
     pub replicas: Vec<(String, Replica)>,
+    /// Every node has answered, so there is no further copy.
+    is_whole: bool,
 }
 
 impl Service {
@@ -38,9 +43,19 @@ impl Service {
         leaders.max_by_key(|(_, status)| status.copies.len())
     }
 
-    /// Without the copies of earlier services of the name.
+    /// The copies, without those of earlier services of the name.
     pub fn current(&self) -> impl Iterator<Item = &(String, Replica)> {
-        self.replicas.iter().filter(|(_, it)| it.desired.id == self.desired.id)
+        self.replicas.iter().filter(|(_, it)| it.has_copy && it.desired.id == self.desired.id)
+    }
+
+    /// It has not been removed, and has a copy or may have one on a silent node.
+    pub fn is_live(&self) -> bool {
+        !self.desired.is_removed && (!self.is_whole || self.current().next().is_some())
+    }
+
+    /// Also one that has been removed, while its leader has yet to hear of that.
+    pub fn is_shown(&self) -> bool {
+        self.is_live() || self.replicas.iter().any(|(_, it)| it.has_copy && it.status.is_some())
     }
 }
 
@@ -55,8 +70,8 @@ pub fn key_of(text: &str) -> Result<Key, String> {
     Ok(Key { owner, name: name.to_owned() })
 }
 
-/// Later than `last`, and than any change that a node which is down may have, if clocks agree.
-pub fn next_stamp(last: u64) -> u64 {
+/// Later than `last`, whatever the clock says.
+fn next_stamp(last: u64) -> u64 {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
     now.max(last.saturating_add(1))
 }
@@ -75,9 +90,26 @@ pub fn listed_nodes(dir: &ClusterDir) -> Result<Vec<String>> {
     Ok(survey::names(&members))
 }
 
-/// Services that have been removed are listed too. Nodes that do not answer are left out, as every
-/// service is on several.
+/// As `survey`, of the whole cluster. Also says whether every node has answered.
+pub fn survey_all(dir: &ClusterDir, only: Option<&Key>) -> Result<(Vec<Service>, bool)> {
+    let (departed, listed): (Vec<_>, Vec<_>) =
+        survey::members(dir, &[])?.into_iter().partition(|member| member.departed);
+    let (mut services, is_answered) = gather(dir, survey::names(&listed), only)?;
+    let is_whole = is_answered && departed.is_empty();
+    services.iter_mut().for_each(|service| service.is_whole = is_whole);
+    Ok((services, is_whole))
+}
+
+/// Services that have been removed are listed too. Nodes that do not answer are left out.
 pub fn survey(dir: &ClusterDir, nodes: Vec<String>, only: Option<&Key>) -> Result<Vec<Service>> {
+    Ok(gather(dir, nodes, only)?.0)
+}
+
+fn gather(
+    dir: &ClusterDir,
+    nodes: Vec<String>,
+    only: Option<&Key>,
+) -> Result<(Vec<Service>, bool)> {
     let list = |client: &mut Client| match ask(client, Request::List(only.cloned()))? {
         Response::Replicas(replicas) => Ok(replicas),
         _ => Err(client.unexpected()),
@@ -88,7 +120,8 @@ pub fn survey(dir: &ClusterDir, nodes: Vec<String>, only: Option<&Key>) -> Resul
         for replica in asked.answer.map_err(|it| _ = failure.get_or_insert(it)).unwrap_or_default()
         {
             let (key, desired) = (replica.key.clone(), replica.desired);
-            let new = || Service { key: key.clone(), desired, replicas: Vec::new() };
+            let new =
+                || Service { key: key.clone(), desired, replicas: Vec::new(), is_whole: false };
             let service = all.entry(key.clone()).or_insert_with(new);
             service.desired = service.desired.max(desired);
             service.replicas.push((asked.name.clone(), replica));
@@ -96,36 +129,54 @@ pub fn survey(dir: &ClusterDir, nodes: Vec<String>, only: Option<&Key>) -> Resul
     }
     match failure {
         Some(error) if !has_answer => Err(error.into()),
-        _ => Ok(all.into_values().collect()),
+        failure => Ok((all.into_values().collect(), failure.is_none())),
     }
 }
 
-/// It may have been removed.
-pub fn look_up(dir: &ClusterDir, key: &Key) -> Result<Option<Service>> {
-    Ok(survey(dir, listed_nodes(dir)?, Some(key))?.pop())
-}
-
 pub fn find(dir: &ClusterDir, key: &Key) -> Result<Service> {
-    let missing =
-        || format!("there is no service `{}`; `driftline service list` lists them", key.name);
-    look_up(dir, key)?.filter(|it| !it.desired.is_removed).with_context(missing)
+    survey_all(dir, Some(key))?.0.pop().filter(Service::is_shown).with_context(|| missing(key))
 }
 
-/// Every node is told, so that one which was down cannot start the service again on the others.
-pub fn remove(dir: &ClusterDir, key: &Key, desired: Desired) -> Result<()> {
-    let desired = Desired { version: next_stamp(desired.version), ..desired.removed() };
-    change(dir, listed_nodes(dir)?, key, desired)
+pub fn scale(dir: &ClusterDir, key: &Key, workers: u32) -> Result<()> {
+    let service = establish(dir, key, None).context(UNCHANGED)?.filter(Service::is_live);
+    change(dir, key, Desired { workers, ..service.with_context(|| missing(key))?.desired })
 }
 
-/// Returns once it is on the disks of all of these nodes that answer, or of enough of them.
-pub fn change(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) -> Result<()> {
+pub fn remove(dir: &ClusterDir, key: &Key) -> Result<()> {
+    let service = establish(dir, key, None).context(UNCHANGED)?.filter(Service::is_shown);
+    change(dir, key, service.with_context(|| missing(key))?.desired.removed())
+}
+
+fn missing(key: &Key) -> String {
+    format!("there is no service `{}`; `driftline service list` lists them", key.name)
+}
+
+/// Returns the nodes that have taken it.
+fn tell(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) -> Result<Vec<String>> {
     let told = dir.visit(nodes, |client| ask(client, Request::Change(key.clone(), desired)));
     let (told, failed): (Vec<_>, Vec<_>) = told.into_iter().partition(|it| it.answer.is_ok());
     if let (true, Some(failed)) = (told.is_empty(), failed.into_iter().next()) {
         failed.answer?;
     }
-    let (mut nodes, began): (Vec<_>, _) =
-        (told.into_iter().map(|it| it.name).collect(), Instant::now());
+    Ok(told.into_iter().map(|it| it.name).collect())
+}
+
+/// Every node is told, so that those which were down or cut off can learn of it from any other.
+fn change(dir: &ClusterDir, key: &Key, desired: Desired) -> Result<()> {
+    let desired = Desired { version: next_stamp(desired.version), ..desired };
+    await_disks(dir, tell(dir, listed_nodes(dir)?, key, desired)?, key, desired)?;
+    establish(dir, key, Some(desired)).context("the change is saved, but may take effect late")?;
+    Ok(())
+}
+
+/// Returns once it is on the disks of all of these nodes that answer, or of enough of them.
+fn await_disks(
+    dir: &ClusterDir,
+    mut nodes: Vec<String>,
+    key: &Key,
+    desired: Desired,
+) -> Result<()> {
+    let began = Instant::now();
     loop {
         let replicas =
             survey(dir, nodes.clone(), Some(key))?.pop().map(|it| it.replicas).unwrap_or_default();
@@ -146,7 +197,7 @@ pub fn change(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired)
                 problem.unwrap_or_default()
             );
         }
-        // The leader makes further copies on nodes that were not asked.
+        // The leader makes further copies on nodes that did not answer.
         nodes.extend(replicas.into_iter().filter_map(|(_, it)| it.status).flat_map(|it| it.copies));
         nodes.sort();
         nodes.dedup();

@@ -62,6 +62,8 @@ fn main() -> std::io::Result<()> {
         rolling::TESTS,
         services::restarts::TESTS,
         services::faults::TESTS,
+        services::partitions::TESTS,
+        services::stored::TESTS,
         services::deadlines::TESTS,
         services::endings::TESTS,
         services::servers::TESTS,

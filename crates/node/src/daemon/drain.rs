@@ -246,7 +246,9 @@ fn explain(anchor: Anchor) -> &'static str {
     match anchor {
         Anchor::Door => "a door stays on its node; `--close-doors` closes it",
         Anchor::Connection => "a TCP connection stays at its door until it closes",
-        Anchor::Service => "a service stays until enough other nodes have saved a copy of it",
+        Anchor::Service => {
+            "a service stays until enough other nodes have saved a copy of it; `service show` names any that cannot"
+        }
         Anchor::Sockets => "a connection stays on the machine where it was made until it closes",
         Anchor::Client => "this program is not movable, and stays until it exits",
     }

@@ -11,7 +11,8 @@ use crate::users::{Owner, Source};
 
 impl Daemon {
     pub(super) fn attend_services(&mut self) {
-        self.services.attend(self.links.losses, || self.peers.listed().collect());
+        let is_isolated = self.links.liveness.is_isolated();
+        self.services.attend(self.links.losses, is_isolated, || self.peers.listed().collect());
         for door in self.services.unwanted_doors.take() {
             self.host.abort(door);
         }

@@ -51,6 +51,7 @@ struct Shared {
     origin: Instant,
     /// What the mesh last said, so that the main loop can ask without the lock.
     has_orders: AtomicBool,
+    is_isolated: AtomicBool,
     deadline: AtomicI64,
     datagrams_sent: AtomicU64,
     /// Wakes the heartbeat thread.
@@ -83,6 +84,7 @@ impl Liveness {
             state: Mutex::new(state),
             origin: Instant::now(),
             has_orders: AtomicBool::new(false),
+            is_isolated: AtomicBool::new(false),
             deadline: AtomicI64::new(0),
             datagrams_sent: AtomicU64::new(0),
             alarm: eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?,
@@ -160,6 +162,10 @@ impl Liveness {
         self.shared.origin + time.since(Time(0))
     }
 
+    pub fn is_isolated(&self) -> bool {
+        self.shared.is_isolated.load(Relaxed)
+    }
+
     pub fn datagrams_sent(&self) -> u64 {
         self.shared.datagrams_sent.load(Relaxed)
     }
@@ -188,6 +194,7 @@ impl Shared {
     /// Call it under the lock. Says whether the mesh's deadline has come forward.
     fn publish(&self, mesh: &Mesh) -> bool {
         self.has_orders.store(mesh.has_orders(), Release);
+        self.is_isolated.store(mesh.is_isolated(self.now()), Relaxed);
         let deadline = mesh.next_deadline().0;
         deadline < self.deadline.swap(deadline, Release)
     }

@@ -39,6 +39,15 @@ impl Channel {
         self.unsent.push_back(encode(message));
     }
 
+    /// Sends an enum's value in place of any of the same variant that still waits, so that a peer which
+    /// does not read is owed no more than one of each.
+    pub fn supersede(&mut self, message: &impl Serialize) {
+        let message = encode(message);
+        let waiting = self.unsent.split_off(self.writing.iter().len());
+        self.unsent.extend(waiting.into_iter().filter(|it| it.first() != message.first()));
+        self.unsent.push_back(message);
+    }
+
     pub fn is_flushed(&self) -> bool {
         self.unsent.is_empty()
     }
@@ -75,9 +84,7 @@ impl Channel {
             Ok(Reply::Data { chunks, .. }) => {
                 postcard::from_bytes(&chunks.concat()).map_or(Heard::Ended, Heard::Message)
             }
-            Err(CallError::Overloaded | CallError::ArbiterUnavailable | CallError::CutOff) => {
-                Heard::Later
-            }
+            Err(error) if error.may_be_retried() => Heard::Later,
             // If the write has failed, the other side's last words may still wait to be read.
             _ if was_write => {
                 self.unsent.pop_front();

@@ -249,9 +249,10 @@ impl Running {
         if !self.ports.is_empty() {
             self.probe.pump(cx, services.losses.get());
         }
-        if self.probe.is_cut_off(services.losses.get()) && !services.doors.is_cut_off.replace(true)
-        {
+        if self.probe.is_cut_off(&services) && !services.doors.is_cut_off.replace(true) {
             services.has_just_been_cut_off.set(true);
+        } else if !services.is_isolated.get() {
+            services.doors.is_cut_off.set(false);
         }
         if matches!(&self.role, Role::Leading(leader) if leader.is_deposed) {
             self.resign(cx);
@@ -266,7 +267,7 @@ impl Running {
             Role::Leading(leader) => leader.step(cx, &self.info, &report),
         };
         if is_released && !is_leaving && !is_needed {
-            services.replicas.borrow_mut().forget(&self.info.key);
+            services.replicas.borrow_mut().release(&self.info.key);
             return false;
         }
         let may_go = (is_released && is_leaving) || services.doors.is_handing_over.get();

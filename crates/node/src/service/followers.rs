@@ -8,6 +8,7 @@ use super::placement::Placement;
 use super::protocol::ControllerReport;
 use super::{Desired, DoorState, DoorStatus, Spec};
 use crate::Identity;
+use crate::users::{REASON_CHARS_MAX, visible};
 
 /// With three, one more machine can be lost while a lost copy is being replaced.
 const COPIES: usize = 3;
@@ -29,7 +30,11 @@ impl Followers {
     }
 
     /// Says whether it is the follower's first.
-    pub fn on_report(&mut self, socket: Descriptor, report: ControllerReport) -> bool {
+    pub fn on_report(&mut self, socket: Descriptor, spec: &Spec, report: ControllerReport) -> bool {
+        let report = trimmed(report, spec);
+        // A node has one controller, so what another has said of its doors is over.
+        let earlier = self.0.values_mut().flat_map(|it| &mut it.report);
+        earlier.filter(|it| it.name == report.name).for_each(|it| it.doors = Vec::new());
         let old = self.0.remove(&socket).and_then(|it| Some((it.report?, it.is_released)));
         let is_released =
             old.as_ref().is_some_and(|it| it.1 && it.0.is_leaving == report.is_leaving);
@@ -76,15 +81,20 @@ impl Followers {
     }
 
     /// Whether the service could spare a controller that is leaving. It waits for every open node that
-    /// has no copy, even one that is being avoided: a drained node may be switched off for good.
+    /// has no saved copy, even one that is being avoided: a drained node may be switched off for good.
     pub fn has_enough(&self, own: &ControllerReport, roster: &[Identity]) -> bool {
         let can_recruit =
             roster.iter().any(|it| it.duty == Duty::Open && !self.has_one(own, it.id));
         let is_settling = |it: &Follower| {
             it.report.as_ref().is_none_or(|it| stays(it) && !has_saved(it, own.desired))
         };
-        let is_waiting =
-            can_recruit || self.0.values().any(is_settling) || (stays(own) && !own.is_saved);
+        let is_open = |node| roster.iter().any(|it| it.id == node && it.duty == Duty::Open);
+        let has_failed =
+            |it: &ControllerReport| it.cannot_save && !it.is_leaving && is_open(it.node);
+        let is_waiting = can_recruit
+            || self.reports().chain([own]).any(has_failed)
+            || self.0.values().any(is_settling)
+            || (stays(own) && !own.is_saved);
         self.safe_copies(own) >= COPIES || !is_waiting
     }
 
@@ -144,6 +154,21 @@ impl Followers {
     fn safe_copies(&self, own: &ControllerReport) -> usize {
         self.reports().chain([own]).filter(|it| stays(it) && has_saved(it, own.desired)).count()
     }
+}
+
+/// Any client of the service's user can send one, and no quota counts what is kept of it.
+fn trimmed(report: ControllerReport, spec: &Spec) -> ControllerReport {
+    let short = |text: &str| visible(text, REASON_CHARS_MAX);
+    let name = short(&report.name);
+    let doors = report.doors.into_iter().take(if spec.needs(&name) { spec.doors.len() } else { 0 });
+    let mut kept = Vec::new();
+    for (index, address, state) in doors {
+        kept.push(match state {
+            DoorState::Failed(why) => (index, address, DoorState::Failed(short(&why))),
+            state => (index, address, state),
+        });
+    }
+    ControllerReport { name, zone: short(&report.zone), doors: kept, ..report }
 }
 
 fn stays(report: &ControllerReport) -> bool {

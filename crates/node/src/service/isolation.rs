@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
 
+use super::Services;
 use crate::program::Context;
 
 const PROBE_GAP: Duration = Duration::from_millis(500);
@@ -33,9 +34,12 @@ impl Probe {
         self.call == Some(call)
     }
 
-    /// Overload can hold a write up too, but gives up no node.
-    pub fn is_cut_off(&self, losses: u64) -> bool {
-        self.call.is_some() && losses > self.losses && self.began.elapsed() >= OVERDUE
+    /// Overload can hold a write up too, but gives up no node. So can a quota, while others answer.
+    pub fn is_cut_off(&self, services: &Services) -> bool {
+        self.call.is_some()
+            && self.began.elapsed() >= OVERDUE
+            && services.losses.get() > self.losses
+            && services.is_isolated.get()
     }
 
     pub fn pump(&mut self, cx: &mut Context, losses: u64) {

@@ -12,8 +12,10 @@ use serde::Serialize;
 use super::channel::{Channel, Heard};
 use super::election::BACKLOG;
 use super::encode;
+use super::envoy::Envoys;
 use super::followers::Followers;
 use super::log::Log;
+use super::output::CHUNK_BYTES;
 use super::placement::Placement;
 use super::protocol::{Announcement, ControllerReport, Start, ToFollower, ToLeader, ToWorker};
 use super::replicas::Lead;
@@ -24,7 +26,6 @@ use super::{
 };
 use crate::Identity;
 use crate::program::{Context, Launch};
-use crate::users::{REASON_CHARS_MAX, visible};
 
 /// Its key is one that the controller does not use.
 pub(super) const CHURN_TIMER: u64 = 2;
@@ -60,6 +61,10 @@ pub(super) struct Leader {
     followers: Followers,
     worker_pool: WorkerPool,
     placement: Placement,
+    /// None while it has led since the service was made, and so can have missed no change.
+    envoys: Option<Envoys>,
+    /// How often its node had come back into the roster when the envoys last began.
+    returns: u64,
     /// What the followers have been told.
     announced: Option<Announcement>,
     /// For each line of output that the caller has yet to show: its number, its worker, and where it ends.
@@ -160,6 +165,8 @@ impl Leader {
             calls: HashMap::new(),
             followers: Followers::default(),
             worker_pool: WorkerPool::new(&info.definition.spec, last_number),
+            envoys: (!is_first).then(|| Envoys::new(cx.node().id, placement.draw())),
+            returns: info.services.returns.get(),
             unshown: VecDeque::new(),
             is_log_full: false,
             elected_at: now,
@@ -176,7 +183,7 @@ impl Leader {
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
-        self.calls.contains_key(&call)
+        self.calls.contains_key(&call) || self.envoys.as_ref().is_some_and(|it| it.awaits(call))
     }
 
     /// Says whether to `step` now. Most of what workers say can wait for the next tick.
@@ -187,6 +194,10 @@ impl Leader {
         call: CallId,
         result: Result<Reply, CallError>,
     ) -> bool {
+        if let Some(envoys) = self.envoys.as_mut().filter(|it| it.awaits(call)) {
+            let news = envoys.completed(cx, &info.key.name, result);
+            return news.inspect(|&desired| info.hear(desired)).is_some();
+        }
         let opened = match &result {
             Ok(Reply::Opened(one)) => vec![one.descriptor],
             Ok(Reply::Pair(one, other)) => vec![one.descriptor, other.descriptor],
@@ -272,6 +283,7 @@ impl Leader {
         let sockets: Vec<_> = self.channels.keys().copied().collect();
         sockets.into_iter().for_each(|socket| self.pump(cx, socket));
         let Some(roster) = info.services.roster() else { return false };
+        self.catch_up(cx, info, &roster);
         self.keep_workers(cx, info, own.desired.workers);
         self.keep_copies(cx, info, own, &roster) && own.is_leaving
     }
@@ -295,6 +307,7 @@ impl Leader {
     /// Unless the service has been removed, its workers go on, and look for the next leader.
     pub fn resign(mut self, cx: &mut Context, info: &ServiceInfo, removal: Option<Desired>) {
         cx.call(Request::Close(self.reception));
+        self.envoys.iter_mut().for_each(|envoys| envoys.recall(cx));
         let followers = self.followers.sockets();
         for (socket, mut channel) in std::mem::take(&mut self.channels) {
             match removal {
@@ -341,6 +354,18 @@ impl Leader {
             }
         }
         doors
+    }
+
+    /// A tied service needs no envoys: it ends when its caller hears of a removal, or is gone.
+    fn catch_up(&mut self, cx: &mut Context, info: &ServiceInfo, roster: &[Identity]) {
+        let (here, returns) = (cx.node().id, info.services.returns.get());
+        if std::mem::replace(&mut self.returns, returns) != returns {
+            let seed = self.placement.draw();
+            self.envoys.get_or_insert_with(|| Envoys::new(here, seed)).start_over(here);
+        }
+        if !info.definition.spec.is_tied && !info.services.is_leaving.get() {
+            self.envoys.iter_mut().for_each(|envoys| envoys.pump(cx, roster));
+        }
     }
 
     fn acknowledge_output(&mut self, cx: &mut Context, info: &ServiceInfo) {
@@ -482,12 +507,12 @@ impl Leader {
         message: ToLeader,
     ) -> bool {
         match message {
-            ToLeader::Controller(mut report) => {
-                report.name = visible(&report.name, REASON_CHARS_MAX);
+            ToLeader::Controller(report) => {
                 info.hear(report.desired);
-                if let (true, Some(news)) =
-                    (self.followers.on_report(socket, report), self.announced.clone())
-                {
+                if let (true, Some(news)) = (
+                    self.followers.on_report(socket, &info.definition.spec, report),
+                    self.announced.clone(),
+                ) {
                     self.send(cx, socket, &ToFollower::Leading(news));
                 }
                 return true;
@@ -507,6 +532,9 @@ impl Leader {
                 }
                 info.log(self.worker_pool.on_report(socket, report, &mut self.placement));
             }
+            // A full log holds back only workers, and each by one message.
+            ToLeader::Output { bytes, .. }
+                if !self.worker_pool.has(socket) || bytes.len() > CHUNK_BYTES => {}
             ToLeader::Output { worker, offset, bytes } => {
                 let end = offset.saturating_add(bytes.len() as u64);
                 let line = LogLine::Output { worker, offset, bytes };
@@ -534,7 +562,7 @@ impl Leader {
     }
 
     fn send(&mut self, cx: &mut Context, socket: Descriptor, message: &impl Serialize) {
-        self.channels.entry(socket).and_modify(|channel| channel.send(message));
+        self.channels.entry(socket).and_modify(|channel| channel.supersede(message));
         self.pump(cx, socket);
     }
 

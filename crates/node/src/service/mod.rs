@@ -5,11 +5,15 @@
 //! one that holds a name at the arbiter is the `leader`. It keeps the copies up (`followers`), and starts,
 //! moves and retires the workers (`worker_pool`). A `worker` outlives its leader, and reports to the next.
 //!
+//! Every other node that a command has reached keeps only what is desired of the name, for later commands and
+//! for a leader's `envoy`.
+//!
 //! The arbiter stores nothing of a service, since it keeps nothing on disk.
 
 mod channel;
 mod controller;
 mod election;
+mod envoy;
 mod followers;
 mod isolation;
 mod leader;
@@ -34,7 +38,7 @@ use mio::Waker;
 pub use self::channel::{Channel, Heard};
 use self::controller::Controller;
 use self::protocol::Start;
-pub use self::protocol::ToWorker;
+pub use self::protocol::{ToWorker, leader_name_of};
 use self::replicas::Replicas;
 use self::store::Store;
 pub use self::worker::{Membership, WORKER_KIND, WorkerSpec};
@@ -64,6 +68,10 @@ pub(crate) struct Services {
     roster: Rc<RosterCache>,
     /// How often this node has given up another.
     losses: Cell<u64>,
+    /// No node at all has answered the mesh lately.
+    is_isolated: Cell<bool>,
+    /// How often this node has come back into the roster.
+    returns: Cell<u64>,
 }
 
 /// A service on this node's disk whose controller does not run.
@@ -102,6 +110,8 @@ impl Services {
             has_just_been_cut_off,
             roster,
             losses: Cell::default(),
+            is_isolated: Cell::default(),
+            returns: Cell::default(),
         })
     }
 
@@ -109,17 +119,23 @@ impl Services {
         let services = self.clone();
         let launch = move |arguments| Controller::launch(services.clone(), &arguments);
         programs.offer(CONTROLLER_KIND, launch, |_| Err("a controller never moves".to_owned()));
+        envoy::register(self, programs);
     }
 
     /// For each turn of the daemon's loop.
-    pub fn attend(&self, losses: u64, roster: impl FnOnce() -> Rc<[Identity]>) {
+    pub fn attend(&self, losses: u64, is_isolated: bool, roster: impl FnOnce() -> Rc<[Identity]>) {
         self.losses.set(losses);
+        self.is_isolated.set(is_isolated);
         self.replicas.borrow_mut().save();
         self.roster.refresh(roster);
     }
 
     pub fn on_roster(&self) {
         self.roster.invalidate();
+    }
+
+    pub fn on_reregistered(&self) {
+        self.returns.update(|returns| returns + 1);
     }
 
     /// Says what is desired of the service, if this node has a copy.

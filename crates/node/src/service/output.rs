@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::program::Context;
 
 const PIPE: Descriptor = Descriptor(3);
-const CHUNK_BYTES: usize = 32 << 10;
+pub(super) const CHUNK_BYTES: usize = 32 << 10;
 const BYTES_KEPT: usize = 256 << 10;
 
 #[derive(Default, Serialize, Deserialize)]

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use driftline_core::{NodeId, ProcessId};
 use serde::{Deserialize, Serialize};
 
-use super::{CONTROLLER_KIND, Definition, Desired, DoorState, DoorStatus, WorkerStatus, encode};
+use super::{
+    CONTROLLER_KIND, Definition, Desired, DoorState, DoorStatus, Key, WorkerStatus, encode,
+};
 use crate::program::{Context, Launch};
 use crate::users::Use;
 
@@ -102,5 +104,11 @@ impl Start {
 
 /// The name under which the leader of this service of the process's own user listens.
 pub(super) fn leader_name(cx: &Context, service: &str) -> Result<String, String> {
-    Ok(cx.tenants.users.resolve(cx.owner, &format!("service/{service}"), Use::Make)?.name)
+    let name = leader_name_of(&Key { owner: cx.owner.uid, name: service.to_owned() });
+    Ok(cx.tenants.users.resolve(cx.owner, &name, Use::Make)?.name)
+}
+
+/// That name, as a client writes it.
+pub fn leader_name_of(key: &Key) -> String {
+    format!("~{}/service/{}", key.owner, key.name)
 }

@@ -11,8 +11,8 @@ use super::store::{Live, Record, Store};
 use super::{Desired, Key, Replica, Status};
 use crate::control::Refusal;
 
-/// For each user. Past it the oldest are forgotten.
-const REMOVALS_KEPT: usize = 1024;
+/// The names without a copy here, for each user. Past it those that were changed longest ago are forgotten.
+const NAMES_KEPT: usize = 1024;
 /// For each user. One stays on the disk while its controller cannot run, so no other quota bounds them.
 const SERVICES_MAX: usize = 128;
 /// For each user, so that none can make others wait long for the disk.
@@ -65,7 +65,7 @@ impl Replicas {
         self.entries.iter()
     }
 
-    /// Whether the user may give this node one more name to keep: a service's, or else a removal's.
+    /// Whether the user may give this node one more name to keep: with a copy of its service, or without.
     pub fn check_room(&self, key: &Key, is_service: bool) -> Result<(), Refusal> {
         let others = || self.of_user(key.owner).filter(|it| it.0 != key).map(|it| it.1);
         if is_service && others().filter(|it| it.live().is_some()).count() >= SERVICES_MAX {
@@ -114,12 +114,11 @@ impl Replicas {
             _ if news.is_removed => (news, None),
             Some(ours) if news.id == ours.desired.id => (news, ours.live.clone()),
             // A later service has the name. Its spec can come only with a controller.
-            Some(ours) => (ours.desired.removed(), None),
-            None => return,
+            Some(ours) if ours.live.is_some() => (ours.desired.removed(), None),
+            _ => (news, None),
         };
-        self.set(Record { key: key.clone(), desired, live });
-        if desired.is_removed {
-            self.trim_removals(key.owner);
+        if self.set(Record { key: key.clone(), desired, live }).live().is_none() {
+            self.trim_names(key.owner);
         }
     }
 
@@ -127,6 +126,16 @@ impl Replicas {
         let Some(Entry { record, .. }) = self.entries.get(key) else { return };
         if let Some(live) = record.live.as_ref().filter(|live| live.ports != ports) {
             self.set(Record { live: Some(Live { ports, ..live.clone() }), ..record.clone() });
+        }
+    }
+
+    /// Gives up the copy. Of a service that outlives its caller, what is desired stays.
+    pub fn release(&mut self, key: &Key) {
+        match self.entries.get(key).map(|entry| &entry.record) {
+            Some(record) if record.live.as_ref().is_some_and(|live| !live.spec.is_tied) => {
+                self.set(Record { live: None, ..record.clone() });
+            }
+            _ => self.forget(key),
         }
     }
 
@@ -187,13 +196,12 @@ impl Replicas {
         from_theirs.take_while(move |(key, _)| key.owner == owner)
     }
 
-    fn trim_removals(&mut self, owner: u32) {
+    fn trim_names(&mut self, owner: u32) {
         let removed = self
             .of_user(owner)
             .filter(|(_, entry)| entry.record.live.is_none() && entry.running.is_none());
         let oldest = removed.clone().min_by_key(|(_, entry)| entry.record.desired.version);
-        if let Some(key) = oldest.filter(|_| removed.count() > REMOVALS_KEPT).map(|it| it.0.clone())
-        {
+        if let Some(key) = oldest.filter(|_| removed.count() > NAMES_KEPT).map(|it| it.0.clone()) {
             self.forget(&key);
         }
     }
@@ -233,6 +241,7 @@ impl Entry {
         Replica {
             key: self.record.key.clone(),
             desired: self.desired(),
+            has_copy: self.live().is_some(),
             is_saved: self.is_saved(),
             is_running: self.running.is_some(),
             problem: self.cannot_save().or(self.cannot_run.as_ref()).cloned(),

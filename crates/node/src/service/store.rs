@@ -19,7 +19,8 @@ use crate::users::Owner;
 pub(super) struct Record {
     pub key: Key,
     pub desired: Desired,
-    /// None once it is removed. The rest stays, so that a node which was down cannot bring it back.
+    /// None if it is removed, or its copies are elsewhere. The rest is kept all the same, so that a node
+    /// which was down cannot undo a change, and no command takes the name for free while its copies are silent.
     pub live: Option<Live>,
 }
 

@@ -3,7 +3,7 @@
 use std::io::Read;
 use std::net::TcpStream;
 
-use driftline_client::Framing;
+use driftline_client::{Direction, Framing};
 use driftline_cluster::ClusterDir;
 use driftline_node::control::service::{self, Desired, Key};
 use driftline_node::service::{CONTROLLER_KIND, WORKER_KIND, creation};
@@ -20,6 +20,8 @@ crate::tests! {
     one_that_a_stolen_node_planted_is_deleted,
     a_made_up_worker_cannot_report_to_another_users_service,
     a_node_takes_no_peers_word_for_an_administrator_even_after_a_restart,
+    made_up_messages_to_its_leader_do_not_grow_a_node,
+    a_full_quota_and_a_bystanders_death_reset_nobodys_connection,
 }
 
 fn serve(rig: &Rig, user: User, flags: &str) -> Result<String, String> {
@@ -202,5 +204,91 @@ fn a_restart_keeps_more_connections_than_their_user_may_have_processes() {
     for (outside, inside) in all {
         inside.send(b"hers").and_then(|()| inside.close()).unwrap();
         assert_eq!(std::io::read_to_string(outside).unwrap(), "hers");
+    }
+}
+
+fn made_up_messages_to_its_leader_do_not_grow_a_node() {
+    let rig = Rig::with(USERS);
+    let words = "serve --name who --listen 127.0.0.1:0 --workers 1 -- cat";
+    let mut serve = rig.run(0, &mut BOB.command(&rig, &Vec::from_iter(words.split(' '))));
+    serve.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    // It shows nothing more, so the log must keep all that it takes.
+    let caller = rustix::process::Pid::from_child(&serve.0);
+    rustix::process::kill_process(caller, rustix::process::Signal::STOP).unwrap();
+    let bob = BOB.node(&rig, 0);
+    let list = Request::Service(service::Request::List(None));
+    let Ok(Response::Service(service::Response::Replicas(copies))) =
+        ask(&mut BOB.control(&rig, 0), list)
+    else {
+        panic!()
+    };
+    let (desired, before) = (copies[0].desired, [0, 1, 2].map(|node| rig.peak_bytes(node)));
+
+    let mib = "x".repeat(1 << 20);
+    let output = postcard::to_stdvec(&(4_u8, (1_u64, 1_u64), 0_u64, &mib)).unwrap();
+    let status = (7_u64, "n0", true, false, false, 0_u64);
+    let worker = postcard::to_stdvec(&(3_u8, desired.id, 1_u64, status, None::<()>)).unwrap();
+    let no_doors: [u8; 0] = [];
+    let report = (0_u8, 1_u64, "n9", &mib, desired, [false; 4], &no_doors[..]);
+    let controller = postcard::to_stdvec(&report).unwrap();
+    let mut open = Vec::new();
+    let mut say = |messages: &[&Vec<u8>]| {
+        let mut leader = bob.connect_to("service/who", None).unwrap();
+        // To hold the sender back would be right too.
+        leader.set_write_timeout(Some(Duration::from_secs(5)));
+        messages.iter().try_for_each(|it| leader.send(it)).ok();
+        open.push(leader);
+    };
+    (0..200).for_each(|_| say(&[&controller]));
+    say(&[&output; 200]);
+    say(&[&[&worker][..], &[&output; 200]].concat());
+    for (node, before) in before.into_iter().enumerate() {
+        let grown = (rig.peak_bytes(node) - before) >> 20;
+        assert!(grown < 128, "n{node} grew by {grown} MiB, at a quota of 64");
+    }
+}
+
+fn a_full_quota_and_a_bystanders_death_reset_nobodys_connection() {
+    let rig = Rig::with(&format!("{USERS} --quota-memory 16MiB"));
+    serve(&rig, BOB, "--listen n0=127.0.0.1:0 --workers 1").unwrap();
+    let words = "serve --name echo --detach --listen n0=127.0.0.1:0 --workers 1 -- cat";
+    let door = ANN.runs(&rig, &Vec::from_iter(words.split(' '))).unwrap();
+    let (at, worker) = eventually("her worker", || rig.look_for(|it| it.command == "cat"));
+    if at == 2 {
+        rig.try_move(worker.id).unwrap();
+    }
+    let hers = TcpStream::connect(door.trim()).unwrap();
+    let echoes = || {
+        let mut byte = [0];
+        std::io::Write::write_all(&mut &hers, b"x").and_then(|()| (&hers).read_exact(&mut byte))
+    };
+    echoes().unwrap();
+
+    let bob = BOB.node(&rig, 0);
+    let fill = |_| {
+        let (from, mut to) = bob.pipe().unwrap();
+        to.set_write_timeout(Some(Duration::from_millis(20)));
+        while to.send(&[0; 256 << 10]).is_ok() {}
+        (from, to)
+    };
+    let _full = Vec::from_iter((0..64).map(fill));
+    // Writes that a reader begins take him past the half of his quota, where others wait for one.
+    let far = BOB.node(&rig, 1);
+    let send = |index: usize| {
+        let from = bob.open_fifo(&index.to_string(), Direction::Read).unwrap();
+        let to = far.open_fifo(&index.to_string(), Direction::Write).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| from.receive(1).unwrap());
+            to.send(&[0; 512 << 10]).unwrap();
+        });
+        (from, to)
+    };
+    let _over = Vec::from_iter((0..4).map(send));
+    thread::sleep(Duration::from_secs(1));
+    rig.0.kill(2);
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(6) {
+        echoes().unwrap();
+        thread::sleep(Duration::from_millis(100));
     }
 }

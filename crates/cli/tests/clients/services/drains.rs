@@ -1,9 +1,13 @@
 //! The nodes of a service are drained.
 
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
 use super::*;
 
 crate::tests! {
     a_drain_closes_the_door_and_waits_and_the_door_comes_back,
+    a_drain_waits_for_a_node_that_cannot_save_its_copy,
 }
 
 fn a_drain_closes_the_door_and_waits_and_the_door_comes_back() {
@@ -36,4 +40,25 @@ fn a_drain_closes_the_door_and_waits_and_the_door_comes_back() {
     copies.into_iter().for_each(|node| rig.0.kill(node));
     assert_eq!(list(&rig)[0]["copies"].as_array().unwrap().len(), 2);
     assert_eq!(count_workers(&rig), 3);
+}
+
+fn a_drain_waits_for_a_node_that_cannot_save_its_copy() {
+    let rig = start(4, ArbiterKind::Embedded);
+    let places = ["n2", "n3"].map(|node| ClusterDir::new(rig.0.dir()).state(node).join("services"));
+    let set_mode = |mode| {
+        for place in &places {
+            fs::create_dir_all(place).unwrap();
+            fs::set_permissions(place, Permissions::from_mode(mode)).unwrap();
+        }
+    };
+    // A node writes nothing where others could.
+    set_mode(0o755);
+    let two_doors = "--listen n0=127.0.0.1:7000 --listen n1=127.0.0.1:7001";
+    ok(&rig, &format!("serve --name echo --detach {two_doors} --workers 1 -- cat"));
+    let drain = driftline(&rig, "drain --close-doors n0 n1 --timeout 8s").output().unwrap();
+    assert!(!drain.status.success(), "{drain:?}");
+
+    set_mode(0o700);
+    ok(&rig, "drain --close-doors n0 n1");
+    assert!(places.iter().all(|it| it.join("0.echo.msgpack").exists()));
 }

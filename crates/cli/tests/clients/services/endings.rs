@@ -1,7 +1,10 @@
 //! However a connection or a service ends, saved bytes arrive, and only a whole answer ends cleanly.
 
 use std::io::{BufRead, BufReader, ErrorKind};
+use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
 
@@ -11,6 +14,7 @@ crate::tests! {
     a_removal_resets_half_an_answer,
     its_caller_shows_all_of_stderr_once_though_the_leader_dies,
     one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends,
+    serve_dies_of_a_signal_unless_that_is_the_end_of_its_work,
 }
 
 fn serve_script(rig: &Rig, flags: &str, script: &str) -> SocketAddr {
@@ -111,4 +115,28 @@ fn it_ends_with_its_caller_though_the_node_of_its_only_door_is_dead() {
     rig.0.kill(4);
     drop(serve);
     eventually("it ends", || (list(&rig).is_empty() && count_workers(&rig) == 0).then_some(()));
+}
+
+fn serve_dies_of_a_signal_unless_that_is_the_end_of_its_work() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let (never_ready, ready) = ("--detach --port 8000 -- sleep 1000", "-- cat");
+    for (rest, signal, dies) in [
+        (never_ready, Signal::TERM, true),
+        (ready, Signal::INT, true),
+        (ready, Signal::TERM, false),
+    ] {
+        let serve = driftline(&rig, &format!("serve --name echo --listen 127.0.0.1:0 {rest}"));
+        // The tests may have been started with SIGINT ignored.
+        let mut command = Command::new("env");
+        command.arg("--default-signal").arg(serve.get_program()).args(serve.get_args());
+        let mut serve = rig.run(0, command.current_dir("/"));
+        if rest == ready {
+            serve.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        }
+        eventually("it is made", || list(&rig).pop());
+        kill_process(Pid::from_child(&serve.0), signal).unwrap();
+        let status = serve.0.wait().unwrap();
+        assert_eq!((status.signal(), status.success()), (dies.then_some(signal.as_raw()), !dies));
+        eventually("it is removed", || list(&rig).is_empty().then_some(()));
+    }
 }

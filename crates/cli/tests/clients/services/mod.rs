@@ -4,8 +4,10 @@ pub mod deadlines;
 pub mod drains;
 pub mod endings;
 pub mod faults;
+pub mod partitions;
 pub mod restarts;
 pub mod servers;
+pub mod stored;
 
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpStream};

@@ -19,7 +19,7 @@ pub enum Request {
     /// Replies `Done`, and removes the service that has this identifier when this client goes,
     /// however that happens.
     Tie(Key, u64),
-    /// Replies `Done` before it is saved. A node with no copy takes note only of a removal.
+    /// Replies `Done` before it is saved. A node with no copy takes note of it too.
     Change(Key, Desired),
     /// Replies `Log`, with the lines from this number on. Only the leader has any.
     /// If the asker is its caller, the earlier lines have been shown, and need be kept no longer.
@@ -34,11 +34,13 @@ pub enum Response {
     Log(u64, Vec<LogLine>),
 }
 
-/// One node's copy of a service.
+/// What one node knows of a service's name.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replica {
     pub key: Key,
     pub desired: Desired,
+    /// It has all that is needed to run the service.
+    pub has_copy: bool,
     /// `desired` is on this node's disk.
     pub is_saved: bool,
     /// Its controller runs.

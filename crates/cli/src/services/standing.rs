@@ -1,0 +1,86 @@
+//! What is true of a service's name, though some nodes are silent.
+//!
+//! Silence is not absence. A command may act on what it has heard if every node has answered. Otherwise
+//! it needs the arbiter's word that this machine is still in the cluster, and that no leader is among the
+//! silent. A later leader then asks the nodes which the command has told.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, bail};
+use driftline_client::{Cause, Error, Framing, Listener, Node};
+use driftline_cluster::ClusterDir;
+use driftline_local::socket_beside;
+use driftline_node::control::service::{Desired, Key};
+use driftline_node::service::leader_name_of;
+
+use super::{ANSWER_WITHIN, POLL, Service, survey_all};
+
+/// Longer than the names of a dead node last, and than a new arbiter holds free ones back.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// A name at the arbiter, which is free again when this is dropped.
+pub struct Held {
+    node: Node,
+    _listener: Listener,
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.node.exit().ok();
+    }
+}
+
+/// What the cluster knows of the name, once that is sure. Any leader has `at_least` this.
+pub fn establish(
+    dir: &ClusterDir,
+    key: &Key,
+    at_least: Option<Desired>,
+) -> Result<Option<Service>> {
+    let began = Instant::now();
+    loop {
+        let (mut services, is_whole) = survey_all(dir, Some(key))?;
+        let service = services.pop();
+        if is_whole || hold(dir, &leader_name_of(key))?.is_some() {
+            return Ok(service);
+        }
+        let mut replicas = service.iter().flat_map(|it| &it.replicas);
+        if replicas.any(|(_, it)| it.status.is_some() && Some(it.desired) >= at_least) {
+            return Ok(service);
+        }
+        if began.elapsed() > PATIENCE {
+            bail!("the node that leads the service `{}` does not answer", key.name);
+        }
+        thread::sleep(POLL);
+    }
+}
+
+/// Keeps other commands from making a service of this name meanwhile.
+pub fn exclude_others(dir: &ClusterDir, key: &Key) -> Result<Held> {
+    let (name, began) = (format!("{}/new", leader_name_of(key)), Instant::now());
+    loop {
+        match hold(dir, &name) {
+            Ok(Some(held)) => return Ok(held),
+            Ok(None) if began.elapsed() > PATIENCE => {
+                bail!("another command is making a service `{}`", key.name)
+            }
+            Err(error) if began.elapsed() > PATIENCE => return Err(error),
+            _ => thread::sleep(POLL),
+        }
+    }
+}
+
+/// None if the name is in use. The arbiter gives a name only to a node that is in its roster.
+fn hold(dir: &ClusterDir, name: &str) -> Result<Option<Held>> {
+    let mut failure = anyhow!("no node of this machine answers");
+    for here in dir.live_here(ANSWER_WITHIN)? {
+        let listen =
+            |node: Node| Ok(Held { _listener: node.listen(name, Framing::Messages, 1)?, node });
+        match Node::connect_at(socket_beside(&dir.socket(&here))).and_then(listen) {
+            Ok(held) => return Ok(Some(held)),
+            Err(error) if Error::cause(&error) == Cause::NameInUse => return Ok(None),
+            Err(error) => failure = error.into(),
+        }
+    }
+    Err(failure.context("this machine cannot tell what the rest of the cluster runs"))
+}

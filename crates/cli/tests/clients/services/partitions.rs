@@ -1,0 +1,179 @@
+//! A change that was confirmed stays, and one that could not be is refused whole.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+use std::process::Output;
+
+use driftline_cluster::{Cut, Traffic};
+use driftline_node::control::{self, service};
+use tempfile::TempDir;
+
+use super::*;
+
+crate::tests! {
+    a_machine_that_is_cut_off_neither_makes_nor_changes_one,
+    its_name_stays_taken_while_all_its_copies_are_cut_off,
+    a_removal_reaches_copies_that_were_all_cut_off,
+    a_scaling_reaches_copies_that_were_all_down,
+    a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name,
+}
+
+/// These have no member of the arbiter.
+const FAR: [usize; 3] = [3, 4, 5];
+const FAR_DOORS: &str =
+    "--listen n3=127.0.0.1:7003 --listen n4=127.0.0.1:7004 --listen n5=127.0.0.1:7005";
+const SERVE_NEAR: &str = "serve --name echo --detach --listen n0=127.0.0.1:7000 -- cat";
+
+/// Its commands reach other nodes only through the network.
+struct Machine<'a>(&'a Rig, TempDir);
+
+impl<'a> Machine<'a> {
+    fn of(rig: &'a Rig, node: usize) -> Self {
+        let dir = TempDir::new().unwrap();
+        let socket = ClusterDir::new(dir.path()).socket(&format!("n{node}"));
+        fs::create_dir_all(socket.parent().unwrap()).unwrap();
+        symlink(rig.socket(node), driftline_local::socket_beside(&socket)).unwrap();
+        symlink(rig.0.node(node).socket, socket).unwrap();
+        Self(rig, dir)
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = driftline(self.0, arguments);
+        command.env("DRIFTLINE_DIR", self.1.path());
+        command
+    }
+
+    fn run(&self, arguments: &str) -> Output {
+        self.command(arguments).output().unwrap()
+    }
+
+    #[track_caller]
+    fn does(&self, arguments: &str) {
+        let output = self.run(arguments);
+        assert!(output.status.success(), "{arguments}: {output:?}");
+    }
+
+    #[track_caller]
+    fn refuses(&self, arguments: &str, phrase: &str) {
+        let output = self.run(arguments);
+        let has_phrase = String::from_utf8_lossy(&output.stderr).contains(phrase);
+        assert!(!output.status.success() && has_phrase, "{arguments}: {output:?}");
+    }
+}
+
+/// Its only copies are on the far nodes.
+fn serve_far(rig: &Rig, workers: usize) {
+    let serve = format!("serve --name echo --detach {FAR_DOORS} --workers {workers} -- cat");
+    Machine::of(rig, 3).does(&serve);
+    await_only_far_copies(rig);
+}
+
+fn await_only_far_copies(rig: &Rig) {
+    let are_far = |it: &Value| it["copies"] == serde_json::json!(["n3", "n4", "n5"]);
+    eventually("its copies", || list(rig).pop().filter(are_far));
+}
+
+fn cut_off<'a>(rig: &'a Rig, victims: &[usize]) -> impl FnOnce() + use<'a> {
+    let cut = Cut::Apart { victims: victims.to_vec(), one_way: false };
+    rig.0.cut(&cut, Traffic::All).unwrap();
+    move || rig.0.heal(&cut, Traffic::All).unwrap()
+}
+
+fn await_roster(rig: &Rig, size: usize) {
+    for node in 0..size {
+        eventually("the roster", || match rig.ask(node, control::Request::Roster) {
+            control::Response::Roster(roster) => (roster.len() == size).then_some(()),
+            other => panic!("{other:?}"),
+        });
+    }
+}
+
+fn a_machine_that_is_cut_off_neither_makes_nor_changes_one() {
+    let rig = start(6, ArbiterKind::Etcd);
+    let near = "--listen n0=127.0.0.1:7000 --listen n1=127.0.0.1:7001 --listen n3=127.0.0.1:7003";
+    Machine::of(&rig, 0).does(&format!("serve --name echo --detach {near} --workers 2 -- cat"));
+    settled(&rig, 2, 3);
+    let heal = cut_off(&rig, &FAR);
+    std::thread::scope(|scope| {
+        let rig = &rig;
+        for arguments in ["service remove echo", "service scale echo 1"] {
+            scope.spawn(move || Machine::of(rig, 3).refuses(arguments, "nothing was changed"));
+        }
+    });
+    heal();
+    await_roster(&rig, 6);
+
+    let copies = settled(&rig, 2, 3)["copies"].clone();
+    let has_none = |node: &usize| copies.as_array().unwrap().iter().all(|it| index(it) != *node);
+    let bystander = FAR.into_iter().find(has_none).unwrap();
+    let heal = cut_off(&rig, &[bystander]);
+    Machine::of(&rig, bystander).refuses(SERVE_NEAR, "nothing was changed");
+    heal();
+    await_roster(&rig, 6);
+    settled(&rig, 2, 3);
+    serves(([127, 0, 0, 1], 7000).into());
+}
+
+fn its_name_stays_taken_while_all_its_copies_are_cut_off() {
+    let rig = start(6, ArbiterKind::Etcd);
+    serve_far(&rig, 2);
+    let heal = cut_off(&rig, &FAR);
+    await_roster(&rig, 3);
+    let near = Machine::of(&rig, 0);
+    near.refuses(SERVE_NEAR, "already, on nodes that do not answer");
+    let shown = String::from_utf8(near.run("service show echo").stdout).unwrap();
+    assert!(shown.contains("no node with a copy of it answers"), "{shown}");
+    heal();
+    await_roster(&rig, 6);
+    settled(&rig, 2, 3);
+    serves(([127, 0, 0, 1], 7003).into());
+}
+
+fn a_removal_reaches_copies_that_were_all_cut_off() {
+    let rig = start(6, ArbiterKind::Etcd);
+    serve_far(&rig, 2);
+    let heal = cut_off(&rig, &FAR);
+    Machine::of(&rig, 0).does("service remove echo");
+    heal();
+    for port in 7003..=7005 {
+        eventually("its door closes", || connect(([127, 0, 0, 1], port).into()).err());
+    }
+    eventually("it ends", || (count_workers(&rig) == 0 && list(&rig).is_empty()).then_some(()));
+}
+
+fn a_scaling_reaches_copies_that_were_all_down() {
+    let rig = start(6, ArbiterKind::Etcd);
+    serve_far(&rig, 3);
+    FAR.into_iter().for_each(|node| rig.0.kill(node));
+    Machine::of(&rig, 0).does("service scale echo 1");
+    // Two alone would make a third copy, and might hear of it so.
+    rig.0.kill_arbiter();
+    std::thread::scope(|scope| {
+        let rig = &rig;
+        FAR.into_iter().for_each(|node| _ = scope.spawn(move || rig.0.restart(node).unwrap()));
+        rig.0.restart_arbiter().unwrap();
+    });
+    settled(&rig, 1, 3);
+}
+
+fn a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name() {
+    let rig = start(6, ArbiterKind::Etcd);
+    // A machine whose clock is ahead would give its service such an identifier.
+    let key = service::Key { owner: 0, name: NAME.into() };
+    let ahead = service::Desired { id: 1 << 60, is_removed: true, version: 1 << 60, workers: 0 };
+    rig.ask(3, control::Request::Service(service::Request::Change(key, ahead)));
+    let far = Machine::of(&rig, 3);
+    let serve = format!("serve --name echo {FAR_DOORS} --workers 1 -- cat");
+    let tied = crate::rig::Running(far.command(&serve).spawn().unwrap());
+    await_only_far_copies(&rig);
+    drop(tied);
+    eventually("it ends", || list(&rig).is_empty().then_some(()));
+
+    let heal = cut_off(&rig, &FAR);
+    await_roster(&rig, 3);
+    Machine::of(&rig, 0).does(SERVE_NEAR);
+    heal();
+    await_roster(&rig, 6);
+    settled(&rig, 4, 1);
+    serves(([127, 0, 0, 1], 7000).into());
+}

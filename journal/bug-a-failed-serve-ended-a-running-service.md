@@ -1,0 +1,29 @@
+# A `serve` that failed on a cut-off machine ended a running service
+
+**Found by** an independent test of the connectors and services.
+
+**How it showed.** On a machine that was cut off, `serve --name web` saw no copy of the running service, made one with a later identifier, never got ready, and left a removal.
+After the healing that removal outranked the real service, which was first unlisted and then deleted.
+
+**Cause.** The command took silence for absence. Only the three nodes with copies knew of a service, and identifiers came from the clock.
+
+**Fix.**
+
+- A named `serve` holds a name at the arbiter while it looks and creates. A machine that is cut off gets none, and two commands cannot both find the name free.
+- If any node is silent, the leader must be among those that answer, or its name must be free (`cli/src/services/standing.rs`).
+- A detached service's name goes to every node, so that it stays taken while all copies are cut off.
+- Before it creates anything, the command gives every node the identifier just below its own, as a removed service's. So a later service outranks this one whatever the clocks say, and a creation that fails leaves no living name behind.
+
+| also considered | why not |
+| --- | --- |
+| Refuse while two nodes are silent | Among 2,000 nodes that is always. |
+| The arbiter's word alone | It forgets the name when all copies are cut off from it. |
+| Tell every node of the living name before the creation | A command that is killed just then leaves a service that is listed and has no copy. |
+
+**Left.** A service that an earlier release made is known only to its copies until it is next scaled. So is one that is tied to its caller. If all its copies are cut off, a new service can take its name, and replaces it.
+A name is also forgotten where 1,024 later ones of its user have pushed it out.
+
+**Tests.** In `services::partitions`: `a_machine_that_is_cut_off_neither_makes_nor_changes_one`, `its_name_stays_taken_while_all_its_copies_are_cut_off` and
+`a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name`. Each failed with the daemons and commands of 9078b33a.
+
+**Cost.** A named `serve` needs the arbiter at once, and writes one or two small files on every node. Each silent node in the roster delays it by up to 2 s at each of its steps. `Replica` has a new field. The stored format is the same.

@@ -1,0 +1,23 @@
+# A service that was removed in a partition ran on, unlisted
+
+**Found by** an independent test of the connectors and services.
+
+**How it showed.** `remove` succeeded on a side with two of five nodes. After the healing the service still answered, `list` hid it, and `remove` knew no such service.
+
+**Cause.** Any two disks confirmed a change. A node with a removal runs no controller, so it told nobody unless the leader happened to recruit it.
+
+**Fix.** A change is refused whole unless every node answers, or the arbiter says that this machine is in the cluster and no silent node leads. It goes to every node that answers, and the same check is made again afterwards.
+A leader that may have missed something, since it is not the first or its node has registered anew, sends an envoy to each node in turn. `list` and `remove` see a leader that has yet to hear of its removal.
+
+| also considered | why not |
+| --- | --- |
+| A majority of the copies | A service must start again from any one disk, and the set of copies changes. |
+| Each removal polls the leader's name | 1,024 removals for each user on 2,000 nodes would never stop asking. |
+| The last leader stays as a tombstone | It would hold a quota and the name for as long as one node is dead. |
+| Envoys also leave the name where they go | One could put back a name that `kill --from` has just deleted. |
+
+Copies that are cut off serve on until they are back, as their workers always did. The leader does not wait for its envoys, since one silent node would hold up the replacement of workers.
+
+**Tests.** In `services::partitions`: `a_machine_that_is_cut_off_neither_makes_nor_changes_one`, `a_removal_reaches_copies_that_were_all_cut_off` and `a_scaling_reaches_copies_that_were_all_down`. Each failed with 9078b33a.
+
+**Cost.** After the leader's death a change waits about 10 s for its name to lapse. While both the arbiter and some node are down, changes are refused. Each later leader of a detached service makes one small move to every node, at most ten a second.
