@@ -1,7 +1,10 @@
 //! The roster, for programs inside the daemon. Only a node on which one asks for it keeps this copy.
 
 use std::cell::{Cell, RefCell};
+use std::collections::HashSet;
 use std::rc::Rc;
+
+use driftline_core::NodeId;
 
 use crate::Identity;
 
@@ -11,6 +14,8 @@ pub struct RosterCache {
     /// It has been asked for since it last changed.
     is_used: Cell<bool>,
     is_due: Cell<bool>,
+    has_news: Cell<bool>,
+    declared_dead: RefCell<HashSet<NodeId>>,
 }
 
 impl RosterCache {
@@ -22,7 +27,25 @@ impl RosterCache {
         nodes
     }
 
+    /// Whether that run of a node has given way to another, or an operator has declared it dead.
+    pub fn is_dead(&self, node: &Identity) -> bool {
+        let succeeds = |it: &Identity| it.name == node.name && it.id != node.id;
+        self.declared_dead.borrow().contains(&node.id)
+            || self.get().is_some_and(|all| all.iter().any(succeeds))
+    }
+
+    pub(crate) fn on_declared_dead(&self, node: NodeId) {
+        self.declared_dead.borrow_mut().insert(node);
+        self.has_news.set(true);
+    }
+
+    /// Whether anything has changed since this was last asked.
+    pub(crate) fn take_news(&self) -> bool {
+        self.has_news.take()
+    }
+
     pub(crate) fn invalidate(&self) {
+        self.has_news.set(true);
         if self.nodes.take().is_some() {
             self.is_due.set(self.is_used.take());
         }

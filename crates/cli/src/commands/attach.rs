@@ -1,17 +1,15 @@
 //! `driftline attach` and `driftline wait`.
 
 use std::io;
-use std::os::fd::AsFd;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use driftline_cluster::ClusterDir;
 use driftline_node::control::JobId;
 use driftline_stage::jobs::{Answer, Query};
 use signal_hook::consts::SIGPIPE;
 
 use super::run;
-use crate::crew::stdio;
-use crate::jobs::{Jobs, Outcome};
+use crate::jobs::{Jobs, Outcome, Printer};
 use crate::output;
 
 /// Print a job's unread output until the job ends, and exit with its status
@@ -43,39 +41,35 @@ impl Attach {
     }
 
     fn copy_output(&self, jobs: &mut Jobs) -> Result<Option<u8>> {
-        let mut offsets = jobs.ask(self.job, Query::Status)?.outputs.map(|it| it.offset);
+        let offsets = jobs.ask(self.job, Query::Status)?.outputs.map(|it| it.offset);
         if offsets[0] > 0 {
             output::warning(format_args!(
                 "an earlier `attach` has had the first {} bytes",
                 offsets[0]
             ));
         }
+        let mut printer = Printer::new(offsets)?;
         let has_bytes = |answer: &Answer| answer.outputs.iter().any(|it| it.unread > 0);
         let is_over = |answer: &Answer| {
             answer.outputs.iter().all(|it| it.has_ended)
                 && answer.stages.iter().all(|it| it.has_ended)
         };
-        let (stdout, stderr) = (io::stdout(), io::stderr());
-        loop {
-            let answer =
-                jobs.ask_until(self.job, Query::Read(offsets), |it| has_bytes(it) || is_over(it))?;
-            let files = [stdout.as_fd(), stderr.as_fd()];
-            for ((chunk, offset), file) in answer.outputs.iter().zip(&mut offsets).zip(files) {
-                ensure!(
-                    chunk.offset == *offset,
-                    "another `attach` has taken the output that follows"
-                );
-                match stdio::write_all(file, &chunk.bytes) {
-                    Err(it) if it.kind() == io::ErrorKind::BrokenPipe => {
-                        return Ok(Some(128 + SIGPIPE as u8));
-                    }
-                    written => written.context("cannot write the output")?,
-                }
-                *offset += chunk.bytes.len() as u64;
+        let error = loop {
+            let is_awaited =
+                |it: &Answer| has_bytes(it) || is_over(it) || printer.signal().is_some();
+            let answer = jobs.ask_until(self.job, Query::Read(printer.reading), is_awaited)?;
+            match printer.print(&answer.outputs) {
+                Err(error) => break error,
+                Ok(()) if has_bytes(&answer) => {}
+                Ok(()) => return Ok(Outcome::of(&answer).map(Outcome::report)),
             }
-            if !has_bytes(&answer) {
-                return Ok(Outcome::of(&answer).map(Outcome::report));
-            }
+        };
+        // If this fails, the next `attach` says which bytes may come again.
+        jobs.ask(self.job, Query::Stop(printer.reading)).ok();
+        printer.signal().into_iter().for_each(run::die_of);
+        match error.downcast_ref::<io::Error>() {
+            Some(it) if it.kind() == io::ErrorKind::BrokenPipe => Ok(Some(128 + SIGPIPE as u8)),
+            _ => Err(error),
         }
     }
 }

@@ -13,7 +13,7 @@ pub struct Outcome {
 }
 
 impl Outcome {
-    /// None until each stage's first process has exited or been lost.
+    /// None until each stage has exited or been lost.
     pub fn of(answer: &Answer) -> Option<Self> {
         Some(answer).filter(|it| it.has_exited())?;
         let Description { stages: titles, feeds_a_fifo, callers_tmpdir, .. } = &answer.description;

@@ -1,10 +1,14 @@
 //! Detached pipelines, while their nodes are killed, paused and drained.
 
+mod attaching;
+mod placing;
+
 use std::fs::File;
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Command, Stdio};
 
-use rustix::process::Signal;
-use serde_json::Value;
+use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+use serde_json::{Value, json};
 
 use super::{Job, MODES, Rig, numbers};
 use crate::sandbox::{eventually, text};
@@ -51,6 +55,14 @@ impl Rig {
         let node = self.stage(start)["node"].as_str().unwrap().to_owned();
         self.ok(&format!("cordon {node}"));
         node
+    }
+
+    /// One that has succeeded, and a node that keeps it.
+    fn spent_job(&self) -> (String, String) {
+        let id = self.detach("true");
+        self.follow("attach", &id).finish().expect(0, &[]);
+        let [_, node] = self.copies(&id, "");
+        (id, node)
     }
 
     fn follow(&self, command: &str, id: &str) -> Job {
@@ -224,4 +236,99 @@ fn a_job_fails_if_its_own_tmpdir_has_made_a_difference() {
         let script = format!("{before}; FLAGS=--detach; driftline wait $(hidden '{stage}')");
         super::temporary::ends(&rig, &script, status, &[phrase]);
     }
+}
+
+#[test]
+fn a_job_that_is_removed_while_a_keeper_is_paused_stays_removed() {
+    let rig = Rig::new();
+    let (id, node) = rig.spent_job();
+    let pid = rig.list("nodes").iter().find(|it| it["name"] == *node).unwrap()["pid"].as_i64();
+    rig.signal_node(&node, Signal::STOP);
+    rig.ok(&format!("jobs remove {id}"));
+    let pid = rustix::process::Pid::from_raw(pid.unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, Signal::CONT).unwrap();
+    eventually("its keepers have gone", || {
+        assert_eq!(rig.list("jobs"), [] as [Value; 0]);
+        rig.list("ps").is_empty()
+    });
+    rig.fails(&format!("wait {id}"), 125, &["there is no job"]);
+}
+
+#[test]
+fn jobs_that_are_removed_just_after_a_crash_are_not_called_lost() {
+    let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 3"));
+    let ids = [(); 3].map(|()| rig.spent_job().0);
+    rig.signal_node("n1", Signal::KILL);
+    rig.ok(&format!("jobs remove {}", ids.join(" ")));
+    assert_eq!(rig.list("jobs"), [] as [Value; 0]);
+}
+
+#[test]
+fn a_removal_is_not_confirmed_while_both_keepers_are_paused() {
+    let rig = Rig::new();
+    let id = rig.detach("sleep 600");
+    rig.set_stage_apart("sleep");
+    let (nodes, all) = (rig.copies(&id, ""), rig.list("nodes"));
+    let signal = |signal| {
+        for node in all.iter().filter(|it| nodes.iter().any(|name| it["name"] == *name)) {
+            let pid = rustix::process::Pid::from_raw(node["pid"].as_i64().unwrap() as i32);
+            rustix::process::kill_process(pid.unwrap(), signal).unwrap();
+        }
+    };
+    signal(Signal::STOP);
+    let removal = rig.follow("jobs remove --force", &id).finish();
+    signal(Signal::CONT);
+    assert_ne!(removal.status, 0, "{}", removal.stderr);
+    rig.ok(&format!("jobs remove --force {id}"));
+}
+
+/// Each command picks a node of its machine at random.
+#[test]
+fn commands_pass_over_a_paused_node_of_their_machine() {
+    let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 3"));
+    let (id, _) = rig.spent_job();
+    rig.copies(&id, "n0");
+    let pid = rig.list("nodes").iter().find(|it| it["name"] == "n0").unwrap()["pid"].as_i64();
+    rig.signal_node("n0", Signal::STOP);
+    let waiters = [(); 16].map(|()| rig.follow("wait", &id));
+    waiters.into_iter().for_each(|it| _ = it.finish().expect(0, &[]));
+    let pid = rustix::process::Pid::from_raw(pid.unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, Signal::CONT).unwrap();
+}
+
+#[test]
+fn the_tombstone_of_a_job_goes_when_its_missing_keepers_node_is_declared_dead() {
+    let rig = Rig::new();
+    let (id, node) = rig.spent_job();
+    rig.signal_node(&node, Signal::KILL);
+    rig.ok(&format!("jobs remove {id}"));
+    assert_eq!(rig.list("jobs"), [] as [Value; 0]);
+    rig.fails(&format!("wait {id}"), 125, &["there is no job"]);
+    assert_eq!(rig.list("ps").iter().filter(|it| it["job"] == *id).count(), 2);
+    let declare = || rig.command(&format!("declare-dead {node}")).output().unwrap();
+    eventually("its lease has ended", || declare().status.success());
+    eventually("its keepers have gone", || rig.list("ps").is_empty());
+}
+
+#[test]
+fn a_drain_that_begins_while_a_job_is_being_started_on_that_machine_ends() {
+    let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 3"));
+    let machine = rig.path().join("machine/sockets");
+    std::fs::create_dir_all(&machine).unwrap();
+    for name in ["n0", "n0.clients"] {
+        let socket = rig.path().join("cluster/sockets").join(name);
+        std::os::unix::fs::symlink(socket, machine.join(name)).unwrap();
+    }
+    // The start waits for a second keeper, which no node takes yet.
+    rig.ok("cordon n0 n2");
+    let start = Job::start(rig.command("run --detach --dir machine").arg("echo done"));
+    let is_keeper = |it: &Value| it["command"].as_str().unwrap().starts_with("job ");
+    eventually("it has a keeper", || rig.list("ps").iter().any(is_keeper));
+    assert!(!rig.run("drain n0 --timeout 2s").status.success());
+
+    rig.ok("uncordon n2");
+    rig.ok("drain n0 --timeout 30s");
+    rig.ok("uncordon n0");
+    let id = start.finish().expect(0, &["is being drained"]);
+    assert_eq!(rig.follow("attach", id.trim()).finish().expect(0, &[]), "done\n");
 }

@@ -176,6 +176,7 @@ impl Daemon {
                 for node in nodes {
                     tracing::warn!(%node, name = self.peers.last_name(node), "a node is declared dead");
                     self.give(Input::DeclaredDead(node));
+                    self.host.roster().on_declared_dead(node);
                 }
                 Response::Done
             }

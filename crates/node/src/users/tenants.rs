@@ -22,9 +22,21 @@ pub(crate) struct Tenants {
     tenants: FxHashMap<u32, Tenant>,
 }
 
+/// Whom a place is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Place {
+    /// A job's. If the place `is_owed`, no quota refuses it.
+    Keeper {
+        is_owed: bool,
+    },
+    Other,
+}
+
 #[derive(Default)]
 struct Tenant {
     processes: usize,
+    /// How many of those keep jobs.
+    keepers: usize,
     moves: usize,
     waiting_moves: VecDeque<Input>,
 }
@@ -42,8 +54,15 @@ impl Tenants {
     }
 
     /// Whether the user may have one more process, besides `promised` that are not counted yet.
+    ///
+    /// Keepers never take the last place, since only a command can read their jobs and remove them.
     pub fn check_place(&self, user: &Owner, promised: usize) -> Result<(), String> {
-        let held = self.tenants.get(&user.uid).map_or(0, |tenant| tenant.processes);
+        let counted = self.users.quota.processes.saturating_sub(1);
+        let held = |it: &Tenant| it.processes - it.keepers.saturating_sub(counted);
+        self.check_room(user, self.tenants.get(&user.uid).map_or(0, held), promised)
+    }
+
+    fn check_room(&self, user: &Owner, held: usize, promised: usize) -> Result<(), String> {
         match self.users.quota_of(user).map(|quota| quota.processes) {
             Some(max) if held + promised >= max => {
                 Err(format!("user {} {AT_THE_QUOTA} {max} processes on this node", user.uid))
@@ -56,18 +75,29 @@ impl Tenants {
     }
 
     /// Says whether it was counted, and so must be given back.
-    pub fn take_place(&mut self, user: &Owner) -> Result<bool, String> {
-        let counts = !self.users.is_admin(user);
-        if counts {
-            self.check_place(user, 0)?;
-            self.change(user.uid, |tenant| tenant.processes += 1);
-            self.places_taken += 1;
+    pub fn take_place(&mut self, user: &Owner, place: Place) -> Result<bool, String> {
+        if self.users.is_admin(user) {
+            return Ok(false);
         }
-        Ok(counts)
+        let held = self.tenants.get(&user.uid).map_or(0, |tenant| tenant.processes);
+        match place {
+            Place::Keeper { is_owed: true } => {}
+            Place::Keeper { is_owed: false } => self.check_room(user, held, 0)?,
+            Place::Other => self.check_place(user, 0)?,
+        }
+        self.change(user.uid, |tenant| {
+            tenant.processes += 1;
+            tenant.keepers += usize::from(matches!(place, Place::Keeper { .. }));
+        });
+        self.places_taken += 1;
+        Ok(true)
     }
 
-    pub fn give_back_place(&mut self, uid: u32) {
-        self.change(uid, |tenant| tenant.processes -= 1);
+    pub fn give_back_place(&mut self, uid: u32, place: Place) {
+        self.change(uid, |tenant| {
+            tenant.processes -= 1;
+            tenant.keepers -= usize::from(matches!(place, Place::Keeper { .. }));
+        });
         self.places_taken -= 1;
     }
 

@@ -17,19 +17,26 @@ use driftline_node::program::Programs;
 
 use self::keeper::{Keeper, Site};
 pub use self::protocol::{
-    Answer, Chunk, Description, Query, StageSummary, TmpdirSnapshot, name_of,
+    Answer, Chunk, Description, Handover, Query, Reading, StageSummary, TmpdirSnapshot,
+    Whereabouts, name_of,
 };
 
 /// A client starts a job by launching this kind with [`creation`]. It gives the reading ends of the
 /// job's standard output and error, and then its end of each stage's socket.
-pub const KIND: &str = "job";
+pub const KIND: &str = driftline_node::program::KEEPER;
 
 pub fn creation(description: Description) -> bytes::Bytes {
-    Keeper::first(description).encode()
+    postcard::to_stdvec(&description).expect("plain data can be encoded").into()
 }
 
 pub(crate) fn register(programs: &mut Programs) {
     let site = Rc::new(Site { roster: programs.roster(), usage: Rc::default() });
-    let make = move |state: bytes::Bytes| Keeper::decode(&state, site.clone());
-    programs.offer(KIND, make.clone(), make);
+    let first = {
+        let site = site.clone();
+        move |description: bytes::Bytes| Keeper::first(&description, site.clone())
+    };
+    let restore = move |state: bytes::Bytes| Keeper::decode(&state, site.clone());
+    programs.offer(KIND, first, restore.clone());
+    // Only a keeper can start one of this kind, which is a copy of itself.
+    programs.register(KIND, restore.clone(), restore);
 }

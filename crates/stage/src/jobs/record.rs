@@ -1,18 +1,22 @@
 //! What each keeper has of a job: its unread output, and what its stages have reported.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::source::Position;
-use super::{Chunk, Description, StageSummary};
+use super::{Chunk, Description, Reading, StageSummary};
 use crate::Report;
 
 /// So many of a job's sources are its outputs. Its stages' sockets follow.
 pub(super) const OUTPUTS: usize = 2;
 /// Small writes are joined up to this size, so that the quota bounds the memory that they take.
 const JOINED_BYTES_MAX: usize = 16 << 10;
+/// The most that a reader is given at once, and so the most that one which is killed leaves in doubt.
+const LOAN_BYTES_MAX: usize = 256 << 10;
+/// The loans of further readers are kept as one.
+const LOANS_MAX: usize = 8;
 const NO_STDIN: &str = "it read its stdin, but a job cannot have its caller's pipe; \
                         put what feeds it into the pipeline, or give it a file";
 
@@ -31,12 +35,36 @@ pub(super) struct Spool {
     /// The offset after the last byte that has come.
     end: u64,
     chunks: VecDeque<Bytes>,
+    /// For each reader that was given some of these bytes, the offset after the last.
+    loans: BTreeMap<u64, u64>,
+}
+
+/// How far a reader has printed each output, and how far it has been given that.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Loan {
+    pub reading: Reading,
+    pub ends: [u64; OUTPUTS],
 }
 
 impl Record {
     pub fn new(description: Description) -> Self {
         let stages = vec![StageSummary::default(); description.stages.len()];
         Self { description, stages, spools: Default::default() }
+    }
+
+    pub fn unread(&self) -> u64 {
+        self.spools.iter().map(Spool::unread).sum()
+    }
+
+    /// Says whether that has changed anything.
+    pub fn lend(&mut self, Loan { reading, ends }: &Loan) -> bool {
+        let mut is_news = false;
+        for ((spool, offset), &end) in self.spools.iter_mut().zip(reading.offsets).zip(ends) {
+            is_news |= offset > spool.read;
+            spool.free_before(offset);
+            is_news |= spool.lend(reading.reader, end);
+        }
+        is_news
     }
 
     pub fn add(&mut self, source: usize, bytes: Bytes) {
@@ -46,7 +74,7 @@ impl Record {
         let stage = &mut self.stages[stage];
         match postcard::from_bytes(&bytes) {
             Ok(Report::Here { name, .. }) => stage.node = Some(name),
-            Ok(Report::Outlived(exit) | Report::Exited(exit)) => stage.exit = Some(exit),
+            Ok(Report::Exited(exit)) => stage.exit = Some(exit),
             Ok(Report::Loss(why) | Report::Failed(why)) => _ = stage.failure.get_or_insert(why),
             Ok(Report::Wants { .. } | Report::WantsRange { .. }) => {
                 stage.failure.get_or_insert(NO_STDIN.into());
@@ -76,24 +104,46 @@ impl Spool {
         self.chunks.front_mut().into_iter().for_each(|it| *it = it.slice(surplus..));
     }
 
-    pub fn first(&self, position: Position, has_bytes: bool) -> Chunk {
+    pub fn summary(&self, position: Position) -> Chunk {
         Chunk {
             offset: self.read,
-            bytes: self.chunks.front().filter(|_| has_bytes).cloned().unwrap_or_default(),
+            bytes: Bytes::new(),
             unread: self.unread(),
+            lent_until: 0,
             has_ended: position.has_ended,
             is_cut_short: position.is_lost,
         }
     }
 
-    /// Skips what commands have had from a rival, and adds its first unread bytes. Returns where to read on.
-    pub fn catch_up(&mut self, rivals: Chunk) -> u64 {
-        self.free_before(rivals.offset);
-        self.end = self.end.max(rivals.offset);
-        self.push(
-            rivals.bytes.slice(rivals.bytes.len().min((self.end - rivals.offset) as usize)..),
-        );
-        self.end
+    /// The unread bytes that a reader is to be given next, if it has printed those before `offset`.
+    pub fn first_from(&self, offset: u64) -> Bytes {
+        let Some(mut skipped) = offset.checked_sub(self.read) else { return Bytes::new() };
+        let mut bytes = Vec::new();
+        for chunk in &self.chunks {
+            let rest = &chunk[chunk.len().min(skipped as usize)..];
+            skipped = skipped.saturating_sub(chunk.len() as u64);
+            bytes.extend_from_slice(&rest[..rest.len().min(LOAN_BYTES_MAX - bytes.len())]);
+            if bytes.len() == LOAN_BYTES_MAX {
+                break;
+            }
+        }
+        bytes.into()
+    }
+
+    /// See `Chunk::lent_until`.
+    pub fn lent_to_others(&self, reader: u64) -> u64 {
+        let others = self.loans.iter().filter(|it| *it.0 != reader);
+        others.map(|it| *it.1).fold(self.read, u64::max)
+    }
+
+    fn lend(&mut self, reader: u64, end: u64) -> bool {
+        let before = self.loans.remove(&reader).unwrap_or(0);
+        self.loans.retain(|_, end| *end > self.read);
+        if self.loans.len() >= LOANS_MAX {
+            self.loans = BTreeMap::from([(!reader, self.lent_to_others(reader))]);
+        }
+        self.loans.insert(reader, end);
+        before.max(self.read) != end.max(self.read)
     }
 
     fn push(&mut self, bytes: Bytes) {
@@ -114,32 +164,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn catching_up_with_a_rival_neither_repeats_nor_skips_an_unread_byte() {
-        let cases =
-            [(0, "a", 3, "abc"), (1, "bcde", 5, "bcde"), (5, "fg", 7, "fg"), (5, "", 5, "")];
-        for (offset, bytes, end, unread) in cases {
-            let mut spool = Spool::default();
-            spool.push("abc".into());
-            let rivals =
-                Chunk { offset, bytes: bytes.into(), ..spool.first(Position::default(), false) };
-            assert_eq!(spool.catch_up(rivals), end);
-            let first = spool.first(Position::default(), true);
-            assert_eq!((first.offset, first.bytes), (offset, unread.into()));
-            assert!(spool.is_sound());
-        }
-    }
-
-    #[test]
     fn bytes_that_were_read_through_the_peer_are_not_given_again() {
         let mut spool = Spool::default();
         spool.push("abc".into());
         spool.free_before(5);
         ["d", "efg", "h"].into_iter().for_each(|it| spool.push(it.into()));
         spool.free_before(2);
-        let first = spool.first(Position::default(), true);
-        assert_eq!((first.offset, first.unread, &first.bytes[..]), (5, 3, &b"fgh"[..]));
-        spool.free_before(6);
-        assert_eq!(spool.first(Position::default(), true).bytes, "gh");
+        assert_eq!((spool.read, spool.unread(), spool.first_from(5)), (5, 3, "fgh".into()));
+        assert_eq!([4, 6, 9].map(|it| spool.first_from(it)), ["", "gh", ""]);
         assert!(spool.is_sound());
     }
 }

@@ -5,6 +5,7 @@ use super::*;
 crate::tests! {
     another_user_can_neither_see_nor_read_nor_end_it,
     a_users_jobs_share_one_quota_and_each_can_still_be_read,
+    jobs_at_the_quota_of_processes_keep_two_copies_and_can_be_read_after_a_crash,
 }
 
 fn detach(rig: &Rig, user: User, pipeline: &str) -> String {
@@ -33,5 +34,29 @@ fn a_users_jobs_share_one_quota_and_each_can_still_be_read() {
     BOB.runs(&rig, &["wait", &detach(&rig, BOB, line)]).unwrap();
     for id in ids.iter().rev() {
         assert_eq!(ANN.runs(&rig, &["attach", id]).unwrap().len(), 10 << 20);
+    }
+}
+
+fn jobs_at_the_quota_of_processes_keep_two_copies_and_can_be_read_after_a_crash() {
+    const JOBS: usize = 17;
+    let rig = Rig::with(&format!("{USERS} --quota-processes {}", JOBS - 1));
+    // A start is refused if its command has joined a node that is nearly full.
+    let start = || ANN.runs(&rig, &["run", "--detach", "echo kept"]).ok();
+    let ids = [(); JOBS].map(|()| {
+        let id = eventually("a start", start).trim().to_owned();
+        eventually("its end", || ANN.runs(&rig, &["wait", &id]).ok());
+        id
+    });
+    rig.0.kill(2);
+    let keepers = |node| {
+        let all = ANN.control(&rig, node).processes(PATIENCE).unwrap();
+        let its = |id: &&String| all.iter().any(|it| it.command == format!("job {id}"));
+        ids.iter().filter(its).count()
+    };
+    eventually("two copies of each", || ([0, 1].map(keepers) == [JOBS; 2]).then_some(()));
+    assert_says(ANN.runs(&rig, &["run", "--detach", "true"]).unwrap_err(), "quota");
+    for id in ids {
+        assert_eq!(ANN.runs(&rig, &["attach", &id]).unwrap(), "kept\n");
+        ANN.runs(&rig, &["jobs", "remove", &id]).unwrap();
     }
 }

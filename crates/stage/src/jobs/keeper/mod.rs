@@ -1,5 +1,7 @@
 //! One of the two equal processes that keep a job. Each moves like any other process.
 
+mod handover;
+mod parting;
 mod serving;
 mod succession;
 
@@ -7,7 +9,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, MoveRefusal, Reply};
+use driftline_core::{CallError, CallId, Descriptor, MoveRefusal, ProcessId, Reply, Request};
 use driftline_node::control::JobId;
 use driftline_node::program::{Context, Pace, Program};
 use driftline_node::service::{Channel, Heard};
@@ -17,13 +19,15 @@ use serde::{Deserialize, Serialize};
 use self::serving::Reception;
 use self::succession::Succession;
 use super::Description;
-use super::placement::{Separation, further_from};
-use super::protocol::Loss;
-use super::record::{OUTPUTS, Record};
+use super::placement::{Leeway, Search};
+use super::protocol::{Handover, Whereabouts};
+use super::record::{Loan, OUTPUTS, Record};
 use super::source::{Position, Refused, Source};
 use super::usage::{Charge, Usage};
 
 const RETRY: Duration = Duration::from_millis(200);
+/// While a stream is stalled, its reads are refused more often than this.
+const REFUSED_WITHIN: Duration = Duration::from_secs(2);
 const CHUNK_BYTES: u32 = 256 << 10;
 /// An output of which nothing is kept may take this much past the quota, so that it can always be read.
 const RESERVE_BYTES: u32 = 32 << 10;
@@ -44,10 +48,11 @@ pub(super) struct Keeper {
     /// The listeners that hold the names of the latest terms.
     terms: Vec<Descriptor>,
     role: Role,
-    is_condemned: bool,
-    /// Its first client is a rival that takes over. It lets no read begin, and exits when that one has closed.
-    is_giving_way: bool,
+    /// The keepers of earlier terms that may still exist.
+    replaced: Vec<Whereabouts>,
+    is_removed: bool,
     reception: Option<Reception>,
+    leeway: Leeway,
     #[serde(skip)]
     site: Rc<Site>,
     #[serde(skip)]
@@ -56,7 +61,13 @@ pub(super) struct Keeper {
     #[serde(skip)]
     is_resting: bool,
     #[serde(skip)]
-    has_asked_to_move: bool,
+    search: Search,
+    /// A move was refused while its node is being drained, so it looks for a node itself.
+    #[serde(skip)]
+    was_held_back: bool,
+    /// When a read was last refused for want of a verdict, or of a copy in reach.
+    #[serde(skip)]
+    stalled_at: Option<Instant>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,9 +79,20 @@ enum Role {
 
 #[derive(Serialize, Deserialize)]
 struct Peer {
+    whereabouts: Whereabouts,
+    socket: Descriptor,
     channel: Channel,
+    /// How often since the two met this keeper has made a command wait until the other had heard from it.
+    checks: u64,
     told: Option<Progress>,
     heard: Option<Progress>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum ToPeer {
+    Progress(Box<Progress>),
+    Handover(Handover),
+    Loan(Loan),
 }
 
 /// What each keeper tells the other, whenever it changes.
@@ -78,25 +100,34 @@ struct Peer {
 struct Progress {
     node: Identity,
     positions: Vec<Position>,
-    read: [u64; OUTPUTS],
     is_full: bool,
-    is_condemned: bool,
+    replaced: Vec<ProcessId>,
+    is_removed: bool,
+    /// See `Peer::checks`.
+    checks: u64,
+    /// The last such count that it has heard.
+    acknowledged: u64,
 }
 
 impl Role {
-    fn paired(socket: Descriptor) -> Self {
-        Self::Paired(Peer { channel: Channel::new(socket), told: None, heard: None }.into())
+    fn paired(whereabouts: Whereabouts, socket: Descriptor) -> Self {
+        let channel = Channel::new(socket);
+        let peer = Peer { whereabouts, socket, channel, checks: 0, told: None, heard: None };
+        Self::Paired(peer.into())
     }
 }
 
 impl Keeper {
-    pub fn first(description: Description) -> Self {
+    /// A user sends this, so it is only a description, and none of a keeper's state.
+    pub fn first(description: &[u8], site: Rc<Site>) -> Result<Box<dyn Program>, String> {
+        let description: Description =
+            postcard::from_bytes(description).or(Err("its description is malformed"))?;
         let numbers = 0..(OUTPUTS + description.stages.len()) as u64;
         let sources = numbers.map(|it| Source::new(Some(Descriptor(it)), Position::default()));
-        Self::new(Record::new(description), sources.collect())
+        Ok(Box::new(Self { site, ..Self::new(Record::new(description), sources.collect()) }))
     }
 
-    pub fn encode(&self) -> Bytes {
+    fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("plain data can be encoded").into()
     }
 
@@ -116,31 +147,39 @@ impl Keeper {
             term: 0,
             terms: Vec::new(),
             role: Role::Alone(Succession::new(true)),
-            is_condemned: false,
-            is_giving_way: false,
+            replaced: Vec::new(),
+            is_removed: false,
             reception: None,
             site: Rc::default(),
             charge: None,
             is_resting: false,
-            has_asked_to_move: false,
+            leeway: Leeway::None,
+            search: Search::default(),
+            was_held_back: false,
+            stalled_at: None,
         }
     }
 
     /// Does whatever is due.
     fn step(&mut self, cx: &mut Context) {
         let is_full = self.is_at_quota(cx);
+        if self.is_left_behind() {
+            self.part_from_peer(cx);
+        }
+        self.forget_the_dead(cx);
         match self.role {
             Role::Exiting => {}
-            Role::Alone(_) if self.is_condemned || self.is_giving_way => self.exit(cx),
+            Role::Alone(_) if self.is_removed && self.replaced.is_empty() => self.exit(cx),
             _ if self.is_resting => {}
             Role::Alone(_) => self.seek_peer(cx),
             Role::Paired(_) => {
-                if !self.is_giving_way {
-                    self.tell_peer(cx, is_full);
-                    self.read_sources(cx, is_full);
-                    self.keep_apart(cx);
+                self.tell_peer(cx, is_full);
+                self.read_sources(cx, is_full);
+                self.keep_apart(cx);
+                self.serve(cx);
+                if self.is_removed {
+                    self.exit_if_tombstone_is_needless(cx);
                 }
-                self.reception.iter_mut().for_each(|it| it.pump(cx));
             }
         }
     }
@@ -149,16 +188,15 @@ impl Keeper {
         if let Role::Paired(peer) = &self.role { peer.heard.as_ref() } else { None }
     }
 
-    fn loss(&self) -> Option<Loss> {
-        let first = self.sources.iter().position(|it| it.position.is_lost)?;
-        Some(*[Loss::Stdout, Loss::Stderr].get(first).unwrap_or(&Loss::Reports))
+    /// Jobs read up to half of the user's quota of memory, so that the keepers of another node fit in too.
+    fn is_at_quota(&mut self, cx: &Context) -> bool {
+        self.charge(cx) >= cx.memory_quota() / 2
     }
 
-    /// Jobs get half of the user's quota of memory, since a keeper that moves must fit into the target's.
-    fn is_at_quota(&mut self, cx: &Context) -> bool {
-        let unread = self.record.spools.iter().map(|it| it.unread()).sum();
+    /// Returns how much unread output its user's keepers now have on this node.
+    fn charge(&mut self, cx: &Context) -> u64 {
         let new = || Charge::new(self.site.usage.clone(), cx.user());
-        self.charge.get_or_insert_with(new).set(unread) >= cx.memory_quota() / 2
+        self.charge.get_or_insert_with(new).set(self.record.unread())
     }
 
     fn tell_peer(&mut self, cx: &mut Context, is_full: bool) {
@@ -166,25 +204,22 @@ impl Keeper {
         let progress = Progress {
             node: cx.node().clone(),
             positions: self.sources.iter().map(|it| it.position).collect(),
-            read: self.record.spools.each_ref().map(|it| it.read),
             is_full,
-            is_condemned: self.is_condemned,
+            replaced: self.replaced.iter().map(|it| it.process).collect(),
+            is_removed: self.is_removed,
+            checks: peer.checks,
+            acknowledged: peer.heard.as_ref().map_or(0, |it| it.checks),
         };
         if peer.channel.is_flushed() && peer.told.as_ref() != Some(&progress) {
-            peer.channel.send(peer.told.insert(progress));
+            peer.channel.send(&ToPeer::Progress(peer.told.insert(progress).clone().into()));
         }
         peer.channel.pump(cx);
     }
 
     fn read_sources(&mut self, cx: &mut Context, is_full: bool) {
         let Some(theirs) = self.heard().map(|it| it.positions.clone()) else { return };
-        // A rival may still have every stream. So a read may free only bytes that a command has had.
-        let is_salvaging =
-            self.loss().is_some() && self.sources[OUTPUTS..].iter().all(|it| it.position.has_ended);
         for (index, (source, peer)) in self.sources.iter_mut().zip(theirs).enumerate() {
-            if is_salvaging && self.record.spools.get(index).is_some_and(|it| it.unread() > 0) {
-                continue;
-            }
+            source.watch(cx);
             match self.record.spools.get(index).filter(|_| is_full && !source.position.has_ended) {
                 None => source.pump(cx, peer, CHUNK_BYTES),
                 Some(spool) if spool.unread() == 0 => source.pump(cx, peer, RESERVE_BYTES),
@@ -194,68 +229,67 @@ impl Keeper {
         }
     }
 
-    fn keep_apart(&mut self, cx: &mut Context) {
-        let Some(peer) = self.heard().map(|it| &it.node) else { return };
-        let separation = Separation::of(cx.node(), peer);
-        if separation == Separation::Zones || self.has_asked_to_move {
-            return;
-        }
-        let Some(roster) = self.site.roster.get() else { return wake_later(cx) };
-        // If both left for another zone at once, they could meet there.
-        let is_its_turn = peer.id <= cx.node().id;
-        match further_from(&roster, peer, cx.node()).filter(|_| is_its_turn) {
-            Some(target) => {
-                self.has_asked_to_move = true;
-                cx.move_to(target);
-            }
-            None if separation == Separation::None => wake_later(cx),
-            None => {}
-        }
-    }
-
     fn on_completed(
         &mut self,
         cx: &mut Context,
         call: CallId,
         result: Result<Reply, CallError>,
+        passed: &mut [Option<Descriptor>],
     ) -> Result<(), Refused> {
         if let Some(index) = self.sources.iter().position(|it| it.reading == Some(call)) {
+            if let Err(CallError::ArbiterUnavailable | CallError::CutOff) = result {
+                self.stalled_at = Some(Instant::now());
+            }
             self.record.add(index, self.sources[index].completed(cx, result)?);
             return Ok(());
         }
+        if let Some(source) = self.sources.iter_mut().find(|it| it.watching == Some(call)) {
+            return source.on_watched(result);
+        }
         match &mut self.role {
             Role::Paired(peer) if peer.channel.awaits(call) => {
-                match peer.channel.completed::<Progress>(call, result) {
-                    Heard::Message(progress) => {
-                        let spools = self.record.spools.iter_mut().zip(progress.read);
-                        spools.for_each(|(spool, read)| spool.free_before(read));
-                        let is_left_behind =
-                            self.sources.iter().zip(&progress.positions).any(|(own, theirs)| {
-                                own.position.has_ended && own.position.offset < theirs.offset
-                            });
-                        self.is_condemned |= progress.is_condemned;
-                        peer.heard = Some(progress);
-                        if is_left_behind {
-                            self.exit(cx);
-                        }
-                    }
+                match peer.channel.completed(call, result) {
+                    Heard::Message(ToPeer::Progress(progress)) => self.on_progress(cx, *progress),
+                    Heard::Message(ToPeer::Handover(handover)) => self.take_over(handover, passed),
+                    Heard::Message(ToPeer::Loan(loan)) => _ = self.record.lend(&loan),
                     Heard::Sent => {}
                     Heard::Later => return Err(Refused),
-                    Heard::Ended => self.on_peer_lost(cx),
+                    Heard::Ended => self.part_from_peer(cx),
                 }
                 Ok(())
             }
             Role::Alone(succession) if succession.awaits(call) => self.on_succession(cx, result),
-            _ => self.on_reception(cx, call, result),
+            _ => self.on_reception(cx, call, result, passed),
         }
     }
 
-    fn on_peer_lost(&mut self, cx: &mut Context) {
+    fn on_progress(&mut self, cx: &mut Context, progress: Progress) {
+        if progress.is_removed {
+            self.become_tombstone(cx);
+        }
+        if let Role::Paired(peer) = &mut self.role {
+            peer.whereabouts.node.clone_from(&progress.node);
+            peer.heard = Some(progress);
+        }
+    }
+
+    /// Its peer would wait for it for ever. In a new term the winner gets the streams of both.
+    fn is_left_behind(&self) -> bool {
+        let theirs =
+            self.heard().filter(|_| !self.is_removed).into_iter().flat_map(|it| &it.positions);
+        let mut both = self.sources.iter().map(|it| it.position).zip(theirs);
+        both.any(|(own, theirs)| own.has_ended && own.offset < theirs.offset)
+    }
+
+    fn part_from_peer(&mut self, cx: &mut Context) {
         self.reception.iter_mut().for_each(|it| it.turn_all_away(cx));
         if let Role::Paired(peer) =
             std::mem::replace(&mut self.role, Role::Alone(Succession::new(false)))
         {
             peer.channel.close(cx);
+            if !peer.heard.is_some_and(|it| it.is_removed) {
+                self.replaced.push(peer.whereabouts);
+            }
         }
     }
 
@@ -271,6 +305,11 @@ impl Keeper {
     }
 }
 
+fn write(to: Descriptor, message: &impl Serialize, pass: Vec<Descriptor>) -> Request {
+    let data = postcard::to_stdvec(message).expect("plain data can be encoded").into();
+    Request::Write { to, data, pass, chained: false }
+}
+
 fn wake_later(cx: &mut Context) {
     cx.set_timer(0, Instant::now() + RETRY);
 }
@@ -284,12 +323,23 @@ impl Program for Keeper {
         self.step(cx);
     }
 
+    fn is_displaced(&self) -> bool {
+        self.leeway > Leeway::None
+    }
+
     fn arrived(&mut self, cx: &mut Context) {
+        self.leeway = Leeway::None;
         self.step(cx);
     }
 
     fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
-        match self.on_completed(cx, call, result) {
+        let mut passed = match &result {
+            Ok(Reply::Data { passed, .. }) => passed.iter().map(|it| Some(it.descriptor)).collect(),
+            _ => Vec::new(),
+        };
+        let outcome = self.on_completed(cx, call, result, &mut passed);
+        passed.into_iter().flatten().for_each(|unused| _ = cx.call(Request::Close(unused)));
+        match outcome {
             Ok(()) => self.step(cx),
             Err(Refused) => self.rest(cx),
         }
@@ -300,20 +350,26 @@ impl Program for Keeper {
         self.step(cx);
     }
 
-    fn stayed(&mut self, cx: &mut Context, _: MoveRefusal) {
-        self.has_asked_to_move = false;
-        self.rest(cx);
+    /// The roster has changed.
+    fn ready(&mut self, cx: &mut Context) {
+        self.search.paused_until = None;
+        self.step(cx);
+    }
+
+    fn not_moved(&mut self, cx: &mut Context) {
+        self.was_held_back = true;
+        wake_later(cx);
+    }
+
+    fn stayed(&mut self, cx: &mut Context, why: MoveRefusal) {
+        self.search.on_refused(&why);
+        cx.set_timer(0, Instant::now());
     }
 
     fn prepare(&mut self, cx: &mut Context) -> Pace {
-        let here = cx.node();
-        let has_choice =
-            || self.site.roster.get().is_none_or(|it| further_from(&it, here, here).is_some());
-        if self.heard().is_some_and(|it| it.node.id == here.id) && has_choice() {
-            cx.restored(Err("the job's other copy is on that node".to_owned()));
-            return Pace::Later;
-        }
-        Pace::Now
+        let checked = self.check_arrival(cx);
+        cx.restored(checked);
+        Pace::Later
     }
 
     fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {

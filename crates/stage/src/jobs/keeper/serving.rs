@@ -1,15 +1,21 @@
 //! A keeper's answers to commands.
 
+use std::array::from_fn;
+
+use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
 use driftline_node::program::Context;
 use driftline_node::service::{Channel, Heard};
 use serde::{Deserialize, Serialize};
 
-use super::{Keeper, OUTPUTS, Position, Refused};
+use super::{Keeper, Loan, OUTPUTS, Position, REFUSED_WITHIN, Refused, Role, ToPeer};
 use crate::Order;
 use crate::jobs::protocol::Greeting;
-use crate::jobs::{Answer, Query, StageSummary};
+use crate::jobs::{Answer, Chunk, Query, Reading, StageSummary};
 use crate::numbered::{Message, Sequence};
+
+const STREAM_LOST: &str = "the job's keepers lost their stream from it, through a fault of the \
+                           nodes that kept that, or of the arbiter; run the job again";
 
 /// Each has its place here for a number, so a stage heeds it once, whichever keepers send it.
 const SIGNALS: [i32; 2] = [libc::SIGTERM, libc::SIGKILL];
@@ -19,7 +25,20 @@ const SIGNALS: [i32; 2] = [libc::SIGTERM, libc::SIGKILL];
 pub(super) struct Reception {
     pub listener: Descriptor,
     accepting: Option<CallId>,
-    clients: Vec<Channel>,
+    clients: Vec<Client>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Client {
+    channel: Channel,
+    /// It is sent once the peer has acknowledged that number. See `Peer::checks`.
+    withheld: Option<(u64, Withheld)>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Withheld {
+    Greeting,
+    Answer { reader: u64, answer: Box<Answer> },
 }
 
 impl Reception {
@@ -27,32 +46,58 @@ impl Reception {
         Self { listener, accepting: None, clients: Vec::new() }
     }
 
-    pub fn pump(&mut self, cx: &mut Context) {
-        self.accepting.get_or_insert_with(|| cx.call(Request::Accept(self.listener)));
-        for client in &mut self.clients {
-            if client.is_flushed() { client.pump(cx) } else { client.flush(cx) }
-        }
-    }
-
     pub fn turn_all_away(&mut self, cx: &mut Context) {
         self.accepting.take().into_iter().for_each(|it| cx.cancel(it));
-        self.clients.drain(..).for_each(|it| it.close(cx));
+        self.clients.drain(..).for_each(|it| it.channel.close(cx));
     }
 }
 
 impl Keeper {
+    /// A keeper that wakes from a pause may have been replaced, and the job removed. So it greets no
+    /// command before its peer has spoken again. Nor does it give out bytes, or confirm that they were
+    /// printed, before its peer knows of that, since the next command may be left with the peer.
+    pub(super) fn serve(&mut self, cx: &mut Context) {
+        let acknowledged = self.heard().map_or(0, |it| it.acknowledged);
+        let Some(mut reception) = self.reception.take() else { return };
+        let Reception { listener, accepting, clients } = &mut reception;
+        accepting.get_or_insert_with(|| cx.call(Request::Accept(*listener)));
+        for Client { channel, withheld } in clients {
+            match withheld.take_if(|it| it.0 <= acknowledged).map(|it| it.1) {
+                Some(Withheld::Greeting) => channel.send(&self.greeting(cx)),
+                Some(Withheld::Answer { reader, mut answer }) => {
+                    let outputs = answer.outputs.iter_mut().zip(&self.record.spools);
+                    outputs.for_each(|(it, spool)| it.lent_until = spool.lent_to_others(reader));
+                    channel.send(&answer);
+                }
+                None => {}
+            }
+            let has_room = withheld.is_none() && channel.is_flushed();
+            if has_room { channel.pump(cx) } else { channel.flush(cx) }
+        }
+        self.reception = Some(reception);
+    }
+
+    fn greeting(&self, cx: &Context) -> Greeting {
+        let theirs = self.heard().into_iter().flat_map(|it| it.replaced.iter().copied());
+        Greeting {
+            // A rival must not exit for a term that has only one copy.
+            term: self.heard().filter(|it| it.node.id != cx.node().id).map_or(0, |_| self.term),
+            awaited: self.replaced.iter().map(|it| it.process).chain(theirs).collect(),
+            wants: if self.is_removed { Vec::new() } else { self.wants() },
+            is_removed: self.is_removed,
+        }
+    }
+
     /// Also takes the completions that nothing waits for.
     pub(super) fn on_reception(
         &mut self,
         cx: &mut Context,
         call: CallId,
         result: Result<Reply, CallError>,
+        passed: &mut [Option<Descriptor>],
     ) -> Result<(), Refused> {
-        // A rival must not exit for a term that has only one copy.
-        let term = self.heard().filter(|it| it.node.id != cx.node().id).map_or(0, |_| self.term);
-        let loss = self.loss();
         let awaits = |it: &&mut Reception| {
-            it.accepting == Some(call) || it.clients.iter().any(|it| it.awaits(call))
+            it.accepting == Some(call) || it.clients.iter().any(|it| it.channel.awaits(call))
         };
         let Some(reception) = self.reception.as_mut().filter(awaits) else {
             if let Ok(Reply::Opened(late)) = result {
@@ -60,54 +105,75 @@ impl Keeper {
             }
             return Ok(());
         };
-        let Some(index) = reception.clients.iter().position(|it| it.awaits(call)) else {
+        let Some(index) = reception.clients.iter().position(|it| it.channel.awaits(call)) else {
             reception.accepting = None;
             match result {
-                Ok(Reply::Opened(socket)) => {
-                    let mut client = Channel::new(socket.descriptor);
-                    client.send(&Greeting { term, loss });
-                    reception.clients.push(client);
+                Ok(Reply::Opened(socket)) if let Role::Paired(peer) = &mut self.role => {
+                    peer.checks = peer.checks.saturating_add(1);
+                    let withheld = Some((peer.checks, Withheld::Greeting));
+                    let channel = Channel::new(socket.descriptor);
+                    reception.clients.push(Client { channel, withheld });
                 }
                 // The name has lapsed, and another keeper has taken it.
                 Err(CallError::Lost) => {
                     cx.call(Request::Close(reception.listener));
-                    self.on_peer_lost(cx);
+                    self.part_from_peer(cx);
                     self.reception = None;
                 }
                 _ => return Err(Refused),
             }
             return Ok(());
         };
-        match reception.clients[index].completed(call, result) {
-            Heard::Message(Query::GiveWay) if loss.is_some() => {
-                reception.clients.swap(0, index);
-                self.is_giving_way = true;
-                let outputs = self.answer(cx, true).outputs;
-                self.reception.iter_mut().for_each(|it| it.clients[0].send(&outputs));
-            }
-            Heard::Ended if self.is_giving_way && index == 0 => self.exit(cx),
+        match reception.clients[index].channel.completed(call, result) {
             Heard::Message(query) => {
-                self.obey(cx, query);
-                let answer = self.answer(cx, matches!(query, Query::Read(_)));
-                self.reception.iter_mut().for_each(|it| it.clients[index].send(&answer));
+                let withheld = self.respond(cx, query, passed);
+                if let Some(reception) = &mut self.reception {
+                    reception.clients[index].withheld = Some(withheld);
+                }
             }
             Heard::Sent => {}
             Heard::Later => return Err(Refused),
-            Heard::Ended => reception.clients.swap_remove(index).close(cx),
+            Heard::Ended => reception.clients.swap_remove(index).channel.close(cx),
         }
         Ok(())
     }
 
-    fn obey(&mut self, cx: &mut Context, query: Query) {
+    fn respond(
+        &mut self,
+        cx: &mut Context,
+        query: Query,
+        passed: &mut [Option<Descriptor>],
+    ) -> (u64, Withheld) {
+        let (mut bytes, mut reader, mut check) = (<[Bytes; OUTPUTS]>::default(), 0, 0);
         match query {
-            Query::Status | Query::GiveWay => {}
-            Query::Read(offsets) => {
-                self.record.spools.iter_mut().zip(offsets).for_each(|(it, at)| it.free_before(at));
+            Query::Status => {}
+            Query::Read(reading) | Query::Stop(reading) => {
+                let Reading { offsets, .. } = reading;
+                if matches!(query, Query::Read(_)) {
+                    bytes = from_fn(|it| self.record.spools[it].first_from(offsets[it]));
+                }
+                let ends = from_fn(|it| offsets[it].saturating_add(bytes[it].len() as u64));
+                (reader, check) = (reading.reader, self.lend(Loan { reading, ends }));
             }
-            Query::Condemn => self.is_condemned = true,
+            Query::Remove => self.become_tombstone(cx),
+            Query::HandOver(handover) => {
+                self.share(cx, &handover, &Vec::from_iter(passed.iter().flatten().copied()));
+                self.take_over(handover, passed);
+            }
             Query::Terminate => self.signal(cx, libc::SIGTERM),
             Query::Kill => self.signal(cx, libc::SIGKILL),
         }
+        (check, Withheld::Answer { reader, answer: self.answer(cx, bytes).into() })
+    }
+
+    /// Returns the check after which the peer knows of it.
+    fn lend(&mut self, loan: Loan) -> u64 {
+        let Role::Paired(peer) = &mut self.role else { return 0 };
+        if self.record.lend(&loan) {
+            peer.channel.send(&ToPeer::Loan(loan));
+            peer.checks = peer.checks.saturating_add(1);
+        }
+        peer.checks
     }
 
     /// A write that is refused is not made again, since the command asks until the stages have ended.
@@ -125,25 +191,38 @@ impl Keeper {
         }
     }
 
-    fn answer(&mut self, cx: &Context, has_bytes: bool) -> Answer {
+    fn answer(&mut self, cx: &Context, mut bytes: [Bytes; OUTPUTS]) -> Answer {
         let is_full = self.is_at_quota(cx) || self.heard().is_some_and(|it| it.is_full);
         let nodes = self.heard().map(|it| &it.node).into_iter().chain([cx.node()]);
         let mut copies = Vec::from_iter(nodes.map(|it| it.name.clone()));
         copies.sort();
         copies.dedup();
-        let stages = self.record.stages.iter().zip(OUTPUTS..).map(|(stage, index)| StageSummary {
-            has_ended: self.agreed_position(index).has_ended,
-            ..stage.clone()
+        let is_in_doubt = |index| self.agreed_position(index).is_lost && !self.replaced.is_empty();
+        let position = |index| {
+            if is_in_doubt(index) { Position::default() } else { self.agreed_position(index) }
+        };
+        let stages = self.record.stages.iter().zip(OUTPUTS..).map(|(stage, index)| {
+            let mut stage = StageSummary { has_ended: position(index).has_ended, ..stage.clone() };
+            if position(index).is_lost && stage.exit.is_none() {
+                stage.failure.get_or_insert(STREAM_LOST.into());
+            }
+            stage
         });
-        let output =
-            |index: usize| self.record.spools[index].first(self.agreed_position(index), has_bytes);
+        let output = |index: usize| Chunk {
+            bytes: std::mem::take(&mut bytes[index]),
+            ..self.record.spools[index].summary(position(index))
+        };
         let mut answer = Answer {
             description: self.record.description.clone(),
             stages: stages.collect(),
-            outputs: std::array::from_fn(output),
+            outputs: from_fn(output),
             copies,
             is_full,
-            is_condemned: self.heard().is_some_and(|it| it.is_condemned),
+            is_stalled: self.stalled_at.is_some_and(|it| it.elapsed() < REFUSED_WITHIN),
+            replaced: self.replaced.clone(),
+            is_in_doubt: (0..self.sources.len()).any(is_in_doubt),
+            tombstones: u8::from(self.is_removed)
+                + u8::from(self.heard().is_some_and(|it| it.is_removed)),
         };
         if !answer.has_exited() || answer.outputs.iter().any(|it| !it.bytes.is_empty()) {
             answer.description.callers_tmpdir = Default::default();
