@@ -8,7 +8,7 @@ import functools
 import threading
 
 from . import _wire
-from ._errors import EXPIRED, NO_ROOM, Cause
+from ._errors import BEFORE_THE_END, EXPIRED, NO_ROOM, Cause
 from ._wire import DONE, Kind, failed
 
 #: How far writes may run ahead of being saved.
@@ -141,8 +141,10 @@ class Slot:
         self.call = None
         #: The call has been cancelled for the sake of a waiter who has less time.
         self.is_displaced = False
+        self.has_had_loss = False
 
     def fill(self, reply):
+        self.has_had_loss |= reply.cause in BEFORE_THE_END
         self.count, self.reply = self.count + 1, reply
         for job, _ in self.waiters:
             job.finish(reply)
@@ -158,6 +160,8 @@ class Slot:
         if self.count <= count:
             return None
         reply, self.count, self.reply = self.reply, count, None
+        if reply and reply.cause in BEFORE_THE_END:
+            self.has_had_loss = False
         return reply
 
 
@@ -189,6 +193,8 @@ class Lane:
         self.slots = {}
         #: The bridge or the acceptor that serves its `fileno()`, and so its reads or accepts.
         self.proxy = None
+        #: The error before the input's end. The node gives it once, however many streams share the descriptor.
+        self.loss = None
         #: Final, for a later write would leave a gap.
         self.failure = None
         #: Something that was meant for it was never written, so it must not end cleanly.
@@ -307,6 +313,8 @@ class Lane:
     def _on_taken(self, slot, job, reply):
         was_displaced, slot.call, slot.is_displaced = slot.is_displaced, None, False
         self.has_messages |= isinstance(reply, _wire.Message)
+        if reply.cause in BEFORE_THE_END:
+            self.loss = reply
         if self._is_proxied(slot):
             self.proxy.adopt(reply)
         elif reply.cause in EXPIRED:

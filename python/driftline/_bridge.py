@@ -17,7 +17,7 @@ import time
 from . import _wire
 from ._books import Job, Output
 from ._children import Children
-from ._errors import EXPIRED, REFUSED, Cause
+from ._errors import BEFORE_THE_END, EXPIRED, REFUSED, Cause
 from ._wire import DONE, Kind, Reply, failed
 
 _CHUNK_BYTES = 64 << 10
@@ -78,7 +78,7 @@ class Proxy:
         now, deadlines = time.monotonic(), {}
         for slot in list(filter(self.serves, self._lane.slots.values())):
             job, numbers = slot.first_waiter()
-            if job and (reply := self._take(*numbers[1:])):
+            if job and (reply := self._take(slot, *numbers[1:])):
                 slot.fill(reply)
             for job, (timeout, *_) in slot.waiters:
                 deadline = self._deadlines.get(job, now + timeout / 1e6)
@@ -346,7 +346,7 @@ class Bridge(Proxy):
         while self._incoming and self._incoming[-1][0] > self._fed:
             self._lane.discard(Reply(Kind.DATA, self._incoming.pop()[1]))
 
-    def _take(self, size, is_whole):
+    def _take(self, slot, size, is_whole):
         """Up to `size` bytes of one message, or all its rest, and the descriptors passed along."""
         if self.outer.fileno() < 0:
             return failed(Cause.BAD_DESCRIPTOR, "the endpoint is closed")
@@ -367,12 +367,14 @@ class Bridge(Proxy):
             reply = _wire.Message if self._lane.has_messages else Reply
             return reply(Kind.DATA, tuple(passed.pop(0) for _ in range(len(passed))), data)
         ending = self._ending
-        if ending and ending.cause in (Cause.WRITER_LOST, Cause.SKIPPED):
+        if ending and ending.cause in BEFORE_THE_END:
             self._reset()
             self._ending = Reply(Kind.END)
         elif ending and ending.cause == Cause.CUT_OFF:
             # That is the end of the descriptor, but the stream's own reads may yet get the saved bytes.
             self._is_serving = False
+        if ending and self._lane.loss:
+            return self._ending if slot.has_had_loss else self._lane.loss
         return ending or self._refusal
 
     def _forget_what_was_read(self):
@@ -531,7 +533,7 @@ class Acceptor(Proxy):
         if self._inner.fileno() >= 0 and self._call is None and not self._waiting:
             self._call = self._lane.ask_ahead(Kind.ACCEPT, (_wire.NO_TIMEOUT,))
 
-    def _take(self):
+    def _take(self, _slot):
         if self._inner.fileno() < 0:
             return failed(Cause.BAD_DESCRIPTOR, "the listener is closed")
         waiting, self._waiting = self._waiting, None

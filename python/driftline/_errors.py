@@ -44,6 +44,8 @@ class Cause(enum.IntEnum):
 EXPIRED = (Cause.CANCELLED, Cause.TIMED_OUT, Cause.WOULD_BLOCK)
 #: The node has turned a read away for now, and the stream goes on.
 REFUSED = (Cause.OVERLOADED, Cause.ARBITER_UNAVAILABLE, Cause.TOO_MANY_DESCRIPTORS)
+#: Each reader is told of it once, and then gets the end.
+BEFORE_THE_END = (Cause.WRITER_LOST, Cause.SKIPPED)
 #: The node had no room for the write, or for the one before it.
 NO_ROOM = (Cause.OVERLOADED, Cause.EARLIER_REFUSED)
 

@@ -276,6 +276,25 @@ class Fileno(unittest.TestCase):
                 self.assertEqual(read(9), b"half")
                 self.assertRaises(ConnectionResetError, read, 9)
 
+    def test_each_duplicate_after_fileno_hears_of_a_loss_once(self):
+        first, writer = self.near.pipe()
+        first.fileno()
+        second = first.dup()
+        writer.write(b"half")
+        writer.abort()
+        self.assertEqual(first.recv(9), b"half")
+        for sharer in first, second, first.dup():
+            self.assertRaises(driftline.WriterLost, sharer.recv, 9)
+            self.assertEqual(sharer.recv(9), b"")
+
+    def test_a_duplicate_hears_of_a_loss_that_came_to_its_original_before_fileno(self):
+        first, writer = self.near.pipe()
+        writer.abort()
+        self.assertRaises(driftline.WriterLost, first.recv, 9)
+        self.assertRaises(driftline.WriterLost, first.dup().recv, 9)
+        first.fileno()
+        self.assertRaises(driftline.WriterLost, first.dup().recv, 9)
+
     def test_a_write_that_was_not_saved_fails_the_flush(self):
         reader, writer = self.near.pipe()
         reader.close()
