@@ -1,6 +1,6 @@
 # A shared stream's last reader lost its saved bytes just after a move
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** The only reader of a FIFO, or of a pipe with a duplicate, moved to a node that was neither the holder's nor the standby's. That node was paused or cut off
 for over 4 s before it had a copy. The reader got `Lost` in place of its saved bytes, though no node died. About 3 in 10,000 of the simulator's seeds met it.

@@ -319,9 +319,9 @@ fn read_jobs_on(rig: &Rig, node: &str, word: &str, script: &str) -> Job {
     job
 }
 
-/// Two nodes that are paused look like two that are dead, and then the program is due its end.
+/// A `cat` that was given an end would exit, and a last reader that exits frees the saved bytes.
 #[test]
-fn a_sharer_that_is_cut_off_from_both_copies_is_told_so_and_leaves_the_bytes_to_another() {
+fn a_sharer_that_is_cut_off_from_both_copies_is_told_so_and_gets_its_bytes_when_they_are_back() {
     let rig = Rig::new();
     let idle = read_jobs_on(&rig, "n0", "exec", "exec sleep 600");
     rig.start("--stdout-fifo jobs", "printf saved").finish().expect(0, &[]);
@@ -340,11 +340,6 @@ fn a_sharer_that_is_cut_off_from_both_copies_is_told_so_and_leaves_the_bytes_to_
     rig.write("go", "");
     reader.await_said(&["out of reach"], 1);
     pids.for_each(|pid| kill_process(pid, Signal::CONT).unwrap());
-    assert_eq!(reader.finish().expect(125, &[]), "");
-    // The waking holder may grant the refused read, and gets the bytes back when it asks after that.
-    eventually("the bytes are queued", || {
-        rig.list("streams jobs").iter().any(|it| it["queued_bytes"] == 5)
-    });
-    assert_eq!(rig.start("--stdin-fifo jobs", "cat").finish().stdout, b"saved");
+    assert_eq!(reader.finish().expect(125, &[]), "saved");
     idle.signal(Signal::TERM);
 }
