@@ -65,7 +65,6 @@ pub(crate) const EARLY_SEAL_BYTES_MAX: u64 = 1 << 20;
 pub(crate) const CALLS_MAX: usize = 1 << 16;
 pub(crate) const PARCELS_MAX: usize = 253;
 pub(crate) const NAME_BYTES_MAX: usize = 255;
-pub(crate) const SET_ASIDE_MAX: usize = 256;
 pub(crate) const DESKS: usize = 32;
 /// The most nodes that one warning to a stream's readers names.
 pub(crate) const SUSPECTS_MAX: usize = 32;

@@ -3,14 +3,14 @@
 //! A trail is *spent* if it leads to a node that would say "gone" too, or if the reader and the inbox have
 //! found each other. Any other review goes unanswered, and is made again later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::context::Context;
 use crate::endpoints::Endpoints;
 use crate::id::NodeId;
 use crate::moving::Moves;
 use crate::stream::{Epoch, Party, Successor};
-use crate::wire::{Lead, Message, Review};
+use crate::wire::{Lead, Message, Review, Trail};
 
 enum Finding {
     Needed,
@@ -21,7 +21,14 @@ enum Finding {
 pub(crate) fn begin(cx: &mut Context, endpoints: &mut Endpoints) {
     let mut reviews = endpoints.inboxes.review_trails(cx.limits.trails);
     reviews.extend(endpoints.references.review_trails(cx.limits.trails));
-    pass_on(cx, cx.id, reviews.into_iter().map(|it| (it, Finding::LeadsOn(it.lead))).collect());
+    let mut findings =
+        Vec::from_iter(reviews.into_iter().map(|it| (it, Finding::LeadsOn(it.lead))));
+    // An end is known to its inbox before it leaves its first owner's node, or else it died there.
+    for it in endpoints.inboxes.review_deliveries(cx.limits.trails) {
+        let is_dead = cx.peers.is_dead(it.lead.node());
+        findings.push((it, if is_dead { Finding::Spent } else { Finding::LeadsOn(it.lead) }));
+    }
+    pass_on(cx, cx.id, findings);
 }
 
 /// The nodes off the roster that trails lead to, once those take up half of the room. Only an operator can end them.
@@ -44,12 +51,18 @@ pub(crate) fn on_reviews(
     pass_on(cx, keeper, findings);
 }
 
-pub(crate) fn on_spent(endpoints: &mut Endpoints, spent: Vec<Review>) {
-    for Review { place, lead } in spent {
-        match lead {
-            Lead::Inbox(..) => endpoints.inboxes.forget_trail(place),
-            Lead::Reader(..) => endpoints.references.forget_trail(place),
+pub(crate) fn on_spent(cx: &mut Context, endpoints: &mut Endpoints, spent: Vec<Review>) {
+    let mut deliveries = BTreeMap::<_, BTreeSet<_>>::new();
+    for review in spent {
+        match review.trail {
+            Trail::Inbox(place) => endpoints.inboxes.forget_trail(place),
+            Trail::Reader(place) => endpoints.references.forget_trail(place),
+            Trail::Delivery(place) => endpoints.inboxes.forget_delivery(place),
+            Trail::DeliveryFrom(inbox, end) => _ = deliveries.entry(inbox).or_default().insert(end),
         }
+    }
+    for (inbox, ends) in deliveries {
+        endpoints.inboxes.forget_deliveries_from(cx, inbox, ends);
     }
 }
 

@@ -3,7 +3,7 @@
 //! Any part may read the table. Every change goes through a method here, which keeps the budget and
 //! the indexes in step.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::ops::Deref;
 
@@ -18,10 +18,8 @@ use crate::driver::Effect;
 use crate::id::{InboxId, NodeId, ReferenceId, Table};
 use crate::stream::Address;
 use crate::timing::NAME_LAG;
+use crate::trails::Trails;
 use crate::wire::*;
-
-/// Of so many passed ends a node remembers where they were read, after their carriers have left it.
-const DELIVERED_MAX: usize = 4_096;
 
 /// Saves most writes an allocation. Clearing a larger table would cost them more than that.
 const CHANGED_ROOM_KEPT: usize = 16;
@@ -37,8 +35,8 @@ pub(super) struct Holders {
     /// Holders that need looking at on every tick. The rest wait for a sweep.
     ticking: BTreeSet<InboxId>,
     resting: Resting<InboxId>,
-    /// Where the passed ends were read, of the inboxes that have left this node lately. The latest first.
-    delivered: VecDeque<(ReferenceId, NodeId)>,
+    /// Where the passed ends were read, of the inboxes that have left this node.
+    pub delivered: Trails<ReferenceId, NodeId>,
 }
 
 impl Deref for Holders {
@@ -52,10 +50,6 @@ impl Deref for Holders {
 impl Holders {
     pub fn salvage_of(&self, lost: InboxId) -> Option<InboxId> {
         self.salvages.get(&lost).copied()
-    }
-
-    pub fn delivered_by_departed(&self) -> impl Iterator<Item = (ReferenceId, NodeId)> {
-        self.delivered.iter().copied()
     }
 
     pub fn insert(&mut self, cx: &mut Context, holder: Holder) {
@@ -78,8 +72,7 @@ impl Holders {
         let holder = self.holders.swap_remove(&id)?;
         self.ticking.remove(&id);
         holder.rests_with.inspect(|&partner| self.resting.remove(partner, id));
-        holder.ledger.delivered().for_each(|end| self.delivered.push_front(end));
-        self.delivered.truncate(DELIVERED_MAX);
+        holder.ledger.delivered().for_each(|(end, node)| self.delivered.insert(end, node));
         holder.ledger.salvages().and_then(|lost| self.salvages.remove(&lost));
         if holder.state.is_stalled() {
             cx.effects.push(Effect::Stalled { inbox: id, is_stalled: false });

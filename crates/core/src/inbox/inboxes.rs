@@ -129,9 +129,9 @@ impl Inboxes {
     /// A sender names the holder that gave it its receipt, which may have got the inbox after the read.
     pub fn true_keeper(&self, Party { reference, epoch }: Party) -> Option<Successor> {
         let Keeper::Carrier(_) = epoch.keeper else { return None };
-        let here = self.ledgers().flat_map(|(_, ledger, _)| ledger.delivered());
-        let (_, node) =
-            here.chain(self.holders.delivered_by_departed()).find(|it| it.0 == reference)?;
+        let mut here = self.ledgers().flat_map(|(_, ledger, _)| ledger.delivered());
+        let found = here.find(|it| it.0 == reference).map(|it| it.1);
+        let node = found.or(self.holders.delivered.get(reference))?;
         Some(Successor { node, keeper: Keeper::Owner })
     }
 

@@ -3,9 +3,15 @@
 use std::collections::BTreeSet;
 
 use super::inboxes::Inboxes;
-use crate::id::{InboxId, NodeId};
-use crate::stream::Address;
-use crate::wire::{Lead, Review};
+use crate::context::Context;
+use crate::id::{InboxId, NodeId, ReferenceId};
+use crate::ledger::Command;
+use crate::limits::PARCELS_MAX;
+use crate::stream::{Address, Epoch, Keeper, Party};
+use crate::wire::{Lead, Review, Trail};
+
+/// An inbox that has carried no more ends than this causes no review.
+const DELIVERIES_UNREVIEWED: usize = 2 * PARCELS_MAX;
 
 impl Inboxes {
     pub fn trails(&self) -> usize {
@@ -22,7 +28,37 @@ impl Inboxes {
 
     pub fn review_trails(&mut self, kept: usize) -> Vec<Review> {
         let due = self.absent.trails.review(kept).into_iter();
-        due.map(|(place, inbox, to)| Review { place, lead: Lead::Inbox(inbox, to) }).collect()
+        due.map(|(at, inbox, to)| Review { trail: Trail::Inbox(at), lead: Lead::Inbox(inbox, to) })
+            .collect()
+    }
+
+    /// The older notes of where passed ends were read. The inbox of such an end asks here until it has
+    /// heard from the end's owner, which can take any time.
+    pub fn review_deliveries(&mut self, kept: usize) -> Vec<Review> {
+        let departed = self.holders.delivered.review(kept).into_iter();
+        let departed = departed.map(|(place, end, node)| (Trail::Delivery(place), end, node));
+        let held = self.holders.values().flat_map(|holder| {
+            let due = holder.ledger.delivered().skip(DELIVERIES_UNREVIEWED);
+            due.map(|(end, node)| (Trail::DeliveryFrom(holder.id, end), end, node))
+        });
+        let review = |(trail, reference, node)| Review {
+            trail,
+            lead: Lead::Reader(node, Party { reference, epoch: Epoch::first(Keeper::Owner) }),
+        };
+        departed.chain(held).map(review).collect()
+    }
+
+    pub fn forget_delivery(&mut self, place: u64) {
+        self.holders.delivered.forget(place);
+    }
+
+    pub fn forget_deliveries_from(
+        &mut self,
+        cx: &mut Context,
+        inbox: InboxId,
+        ends: BTreeSet<ReferenceId>,
+    ) {
+        self.holders.update(cx, inbox, |it, cx| it.apply(cx, Command::ForgetDelivered(ends)));
     }
 
     pub fn forget_trail(&mut self, place: u64) {

@@ -9,10 +9,9 @@ use std::mem::take;
 use serde::{Deserialize, Serialize};
 
 use super::seat::{Reading, Unconfirmed};
-use super::{Aftermath, Ledger, OVERTAKEN, Rare, Seat};
+use super::{Aftermath, Ledger, OVERTAKEN, Seat};
 use crate::call::Framing;
 use crate::id::{NodeId, ReferenceId};
-use crate::limits::SET_ASIDE_MAX;
 use crate::stream::{Custody, Gap, Grant, Keeper, Parcel, Successor};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -164,18 +163,9 @@ impl Ledger {
         grant.maybe_delivered |= maybe_delivered;
         self.losses.set_aside = self.losses.set_aside.saturating_add(1);
         self.hold(grant.len() as u64, false);
-        let Rare { set_aside, gap, salvages, .. } = &mut **self.rare.get_or_insert_default();
         let claim = claimant.map(|reader| Claim { reader, node, parcels, is_reported: true });
+        let set_aside = &mut self.rare.get_or_insert_default().set_aside;
         set_aside.push_back(SetAside { grant, place, offset, claim, borrower: None });
-        // Those that a reader may yet claim are bounded by the seats, and are never dropped.
-        if set_aside.len() > SET_ASIDE_MAX
-            && salvages.is_none()
-            && let Some(at) = set_aside.iter().position(|it| it.claim.is_none())
-            && let Some(oldest) = set_aside.remove(at)
-        {
-            *gap = (*gap).max(Some(oldest.gap()));
-            self.free(oldest.grant.len() as u64, false);
-        }
     }
 
     /// Leaves to `Recover` the grants that no reader can claim any more.

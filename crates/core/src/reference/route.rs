@@ -7,9 +7,6 @@ use crate::id::NodeId;
 use crate::stream::Address;
 use crate::wire::SealedRoute;
 
-/// Beyond so many, a route remembers the holder that last answered it and the latest nodes.
-const FORMER_MAX: usize = 16;
-
 #[derive(Debug)]
 pub(crate) struct Route {
     hint: Address,
@@ -155,9 +152,6 @@ impl Route {
     pub fn remember(&mut self, node: NodeId) {
         if !self.former.contains(&node) {
             self.former.push(node);
-        }
-        if self.former.len() > FORMER_MAX {
-            self.former.remove(1);
         }
     }
 }

@@ -7,6 +7,7 @@ mod asking;
 mod bad_input;
 mod census;
 mod crowded;
+mod deliveries;
 mod doubting;
 mod draining;
 mod endings;

@@ -1,0 +1,75 @@
+//! A passed end is found, however many others were read while its inbox had not heard from its owner.
+
+use crate::support::*;
+
+const ENDS_PER_MESSAGE: usize = 253;
+
+/// Node 0 passes copies of `end` to node 1, whose frames to the sender and to the inbox of `end`, on
+/// node 2, are held. Returns the carrier's two sides, and what has been read from it.
+fn pass_unheard(s: &mut Scenario, end: End, messages: usize) -> (Vec<End>, End, Vec<End>) {
+    let Ok(Reply::Pair(reader, writer)) = s.call(end.process, Request::Pipe) else { panic!() };
+    let [reader, writer] = [reader, writer].map(|it| End { descriptor: it.descriptor, ..end });
+    let receiver = s.hand_over(reader, 1);
+    let mut senders = vec![writer];
+    for _ in 1..messages {
+        let call = s.start(end.process, Request::Duplicate(writer.descriptor));
+        senders.push(s.opened(end.process, call));
+    }
+    for &sender in &senders {
+        s.write(sender, 8).unwrap();
+        s.read(receiver, 8).unwrap();
+    }
+    s.run(2 * SECOND);
+    [0, 2].into_iter().for_each(|to| s.hold(all_frames(1, to)));
+    let mut taken = Vec::new();
+    for &sender in &senders {
+        s.start_pass(sender, 8, vec![end.descriptor; ENDS_PER_MESSAGE]);
+        let read = s.start_read(receiver, 8);
+        let Ok(Reply::Data { passed, .. }) = s.result(read) else { panic!("no message") };
+        taken.extend(passed.iter().map(|it| End { descriptor: it.descriptor, ..receiver }));
+    }
+    (senders, receiver, taken)
+}
+
+fn failed_writes(s: &mut Scenario, ends: &[End]) -> usize {
+    let writes = Vec::from_iter(ends.iter().map(|&end| s.start_write(end, 8)));
+    writes.into_iter().filter(|&write| s.result(write).is_err()).count()
+}
+
+#[test]
+fn ends_outlast_a_move_of_their_carrier_before_its_receipts() {
+    let mut s = lossless(4);
+    let (writer, _) = s.pipe(0, 2);
+    let (_, receiver, taken) = pass_unheard(&mut s, writer, 3);
+    s.hand_over(receiver, 3);
+    s.run(1_200 * MS);
+    s.release_all();
+    assert_eq!(failed_writes(&mut s, &taken), 0);
+}
+
+#[test]
+fn so_they_do_if_the_carrier_has_ended_by_the_time_that_their_inbox_asks() {
+    let mut s = lossless(4);
+    let (writer, _) = s.pipe(0, 2);
+    let (senders, receiver, taken) = pass_unheard(&mut s, writer, 3);
+    s.hold(all_frames(0, 2));
+    let receiver = s.hand_over(receiver, 3);
+    senders.into_iter().chain([receiver]).for_each(|end| s.close(end).unwrap());
+    s.release(all_frames(0, 2));
+    s.run(500 * MS);
+    s.release_all();
+    assert_eq!(failed_writes(&mut s, &taken), 0);
+}
+
+#[test]
+fn the_older_ones_are_reviewed_until_their_inbox_has_heard_from_their_owner() {
+    let mut s = lossless(4);
+    let (writer, _) = s.pipe(0, 2);
+    let (_, receiver, _) = pass_unheard(&mut s, writer, 3);
+    s.hand_over(receiver, 3);
+    s.release_all();
+    s.run(3 * SECOND);
+    let reviews = s.delivered(frames("review-trails"));
+    s.run(3 * SECOND);
+    assert!(reviews > 0 && s.delivered(frames("review-trails")) == reviews);
+}
