@@ -200,6 +200,8 @@ class _MovableSession(Session):
         self._thread = threading.get_ident()
         #: The program as its step began: none while it starts, or why it could not be saved.
         self._saved = None
+        #: How many descriptors it had yet to take from its parent then.
+        self._inherited_then = 0
         #: The step's jobs so far: each one's fingerprint, and its reply or else the job.
         self._journal, self._journal_bytes = [], 0
         #: What is left of the journal that it arrived with, last first.
@@ -208,14 +210,14 @@ class _MovableSession(Session):
 
     def restore(self, program_class):
         state = self._run_aside("expect", Kind.RESTORE).data
-        books, dropped, self._saved, journal, idle = pickle.loads(state)
+        books, dropped, self._saved, self._inherited_then, journal, idle = pickle.loads(state)
         self._replay = journal[::-1]
         drop = _endings.drop(_endings.handled())
         dropped = [(endpoint, drop._replace(is_lost=is_lost)) for endpoint, is_lost in dropped]
         self._run_aside("adopt", books, dropped, [it for _, it in journal if isinstance(it, Job)])
         if self._saved is None:
             return None
-        self.inherited, Endpoint.restoring = 0, self
+        self.inherited, Endpoint.restoring = self._inherited_then, self
         try:
             program = program_class.restore(self._saved)
         finally:
@@ -235,7 +237,7 @@ class _MovableSession(Session):
             self._saved = "it is exiting" if program is None else bytes(program.save())
         except Exception as error:
             self._saved = f"{type(error).__name__}: {error}"
-        self._thread = thread
+        self._thread, self._inherited_then = thread, self.inherited
         # The step has succeeded, so what it dropped is to be closed.
         if caller := self._caller():
             self._pump.post(self._link.begin, Job("nothing", ()), caller)
@@ -295,7 +297,7 @@ class _MovableSession(Session):
         # The target would never hear of an endpoint that the collector has yet to find.
         gc.collect()
         problem = problem or _flush_files()
-        self._hold("save", freeze, (self._saved, list(self._journal), idle), problem)
+        self._hold("save", freeze, (self._saved, self._inherited_then, list(self._journal), idle), problem)
 
     def _hold(self, action, *arguments):
         """Gives the node its answer, and returns only if the process is to go on here.

@@ -97,7 +97,9 @@ def timeout(seconds):
 
 def command(argv, cwd, env):
     """The count of arguments, and the bytes."""
-    words = [os.path.abspath(cwd), *argv, *(f"{name}={value}" for name, value in env.items())]
+    # A step that starts a child must make the same call on a move's target, whose node sets these two anew.
+    pairs = (f"{name}={value}" for name, value in env.items() if name not in ("DRIFTLINE_SOCKET", "DRIFTLINE_STARTED_BY"))
+    words = [os.path.abspath(cwd), *argv, *sorted(pairs)]
     words += _umask()
     data = b"".join(os.fsencode(word) + b"\0" for word in words)
     if not argv or data.count(0) != len(words) or len(data) > 256 << 10:

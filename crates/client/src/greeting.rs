@@ -96,6 +96,8 @@ pub(crate) fn describe(command: &process::Command) -> Command {
             None => environment.remove(name),
         };
     }
+    // Each node sets these anew, so a step that starts a child would make another call on a move's target.
+    environment.retain(|name, _| name != SOCKET_VARIABLE && name != STARTED_VARIABLE);
     let here = env::current_dir().unwrap_or_else(|_| "/".into());
     let pair = |(name, value)| OsString::from_iter([name, "=".into(), value]);
     Command {

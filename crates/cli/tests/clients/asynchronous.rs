@@ -15,6 +15,7 @@ use crate::rig::{Rig, cause, pattern};
 crate::tests! {
     no_byte_is_lost_with_a_dropped_read_or_write,
     no_connection_is_lost_with_a_dropped_accept,
+    a_dropped_opening_of_a_fifo_goes_to_the_next_or_is_lost,
     a_dropped_read_leaves_later_bytes_to_other_sharers,
     receive_cuts_the_bytes_of_a_larger_dropped_read_and_no_message,
     many_tasks_share_one_connection,
@@ -61,6 +62,32 @@ fn no_byte_is_lost_with_a_dropped_read_or_write() {
             }
         }
         assert!(read == all);
+    });
+}
+
+fn a_dropped_opening_of_a_fifo_goes_to_the_next_or_is_lost() {
+    on_a_cluster(async |_, near, far| {
+        for (name, tries_again) in [("again", true), ("never", false)] {
+            let from = far.open_fifo(name, Direction::Read).await.unwrap();
+            let mut opening = Box::pin(near.open_fifo(name, Direction::Write));
+            if poll_fn(|cx| Poll::Ready(opening.as_mut().poll(cx))).await.is_ready() {
+                continue;
+            }
+            // It is too late to call it off then.
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            drop(opening);
+            if tries_again {
+                let early = tokio::time::timeout(Duration::from_millis(100), from.receive(9)).await;
+                assert!(early.is_err(), "the stream has ended");
+                let to = near.open_fifo(name, Direction::Write).await.unwrap();
+                to.send("whole").await.unwrap();
+                to.close().await.unwrap();
+                assert_eq!(from.receive(9).await.unwrap().unwrap().data, "whole");
+            } else {
+                assert_eq!(cause(from.receive(9).await), Cause::WriterLost);
+            }
+            assert!(from.receive(9).await.unwrap().is_none());
+        }
     });
 }
 

@@ -30,6 +30,7 @@ crate::tests! {
     a_source_that_dies_in_the_restore_loses_it_and_its_copy,
     an_original_that_cannot_say_why_it_stops_runs_no_handler,
     a_large_state_moves,
+    a_step_that_has_started_a_child_moves_and_still_gets_what_it_has_inherited,
     one_that_says_hello_only_once_it_has_its_state_is_not_waited_for,
     closes_stay_required_after_a_move_and_the_end_closes_the_state,
     on_tokio_no_byte_is_lost_or_repeated_while_bytes_flow,
@@ -386,4 +387,19 @@ fn a_node_is_joined_by_its_name() {
     let (rig, mut command) = (Rig::start(), role("by name"));
     command.env("DRIFTLINE_DIR", rig.0.dir()).env("DRIFTLINE_SOCKET", rig.socket(0));
     assert_eq!(command.output().unwrap().stdout, b"n2\n");
+}
+
+fn a_step_that_has_started_a_child_moves_and_still_gets_what_it_has_inherited() {
+    late(&role("latecomer"));
+}
+
+pub fn late(latecomer: &Command) {
+    let rig = Rig::start();
+    let node = rig.node(0);
+    let (from, to) = node.pipe().unwrap();
+    let id = node.spawn(latecomer, vec![to.into()], None).unwrap();
+    node.open_fifo("ready", Direction::Read).unwrap().read_exact(&mut [0]).unwrap();
+    rig.move_around(id, 2);
+    node.open_fifo("go", Direction::Write).unwrap().send(b"!").unwrap();
+    assert_eq!(io::read_to_string(from).unwrap(), "hello");
 }

@@ -15,6 +15,7 @@ pub fn run(role: &str) -> io::Result<()> {
         "server" => driftline_client::run::<Server>(),
         "large writer" => driftline_client::run::<LargeWriter>(),
         "strict" => driftline_client::run::<Strict>(),
+        "latecomer" => driftline_client::run::<Latecomer>(),
         "forgetful" => forgetful(),
         "preoccupied" => preoccupied(),
         "by name" => {
@@ -77,6 +78,29 @@ async fn preoccupied() -> io::Result<()> {
     peer.send("2").await?;
     request.hand_over(&peer);
     Ok(node.exit().await?)
+}
+
+/// Starts a child, and takes its inherited stream only once the FIFO "go" has a byte.
+#[derive(Serialize, Deserialize)]
+struct Latecomer(Stream);
+
+impl Movable for Latecomer {
+    type Outcome = ();
+
+    fn start(node: &Node) -> io::Result<Self> {
+        Ok(Self(node.open_fifo("go", Direction::Read)?))
+    }
+
+    fn step(&self, node: &Node) -> io::Result<()> {
+        node.spawn(&process::Command::new("true"), Vec::new(), None)?;
+        node.open_fifo("ready", Direction::Write)?.send(b"!")?;
+        (&self.0).read_exact(&mut [0])?;
+        Ok(node.inherited().into_iter().try_for_each(|it| Stream::from(it).send(b"hello"))?)
+    }
+
+    fn apply(&mut self, (): ()) -> ControlFlow<()> {
+        ControlFlow::Break(())
+    }
 }
 
 /// Copies its input to its output in records, and at the end says how many bytes that was. The file

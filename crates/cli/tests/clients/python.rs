@@ -26,6 +26,7 @@ crate::tests! {
     a_failed_save_or_restore_leaves_it_on_its_source,
     an_original_that_cannot_say_why_it_stops_runs_no_handler,
     what_steps_wrote_to_a_file_outlives_a_move,
+    a_step_that_has_started_a_child_moves_and_still_gets_what_it_has_inherited,
     a_fileno_gives_the_saved_bytes_after_a_wait_for_a_verdict,
     a_stream_with_a_fileno_gets_its_saved_bytes_after_it_was_cut_off,
     a_write_ahead_that_was_refused_says_only_once_to_try_again,
@@ -116,6 +117,10 @@ fn what_steps_wrote_to_a_file_outlives_a_move() {
     ours.half_close(Direction::Write).unwrap();
     let copied = || fs::read_to_string(&copy).ok().filter(|it| it.ends_with("end\n"));
     assert_eq!(eventually("its last line", copied), "one\ntwo\nend\n");
+}
+
+fn a_step_that_has_started_a_child_moves_and_still_gets_what_it_has_inherited() {
+    moves::late(&python("tests/latecomer.py"));
 }
 
 /// Waits until `stalled_reader.py` has taken a step, and lets it take the next after `meanwhile`.

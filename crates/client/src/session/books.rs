@@ -4,6 +4,8 @@
 //! A reply that takes something from a stream goes to the descriptor's lane and not to the caller.
 //! So a caller can go away at any moment, and the next one finds what it would have had.
 
+mod openings;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::replace;
 use std::task::{Poll, Waker, ready};
@@ -12,6 +14,7 @@ use bytes::Bytes;
 use driftline_local::{Cause, Encoder, Frame, Kind};
 use serde::{Deserialize, Serialize};
 
+use self::openings::Opening;
 use crate::{Error, Result};
 
 /// How far writes may run ahead of being saved, on one descriptor: twice a node's own window, or
@@ -29,6 +32,7 @@ pub(crate) struct Books {
     /// Replies that wait for their callers.
     replies: BTreeMap<u64, Result<Reply>>,
     lanes: BTreeMap<u64, Lane>,
+    openings: Vec<Opening>,
     exit: Exit,
     /// The program has said that only `close` and `exit` end anything in good order.
     pub requires_close: bool,
@@ -108,6 +112,9 @@ enum Purpose {
         writes: Option<u64>,
     },
     Nobody,
+    /// The opening of a FIFO whose caller has gone away, and the wait for which that is kept.
+    Opening,
+    OpeningsAlarm,
     /// A write whose caller has gone away.
     Unawaited(u64),
     /// The call that carries out a descriptor's fate, or the pause before it is made again.
@@ -391,6 +398,7 @@ impl Books {
         if self.exit == Exit::NotYet {
             self.exit = Exit::Begun;
         }
+        self.give_openings_up(|_| true);
         for descriptor in Vec::from_iter(self.lanes.keys().copied()) {
             self.lose_if_cut_short(descriptor);
             for slot in [Slot::Read, Slot::Accept] {
@@ -517,6 +525,8 @@ impl Books {
             {
                 self.make(Kind::Wait, &[RETRY_MICROS], &[], Purpose::Pause(descriptor));
             }
+            Some(Purpose::Opening) => self.on_opened(call, result),
+            Some(Purpose::OpeningsAlarm) => self.give_openings_up(|alarm| alarm == call),
             Some(Purpose::Parting(descriptor)) => self.strike(descriptor),
             Some(Purpose::Pause(descriptor)) => {
                 self.lanes.entry(descriptor).and_modify(|lane| lane.parting = false);
@@ -569,11 +579,11 @@ impl Books {
         self.discard(reply, untaken(slot == Slot::Accept));
     }
 
-    /// A call that has to end first: a write ahead, a read, an accept, or a part of losing a descriptor.
+    /// A call that has to end first: a write ahead, a read, an accept, an opening, or a part of losing a descriptor.
     fn call_before_exit(&self) -> Option<u64> {
         let is_lost = |it| self.lanes.get(it).is_some_and(|lane| lane.fate == Some(Fate::Lost));
         let holds_up = |purpose| match purpose {
-            &Purpose::Ahead(_) | &Purpose::Retry(_) => true,
+            &Purpose::Ahead(_) | &Purpose::Retry(_) | &Purpose::Opening => true,
             &Purpose::Slot(_, slot) => slot.takes(),
             Purpose::Parting(descriptor) | Purpose::Pause(descriptor) => is_lost(descriptor),
             _ => false,
@@ -649,6 +659,7 @@ impl Purpose {
         match self {
             Self::Caller { writes, .. } => writes == Some(descriptor),
             Self::Unawaited(on) | Self::Ahead(on) | Self::Slot(on, _) => on == descriptor,
+            Self::Opening | Self::OpeningsAlarm => false,
             Self::Nobody | Self::Retry(_) | Self::Parting(_) | Self::Pause(_) => false,
         }
     }

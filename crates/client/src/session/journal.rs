@@ -16,6 +16,8 @@ pub(crate) struct Journal {
     entries: Vec<Entry>,
     /// The call that the unfinished operation has made, if it waits for one of its own.
     pub call: Option<u64>,
+    /// How many descriptors the program had yet to take from its parent, as the step began.
+    pub inherited: u64,
     bytes: usize,
     /// How many entries this run of the step has reached.
     #[serde(skip)]
@@ -37,9 +39,9 @@ pub(super) enum Turn {
 }
 
 impl Journal {
-    pub fn clear(&mut self) {
+    pub fn begin_step(&mut self, inherited: u64) {
         self.entries.clear();
-        (self.bytes, self.reached) = (0, 0);
+        (self.bytes, self.reached, self.inherited) = (0, 0, inherited);
     }
 
     pub fn is_replaying(&self) -> bool {

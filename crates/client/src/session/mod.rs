@@ -275,8 +275,12 @@ impl Session {
 
     async fn unrecorded_call(&self, kind: Kind, numbers: &[u64], data: &[u8]) -> Result<Reply> {
         check_size(numbers, data)?;
+        let fifos_end = (kind == Kind::OpenFifo).then(|| numbers[0]);
         let call = if let Mode::Tokio(_) = self.mode {
             self.with(|books| {
+                if let Some(call) = fifos_end.and_then(|end| books.resume_opening(end, data)) {
+                    return Ok(call);
+                }
                 let call = books.enter(kind, numbers)?;
                 books.outgoing.push(kind, numbers, &[Bytes::copy_from_slice(data)]);
                 Ok(call)
@@ -284,7 +288,12 @@ impl Session {
         } else {
             self.link.lend(kind, numbers, data)?
         };
-        let unfinished = Unless(Some(|| self.with(|books| books.forget(call))));
+        let unfinished = Unless(Some(|| {
+            self.with(|books| match fifos_end {
+                Some(end) => books.keep_opening(call, end, data),
+                None => books.forget(call),
+            })
+        }));
         let reply = self.until(|books, waker| books.poll_reply(call, waker)).await;
         unfinished.finished();
         reply

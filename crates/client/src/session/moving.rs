@@ -59,10 +59,10 @@ impl Session {
         ours.stage = Stage::Held;
         let ((books, journal, started), program): ((Books, Journal, bool), _) =
             postcard::take_from_bytes(state).map_err(other_version)?;
-        (ours.books, ours.journal) = (books, Some(journal));
         if started {
-            self.inherited.store(0, Ordering::Relaxed);
+            self.inherited.store(journal.inherited, Ordering::Relaxed);
         }
+        (ours.books, ours.journal) = (books, Some(journal));
         Ok(started.then(|| state.slice_ref(program)))
     }
 
@@ -90,7 +90,8 @@ impl Session {
 
     pub fn between_steps(&self) {
         let mut state = self.link.lock();
-        state.journal.iter_mut().for_each(Journal::clear);
+        let inherited = self.inherited.load(Ordering::Relaxed);
+        state.journal.iter_mut().for_each(|journal| journal.begin_step(inherited));
         // A step that never had to wait has not heard of a move.
         if self.link.news.load(Ordering::Relaxed) == NEWS_SEEN.get() {
             self.link.receive(&mut state);
