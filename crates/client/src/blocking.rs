@@ -172,7 +172,8 @@ impl Stream {
 
     /// A read for one program that is all of the stream's readers, and has had its first `offset` bytes.
     /// The bytes stay in the stream until an offset past them is asked for, so a call that fails can be
-    /// made again through any duplicate.
+    /// made again through any duplicate. From then on the stream's writes wait for a verdict of the arbiter,
+    /// however long, where those of other streams would fail.
     pub fn receive_at(&self, offset: u64, max: usize) -> Result<Option<Bytes>> {
         let numbers = [self.inner.endpoint.descriptor, offset, max as u64];
         // The first reply is empty if the stream held only the bytes before the offset.
