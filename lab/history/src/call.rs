@@ -151,6 +151,8 @@ pub enum Failure {
     BacklogFull,
     ArbiterUnavailable,
     CutOff,
+    /// A duplicate is refused, since its stream finds no node for a copy.
+    NoSecondNode,
 }
 
 impl Request {

@@ -169,7 +169,8 @@ fn failure(error: &core::CallError) -> history::Failure {
         error, core::CallError => history::Failure:
         BadDescriptor Busy NoSuchProcess TooLarge Invalid WouldBlock TimedOut Cancelled
         EarlierRefused Overloaded BrokenPipe Lost Unknown WriterLost NameInUse NoSuchName WrongKind
-        ConnectionRefused BacklogFull ArbiterUnavailable CutOff; TooMuchShared => Overloaded;
+        ConnectionRefused BacklogFull ArbiterUnavailable CutOff NoSecondNode;
+        TooMuchShared => Overloaded;
         OverQuota => Overloaded; QuotaDeadlock => Overloaded; Skipped => WriterLost; Forfeited => WriterLost
     )
 }

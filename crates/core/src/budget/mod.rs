@@ -8,17 +8,19 @@
 //! While other accounts hold much, an account has fewer bytes than its quota: see [`Shares`].
 
 mod pool;
+mod turnover;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::pool::{Pool, Tally};
+pub(crate) use self::turnover::{Store, Turnover};
 use crate::limits::{Limits, WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::shares::Shares;
 
 /// So that an account which is full can still pass an order, a report, or an end that could empty it.
-const SMALL_WRITE_BYTES: u64 = 1 << 10;
+pub(crate) const SMALL_WRITE_BYTES: u64 = 1 << 10;
 /// Enough for the largest write to be queued.
 const FLOOR_BYTES_MIN: u64 = WRITE_BYTES_MAX as u64 * 3 / 2;
 const FLOOR_REFERENCES_MIN: u64 = 16;
@@ -66,6 +68,7 @@ pub(crate) struct Budget {
     pub exposed: Pool,
     /// The bytes of the inboxes that are held here, and are being offered or sent to a new mirror.
     copying_bytes: u64,
+    pub turnover: Turnover,
     pub quota: Quota,
     accounts: BTreeMap<Account, Held>,
     /// The sum of `accounts`.
@@ -113,6 +116,7 @@ impl Budget {
             shared: Pool::new(limits),
             exposed: Pool::new(limits),
             copying_bytes: 0,
+            turnover: Turnover::default(),
             quota,
             accounts: BTreeMap::new(),
             accounted: Held::NOTHING,

@@ -38,7 +38,7 @@ impl Inboxes {
 }
 
 impl Holder {
-    fn is_exposed(&self) -> bool {
+    pub(super) fn is_exposed(&self) -> bool {
         self.shared && !self.ledger.is_pinned()
     }
 

@@ -69,7 +69,8 @@ impl Holders {
     }
 
     pub fn remove(&mut self, cx: &mut Context, id: InboxId) -> Option<Holder> {
-        let holder = self.holders.swap_remove(&id)?;
+        let mut holder = self.holders.swap_remove(&id)?;
+        holder.note_turnover(cx);
         self.ticking.remove(&id);
         holder.rests_with.inspect(|&partner| self.resting.remove(partner, id));
         holder.ledger.delivered().for_each(|(end, node)| self.delivered.insert(end, node));
@@ -179,6 +180,8 @@ impl Holders {
         self.by_node.forget();
         let mut unsettled = Vec::new();
         for (&id, holder) in &mut self.holders {
+            holder.report_turnover(cx);
+            holder.note_if_alone(cx.now);
             holder.seek_stragglers(cx);
             holder.publish_for_stragglers(cx);
             if holder.ledger.parcels().next().is_some() {

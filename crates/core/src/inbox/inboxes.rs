@@ -169,6 +169,11 @@ impl Inboxes {
         self.holders.sweep(cx, hint);
     }
 
+    /// Whether the inbox is held here, and can give no duplicate a seat for want of a second node.
+    pub fn finds_no_standby(&self, cx: &Context, inbox: InboxId) -> bool {
+        self.holders.get(&inbox).is_some_and(|holder| holder.finds_no_standby(cx))
+    }
+
     pub fn framing(&self, inbox: InboxId) -> Option<Framing> {
         self.holders.get(&inbox).map(|holder| holder.ledger.framing)
     }

@@ -57,8 +57,8 @@ impl Holder {
             Want::GiveBack { bytes, .. } if is_new && self.ledger.can_take_back(reader, bytes) => {
                 self.apply(cx, Command::EndLoan { reader, unused: bytes })
             }
-            Want::GiveBack { is_abandoned: true, .. } if is_new && has_borrowed => {
-                self.apply(cx, Command::WriteOffLoan { reader });
+            Want::GiveBack { is_abandoned: true, bytes } if is_new && has_borrowed => {
+                self.apply(cx, Command::WriteOffLoan { reader, unused: bytes });
                 self.announce_losses(cx);
             }
             Want::GiveBack { .. } if is_new && self.ledger.borrower() == Some(reader) => {

@@ -56,11 +56,7 @@ impl Ledger {
         self.drop_loan_set_aside(reader);
         let goes_back = self.can_take_back(reader, unused);
         let Some(mut grant) = self.take_loan(reader).filter(|_| goes_back) else { return };
-        let mut used = grant.len() - unused as usize;
-        grant.chunks.retain_mut(|chunk| {
-            used -= chunk.split_to(used.min(chunk.len())).len();
-            !chunk.is_empty()
-        });
+        drop_used(&mut grant, unused);
         self.rejoin(grant);
         // It uses up its claim's number, by which a repeat of that claim is known.
         if let Some(reading) = self.seats.get_mut(reader).and_then(Seat::reading_mut) {
@@ -90,7 +86,14 @@ impl Ledger {
     }
 
     /// The same for a reader that stays. Its next claim must not pass for its word that it used the loan.
-    pub(super) fn abandon_loan(&mut self, reader: ReferenceId, after: &mut Aftermath) {
+    pub(super) fn abandon_loan(&mut self, reader: ReferenceId, unused: u32, after: &mut Aftermath) {
+        if unused == 0 {
+            return self.end_loan(reader, 0);
+        }
+        let reading = self.seats.get_mut(reader).and_then(Seat::reading_mut);
+        let loan = reading.and_then(|reading| reading.loan.as_mut());
+        let used = loan.map_or(0, |loan| drop_used(&mut loan.grant, unused));
+        self.free(used as u64, false);
         self.write_off_loan(reader, Some(Gap::Forfeited), after);
         for it in self.rare.iter_mut().flat_map(|rare| &mut rare.set_aside) {
             it.borrower.take_if(|borrower| *borrower == reader);
@@ -124,4 +127,15 @@ impl Ledger {
         self.free(loan.grant.len() as u64, false);
         Some(loan.grant)
     }
+}
+
+/// Leaves its last `unused` bytes, and returns how many have gone.
+fn drop_used(grant: &mut Grant, unused: u32) -> usize {
+    let used = grant.len().saturating_sub(unused as usize);
+    let mut left = used;
+    grant.chunks.retain_mut(|chunk| {
+        left -= chunk.split_to(left.min(chunk.len())).len();
+        !chunk.is_empty()
+    });
+    used
 }

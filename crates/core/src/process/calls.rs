@@ -89,6 +89,9 @@ impl Calls<'_> {
             &Task::Duplicating(descriptor) if self.awaits_verdict(descriptor) => {
                 self.take_back(call, descriptor, CallError::ArbiterUnavailable)
             }
+            &Task::Duplicating(descriptor) if self.finds_no_standby(descriptor) => {
+                self.take_back(call, descriptor, CallError::NoSecondNode)
+            }
             &Task::Duplicating(descriptor) => {
                 if self.is_seated(descriptor) && !self.refuse_if_denied(call, descriptor) {
                     self.complete(call, self.opened(descriptor).map(Reply::Opened));
@@ -266,6 +269,12 @@ impl Calls<'_> {
         };
         let halves = self.process.descriptors.get(duplicate).map(|it| self.endpoints.halves(it));
         halves.into_iter().flatten().any(|it| it.tether.is_unborn() && is_stalled(it.tether.inbox))
+    }
+
+    fn finds_no_standby(&self, duplicate: Descriptor) -> bool {
+        let halves = self.process.descriptors.get(duplicate).map(|it| self.endpoints.halves(it));
+        let mut unborn = halves.into_iter().flatten().filter(|it| it.tether.is_unborn());
+        unborn.any(|it| self.endpoints.inboxes.finds_no_standby(self.cx, it.tether.inbox))
     }
 
     pub fn owner(&self) -> (ProcessId, Account) {

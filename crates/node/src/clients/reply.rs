@@ -92,7 +92,7 @@ impl From<CallError> for Failure {
             CallError::ConnectionRefused => Cause::ConnectionRefused,
             CallError::BacklogFull => Cause::BacklogFull,
             CallError::ArbiterUnavailable => Cause::ArbiterUnavailable,
-            CallError::CutOff => Cause::CutOff,
+            CallError::CutOff | CallError::NoSecondNode => Cause::CutOff,
         };
         Self(cause, error.to_string())
     }

@@ -68,6 +68,11 @@ pub fn check_call(case: &Case, call: &Call) -> Verdict {
         Failure::Cancelled => call.cancelled || call.misdirected || closed(),
         Failure::EarlierRefused => follows_refusal(case, call),
         Failure::Overloaded => overloaded(),
+        // It takes the place of a wait, and needs the same excuse.
+        Failure::NoSecondNode => {
+            let needed = Dependencies::new(case, lately).process(caller).call(call);
+            matches!(call.request, Request::Duplicate(_)) && needed.hindrances().meets(lately)
+        }
         Failure::NameInUse | Failure::WrongKind => may_be_taken(case, call),
         Failure::NoSuchName => {
             shaken() || !is_served(case, name, caller, during) || may_be_unkept(case, name, lately)

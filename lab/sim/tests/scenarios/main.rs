@@ -3,6 +3,7 @@
 //! `cargo xtask planted` takes the rules out one at a time, and requires these to notice. Run one
 //! with `DRIFTLINE_TRACE=1` and `--nocapture` to see every frame.
 
+mod alone;
 mod asking;
 mod bad_input;
 mod census;
@@ -46,6 +47,7 @@ mod resting;
 mod rival_standbys;
 mod salvaging;
 mod sharing;
+mod shut_out;
 mod starved_nodes;
 mod storm;
 mod stragglers;

@@ -137,6 +137,27 @@ fn a_loan_whose_return_was_unknown_goes_back_after_the_verdict() {
 }
 
 #[test]
+fn only_the_unused_part_of_such_a_loan_is_left_for_recovery() {
+    for unused in [3, 0] {
+        let (mut s, pipe) = saved_bytes();
+        let End { process, descriptor } = pipe.elsewhere;
+        assert_eq!(bytes(s.call(process, Request::Borrow { from: descriptor, max: 8 })), 8);
+        // Later bytes are granted, so the loan cannot go back.
+        assert_eq!(s.read(pipe.at_holder, 8), Ok(8));
+        let (outage, survivor) = stall(&mut s, &pipe, true);
+        let offer = s.start(process, Request::GiveBack { to: descriptor, bytes: unused });
+        assert_eq!(s.within(PROMISED, offer), Err(CallError::Unknown));
+        s.heal(outage);
+        s.run(PROMISED);
+        let recovered = match s.call(survivor.process, Request::Recover(survivor.descriptor)) {
+            Ok(Reply::SetAside { chunks, .. }) => chunks.concat().len(),
+            _ => 0,
+        };
+        assert_eq!(recovered, unused as usize);
+    }
+}
+
+#[test]
 fn a_borrower_that_is_cut_off_as_it_returns_a_loan_reads_on_and_leaves_that_for_recovery() {
     let (mut s, pipe) = saved_bytes();
     let away = s.machine_of(pipe.elsewhere.process);

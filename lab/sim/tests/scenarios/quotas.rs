@@ -3,7 +3,7 @@
 use crate::support::*;
 
 const QUOTA: Quota = Quota { bytes: 64_000, references: 16 };
-const GREEDY: Account = Account(1);
+pub const GREEDY: Account = Account(1);
 const MODEST: Account = Account(2);
 
 /// Three accounts' worth would fill a node.
@@ -20,7 +20,7 @@ fn pipe_in(s: &mut Scenario, process: ProcessId) -> Result<(End, End), CallError
     Ok((end(writer), end(reader)))
 }
 
-fn pipe_of(s: &mut Scenario, account: Account, from: Machine, to: Machine) -> (End, End) {
+pub fn pipe_of(s: &mut Scenario, account: Account, from: Machine, to: Machine) -> (End, End) {
     let process = s.spawn_of(account, from);
     let (writer, reader) = pipe_in(s, process).unwrap();
     (writer, s.hand_over(reader, to))
@@ -243,17 +243,21 @@ impl Relay {
 }
 
 /// The largest write and the default quota, at a sixty-fourth of their sizes.
-const LARGE: usize = 64 << 10;
-const SCALED: Quota = Quota { bytes: 16 * LARGE as u64, references: 8_192 };
+pub const LARGE: usize = 64 << 10;
+pub const SCALED: Quota = Quota { bytes: 16 * LARGE as u64, references: 8_192 };
 
 /// Runs 24 pipelines of one account to their ends. Each stage is given as the machines that the
 /// pipelines use for it in turn, the size of its reads and the size of its writes.
 fn run_pipelines(machines: usize, stages: &[(&[Machine], usize, usize)]) {
-    run_staged(machines, stages, false)
+    run_staged(machines, stages, false).unwrap()
 }
 
 /// `is_one_process` says whether a stage reads and writes in the same process.
-fn run_staged(machines: usize, stages: &[(&[Machine], usize, usize)], is_one_process: bool) {
+fn run_staged(
+    machines: usize,
+    stages: &[(&[Machine], usize, usize)],
+    is_one_process: bool,
+) -> Result<(), MemoryBound> {
     let mut s = Scenario::new(machines);
     (0..s.machines()).for_each(|machine| s.set_quota(machine, SCALED));
     let mut relays = Vec::new();
@@ -278,6 +282,11 @@ fn run_staged(machines: usize, stages: &[(&[Machine], usize, usize)], is_one_pro
     let mut progressed = s.now();
     while relays.iter().any(|relay| relay.rounds > 0) {
         for relay in &mut relays {
+            if let Some(&Err(CallError::QuotaDeadlock(bound))) =
+                relay.call.and_then(|it| s.poll(it))
+            {
+                return Err(bound);
+            }
             if relay.advance(&mut s) {
                 progressed = s.now();
             }
@@ -285,6 +294,7 @@ fn run_staged(machines: usize, stages: &[(&[Machine], usize, usize)], is_one_pro
         assert!(s.now() - progressed < PROMISED, "the pipelines stand still");
         s.run(50 * MS);
     }
+    Ok(())
 }
 
 #[test]
@@ -324,11 +334,11 @@ fn pipelines_go_on_though_their_middle_stages_write_more_than_they_read() {
 }
 
 /// The same, but the writers' copies of those large writes are in the same quota.
-/// An open defect, asserted to fail: nothing tells the node that one process waits for another's write.
+/// No order of admission lets them through, so a write must say so.
 #[test]
-#[should_panic(expected = "the pipelines stand still")]
-fn pipelines_on_one_node_go_on_though_their_middle_stages_write_more_than_they_read() {
-    run_pipelines(3, &[(&[0], 0, LARGE), (&[0], LARGE / 8, LARGE), (&[0], LARGE, 0)]);
+fn pipelines_on_one_node_are_told_if_their_middle_stages_write_more_than_fits() {
+    let stages = [(&[0][..], 0, LARGE), (&[0], LARGE / 8, LARGE), (&[0], LARGE, 0)];
+    assert_eq!(run_staged(3, &stages, false), Err(MemoryBound::Quota(SCALED.bytes)));
 }
 
 #[test]
@@ -336,7 +346,8 @@ fn such_pipelines_go_on_if_each_stage_is_one_process() {
     for [first, middle, last] in
         [[&[0][..], &[0], &[0]], [&[0, 2], &[1], &[1]], [&[0, 1], &[0, 1], &[1, 0]]]
     {
-        run_staged(3, &[(first, 0, LARGE), (middle, LARGE / 8, LARGE), (last, LARGE / 4, 0)], true);
+        run_staged(3, &[(first, 0, LARGE), (middle, LARGE / 8, LARGE), (last, LARGE / 4, 0)], true)
+            .unwrap();
     }
 }
 
@@ -363,7 +374,10 @@ fn a_pipeline_that_cannot_fit_its_quota_is_told_so_and_one_that_waits_for_a_read
         None
     };
     assert_eq!(insist(&mut s, 4), None);
-    assert_eq!(insist(&mut s, 8), Some(Err(CallError::QuotaDeadlock(SCALED.bytes))));
+    assert_eq!(
+        insist(&mut s, 8),
+        Some(Err(CallError::QuotaDeadlock(MemoryBound::Quota(SCALED.bytes))))
+    );
 
     stages.iter().for_each(|it| assert_eq!(s.read(it.0, LARGE as u32), Ok(LARGE)));
     for (_, (output, reader)) in stages {

@@ -214,17 +214,16 @@ fn stalled_fifos_stop_neither_a_pipeful_nor_a_fork_nor_the_largest_write() {
 
 #[test]
 fn readers_that_stall_in_a_write_stop_no_other_reader() {
-    stall_in_writes(None);
+    assert_eq!(stall_in_writes(None), Ok(()));
 }
 
-/// An open defect, asserted to fail: the reserve for such streams has an end.
+/// The reserve for such streams has an end.
 #[test]
-#[should_panic(expected = "a waiting reader got nothing")]
-fn nor_do_they_if_each_has_a_sharer_elsewhere() {
-    stall_in_writes(Some(1));
+fn if_each_has_a_sharer_elsewhere_the_write_that_they_stop_is_told_why() {
+    assert_eq!(stall_in_writes(Some(1)), Err(CallError::QuotaDeadlock(MemoryBound::SharedBudget)));
 }
 
-fn stall_in_writes(sharers_on: Option<Machine>) {
+fn stall_in_writes(sharers_on: Option<Machine>) -> Result<(), CallError> {
     let mut s = scaled();
     for number in 0..60 {
         let [reader, writer] =
@@ -233,10 +232,14 @@ fn stall_in_writes(sharers_on: Option<Machine>) {
             fifo(&mut s, away, number, Direction::Read);
         }
         let read = s.start_read(reader, 64);
-        s.start_write(writer, WRITE);
+        let write = s.start_write(writer, WRITE);
         s.run(PROMPT);
-        assert!(s.poll(read).is_some(), "a waiting reader got nothing");
+        if s.poll(read).is_none() {
+            s.within(PROMISED, write)?;
+            panic!("a waiting reader was held up");
+        }
     }
+    Ok(())
 }
 
 /// Each reader takes the first few bytes of its write, and stalls.

@@ -1,0 +1,65 @@
+//! A writer that has nothing unread, and whose write is not taken.
+//!
+//! Its reader may only not have come yet. But if that one waits, and a bound on memory keeps the write out
+//! while nothing that fills the bound is read, the readers there may be waiting for this very write. So the
+//! writer asks its inbox at each sweep, and a write is refused whole once enough answers in a row say so.
+
+use crate::call::MemoryBound;
+use crate::time::Time;
+use crate::timing::{SWEEP, TICK};
+
+/// Answers are counted, and not seconds, so that a pause of a node is not taken for that of its readers.
+const ANSWERS_TO_REFUSE: u8 = 3;
+
+#[derive(Debug)]
+pub(super) struct ShutOut {
+    pub bytes: u64,
+    /// When the writer's own node last refused the write.
+    pub refused: Time,
+    /// When that or the inbox did.
+    pub noted: Time,
+    asked: Time,
+    is_asking: bool,
+    answers: Option<(u8, MemoryBound)>,
+}
+
+impl Default for ShutOut {
+    fn default() -> Self {
+        let never = Time::LONG_AGO;
+        Self {
+            bytes: 0,
+            refused: never,
+            noted: never,
+            asked: never,
+            is_asking: false,
+            answers: None,
+        }
+    }
+}
+
+impl ShutOut {
+    /// Returns whether it is time to. A suspicion brings a sweep forward.
+    pub fn ask(&mut self, now: Time) -> bool {
+        let is_time = now.since(self.asked) >= SWEEP - TICK;
+        if is_time {
+            self.answers.take_if(|_| self.is_asking);
+            (self.is_asking, self.asked) = (true, now);
+        }
+        is_time
+    }
+
+    pub fn on_answer(&mut self, bound: MemoryBound) {
+        if std::mem::take(&mut self.is_asking) {
+            self.answers = Some((self.answers.map_or(1, |it| it.0.saturating_add(1)), bound));
+        }
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.answers.is_some_and(|it| it.0 >= ANSWERS_TO_REFUSE)
+    }
+
+    /// The bound for which a write is to be refused now. The next write waits anew.
+    pub fn take_due(&mut self) -> Option<MemoryBound> {
+        self.is_due().then(|| self.answers.take()).flatten().map(|it| it.1)
+    }
+}

@@ -1,0 +1,15 @@
+# Calls wait on a node that is cut off
+
+Status: partly fixed
+
+**How it showed.** In an independent test of the core, `dup` of a plain pipe's end waited for all 20 s of a cut, also after a read on that node had reported the loss.
+
+**Cause.** A duplicate is confirmed once a second node has its seat. It was refused only if its stream waited for a verdict, which takes a standby that has been missed. This pipe had none yet.
+
+**Fix.** A holder notes since when it has owed an answer and had no standby. After 2 s of that, if the nodes that it asks are silent, duplicates are refused whole. Clients get `CutOff`, with that reason.
+The history has a failure of its own for it, which needs the same excuse as the wait did.
+
+**Test.** `alone::a_duplicate_is_refused_in_time_and_its_original_reads_on`.
+
+**Still open.** A write between two processes of such a node waits until the healing, and so does a close behind it. The reader may have had its bytes, so it cannot be refused.
+To fail it as unknown would lose a writer that today goes on after the healing. `alone::a_write_between_two_of_its_processes_ends_in_time` is expected to fail.
