@@ -120,9 +120,10 @@ class Bridge(Proxy):
         self._fed = self._taken = 0
         #: What has been read from the stream, and has not fitted into the socket pair yet.
         self._unfed = unread
-        #: Where each message ends in those two counts. Incoming ones have the descriptors that came along.
+        #: Where each message ends in those two counts. Incoming ones have the descriptors that came along,
+        #: and say whether they are empty.
         self._incoming, self._outgoing = collections.deque(), collections.deque()
-        self._incoming.extend([(len(unread), [])] if unread else [])
+        self._incoming.extend([(len(unread), [], False)] if unread else [])
         #: How many bytes the program has written with `send`, and not through the descriptor.
         self._sent = 0
         #: The reply that ended the input.
@@ -152,7 +153,7 @@ class Bridge(Proxy):
             if self._lane.borrowed:
                 self._pump.set_timer(self._await_recall, time.monotonic() + _OFFER_SECONDS)
             self._unfed = bytes(self._unfed) + reply.data
-            self._incoming.append((self._fed + len(self._unfed), list(reply.numbers)))
+            self._incoming.append((self._fed + len(self._unfed), list(reply.numbers), not reply.data))
         elif reply.cause in REFUSED:
             # A descriptor cannot say "try later", so to its reader the stream is only slow.
             self._refusal = reply
@@ -355,7 +356,10 @@ class Bridge(Proxy):
         position = self._forget_what_was_read()
         data = b""
         if self._incoming:
-            end, passed = self._incoming[0]
+            end, passed, is_empty = self._incoming[0]
+            if is_empty:
+                self._incoming.popleft()
+                return _wire.Message(Kind.DATA, (), b"")
             count = min(end - position, math.inf if is_whole and self._lane.has_messages else size)
             with contextlib.suppress(OSError):
                 data = self.outer.recv(count, socket.MSG_DONTWAIT)
@@ -380,7 +384,8 @@ class Bridge(Proxy):
     def _forget_what_was_read(self):
         """Returns how many bytes the program has read."""
         position = self._fed - _queued(self.outer)
-        while self._incoming and self._incoming[0][0] <= position:
+        # An empty message waits until it is taken, or a read of the descriptor has gone past it.
+        while self._incoming and self._incoming[0][0] + self._incoming[0][2] <= position:
             self._lane.discard(Reply(Kind.DATA, self._incoming.popleft()[1]))
         return position
 

@@ -18,7 +18,7 @@ from typing import NamedTuple
 from . import _children, _endings, _wire
 from ._errors import EXPIRED, NO_ROOM, Cause, cause_of, failure
 from ._socketlike import SocketLike, StreamLike, check_flags
-from ._text import Text
+from ._text import Text, has_unread
 from ._wire import Kind
 
 _READ_BYTES = 64 << 10
@@ -159,7 +159,7 @@ class Endpoint:
             raise
 
     def __reduce_ex__(self, _protocol):
-        local = "_session", "_born_in", "_work", "_asyncio_writer", "_entered_by"
+        local = "_session", "_born_in", "_work", "_asyncio_writer", "_entered_by", "_texts"
         kept = {name: it for name, it in vars(self).items() if name not in local}
         return _restored, (type(self),), kept
 
@@ -279,8 +279,12 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     _is_shared = True
     #: Whether its unread bytes are the rest of a message.
     _has_messages = False
+    #: A text file from `makefile` was closed with bytes that it had read ahead.
+    _has_lost_text = False
 
     def __init__(self, session, descriptor, is_given=(True,)):
+        #: The `vars` of its open text files, by token. The files themselves would be in a cycle with it.
+        self._texts = {}
         self._unread = _Unread()
         #: One token for each open file from `makefile`.
         self._views, self._closing = set(), False
@@ -472,7 +476,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         return number
 
     def _has_unread(self):
-        return bool(self._unread.size)
+        return bool(self._unread.size) or self._has_lost_text or any(map(has_unread, list(self._texts.values())))
 
     def _is_bridged(self):
         """Also finishes a `fileno()` that was interrupted."""
@@ -541,6 +545,9 @@ class _View(io.BufferedIOBase):
         self._dealloc_warn = stream._dealloc_warn
         stream._views.add(self._token)
 
+    def on_wrapped(self, text: dict) -> None:
+        self.raw._texts[self._token] = text
+
     def write(self, data):
         try:
             return self.raw.write(data)
@@ -555,6 +562,9 @@ class _View(io.BufferedIOBase):
         try:
             if not self.closed:
                 super().close()
+                if text := stream._texts.get(self._token):
+                    stream._has_lost_text |= has_unread(text)
+                stream._texts.pop(self._token, None)
                 stream._views.discard(self._token)
                 if stream._closing or ("w" in self._mode and _endings.is_leaving_a_with(stream._born_in)):
                     stream.close()

@@ -117,7 +117,7 @@ class Node:
         for endpoint in give:
             if isinstance(endpoint, Stream):
                 endpoint.flush()
-            if endpoint._holds_something():
+            if endpoint._holds_something() or endpoint._has_unread():
                 raise failure(Cause.BUSY, "an endpoint has taken what nobody has read yet")
         data = (on or "").replace("\0", " ").encode() + b"\0" + command
         _, (birth, serial), _ = self._session.call(Kind.SPAWN, (arguments, *numbers), data)

@@ -20,12 +20,19 @@ class _Decoded(NamedTuple):
     is_at_end: bool = False
 
 
+def has_unread(text: dict) -> bool:
+    """Whether the `Text` with these `vars` has taken bytes that the program has not had."""
+    decoded, start, state, _ = text["_decoded"]
+    return start < len(decoded) or bool(text["_undecoded"]) or bool(state and state[0])
+
+
 class Text(io.TextIOWrapper):
     def __init__(self, view, encoding, errors, newline):
         super().__init__(view, encoding, errors, newline)
         #: `_undecoded` is what the view has given, and `None` once that has been decoded.
         self._decoded, self._undecoded = _Decoded(), None
         self._start_decoding(newline)
+        view.on_wrapped(vars(self))
 
     @property
     def newlines(self):

@@ -295,6 +295,26 @@ class Fileno(unittest.TestCase):
         first.fileno()
         self.assertRaises(driftline.WriterLost, first.dup().recv, 9)
 
+    def test_empty_messages_are_received_after_fileno(self):
+        near, far = self.connected(messages=True)
+        near.fileno()
+        messages = [b"", b"one", b"", b"", b"two", b""]
+        for message in messages:
+            far.send(message)
+        far.close()
+        self.assertEqual([data for data, _ in iter(near.receive, None)], messages)
+
+    @unittest.expectedFailure
+    def test_a_datagram_that_passes_a_stream_goes_back_from_an_idle_sharer(self):
+        idle = self.near.bind_datagram(self.id())
+        busy = idle.dup()
+        idle.fileno()
+        self.far.connect(self.id()).send(b"request", passing=self.far.pipe())
+        self.assertTrue(is_readable(idle))
+        idle.close()
+        busy.settimeout(3)
+        self.assertEqual(busy.receive()[0], b"request")
+
     def test_a_write_that_was_not_saved_fails_the_flush(self):
         reader, writer = self.near.pipe()
         reader.close()

@@ -34,6 +34,26 @@ class Streams(unittest.TestCase):
             accepted = self.pool.submit(listener.accept)
             return self.near.connect(self.id()), accepted.result()[0]
 
+    def test_other_sharers_hear_of_lines_that_a_text_file_has_read_ahead(self):
+        for lines, ending in itertools.product((1, 100), ("file first", "stream first", "dropped", "shutdown")):
+            with self.subTest(lines=lines, ending=ending):
+                source, sink = self.near.pipe()
+                other, text = source.dup(), source.makefile("r")
+                with sink:
+                    sink.write(b"line\n" * lines)
+                self.assertEqual(text.readline(), "line\n")
+                if ending == "shutdown":
+                    source.shutdown(socket.SHUT_RD)
+                if ending == "stream first":
+                    source.close()
+                if ending != "dropped":
+                    text.close()
+                del text
+                source.close()
+                if lines > 1:
+                    self.assertRaises(driftline.WriterLost, other.recv, 1)
+                self.assertEqual(other.recv(1), b"")
+
     def test_a_stream_is_a_file_to_the_standard_library(self):
         near, far = self.connected()
         lines = [f"line {number} {os.urandom(40).hex()}\n" for number in range(20_000)]

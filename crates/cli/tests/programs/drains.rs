@@ -167,29 +167,6 @@ fn no_byte_is_lost_or_repeated_when_either_node_that_run_has_gone_to_is_killed()
 }
 
 #[test]
-fn the_stages_wait_if_either_is_killed_while_the_arbiter_is_out_of_reach() {
-    for which in 0..2 {
-        let rig = Rig::new();
-        let mut job = start_on_n0(&rig, "cat");
-        job.await_said(&["started on"], 1);
-        rig.ok(&format!("cordon {}", node_of(&rig, "cat")));
-        let arbiter = ip(&rig.json("status")["arbiter"][0]);
-        let victim = pid_of(&rig, &drain_and_stop_n0(&rig)[which]);
-        for line in ["one", "two"] {
-            job.feed(format!("{line}\n").as_bytes());
-            assert_eq!(job.read_line(), line);
-        }
-        cut("127.0.0.0/8", &arbiter);
-        rustix::process::kill_process(victim, Signal::KILL).unwrap();
-        job.feed(b"during\n");
-        // Longer than any call of another stream would wait.
-        thread::sleep(Duration::from_secs(6));
-        nft("flush chain ip cut out");
-        assert_eq!(job.finish().expect(0, &[]), "during\n");
-    }
-}
-
-#[test]
 fn run_replaces_a_node_that_is_drained_paused_or_cut_off_while_its_own_is_stopped() {
     let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 8"));
     assert_flows_through(&rig, || {

@@ -1,0 +1,14 @@
+# Python hid bytes that it had read ahead
+
+Status: partly fixed
+
+All three were found by an independent test of the libraries.
+
+**Lines in a text file.** A sharer read one line of 100 through `makefile("r")`, and closed. The other sharers got a clean end, since the stream did not know of the 8 KiB that the text file had taken.
+It now counts those as unread, also after the file's close, so the others get `WriterLost`, and `spawn` refuses the stream as busy. Test: `test_other_sharers_hear_of_lines_that_a_text_file_has_read_ahead`.
+
+**Empty messages.** After `fileno()`, an empty message was never received: it ends where the one before does, and so counted as read with that. It now waits until it is taken, or a read of the descriptor has gone past it.
+It cannot make the descriptor readable. Test: `test_empty_messages_are_received_after_fileno`.
+
+**Still open.** A write that passes a stream can be lent, but cannot go back, since its ends have an owner by then. If an idle sharer with a `fileno()` closes, the others hear of that only before their end, and a datagram socket has none.
+Not to lend such a write would keep it from a program that waits in `select`. `test_a_datagram_that_passes_a_stream_goes_back_from_an_idle_sharer` is expected to fail.
