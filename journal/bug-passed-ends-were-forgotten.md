@@ -31,4 +31,4 @@ To hold the writer back at the bound was the other way. It needs the same questi
 | The arbiter's names, and verdicts of one era | A new one is refused. | Kept. |
 | The roster's last 4,096 changes | A node is sent the whole roster. | Kept. |
 
-This table is by reading. The two bounds that went were never seen to bite, and have no test.
+This table is by reading, but for the first row: another independent test lost 59 of 600 records so. Test: `deliveries::no_number_of_lost_sharers_frees_what_was_set_aside`.

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 
 use driftline_client::asynchronous::Node;
 use driftline_client::{Direction, Framing, Stream};
+use driftline_core::InboxView;
 use driftline_local::{Cause, Decoder, Kind, VERSION};
+use driftline_node::control::Client;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -37,6 +39,7 @@ crate::tests! {
     a_send_that_was_refused_can_be_made_again,
     a_send_that_was_saved_does_not_fail_with_a_later_write,
     a_write_ahead_that_was_refused_says_only_once_to_try_again,
+    an_empty_stream_that_is_read_by_offset_does_not_end_for_want_of_a_verdict,
     bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end,
     a_write_ahead_that_was_refused_makes_every_end_a_loss,
     what_a_forked_child_drops_stays_open_in_its_parent,
@@ -386,6 +389,21 @@ fn a_write_ahead_that_was_refused_says_only_once_to_try_again() {
     assert_eq!(cause(to.saved()), Cause::ArbiterUnavailable);
     assert_eq!(cause(to.write_ahead(", later")), Cause::Lost);
     assert_eq!(cause(to.close()), Cause::Lost);
+}
+
+fn an_empty_stream_that_is_read_by_offset_does_not_end_for_want_of_a_verdict() {
+    let rig = Rig::on_etcd("");
+    let fifo = rig.shared_fifo("kept");
+    let reader = &fifo.readers[fifo.standby];
+    assert_eq!(reader.receive_at(0, 9).unwrap().unwrap(), "saved");
+    thread::scope(|scope| {
+        let waiting = scope.spawn(|| reader.receive_at(5, 9));
+        let mut holder = Client::connect(&rig.0.node(fifo.holder).socket).unwrap();
+        let is_empty = |it: InboxView| (it.queued_bytes == 0).then_some(());
+        eventually("it is empty", || holder.inboxes(PATIENCE).unwrap().pop().and_then(is_empty));
+        rig.stall(&fifo);
+        assert_eq!(cause(waiting.join().unwrap()), Cause::ArbiterUnavailable);
+    });
 }
 
 fn a_send_that_was_saved_does_not_fail_with_a_later_write() {

@@ -1,4 +1,4 @@
-//! A passed end is found, however many others were read while its inbox had not heard from its owner.
+//! No number of passed ends, or of lost sharers, makes an inbox forget one.
 
 use crate::support::*;
 
@@ -72,4 +72,21 @@ fn the_older_ones_are_reviewed_until_their_inbox_has_heard_from_their_owner() {
     let reviews = s.delivered(frames("review-trails"));
     s.run(3 * SECOND);
     assert!(reviews > 0 && s.delivered(frames("review-trails")) == reviews);
+}
+
+#[test]
+fn no_number_of_lost_sharers_frees_what_was_set_aside() {
+    const SHARERS: usize = 300;
+    let mut s = lossless(3);
+    let (writer, reader) = s.pipe(1, 0);
+    for _ in 0..SHARERS {
+        let sharer = s.share(reader, 0);
+        s.write(writer, 8).unwrap();
+        s.call(sharer.process, Request::Borrow { from: sharer.descriptor, max: 8 }).unwrap();
+        s.strike(Fault::Kill(sharer.process));
+    }
+    s.run(PROMPT);
+    let recovered =
+        (0..).take_while(|_| s.call(reader.process, Request::Recover(reader.descriptor)).is_ok());
+    assert_eq!(recovered.count(), SHARERS);
 }

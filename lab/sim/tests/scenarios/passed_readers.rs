@@ -299,3 +299,16 @@ fn an_end_that_was_given_up_in_its_message_gets_only_the_bytes_that_were_saved_b
         s.finish();
     }
 }
+
+/// An open defect, asserted to fail: a wait with no time does not await the holder's answer.
+#[test]
+#[should_panic(expected = "it is called empty")]
+fn a_poll_finds_the_bytes_of_an_end_that_has_only_just_been_passed() {
+    let mut s = Scenario::new(MACHINES);
+    let (sender, receiver) = s.pipe(0, 1);
+    pass_saved_bytes(&mut s, sender);
+    let reader = receive(&mut s, receiver);
+    let wait = Request::Wait(vec![(reader.descriptor, Interest::Readable)]);
+    let poll = s.start_timed(reader.process, wait, Some(0));
+    assert!(s.result(poll).is_ok(), "it is called empty");
+}

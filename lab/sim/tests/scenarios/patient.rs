@@ -158,3 +158,21 @@ fn an_idle_writer_outlasts_a_cut_of_the_holder_while_the_arbiter_is_down() {
     }
     assert_eq!(failed, [], "the writer is lost");
 }
+
+#[test]
+fn an_idle_writer_outlasts_a_crash_of_either_copy_while_the_arbiter_is_down() {
+    let mut failed = Vec::new();
+    for seed in 0..64 {
+        let mut s = with_seed(seed, 5);
+        let (pipe, _) = patient_pipe(&mut s, seed & 1 > 0);
+        let outage = s.strike(Fault::ArbiterDown);
+        s.strike(Fault::Crash(if seed & 2 > 0 { 0 } else { pipe.standby }));
+        s.run(4 * SECOND + SECOND * seed / 8);
+        s.heal(outage);
+        s.run(LONG);
+        let (to, data) = (pipe.writer.descriptor, s.payload(24));
+        let write = Request::Write { to, data, pass: Vec::new(), chained: false };
+        failed.extend(s.call(pipe.writer.process, write).err().map(|it| (seed, it)));
+    }
+    assert_eq!(failed, [], "the writer is lost");
+}
