@@ -9,7 +9,7 @@ Status: partly fixed
 **Fix.** A holder notes since when it has owed an answer and had no standby. After 2 s of that, if the nodes that it asks are silent, duplicates are refused whole. Clients get `CutOff`, with that reason.
 The history has a failure of its own for it, which needs the same excuse as the wait did.
 
-**Test.** `alone::a_duplicate_is_refused_in_time_and_its_original_reads_on`.
+**Test.** `alone::a_duplicate_is_refused_in_time_and_its_original_reads_on`. An older test had a duplicate wait for a paused node, to show that its seat is kept meanwhile. It now holds the offer of a copy back instead.
 
 **Still open.** A write between two processes of such a node waits until the healing, and so does a close behind it. The reader may have had its bytes, so it cannot be refused.
 To fail it as unknown would lose a writer that today goes on after the healing. `alone::a_write_between_two_of_its_processes_ends_in_time` is expected to fail.

@@ -12,7 +12,7 @@ To hold the writer back at the bound was the other way. It needs the same questi
 
 **Cost.** A carrier that has passed over 506 ends sends one review a second.
 
-**Tests.** `deliveries::` in the simulator; all three failed with the old bound.
+**Tests.** `deliveries::` in the simulator; the first three failed with the old bound.
 
 ## Every other bound and expiry
 

@@ -4,7 +4,9 @@ use crate::support::*;
 
 #[test]
 fn a_duplicate_is_refused_in_time_and_its_original_reads_on() {
-    for (machines, writer_on, delay) in [(3, 0, 0), (3, 1, 0), (8, 0, 0), (8, 0, 2 * LONG)] {
+    for (machines, writer_on, delay) in
+        [(3, 0, 0), (3, 1, 0), (2, 1, 0), (8, 0, 0), (8, 0, 2 * LONG)]
+    {
         let mut s = Scenario::new(machines);
         let (writer, reader) = s.pipe(writer_on, 1);
         s.write(writer, 24).unwrap();
@@ -17,7 +19,7 @@ fn a_duplicate_is_refused_in_time_and_its_original_reads_on() {
         assert_eq!(s.read(reader, 8), Ok(8));
         s.heal(cut);
         s.run(PROMISED);
-        let sharer = s.share(reader, 2);
+        let sharer = s.share(reader, 0);
         assert_eq!(s.read(sharer, 64), Ok(16));
         s.finish();
     }

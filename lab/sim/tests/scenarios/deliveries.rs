@@ -77,7 +77,7 @@ fn the_older_ones_are_reviewed_until_their_inbox_has_heard_from_their_owner() {
 #[test]
 fn no_number_of_lost_sharers_frees_what_was_set_aside() {
     const SHARERS: usize = 300;
-    let mut s = lossless(3);
+    let mut s = Scenario::new(3);
     let (writer, reader) = s.pipe(1, 0);
     for _ in 0..SHARERS {
         let sharer = s.share(reader, 0);

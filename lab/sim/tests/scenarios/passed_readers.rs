@@ -306,7 +306,9 @@ fn an_end_that_was_given_up_in_its_message_gets_only_the_bytes_that_were_saved_b
 fn a_poll_finds_the_bytes_of_an_end_that_has_only_just_been_passed() {
     let mut s = Scenario::new(MACHINES);
     let (sender, receiver) = s.pipe(0, 1);
-    pass_saved_bytes(&mut s, sender);
+    let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else { panic!() };
+    s.write(End { descriptor: writer.descriptor, ..sender }, 24).unwrap();
+    s.start_pass(sender, 8, vec![reader.descriptor]);
     let reader = receive(&mut s, receiver);
     let wait = Request::Wait(vec![(reader.descriptor, Interest::Readable)]);
     let poll = s.start_timed(reader.process, wait, Some(0));

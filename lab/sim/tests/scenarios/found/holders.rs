@@ -56,10 +56,11 @@ fn a_move_does_not_put_off_the_error_of_a_holder_that_cannot_go_on() {
 fn a_duplicate_keeps_its_seat_for_as_long_as_it_waits_for_a_standby() {
     let mut s = Scenario::new(2);
     let (writer, reader) = s.pipe(0, 0);
-    let pause = s.strike(Fault::Pause(1));
+    // Were that node silent, the duplicate would be refused instead.
+    s.hold(frames("offer"));
     let call = s.start(reader.process, Request::Duplicate(reader.descriptor));
-    s.run(LONG);
-    s.heal(pause);
+    s.assert_waits(LONG, call);
+    s.release_all();
     let duplicate = s.opened(reader.process, call);
     s.write(writer, 24).unwrap();
     assert_eq!(s.read(duplicate, 64), Ok(24));
