@@ -5,8 +5,11 @@ use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::net::sockopt::socket_domain;
-use rustix::net::{AddressFamily, SocketAddrAny, getpeername, getsockname};
+use rustix::io::Errno;
+use rustix::net::sockopt::{socket_domain, socket_type};
+use rustix::net::{
+    AddressFamily, SendFlags, SocketAddrAny, SocketType, getpeername, getsockname, send,
+};
 use serde::{Deserialize, Serialize};
 
 const SIOCATMARK: libc::Ioctl = 0x8905;
@@ -65,6 +68,22 @@ pub(crate) fn network_of(socket: impl AsFd) -> u64 {
 
 pub(crate) fn is_unix(socket: impl AsFd) -> bool {
     socket_domain(socket) == Ok(AddressFamily::UNIX)
+}
+
+/// Whether nothing more can be sent on a Unix stream, by its own choice or its peer's.
+pub(crate) fn refuses_bytes(socket: impl AsFd) -> bool {
+    socket_type(&socket) == Ok(SocketType::STREAM)
+        && send(socket, &[], SendFlags::DONTWAIT | SendFlags::NOSIGNAL) == Err(Errno::PIPE)
+}
+
+/// For the far end of a Unix stand-in: from now on an urgent byte in it is the warden's *seal*, and not the
+/// program's. See `far_unix`. The option means nothing else to such a socket, and both halves of a stage see it.
+pub(crate) fn expect_seal(far: impl AsFd) -> io::Result<()> {
+    set_number(far, libc::SOL_SOCKET, libc::SO_PRIORITY, 1)
+}
+
+pub(crate) fn expects_seal(far: impl AsFd) -> bool {
+    number(far, libc::SOL_SOCKET, libc::SO_PRIORITY).is_ok_and(|it| it == 1)
 }
 
 fn long_number(socket: impl AsFd, name: i32) -> io::Result<u64> {

@@ -1,19 +1,20 @@
 //! How a service's worker ends when it is no longer wanted: with its last connection, or at a deadline.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use super::deadline::Deadline;
 
 /// How long it may go on with the connections that it has.
 const FINISHING_TIME: Duration = Duration::from_secs(30);
 /// How long a server has from SIGTERM until it is killed.
 const TERMINATION_TIME: Duration = Duration::from_secs(5);
 
-/// Its times are on the wall clock, which means about the same after a move.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) enum Retirement {
-    Finishing { until: SystemTime },
-    Terminating { until: SystemTime },
+    Finishing { until: Deadline },
+    Terminating { until: Deadline },
 }
 
 pub(super) enum Step {
@@ -24,21 +25,34 @@ pub(super) enum Step {
 
 impl Retirement {
     pub fn begin() -> Self {
-        Self::Finishing { until: SystemTime::now() + FINISHING_TIME }
+        Self::Finishing { until: FINISHING_TIME.into() }
     }
 
     /// For a worker whose program runs. One that runs for a single connection gets no SIGTERM, since
     /// its client would take the end of its output for a clean close.
     pub fn next_step(&mut self, is_server: bool, has_connections: bool) -> Step {
-        let now = SystemTime::now();
         match *self {
-            Self::Finishing { until } if now < until && has_connections => Step::Wait,
+            Self::Finishing { until } if !until.has_passed() && has_connections => Step::Wait,
             Self::Finishing { .. } if is_server => {
-                *self = Self::Terminating { until: now + TERMINATION_TIME };
+                *self = Self::Terminating { until: TERMINATION_TIME.into() };
                 Step::Terminate
             }
-            Self::Terminating { until } if now < until => Step::Wait,
+            Self::Terminating { until } if !until.has_passed() => Step::Wait,
             Self::Finishing { .. } | Self::Terminating { .. } => Step::Kill,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_workers_state_has_the_time_that_is_left_and_no_reading_of_a_clock() {
+        let state = postcard::to_stdvec(&Retirement::begin()).unwrap();
+        let (_variant, left): (u8, Duration) = postcard::from_bytes(&state).unwrap();
+        assert!(Duration::ZERO < left && left <= FINISHING_TIME, "{left:?}");
+        let mut moved: Retirement = postcard::from_bytes(&state).unwrap();
+        assert!(matches!(moved.next_step(true, true), Step::Wait));
     }
 }

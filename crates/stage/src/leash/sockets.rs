@@ -14,6 +14,10 @@ pub(crate) enum SocketOrder {
     Lend { attempt: u64, relays: Vec<RelayId>, anchored: Vec<(u64, RelayId)> },
     /// The node has closed the far end of a Unix socket, and means it.
     Close { relay: RelayId, is_reset: bool },
+    /// The peer of this Unix connection reads no more, so the program's sends are to fail.
+    Refuse { relay: RelayId },
+    /// Answered by `Census`.
+    Census { of_connections: bool },
     /// As `ToWarden::Vouch`, for all the connections that the program has closed so far.
     Vouch,
     /// To the program, at the plan's Unix path with this place. Answered by `Joined` or `NotDialled`.
@@ -63,6 +67,11 @@ pub(crate) enum SocketNews {
     /// A process of a server is about to exit with a failure, and no other has these.
     Abandoned(Connections),
     Vouched,
+    /// Where the program still listens. It `is_idle` if that was asked, and it has no connection at its port.
+    Census {
+        open: Vec<Entrance>,
+        is_idle: bool,
+    },
     /// The program has been killed, since it would have taken the loss of this peer for a clean end.
     Killed {
         peer: String,
@@ -78,6 +87,14 @@ pub(crate) struct Listening {
     pub address: std::net::SocketAddr,
     /// It is for IPv6, and takes IPv4 too.
     pub is_dual: bool,
+}
+
+/// Where a program takes the cluster's connections.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Entrance {
+    Port(Listening),
+    /// By its place among the plan's.
+    Path(usize),
 }
 
 impl Listening {

@@ -273,15 +273,15 @@ impl Listener {
         self.request(libc::SECCOMP_IOCTL_NOTIF_SEND, &mut answer).ok();
     }
 
-    /// Gives the program `socket` in place of the one that the call is about.
-    pub fn swap(&self, call: &Call, socket: &OwnedFd) -> io::Result<()> {
-        let info = call.thread.text(&format!("fdinfo/{}", call.descriptor()));
+    /// Gives the program `socket` in place of the caller's descriptor with this number.
+    pub fn replace(&self, call: &Call, number: i32, socket: &OwnedFd) -> io::Result<()> {
+        let info = call.thread.text(&format!("fdinfo/{number}"));
         let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
         let mut addition = libc::seccomp_notif_addfd {
             id: call.id,
             flags: libc::SECCOMP_ADDFD_FLAG_SETFD as u32,
             srcfd: socket.as_raw_fd().cast_unsigned(),
-            newfd: call.descriptor().cast_unsigned(),
+            newfd: number.cast_unsigned(),
             newfd_flags: flags.unwrap_or(0) & libc::O_CLOEXEC.cast_unsigned(),
         };
         self.request(libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut addition)

@@ -309,12 +309,24 @@ def lost() -> None:
     assert (len(data), ending) == (SAVED_BYTES, "reset"), (len(data), ending)
 
 
-def lost_unseen() -> None:
+def lost_half_closed() -> None:
     connection = connect_through_a_doomed_node()
     connection.shutdown(socket.SHUT_WR)
     ask("kill")
-    read_to_end(connection)
-    os.mkdir("acted")
+    assert read_to_end(connection) == (bytes(SAVED_BYTES), "reset")
+
+
+def lost_in_call() -> None:
+    connection = connect_through_a_doomed_node()
+    buffer = bytearray(b"x" * (SAVED_BYTES + 1))
+
+    def kill() -> None:
+        until(lambda: buffer[SAVED_BYTES - 1] == 0 and is_asleep())
+        ask("kill")
+
+    threading.Thread(target=kill).start()
+    assert connection.recv_into(buffer, 0, socket.MSG_WAITALL) == SAVED_BYTES
+    assert read_to_end(connection) == (b"", "reset")
 
 
 def await_taken(connection: socket.socket) -> None:
@@ -507,12 +519,14 @@ def uncut_peer(listener: socket.socket) -> None:
     assert len(connection.recv(30 << 20, socket.MSG_WAITALL)) == 30 << 20
 
 
+def is_asleep() -> bool:
+    """Whether the first thread waits in a send or a receive."""
+    with open("/proc/self/syscall") as file:
+        return file.read().split()[0] in ["44", "45"]
+
+
 def move_in_call(then: str) -> None:
     """Has the stage moved once its first thread sleeps, and then makes a directory for the peer to see."""
-
-    def is_asleep() -> bool:
-        with open("/proc/self/syscall") as file:
-            return file.read().split()[0] in ["44", "45"]
 
     def move() -> None:
         until(is_asleep)
@@ -670,7 +684,8 @@ def be_peer(serve: Callable[[socket.socket], None]) -> None:
     serve(listener)
 
 
-lost_unseen_peer, lost_in_parts, piped_peer = lost_peer, lost, crash_peer
+lost_half_closed_peer = lost_in_call_peer = lost_peer
+lost_in_parts, piped_peer = lost, crash_peer
 if sys.argv[3:]:
     be_peer(globals().get(sys.argv[1] + "_peer", echo_all))
 else:

@@ -23,12 +23,17 @@ fn start(rig: &Rig, program: &str) -> (Job, UnixStream) {
     start_with(rig, "", program)
 }
 
+pub(super) fn listen(rig: &Rig, name: &str) -> UnixListener {
+    let listener = UnixListener::bind(rig.path().join(name)).unwrap();
+    fs::set_permissions(rig.path().join(name), Permissions::from_mode(0o777)).unwrap();
+    listener
+}
+
 /// Returns once the program has reached its first pause, with the server's end of its connection.
 pub(super) fn start_with(rig: &Rig, flags: &str, program: &str) -> (Job, UnixStream) {
-    let (mut run, path) = (as_nobody(rig, &format!("run {flags}")), rig.path().join("server.sock"));
+    let mut run = as_nobody(rig, &format!("run {flags}"));
     rig.write("client.py", &format!("{PRELUDE}{program}"));
-    let listener = UnixListener::bind(&path).unwrap();
-    fs::set_permissions(path, Permissions::from_mode(0o777)).unwrap();
+    let listener = listen(rig, "server.sock");
     let mut job = Job::start(run.arg(CLIENT));
     assert_eq!(job.read_line(), "paused", "{}", job.last_words());
     (job, listener.accept().unwrap().0)

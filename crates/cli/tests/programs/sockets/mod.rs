@@ -2,7 +2,9 @@
 
 mod connections;
 mod differences;
+mod endings;
 mod fifos;
+mod local;
 mod passing;
 mod servers;
 mod unix;

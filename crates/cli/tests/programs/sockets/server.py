@@ -63,6 +63,13 @@ def keep(connection: socket.socket) -> None:
     time.sleep(600)
 
 
+def sink(connection: socket.socket) -> None:
+    connection.shutdown(socket.SHUT_WR)
+    until(lambda: os.path.exists("scaled"))
+    time.sleep(1)
+    os.symlink(str(len(connection.makefile("rb").read())), "counted")
+
+
 def accept_late(second: socket.socket) -> None:
     select.select([second], [], [])
     os.mkdir("called")
@@ -88,6 +95,8 @@ def serve(connection: socket.socket, order: str) -> None:
             end(connection, order.split()[1], int(order.split()[2]))
         elif order == "helpers":
             run_helpers(connection)
+        elif order == "sink":
+            sink(connection)
         elif order == "keep":
             keep(connection)
         elif order == "count":
@@ -102,6 +111,10 @@ def accept_all() -> None:
     while True:
         connection = listener.accept()[0]
         order = read_line(connection)
+        if order == "close":
+            listener.close()
+            serve(connection, "echo")
+            time.sleep(600)
         if order == "stall":
             connection.sendall(b"ready\n")
             connection.recv(1)

@@ -297,3 +297,68 @@ fn a_slow_server_that_writes_still_reads_a_whole_upload_after_its_door_has_died(
     assert_eq!(counted().unwrap(), *"450000 reset");
     service.stop();
 }
+
+#[test]
+fn a_worker_that_is_no_longer_wanted_reads_an_upload_whose_answer_it_has_ended() {
+    let rig = rig();
+    let service =
+        Service::start(&rig, "--name sink --listen 127.0.0.1:0 --port 80 --workers 1", WORKER);
+    assert_eq!(finish_echo(service.call("sink"), "upload"), "");
+    assert!(as_nobody(&rig, "service scale sink 0").status().unwrap().success());
+    rig.write("scaled", "");
+    let counted = || fs::read_link(rig.path().join("counted"));
+    eventually("it has counted", || counted().is_ok());
+    assert_eq!(counted().unwrap(), *"6");
+    service.stop();
+}
+
+#[test]
+fn a_worker_that_has_closed_its_listener_is_given_no_connection() {
+    let rig = rig();
+    let service = Service::start(&rig, "--listen 127.0.0.1:0 --port 80 --workers 2", WORKER);
+    let mut last = service.call("close");
+    // Its node looks whenever it has work, and these are answered only after the close.
+    for _ in 0..10 {
+        last.write_all(b"x").and_then(|()| last.read_exact(&mut [0])).unwrap();
+        thread::sleep(Duration::from_millis(100));
+    }
+    (0..30).for_each(|_| assert_eq!(finish_echo(service.call("echo"), "served"), "served"));
+    service.stop();
+}
+
+const EARLY: &str = "
+import os, select, socket, sys
+made, poller = socket.socket(), select.epoll()
+copy = socket.socket(fileno=os.dup(made.fileno()))
+poller.register(copy, select.EPOLLIN)
+reader, writer = os.pipe()
+is_child = 'forks' in sys.argv and os.fork() == 0
+if is_child: os.read(reader, 1)
+else: made.bind(('127.0.0.1', 80)); made.listen(); os.write(writer, b'x')
+if 'forks' in sys.argv and not is_child: os.wait(); made.accept()[0].close()
+while poller.poll(): copy.accept()[0].sendall(b'hello')
+";
+
+fn greeting_of_early(manner: &str) -> String {
+    let rig = rig();
+    rig.write("early.py", EARLY);
+    let flags = "--listen 127.0.0.1:0 --port 80 --workers 1";
+    let service = Service::start(&rig, flags, &format!("/usr/bin/python3 early.py {manner}"));
+    let socket = TcpStream::connect(&service.1).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let greeting = io::read_to_string(socket).unwrap_or_default();
+    service.stop();
+    greeting
+}
+
+#[test]
+fn an_epoll_and_a_duplicate_that_a_socket_had_before_its_bind_are_the_listeners() {
+    assert_eq!(greeting_of_early(""), "hello");
+}
+
+/// Expected to fail: only the process that binds the port gets the private socket.
+#[test]
+#[should_panic(expected = "the child cannot accept")]
+fn so_is_a_childs_copy() {
+    assert_eq!(greeting_of_early("forks"), "hello", "the child cannot accept");
+}

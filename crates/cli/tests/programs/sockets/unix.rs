@@ -132,6 +132,28 @@ fn servers_share_a_path_and_each_connection_goes_to_one() {
 }
 
 #[test]
+fn an_epoll_and_a_child_that_had_a_socket_before_its_bind_or_connect_still_have_it() {
+    const PROGRAM: &str = "
+import os, select, socket, sys
+it, poller, (reader, writer) = socket.socket(socket.AF_UNIX), select.epoll(), os.pipe()
+poller.register(it, select.EPOLLIN)
+if os.fork():
+    it.connect('shared.sock') if sys.argv[1] == 'connects' else (it.bind('shared.sock'), it.listen())
+    print('ready', flush=True); os.write(writer, b'x'); sys.exit(os.wait()[1] != 0)
+os.read(reader, 1)
+assert poller.poll(60)[0][1] & select.EPOLLIN
+print(it.recv(5)) if sys.argv[1] == 'connects' else it.accept()[0].sendall(b'hello')
+";
+    let rig = rig();
+    rig.write("early.py", PROGRAM);
+    let mut server = start(&rig, "--listen-unix shared.sock", "early.py listens");
+    assert_eq!(server.read_line(), "ready", "{}", server.last_words());
+    let client = start(&rig, "--connect-unix shared.sock", "early.py connects");
+    assert_eq!(client.finish().expect(0, &[]), "ready\nb'hello'\n");
+    server.finish().expect(0, &[]);
+}
+
+#[test]
 fn another_user_does_not_reach_a_declared_path() {
     let rig = rig();
     let server = server(&rig, "", "a");

@@ -52,7 +52,7 @@ impl Anchor {
     ) -> io::Result<(Self, Release)> {
         let mut table = Table::default();
         for (stream, charge) in (0..).map(Descriptor).zip(charges) {
-            let mut relay = Relay::to_anchor(stream);
+            let mut relay = Relay::of_anchor(stream);
             relay.charge = Some(charge);
             table.insert(relay);
         }
@@ -93,7 +93,7 @@ impl Anchor {
             lock(&self.table).call(cx);
         }
         let mut table = lock(&self.table);
-        table.closed_unix.clear();
+        table.orders.clear();
         for id in std::mem::take(&mut table.unproved) {
             table.wake(id).into_iter().for_each(|relay| relay.prove(Ending::Clean));
         }

@@ -7,6 +7,7 @@
 
 mod allowance;
 mod anchor;
+mod delivery;
 mod handover;
 mod paths;
 mod records;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use self::allowance::Allowance;
 pub(crate) use self::allowance::Allowances;
+use self::delivery::Complaint;
 use self::handover::Handover;
 use self::paths::ServedPath;
 use self::relay::{Ending, Relay};
@@ -35,11 +37,15 @@ use self::server::Server;
 use self::socket::Socket;
 use self::table::Table;
 use super::turn::{AGAIN, Turn};
-use crate::leash::{Leash, RelayId, SocketNews, SocketOrder, ToWarden};
-use crate::{Plan, parcel};
+use crate::leash::{Entrance, Leash, RelayId, SocketNews, SocketOrder, ToWarden};
+use crate::{Plan, Report, parcel};
 
 /// The kernel sends the rest of a closed connection well within this, even if it has to repeat a packet.
 const EMPTYING_MAX: Duration = Duration::from_secs(1);
+
+/// The least time between two looks at what a server has closed. An idle stage looks at each renewal of its lease.
+const CENSUS_GAP: Duration = Duration::from_millis(50);
+const SENT_IN_VAIN: &str = "its Unix server has not got all the bytes that its program has sent";
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Sockets {
@@ -60,9 +66,17 @@ pub(super) struct Sockets {
     /// The relays whose ends the warden has been asked to vouch for.
     #[serde(skip)]
     vouching: BTreeSet<RelayId>,
+    /// And whether it was asked after a complaint had been suspected.
+    #[serde(skip)]
+    is_vouching_complaint: bool,
     /// The connections that a dump has found closed, and when.
     #[serde(skip)]
     emptying: Option<(Vec<RelayId>, Instant)>,
+    #[serde(skip)]
+    census_at: Option<Instant>,
+    /// A server that accepts no more has closed its last connection.
+    #[serde(skip)]
+    is_idle: bool,
 }
 
 impl Sockets {
@@ -114,8 +128,14 @@ impl Sockets {
 
     pub fn has_connections(&self) -> bool {
         !self.table.relays.is_empty()
+            || [Complaint::Suspected, Complaint::Due].contains(&self.table.complaint)
             || self.server.as_ref().is_some_and(Server::is_busy)
             || self.paths.iter().flat_map(|it| &it.1).any(ServedPath::is_busy)
+    }
+
+    /// For a server that has been told to stop accepting.
+    pub fn has_clients(&self) -> bool {
+        self.has_connections() || !self.is_idle
     }
 
     /// Whether the program is to stay held, for a move that is about to be tried again.
@@ -194,6 +214,15 @@ impl Sockets {
             SocketNews::Abandoned(all) => {
                 self.table.wake_all().for_each(|it| it.on_abandoned(&all))
             }
+            SocketNews::Census { open, is_idle } => {
+                self.is_idle |= is_idle;
+                self.server.iter_mut().for_each(|it| it.on_census(&open));
+                for (path, (_, served)) in self.paths.iter_mut().enumerate() {
+                    served
+                        .iter_mut()
+                        .for_each(|it| it.is_listening &= open.contains(&Entrance::Path(path)));
+                }
+            }
             SocketNews::Returned => self.loans = self.loans.saturating_sub(1),
             SocketNews::Killed { peer } => {
                 return Err(io::Error::other(format!(
@@ -208,6 +237,11 @@ impl Sockets {
                 let has_failed = |it| it != 0 && self.is_server() || is_signal(it);
                 let ending =
                     if status.is_some_and(has_failed) { Ending::Reset } else { Ending::Clean };
+                if std::mem::take(&mut self.is_vouching_complaint) {
+                    let has_failed = status.is_some_and(|it| it != 0);
+                    self.table.complaint =
+                        if has_failed { Complaint::Made } else { Complaint::Due };
+                }
                 for id in std::mem::take(&mut self.vouching) {
                     self.table.unproved.remove(&id);
                     self.table.wake(id).into_iter().for_each(|relay| relay.prove(ending));
@@ -262,10 +296,21 @@ impl Sockets {
         self.table.exchange();
         self.table.call(turn.cx);
         let order = |order| turn.leash.send(&ToWarden::Sockets(order), &[]);
-        for (relay, is_reset) in self.table.closed_unix.drain(..) {
-            order(SocketOrder::Close { relay, is_reset })?;
+        self.table.orders.drain(..).try_for_each(order)?;
+        if self.table.complaint == Complaint::Due {
+            self.table.complaint = Complaint::Made;
+            turn.line.tell(Report::Loss(SENT_IN_VAIN.to_owned()));
         }
-        if self.vouching.is_empty() && !self.table.unproved.is_empty() {
+        let serves = self.is_server() || self.served().next().is_some();
+        if serves && turn.has_news && self.census_at.is_none_or(|at| at.elapsed() > CENSUS_GAP) {
+            self.census_at = Some(Instant::now());
+            let is_stopped = self.server.as_ref().is_some_and(|it| it.is_stopped);
+            order(SocketOrder::Census { of_connections: is_stopped && !self.has_connections() })?;
+        }
+        let is_suspected = self.table.complaint == Complaint::Suspected;
+        let is_free = self.vouching.is_empty() && !self.is_vouching_complaint;
+        if is_free && (is_suspected || !self.table.unproved.is_empty()) {
+            self.is_vouching_complaint = is_suspected;
             self.vouching = std::mem::take(&mut self.table.unproved);
             order(SocketOrder::Vouch)?;
         }

@@ -23,8 +23,24 @@ pub(super) enum Kind {
     Bytes,
     Urgent,
     Message,
-    /// See `unread`.
+    /// For a Unix connection, with a count. A stage's says what its program has read (`unread`), and an anchor's
+    /// what its socket has taken (`delivery`).
     Receipt,
+    /// An anchor's last receipt. Its socket takes nothing more.
+    Refusal,
+    /// The server has shut its side down. The stream stays open for receipts.
+    End,
+}
+
+impl Kind {
+    pub fn is_data(self) -> bool {
+        matches!(self, Self::Bytes | Self::Urgent | Self::Message)
+    }
+}
+
+/// For a whole record.
+pub(super) fn is_data(record: &[u8]) -> bool {
+    record.first().is_some_and(|&kind| kind < Kind::Receipt as u8)
 }
 
 pub(super) fn encode(kind: Kind, data: &[u8]) -> Bytes {
@@ -58,8 +74,15 @@ impl Decoder {
                 let wanted = HEADER_BYTES.checked_sub(self.gathered.len())?;
                 self.gathered.extend(bytes.split_off(..wanted.min(bytes.len()))?);
                 let [kind, high, middle, low] = self.gathered[..] else { return Some(()) };
-                let kind = *[Kind::Bytes, Kind::Urgent, Kind::Message, Kind::Receipt]
-                    .get(usize::from(kind))?;
+                let kind = *[
+                    Kind::Bytes,
+                    Kind::Urgent,
+                    Kind::Message,
+                    Kind::Receipt,
+                    Kind::Refusal,
+                    Kind::End,
+                ]
+                .get(usize::from(kind))?;
                 let length = u32::from_be_bytes([0, high, middle, low]) as usize;
                 self.begun = Some((kind, Some(length).filter(|&it| it <= CHUNK_BYTES_MAX)?));
                 self.gathered.clear();

@@ -5,22 +5,26 @@
 //! does too. A loss becomes a reset, once every saved byte has been delivered. All but the socket is
 //! plain data that moves with its calls, so at a move each byte is in the stream, here, or in the kernel.
 
+mod calls;
+mod unix;
+
 use std::collections::VecDeque;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request};
+use driftline_core::{CallError, CallId, Descriptor};
 use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
 
 use super::allowance::{CHUNK_BYTES_MAX, Charge};
+use super::delivery::Delivery;
 use super::records::{self, Decoder, Kind, Piece};
 use super::socket::Socket;
-use super::table::Caller;
+use crate::hosted::deadline::Deadline;
 use crate::leash::Connections;
-use crate::socket_calls::{Ends, readiness};
+use crate::socket_calls::{Ends, readiness, refuses_bytes};
 
 /// A read that waits counts as full, so an idle connection asks for little.
 const READ_BYTES_MIN: usize = 8 << 10;
@@ -28,13 +32,14 @@ const READ_BYTES_MIN: usize = 8 << 10;
 /// socket's buffers hold in vain, and has taken nothing for `STALL_MAX`, is reset without the rest.
 const DISCARDED_BYTES_MAX: usize = 4 << 20;
 const STALL_MAX: Duration = Duration::from_millis(4_500);
-/// A Unix socket that refuses writes can no longer be reset, so that waits for a loss which may follow.
-const REFUSE_AFTER: Duration = Duration::from_secs(1);
 /// A connection waits this long for there to be a listener, within the five seconds that an error may take.
 const VACANCY_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Relay {
+    role: Role,
+    is_unix: bool,
+    delivery: Delivery,
     /// `None` while it is being connected, and once it is closed.
     stream: Option<Descriptor>,
     connecting: Option<Connecting>,
@@ -52,17 +57,26 @@ pub(super) struct Relay {
     pub socket: Option<Socket>,
     /// Those that the peer of its TCP socket had when that was joined.
     #[serde(skip)]
-    pub ends: Option<Ends>,
+    ends: Option<Ends>,
     #[serde(skip)]
     pub charge: Option<Charge>,
+}
+
+/// Whose socket it has.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Role {
+    /// A stage's, for a connection that its program has made.
+    Caller,
+    /// A stage's, for one that its program accepts.
+    Callee,
+    Anchor,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Connecting {
     name: String,
     call: Option<CallId>,
-    /// On the wall clock, which means about the same after a move.
-    until: SystemTime,
+    until: Deadline,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -101,6 +115,10 @@ struct ToStream {
     /// It has. What the socket brings is discarded, as its program may read only once it has sent all.
     is_refused: bool,
     has_discarded: bool,
+    /// A Unix socket has been made to fail its program's sends.
+    has_passed_refusal: bool,
+    #[serde(skip)]
+    refused_at: Option<Instant>,
     /// How much, and since when, while the socket took nothing.
     #[serde(skip)]
     discarded: Option<(usize, Instant)>,
@@ -122,18 +140,27 @@ pub(super) enum Next {
     Event,
     /// Another, after a while: the kernel does not announce acknowledgements.
     Look,
+    /// As `Event`, once the warden has made the program's sends fail.
+    Refuse,
     /// Nothing, for it has just closed its socket.
     Closed { is_unix: bool, is_reset: bool },
 }
 
 impl Relay {
     pub fn to_anchor(stream: Descriptor) -> Self {
-        Self { decoder: Some(Decoder::default()), ..Self::plain(stream, &[]) }
+        Self { role: Role::Caller, decoder: Some(Decoder::default()), ..Self::plain(stream, &[]) }
+    }
+
+    pub fn of_anchor(stream: Descriptor) -> Self {
+        Self { role: Role::Anchor, ..Self::to_anchor(stream) }
     }
 
     /// `early` has been read from the stream already.
     pub fn plain(stream: Descriptor, early: &[u8]) -> Self {
         let mut relay = Self {
+            role: Role::Callee,
+            is_unix: false,
+            delivery: Delivery::default(),
             stream: Some(stream),
             connecting: None,
             decoder: None,
@@ -152,9 +179,13 @@ impl Relay {
 
     /// For a connection that the program has made to a listener of the cluster.
     pub fn to_listener(name: String) -> Self {
-        let connecting =
-            Connecting { name, call: None, until: SystemTime::now() + VACANCY_PATIENCE };
-        Self { stream: None, connecting: Some(connecting), ..Self::plain(Descriptor(0), &[]) }
+        let connecting = Connecting { name, call: None, until: VACANCY_PATIENCE.into() };
+        Self {
+            role: Role::Caller,
+            stream: None,
+            connecting: Some(connecting),
+            ..Self::plain(Descriptor(0), &[])
+        }
     }
 
     /// For a connection that will never reach the program.
@@ -184,6 +215,11 @@ impl Relay {
     fn suspect(&mut self) {
         self.prove(Ending::Reset);
         self.to_stream.is_suspect = true;
+    }
+
+    pub fn join(&mut self, socket: Socket) {
+        (self.is_unix, self.ends) = (socket.is_unix, Ends::of_peer(&socket));
+        self.socket = Some(socket);
     }
 
     pub fn is_done(&self) -> bool {
@@ -233,29 +269,19 @@ impl Relay {
             to_stream.discarded.map_or((0, Duration::ZERO), |(bytes, at)| (bytes, at.elapsed()));
         let is_hopeless =
             discarded > DISCARDED_BYTES_MAX && stalled > STALL_MAX || standstill > Some(STALL_MAX);
-        let is_spent = to_socket.is_refused || (to_socket.has_ended && to_socket.pieces.is_empty());
+        let is_spent = to_socket.is_refused
+            || to_socket.is_shut
+            || (to_socket.has_ended && to_socket.pieces.is_empty());
         let is_over = is_spent && (to_stream.ending.is_some() || to_stream.is_refused);
         if is_hopeless || is_over && (to_socket.is_refused || socket.has_delivered_all()) {
             self.is_lost |= is_hopeless;
             return self.close(socket);
         }
-        let is_idle = to_socket.reading.is_some() && to_socket.pieces.is_empty();
-        if socket.is_unix && !self.is_lost && is_idle && stalled > REFUSE_AFTER {
-            shutdown(&socket, Shutdown::Read).ok();
-        }
         let is_discarding = to_stream.has_discarded && to_stream.ending.is_none();
+        let next = self.pass_refusal(&socket);
         self.socket = Some(socket);
-        if is_over || is_discarding || standstill.is_some() { Next::Look } else { Next::Event }
-    }
-
-    /// How long a server has had no room to write for what is kept, while the receipt that would free that waits
-    /// behind an upload which the server does not read. To free it unasked could hide a reset from the server.
-    fn standstill(&mut self, socket: &Socket) -> Option<Duration> {
-        let ToSocket { pieces, stuck, taken, .. } = &mut self.to_socket;
-        let is_stuck =
-            !pieces.is_empty() && self.to_stream.writes.is_empty() && socket.blocks_peer();
-        stuck.take_if(|it| !is_stuck || it.1 != *taken);
-        is_stuck.then(|| stuck.get_or_insert_with(|| (Instant::now(), *taken)).0.elapsed())
+        let must_look = is_over || is_discarding || standstill.is_some();
+        if must_look && next == Next::Event { Next::Look } else { next }
     }
 
     /// Takes all that a program has left in a connection which it has closed, unless more is to come.
@@ -271,83 +297,6 @@ impl Relay {
         Next::Look
     }
 
-    /// Makes the calls that are due.
-    pub fn call(&mut self, caller: &mut Caller) {
-        if let Some(Connecting { name, call: call @ None, .. }) = &mut self.connecting {
-            *call = Some(caller.call(Request::Connect { name: name.clone() }));
-        }
-        let Some(stream) = self.stream else { return };
-        let (next_read, to_socket, to_stream) =
-            (self.next_read(), &mut self.to_socket, &mut self.to_stream);
-        if let (Some(data), None) = (to_stream.writes.front().cloned(), to_stream.writing) {
-            let write = Request::Write { to: stream, data, pass: Vec::new(), chained: false };
-            to_stream.writing = Some(caller.call(write));
-        }
-        if self.is_closed && to_stream.writes.is_empty() {
-            return self.finish(caller, stream);
-        }
-        if to_stream.ending == Some(Ending::Clean)
-            && to_stream.writes.is_empty()
-            && !to_stream.is_refused
-            && !std::mem::replace(&mut to_stream.is_shut, true)
-        {
-            caller.cx.call(Request::Shutdown(stream, Direction::Write));
-        }
-        if to_socket.is_refused {
-            // A peer that is blocked in a write would never get round to reading the rest.
-            if !std::mem::replace(&mut to_socket.has_told_refusal, true) {
-                to_socket.reading.inspect(|&(call, _)| caller.cx.cancel(call));
-                caller.cx.call(Request::Shutdown(stream, Direction::Read));
-            }
-        } else if let Some(max) = next_read {
-            to_socket.reading = Some((caller.call(Request::Read { from: stream, max }), max));
-        }
-        let is_half_open = to_socket.has_ended && to_stream.ending.is_none();
-        if is_half_open && !to_stream.is_refused && to_stream.watching.is_none() {
-            to_stream.watching = Some(caller.call(Request::Wait(vec![(stream, Interest::Broken)])));
-        }
-        self.account();
-    }
-
-    /// Says whether the call is to be made again after a while.
-    pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) -> bool {
-        let is_passing = result.as_ref().is_err_and(is_passing);
-        let is_it = |it: &mut CallId| *it == call;
-        if let Some(connecting) = self.connecting.take_if(|it| it.call == Some(call)) {
-            let is_vacant =
-                matches!(result, Err(CallError::NoSuchName(_) | CallError::ConnectionRefused));
-            match result {
-                Ok(Reply::Opened(opened)) => self.stream = Some(opened.descriptor),
-                // The core has waited for nearly as long as an error may take.
-                Err(CallError::ArbiterUnavailable) => self.on_lost(),
-                _ if result == Err(CallError::BacklogFull)
-                    || (is_passing || is_vacant) && SystemTime::now() < connecting.until =>
-                {
-                    self.connecting = Some(Connecting { call: None, ..connecting });
-                    return true;
-                }
-                _ => self.on_lost(),
-            }
-        } else if self.to_socket.reading.take_if(|it| it.0 == call).is_some() {
-            self.on_read(result);
-        } else if self.to_stream.writing.take_if(is_it).is_some() {
-            match result {
-                Ok(_) => drop(self.to_stream.writes.pop_front()),
-                Err(_) if is_passing => {}
-                Err(error) => {
-                    (self.to_stream.is_refused, self.to_stream.has_discarded) = (true, true);
-                    self.to_stream.writes.clear();
-                    self.is_lost |= error != CallError::BrokenPipe;
-                }
-            }
-        } else if self.to_stream.watching.take_if(is_it).is_some() {
-            self.to_stream.is_refused |= !is_passing && result != Err(CallError::Cancelled);
-        } else if self.abandoning.take_if(is_it).is_some() && !is_passing {
-            self.stream = None;
-        }
-        is_passing
-    }
-
     pub fn account(&mut self) {
         let pieces = self.to_socket.pieces.iter().map(|it| size_of::<Piece>() + it.data.len());
         let bytes = pieces.chain(self.to_stream.writes.iter().map(Bytes::len)).sum::<usize>()
@@ -356,38 +305,8 @@ impl Relay {
         self.charge.iter_mut().for_each(|charge| charge.set(bytes));
     }
 
-    /// The most that the read which is due may bring. A write fills the stream's window until its last byte is
-    /// read, so a record that has begun is read to its end, even while the socket takes nothing.
-    fn next_read(&self) -> Option<u32> {
-        let ToSocket { pieces, reading: None, has_ended: false, last_read_bytes, .. } =
-            &self.to_socket
-        else {
-            return None;
-        };
-        let max = match pieces.is_empty() {
-            true => (8 * *last_read_bytes as usize).max(READ_BYTES_MIN).min(self.room()),
-            false => self.decoder.as_ref()?.missing_bytes(),
-        };
-        (1..=self.room()).contains(&max).then_some(max as u32)
-    }
-
     fn room(&self) -> usize {
         self.charge.as_ref().map_or(READ_BYTES_MIN, Charge::room)
-    }
-
-    fn on_read(&mut self, result: Result<Reply, CallError>) {
-        match result {
-            // Only a message is longer than what was asked for, and no quota would count it here.
-            Ok(Reply::Data { is_message: true, .. }) => self.on_lost(),
-            Ok(Reply::Data { chunks, .. }) => {
-                self.to_socket.last_read_bytes = chunks.iter().map(|it| it.len() as u32).sum();
-                chunks.iter().for_each(|chunk| self.take_in(chunk));
-            }
-            Ok(_) => self.to_socket.has_ended = true,
-            Err(_) if self.to_socket.is_refused => {}
-            Err(error) if is_passing(&error) => {}
-            Err(_) => self.on_lost(),
-        }
     }
 
     /// The bytes are copied, since they may be the last slice of a large write, and would keep all of it.
@@ -398,6 +317,18 @@ impl Relay {
             None => pieces.push_back(Piece { kind: Kind::Bytes, data: bytes.to_vec().into() }),
             Some(decoder) => decoder.decode(bytes, pieces).unwrap_or_else(|| self.on_lost()),
         }
+        let ToSocket { pieces, is_refused, .. } = &mut self.to_socket;
+        if self.role == Role::Caller {
+            pieces.retain(|it| !self.delivery.take_receipt(it));
+            self.to_stream.is_refused |= self.delivery.is_final;
+        }
+        if *is_refused {
+            self.drop_pieces();
+        }
+    }
+
+    fn drop_pieces(&mut self) {
+        self.delivery.is_given_up |= self.to_socket.pieces.drain(..).any(|it| it.kind.is_data());
     }
 
     pub fn on_lost(&mut self) {
@@ -407,14 +338,22 @@ impl Relay {
 
     fn send(&mut self, socket: &Socket, ready: PollFlags) {
         let Self { to_socket, to_stream, .. } = self;
-        to_socket.is_refused |= ready.contains(PollFlags::HUP) && !to_socket.is_shut;
+        let has_stopped = || socket.is_unix && to_socket.pieces.is_empty() && refuses_bytes(socket);
+        to_socket.is_refused |=
+            !to_socket.is_shut && (ready.contains(PollFlags::HUP) || has_stopped());
         while !to_socket.is_refused
             && let Some(piece) = to_socket.pieces.front_mut()
         {
+            if piece.kind == Kind::End {
+                shutdown(socket, Shutdown::Write).ok();
+                to_socket.is_shut = true;
+                to_socket.pieces.clear();
+                break;
+            }
             match socket.send(piece) {
                 Ok(count) => {
                     piece.data.advance(count);
-                    to_socket.taken += count.max(1) as u64;
+                    to_socket.taken += if piece.kind.is_data() { count.max(1) as u64 } else { 0 };
                     to_socket.pieces.pop_front_if(|it| it.data.is_empty());
                     to_stream.discarded = None;
                 }
@@ -430,31 +369,14 @@ impl Relay {
             }
         }
         if to_socket.is_refused {
-            to_socket.pieces.clear();
+            self.drop_pieces();
         } else if to_socket.has_ended && to_socket.pieces.is_empty() && !self.is_lost {
             if !to_socket.is_shut {
-                shutdown(socket, Shutdown::Write).ok();
+                // A program that has read the end of a peer that has closed must not be able to send.
+                let is_closed = socket.is_unix && to_stream.is_refused;
+                shutdown(socket, if is_closed { Shutdown::Both } else { Shutdown::Write }).ok();
             }
             to_socket.is_shut = true;
-        }
-    }
-
-    /// See `unread`. After a half-close the server reads a clean end, whatever is left unread.
-    fn give_receipt(&mut self, socket: &Socket) {
-        let Self { to_socket, to_stream, .. } = self;
-        let is_open = !to_stream.is_shut && !to_stream.is_refused;
-        if !is_open || self.decoder.is_none() || !socket.owes_receipts() || to_stream.was_reset {
-            return;
-        }
-        let count = match to_stream.ending {
-            Some(Ending::Reset) => return,
-            Some(_) if to_socket.is_shut || !readiness(socket).contains(PollFlags::HUP) => u64::MAX,
-            _ if socket.has_peer_read_all() => to_socket.taken,
-            _ => return,
-        };
-        if Some(count) > to_socket.receipt {
-            to_socket.receipt = Some(count);
-            to_stream.writes.push_back(records::encode(Kind::Receipt, &count.to_be_bytes()));
         }
     }
 
@@ -466,7 +388,9 @@ impl Relay {
         if to_stream.ending.is_some() {
             return false;
         }
-        match socket.receive(ready, buffer) {
+        let received = socket.receive(ready, buffer);
+        received.iter().flatten().for_each(|&(_, count)| self.delivery.on_sent(count));
+        match received {
             Ok(Some((_, count))) if to_stream.is_refused => {
                 to_stream.has_discarded = true;
                 to_stream.discarded.get_or_insert_with(|| (0, Instant::now())).0 += count;
@@ -491,30 +415,23 @@ impl Relay {
 
     fn close(&mut self, socket: Socket) -> Next {
         let is_unix = socket.is_unix;
-        // Over TCP, only a reset tells a program that it has written in vain.
-        let is_reset = self.is_lost || (self.to_stream.has_discarded && !is_unix);
+        if is_unix && self.role == Role::Caller && !self.is_lost && self.to_stream.ending.is_none()
+        {
+            self.to_stream.has_discarded |= socket.refuse_rest();
+        }
+        // Only a reset tells a program that it has written in vain.
+        let is_short = self.to_stream.has_discarded || self.is_short() && !self.awaits_receipt();
+        let is_reset = self.is_lost || is_short && (!is_unix || self.role == Role::Caller);
+        let is_listening =
+            !readiness(&socket).contains(PollFlags::HUP) && !self.to_stream.has_passed_refusal;
+        self.delivery.is_told |= self.is_lost && is_listening;
         (self.is_closed, self.to_socket.is_refused) = (true, true);
-        self.to_socket.pieces.clear();
+        if self.role == Role::Anchor {
+            self.give_receipt(&socket);
+        }
+        self.drop_pieces();
         socket.close(is_reset);
         Next::Closed { is_unix, is_reset }
-    }
-
-    /// Ends the stream, once the socket is closed and all that came from it is saved.
-    fn finish(&mut self, caller: &mut Caller, stream: Descriptor) {
-        let is_clean = match self.to_stream.ending {
-            Some(Ending::Unproved) => return,
-            Some(Ending::Reset) => false,
-            Some(Ending::Clean) | None => !self.is_lost,
-        };
-        let waiting = [self.to_socket.reading.map(|it| it.0), self.to_stream.watching];
-        if is_clean {
-            caller.cx.call(Request::Close(stream));
-            self.stream = None;
-        } else if waiting != [None, None] {
-            waiting.into_iter().flatten().for_each(|call| caller.cx.cancel(call));
-        } else if self.abandoning.is_none() {
-            self.abandoning = Some(caller.call(Request::Spawn { give: vec![stream] }));
-        }
     }
 }
 
@@ -526,6 +443,8 @@ pub(super) fn is_passing(error: &CallError) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use driftline_core::Reply;
+
     use super::*;
 
     fn relay_with_calls() -> Relay {

@@ -22,7 +22,7 @@ use super::socket::Socket;
 use super::table::Table;
 use crate::Report;
 use crate::hosted::turn::{DIAL, Turn};
-use crate::leash::{Listening, SocketOrder, ToWarden};
+use crate::leash::{Entrance, Listening, SocketOrder, ToWarden};
 use crate::socket_calls::{readiness, tcp_info};
 
 /// How many connections may have been taken and have yet to reach the program's backlog.
@@ -41,7 +41,7 @@ pub(super) struct Server {
     accepting: Option<CallId>,
     pub is_stopped: bool,
     has_told_listening: bool,
-    /// The program's sockets, until they refuse a connection.
+    /// The program's sockets, until they are closed or refuse a connection.
     listening: Vec<Listening>,
     arrivals: VecDeque<Arrival>,
     failure: Option<String>,
@@ -107,6 +107,10 @@ impl Server {
     pub fn on_listening(&mut self, listening: Listening) {
         self.listening.retain(|it| *it != listening);
         self.listening.push(listening);
+    }
+
+    pub fn on_census(&mut self, open: &[Entrance]) {
+        self.listening.retain(|&it| open.contains(&Entrance::Port(it)));
     }
 
     pub fn on_blanks(&mut self, is_v6: bool, sockets: Vec<OwnedFd>) {

@@ -19,7 +19,8 @@ use rustix::net::{
 use super::records::{Kind, Piece};
 use super::unread::Unread;
 use crate::socket_calls::{
-    is_at_mark, readiness, set_number, state, tcp_info, unacknowledged_bytes,
+    expects_seal, is_at_mark, readiness, refuses_bytes, set_number, state, tcp_info,
+    unacknowledged_bytes,
 };
 use crate::warden::is_peer_blocked;
 
@@ -65,18 +66,22 @@ impl Socket {
     /// Makes it an anchor's. Its first `copied` bytes have gone along with the program.
     pub fn anchor(&mut self, copied: usize) -> Result<()> {
         self.unread = self.is_unix.then(Unread::default);
+        // After a half-close the server reads a clean end, whatever is left unread.
+        if let Some(unread) = self.unread.as_ref().filter(|_| refuses_bytes(&self.file)) {
+            unread.on_receipt(self.as_fd(), u64::MAX);
+        }
         let mut skipped = vec![0; copied];
         if copied == 0 {
             return Ok(());
         } else if recv(&self, &mut skipped[..], self.read_flags())?.0 != copied {
             return Err(Errno::NODATA);
         }
-        self.unread.iter().try_for_each(|it| it.keep_last(self.as_fd(), &mut skipped, false))
-    }
-
-    /// Whether it is a stage's end of what an anchor keeps `unread`, if it leads to an anchor.
-    pub fn owes_receipts(&self) -> bool {
-        self.is_unix && self.unread.is_none()
+        let Some(unread) = &self.unread else { return Ok(()) };
+        unread.keep_last(self.as_fd(), &mut skipped, false)?;
+        if refuses_bytes(&self.file) {
+            unread.release(self.as_fd());
+        }
+        Ok(())
     }
 
     /// For a Unix socket. The kernel counts one byte too many while it frees the last buffer. A close
@@ -133,6 +138,9 @@ impl Socket {
 
     fn read(&self, ready: PollFlags, buffer: &mut [u8]) -> Result<Option<(Kind, usize)>> {
         let is_urgent = ready.contains(PollFlags::PRI) && is_at_mark(self);
+        if is_urgent && self.is_unix && self.unread.is_none() && expects_seal(self) {
+            return self.pass_seal(ready, buffer);
+        }
         let buffer = IoSliceMut::new(if is_urgent { &mut buffer[..1] } else { buffer });
         let mut extras = RecvAncillaryBuffer::default();
         let read = recvmsg(self, &mut [buffer], &mut extras, self.read_flags())?;
@@ -148,11 +156,27 @@ impl Socket {
         })
     }
 
+    /// The warden's seal stays unread, unless another thread of the program has sent more behind it.
+    fn pass_seal(&self, ready: PollFlags, buffer: &mut [u8]) -> Result<Option<(Kind, usize)>> {
+        if rustix::io::ioctl_fionread(self)? > 1 {
+            recv(self, &mut [0], RecvFlags::DONTWAIT)?;
+            return self.read(readiness(self), buffer);
+        }
+        if ready.contains(PollFlags::RDHUP) { Ok(None) } else { Err(Errno::AGAIN) }
+    }
+
     /// Whether all that was sent is in the peer's socket, or never will be.
     pub fn has_delivered_all(&self) -> bool {
         self.is_unix
             || unacknowledged_bytes(self).unwrap_or(0) == 0
             || tcp_info(self).tcpi_state == state::CLOSED
+    }
+
+    /// Makes its peer's sends fail, and says whether that has left any unread.
+    pub fn refuse_rest(&self) -> bool {
+        rustix::net::shutdown(self, rustix::net::Shutdown::Read).ok();
+        let is_sealed = expects_seal(self) && readiness(self).contains(PollFlags::PRI);
+        rustix::io::ioctl_fionread(self).unwrap_or(0) > u64::from(is_sealed)
     }
 
     pub fn close(self, is_reset: bool) {

@@ -13,11 +13,11 @@ use rustix::event::{Timespec, epoll};
 use serde::{Deserialize, Serialize};
 
 use super::allowance::CHUNK_BYTES_MAX;
+use super::delivery::Complaint;
 use super::relay::{Next, Relay};
 use super::socket::Socket;
 use crate::hosted::turn::LOOK;
-use crate::leash::RelayId;
-use crate::socket_calls::Ends;
+use crate::leash::{RelayId, SocketOrder};
 
 const LOOK_AFTER: Duration = Duration::from_millis(20);
 
@@ -33,9 +33,10 @@ pub(super) struct Table {
     /// Those whose sockets have ended, perhaps by a crash.
     #[serde(skip)]
     pub unproved: BTreeSet<RelayId>,
-    /// Those whose Unix sockets have been closed, and whether each is to count as reset.
+    pub complaint: Complaint,
+    /// For the warden, which has a copy of each Unix socket.
     #[serde(skip)]
-    pub closed_unix: Vec<(RelayId, bool)>,
+    pub orders: Vec<SocketOrder>,
     /// Those to which something has happened since they were last served.
     #[serde(skip)]
     ready: BTreeSet<RelayId>,
@@ -86,7 +87,7 @@ impl Table {
         let (poller, relay) =
             self.poller.as_ref().zip(self.relays.get_mut(&id)).ok_or(rustix::io::Errno::INVAL)?;
         epoll::add(poller, &socket, epoll::EventData::new_u64(id), On::IN | On::OUT | On::ET)?;
-        (relay.ends, relay.socket) = (Ends::of_peer(&socket), Some(socket));
+        relay.join(socket);
         Ok(())
     }
 
@@ -146,6 +147,9 @@ impl Table {
             relay.call(&mut Caller { cx, calls: &mut self.calls, relay: id });
             self.unproved.extend(relay.awaits_proof().then_some(id));
             if relay.is_done() {
+                if self.complaint == Complaint::None && relay.has_sent_in_vain() {
+                    self.complaint = Complaint::Suspected;
+                }
                 self.relays.remove(&id);
             }
         }
@@ -160,8 +164,9 @@ impl Table {
         match next {
             Next::Event => {}
             Next::Look => _ = self.waiting.insert(id),
+            Next::Refuse => self.orders.push(SocketOrder::Refuse { relay: id }),
             Next::Closed { is_unix, is_reset } => {
-                self.closed_unix.extend(is_unix.then_some((id, is_reset)));
+                self.orders.extend(is_unix.then_some(SocketOrder::Close { relay: id, is_reset }));
             }
         }
         next

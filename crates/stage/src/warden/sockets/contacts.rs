@@ -1,10 +1,11 @@
 //! Whether a program may have passed a file out of its stage. Only then need `passed` look for it.
 //!
 //! That takes a Unix socket with an address. The filter reports the making of each, and those calls of `bind` and
-//! `connect` whose address has not the size of an IP one, so that TCP is left alone.
+//! `connect` whose address has not the size of an IP one.
 
 use std::collections::BTreeSet;
 use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use rustix::net::AddressFamily;
 use rustix::net::sockopt::socket_domain;
@@ -53,8 +54,9 @@ impl Contacts {
         Self { has_strayed: !is_heard, ..Self::default() }
     }
 
-    pub fn rules(&self) -> impl Iterator<Item = Rule> {
-        RULES.into_iter().filter(|_| !self.has_strayed)
+    /// With `more`, which the program can also do without.
+    pub fn rules(&self, more: Vec<Rule>) -> impl Iterator<Item = Rule> {
+        RULES.into_iter().chain(more).filter(|_| !self.has_strayed)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -80,20 +82,21 @@ impl Contacts {
     }
 }
 
+pub(super) fn is_of_the_library(path: &Path) -> bool {
+    OF_THE_LIBRARY.iter().any(|it| path.starts_with(it))
+}
+
 impl Warden {
     /// `is_declared` if the warden has made the call itself, for a path that leads to another stage.
     pub(super) fn note_contact(&mut self, call: &Call, is_declared: bool) -> Option<()> {
-        // While the program is being dumped or restored, it is CRIU that calls.
-        let is_programs = self.root.is_some() && !self.threads.has_parked();
-        let contacts = is_programs.then_some(&mut self.sockets.contacts)?;
+        let contacts = &mut self.sockets.contacts;
         if call.number == libc::SYS_socket {
             contacts.made += 1;
         } else if call.number != libc::SYS_listen {
             let socket = call.socket().filter(|it| socket_domain(it) == Ok(AddressFamily::UNIX))?;
             let path = call.path();
             let is_private = path.as_ref().is_some_and(|path| {
-                OF_THE_LIBRARY.iter().any(|it| path.starts_with(it))
-                    || self.scratch.iter().any(|it| path.starts_with(it.path()))
+                is_of_the_library(path) || self.scratch.iter().any(|it| path.starts_with(it.path()))
             });
             let is_bind = call.number == libc::SYS_bind;
             if !(is_bind || is_declared || is_private || contacts.has_strayed) {

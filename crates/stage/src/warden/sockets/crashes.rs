@@ -132,10 +132,7 @@ impl Crashes {
 impl Warden {
     /// The thread waits in one of the calls of the `rules`.
     pub(super) fn note_process(&mut self, call: &Call) -> io::Result<()> {
-        // While the program is being dumped or restored, it is CRIU that calls.
-        if self.root.is_none() || self.threads.has_parked() {
-            return Ok(());
-        } else if call.number != libc::SYS_exit_group {
+        if call.number != libc::SYS_exit_group {
             return self.sockets.crashes.iter_mut().try_for_each(|it| it.follow_new(&self.cell));
         }
         let Some(failing) = call.thread.first() else { return Ok(()) };
@@ -196,7 +193,7 @@ fn keep_accounts() -> io::Result<File> {
     }
 }
 
-fn sockets_of(pid: i32) -> impl Iterator<Item = OwnedFd> {
+pub(super) fn sockets_of(pid: i32) -> impl Iterator<Item = OwnedFd> {
     let numbers = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flat_map(cell::numbers);
     numbers.filter_map(move |number| {
         let name = fs::read_link(format!("/proc/{pid}/fd/{number}")).ok()?;

@@ -1,7 +1,7 @@
 //! The Unix paths that a stage's plan declares to be names in the cluster.
 //!
-//! When the program binds or connects to one, it is given a socket in place of its own, whose path leads into
-//! a `PrivateRoot`. So nothing is mounted over a path that a user has named. Each peer seems to be the user.
+//! When the program binds or connects to one, the warden makes that call for it in a
+//! `PrivateRoot`. So nothing is mounted over a path that a user has named. Each peer seems to be the user.
 
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
@@ -16,13 +16,13 @@ use serde::{Deserialize, Serialize};
 use super::description::{Description, Name};
 use super::factory::Order;
 use super::far_unix::FarUnix;
-use super::private_root::{PrivateRoot, unix_socket};
+use super::private_root::{PrivateRoot, bind_with_parents, unix_socket};
 use super::survey::Bound;
 use crate::UnixPath;
-use crate::leash::{FromWarden, SocketNews};
+use crate::leash::{Entrance, FromWarden, SocketNews};
 use crate::socket_calls::cookie;
 use crate::warden::Warden;
-use crate::warden::filter::{Call, Listener};
+use crate::warden::filter::Call;
 
 pub(super) struct Declared {
     path: UnixPath,
@@ -66,17 +66,13 @@ impl SavedDeclared {
 
 impl Warden {
     /// `None` if the call has nothing to do with these paths.
-    pub(super) fn answer_for_paths(
-        &mut self,
-        call: &Call,
-        on: &Listener,
-    ) -> Option<io::Result<()>> {
+    pub(super) fn answer_for_paths(&mut self, call: &Call) -> Option<io::Result<()>> {
         let declared = Some(&self.sockets.declared).filter(|it| !it.is_empty())?;
         if call.number == libc::SYS_listen {
             let socket = call.socket()?;
             let path = declared.iter().position(|it| it.has(&socket))?;
             let backlog = (call.arguments[1] as u32).min(super::BACKLOG_MAX);
-            let listens = listen(socket, backlog.cast_signed()).map_err(io::Error::from);
+            let listens = self.listen_at_path(path, &socket, backlog);
             return Some(
                 listens
                     .and_then(|()| self.tell(&FromWarden::Sockets(SocketNews::Serving { path }))),
@@ -97,9 +93,9 @@ impl Warden {
         } else if getpeername(&own).is_ok() || (listens && like.local != Name::None) {
             Err(Errno::INVAL.into())
         } else if listens {
-            self.bind_path(path, &like.bound_to(name.clone())).and_then(|it| on.swap(call, &it))
+            self.bind_path(path, &own, name.clone())
         } else {
-            self.connect_path(path, like.connected_to(name.clone(), self.as_peer()), call, on)
+            self.connect_path(path, &own, name.clone())
         })
     }
 
@@ -120,39 +116,37 @@ impl Warden {
     }
 
     pub(super) fn restore_declared(&mut self, saved: &SavedDeclared) -> io::Result<OwnedFd> {
-        let socket = self.bind_path(saved.path, &saved.description)?;
-        saved.backlog.map_or(Ok(()), |backlog| listen(&socket, backlog.cast_signed()))?;
+        let like = &saved.description;
+        let socket = unix_socket(like.kind(), &Name::None)?;
+        like.options.give_early(&socket)?;
+        like.complete(&socket, &self.user)?;
+        self.bind_path(saved.path, &socket, like.local.clone())?;
+        saved.backlog.map_or(Ok(()), |it| self.listen_at_path(saved.path, &socket, it))?;
         Ok(socket)
     }
 
-    fn bind_path(&mut self, path: usize, like: &Description) -> io::Result<OwnedFd> {
+    fn listen_at_path(&mut self, path: usize, socket: &OwnedFd, backlog: u32) -> io::Result<()> {
+        listen(socket, backlog.cast_signed())?;
+        self.sockets.listeners.watch(Entrance::Path(path), socket)
+    }
+
+    fn bind_path(&mut self, path: usize, socket: &OwnedFd, name: Name) -> io::Result<()> {
         let declared = self.sockets.declared.get_mut(path).ok_or(Errno::INVAL)?;
-        let (root, name) = (PrivateRoot::new()?, like.local.clone());
-        let socket = root.enter(|| unix_socket(like.kind(), &name))?;
-        like.options.give_early(&socket)?;
-        like.complete(&socket, &self.user)?;
+        let root = PrivateRoot::new()?;
+        root.enter(|| bind_with_parents(socket, &name))?;
         self.writes.iter_mut().for_each(|it| it.overlook(declared.path.path.as_ref()));
         // Servers go on to change the file's mode, and to remove it.
         let mode = Mode::RUSR | Mode::WUSR;
         self.user
             .with_file_rights(|| mknodat(CWD, &declared.path.path, FileType::Socket, mode, 0).ok());
-        declared.served = Some(Served { cookie: cookie(&socket)?, name, root });
-        Ok(socket)
+        declared.served = Some(Served { cookie: cookie(socket)?, name, root });
+        Ok(())
     }
 
-    fn connect_path(
-        &mut self,
-        path: usize,
-        like: Description,
-        call: &Call,
-        on: &Listener,
-    ) -> io::Result<()> {
-        let made = self.make_sockets(&Order::StandIns(vec![like.clone()]))?;
-        let [near, far]: [OwnedFd; 2] = made.try_into().map_err(|_| Errno::MFILE)?;
-        like.complete(&near, &self.user)?;
-        let far = FarUnix::new(&far, Some(&near))?;
-        on.swap(call, &near)?;
-        self.tell_joined(path, far)
+    fn connect_path(&mut self, path: usize, near: &OwnedFd, name: Name) -> io::Result<()> {
+        let order = Order::Answer { name, credentials: self.as_peer() };
+        let mut made = self.cell.factory()?.make(&self.user.warrant, &order, &[near.as_fd()])?;
+        self.tell_joined(path, FarUnix::new(&made.pop().ok_or(Errno::MFILE)?, Some(near))?)
     }
 
     fn tell_joined(&mut self, path: usize, far: FarUnix) -> io::Result<()> {

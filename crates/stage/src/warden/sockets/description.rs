@@ -53,10 +53,6 @@ impl Description {
         Self { local, ..self }
     }
 
-    pub fn connected_to(self, peer: Name, credentials: [u32; 3]) -> Self {
-        Self { peer, credentials, ..self }
-    }
-
     pub fn kind(&self) -> SocketType {
         SocketType::from_raw(self.kind)
     }

@@ -53,8 +53,9 @@ pub(super) enum Order {
     StandIns(Vec<Description>),
     /// Brings a socket and a `PrivateRoot`, and connects the one in the other unless the backlog is full.
     Dial { name: Name, credentials: [u32; 3] },
-    /// New TCP sockets, all in one network. They are reset when they are closed. Only `StandIns` with
-    /// paths may follow.
+    /// Brings a Unix socket, connects it to a server with that name, and returns the server's end.
+    Answer { name: Name, credentials: [u32; 3] },
+    /// New TCP sockets, all in one network. They are reset when they are closed. No `StandIns` may follow.
     Blanks { is_v6: bool, count: usize },
 }
 
@@ -83,6 +84,7 @@ impl Factory {
             let made = once(&mut has_joined, || warrant.join_cgroup()).and_then(|()| match order {
                 Order::StandIns(wanted) => stand_ins(&wanted),
                 Order::Dial { name, credentials } => dial_within(files, &name, credentials),
+                Order::Answer { name, credentials } => answer(files, &name, credentials),
                 Order::Blanks { is_v6, count } => once(&mut has_network, enter_new_network)
                     .and_then(|()| (0..count).map(|_| blank(is_v6)).collect()),
             });
@@ -138,6 +140,12 @@ fn dial_within(files: Vec<OwnedFd>, name: &Name, caller: [u32; 3]) -> io::Result
         Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
         _ => Ok(Vec::new()),
     }
+}
+
+fn answer(files: Vec<OwnedFd>, name: &Name, server: [u32; 3]) -> io::Result<Vec<OwnedFd>> {
+    let [caller]: [OwnedFd; 1] = files.try_into().map_err(|_| Errno::MFILE)?;
+    let accept = || join(&caller, unix_socket(SocketType::STREAM, name)?, name);
+    Ok(vec![PrivateRoot::new()?.enter(|| as_peer(server, accept))?])
 }
 
 fn enter_new_network() -> io::Result<()> {

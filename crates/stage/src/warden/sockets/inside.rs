@@ -156,7 +156,7 @@ pub(super) fn as_process(
     })
 }
 
-fn in_child(pid: Option<u32>, work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
+pub(super) fn in_child(pid: Option<u32>, work: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
     // SAFETY: the structure is plain numbers.
     let mut arguments: libc::clone_args = unsafe { std::mem::zeroed() };
     if let Some(pid) = &pid {

@@ -3,6 +3,7 @@
 //! Nothing here knows how the program itself is moved. `save_sockets` gives plain data, and
 //! `restore_sockets` one descriptor for each of its `names`, which the program is to have in place of that.
 
+mod census;
 mod contacts;
 mod control;
 mod crashes;
@@ -11,6 +12,7 @@ mod description;
 mod factory;
 mod far_unix;
 mod inside;
+mod local;
 mod netlink;
 mod options;
 mod passed;
@@ -18,18 +20,22 @@ mod port;
 mod private_root;
 mod queue;
 mod survey;
+mod swap;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
+use std::time::Duration;
 
 use driftline_node::program::POSTPONED;
 use rustix::event::PollFlags;
 use rustix::io::Errno;
+use rustix::net::sockopt::{set_socket_linger, socket_linger};
 use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
 
+use self::census::Listeners;
 use self::contacts::Contacts;
 use self::control::Control;
 use self::crashes::Crashes;
@@ -39,6 +45,7 @@ pub(super) use self::description::Name;
 pub(super) use self::factory::Factory;
 use self::far_unix::FarUnix;
 use self::inside::SavedInside;
+use self::local::LocalServers;
 pub(crate) use self::netlink::is_peer_blocked;
 use self::port::{Port, SavedPort};
 use self::queue::Queue;
@@ -62,6 +69,7 @@ pub(crate) struct SavedSockets {
     declared: Vec<SavedDeclared>,
     controls: Vec<Control>,
     inside: SavedInside,
+    local: LocalServers,
     /// The program then goes on without the node's filter.
     has_sandbox: bool,
 }
@@ -88,6 +96,10 @@ pub(super) struct Sockets {
     lost_unix: Vec<FarUnix>,
     declared: Vec<Declared>,
     contacts: Contacts,
+    local: LocalServers,
+    listeners: Listeners,
+    /// The TCP sockets that an anchor may be about to get, each with the `SO_LINGER` that the program gave it.
+    lingers: Vec<(OwnedFd, Option<Duration>)>,
     /// While the program arrives: the sockets that are bound in its `TMPDIR`, by their files' inodes.
     in_tmpdir: BTreeMap<u64, OwnedFd>,
     /// Those that are to be bound once it runs here.
@@ -164,7 +176,9 @@ impl Sockets {
         let count = if self.declared.is_empty() { self.port.as_ref().map(|_| 2) } else { Some(3) };
         let needed = calls[..count.unwrap_or(0)].iter().map(|&call| (call, filter::When::Always));
         let of_exits = self.port.iter().flat_map(|_| crashes::rules());
-        (needed.chain(of_exits).chain(self.contacts.rules()).collect(), count.is_some())
+        let mut more = vec![(libc::SYS_shutdown, filter::When::Is(1, libc::SHUT_WR as u32))];
+        more.extend(self.port.is_none().then_some((libc::SYS_connect, filter::When::Always)));
+        (needed.chain(of_exits).chain(self.contacts.rules(more)).collect(), count.is_some())
     }
 
     pub fn on_filter(&mut self, is_installed: bool, cell: &cell::Cell) -> io::Result<()> {
@@ -197,6 +211,21 @@ impl Sockets {
         Ok(saved.inside.bind(inode, path)?.map(|it| self.in_tmpdir.insert(inode, it)).is_some())
     }
 
+    /// If the node dies before its anchor has the socket, the server must not read a clean end either.
+    fn reset_on_close(&mut self, socket: OwnedFd) -> io::Result<()> {
+        let linger = socket_linger(&socket)?;
+        set_socket_linger(&socket, Some(Duration::ZERO))?;
+        self.lingers.push((socket, linger));
+        Ok(())
+    }
+
+    fn restore_lingers(&mut self) -> io::Result<()> {
+        Ok(self
+            .lingers
+            .drain(..)
+            .try_for_each(|(socket, linger)| set_socket_linger(socket, linger))?)
+    }
+
     /// A socket that the program closes must really close.
     fn withdraw_offer(&mut self) {
         self.offered.take().map(parcel::unpack);
@@ -211,7 +240,9 @@ impl Warden {
         listing: &Listing,
         loan: Loan,
     ) -> io::Result<SavedSockets> {
-        let mut saved = SavedSockets { has_sandbox: self.has_sandbox()?, ..Default::default() };
+        self.sockets.restore_lingers()?;
+        let (has_sandbox, local) = (self.has_sandbox()?, self.save_local_servers()?);
+        let mut saved = SavedSockets { has_sandbox, local, ..Default::default() };
         if listing.is_empty() && loan.parcel.is_none() && self.sockets.unix.is_empty() {
             return Ok(saved);
         }
@@ -246,6 +277,9 @@ impl Warden {
             let connection = Connection::new(relay, &it.socket, Queue::around(&it.socket)?)?;
             copied.push(connection.unread.bytes.len());
             saved.connections.push((it.name, connection));
+            if !is_unix(&it.socket) {
+                self.sockets.reset_on_close(it.socket)?;
+            }
         }
         saved.declared =
             found.declared.into_iter().map(SavedDeclared::of).collect::<io::Result<_>>()?;
@@ -263,6 +297,7 @@ impl Warden {
 
     /// Gives the node its ends, and returns the program's.
     pub(super) fn restore_sockets(&mut self, saved: &SavedSockets) -> io::Result<Vec<OwnedFd>> {
+        self.adopt_local_servers(&saved.local)?;
         if saved.has_sandbox {
             self.sockets.contacts = Contacts::new(false);
         }
@@ -289,6 +324,7 @@ impl Warden {
     /// The program is about to go on here, after a dump or an arrival.
     pub(super) fn resume_sockets(&mut self) -> io::Result<()> {
         self.sockets.crashes.iter_mut().try_for_each(Crashes::skip_accounts)?;
+        self.sockets.restore_lingers()?;
         self.sockets.withdraw_offer();
         self.sockets.controls.drain(..).try_for_each(|(it, socket)| it.bind(&socket, &self.user))
     }
@@ -299,15 +335,23 @@ impl Warden {
         call: &filter::Call,
         on: &filter::Listener,
     ) -> Option<io::Result<()>> {
-        if crashes::rules().any(|it| it.0 == call.number) {
-            self.note_process(call).ok();
+        // While the program is being dumped or restored, it is CRIU that calls.
+        let is_programs = self.root.is_some() && !self.threads.has_parked();
+        if call.number == libc::SYS_shutdown {
+            self.seal_before_shutdown(call);
+            return None;
+        } else if crashes::rules().any(|it| it.0 == call.number) {
+            is_programs.then(|| self.note_process(call));
             return None;
         }
         let is_ours = call.number != libc::SYS_socket
             && self.user.confined_ids().is_none_or(|ids| call.has_only(ids));
-        let answer = || self.answer_for_port(call, on).or_else(|| self.answer_for_paths(call, on));
+        let answer = || self.answer_for_port(call, on).or_else(|| self.answer_for_paths(call));
         let answer = is_ours.then(answer).flatten();
-        self.note_contact(call, answer.is_some());
+        is_programs.then(|| self.note_contact(call, answer.is_some()));
+        // A worker may be started on any node, so it cannot count on one machine's servers.
+        let is_call = call.number == libc::SYS_connect && self.sockets.port.is_none();
+        (is_programs && is_call && answer.is_none()).then(|| self.note_local_server(call));
         answer
     }
 
@@ -324,12 +368,9 @@ impl Warden {
 
     pub(super) fn obey_for_sockets(&mut self, order: SocketOrder) -> io::Result<()> {
         match order {
-            SocketOrder::Close { relay, is_reset } => {
-                self.sockets
-                    .lost_unix
-                    .extend(self.sockets.unix.remove(&relay).filter(|_| is_reset));
-                self.reset_lost_unix()
-            }
+            SocketOrder::Close { relay, is_reset } => self.close_unix(relay, is_reset),
+            SocketOrder::Refuse { relay } => self.refuse_unix(relay),
+            SocketOrder::Census { of_connections } => self.take_census(of_connections),
             SocketOrder::Dial { path } => self.dial_path(path),
             SocketOrder::Vouch => {
                 self.await_exit_in_progress()?;
@@ -379,9 +420,12 @@ impl Warden {
         for (_, connection) in all {
             let (near, far) = made.next().zip(made.next()).ok_or(Errno::MFILE)?;
             connection.unread.refill(&far)?;
-            connection.unsent.refill(&near)?;
+            connection
+                .unsent
+                .refill_and(&near, || _ = is_unix(&near).then(|| far_unix::seal(&near, &far)))?;
             if connection.has_shut_reading {
-                shutdown(&near, Shutdown::Read)?;
+                // This fails, and takes effect, if both sides have ended the connection.
+                shutdown(&near, Shutdown::Read).ok();
             }
             connection.description.complete(&near, &self.user)?;
             if is_unix(&near) {

@@ -18,13 +18,14 @@ use super::description::{Description, Name};
 use super::factory::{self, Order};
 use super::queue::Queue;
 use super::survey::Found;
-use crate::leash::{FromWarden, Listening, RelayId, SocketNews};
+use super::swap::swap;
+use crate::leash::{Entrance, FromWarden, Listening, RelayId, SocketNews};
 use crate::socket_calls::{Ends, cookie, network_of, readiness, state, tcp_info};
 use crate::warden::Warden;
 use crate::warden::filter::{Call, Listener};
 
 pub(super) struct Port {
-    number: u16,
+    pub number: u16,
     /// Of the program's sockets that are bound to it.
     cookies: BTreeSet<u64>,
 }
@@ -77,7 +78,11 @@ impl Warden {
             bound if port.has(&own) && bound == name => Some(Ok(())),
             Name::Ip(unbound) if unbound.port() == 0 && unbound.is_ipv6() == name.is_v6() => {
                 let wanted = Description::of(&own).map(|it| it.bound_to(name));
-                Some(wanted.and_then(|it| self.bind_port(&it)).and_then(|it| on.swap(call, &it)))
+                Some(
+                    wanted
+                        .and_then(|it| self.bind_port(&it))
+                        .and_then(|it| swap(call, on, &own, &it)),
+                )
             }
             _ => None,
         }
@@ -106,6 +111,10 @@ impl Warden {
     pub(super) fn restore_port(&mut self, saved: &SavedPort) -> io::Result<Vec<OwnedFd>> {
         let sockets = saved.sockets.iter().map(|(_, description, _)| self.bind_port(description));
         let sockets = sockets.collect::<io::Result<Vec<_>>>()?;
+        for (socket, _) in sockets.iter().zip(&saved.sockets).filter(|it| it.1.2.is_some()) {
+            listen(socket, 0)?;
+            self.watch_at_port(socket)?;
+        }
         self.dial_again(saved, &sockets).map(|()| sockets)
     }
 
@@ -118,11 +127,19 @@ impl Warden {
         Ok(socket)
     }
 
-    fn listen_at_port(&self, socket: &OwnedFd, backlog: u32) -> io::Result<()> {
+    fn listen_at_port(&mut self, socket: &OwnedFd, backlog: u32) -> io::Result<()> {
         listen(socket, backlog.min(super::BACKLOG_MAX).cast_signed())?;
-        let Name::Ip(address) = Name::of(socket).canonical() else { return Ok(()) };
-        let is_dual = address.ip().is_unspecified() && ipv6_v6only(socket) == Ok(false);
-        self.tell(&FromWarden::Sockets(SocketNews::Listening(Listening { address, is_dual })))
+        let listening = self.watch_at_port(socket)?;
+        self.tell(&FromWarden::Sockets(SocketNews::Listening(listening)))
+    }
+
+    fn watch_at_port(&mut self, listener: &OwnedFd) -> io::Result<Listening> {
+        let Name::Ip(address) = Name::of(listener).canonical() else {
+            return Err(Errno::INVAL.into());
+        };
+        let is_dual = address.ip().is_unspecified() && ipv6_v6only(listener) == Ok(false);
+        let listening = Listening { address, is_dual };
+        self.sockets.listeners.watch(Entrance::Port(listening), listener).map(|()| listening)
     }
 
     fn dial_again(&self, saved: &SavedPort, sockets: &[OwnedFd]) -> io::Result<()> {

@@ -7,7 +7,7 @@ use std::os::fd::OwnedFd;
 
 use bytes::Bytes;
 use rustix::event::PollFlags;
-use rustix::io::{Errno, ioctl_fionread};
+use rustix::io::ioctl_fionread;
 use rustix::net::sockopt::{
     set_socket_oobinline, set_socket_reuseaddr, socket_oobinline, socket_reuseaddr, socket_type,
 };
@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::options::with_room_for;
 use crate::socket_calls::{
-    is_at_mark, number, readiness, set_number, state, tcp_info, unacknowledged_bytes,
+    expects_seal, is_at_mark, number, readiness, refuses_bytes, set_number, state, tcp_info,
+    unacknowledged_bytes,
 };
 
 const TCP_RECEIVE_QUEUE: i32 = 1;
@@ -39,7 +40,12 @@ impl Queue {
     pub fn between(sender: &OwnedFd, receiver: &OwnedFd) -> io::Result<Self> {
         if !is_tcp(sender) {
             let is_ended = readiness(receiver).contains(PollFlags::RDHUP);
-            return Ok(Self { bytes: unread(receiver, usize::MAX)?.into(), is_ended });
+            let bytes = if expects_seal(receiver) {
+                before_seal(receiver)
+            } else {
+                unread(receiver, usize::MAX)
+            };
+            return Ok(Self { bytes: bytes?.into(), is_ended });
         }
         let is_ended = has_shut_writing(sender);
         if unacknowledged_bytes(sender)? <= usize::from(is_ended) {
@@ -80,6 +86,10 @@ impl Queue {
     }
 
     pub fn refill(&self, sender: &OwnedFd) -> io::Result<()> {
+        self.refill_and(sender, || ())
+    }
+
+    pub fn refill_and(&self, sender: &OwnedFd, before_end: impl FnOnce()) -> io::Result<()> {
         let (size, flags) = (self.bytes.len(), SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
         if size > 0 && with_room_for(sender, size, || send(sender, &self.bytes, flags))? != size {
             return Err(io::Error::other(format!(
@@ -87,6 +97,7 @@ impl Queue {
             )));
         }
         if self.is_ended {
+            before_end();
             shutdown(sender, Shutdown::Write)?;
         }
         Ok(())
@@ -101,8 +112,7 @@ pub(super) fn has_shut_writing(socket: &OwnedFd) -> bool {
     if is_tcp(socket) {
         return ![state::ESTABLISHED, state::CLOSE_WAIT].contains(&tcp_info(socket).tcpi_state);
     }
-    socket_type(socket) == Ok(SocketType::STREAM)
-        && send(socket, &[], SendFlags::DONTWAIT | SendFlags::NOSIGNAL) == Err(Errno::PIPE)
+    refuses_bytes(socket)
 }
 
 fn unread(socket: &OwnedFd, most: usize) -> io::Result<Vec<u8>> {
@@ -125,6 +135,14 @@ fn unread(socket: &OwnedFd, most: usize) -> io::Result<Vec<u8>> {
         return Err(uncopied());
     }
     Some(peek(socket, count)?).filter(|it| it.len() == count).ok_or_else(uncopied)
+}
+
+/// A peek ends at the seal, so it comes short if the program has sent more behind that.
+fn before_seal(far: &OwnedFd) -> io::Result<Vec<u8>> {
+    let has_seal = readiness(far).contains(PollFlags::PRI);
+    let count = (ioctl_fionread(far)? as usize).saturating_sub(has_seal.into());
+    let is_whole = |it: &Vec<u8>| it.len() == count && !(count > 0 && is_at_mark(far));
+    Some(peek(far, count)?).filter(is_whole).ok_or_else(uncopied)
 }
 
 /// With the number that follows them.

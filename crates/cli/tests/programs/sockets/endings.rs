@@ -1,0 +1,195 @@
+//! The table of endings in `docs/sockets.md`, cell by cell against the plain kernel. The two sides are `endings.py`.
+
+use std::fs;
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use super::cluster;
+use super::differences::{CLIENT, start_with};
+use crate::shell::open_to_all as rig;
+use crate::signals::around_criu;
+use crate::{Job, Rig, as_nobody, eventually, text};
+
+const SCRIPT: &str = "/usr/bin/python3 endings.py";
+const SIDES: [&str; 2] = ["server", "client"];
+/// A move of a socket that has an error waiting is refused.
+const REFUSALS: [&str; 2] = ["has an error waiting", "has just failed"];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Moves {
+    Never,
+    Before,
+    During,
+    After,
+}
+
+/// `hosts` has the command of `driftline` for each side, or nothing for one outside the cluster.
+fn seen(rig: &Rig, family: &str, hosts: [&str; 2], moves: Moves) -> [String; 2] {
+    let exists = |name: &str| eventually(name, || rig.path().join(name).exists());
+    let start = |side: usize, address: &str| {
+        let line = format!("{SCRIPT} {} {family} {address}", SIDES[side]);
+        match hosts[side] {
+            "" => Job::start(Command::new("env").args(line.split(' ')).current_dir(rig.path())),
+            host if host.starts_with("run") => Job::start(as_nobody(rig, host).arg(line)),
+            host => Job::start(as_nobody(rig, host).args(line.split(' '))),
+        }
+    };
+    let move_all = || {
+        let is_side = |it: &serde_json::Value| {
+            let command = it["command"].as_str().unwrap();
+            command.contains(SCRIPT) && !command.contains("run ") && it["pid"].is_u64()
+        };
+        let all = Vec::from_iter(rig.list("ps").into_iter().filter(is_side));
+        assert!(!all.is_empty());
+        for stage in all {
+            let output = rig.run(&format!("move {}", stage["id"].as_str().unwrap()));
+            let why = text(&output.stderr);
+            let is_excused = moves != Moves::Before && REFUSALS.iter().any(|it| why.contains(it));
+            assert!(output.status.success() || is_excused, "{why}");
+        }
+    };
+    let (is_served, address) = (
+        hosts[0].starts_with("serve"),
+        if family == "unix" { "end.sock" } else { "127.0.0.1:7000" },
+    );
+    let mut server = start(0, address);
+    let door = if is_served { server.read_line() } else { address.to_owned() };
+    exists("server.listening");
+    let client = start(1, &door);
+    let reach = |step: &str| SIDES.iter().for_each(|side| exists(&format!("{side}.{step}")));
+    reach("connected");
+    [Moves::Before, Moves::During].contains(&moves).then(move_all);
+    rig.write("act", "");
+    (moves == Moves::During).then(move_all);
+    reach("acted");
+    (moves == Moves::After).then(move_all);
+    rig.write("observe", "");
+    reach("observed");
+    is_served.then(|| server.signal(Signal::TERM));
+    let mut jobs = vec![client, server];
+    jobs.pop_if(|_| is_served).map(|it| it.finish().expect(0, &[]));
+    rig.write("leave", "");
+    jobs.into_iter().for_each(|it| drop(it.finish().expect(0, &[])));
+    let seen =
+        SIDES.map(|side| fs::read_to_string(rig.path().join(format!("{side}.seen"))).unwrap());
+    let is_step = |name: &str| {
+        ["act", "observe", "leave", "end.sock"].contains(&name)
+            || SIDES.iter().any(|it| name.starts_with(it))
+    };
+    let files = fs::read_dir(rig.path()).unwrap().map(Result::unwrap);
+    files
+        .filter(|it| is_step(&it.file_name().to_string_lossy()))
+        .for_each(|it| fs::remove_file(it.path()).unwrap());
+    seen
+}
+
+fn are_the_kernels(family: &str, hosts: [&str; 2]) {
+    let rig = rig();
+    rig.write("endings.py", include_str!("endings.py"));
+    let plain = seen(&rig, family, ["", ""], Moves::Never);
+    assert!(plain.iter().all(|it| it.contains("close_unread True: last reset")), "{plain:?}");
+    for moves in [Moves::Before, Moves::During, Moves::After] {
+        assert_eq!(seen(&rig, family, hosts, moves), plain, "{moves:?}");
+    }
+}
+
+#[test]
+fn each_is_the_kernels_through_an_anchor_for_tcp() {
+    are_the_kernels("tcp", ["", "run"]);
+}
+
+#[test]
+fn each_is_the_kernels_through_an_anchor_for_a_unix_server() {
+    are_the_kernels("unix", ["", "run"]);
+}
+
+#[test]
+fn each_is_the_kernels_at_a_declared_path() {
+    are_the_kernels("unix", ["run --listen-unix end.sock", "run --connect-unix end.sock"]);
+}
+
+#[test]
+fn each_is_the_kernels_through_a_door() {
+    are_the_kernels("tcp", ["serve --listen 127.0.0.1:0 --port 7000 --workers 1 --", ""]);
+}
+
+const IN_VAIN: &str = "has not got all the bytes";
+
+#[test]
+fn a_send_that_a_unix_server_has_refused_never_ends_in_success() {
+    let rig = rig();
+    for how in [Shutdown::Read, Shutdown::Both] {
+        let (mut job, server) = start_with(&rig, "", "pause(); it.send(b'record')");
+        rig.ok(&rig.move_command(CLIENT));
+        server.shutdown(how).unwrap();
+        job.feed(b"\n");
+        let ended = job.finish();
+        let is_told = [IN_VAIN, "BrokenPipeError"].iter().any(|it| ended.stderr.contains(it));
+        assert!(ended.status != 0 && is_told, "{how:?}: {}", ended.stderr);
+        fs::remove_file(rig.path().join("server.sock")).unwrap();
+    }
+}
+
+/// Its bytes are saved, and wait for a server that is slow to read.
+#[test]
+fn nor_does_an_upload_that_its_anchors_death_cuts_short_after_the_program_has_exited() {
+    let rig = cluster("--nodes 5");
+    let program = "
+pause()
+other = socket.socket(socket.AF_UNIX); other.connect('slow.sock'); it.close()
+pause()
+other.sendall(bytes(400_000)); other.close(); print('sent', flush=True)";
+    let (mut job, first) = start_with(&rig, "", program);
+    let listener = super::differences::listen(&rig, "slow.sock");
+    rig.move_to_empty_node(CLIENT);
+    job.feed(b"\n");
+    assert_eq!(job.read_line(), "paused");
+    io::read_to_string(first).unwrap();
+    let left = rig.stage(CLIENT)["node"].as_str().unwrap().to_owned();
+    rig.move_to_empty_node(CLIENT);
+    job.feed(b"\n");
+    assert_eq!(job.read_line(), "sent");
+    eventually("all is saved", || {
+        rig.list("streams").iter().all(|it| it["outbox_bytes"] == 0 || it["queued_bytes"] != 0)
+    });
+    rig.signal_node(&left, Signal::KILL);
+    job.finish().expect(125, &[IN_VAIN]);
+    assert!(io::read_to_string(listener.accept().unwrap().0).unwrap().len() < 400_000);
+}
+
+#[test]
+fn a_unix_server_reads_a_clean_end_if_both_had_shut_down_before_the_move() {
+    let rig = rig();
+    let program = "it.shutdown(socket.SHUT_WR); pause(); print(it.makefile().read())";
+    let (mut job, mut server) = start_with(&rig, "", program);
+    server.write_all(b"answer").and_then(|()| server.shutdown(Shutdown::Write)).unwrap();
+    rig.ok(&rig.move_command(CLIENT));
+    job.feed(b"\n");
+    assert_eq!(job.finish().expect(0, &[]), "answer\n");
+    eventually("the anchor has gone", || rig.list("ps").is_empty());
+    assert_eq!(server.read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn a_tcp_server_is_reset_if_the_node_dies_before_its_anchor_has_the_connection() {
+    let rig = around_criu(
+        "[ $1 = restore ] && { touch restoring; until [ -e killed ]; do sleep 0.05; done; }\nexec criu \"$@\"",
+    );
+    let listener = std::net::TcpListener::bind("127.0.0.1:7000").unwrap();
+    let program =
+        "pause(); other = socket.create_connection(('127.0.0.1', 7000)); it.close(); pause()";
+    let (mut job, _unused) = start_with(&rig, "", program);
+    job.feed(b"\n");
+    assert_eq!(job.read_line(), "paused");
+    let source = rig.stage(CLIENT)["node"].as_str().unwrap().to_owned();
+    let mover = Job::start(&mut rig.command(&rig.move_command(CLIENT)));
+    eventually("it is being restored", || rig.path().join("restoring").exists());
+    rig.signal_node(&source, Signal::KILL);
+    rig.write("killed", "");
+    let ending = io::read_to_string(listener.accept().unwrap().0).map_err(|it| it.kind());
+    assert_eq!(ending, Err(io::ErrorKind::ConnectionReset));
+    [mover, job].into_iter().for_each(|it| drop(it.finish()));
+}

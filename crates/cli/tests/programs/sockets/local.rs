@@ -1,0 +1,73 @@
+//! `localhost` and a Unix path keep their meaning.
+
+use std::net::TcpListener;
+use std::process::Command;
+
+use super::differences::listen;
+use crate::{Job, Rig, eventually};
+
+/// The second node has a network of its own, and a directory `own` too.
+const CLUSTER: &str = r#"
+set -e
+mkdir own; "$0" certs --out pki arbiter here there
+keys() { echo --cacert pki/ca.pem --cert "pki/$1.pem" --key "pki/$1.key"; }
+node() { echo node --name "$1" --listen "$2:7400" --arbiter 10.9.0.1:7401 --allow-root --shared-paths "$PWD" "$(keys "$1")"; }
+ip link add near type veth peer name far; ip address add 10.9.0.1/24 dev near; ip link set near up
+exec </dev/null >log 2>&1
+"$0" arbiter --listen 10.9.0.1:7401 --members 10.9.0.1:7401 --data-dir arbiter $(keys arbiter) &
+"$0" $(node here 10.9.0.1) &
+unshare --net --mount sh -c 'mount -t tmpfs none own; touch ready
+    until ip address add 10.9.0.2/24 dev far; do sleep 0.05; done
+    ip link set lo up; ip link set far up; exec "$@"' sh "$0" $(node there 10.9.0.2) &
+until [ -e ready ]; do sleep 0.05; done
+ip link set far netns $!
+"#;
+const CLIENT: &str = "/usr/bin/python3 client.py";
+
+#[test]
+fn a_stage_that_has_called_its_machines_own_server_moves_only_where_that_is_the_same() {
+    let rig = Rig::with(|sandbox| {
+        let (model, mut bash) = (sandbox.command(""), Command::new("bash"));
+        bash.args(["-c", CLUSTER]).arg(model.get_program()).current_dir(sandbox.path());
+        bash.envs(model.get_envs().map(|(name, value)| (name, value.unwrap())));
+        bash
+    });
+    eventually("both nodes are up", || {
+        let listed =
+            serde_json::from_slice::<Vec<serde_json::Value>>(&rig.run("nodes --json").stdout);
+        listed.is_ok_and(|all| all.iter().filter(|it| it["state"] == "up").count() == 2)
+    });
+    let _servers =
+        (TcpListener::bind("0.0.0.0:7000"), ["own/it.sock", "it.sock"].map(|it| listen(&rig, it)));
+    let own = "with socket.create_server(('127.0.0.1', 7001)): socket.create_connection(('127.0.0.1', 7001)).close()";
+    for (call, refusal) in [
+        ("socket.create_connection(('localhost', 7000)).close()", Some("127.0.0.1:7000")),
+        ("socket.socket(socket.AF_UNIX).connect('own/it.sock')", Some("own/it.sock")),
+        ("socket.socket(socket.AF_UNIX).connect('it.sock')", None),
+        ("socket.create_connection(('10.9.0.1', 7000)).close()", None),
+        ("socket.getaddrinfo('localhost', None)", None),
+        (own, None),
+    ] {
+        rig.write(
+            "client.py",
+            &format!("import socket\nprint('begun', flush=True)\ninput()\n{call}\nprint('called', flush=True)\ninput()"),
+        );
+        let mut job = Job::start(rig.command("run").arg(CLIENT));
+        assert_eq!(job.read_line(), "begun", "{}", job.last_words());
+        if rig.stage(CLIENT)["node"] != "here" {
+            rig.ok(&format!("{} --to here", rig.move_command(CLIENT)));
+        }
+        job.feed(b"\n");
+        assert_eq!(job.read_line(), "called", "{}", job.last_words());
+        let leave = format!("{} --to there", rig.move_command(CLIENT));
+        match refusal {
+            Some(name) => rig.fails(&leave, 1, &["has called its machine's own server at", name]),
+            None => drop(rig.ok(&leave)),
+        }
+        job.feed(b"\n");
+        job.finish().expect(0, &[]);
+    }
+    for process in rig.processes() {
+        rustix::process::kill_process(process.pid, rustix::process::Signal::KILL).ok();
+    }
+}

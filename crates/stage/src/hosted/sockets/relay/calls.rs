@@ -1,0 +1,141 @@
+//! A relay's calls on its stream.
+
+use bytes::Bytes;
+use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request};
+
+use super::{Connecting, Ending, READ_BYTES_MIN, Relay, Role, ToSocket, is_passing};
+use crate::hosted::sockets::records::{self, Kind};
+use crate::hosted::sockets::table::Caller;
+
+impl Relay {
+    /// Makes the calls that are due.
+    pub fn call(&mut self, caller: &mut Caller) {
+        if let Some(Connecting { name, call: call @ None, .. }) = &mut self.connecting {
+            *call = Some(caller.call(Request::Connect { name: name.clone() }));
+        }
+        let Some(stream) = self.stream else { return };
+        let (next_read, awaits_receipt) = (self.next_read(), self.awaits_receipt());
+        let is_short = self.is_short();
+        let Self { to_socket, to_stream, .. } = self;
+        let is_ending = to_stream.ending == Some(Ending::Clean)
+            && to_stream.writes.is_empty()
+            && !to_stream.is_refused
+            && !std::mem::replace(&mut to_stream.is_shut, true);
+        if is_ending && self.role == Role::Anchor && self.is_unix && !self.is_closed {
+            to_stream.writes.push_back(records::encode(Kind::End, &[]));
+        } else if is_ending && (awaits_receipt || !self.is_closed) {
+            caller.cx.call(Request::Shutdown(stream, Direction::Write));
+        }
+        if let (Some(data), None) = (to_stream.writes.front().cloned(), to_stream.writing) {
+            let write = Request::Write { to: stream, data, pass: Vec::new(), chained: false };
+            to_stream.writing = Some(caller.call(write));
+        }
+        if self.is_closed && to_stream.writes.is_empty() && !awaits_receipt {
+            return self.finish(caller, stream);
+        }
+        if to_socket.is_refused && !awaits_receipt {
+            to_stream.has_discarded |= is_short;
+            // A peer that is blocked in a write would never get round to reading the rest.
+            if !std::mem::replace(&mut to_socket.has_told_refusal, true) {
+                to_socket.reading.inspect(|&(call, _)| caller.cx.cancel(call));
+                caller.cx.call(Request::Shutdown(stream, Direction::Read));
+            }
+        } else if let Some(max) = next_read {
+            to_socket.reading = Some((caller.call(Request::Read { from: stream, max }), max));
+        }
+        // A Unix socket's peer learns of a refusal before it writes, and any other only of a close.
+        let is_watched = (to_socket.has_ended || self.is_unix) && to_stream.ending.is_none();
+        if is_watched && !to_stream.is_refused && to_stream.watching.is_none() {
+            to_stream.watching = Some(caller.call(Request::Wait(vec![(stream, Interest::Broken)])));
+        }
+        self.account();
+    }
+
+    /// Says whether the call is to be made again after a while.
+    pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) -> bool {
+        let is_passing = result.as_ref().is_err_and(is_passing);
+        let is_it = |it: &mut CallId| *it == call;
+        if let Some(connecting) = self.connecting.take_if(|it| it.call == Some(call)) {
+            let is_vacant =
+                matches!(result, Err(CallError::NoSuchName(_) | CallError::ConnectionRefused));
+            match result {
+                Ok(Reply::Opened(opened)) => self.stream = Some(opened.descriptor),
+                // The core has waited for nearly as long as an error may take.
+                Err(CallError::ArbiterUnavailable) => self.on_lost(),
+                _ if result == Err(CallError::BacklogFull)
+                    || (is_passing || is_vacant) && !connecting.until.has_passed() =>
+                {
+                    self.connecting = Some(Connecting { call: None, ..connecting });
+                    return true;
+                }
+                _ => self.on_lost(),
+            }
+        } else if self.to_socket.reading.take_if(|it| it.0 == call).is_some() {
+            self.on_read(result);
+        } else if self.to_stream.writing.take_if(is_it).is_some() {
+            match result {
+                Ok(_) => drop(self.to_stream.writes.pop_front()),
+                Err(_) if is_passing => {}
+                Err(error) => {
+                    let is_data = |it: Bytes| self.decoder.is_none() || records::is_data(&it);
+                    self.to_stream.has_discarded |= self.to_stream.writes.drain(..).any(is_data);
+                    self.to_stream.is_refused = true;
+                    self.is_lost |= error != CallError::BrokenPipe;
+                }
+            }
+        } else if self.to_stream.watching.take_if(is_it).is_some() {
+            self.to_stream.is_refused |= !is_passing && result != Err(CallError::Cancelled);
+        } else if self.abandoning.take_if(is_it).is_some() && !is_passing {
+            self.stream = None;
+        }
+        is_passing
+    }
+
+    /// The most that the read which is due may bring. A write fills the stream's window until its last byte is
+    /// read, so a record that has begun is read to its end, even while the socket takes nothing.
+    fn next_read(&self) -> Option<u32> {
+        let ToSocket { pieces, reading: None, has_ended: false, last_read_bytes, .. } =
+            &self.to_socket
+        else {
+            return None;
+        };
+        let max = match pieces.is_empty() {
+            true => (8 * *last_read_bytes as usize).max(READ_BYTES_MIN).min(self.room()),
+            false => self.decoder.as_ref()?.missing_bytes(),
+        };
+        (1..=self.room()).contains(&max).then_some(max as u32)
+    }
+
+    fn on_read(&mut self, result: Result<Reply, CallError>) {
+        match result {
+            // Only a message is longer than what was asked for, and no quota would count it here.
+            Ok(Reply::Data { is_message: true, .. }) => self.on_lost(),
+            Ok(Reply::Data { chunks, .. }) => {
+                self.to_socket.last_read_bytes = chunks.iter().map(|it| it.len() as u32).sum();
+                chunks.iter().for_each(|chunk| self.take_in(chunk));
+            }
+            Ok(_) => self.to_socket.has_ended = true,
+            Err(_) if self.to_socket.is_refused && !self.awaits_receipt() => {}
+            Err(error) if is_passing(&error) => {}
+            Err(_) => self.on_lost(),
+        }
+    }
+
+    /// Ends the stream, once the socket is closed and all that came from it is saved.
+    fn finish(&mut self, caller: &mut Caller, stream: Descriptor) {
+        let is_clean = match self.to_stream.ending {
+            Some(Ending::Unproved) => return,
+            Some(Ending::Reset) => false,
+            Some(Ending::Clean) | None => !self.is_lost,
+        };
+        let waiting = [self.to_socket.reading.map(|it| it.0), self.to_stream.watching];
+        if is_clean {
+            caller.cx.call(Request::Close(stream));
+            self.stream = None;
+        } else if waiting != [None, None] {
+            waiting.into_iter().flatten().for_each(|call| caller.cx.cancel(call));
+        } else if self.abandoning.is_none() {
+            self.abandoning = Some(caller.call(Request::Spawn { give: vec![stream] }));
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! What a relay adds for a Unix socket: receipts both ways, and a refusal that its program sees before it sends.
+
+use std::time::{Duration, Instant};
+
+use rustix::event::PollFlags;
+use rustix::net::{Shutdown, shutdown};
+
+use super::{Ending, Next, Relay, Role, ToSocket};
+use crate::hosted::sockets::records::{self, Kind};
+use crate::hosted::sockets::socket::Socket;
+use crate::socket_calls::readiness;
+
+/// A peer that reads no more has mostly closed or been lost. That news may follow, and says more.
+const REFUSE_AFTER: Duration = Duration::from_secs(1);
+
+impl Relay {
+    /// For one that is done: whether its program may think that bytes were delivered which were not. Over TCP it
+    /// could not be sure of that under a shell either.
+    pub fn has_sent_in_vain(&self) -> bool {
+        let is_short = self.to_stream.has_discarded || self.is_short();
+        self.role == Role::Caller && self.is_unix && is_short && !self.delivery.is_told
+    }
+
+    fn hears_receipts(&self) -> bool {
+        self.role == Role::Caller
+            && self.is_unix
+            && self.decoder.is_some()
+            && !self.to_socket.has_told_refusal
+            && !self.delivery.is_given_up
+    }
+
+    pub(super) fn is_short(&self) -> bool {
+        self.hears_receipts() && self.delivery.is_short()
+    }
+
+    /// While it does, it goes on reading the stream, also if its socket takes nothing.
+    pub(super) fn awaits_receipt(&self) -> bool {
+        let is_writing = self.to_stream.writes.iter().any(|it| records::is_data(it));
+        self.hears_receipts()
+            && (self.delivery.is_pending() || is_writing)
+            && !(self.to_socket.has_ended || self.is_lost)
+    }
+
+    /// Has the sends to a Unix socket fail, once it is clear that its peer has only stopped reading.
+    pub(super) fn pass_refusal(&mut self, socket: &Socket) -> Next {
+        let Self { to_socket, to_stream, .. } = self;
+        let is_idle = to_socket.reading.is_some() && to_socket.pieces.is_empty();
+        let is_due =
+            to_stream.is_refused && to_stream.ending.is_none() && !to_stream.has_passed_refusal;
+        if !(socket.is_unix && !self.is_lost && is_idle && is_due) {
+            return Next::Event;
+        } else if to_stream.refused_at.get_or_insert_with(Instant::now).elapsed() < REFUSE_AFTER {
+            return Next::Look;
+        }
+        to_stream.has_passed_refusal = true;
+        if self.role == Role::Anchor {
+            shutdown(socket, Shutdown::Read).ok();
+            return Next::Event;
+        }
+        Next::Refuse
+    }
+
+    /// How long a server has had no room to write for what is kept, while the receipt that would free that waits
+    /// behind an upload which the server does not read. To free it unasked could hide a reset from the server.
+    pub(super) fn standstill(&mut self, socket: &Socket) -> Option<Duration> {
+        let ToSocket { pieces, stuck, taken, .. } = &mut self.to_socket;
+        let is_stuck =
+            !pieces.is_empty() && self.to_stream.writes.is_empty() && socket.blocks_peer();
+        stuck.take_if(|it| !is_stuck || it.1 != *taken);
+        is_stuck.then(|| stuck.get_or_insert_with(|| (Instant::now(), *taken)).0.elapsed())
+    }
+
+    pub(super) fn give_receipt(&mut self, socket: &Socket) {
+        match self.role {
+            _ if !socket.is_unix || self.decoder.is_none() || self.to_stream.is_refused => {}
+            Role::Anchor => self.confirm_delivery(),
+            Role::Caller | Role::Callee => self.confirm_reading(socket),
+        }
+    }
+
+    /// See `delivery`.
+    fn confirm_delivery(&mut self) {
+        let Self { to_socket, to_stream, .. } = self;
+        let (kind, receipt) = match to_socket.is_refused {
+            true => (Kind::Refusal, u64::MAX),
+            false => (Kind::Receipt, to_socket.taken),
+        };
+        if receipt > to_socket.receipt.unwrap_or(0) {
+            to_socket.receipt = Some(receipt);
+            to_stream.writes.push_back(records::encode(kind, &to_socket.taken.to_be_bytes()));
+        }
+    }
+
+    /// See `unread`. After a half-close the server reads a clean end, whatever is left unread.
+    fn confirm_reading(&mut self, socket: &Socket) {
+        let Self { to_socket, to_stream, .. } = self;
+        if to_stream.is_shut || to_stream.was_reset {
+            return;
+        }
+        let count = match to_stream.ending {
+            Some(Ending::Reset) => return,
+            Some(_) if to_socket.is_shut || !readiness(socket).contains(PollFlags::HUP) => u64::MAX,
+            _ if socket.has_peer_read_all() => to_socket.taken,
+            _ => return,
+        };
+        if Some(count) > to_socket.receipt {
+            to_socket.receipt = Some(count);
+            to_stream.writes.push_back(records::encode(Kind::Receipt, &count.to_be_bytes()));
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The servers that a program has called at addresses which mean another server on each machine.
+//!
+//! Those are `localhost`, abstract names and Unix paths. The program may call again at any time, and count on what
+//! it has stored there. So it moves only to nodes where they mean the same.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixDatagram;
+use std::path::Path;
+use std::{fs, io};
+
+use rustix::net::SocketType;
+use rustix::net::sockopt::socket_type;
+use serde::{Deserialize, Serialize};
+
+use super::contacts::is_of_the_library;
+use super::crashes::sockets_of;
+use super::description::Name;
+use crate::socket_calls::network_of;
+use crate::warden::Warden;
+use crate::warden::filter::Call;
+
+/// The C library connects datagram sockets to these, to sort addresses and to look names up.
+const PORTS_OF_THE_LIBRARY: [u16; 2] = [0, 53];
+/// It also asks this server, which gives it a file, and so is none of those that `contacts` overlooks.
+const NAME_CACHE: &str = "/run/nscd";
+
+/// It moves with the program.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct LocalServers {
+    /// The id of the kernel's boot.
+    machine: String,
+    /// A network, with the first address that was called in it.
+    network: Option<(u64, String)>,
+    /// The directories that have Unix sockets which were called, each with the first, and with its device and inode.
+    /// A socket's own would change when its server restarts.
+    directories: BTreeMap<OsString, (String, Option<(u64, u64)>)>,
+}
+
+impl Warden {
+    /// The thread waits in a `connect` that the kernel is to make.
+    pub(super) fn note_local_server(&mut self, call: &Call) -> Option<()> {
+        let (name, known) = (call.address()?.canonical(), &self.sockets.local);
+        let directory = match &name {
+            Name::Path(_) => {
+                let path = self.user.with_file_rights(|| call.path()?.canonicalize().ok())?;
+                let is_harmless = is_of_the_library(&call.path()?)
+                    || path.starts_with(NAME_CACHE)
+                    || self.scratch.iter().any(|it| path.starts_with(it.path()));
+                let directory = path.parent().filter(|_| !is_harmless)?.as_os_str();
+                Some((!known.directories.contains_key(directory)).then(|| directory.to_owned())?)
+            }
+            Name::Ip(it) if !it.ip().is_loopback() && !it.ip().is_unspecified() => return None,
+            Name::None => return None,
+            Name::Ip(_) | Name::Abstract(_) if known.network.is_some() => return None,
+            Name::Ip(_) | Name::Abstract(_) => None,
+        };
+        let (socket, network) = (call.socket()?, own_network().ok()?);
+        let is_lookup = matches!(name, Name::Ip(it) if PORTS_OF_THE_LIBRARY.contains(&it.port()))
+            && socket_type(&socket) == Ok(SocketType::DGRAM);
+        let is_own = || {
+            let mut all = self.cell.processes().into_iter().flatten().flat_map(sockets_of);
+            all.any(|it| serves(&it, &socket, &name))
+        };
+        if is_lookup || directory.is_none() && network_of(&socket) != network || is_own() {
+            return None;
+        }
+        let known = &mut self.sockets.local;
+        match directory {
+            Some(directory) => _ = known.directories.insert(directory, (name.to_string(), None)),
+            None => known.network = Some((network, name.to_string())),
+        }
+        Some(())
+    }
+
+    pub(super) fn save_local_servers(&self) -> io::Result<LocalServers> {
+        let mut saved = LocalServers { machine: machine()?, ..self.sockets.local.clone() };
+        saved.directories.iter_mut().for_each(|(path, it)| it.1 = self.identify(path.as_ref()));
+        Ok(saved)
+    }
+
+    /// Fails unless each address leads to the same server here.
+    pub(super) fn adopt_local_servers(&mut self, saved: &LocalServers) -> io::Result<()> {
+        let (is_elsewhere, network) = (saved.machine != machine()?, own_network()?);
+        let by_network = saved.network.iter().filter(|it| is_elsewhere || it.0 != network);
+        let by_path = (saved.directories.iter())
+            .filter(|(path, it)| is_elsewhere || self.identify(path.as_ref()) != it.1);
+        if let Some(name) = by_network.map(|it| &it.1).chain(by_path.map(|it| &it.1.0)).next() {
+            return Err(io::Error::other(format!(
+                "it has called its machine's own server at {name}, which on the target would be \
+                 another; it moves if it calls an address that means the same everywhere"
+            )));
+        }
+        self.sockets.local = saved.clone();
+        Ok(())
+    }
+
+    fn identify(&self, directory: &Path) -> Option<(u64, u64)> {
+        self.user.with_file_rights(|| directory.metadata().ok()).map(|it| (it.dev(), it.ino()))
+    }
+}
+
+/// Whether `own` is the socket that `caller` reaches at `name`.
+fn serves(own: &OwnedFd, caller: &OwnedFd, name: &Name) -> bool {
+    let takes = |bound: SocketAddr, called: SocketAddr| {
+        let is_any = bound.ip().is_unspecified() || called.ip().is_unspecified();
+        bound.port() == called.port() && (is_any || bound.ip() == called.ip())
+    };
+    let is_bound_there = match (Name::of(own).canonical(), name) {
+        (Name::Ip(bound), &Name::Ip(called)) => takes(bound, called),
+        (bound, name) => bound == *name,
+    };
+    is_bound_there && socket_type(own) == socket_type(caller) && Name::of_peer(own) == Name::None
+}
+
+fn machine() -> io::Result<String> {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id")
+}
+
+pub(super) fn own_network() -> io::Result<u64> {
+    UnixDatagram::unbound().map(network_of)
+}

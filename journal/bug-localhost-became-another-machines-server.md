@@ -1,0 +1,17 @@
+# After a move, `localhost` was another machine's server
+
+Status: fixed. Test: `sockets::local::`, whose first refusal was a move before the fix.
+
+**How it showed.** An independent test gave each node a network of its own, with a counter on 127.0.0.1. A program stored 10 records, was moved after five, and counted 5, with status 0.
+
+**Cause.** By design: a new connection went out from the machine where the stage was. A stage that had written a machine's own file stayed, and one that had used its own server did not.
+
+**Fix.** The filter reports every `connect`. One to a loopback address or an abstract name ties the stage to that network, and one to a Unix path to that directory. The target compares its own, and refuses the move with the address.
+So the stage still moves among one machine's nodes. A server in the stage itself does not count, nor do the C library's lookups. Nor do the calls of a worker under `--port`: any of its connections may go to a worker on any machine.
+
+**Not built.** To dial later connections from the first machine would keep such a stage movable, but every machine that it has left would need a lasting anchor.
+To let it move and fail the later `connect` would turn a refused move into a failed program.
+
+**What remains.** A datagram that is sent without `connect` is not heard. Nor is any call where the filter could not be installed.
+
+**Cost.** Such a stage holds up its machine's drain until it ends. Each `connect` of any stage waits for the warden, which was not measured.
