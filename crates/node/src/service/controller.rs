@@ -155,6 +155,12 @@ impl Running {
         {
             return Err(taken(other.desired()));
         }
+        // The copy that is here may rest on this machine's word, which a leader's must not replace.
+        if let Some(own) =
+            replicas.get(&key).filter(|it| start == Start::Recruited && it.will_wake(desired.id))
+        {
+            return Err(taken(own.desired()));
+        }
         replicas.admit(&key, desired, live).map_err(taken)?;
         let given = replicas.get(&key).and_then(|it| Some(it.live()?.ports.clone()));
         drop(replicas);

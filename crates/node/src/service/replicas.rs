@@ -228,6 +228,11 @@ impl Entry {
         self.record.live.as_ref()
     }
 
+    /// It is a copy of that service, and the daemon has found nothing against running it.
+    pub fn will_wake(&self, id: u64) -> bool {
+        self.live().is_some() && self.desired().id == id && self.cannot_run.is_none()
+    }
+
     pub fn is_saved(&self) -> bool {
         matches!(self.saving, Saving::Done)
     }

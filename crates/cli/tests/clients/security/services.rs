@@ -22,6 +22,7 @@ crate::tests! {
     a_node_takes_no_peers_word_for_an_administrator_even_after_a_restart,
     made_up_messages_to_its_leader_do_not_grow_a_node,
     a_full_quota_and_a_bystanders_death_reset_nobodys_connection,
+    a_drained_home_keeps_its_own_word_for_the_service,
 }
 
 fn serve(rig: &Rig, user: User, flags: &str) -> Result<String, String> {
@@ -290,5 +291,29 @@ fn a_full_quota_and_a_bystanders_death_reset_nobodys_connection() {
     while began.elapsed() < Duration::from_secs(6) {
         echoes().unwrap();
         thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// A low port, and `kill --from` of any other node, depend on that word.
+fn a_drained_home_keeps_its_own_word_for_the_service() {
+    let rig = Rig::with(USERS);
+    let door = serve(&rig, ANN, "--listen n0=127.0.0.1:0 --workers 1").unwrap();
+    let file = ClusterDir::new(rig.0.dir()).state("n0").join("services/61001.who.msgpack");
+    let stored = || std::fs::read(&file).unwrap();
+    let names_no_other = || !stored().windows(3).any(|it| it == b"\xa2n1" || it == b"\xa2n2");
+    assert!(names_no_other());
+    for _ in 0..3 {
+        ROOT.runs(&rig, &["drain", "--close-doors", "n0"]).unwrap();
+        ROOT.runs(&rig, &["uncordon", "n0"]).unwrap();
+        eventually("its door", || TcpStream::connect(door.trim()).ok());
+        eventually("its copy", || {
+            ANN.runs(&rig, &["service", "show", "who"]).ok()?.find("disks of n0")
+        });
+        assert!(names_no_other());
+        // A new leader avoids no node, and so recruits this one as soon as it is open.
+        for node in [1, 2] {
+            rig.0.kill(node);
+            rig.0.restart(node).unwrap();
+        }
     }
 }
