@@ -86,6 +86,7 @@ fn main() -> std::io::Result<()> {
         security::passes::TESTS,
         security::quotas::TESTS,
         security::doors::TESTS,
+        security::fan_in::TESTS,
         security::floods::TESTS,
         security::hygiene::TESTS,
         security::reports::TESTS,

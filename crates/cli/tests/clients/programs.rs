@@ -14,6 +14,7 @@ pub fn run(role: &str) -> io::Result<()> {
         }),
         "server" => driftline_client::run::<Server>(),
         "large writer" => driftline_client::run::<LargeWriter>(),
+        "scatterer" => driftline_client::run::<Scatterer>(),
         "strict" => driftline_client::run::<Strict>(),
         "latecomer" => driftline_client::run::<Latecomer>(),
         "forgetful" => forgetful(),
@@ -192,6 +193,40 @@ impl Movable for LargeWriter {
 
     fn step(&self, _: &Node) -> io::Result<()> {
         Ok(self.0.send(&crate::rig::pattern(driftline_local::DATA_BYTES_MAX))?)
+    }
+
+    fn apply(&mut self, (): ()) -> ControlFlow<()> {
+        ControlFlow::Break(())
+    }
+}
+
+pub const SCATTERED: usize = 50_000;
+
+/// Once a file is there, writes ahead to all its streams in turn, and never has to wait for one.
+#[derive(Serialize, Deserialize)]
+struct Scatterer(Vec<Stream>);
+
+impl Movable for Scatterer {
+    type Outcome = ();
+
+    fn start(node: &Node) -> io::Result<Self> {
+        let all = Vec::from_iter(node.inherited().into_iter().map(Stream::from));
+        all[0].send(b"!")?;
+        Ok(Self(all))
+    }
+
+    fn step(&self, _: &Node) -> io::Result<()> {
+        while !fs::exists(env::var("GO").unwrap())? {
+            thread::sleep(std::time::Duration::from_millis(5));
+        }
+        for (index, stream) in self.0.iter().cycle().take(SCATTERED).enumerate() {
+            stream.write_ahead("x")?;
+            // A full socket would make it wait.
+            if index % 50 == 0 {
+                thread::sleep(std::time::Duration::from_millis(1));
+            }
+        }
+        Ok(self.0.iter().try_for_each(Stream::saved)?)
     }
 
     fn apply(&mut self, (): ()) -> ControlFlow<()> {

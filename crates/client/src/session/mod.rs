@@ -311,6 +311,8 @@ impl Session {
         if let Turn::Replayed(result) = self.begin_operation(hasher.finish())? {
             return result;
         }
+        // Calls that never wait would otherwise go on without end, and a frozen process gets no replies.
+        self.heed_move();
         let result = operation.await;
         self.link.lock().journal.iter_mut().for_each(|journal| journal.end(&result));
         result

@@ -89,10 +89,14 @@ impl Session {
     }
 
     pub fn between_steps(&self) {
-        let mut state = self.link.lock();
         let inherited = self.inherited.load(Ordering::Relaxed);
-        state.journal.iter_mut().for_each(|journal| journal.begin_step(inherited));
-        // A step that never had to wait has not heard of a move.
+        self.link.lock().journal.iter_mut().for_each(|journal| journal.begin_step(inherited));
+        self.heed_move();
+    }
+
+    pub(super) fn heed_move(&self) {
+        let mut state = self.link.lock();
+        // A program that has not had to wait has not heard of a move.
         if self.link.news.load(Ordering::Relaxed) == NEWS_SEEN.get() {
             self.link.receive(&mut state);
             self.link.send(&mut state);

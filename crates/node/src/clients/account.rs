@@ -1,8 +1,8 @@
 //! The bounds on what clients can make a node hold.
 //!
-//! Calls over the bound are refused, and large frames wait for room. Replies can do neither. So when
-//! room is short, a client that has stalled on a frame is dropped; and at twice the bound, whichever
-//! holds most. A user with a quota meets the same rules within it, and so never fills the node.
+//! Calls over the bound are refused, and large frames wait for room. When that is short, a client that
+//! has stalled in the middle of sending one is dropped. Replies can neither wait nor be refused, so they
+//! have `replies` to themselves. A user with a quota meets the same rules within it, and so never fills the node.
 
 use std::collections::BTreeMap;
 use std::os::unix::net::UnixStream;
@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::child::Permit;
 use super::pace::Pace;
+use super::replies::Replies;
 use super::reply::{Failure, Form};
 use crate::control::ClientUsage;
 use crate::users::Quota;
@@ -44,6 +45,7 @@ pub(super) struct Accounts {
     bytes_max: usize,
     call_bytes: usize,
     frame_bytes: usize,
+    pub replies: Replies,
     holders: FxHashMap<u64, Holder>,
     holders_max: usize,
     opened: u64,
@@ -69,6 +71,7 @@ struct Holder {
     uid: u32,
     payer: Account,
     frame_bytes: usize,
+    reply_bytes: usize,
     since: Instant,
     moved: usize,
     evicted: bool,
@@ -81,6 +84,7 @@ impl Accounts {
             bytes_max,
             call_bytes,
             frame_bytes,
+            replies: Replies::default(),
             holders,
             holders_max,
             opened,
@@ -92,8 +96,9 @@ impl Accounts {
     }
 
     pub fn usage(&self) -> ClientUsage {
+        let frame_bytes = self.frame_bytes + self.replies.all();
         let [call_bytes, frame_bytes, bytes_max] =
-            [self.call_bytes, self.frame_bytes, self.bytes_max / 2].map(|bytes| bytes as u64);
+            [self.call_bytes, frame_bytes, self.bytes_max / 2].map(|bytes| bytes as u64);
         ClientUsage { call_bytes, frame_bytes, bytes_max }
     }
 
@@ -132,14 +137,17 @@ impl Accounts {
     pub fn open(&mut self, socket: Rc<UnixStream>, uid: u32, payer: Account) -> u64 {
         self.opened += 1;
         let since = Instant::now();
-        let holder = Holder { socket, uid, payer, frame_bytes: 0, since, moved: 0, evicted: false };
+        let (frame_bytes, reply_bytes, moved, evicted) = Default::default();
+        let holder = Holder { socket, uid, payer, frame_bytes, reply_bytes, since, moved, evicted };
         self.holders.insert(self.opened, holder);
         self.opened
     }
 
     pub fn close(&mut self, account: u64) {
-        if let Some(Holder { payer, frame_bytes, .. }) = self.holders.remove(&account) {
+        if let Some(Holder { payer, frame_bytes, reply_bytes, .. }) = self.holders.remove(&account)
+        {
             self.count_frames(payer, frame_bytes, 0);
+            self.replies.count(payer, reply_bytes, 0);
         }
     }
 
@@ -148,7 +156,7 @@ impl Accounts {
     }
 
     /// `moved` is how many bytes have gone through its socket since the last time.
-    pub fn hold(&mut self, account: u64, frame_bytes: usize, moved: usize) {
+    pub fn hold(&mut self, account: u64, frame_bytes: usize, reply_bytes: usize, moved: usize) {
         let Some(holder) = self.holders.get_mut(&account).filter(|it| !it.evicted) else { return };
         holder.moved += moved;
         if frame_bytes > 0 && (holder.frame_bytes == 0 || holder.moved >= PROGRESS_BYTES) {
@@ -156,41 +164,65 @@ impl Accounts {
         }
         let (payer, before) =
             (holder.payer, std::mem::replace(&mut holder.frame_bytes, frame_bytes));
+        self.replies.count(
+            payer,
+            std::mem::replace(&mut holder.reply_bytes, reply_bytes),
+            reply_bytes,
+        );
         self.count_frames(payer, before, frame_bytes);
-        self.has_room(payer, 0);
+    }
+
+    /// The last resort against reads that the core's books do not hold back: many at once on one stream of
+    /// an administrator's, or those of shared streams whose queues are on other nodes.
+    pub fn bound_replies(&mut self, account: u64, calls: &Calls) {
+        let Some(&Holder { payer, reply_bytes, .. }) = self.holders.get(&account) else { return };
+        if payer == Account::UNLIMITED {
+            let one_each = calls.descriptors.saturating_mul(DATA_BYTES_MAX);
+            if reply_bytes > self.bytes_max.saturating_add(one_each) {
+                self.evict(account);
+            }
+        } else if self.replies.of(payer) / 2 > self.tab(payer).1 {
+            self.evict_worst(|it| if it.payer == payer { it.reply_bytes } else { 0 });
+        } else if self.replies.of_users() / 2 > self.bytes_max {
+            self.evict_worst(|it| if it.payer == Account::UNLIMITED { 0 } else { it.reply_bytes });
+        }
     }
 
     /// Whether a large frame may be read now.
     pub fn has_room(&mut self, payer: Account, frame_bytes: usize) -> bool {
         let (tab, max) = self.tab(payer);
         if tab.frame_bytes + frame_bytes > max / 2 {
-            self.evict_one(Some(payer), tab.frame_bytes > max);
+            self.evict_stalled(Some(payer));
         } else if self.frame_bytes + frame_bytes > self.bytes_max / 2
             || tab.frame_bytes + frame_bytes
                 > self.share(payer, self.bytes_max / 2, |it| it.frame_bytes)
         {
-            self.evict_one(None, self.frame_bytes > self.bytes_max);
+            self.evict_stalled(None);
         } else {
             return true;
         }
         false
     }
 
+    fn evict_stalled(&mut self, among: Option<Account>) {
+        let is_eligible =
+            |it: &Holder| among.is_none_or(|payer| payer == it.payer) && it.since.elapsed() > STALL;
+        self.evict_worst(|it| if is_eligible(it) { it.frame_bytes } else { 0 });
+    }
+
+    fn evict_worst(&mut self, bytes: impl Fn(&Holder) -> usize) {
+        let all = self.holders.iter().map(|(&account, holder)| (bytes(holder), account));
+        if let Some((1.., worst)) = all.max() {
+            self.evict(worst);
+        }
+    }
+
     /// Its socket is shut, which wakes its guest to clean up.
-    fn evict_one(&mut self, among: Option<Account>, desperate: bool) {
-        let now = Instant::now();
-        let eligible = |it: &&mut Holder| {
-            among.is_none_or(|payer| payer == it.payer)
-                && it.frame_bytes > 0
-                && (desperate || now > it.since + STALL)
-        };
-        if let Some(worst) =
-            self.holders.values_mut().filter(eligible).max_by_key(|it| it.frame_bytes)
-        {
-            worst.evicted = true;
-            worst.socket.shutdown(std::net::Shutdown::Both).ok();
-            let (payer, freed) = (worst.payer, std::mem::take(&mut worst.frame_bytes));
-            self.count_frames(payer, freed, 0);
+    fn evict(&mut self, account: u64) {
+        self.hold(account, 0, 0, 0);
+        if let Some(holder) = self.holders.get_mut(&account) {
+            holder.evicted = true;
+            holder.socket.shutdown(std::net::Shutdown::Both).ok();
         }
     }
 

@@ -9,6 +9,7 @@ mod guest;
 mod message;
 mod naming;
 mod pace;
+mod replies;
 mod reply;
 mod usher;
 mod wire;
@@ -79,6 +80,12 @@ impl Clients {
 
     pub fn usage(&self) -> ClientUsage {
         self.commons.accounts.borrow().usage()
+    }
+
+    /// See `replies`.
+    pub fn charge_replies(&self, core: &mut driftline_core::Node) {
+        let record = |payer, before, after| core.record_untaken(payer, before, after);
+        self.commons.accounts.borrow_mut().replies.tell(record);
     }
 
     pub fn register(&self, programs: &mut Programs) {

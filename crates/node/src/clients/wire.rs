@@ -11,6 +11,7 @@ use driftline_local::{DATA_BYTES_MAX, Decoder, Encoder, Frame, Kind, Malformed};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 
 use super::Commons;
+use super::account::Calls;
 use crate::program::Context;
 use crate::transfer::INLINE_BYTES_MAX;
 
@@ -111,6 +112,10 @@ impl Wire {
         if !std::mem::replace(&mut self.flush_due, true) {
             cx.flush_later();
         }
+    }
+
+    pub fn bound_replies(&self, calls: &Calls) {
+        self.commons.accounts.borrow_mut().bound_replies(self.account, calls);
     }
 
     /// Begins a frame whose data follows by `send_piece`.
@@ -225,8 +230,8 @@ impl Wire {
 
     fn settle(&mut self, moved: usize) {
         let state_bytes = if let Transfer::Out(bytes) = self.transfer { bytes } else { 0 };
-        let held = self.encoder.unsent_bytes().saturating_sub(state_bytes) + self.admitted_bytes;
-        self.commons.accounts.borrow_mut().hold(self.account, held, moved);
+        let replies = self.encoder.unsent_bytes().saturating_sub(state_bytes);
+        self.commons.accounts.borrow_mut().hold(self.account, self.admitted_bytes, replies, moved);
     }
 }
 

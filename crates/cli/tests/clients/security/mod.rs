@@ -5,6 +5,7 @@
 pub mod certificates;
 pub mod confinement;
 pub mod doors;
+pub mod fan_in;
 pub mod floods;
 pub mod hygiene;
 pub mod jobs;

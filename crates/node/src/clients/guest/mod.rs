@@ -375,6 +375,7 @@ impl Program for Guest {
             reply::frame(call, form, result)
         };
         self.send(cx, kind, &numbers, &data);
+        self.wire.iter().for_each(|wire| wire.bound_replies(&self.papers.calls));
         if self.exit == Some(call) {
             self.child.iter_mut().for_each(Child::release);
         }

@@ -1,0 +1,21 @@
+# A reader of many streams was dropped, with its saved bytes
+
+**Found by** an independent check of clients' records against the promises.
+
+**How it showed.** With no fault, a Python server with 40 uploads in pieces of 4 MiB was dropped within 2 s: 151 MB were saved, and it got 63. So was a reader of 12 streams that computed for 2 s.
+
+**Cause.** The core frees a read's bytes when it answers, which lets the next write in. The answer then lay in the client's encoder, where only the dropping of clients bounded it.
+
+**Fix.** Those bytes go back on the core's books, as queued bytes of the same account, so writers wait as for any slow reader. Nobody is dropped for being slow to take replies.
+
+| also considered | why not |
+| --- | --- |
+| Reserve each read's size when it is made | A thousand idle reads would take all the room. |
+| Have the core make no claims for a client that is behind | It bounds one client, and not a user's 256. All its reads would also fire at once when it catches up. |
+
+**Left.** The books hold back only writes into queues on this node. A client is still dropped when its user has twice `quota-memory` in replies, which takes some 32 large reads of shared streams that are kept elsewhere.
+An administrator's is dropped at the budget plus one largest reply for each descriptor. So is any client that stalls for 2 s in the middle of sending a large call while such calls are short of room.
+
+**Tests.** The first two of `security::fan_in`. With 9078b33a the writers got `Lost`.
+
+**Cost.** None measured. A stalled reader can now use up its user's quota, as its queues always could.
