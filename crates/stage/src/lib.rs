@@ -7,6 +7,7 @@
 
 mod activity;
 mod attributes;
+pub mod copying;
 mod files_in_use;
 mod fuse_wire;
 mod host_name;

@@ -7,6 +7,7 @@ mod churn;
 mod failover;
 mod home;
 mod isolation;
+mod outlet;
 mod places;
 mod portable;
 mod sockets;
@@ -15,6 +16,7 @@ mod waiting;
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
+use std::io::{self, IsTerminal};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -27,6 +29,7 @@ use anyhow::{Context, Result};
 use driftline_client::{Direction, Endpoint, Framing, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
+use driftline_stage::copying::{Fate, Label};
 use driftline_stage::{Activity, Exit, Input, Order, Plan, Report, UnixPath};
 use rand::seq::SliceRandom;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
@@ -36,6 +39,7 @@ use self::churn::Churn;
 use self::home::Home;
 pub use self::home::join_open_node;
 use self::isolation::Probe;
+pub use self::outlet::Outlet;
 pub use self::portable::Portable;
 pub use self::sockets::{LOOK_EVERY, Sockets, control_beside};
 use crate::output;
@@ -145,6 +149,7 @@ struct Member {
 
 enum Event {
     Report(usize, driftline_client::Result<Option<Report>>),
+    Fate(Label, Fate),
     News(News),
 }
 
@@ -171,6 +176,11 @@ pub enum News {
     WantsRange {
         offset: u64,
         bytes: u32,
+    },
+    /// See [`Report::Recall`].
+    Recall {
+        label: Label,
+        wants_room: bool,
     },
     /// See [`Report::Tokens`].
     Tokens(Vec<u8>),
@@ -311,6 +321,17 @@ impl Crew {
         }
     }
 
+    /// Tells the member that has made a write what has become of it.
+    pub fn fate_announcer(&self) -> impl Fn(Label, Fate) + use<> {
+        let post = self.post.clone();
+        move |label, fate| _ = post.send(Event::Fate(label, fate))
+    }
+
+    /// The same, ahead of all that is yet to be announced.
+    pub fn answer(&self, label: Label, fate: Fate) {
+        self.members.get(label.member as usize).inspect(|it| it.order(Order::Fate(label, fate)));
+    }
+
     pub fn announce_after(&self, wait: impl FnOnce() + Send + 'static, news: News) {
         let post = self.post.clone();
         thread::spawn(move || {
@@ -354,6 +375,10 @@ impl Crew {
         let timeout = timeout.min(self.churn.time_left());
         match self.events.recv_timeout(timeout).ok()? {
             Event::News(news) => Some(news),
+            Event::Fate(label, fate) => {
+                self.answer(label, fate);
+                None
+            }
             Event::Report(index, _) if self.members[index].line.is_none() => None,
             Event::Report(index, report) => self.on_report(index, report),
         }
@@ -399,7 +424,9 @@ impl Crew {
                 return Some(News::Wants { member: index, number, bytes });
             }
             Ok(Some(Report::SlowWrites { bytes_each, wait_each })) => {
-                if !std::mem::replace(&mut self.has_told_of_slow_writes, true) {
+                // In a pipe or a file, advice would be taken for the program's own output.
+                let is_watched = self.options.verbose || io::stderr().is_terminal();
+                if is_watched && !std::mem::replace(&mut self.has_told_of_slow_writes, true) {
                     output::warning(format_args!(
                         "{who} spends much of its time waiting for small writes to be saved, \
                          {wait_each:.0?} for each {bytes_each} bytes. Have it write larger \
@@ -417,6 +444,9 @@ impl Crew {
                 return Some(News::WantsRange { offset, bytes });
             }
             Ok(Some(Report::Tokens(tokens))) => return Some(News::Tokens(tokens.into())),
+            Ok(Some(Report::Recall { label, wants_room })) => {
+                return Some(News::Recall { label, wants_room });
+            }
             Ok(Some(Report::Alive)) => return None,
             Ok(Some(Report::Activity(activity))) => return Some(News::Activity(activity)),
             Ok(Some(Report::Outlived(it))) => return Some(News::Outlived(index, it)),

@@ -1,12 +1,8 @@
 //! Copying between this command's own descriptors and streams.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::Arc;
-use std::thread;
 
-use anyhow::{Context, Result};
-use driftline_client::Cause;
 use driftline_stage::numbered::Message;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -55,41 +51,6 @@ pub fn write_all(file: impl AsFd, mut data: &[u8]) -> io::Result<()> {
         data = &data[patiently(file.as_fd(), PollFlags::OUT, || rustix::io::write(&file, data))?..];
     }
     Ok(())
-}
-
-/// Until `from` ends, or nobody reads `to`; then its writer gets the broken pipe. The loss of a
-/// writer is not reported here, as that is a stage, and is missed anyway.
-pub fn drain(from: Portable, to: impl AsFd, on_copied: impl Fn(usize)) -> Result<()> {
-    let from = Arc::new(from);
-    let _watching = close_when_unread(from.clone(), to.as_fd())?;
-    loop {
-        let data = match from.receive_output(CHUNK_BYTES) {
-            Ok(Some(message)) => message.data,
-            Ok(None) => return Ok(()),
-            Err(error) if error.cause() == Cause::WriterLost => continue,
-            Err(error) => return Err(error).context("the output is cut short"),
-        };
-        match write_all(&to, &data) {
-            Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
-            written => written.context("cannot write the output")?,
-        }
-        on_copied(data.len());
-    }
-}
-
-/// So that a stage which writes nothing still learns from `poll` that nobody reads `file`. It is
-/// watched until the result is dropped.
-fn close_when_unread(stream: Arc<Portable>, file: BorrowedFd) -> io::Result<impl Sized + use<>> {
-    let ((dropped, watching), file) = (io::pipe()?, file.try_clone_to_owned()?);
-    thread::spawn(move || {
-        let hang_up = PollFlags::empty();
-        let mut both = [PollFd::new(&file, hang_up), PollFd::new(&dropped, hang_up)];
-        let polled = rustix::io::retry_on_intr(|| poll(&mut both, None));
-        if polled.is_ok() && !both[0].revents().is_empty() {
-            stream.close();
-        }
-    });
-    Ok(watching)
 }
 
 /// A descriptor that we share with the caller may have been made non-blocking.

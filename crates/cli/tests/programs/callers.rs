@@ -9,6 +9,7 @@ use super::Rig;
 use super::builds::bash;
 
 const RUNNERS: [&str; 3] = ["driftline run", "driftline run --buffered-writes", "driftline sh -c"];
+const STRICT: [&str; 2] = [RUNNERS[0], RUNNERS[2]];
 
 /// Each script has `$R` for the command that runs a line. It must print the same as with bash there.
 #[track_caller]
@@ -69,4 +70,43 @@ fn a_descriptor_that_the_caller_has_closed_is_closed() {
         "$R 'exit 7' <&- >&- 2>&-; echo $?",
     ];
     assert_as_with_bash(&Rig::new(), &RUNNERS, &scripts);
+}
+
+/// It takes a page at a time from a pipe that is nearly always full.
+const SLOWLY: &str = "perl -e 'while (sysread STDIN, $_, 4096) { print; select undef, undef, undef, 0.002 }'";
+
+#[test]
+fn commands_that_share_a_pipe_do_not_tear_each_others_lines() {
+    let script = format!(
+        "for it in p q r s; do $R \"seq -f '$it %060g' 3000 | grep --line-buffered .\" 2>/dev/null & done | {SLOWLY} | sort | cksum"
+    );
+    assert_as_with_bash(&Rig::new(), &RUNNERS, &[&script]);
+}
+
+#[test]
+fn what_is_written_under_a_lock_comes_before_the_next_holders() {
+    let script = format!("seq 30000 >rows; for _ in 1 2 3 4; do $R 'flock lock cat rows' & done | {SLOWLY} | cksum");
+    assert_as_with_bash(&Rig::new(), &STRICT, &[&script]);
+}
+
+#[test]
+fn descriptors_that_lead_to_one_file_keep_their_order() {
+    let line = "$R 'for it in {1..300}; do echo $it; echo $it >&2; echo $it >&3; done'";
+    let scripts = [format!("{line} 2>&1 3>&1 | cksum"), format!("{line} 2> >(cat) 3>&2 >/dev/null | cksum")];
+    assert_as_with_bash(&Rig::new(), &STRICT, &scripts.each_ref().map(String::as_str));
+}
+
+/// The reader begins only when the line has ended, so that must not wait for it.
+#[test]
+fn a_write_that_finds_the_callers_pipe_full_can_be_given_up() {
+    let rig = Rig::new();
+    let fill = "import os, signal\nfor _ in range(640): os.write(1, bytes(100))\n";
+    let timed = "signal.signal(14, lambda *_: os._exit(3)); signal.setitimer(0, 0.2); os.write(1, bytes(100))";
+    let impatient = "os.set_blocking(1, False)\ntry: os.write(1, bytes(100))\nexcept BlockingIOError: exit(4)";
+    rig.write("timed.py", &format!("{fill}{timed}"));
+    rig.write("impatient.py", &format!("{fill}{impatient}"));
+    let scripts = ["timed", "impatient"].map(|it| {
+        format!("rm -f go; mkfifo go; {{ $R 'python3 {it}.py'; echo $? >go; }} | {{ cat go; wc -c; }}")
+    });
+    assert_as_with_bash(&rig, &STRICT, &scripts.each_ref().map(String::as_str));
 }

@@ -14,6 +14,7 @@ use std::{env, io, iter, thread};
 use anyhow::{Context, Result};
 use driftline_client::{Cause, Stream};
 use driftline_core::Direction;
+use driftline_stage::copying::{Fate, Label};
 use driftline_stage::{Exit, Inherited, NamedJobserver, Plan};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::{FdFlags, fcntl_getfd};
@@ -21,7 +22,7 @@ use rustix::stdio::{dup2_stderr, dup2_stdin, dup2_stdout};
 
 use super::jobserver::{self, Address, Jobserver};
 use super::stdin_file::LentFile;
-use crate::crew::{Crew, stdio};
+use crate::crew::{Crew, Outlet, stdio};
 use crate::output;
 
 #[derive(Default)]
@@ -36,8 +37,8 @@ pub struct Pipes {
     pub tasks: usize,
     /// For each of those, the stages' descriptors that lead to it.
     outlets: Vec<(Vec<i32>, Arc<Copied>)>,
-    /// The file of each of those, until `take_ended_outputs` has it.
-    outputs: Vec<(OwnedFd, Arc<Copied>)>,
+    /// The same with the file of each, until `take_ended_outputs` has it.
+    outputs: Vec<(Vec<i32>, Arc<Outlet>, Arc<Copied>)>,
     /// Standard input is read for as long as this is open.
     reading_stdin: Option<io::PipeWriter>,
 }
@@ -150,11 +151,14 @@ impl Pipes {
     pub fn outlet(&mut self, crew: &Crew, numbers: &[i32], to: OwnedFd) -> Result<Stream> {
         let ((reader, writer), copied) = (crew.pipe_from_members()?, Arc::<Copied>::default());
         self.outlets.push((numbers.to_vec(), copied.clone()));
-        self.outputs.push((to.try_clone()?, copied.clone()));
+        let (outlet, announce) = (Arc::new(Outlet::new(to)?), crew.fate_announcer());
+        self.outputs.push((numbers.to_vec(), outlet.clone(), copied.clone()));
+        let has_labels = !crew.options.buffered_writes;
         crew.task(move || {
-            let drained = stdio::drain(reader, to, |bytes| {
+            let drained = outlet.drain(reader, has_labels, |bytes, label| {
                 copied.has_begun.store(true, Ordering::SeqCst);
                 copied.add(bytes as u64);
+                label.into_iter().for_each(|label| announce(label, Fate::Copied));
             });
             copied.add(u64::MAX);
             drained
@@ -164,8 +168,29 @@ impl Pipes {
     }
 
     /// The outputs that the stages have closed. Their readers see the end only once these are dropped.
-    pub fn take_ended_outputs(&mut self) -> Vec<OwnedFd> {
-        self.outputs.extract_if(.., |(_, copied)| copied.is_all()).map(|(file, _)| file).collect()
+    pub fn take_ended_outputs(&mut self) -> Vec<Arc<Outlet>> {
+        self.outputs.extract_if(.., |it| it.2.is_all()).map(|it| it.1).collect()
+    }
+
+    /// The descriptors that lead to an outlet, of the last stage or of any other.
+    pub fn copied_numbers(&self, is_last: bool) -> Vec<i32> {
+        let numbers = self.outlets.iter().flat_map(|(numbers, _)| numbers).copied();
+        numbers.filter(|&number| number != 1 || is_last).collect()
+    }
+
+    pub fn on_recall(&self, crew: &Crew, label: Label, wants_room: bool) {
+        let outlet = self.outputs.iter().find(|it| it.0.contains(&label.number));
+        let Some(outlet) = outlet.map(|it| it.1.clone()).filter(|it| it.drop_if_full(label)) else {
+            return crew.answer(label, Fate::Copied);
+        };
+        crew.answer(label, Fate::Dropped { tells_of_room: wants_room });
+        if wants_room {
+            let announce = crew.fate_announcer();
+            thread::spawn(move || {
+                outlet.has_room(None);
+                announce(label, Fate::Room);
+            });
+        }
     }
 
     /// Whether any byte has come from this descriptor of the stages'.

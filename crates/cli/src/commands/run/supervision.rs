@@ -1,7 +1,7 @@
 //! Seeing the stages of a pipeline to their end.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::os::fd::OwnedFd;
+use std::sync::Arc;
 
 use anyhow::{Context, Error, Result};
 use driftline_stage::{Activity, Exit, OutputFile, remote_caches};
@@ -13,7 +13,7 @@ use super::output_files;
 use super::pipes::Pipes;
 use super::stdin_file::LentFile;
 use super::temporary_names::Names;
-use crate::crew::{Crew, ENDING, News};
+use crate::crew::{Crew, ENDING, News, Outlet};
 use crate::output;
 
 pub struct Supervision<'a> {
@@ -45,7 +45,7 @@ struct Progress {
     /// The user has been told that the result is not a shell's.
     has_diverged: bool,
     /// For each inspection that is yet to be answered, the outputs that end then.
-    ending_outputs: VecDeque<Vec<OwnedFd>>,
+    ending_outputs: VecDeque<Vec<Arc<Outlet>>>,
 }
 
 impl Progress {
@@ -81,6 +81,7 @@ impl Supervision<'_> {
             News::WantsRange { offset, bytes } => {
                 self.pipes.stdin_file.iter().for_each(|file| file.on_wanted(offset, bytes))
             }
+            News::Recall { label, wants_room } => self.pipes.on_recall(self.crew, label, wants_room),
             News::Tokens(tokens) => self.pipes.on_tokens(&tokens),
             News::Outlived(index, exit) => drop(progress.exits.insert(index, Some(exit))),
             News::Ended(index, exit) => {

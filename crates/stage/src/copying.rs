@@ -1,0 +1,64 @@
+//! Outputs that the client copies to descriptors of its own, which other processes may write too.
+//!
+//! A write to one returns only once it is there, or what the program does next could overtake it. So each
+//! carries a label, and the client answers. As the write may have to wait there for room, the stage can recall it.
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+
+/// Which of its stages the client is to answer, and for which descriptors.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Copied {
+    pub member: u32,
+    pub numbers: Vec<i32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Label {
+    pub member: u32,
+    /// Of the program's descriptor.
+    pub number: i32,
+    /// It grows with each write to that, and is never zero.
+    pub ordinal: u64,
+}
+
+/// What the client says of a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// It is in the client's descriptor, or was recalled too late and will be. So are all before it.
+    Copied,
+    /// It was recalled while the descriptor was full, and none of it will be copied.
+    Dropped { tells_of_room: bool },
+    /// The descriptor is no longer full.
+    Room,
+}
+
+impl Copied {
+    /// The one before this descriptor's first write, if the client copies it.
+    pub(crate) fn first_label(&self, number: i32) -> Option<Label> {
+        self.numbers.contains(&number).then_some(Label { member: self.member, number, ordinal: 0 })
+    }
+}
+
+impl Label {
+    /// With the size of the write.
+    const BYTES: usize = 20;
+
+    pub(crate) fn put_before(self, data: &[u8]) -> Bytes {
+        let mut all = Vec::with_capacity(Self::BYTES + data.len());
+        all.put_u32_le(self.member);
+        all.put_i32_le(self.number);
+        all.put_u64_le(self.ordinal);
+        all.put_u32_le(data.len() as u32);
+        all.put_slice(data);
+        all.into()
+    }
+
+    /// The first write in these bytes, if they have all of it, and the bytes after it.
+    pub fn split(bytes: &[u8]) -> Option<(Self, &[u8], &[u8])> {
+        let (mut head, rest) = bytes.split_at_checked(Self::BYTES)?;
+        let label = Self { member: head.get_u32_le(), number: head.get_i32_le(), ordinal: head.get_u64_le() };
+        let (data, rest) = rest.split_at_checked(head.get_u32_le() as usize)?;
+        Some((label, data, rest))
+    }
+}
