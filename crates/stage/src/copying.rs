@@ -57,7 +57,11 @@ impl Label {
     /// The first write in these bytes, if they have all of it, and the bytes after it.
     pub fn split(bytes: &[u8]) -> Option<(Self, &[u8], &[u8])> {
         let (mut head, rest) = bytes.split_at_checked(Self::BYTES)?;
-        let label = Self { member: head.get_u32_le(), number: head.get_i32_le(), ordinal: head.get_u64_le() };
+        let label = Self {
+            member: head.get_u32_le(),
+            number: head.get_i32_le(),
+            ordinal: head.get_u64_le(),
+        };
         let (data, rest) = rest.split_at_checked(head.get_u32_le() as usize)?;
         Some((label, data, rest))
     }

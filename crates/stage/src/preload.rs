@@ -4,7 +4,7 @@
 //! look whether its reader has gone, `cp` seeks over holes, and event loops refuse the descriptor. So
 //! the library calls those files pipes. A program that it does not
 //! reach, such as a static one, relies on `hosted/fuse.rs` to fail what a pipe cannot do, and on
-//! `warden/disguise.rs` for the `stat` of an input.
+//! `warden/disguise.rs` for the `stat` of a stream.
 //!
 //! It also keeps device numbers as they were before a move (`warden/devices.rs`), and so the times of
 //! files, the inode numbers of pipes and the use of resources (`warden/past.rs`).

@@ -41,15 +41,29 @@ impl Outlet {
         let (flags, kind) = (fcntl_getfl(&file)?, FileType::from_raw_mode(fstat(&file)?.st_mode));
         let is_pipe = kind == FileType::Fifo;
         // `poll` calls a pipe full while its last page still takes short writes.
-        let (path, flags) = (format!("/proc/self/fd/{}", file.as_raw_fd()), flags | OFlags::NONBLOCK | OFlags::CLOEXEC);
+        let (path, flags) = (
+            format!("/proc/self/fd/{}", file.as_raw_fd()),
+            flags | OFlags::NONBLOCK | OFlags::CLOEXEC,
+        );
         let own = is_pipe.then(|| open(path, flags, Mode::empty()).ok()).flatten();
         let bell = eventfd(0, EventfdFlags::CLOEXEC)?;
-        Ok(Self { is_pipe, is_nonblocking: own.is_some(), file: own.unwrap_or(file), recalls: Mutex::default(), bell })
+        Ok(Self {
+            is_pipe,
+            is_nonblocking: own.is_some(),
+            file: own.unwrap_or(file),
+            recalls: Mutex::default(),
+            bell,
+        })
     }
 
     /// Until `from` ends, or nobody reads the file; then its writers get the broken pipe. The loss of a
     /// writer is not reported here, as that is a member, and is missed anyway.
-    pub fn drain(&self, from: Portable, has_labels: bool, on_copied: impl Fn(usize, Option<Label>)) -> Result<()> {
+    pub fn drain(
+        &self,
+        from: Portable,
+        has_labels: bool,
+        on_copied: impl Fn(usize, Option<Label>),
+    ) -> Result<()> {
         let (from, mut pending) = (Arc::new(from), Vec::new());
         let _watching = self.close_when_unread(from.clone())?;
         loop {
@@ -90,7 +104,11 @@ impl Outlet {
     }
 
     /// Leaves the start of a write that has yet to come whole.
-    fn copy_writes(&self, pending: &mut Vec<u8>, on_copied: impl Fn(usize, Option<Label>)) -> io::Result<()> {
+    fn copy_writes(
+        &self,
+        pending: &mut Vec<u8>,
+        on_copied: impl Fn(usize, Option<Label>),
+    ) -> io::Result<()> {
         let mut left = &pending[..];
         while let Some((label, data, rest)) = Label::split(left) {
             if let Some(count) = self.begin(label, data)? {
@@ -120,7 +138,8 @@ impl Outlet {
                 return Ok(count);
             }
             drop(recalls);
-            let mut both = [PollFd::new(&self.file, PollFlags::OUT), PollFd::new(&self.bell, PollFlags::IN)];
+            let mut both =
+                [PollFd::new(&self.file, PollFlags::OUT), PollFd::new(&self.bell, PollFlags::IN)];
             retry_on_intr(|| poll(&mut both, None))?;
             if !both[1].revents().is_empty() {
                 rustix::io::read(&self.bell, &mut [0; 8])?;

@@ -73,7 +73,8 @@ fn a_descriptor_that_the_caller_has_closed_is_closed() {
 }
 
 /// It takes a page at a time from a pipe that is nearly always full.
-const SLOWLY: &str = "perl -e 'while (sysread STDIN, $_, 4096) { print; select undef, undef, undef, 0.002 }'";
+const SLOWLY: &str =
+    "perl -e 'while (sysread STDIN, $_, 4096) { print; select undef, undef, undef, 0.002 }'";
 
 #[test]
 fn commands_that_share_a_pipe_do_not_tear_each_others_lines() {
@@ -85,14 +86,17 @@ fn commands_that_share_a_pipe_do_not_tear_each_others_lines() {
 
 #[test]
 fn what_is_written_under_a_lock_comes_before_the_next_holders() {
-    let script = format!("seq 30000 >rows; for _ in 1 2 3 4; do $R 'flock lock cat rows' & done | {SLOWLY} | cksum");
+    let script = format!(
+        "seq 30000 >rows; for _ in 1 2 3 4; do $R 'flock lock cat rows' & done | {SLOWLY} | cksum"
+    );
     assert_as_with_bash(&Rig::new(), &STRICT, &[&script]);
 }
 
 #[test]
 fn descriptors_that_lead_to_one_file_keep_their_order() {
     let line = "$R 'for it in {1..300}; do echo $it; echo $it >&2; echo $it >&3; done'";
-    let scripts = [format!("{line} 2>&1 3>&1 | cksum"), format!("{line} 2> >(cat) 3>&2 >/dev/null | cksum")];
+    let scripts =
+        [format!("{line} 2>&1 3>&1 | cksum"), format!("{line} 2> >(cat) 3>&2 >/dev/null | cksum")];
     assert_as_with_bash(&Rig::new(), &STRICT, &scripts.each_ref().map(String::as_str));
 }
 
@@ -102,11 +106,34 @@ fn a_write_that_finds_the_callers_pipe_full_can_be_given_up() {
     let rig = Rig::new();
     let fill = "import os, signal\nfor _ in range(640): os.write(1, bytes(100))\n";
     let timed = "signal.signal(14, lambda *_: os._exit(3)); signal.setitimer(0, 0.2); os.write(1, bytes(100))";
-    let impatient = "os.set_blocking(1, False)\ntry: os.write(1, bytes(100))\nexcept BlockingIOError: exit(4)";
+    let impatient =
+        "os.set_blocking(1, False)\ntry: os.write(1, bytes(100))\nexcept BlockingIOError: exit(4)";
     rig.write("timed.py", &format!("{fill}{timed}"));
     rig.write("impatient.py", &format!("{fill}{impatient}"));
     let scripts = ["timed", "impatient"].map(|it| {
-        format!("rm -f go; mkfifo go; {{ $R 'python3 {it}.py'; echo $? >go; }} | {{ cat go; wc -c; }}")
+        format!(
+            "rm -f go; mkfifo go; {{ $R 'python3 {it}.py'; echo $? >go; }} | {{ cat go; wc -c; }}"
+        )
     });
     assert_as_with_bash(&rig, &STRICT, &scripts.each_ref().map(String::as_str));
+}
+
+#[test]
+fn a_file_on_stdin_that_no_node_has_is_read_as_it_is_now() {
+    let look =
+        "head -c 4; : >began; cat go; stat -Lc %s /dev/stdin; perl -e 'seek STDIN, 0, 0; print <>'";
+    let script = format!(
+        "rm -f began go; mkfifo began go; echo old >log; exec 4>>log 5<>log <log; rm log
+         $R \"{look}\" <&0 4>&- 5>&- & cat began; echo new >&5; echo more >&4; : >go; wait $!"
+    );
+    assert_as_with_bash(&Rig::new(), &STRICT, &[&script]);
+}
+
+#[test]
+fn a_static_program_is_told_that_its_outputs_are_pipes() {
+    let rig = Rig::new();
+    let main = r#"#include <sys/stat.h>
+        int main(void) { struct stat it; for (int i = 1; i < 4; i++) fstat(i, &it), printf("%d %ld\n", S_ISFIFO(it.st_mode), it.st_blksize); }"#;
+    crate::signals::compile_with(&rig, "look", main, &["-static"]);
+    assert_as_with_bash(&rig, &RUNNERS, &["$R ./look 3>&1"]);
 }

@@ -1,7 +1,7 @@
 //! A standard input that is a regular file of the client's, which this node cannot open itself.
 //!
-//! The program has a FUSE file that seeks, and the kernel keeps its offset. The stage asks the client for
-//! a range at a time, and keeps the last. Reading takes nothing from anybody, so a move drops that.
+//! The program has a FUSE file that seeks, and the kernel keeps its offset. The file may change at any time, so
+//! each read and each `stat` is put to the client.
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,47 +18,37 @@ use crate::leash::Cause;
 use crate::numbered::Sequence;
 use crate::{FileRange, FileState, Report};
 
-/// How much is fetched for a program that reads straight on, and for one that has just sought.
-const READ_AHEAD_BYTES: u32 = 1 << 20;
-const AFTER_SEEK_BYTES: u32 = 16 << 10;
 /// A request of the kernel's is for 1 MiB at most, and so no true answer is this long.
-const ANSWER_BYTES_MAX: usize = READ_AHEAD_BYTES as usize + 64;
+const ANSWER_BYTES_MAX: usize = (1 << 20) + 64;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct FileInput {
     from: Descriptor,
     state: FileState,
-    /// The offset of the range that the client has been asked for, and what has come of its answer.
-    asked: Option<(u64, Vec<u8>)>,
+    /// What has come of the answer, if the client has been asked.
+    asked: Option<Vec<u8>>,
     reading: Option<CallId>,
     sequence: Sequence,
     has_failed: bool,
     #[serde(skip)]
-    kept: Kept,
-    #[serde(skip)]
     pub fuse: Option<Fuse>,
     #[serde(skip)]
-    readers: VecDeque<Reader>,
+    questions: VecDeque<Question>,
 }
 
-#[derive(Default)]
-struct Kept {
-    offset: u64,
-    bytes: Bytes,
-    /// It has only just come, so the file's size is as `state` says.
-    is_fresh: bool,
-}
-
-struct Reader {
-    caller: Caller,
-    bytes: u32,
+struct Question {
+    request: u64,
+    /// With the size that it wants. None for a `stat`.
+    reader: Option<(Caller, u32)>,
+    /// An answer that was asked for before it came may be out of date.
+    is_asked: bool,
     is_interrupted: bool,
 }
 
 impl FileInput {
     pub fn new(from: Descriptor, state: FileState) -> Self {
-        let (asked, reading, sequence, has_failed, kept, fuse, readers) = Default::default();
-        Self { from, state, asked, reading, sequence, has_failed, kept, fuse, readers }
+        let (asked, reading, sequence, has_failed, fuse, questions) = Default::default();
+        Self { from, state, asked, reading, sequence, has_failed, fuse, questions }
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
@@ -81,17 +71,16 @@ impl FileInput {
     pub fn pump(&mut self, turn: &mut Turn) -> io::Result<()> {
         self.take_requests(turn)?;
         let Some(fuse) = &self.fuse else { return Ok(()) };
-        let size = std::mem::take(&mut self.kept.is_fresh).then_some(self.state.size);
-        for reader in std::mem::take(&mut self.readers) {
-            if let Some(bytes) = self.kept.answer(&reader, size) {
-                fuse.reply(reader.caller.request, bytes);
-            } else if self.has_failed {
-                fuse.fail(reader.caller.request, Errno::IO);
-            } else if reader.is_interrupted && turn.frozen {
+        for question in std::mem::take(&mut self.questions) {
+            let cannot_wait = self.has_failed || turn.frozen || question.is_interrupted;
+            match question.reader {
+                None if cannot_wait => fuse.describe(question.request),
+                Some(_) if self.has_failed => fuse.fail(question.request, Errno::IO),
                 // No signal ends a read from a disk, but a thread cannot be dumped inside this one.
-                turn.fail(0, reader.caller, Cause::Signal, 0)?;
-            } else {
-                self.readers.push_back(reader);
+                Some((caller, _)) if question.is_interrupted && turn.frozen => {
+                    turn.fail(0, caller, Cause::Signal, 0)?;
+                }
+                _ => self.questions.push_back(question),
             }
         }
         if turn.may_call && !self.has_failed {
@@ -104,19 +93,25 @@ impl FileInput {
         let Some(fuse) = &mut self.fuse else { return Ok(()) };
         fuse.file = Some(self.state);
         fuse.set_readiness(PollFlags::IN | PollFlags::RDNORM);
+        let question =
+            |request, reader| Question { request, reader, is_asked: false, is_interrupted: false };
         for event in turn.events(fuse)? {
             match event {
                 Event::Read(caller, bytes) | Event::ReadOrCopy(caller, bytes) => {
-                    self.readers.push_back(Reader { caller, bytes, is_interrupted: false });
+                    self.questions.push_back(question(caller.request, Some((caller, bytes))));
                 }
                 Event::Write(caller, _) => fuse.fail(caller.request, Errno::BADF),
                 Event::Interrupt(request) => {
-                    let reader = self.readers.iter_mut().find(|it| it.caller.request == request);
-                    reader.into_iter().for_each(|it| it.is_interrupted = true);
+                    let found = self.questions.iter_mut().find(|it| it.request == request);
+                    found.into_iter().for_each(|it| it.is_interrupted = true);
                 }
-                Event::Stat { request, .. } => fuse.describe(request),
+                // The warden must not wait for the client.
+                Event::Stat { request, thread } if thread == 0 || Some(thread) == turn.warden => {
+                    fuse.describe(request);
+                }
+                Event::Stat { request, .. } => self.questions.push_back(question(request, None)),
                 Event::Closed => {
-                    (self.fuse, self.kept) = (None, Kept::default());
+                    self.fuse = None;
                     break;
                 }
                 Event::Polled | Event::Answered => {}
@@ -126,13 +121,10 @@ impl FileInput {
     }
 
     fn ask(&mut self, turn: &mut Turn) {
-        if let (None, Some(reader)) = (&self.asked, self.readers.front()) {
-            let offset = reader.caller.offset;
-            let reads_on = offset > 0 && (self.kept.offset..=self.kept.end()).contains(&offset);
-            let bytes =
-                reader.bytes.max(if reads_on { READ_AHEAD_BYTES } else { AFTER_SEEK_BYTES });
+        if let (None, Some(question)) = (&self.asked, self.questions.front_mut()) {
+            let (offset, bytes) = question.reader.map_or((0, 0), |(it, bytes)| (it.offset, bytes));
             turn.line.tell(Report::WantsRange { offset, bytes });
-            self.asked = Some((offset, Vec::new()));
+            (self.asked, question.is_asked) = (Some(Vec::new()), true);
         }
         if self.asked.is_some() && self.reading.is_none() {
             let max = ANSWER_BYTES_MAX as u32;
@@ -141,32 +133,23 @@ impl FileInput {
     }
 
     fn take_in(&mut self, chunks: &[Bytes]) -> Result<(), CallError> {
-        let Some((offset, answer)) = &mut self.asked else { return Ok(()) };
+        let Some(answer) = &mut self.asked else { return Ok(()) };
         chunks.iter().for_each(|chunk| answer.extend_from_slice(chunk));
-        match postcard::from_bytes(answer) {
-            Ok(FileRange { state, bytes }) => {
-                self.kept = Kept { offset: *offset, bytes, is_fresh: true };
-                (self.state, self.asked) = (state, None);
-                Ok(())
+        let FileRange { state, bytes } = match postcard::from_bytes(answer) {
+            Ok(range) => range,
+            Err(_) if answer.len() <= ANSWER_BYTES_MAX => return Ok(()),
+            Err(_) => return Err(CallError::Invalid("a range of its file is malformed".into())),
+        };
+        (self.state, self.asked) = (state, None);
+        let question = self.questions.pop_front_if(|it| it.is_asked);
+        let Some((question, fuse)) = question.zip(self.fuse.as_mut()) else { return Ok(()) };
+        fuse.file = Some(state);
+        match question.reader {
+            Some((_, wanted)) => {
+                fuse.reply(question.request, &bytes[..bytes.len().min(wanted as usize)])
             }
-            Err(_) if answer.len() <= ANSWER_BYTES_MAX => Ok(()),
-            Err(_) => Err(CallError::Invalid("a range of its file is malformed".into())),
+            None => fuse.describe(question.request),
         }
-    }
-}
-
-impl Kept {
-    fn end(&self) -> u64 {
-        self.offset.saturating_add(self.bytes.len() as u64)
-    }
-
-    /// A read is short only at the end of the file, which may have grown unless its `size` is known.
-    fn answer(&self, reader: &Reader, size: Option<u64>) -> Option<&[u8]> {
-        let start = reader.caller.offset;
-        let end = start.saturating_add(reader.bytes.into()).min(size.unwrap_or(u64::MAX));
-        if end <= start {
-            return Some(&[]);
-        }
-        self.bytes.get(start.checked_sub(self.offset)? as usize..(end - self.offset) as usize)
+        Ok(())
     }
 }

@@ -123,18 +123,11 @@ impl LentFile {
 }
 
 fn read_range(file: &File, offset: u64, wanted: u32) -> Result<Vec<u8>> {
-    let (mut bytes, mut state) = (vec![0; wanted as usize], FileState::from(&file.metadata()?));
+    let (mut bytes, state) = (vec![0; wanted as usize], FileState::from(&file.metadata()?));
     let mut count = 0;
     while let more @ 1.. = file.read_at(&mut bytes[count..], offset + count as u64)? {
         count += more;
     }
-    // The size must agree with the bytes, though the file may have changed between the two calls.
-    let end = offset + count as u64;
-    state.size = match count {
-        0 => state.size.min(end),
-        _ if count < bytes.len() => end,
-        _ => state.size.max(end),
-    };
     bytes.truncate(count);
     Ok(postcard::to_stdvec(&FileRange { state, bytes: bytes.into() })?)
 }
