@@ -20,6 +20,7 @@ mod files;
 mod io_uring;
 mod layout;
 mod semaphores;
+mod size_limit;
 mod sockets;
 mod splice;
 mod stat;
@@ -40,6 +41,7 @@ static CONSTRUCTOR: extern "C" fn() = {
     extern "C" fn begin() {
         clocks::follow_forks();
         file_log::read_settings();
+        size_limit::read();
         #[cfg(target_arch = "x86_64")]
         wide_streams::install();
     }

@@ -42,7 +42,7 @@ pub use plan::{
     Exit, FileRange, FileState, Inherited, Input, NamedJobserver, OWN_TMPDIR_PREFIX, Order, Plan,
     Report, StdinFile, UnixPath, fatal_signal,
 };
-pub use tmpdir::{NameUse, TemporaryNames, Tmpdir};
+pub use tmpdir::{NameUse, Piece, TemporaryNames, Tmpdir};
 pub use warden::attend;
 
 /// The kind of program that a client launches, with a [`Plan`].

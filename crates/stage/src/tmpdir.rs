@@ -13,7 +13,6 @@ use crate::OWN_TMPDIR_PREFIX;
 
 /// The node holds a report outside any quota.
 const NAME_BYTES_MAX: usize = 2 << 20;
-pub(crate) const LEFTOVER_BYTES_MAX: usize = 1 << 20;
 
 /// Whether this node can see which names a program uses in its own directory.
 pub(crate) static CAN_WATCH: LazyLock<bool> =
@@ -39,8 +38,8 @@ pub struct TemporaryNames {
     /// See `Tmpdir::Own`.
     pub is_asked_for: bool,
     pub names: BTreeSet<(OsString, NameUse)>,
-    /// An archive by `tar` of all that is `Left`, unless that is too large or could not be read.
-    pub leftovers: Option<Bytes>,
+    /// Goes on with an archive by `tar` of what is `Left`. A job has none.
+    pub leftovers: Vec<Piece>,
     /// It has read the directory itself.
     pub is_listed: bool,
     /// Some names were dropped, as the client did not keep up.
@@ -52,8 +51,16 @@ pub enum NameUse {
     /// No file had the name. The program may have gone on to make one, which a later entry shows.
     Sought,
     Made,
-    /// It was there when the program exited.
+    /// The program has left it behind.
     Left,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Piece {
+    Bytes(Bytes),
+    /// With the true mode of each file that had to be made readable, and of a directory before those in it.
+    End(Vec<(OsString, u32)>),
+    Failed,
 }
 
 impl Tmpdir {
@@ -88,7 +95,7 @@ impl TemporaryNames {
         let Some(mut all) = later else { return };
         if let Some(mut earlier) = earlier.take() {
             all.names.append(&mut earlier.names);
-            all.leftovers = all.leftovers.or(earlier.leftovers);
+            all.leftovers.splice(..0, earlier.leftovers);
             all.is_listed |= earlier.is_listed;
             all.is_partial |= earlier.is_partial;
         }

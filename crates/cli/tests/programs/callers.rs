@@ -137,3 +137,12 @@ fn a_static_program_is_told_that_its_outputs_are_pipes() {
     crate::signals::compile_with(&rig, "look", main, &["-static"]);
     assert_as_with_bash(&rig, &RUNNERS, &["$R ./look 3>&1"]);
 }
+
+#[test]
+fn a_limit_on_the_size_of_files_cuts_no_write_short() {
+    let rig = Rig::new();
+    rig.write("once.py", "import os\nos.write(1, bytes(range(250)) * 400)\nos.writev(1, [b'a' * 5000, b'', b'b' * 20000, b'c'])");
+    let scripts =
+        ["ulimit -f 8; $R 'python3 once.py' | cksum", "$R 'ulimit -f 1; python3 once.py' | cksum"];
+    assert_as_with_bash(&rig, &RUNNERS, &scripts);
+}

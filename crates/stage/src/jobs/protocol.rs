@@ -38,7 +38,6 @@ pub struct TmpdirSnapshot {
     pub path: OsString,
     /// A hash of each entry's path.
     pub names: BTreeSet<u64>,
-    pub has_users_files: bool,
 }
 
 /// Each may be repeated, to either keeper, with no further effect.

@@ -1,6 +1,8 @@
 //! Gathering what a program does to its caller's files. It is reported whenever the node renews the lease,
 //! before the program leaves or its exit is told, and when the client asks.
 
+mod leftovers;
+
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
@@ -9,6 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io, mem};
 
+use self::leftovers::Leftovers;
 use super::Warden;
 use super::fanotify::mark;
 use super::file_calls::FileCalls;
@@ -42,6 +45,7 @@ pub(super) struct Observer {
     reported_offset: Option<u64>,
     /// What the next report is to have besides.
     pending: Activity,
+    leftovers: Leftovers,
 }
 
 impl Observer {
@@ -76,6 +80,7 @@ impl Warden {
             unfinished: Vec::new(),
             reported_offset: None,
             pending: Activity::default(),
+            leftovers: Leftovers::new(plan),
         };
         Ok(())
     }
@@ -111,17 +116,13 @@ impl Warden {
         self.report_activity()
     }
 
-    /// The first process has ended with this status. One that was killed had no time to clean up.
+    /// The first process has ended with this status.
     pub(super) fn report_exit(&mut self, status: u8) -> io::Result<()> {
-        if let Some((lookups, scratch)) = self.lookups.as_mut().zip(self.scratch.as_ref()) {
-            let mut report = lookups.take_at_exit(&scratch.tmpdir(), status > 128)?;
-            report.iter_mut().for_each(|it| it.leftovers = scratch.pack_leftovers(it, &self.user));
-            self.observer.pending.temporary_names = report;
-        }
+        let may_leave_files = self.may_leave_files(status)?;
         self.report_activity()?;
         self.observer.file_calls = None;
         let holds_stdin_file = matches!(self.stdin, Stdin::Open(_));
-        self.tell(&FromWarden::Exited { status, holds_stdin_file })
+        self.tell(&FromWarden::Exited { status, holds_stdin_file, may_leave_files })
     }
 
     pub(super) fn report_activity(&mut self) -> io::Result<()> {

@@ -117,18 +117,9 @@ impl Lookups {
         Ok(Some(report))
     }
 
-    /// The same, with what is in `tmpdir` at the program's end. One that was killed had no time to clean up.
-    pub fn take_at_exit(
-        &mut self,
-        tmpdir: &Path,
-        is_killed: bool,
-    ) -> io::Result<Option<TemporaryNames>> {
-        let entries = Vec::from_iter(fs::read_dir(tmpdir).into_iter().flatten().flatten());
-        let (mut report, mut left) = (self.take()?, self.blank.clone());
-        let how = if is_killed { NameUse::Made } else { NameUse::Left };
-        left.names.extend(entries.iter().map(|it| (it.file_name(), how)));
-        TemporaryNames::merge(&mut report, Some(left).filter(|it| !it.names.is_empty()));
-        Ok(report)
+    /// A report with nothing in it.
+    pub fn blank(&self) -> TemporaryNames {
+        self.blank.clone()
     }
 
     /// Nobody will read the log any more.

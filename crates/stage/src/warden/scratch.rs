@@ -1,24 +1,20 @@
 //! A stage's own `TMPDIR`: a file system in memory that only the stage sees, and that moves with it.
 
-use std::ffi::OsString;
 use std::fs::{self, DirBuilder, Permissions};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
 
-use bytes::Bytes;
 use rustix::fs::{chown, statvfs, unlink};
 use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, mount_remount, unmount};
 use rustix::process::geteuid;
-use rustix::thread::CapabilitySet;
 
 use super::cell::Cell;
 use super::lookups::Lookups;
 use super::user::User;
 use crate::host_name::HostName;
-use crate::tmpdir::{CAN_WATCH, LEFTOVER_BYTES_MAX};
-use crate::{NameUse, OWN_TMPDIR_PREFIX, Paths, Plan, TemporaryNames, Tmpdir};
+use crate::tmpdir::CAN_WATCH;
+use crate::{OWN_TMPDIR_PREFIX, Paths, Plan, TemporaryNames, Tmpdir};
 
 /// A move reads every file, even if it is then refused, and that must not show in their times.
 const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV).union(MountFlags::NOATIME);
@@ -157,22 +153,6 @@ impl Scratch {
     pub fn used_bytes(&self) -> io::Result<u64> {
         let usage = statvfs(&self.path)?;
         Ok((usage.f_blocks - usage.f_bfree) * usage.f_frsize)
-    }
-
-    /// See `TemporaryNames::leftovers`.
-    pub fn pack_leftovers(&self, report: &TemporaryNames, user: &User) -> Option<Bytes> {
-        let is_wanted = |(name, how): &&(OsString, NameUse)| {
-            *how == NameUse::Left && !TemporaryNames::is_a_cache(name, user.warrant.owner.uid)
-        };
-        let left = report.names.iter().filter(is_wanted);
-        let mut paths = left.map(|it| Path::new(".").join(&it.0)).peekable();
-        paths.peek().filter(|_| !report.is_asked_for)?;
-        let (mut tar, mut archive) = (user.tool("tar", CapabilitySet::empty()), Vec::new());
-        tar.args(["--file=-", "--numeric-owner", "--xattrs", "--directory"]).arg(self.tmpdir());
-        tar.args(["--create", "--format=posix", "--sparse", "--blocking-factor=1", "--no-unquote"]);
-        let mut tar = tar.args(paths).stdout(Stdio::piped()).spawn().ok()?;
-        let read = tar.stdout.take()?.take(LEFTOVER_BYTES_MAX as u64 + 1).read_to_end(&mut archive);
-        (tar.wait().ok()?.success() && read.ok()? <= LEFTOVER_BYTES_MAX).then(|| archive.into())
     }
 }
 

@@ -4,6 +4,7 @@ mod detached;
 mod foreground;
 mod fragments;
 mod jobserver;
+mod leftovers;
 mod name_register;
 mod output_files;
 mod pipeline;

@@ -1,7 +1,7 @@
 //! Whose temporary files a stage has: its caller's, or its own.
 //!
-//! A stage's own `TMPDIR` moves with it, where the caller's is seldom on other machines. But nobody else
-//! sees it. So a stage that may share a temporary file with its caller, or with another line, gets the
+//! Where the caller's directory is shared, a stage has that, unless it counts on one of its own. Elsewhere its own
+//! `TMPDIR` moves with it, but nobody else sees that. So a stage that may share a temporary file with its caller, or with another line, gets the
 //! caller's directory, and runs on the caller's node unless that directory is shared.
 //!
 //! The text of the line and its scripts only hints at that. With the caller's directory a stage does what it
@@ -58,19 +58,14 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
     if has_default || (!wants_own && passes_names_on) {
         files.push(tmpdir.clone());
     }
-    let prefers_callers =
-        is_set || is_recipe || has_mktemp || !usages.is_empty() || !files.is_empty();
     plan.observe.temporary_names = true;
     plan.tmpdir = match tmpdir {
         _ if wants_own && is_set && !Tmpdir::is_a_stages(&tmpdir) => {
             Tmpdir::CallersIfShared(tmpdir.into())
         }
         _ if asks_for_own => Tmpdir::Own,
-        _ if wants_own => Tmpdir::OwnIfWatched(tmpdir.into()),
-        _ if prefers_callers && !Tmpdir::is_a_stages(&tmpdir) => {
-            Tmpdir::CallersIfHere(tmpdir.into())
-        }
-        _ => Tmpdir::OwnIfWatched(tmpdir.into()),
+        _ if wants_own || Tmpdir::is_a_stages(&tmpdir) => Tmpdir::OwnIfWatched(tmpdir.into()),
+        _ => Tmpdir::CallersIfHere(tmpdir.into()),
     };
     plan.callers_files
         .extend(files.into_iter().filter(|it| !Tmpdir::is_a_stages(it)).map(Into::into));

@@ -6,26 +6,23 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::{OsStr, OsString};
-use std::io::Write;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::SystemTime;
 use std::{env, fs, io, thread};
 
-use anyhow::{Context, Error, Result, anyhow, ensure};
-use bytes::Bytes;
+use anyhow::{Context, Error, Result, anyhow, bail};
 use driftline_stage::jobs::TmpdirSnapshot;
 use driftline_stage::{NameUse, TemporaryNames};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
-use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::geteuid;
 
+use super::leftovers::Leftovers;
 use super::name_register::{Record, Register, contested_among, hash, hash_of_path};
 
 pub struct Names {
@@ -36,13 +33,13 @@ pub struct Names {
     register: io::Result<Register>,
     /// What our stages have used, by its hash.
     used: HashMap<u64, OsString>,
-    /// See `TemporaryNames::leftovers`.
-    leftovers: Vec<Bytes>,
+    leftovers: Leftovers,
     /// The names in those. A process that a stage has left running may go on using its own.
     left: HashSet<OsString>,
     /// What stages that asked for their directories have looked for, and have not made.
     unanswered: HashSet<(u32, OsString)>,
     is_listed: bool,
+    is_finished: bool,
 }
 
 struct Watch {
@@ -61,10 +58,11 @@ impl Names {
             register: Register::open(),
             callers,
             used: HashMap::new(),
-            leftovers: Vec::new(),
+            leftovers: Leftovers::default(),
             left: HashSet::new(),
             unanswered: HashSet::new(),
             is_listed: false,
+            is_finished: false,
         }
     }
 
@@ -90,8 +88,6 @@ impl Names {
         for (name, how) in names {
             if self.callers_has(name) {
                 return Err(self.fault("has missed", name));
-            } else if *how == NameUse::Left && report.leftovers.is_none() {
-                return Err(self.fault("has lost what it meant to leave in", name));
             }
             self.left.extend((*how == NameUse::Left).then(|| name.clone()));
             self.used.insert(hash(name), name.clone());
@@ -99,15 +95,27 @@ impl Names {
         if is_partial {
             return Err(self.fault("has used more names than could be compared with", "".as_ref()));
         }
-        self.leftovers.extend(report.leftovers.clone());
-        Ok(())
+        let added = report
+            .leftovers
+            .iter()
+            .try_for_each(|it| self.leftovers.add(directory, it, &self.callers));
+        added.with_context(|| self.loss())?;
+        if self.is_finished { self.unpack() } else { Ok(()) }
     }
 
-    /// The stages have exited.
+    /// The stages' first processes have exited.
     pub fn finish(&mut self) -> Result<()> {
         self.check_others()?;
-        let unpacked = self.leftovers.drain(..).try_for_each(|it| unpack(&it, &self.callers));
-        unpacked.with_context(|| self.fault("has lost what it meant to leave in", "".as_ref()))
+        self.is_finished = true;
+        self.unpack()
+    }
+
+    fn unpack(&mut self) -> Result<()> {
+        self.leftovers.unpack(&self.callers).with_context(|| self.loss())
+    }
+
+    fn loss(&self) -> Error {
+        self.fault("has lost what it meant to leave in", "".as_ref())
     }
 
     /// As `check`, for what others have done since the stages used their names.
@@ -165,15 +173,16 @@ fn fault(what: &str, path: &Path) -> Error {
     )
 }
 
-/// A job has no caller to watch the directory, so it is judged by what that held at its start.
+/// What the caller's directory holds at the start of a job.
 pub fn snapshot() -> TmpdirSnapshot {
     let path = env::temp_dir();
-    let entries = Vec::from_iter(fs::read_dir(&path).into_iter().flatten().flatten());
-    let names = entries.iter().map(|it| hash_of_path(&it.path())).collect();
-    TmpdirSnapshot { path: path.into(), names, has_users_files: entries.iter().any(is_ours) }
+    let entries = fs::read_dir(&path).into_iter().flatten().flatten();
+    let names = entries.map(|it| hash_of_path(&it.path())).collect();
+    TmpdirSnapshot { path: path.into(), names }
 }
 
-/// As [`Names::check`], given all that each stage of a job has used.
+/// As [`Names::check`], given all that each stage of a job has used. Nobody watches the caller's directory
+/// meanwhile, so that counts as having every name that anybody could know.
 pub fn check_job<'a>(
     callers: &TmpdirSnapshot,
     stages: impl Iterator<Item = &'a TemporaryNames>,
@@ -181,15 +190,32 @@ pub fn check_job<'a>(
     let (directory, mut records, mut paths) =
         (Path::new(&callers.path), Vec::new(), HashMap::new());
     for stage in stages.filter(|it| !it.is_asked_for) {
-        if stage.is_partial || stage.is_listed && callers.has_users_files {
+        if stage.is_partial || stage.is_listed {
             return Err(fault("may have missed a file in", directory));
         }
+        let is_made =
+            |name: &[u8]| stage.names.contains(&(OsStr::from_bytes(name).into(), NameUse::Made));
+        // A program may look for companions of its own file, as SQLite does for its journal.
+        let is_private = |name: &OsStr| {
+            (1..=name.len())
+                .map(|end| &name.as_bytes()[..end])
+                .any(|it| is_made(it) && may_be_random(it))
+        };
         for (name, how) in stage.names.iter().filter(|it| !is_a_cache(&it.0)) {
             let path = directory.join(name);
+            let was = |how| stage.names.contains(&(name.clone(), how));
             if callers.names.contains(&hash_of_path(&path)) {
                 return Err(fault("has missed", &path));
-            } else if *how == NameUse::Left {
+            } else if was(NameUse::Left) {
                 return Err(fault("has lost what it meant to leave in", &path));
+            } else if !is_private(name) {
+                bail!(
+                    "a stage may have missed {}, since it had a $TMPDIR of its own, and nobody \
+                     watches the caller's for a job; set TMPDIR to a directory under the nodes' \
+                     --shared-paths, or, if the stage's files are private, unset it and put \
+                     `TMPDIR=$TMPDIR` before its command",
+                    path.display()
+                );
             }
             records.push(Record {
                 name: hash_of_path(&path),
@@ -203,26 +229,15 @@ pub fn check_job<'a>(
     contested.map_or(Ok(()), |it| Err(fault("has missed another stage's", &paths[&it])))
 }
 
-/// It replaces no file, and enters no directory that somebody else has made meanwhile.
-fn unpack(archive: &[u8], directory: &Path) -> Result<()> {
-    let aside = tempfile::tempdir_in(directory)?;
-    let mut tar = Command::new("tar");
-    tar.args(["--extract", "--file=-", "--same-permissions", "--xattrs", "--warning=none"]);
-    let mut tar =
-        tar.current_dir(&aside).stdin(Stdio::piped()).spawn().context("cannot run tar")?;
-    tar.stdin.take().expect("it is piped").write_all(archive)?;
-    ensure!(tar.wait()?.success(), "tar has failed");
-    for entry in fs::read_dir(&aside)? {
-        let name = entry?.file_name();
-        renameat_with(
-            CWD,
-            aside.path().join(&name),
-            CWD,
-            directory.join(&name),
-            RenameFlags::NOREPLACE,
-        )?;
-    }
-    Ok(())
+/// `mkstemp` and its like put at least six random characters in a row. If the name says that it is a
+/// lock, those must not look like a word.
+fn may_be_random(name: &[u8]) -> bool {
+    const LOCKS: [&str; 7] = ["lock", "lockfile", "lockdir", "lck", "mutex", "pid", "pidfile"];
+    let mut words = name.split(|it| !it.is_ascii_alphanumeric());
+    let is_lock = words.any(|word| LOCKS.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes())));
+    let is_word = |run: &[u8]| run[1..].iter().all(|&it| it.is_ascii_lowercase() || it == b'_');
+    let mut runs = name.split(|&it| !it.is_ascii_alphanumeric() && it != b'_');
+    runs.any(|run| run.len() >= 6 && !(is_lock && is_word(run)))
 }
 
 fn is_ours(entry: &fs::DirEntry) -> bool {

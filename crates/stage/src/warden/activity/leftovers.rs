@@ -1,0 +1,152 @@
+//! Handing over what a program leaves in its own `TMPDIR`. `hosted/leftovers.rs` says when.
+//!
+//! Once its last process has ended, all of that goes to the client, a piece at a time. Until then a file may be
+//! one that is yet to be removed, so only what fits in one piece is sent, for the caller's next command.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs::{self, Permissions};
+use std::io::{self, Read};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::process::{ChildStdout, Stdio};
+
+use rustix::process::Pid;
+use rustix::thread::CapabilitySet;
+
+use super::Warden;
+use crate::leash::{FromWarden, StillOwed};
+use crate::{NameUse, Piece, Plan, TemporaryNames};
+
+/// The node holds a report outside any quota.
+const PIECE_BYTES: usize = 1 << 20;
+const MODES_MAX: usize = 256;
+
+#[derive(Default)]
+pub(super) struct Leftovers {
+    /// Nobody is there to take them.
+    is_job: bool,
+    reported: BTreeSet<OsString>,
+    packer: Option<Packer>,
+}
+
+struct Packer {
+    tar: Pid,
+    archive: ChildStdout,
+    modes: Vec<(OsString, u32)>,
+}
+
+impl Leftovers {
+    pub fn new(plan: &Plan) -> Self {
+        Self { is_job: plan.job.is_some(), ..Self::default() }
+    }
+}
+
+impl Warden {
+    /// A job that was killed had no time to clean up, and its status says enough.
+    pub(super) fn may_leave_files(&self, status: u8) -> io::Result<bool> {
+        let is_excused = self.observer.leftovers.is_job && crate::fatal_signal(status).is_some();
+        let is_watched = self.lookups.as_ref().is_some_and(|it| !it.blank().is_asked_for);
+        Ok(is_watched
+            && !is_excused
+            && (self.cell.has_child_besides(|it| self.tools.contains_key(it))?
+                || !self.left_names()?.is_empty()))
+    }
+
+    pub(in crate::warden) fn hand_over(&mut self) -> io::Result<()> {
+        let Some(mut report) = self.lookups.as_ref().map(|it| it.blank()) else {
+            return self.tell(&FromWarden::HandedOver(StillOwed::Nothing));
+        };
+        let owed = match self.observer.leftovers.packer.take() {
+            Some(packer) => self.pack_piece(packer, &mut report)?,
+            None => self.begin_archive(&mut report)?,
+        };
+        TemporaryNames::merge(&mut self.observer.pending.temporary_names, Some(report));
+        self.report_activity()?;
+        self.tell(&FromWarden::HandedOver(owed))
+    }
+
+    fn left_names(&self) -> io::Result<Vec<OsString>> {
+        let entries = fs::read_dir(self.tmpdir()?).into_iter().flatten().flatten();
+        let is_new = |name: &OsString| {
+            !self.observer.leftovers.reported.contains(name)
+                && !TemporaryNames::is_a_cache(name, self.user.warrant.owner.uid)
+        };
+        Ok(entries.map(|it| it.file_name()).filter(is_new).collect())
+    }
+
+    fn begin_archive(&mut self, report: &mut TemporaryNames) -> io::Result<StillOwed> {
+        let (names, is_final) = (self.left_names()?, self.is_empty);
+        let mut owed =
+            if is_final || names.is_empty() { StillOwed::Nothing } else { StillOwed::AtTheEnd };
+        if !names.is_empty() && !self.observer.leftovers.is_job {
+            let packer = self.start_packer(&names, is_final)?;
+            owed = self.pack_piece(packer, report)?;
+            if !is_final && !matches!(report.leftovers.last(), Some(Piece::End(_))) {
+                (self.observer.leftovers.packer, report.leftovers) = (None, Vec::new());
+                owed = StillOwed::AtTheEnd;
+            }
+        }
+        if owed == StillOwed::AtTheEnd {
+            report.names.extend(names.into_iter().map(|it| (it, NameUse::Made)));
+        } else {
+            report.names.extend(names.iter().map(|it| (it.clone(), NameUse::Left)));
+            self.observer.leftovers.reported.extend(names);
+        }
+        Ok(owed)
+    }
+
+    fn start_packer(&mut self, names: &[OsString], is_final: bool) -> io::Result<Packer> {
+        let (tmpdir, mut modes) = (self.tmpdir()?, Vec::new());
+        if is_final {
+            self.user.with_file_rights(|| make_readable(&tmpdir, names, &mut modes));
+        }
+        let mut tar = self.user.tool("tar", CapabilitySet::empty());
+        tar.args(["--file=-", "--numeric-owner", "--xattrs", "--directory"]).arg(tmpdir);
+        tar.args(["--create", "--format=posix", "--sparse", "--blocking-factor=1", "--no-unquote"]);
+        let mut tar = self.spawn(
+            tar.args(names.iter().map(|it| Path::new(".").join(it))).stdout(Stdio::piped()),
+        )?;
+        Ok(Packer {
+            tar: Pid::from_child(&tar),
+            archive: tar.stdout.take().expect("it is piped"),
+            modes,
+        })
+    }
+
+    fn pack_piece(
+        &mut self,
+        mut packer: Packer,
+        report: &mut TemporaryNames,
+    ) -> io::Result<StillOwed> {
+        let mut bytes = Vec::new();
+        let size = (&mut packer.archive).take(PIECE_BYTES as u64).read_to_end(&mut bytes)?;
+        report.leftovers.push(Piece::Bytes(bytes.into()));
+        if size == PIECE_BYTES {
+            self.observer.leftovers.packer = Some(packer);
+            return Ok(StillOwed::More);
+        }
+        while self.has_succeeded(packer.tar).is_none() {
+            self.watch(&[], None)?;
+        }
+        let has_succeeded = self.has_succeeded(packer.tar) == Some(true);
+        report.leftovers.push(if has_succeeded { Piece::End(packer.modes) } else { Piece::Failed });
+        Ok(StillOwed::Nothing)
+    }
+}
+
+/// `tar` fails for whatever this misses.
+fn make_readable(top: &Path, names: &[OsString], modes: &mut Vec<(OsString, u32)>) {
+    let mut paths = Vec::from_iter(names.iter().map(PathBuf::from));
+    while let Some(path) = paths.pop().filter(|_| modes.len() < MODES_MAX) {
+        let whole = top.join(&path);
+        let Ok(found) = whole.symlink_metadata() else { continue };
+        let needed = if found.is_dir() { 0o500 } else { 0o400 };
+        if found.mode() & needed != needed {
+            fs::set_permissions(&whole, Permissions::from_mode(found.mode() | needed)).ok();
+            modes.push((path.clone().into(), found.mode()));
+        }
+        let entries = found.is_dir().then(|| fs::read_dir(whole)).into_iter().flatten();
+        paths.extend(entries.flatten().flatten().map(|it| path.join(it.file_name())));
+    }
+}
