@@ -16,6 +16,12 @@ repeat! {
     socket(family, kind, protocol);
     bind(socket, address, size);
     listen(socket, backlog);
+    shutdown(socket, how);
+}
+
+fn is_nonblocking(socket: usize) -> bool {
+    // SAFETY: the call takes only numbers.
+    unsafe { system::call(FCNTL, [socket, F_GETFL]) as usize & O_NONBLOCK != 0 }
 }
 
 fn without_waiting(socket: usize, call: &dyn Fn() -> i32) -> i32 {
@@ -37,6 +43,9 @@ interpose! {
             let result = call();
             if result == 0 || errno() != EINTR {
                 return result;
+            }
+            if is_nonblocking(socket) {
+                return repeat(&call);
             }
             match without_waiting(socket, &call) {
                 ..0 if errno() == EINPROGRESS => {}

@@ -312,13 +312,15 @@ fn an_interrupt_ends_the_stages_while_the_node_of_run_is_back_without_the_arbite
 #[test]
 fn saved_writes_outlive_a_writer_that_has_moved_beside_run() {
     const STAGE: &str = "until [ -e go ]; do sleep 0.1; done; \
-        for n in $(seq 100); do echo $n; done; touch saved; sleep 600";
+        seq 100; until [ -e more ]; do sleep 0.1; done; echo 101; sleep 600";
     for which in 0..2 {
         let rig = Rig::new();
-        // Nothing is read before the crash, so most of the lines are still in the stream.
+        // Nothing is read before the crash, so the lines are still in the stream. Only buffered writes
+        // get ahead of the caller's pipe.
         let (mut reader, writer, size) = full_pipe();
         let pipeline = format!("{{ {STAGE}; }}");
         let mut run = run_on_n0(&rig, &pipeline);
+        run.arg("--buffered-writes");
         let child = run.stdin(Stdio::null()).stdout(writer).stderr(Stdio::piped()).spawn().unwrap();
         drop(run);
         rig.stage("{ until");
@@ -326,13 +328,21 @@ fn saved_writes_outlive_a_writer_that_has_moved_beside_run() {
         if node_of(&rig, "{ until") != *node {
             rig.ok(&format!("{} --to {node}", rig.move_command("{ until")));
         }
-        rig.write("go", "");
-        eventually("the writes return", || rig.path().join("saved").exists());
+        // A stage sends its next bytes only once the last are saved.
+        for (file, lines) in [("go", 100), ("more", 101)] {
+            rig.write(file, "");
+            let has_them = |it: &Value| it["queued_bytes"] == numbers(lines).len();
+            eventually("the lines are sent", || rig.list("streams").iter().any(has_them));
+        }
         rig.signal_node(node, Signal::KILL);
         let mut output = String::new();
         reader.read_to_string(&mut output).unwrap();
         let ended = child.wait_with_output().unwrap();
-        assert_eq!(output[size..], numbers(100), "{}", text(&ended.stderr));
+        assert!(
+            [100, 101].map(numbers).contains(&output[size..].to_owned()),
+            "{}",
+            text(&ended.stderr)
+        );
         assert!(ended.status.code() == Some(125) && text(&ended.stderr).contains("lost"));
     }
 }

@@ -1,5 +1,7 @@
 //! Everyday lines and makefiles, whose output, files and status must be those that bash gives.
 
+mod crossed;
+
 use std::collections::BTreeMap;
 use std::net::TcpStream;
 use std::{fs, io, thread};
@@ -7,14 +9,15 @@ use std::{fs, io, thread};
 use rustix::process::Signal;
 
 use super::builds::{bash, driftline_as_nobody};
+use super::temporary::with_local_tmp;
 use super::{Job, MODES, Rig};
 use crate::sandbox::{eventually, text};
 
 /// Scripts, with a blank line between them. Each calls `run` with a line, or `make`.
 const IDIOMS: &str = include_str!("idioms.txt");
-const BY_BASH: &str = r#"run() { bash -o pipefail -c "$1" driftline; }
+const BY_BASH: &str = r#"run() { $AS bash -o pipefail -c "$1" driftline; }
     make() { command make -s SHELL=/bin/bash "$@"; }"#;
-const BY_DRIFTLINE: &str = r#"run() { driftline run $FLAGS "$1"; }
+const BY_DRIFTLINE: &str = r#"run() { $AS ${DRIFTLINE:-driftline} run $FLAGS "$1"; }
     make() { command make -s SHELL="driftline${FLAGS:+ sh $FLAGS}" "$@"; }"#;
 const AT_ONCE: usize = 4;
 
@@ -34,9 +37,10 @@ fn effects(rig: &Rig, directory: &str, script: &str) -> BTreeMap<String, String>
     effects
 }
 
-fn differences(rig: &Rig, directory: &str, flags: &str, idiom: &str) -> String {
-    let wanted = effects(rig, directory, &format!("FLAGS={flags}; {BY_BASH}\n{idiom}"));
-    let got = effects(rig, directory, &format!("FLAGS={flags}; {BY_DRIFTLINE}\n{idiom}"));
+/// The `setting` comes before each script, and defines `$FLAGS` and `$AS`.
+fn differences(rig: &Rig, directory: &str, setting: &str, idiom: &str) -> String {
+    let wanted = effects(rig, directory, &format!("{setting}; {BY_BASH}\n{idiom}"));
+    let got = effects(rig, directory, &format!("{setting}; {BY_DRIFTLINE}\n{idiom}"));
     let names = wanted.keys().chain(got.keys().filter(|name| !wanted.contains_key(*name)));
     let describe = |name| {
         let [wanted, got] = [&wanted, &got].map(|it| format!("{:?}", it.get(name)));
@@ -46,15 +50,18 @@ fn differences(rig: &Rig, directory: &str, flags: &str, idiom: &str) -> String {
 }
 
 fn compare_all(flags: &str) {
-    let rig = &Rig::new();
     let is_meant =
         |idiom: &&str| flags.is_empty() || !idiom.contains("# Not with buffered writes.");
-    let idioms = &Vec::from_iter(IDIOMS.trim().split("\n\n").filter(is_meant));
+    let idioms = Vec::from_iter(IDIOMS.trim().split("\n\n").filter(is_meant));
+    compare(&Rig::new(), &format!("FLAGS={flags} AS="), &idioms);
+}
+
+fn compare(rig: &Rig, setting: &str, idioms: &[&str]) {
     let found: String = thread::scope(|scope| {
         let share = |first: usize| {
             let (ours, directory) = (idioms.iter().skip(first).step_by(AT_ONCE), first.to_string());
             scope.spawn(move || {
-                String::from_iter(ours.map(|it| differences(rig, &directory, flags, it)))
+                String::from_iter(ours.map(|it| differences(rig, &directory, setting, it)))
             })
         };
         Vec::from_iter((0..AT_ONCE).map(share)).into_iter().map(|it| it.join().unwrap()).collect()
@@ -112,7 +119,7 @@ fn a_script_finds_its_callers_temporary_file_by_a_fixed_name() {
 /// No text shows what the script does, since the line works its name out.
 #[test]
 fn a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line() {
-    let rig = Rig::new();
+    let rig = with_local_tmp();
     let run = |script: &str| {
         rig.write("script", script);
         let line = r#"unset TMPDIR; file=$(mktemp); trap "rm $file" EXIT; export NAME=${file##*/}
@@ -128,8 +135,7 @@ fn a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line() {
     ] {
         run(missing).expect(125, &["has missed /tmp/"]);
     }
-    run("seq 999999 >${TMPDIR:-/tmp}/$NAME.log").expect(125, &["meant to leave in /tmp/"]);
-    for leaving in ["echo one >", "umask 77; mkdir "] {
+    for leaving in ["echo one >", "seq 999999 >", "umask 77; mkdir "] {
         let script = format!("{leaving}${{TMPDIR:-/tmp}}/$NAME.left; printf /tmp/$NAME.left");
         let left = run(&script).expect(0, &[]);
         fs::remove_file(&left).or_else(|_| fs::remove_dir(&left)).expect("the caller has it");
@@ -142,7 +148,7 @@ fn a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line() {
 
 #[test]
 fn so_does_one_that_such_a_script_only_looks_for_without_the_preloaded_library() {
-    let rig = Rig::new();
+    let rig = with_local_tmp();
     rig.write("script", "[ -e ${TMPDIR:-/tmp}/$1 ]");
     let script = r#"unset TMPDIR; file=$(mktemp); trap "rm $file" EXIT
         driftline run "LD_PRELOAD= sh \$(echo tpircs | rev) ${file##*/}""#;
@@ -196,7 +202,7 @@ fn a_stage_may_use_the_file_of_its_output_before_it_writes() {
         "seq 9 >log; run 'grep -c 1 lo? | sort' >>log 2>&1; echo $?; cat log",
         "seq 9 >log; run 'echo one >>log; echo two' >>log; echo $?; cat log",
     ] {
-        assert_eq!(differences(&rig, &idiom.len().to_string(), "", idiom), "");
+        assert_eq!(differences(&rig, &idiom.len().to_string(), "FLAGS= AS=", idiom), "");
     }
 }
 

@@ -226,19 +226,6 @@ fn a_job_reads_a_file_on_stdin_and_never_takes_a_pipe_for_empty() {
 }
 
 #[test]
-fn a_job_fails_if_its_own_tmpdir_has_made_a_difference() {
-    let rig = Rig::new();
-    for (before, stage, status, phrase) in [
-        ("touch /tmp/$NAME", "test -e $D/$NAME", 125, "has missed /tmp/name."),
-        (":", "echo >$D/$NAME", 125, "meant to leave"),
-        (":", "echo >$D/$NAME; rm $D/$NAME", 0, ""),
-    ] {
-        let script = format!("{before}; FLAGS=--detach; driftline wait $(hidden '{stage}')");
-        super::temporary::ends(&rig, &script, status, &[phrase]);
-    }
-}
-
-#[test]
 fn a_job_that_is_removed_while_a_keeper_is_paused_stays_removed() {
     let rig = Rig::new();
     let (id, node) = rig.spent_job();

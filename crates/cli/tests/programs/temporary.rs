@@ -1,12 +1,41 @@
 //! Fixed names in a stage's own `$TMPDIR`, by a program whose text and library show nothing of them.
 
+use std::process::Command;
+
+use serde_json::Value;
+
 use super::Rig;
-use super::builds::bash;
+use super::builds::{bash, driftline_as_nobody};
+use crate::sandbox::eventually;
 
 /// `hidden` runs its argument in such a program, where `$D` is the temporary directory.
 const PRELUDE: &str = r#"unset TMPDIR; export NAME=$(mktemp -u name.XXXXXXXX); trap "rm -rf /tmp/$NAME" EXIT
-    rm -f began go; mkfifo began go; export START='D=${TMPDIR:-/tmp};'
+    rm -f began go; mkfifo -m 666 began go; export START='D=${TMPDIR:-/tmp};'
     hidden() { CODE=$1 driftline run $FLAGS 'LD_PRELOAD= sh -c "$START $CODE"'; }"#;
+
+/// A cluster whose nodes share only the rig's directory, as machines that each have their own `/tmp`.
+pub fn with_local_tmp() -> Rig {
+    const START: &str = r#"exec </dev/null &>log; "$0" certs --out pki arbiter a b c d || exit
+        keys() { echo --cacert pki/ca.pem --cert pki/$1.pem --key pki/$1.key; }
+        "$0" arbiter --listen 127.0.0.1:7401 --members 127.0.0.1:7401 --data-dir verdicts $(keys arbiter) &
+        for it in a b c d; do
+            "$0" node --name $it --listen 127.0.0.1:0 --arbiter 127.0.0.1:7401 --users everyone --allow-root \
+                --shared-paths "$PWD" $(keys $it) &
+        done"#;
+    let rig = Rig::with(|sandbox| {
+        let (model, mut start) = (sandbox.command(""), Command::new("bash"));
+        start.envs(model.get_envs().map(|(name, value)| (name, value.unwrap())));
+        start.args(["-c", START]).arg(model.get_program()).current_dir(sandbox.path());
+        start
+    });
+    let are_up = || {
+        let nodes: Vec<Value> =
+            serde_json::from_slice(&rig.run("nodes --json").stdout).unwrap_or_default();
+        nodes.iter().filter(|it| it["state"] == "up").count() == 4
+    };
+    eventually("the nodes have joined", are_up);
+    rig
+}
 
 #[track_caller]
 pub fn ends(rig: &Rig, script: &str, status: i32, phrases: &[&str]) {
@@ -15,7 +44,7 @@ pub fn ends(rig: &Rig, script: &str, status: i32, phrases: &[&str]) {
 
 #[test]
 fn a_name_that_the_caller_has_only_for_a_while_fails_the_line() {
-    let rig = Rig::new();
+    let rig = with_local_tmp();
     for stage in [
         "mkdir $D/$NAME; : >began; cat go; rmdir $D/$NAME",
         "cd $D; test -e $NAME; cd $OLDPWD; : >began; cat go",
@@ -27,7 +56,7 @@ fn a_name_that_the_caller_has_only_for_a_while_fails_the_line() {
 
 #[test]
 fn so_does_a_lock_that_two_stages_hold_at_once() {
-    let rig = Rig::new();
+    let rig = with_local_tmp();
     for second in ["mkdir -m 700 $D/$NAME; rmdir $D/$NAME", "! test -e $D/$NAME"] {
         let script = format!(
             "hidden 'mkdir -m 700 $D/$NAME; : >began; cat go; rmdir $D/$NAME' &
@@ -39,11 +68,11 @@ fn so_does_a_lock_that_two_stages_hold_at_once() {
 
 #[test]
 fn so_does_one_that_the_stages_of_two_users_hold() {
-    let rig = super::shell::open_to_all();
+    let rig = with_local_tmp();
     let script = format!(
         "hidden 'mkdir $D/$NAME; : >began; cat go; rmdir $D/$NAME' & cat began
         driftline() {{ {} \"$@\"; }}; hidden 'mkdir $D/$NAME; rmdir $D/$NAME'; : >go; wait $!",
-        super::builds::driftline_as_nobody(&rig)
+        driftline_as_nobody(&rig)
     );
     ends(&rig, &script, 125, &["has missed another stage's /tmp/name."]);
 }
@@ -54,17 +83,17 @@ fn what_a_stage_leaves_reaches_its_callers_directory() {
         CODE='mkdir -m 700 $D/$NAME; echo one >$D/$NAME/file' driftline run '. ./script; sh -c \"$START $CODE\"' &&
         [ \"$(stat -c %a /tmp/$NAME) $(cat /tmp/$NAME/file)\" = '700 one' ] || exit 1
         hidden 'test -e $D/$NAME'";
-    ends(&Rig::new(), script, 125, &["has missed /tmp/name."]);
+    ends(&with_local_tmp(), script, 125, &["has missed /tmp/name."]);
 }
 
 #[test]
 fn a_listing_that_lacks_the_callers_files_fails_the_line() {
-    ends(&Rig::new(), "touch /tmp/$NAME; hidden 'echo $D/name.*'", 125, &["has listed"]);
+    ends(&with_local_tmp(), "touch /tmp/$NAME; hidden 'echo $D/name.*'", 125, &["has listed"]);
 }
 
 #[test]
 fn a_line_that_asks_for_its_own_directory_fails_only_for_a_name_that_it_never_makes() {
-    let (rig, run) = (Rig::new(), "touch /tmp/$NAME; driftline run");
+    let (rig, run) = (with_local_tmp(), "touch /tmp/$NAME; driftline run");
     ends(&rig, &format!("{run} 'echo >$TMPDIR/$NAME; ls $TMPDIR'"), 0, &[]);
     ends(&rig, &format!("{run} 'test -e $TMPDIR/$NAME'"), 125, &["has missed /tmp/name."]);
 }
@@ -75,5 +104,97 @@ fn names_that_meet_nothing_do_no_harm() {
         hidden '! test -e $D/$NAME'; : >go; wait $!
         for _ in 1 2; do hidden 'mkdir $D/$NAME; mv $D/$NAME $D/$NAME.old; rmdir $D/$NAME.old'; done
         FLAGS='--churn 20' hidden 'file=$(mktemp); for _ in $(seq 300); do rm $(mktemp); done'";
-    ends(&Rig::new(), script, 0, &[]);
+    ends(&with_local_tmp(), script, 0, &[]);
+}
+
+#[test]
+fn where_the_callers_directory_is_shared_a_stage_has_that() {
+    let rig = Rig::new();
+    for flags in ["", "--detach"] {
+        let script = format!(
+            "FLAGS={flags}; echo one >/tmp/$NAME; job=$(hidden 'ls $D >listing; seq 999999 >>$D/$NAME')
+            [ -z \"$FLAGS\" ] || driftline wait $job || exit; grep -qx $NAME listing && [ $(wc -l </tmp/$NAME) = 1000000 ]"
+        );
+        ends(&rig, &script, 0, &[]);
+    }
+}
+
+#[test]
+fn what_it_leaves_elsewhere_is_handed_over_whatever_its_size_or_mode() {
+    let rig = with_local_tmp();
+    let script = format!(
+        "driftline() {{ {} \"$@\"; }}
+        hidden 'cd $D; mkdir -p $NAME/shut; cd $NAME; seq 2000000 >large; echo one >shut/in; chmod 0 shut/in shut; chmod 555 .; exit 200'
+        [ $? = 200 ] && cd /tmp/$NAME && seq 2000000 | cmp - large && [ \"$(stat -c %a . shut shut/in | xargs) $(cat shut/in)\" = '555 0 0 one' ]",
+        driftline_as_nobody(&rig)
+    );
+    ends(&rig, &script, 0, &[]);
+}
+
+/// Code whose first process exits while a large file is in use by a child, which then waits for `go`.
+fn outlived(then: &str) -> String {
+    format!("hidden 'seq 999999 >$D/$NAME; (cat go; {then}) >/dev/null 2>&1 &' || exit; : >go")
+}
+
+#[test]
+fn a_large_file_is_judged_only_when_the_last_process_has_ended() {
+    let rig = with_local_tmp();
+    let arrives = "timeout 60 sh -c 'until [ -e /tmp/$NAME ]; do sleep 0.05; done'";
+    for (then, lines) in [("echo small >$D/$NAME", 1), ("echo more >>$D/$NAME", 1_000_000)] {
+        ends(
+            &rig,
+            &format!("{}; {arrives}; [ $(wc -l </tmp/$NAME) = {lines} ]", outlived(then)),
+            0,
+            &[],
+        );
+    }
+    ends(&rig, &outlived("rm $D/$NAME"), 0, &[]);
+}
+
+#[test]
+fn a_small_one_is_there_for_the_next_command_though_a_daemon_lives_on() {
+    let script = "hidden 'echo one >$D/$NAME; cat go >/dev/null 2>&1 &' && grep -qx one /tmp/$NAME; status=$?; : >go; exit $status";
+    ends(&with_local_tmp(), script, 0, &[]);
+}
+
+#[test]
+fn a_job_fails_if_its_own_tmpdir_has_made_a_difference() {
+    let rig = with_local_tmp();
+    for (before, stage, status, phrase) in [
+        ("touch /tmp/$NAME", "test -e $D/$NAME", 125, "has missed /tmp/name."),
+        (":", "echo >$D/$NAME", 125, "meant to leave"),
+        (":", "echo >$D/$NAME; rm $D/$NAME", 0, ""),
+        (":", "echo >$D/$NAME; (sleep 0.2; rm $D/$NAME) &", 0, ""),
+        (":", "echo >$D/job.out; rm $D/job.out", 125, "may have missed /tmp/job.out"),
+        (":", "! test -e $D/sortAb12Cd", 125, "may have missed /tmp/sort"),
+        (":", "echo $D/*", 125, "may have missed a file"),
+        (
+            ":",
+            "seq 99999 | sort -S 99K | tac >/dev/null; cat <$(mktemp | tee name); rm $(cat name)",
+            0,
+            "",
+        ),
+    ] {
+        let script = format!("{before}; FLAGS=--detach; driftline wait $(hidden '{stage}')");
+        ends(&rig, &script, status, &[phrase]);
+    }
+}
+
+#[test]
+fn a_job_fails_for_a_name_or_a_lock_that_its_caller_makes_later() {
+    let rig = with_local_tmp();
+    for stage in ["cat go; ! test -e $D/$NAME", "cat go; mkdir -m 700 $D/$NAME; rmdir $D/$NAME"] {
+        let script = format!(
+            r#"NAME=$(echo $NAME | tr A-Z0-9 a-za-j).lock; trap "rmdir /tmp/$NAME" EXIT
+            FLAGS=--detach; job=$(hidden '{stage}'); mkdir /tmp/$NAME; : >go; driftline wait $job"#
+        );
+        ends(&rig, &script, 125, &["may have missed /tmp/name."]);
+    }
+}
+
+#[test]
+fn a_job_that_asks_for_a_private_tmpdir_may_use_any_name() {
+    let script = r#"export CODE='mkdir $D/lock; ls $D'
+        driftline wait $(driftline run --detach 'TMPDIR=$TMPDIR sh -c "$START $CODE"')"#;
+    ends(&with_local_tmp(), script, 0, &[]);
 }
