@@ -13,7 +13,7 @@ The program was told the short count, and wrote the rest again.
 
 ## Open
 
-A pipe has no such limit. Here a write that is longer than the limit is short. An output that was opened with `O_APPEND` has an offset that grows, so its writer gets `SIGXFSZ` in the end, as any writer does under a limit of 0.
+A pipe has no such limit. Here a write that is longer than the limit is short, unless [the preloaded library finishes it](bug-an-output-was-no-pipe-to-some-programs.md). An output that was opened with `O_APPEND` has an offset that grows, so its writer gets `SIGXFSZ` in the end, as any writer does under a limit of 0.
 The preloaded library's `open` leaves that flag out for a pipe, which cures `>>/dev/stdout`, but not `fopen` or a static program.
 The kernel checks before FUSE is asked. Not to pass the limit on would lift it for real files too. `--buffered-writes` has real pipes.
 

@@ -60,7 +60,7 @@ A 32-bit program without large-file support cannot `stat` that directory itself,
   A program that it starts shares the directory, and its files look the same. So only a name that is sought and never made is held against the caller's.
 - *A process that outlives `run`.* It keeps the stage's directory, and no status is left to fail. To fail its calls would break every such process that spills.
 
-**Open.** A detached job has no caller to watch the directory, so it is judged only by what that held at its start.
+The rule for shared directories, the limit of 1 MiB and the judging of jobs [have changed since](bug-ordinary-lines-failed-for-their-temporary-files.md).
 
 **Test.** In `crates/cli/tests/programs`: `temporary::`, `idioms.txt`, `habits::a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line` and the test after it,
 `files::a_line_that_may_have_meant_the_callers_tmpdir_fails_and_harms_nothing` and `files::a_line_that_names_a_temporary_file_of_its_callers_stays_with_that`.

@@ -146,3 +146,12 @@ fn a_limit_on_the_size_of_files_cuts_no_write_short() {
         ["ulimit -f 8; $R 'python3 once.py' | cksum", "$R 'ulimit -f 1; python3 once.py' | cksum"];
     assert_as_with_bash(&rig, &RUNNERS, &scripts);
 }
+
+/// Expected to fail: the kernel gives FUSE no way to raise `SIGIO`.
+#[test]
+#[should_panic(expected = "driftline sh -c: ")]
+fn a_recipes_stdin_can_signal_that_it_has_input() {
+    let rig = Rig::new();
+    rig.write("ask.py", "import fcntl, os\nfcntl.fcntl(0, fcntl.F_SETFL, os.O_ASYNC); print(fcntl.fcntl(0, fcntl.F_GETFL) & os.O_ASYNC)");
+    assert_as_with_bash(&rig, &STRICT, &["$R 'python3 ask.py'"]);
+}

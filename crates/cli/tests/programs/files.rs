@@ -1,5 +1,7 @@
 //! Moves between nodes that each have a file system of their own.
 
+mod stdin;
+
 use std::fs;
 use std::ops::Deref;
 use std::process::{Child, Command, Stdio};
@@ -429,7 +431,10 @@ fn a_warden_that_is_far_behind_misses_no_write_of_its_stage() {
 import os
 for name in range(10_000): os.mkdir(f'{name:200}'); os.rmdir(f'{name:200}')";
     let apart = Apart::new();
-    let mut job = apart.start("", "{ cat; : >local/mine; echo done; exec sleep 600; }");
+    let mut job = apart
+        .start("", "{ cat /dev/null; echo begun; cat; : >local/mine; echo done; exec sleep 600; }");
+    // Before its first write the shell asks what its output is, and the warden must answer that.
+    assert_eq!(job.read_line(), "begun");
     job.feed(b"ready\n");
     assert_eq!(job.read_line(), "ready");
     let name = apart.stage("{ cat")["node"].as_str().unwrap().as_bytes()[0];

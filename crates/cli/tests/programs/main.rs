@@ -144,8 +144,7 @@ impl Rig {
     }
 
     fn await_idle(&self) {
-        let is_cluster =
-            |command: &str| [" node ", " up ", " arbiter "].iter().any(|it| command.contains(it));
+        let is_cluster = |command: &str| [" node ", " up "].iter().any(|it| command.contains(it));
         eventually("only the cluster is left", || {
             self.processes().iter().all(|it| is_cluster(&it.command))
         });

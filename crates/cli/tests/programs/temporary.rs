@@ -1,9 +1,5 @@
 //! Fixed names in a stage's own `$TMPDIR`, by a program whose text and library show nothing of them.
 
-use std::process::Command;
-
-use serde_json::Value;
-
 use super::Rig;
 use super::builds::{bash, driftline_as_nobody};
 use crate::sandbox::eventually;
@@ -15,24 +11,19 @@ const PRELUDE: &str = r#"unset TMPDIR; export NAME=$(mktemp -u name.XXXXXXXX); t
 
 /// A cluster whose nodes share only the rig's directory, as machines that each have their own `/tmp`.
 pub fn with_local_tmp() -> Rig {
-    const START: &str = r#"exec </dev/null &>log; "$0" certs --out pki arbiter a b c d || exit
-        keys() { echo --cacert pki/ca.pem --cert pki/$1.pem --key pki/$1.key; }
-        "$0" arbiter --listen 127.0.0.1:7401 --members 127.0.0.1:7401 --data-dir verdicts $(keys arbiter) &
-        for it in a b c d; do
-            "$0" node --name $it --listen 127.0.0.1:0 --arbiter 127.0.0.1:7401 --users everyone --allow-root \
-                --shared-paths "$PWD" $(keys $it) &
-        done"#;
-    let rig = Rig::with(|sandbox| {
-        let (model, mut start) = (sandbox.command(""), Command::new("bash"));
-        start.envs(model.get_envs().map(|(name, value)| (name, value.unwrap())));
-        start.args(["-c", START]).arg(model.get_program()).current_dir(sandbox.path());
-        start
-    });
-    let are_up = || {
-        let nodes: Vec<Value> =
-            serde_json::from_slice(&rig.run("nodes --json").stdout).unwrap_or_default();
-        nodes.iter().filter(|it| it["state"] == "up").count() == 4
-    };
+    let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 1 --users everyone"));
+    // Its one node shares everything, so it only lends its arbiter and hosts the commands.
+    rig.ok("cordon n0");
+    rig.ok("certs --out cluster/pki a b c d");
+    let arbiter = rig.json("status")["arbiter"][0]["address"].as_str().unwrap().to_owned();
+    let start = format!(
+        "for it in a b c d; do
+            driftline node --name $it --listen 127.0.0.1:0 --arbiter {arbiter} --users everyone --allow-root --shared-paths $PWD \\
+                --cacert cluster/pki/ca.pem --cert cluster/pki/$it.pem --key cluster/pki/$it.key </dev/null &>/dev/null &
+        done"
+    );
+    bash(&rig, &start).finish().expect(0, &[]);
+    let are_up = || rig.list("nodes").iter().filter(|it| it["state"] == "up").count() == 5;
     eventually("the nodes have joined", are_up);
     rig
 }
@@ -192,9 +183,27 @@ fn a_job_fails_for_a_name_or_a_lock_that_its_caller_makes_later() {
     }
 }
 
+/// Expected to fail: `mkdtemp` could have made that name.
+#[test]
+#[should_panic(expected = "left: 0")]
+fn so_it_does_if_that_name_could_be_random() {
+    let script = "FLAGS=--detach; job=$(hidden 'cat go; mkdir $D/$NAME; rmdir $D/$NAME')
+        mkdir /tmp/$NAME; : >go; driftline wait $job";
+    ends(&with_local_tmp(), script, 125, &[]);
+}
+
 #[test]
 fn a_job_that_asks_for_a_private_tmpdir_may_use_any_name() {
     let script = r#"export CODE='mkdir $D/lock; ls $D'
         driftline wait $(driftline run --detach 'TMPDIR=$TMPDIR sh -c "$START $CODE"')"#;
+    ends(&with_local_tmp(), script, 0, &[]);
+}
+
+/// Expected to fail: the directory is the stage's own, and `run` has gone.
+#[test]
+#[should_panic(expected = "left: 7")]
+fn what_a_daemon_writes_there_later_arrives_too() {
+    let script = "hidden '(cat go; echo one >$D/$NAME; : >began) </dev/null >/dev/null 2>&1 &' || exit
+        : >go; cat began; [ -e /tmp/$NAME ] || exit 7";
     ends(&with_local_tmp(), script, 0, &[]);
 }

@@ -84,7 +84,9 @@ impl Warden {
         command.stdin(input).stdout(output).stderr(errors);
         let (user, directory) = (self.user.clone(), plan.directory.clone());
         let (attributes, closed) = (plan.attributes.clone(), plan.closed.clone());
-        let is_here = |it: &StdinFile| self.paths.is_everywhere(it.path.as_ref());
+        let is_here = |it: &StdinFile| {
+            self.paths.is_shared(it.path.as_ref()) || plan.anchor(&self.paths).is_some()
+        };
         let is_served = plan.served_file().is_some();
         let file = plan.stdin_file.clone().filter(|it| !is_served || is_here(it));
         let has_file = plan.stdin_file.is_some();

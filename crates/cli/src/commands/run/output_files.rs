@@ -1,6 +1,6 @@
 //! A standard output or error that is a regular file.
 //!
-//! A stage has a pipe in its place, and the bytes reach the file a little later. So a program that opens the
+//! A stage has a pipe in its place, and buffered bytes reach the file a little later. So a program that opens the
 //! file too cannot tell that it is its own output, as `cat` and `grep` otherwise do, and may not find in
 //! it what it has written. Such a line fails, unless its first stage is done with the file before any write.
 

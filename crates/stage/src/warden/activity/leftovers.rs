@@ -43,14 +43,14 @@ impl Leftovers {
 }
 
 impl Warden {
-    /// A job that was killed had no time to clean up, and its status says enough.
-    pub(super) fn may_leave_files(&self, status: u8) -> io::Result<bool> {
+    /// For when the first process has ended. A job that was killed had no time to clean up, and its status says enough.
+    pub(super) fn may_leave_files(&mut self, status: u8) -> io::Result<bool> {
+        let Some(mut report) = self.lookups.as_ref().map(|it| it.blank()) else { return Ok(false) };
+        report.names.extend(self.left_names()?.into_iter().map(|it| (it, NameUse::Made)));
+        let (is_asked_for, has_files) = (report.is_asked_for, !report.names.is_empty());
+        TemporaryNames::merge(&mut self.observer.pending.temporary_names, has_files.then_some(report));
         let is_excused = self.observer.leftovers.is_job && crate::fatal_signal(status).is_some();
-        let is_watched = self.lookups.as_ref().is_some_and(|it| !it.blank().is_asked_for);
-        Ok(is_watched
-            && !is_excused
-            && (self.cell.has_child_besides(|it| self.tools.contains_key(it))?
-                || !self.left_names()?.is_empty()))
+        Ok(!is_asked_for && !is_excused && (has_files || self.cell.has_child_besides(|it| self.tools.contains_key(it))?))
     }
 
     pub(in crate::warden) fn hand_over(&mut self) -> io::Result<()> {

@@ -15,6 +15,7 @@ use rustix::net::sockopt::{Timeout, socket_timeout, socket_type};
 use serde::{Deserialize, Serialize};
 
 use super::{ERESTARTSYS, SYS_POLL, is_interruption, room_below};
+use crate::preload::MARK_NANOSECONDS;
 use crate::socket_calls::{is_at_mark, is_unix, number, readiness};
 use crate::warden::holdings::{duplicate, field};
 use crate::warden::parking::is_filtered;
@@ -98,6 +99,11 @@ impl Transfer {
             libc::SYS_sendfile => arguments[3] = length,
             libc::SYS_recvmmsg => (arguments[1], arguments[2]) = (address, length),
             libc::SYS_recvfrom | libc::SYS_recvmsg => return with(libc::SYS_recvfrom, flags),
+            libc::SYS_pread64 | libc::SYS_preadv | libc::SYS_preadv2
+                if arguments[3] as i64 >= 0 =>
+            {
+                return with(libc::SYS_pread64, arguments[3].wrapping_add(self.done));
+            }
             _ if call.receives() => return with(libc::SYS_read, 0),
             // A send that has moved bytes raises no `SIGPIPE`.
             _ if socket.is_some() || [libc::SYS_sendto, libc::SYS_sendmsg].contains(&number) => {
@@ -266,7 +272,7 @@ impl Call {
         }
         let link = format!("/proc/{}/fd/{}", self.thread.0, self.descriptor());
         // From the cache, since asking a FUSE file would wait for its server.
-        let file = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
+        let file = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS).ok()?;
         let (flags, is_copy) = (self.flags(), self.number == libc::SYS_sendfile);
         let waits_for_all = match FileType::from_raw_mode(file.stx_mode.into()) {
             FileType::CharacterDevice => match (file.stx_rdev_major, file.stx_rdev_minor) {
@@ -276,6 +282,10 @@ impl Call {
                 (4 | 5 | 136..=143, _) => self.sends() && !is_copy && self.blocks(),
                 _ => false,
             },
+            // Such is a standard input that the client serves. The kernel asks for a megabyte of it at a time.
+            FileType::RegularFile => {
+                self.receives() && file.stx_ino == 1 && file.stx_mtime.tv_nsec != MARK_NANOSECONDS
+            }
             FileType::Fifo => self.sends() && !is_copy && self.blocks(),
             FileType::Socket if flags & libc::MSG_DONTWAIT != 0 || !self.blocks() => false,
             FileType::Socket if self.sends() => true,

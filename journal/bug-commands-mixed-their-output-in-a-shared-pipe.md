@@ -1,0 +1,31 @@
+# Commands mixed their output in a shared pipe
+
+Status: fixed, but for the cases under "What is left"
+
+**Found by** an independent test of `run` and make.
+
+**How it showed.** With `make -j4` into a slow reader, about 280 of 20,000 lines were torn, and 185,000 of 200,000 lines that a `flock` guarded were out of place. With `3>&1`, a sixth of 2,000 lines were.
+
+**Cause.** A write returned once it was saved, and each command then copied its own queue to the caller's descriptor, up to 256 KiB at a time. A pipe keeps only 4 KiB whole, and the queues had no order among them.
+
+**Fix.** Each write to one of the caller's descriptors carries a label. `run` makes it in one call, and answers on the stage's line. Only then does the program's call return.
+
+Such a write may wait for room after it is saved, where a pipe's could still be interrupted. So the stage recalls it on a signal, or at once if it is non-blocking. `run` drops it if the descriptor is full and none of it is there yet,
+and the program gets `EINTR` or `EAGAIN`. `run` writes through a non-blocking opening of its own, since `poll` calls a pipe full while its last page still has room.
+
+| option | outcome |
+| --- | --- |
+| Cut what is copied at the ends of writes | Not built. It cures the tearing, and not the order. |
+| Empty the queue before an unlock | Not built. A lock can be a directory, a FIFO or a socket too. |
+| Wait until the core says that the write was read, and return on a signal | Not built. An alarm that is meant to end a blocked write would be used up, and the next write would wait for ever. |
+
+`run`'s advice about small writes now comes only on a terminal or with `--verbose`, since under `2>&1` it was part of the output.
+
+**What is left.** A recalled write that has begun, or that finds room, returns before all of it is copied. So a signal or a move can let a lock's next holder into the end of a long write.
+Buffered writes have no labels, and `run` cuts them at the ends of lines.
+
+**Test.** `callers::commands_that_share_a_pipe_do_not_tear_each_others_lines`, `what_is_written_under_a_lock_comes_before_the_next_holders`, `descriptors_that_lead_to_one_file_keep_their_order` and
+`a_write_that_finds_the_callers_pipe_full_can_be_given_up`. The first three fail at 9078b33a, and the last hangs there.
+`drains::saved_writes_outlive_a_writer_that_has_moved_beside_run` needed writes to return while the caller's pipe was full, so it now buffers them.
+
+**Cost.** A second round trip for each write to the caller's own outputs. A stage waits in such a write while `run` is stopped.

@@ -1,0 +1,26 @@
+# Ordinary lines failed for their temporary files
+
+Status: partly fixed
+
+**Found by** the project's own scripts of everyday lines, and an independent test of jobs.
+
+**How it showed.** `seq 2000000 | tee >(sort -r >sorted) | wc -l` gave 125, and so did any line that left over 1 MiB, or a directory without write permission, in its `$TMPDIR`.
+What a program left was dropped in silence if its status was over 128. A job missed a file or a lock that its caller made after its start.
+
+**Cause.** A stage had [a directory of its own](bug-stages-lost-each-others-temporary-files.md) unless its text hinted otherwise, even where the caller's was shared. That was judged when its first process ended, and packed into one message.
+
+**Fix.**
+
+- Where the caller's directory is shared, every stage has it, which is exact. The exception stays for a line that counts on a `$TMPDIR` that its caller lacks, since it may empty that.
+- Elsewhere the node asks for what is left when the last process has ended, a megabyte at a time, and the stage does not move meanwhile. Unreadable files are made readable for `tar`, and get their modes back.
+- If processes outlive the line, up to 1 MiB is handed over when `run` is about to return, for the caller's next command. More waits for their end, and `run`'s second process waits with it.
+- A job fails for a name that cannot be random, or that it only looks for. To allow only the names of known templates failed every job that used Python's `tempfile`. A watcher on the caller's machine would tie the job to that.
+
+To wait ten seconds for the other processes was tried first. A slower `sort` still failed.
+
+**Open.** A process that outlives its line keeps the stage's directory, so what it writes there after the handing over ends with it. Expected to fail: `temporary::what_a_daemon_writes_there_later_arrives_too`.
+Six random characters can spell any word, so a job that makes and removes a lock called `backup` misses one that its caller makes later. Expected to fail: `temporary::so_it_does_if_that_name_could_be_random`.
+
+**Test.** `temporary::`, on nodes that share `/tmp` and on nodes that do not, and the 200 lines of `habits::crossed`.
+
+**Cost.** Under `up`, a stage's temporary files are in the machine's `/tmp`, so a lock for writing or a socket there keeps it from moving, as anywhere else outside its own directory.
