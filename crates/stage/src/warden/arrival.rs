@@ -157,6 +157,9 @@ impl Warden {
             self.stdin = Stdin::restored(place, self.cell.processes()?)?;
         }
         self.cell.set_last_pid(tree.last_pid);
+        if self.twin.is_none() {
+            self.twin = locks::Venue::visit(tree, self)?;
+        }
         Ok(())
     }
 

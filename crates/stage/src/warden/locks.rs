@@ -4,6 +4,9 @@
 //! is passed that very file. A POSIX lock belongs to a process, so the target takes another while the
 //! source still has its own, which only readers can. For a moment both copies of the program then
 //! hold the locks, so the one that goes on first waits for the other to end.
+//!
+//! The kernel has a lock of its own: nobody can run a file that is open for writing, nor write one that is running.
+//! Both copies may hold that at once, so they only have to meet, at a `Venue`, if they are on one machine.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -18,7 +21,7 @@ use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
 
 use super::holdings::{Holdings, OpenFile};
 use super::transfer::Wait;
-use crate::leash::{Leash, Locks};
+use crate::leash::{Leash, Locks, Tree};
 
 /// Past this, the other copy's node is paused, and the program must not wait for it.
 const TWIN_PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
@@ -27,6 +30,12 @@ const TWIN_PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 pub(super) struct Offer {
     listener: OwnedFd,
     files: Vec<OwnedFd>,
+}
+
+/// Where the source of this attempt listens. A target on another machine never comes.
+pub(super) struct Venue {
+    pub listener: OwnedFd,
+    pub attempt: u64,
 }
 
 /// The other copy of the program, as the first process of its namespace, which is the last to end.
@@ -45,9 +54,8 @@ impl Offer {
             let why = format!("it holds a lock on {}, and has that open twice", it.path.display());
             return Err(io::Error::other(why));
         }
-        let (listener, address) = (socket()?, format!("driftline-locks-{:x}", fastrand::u128(..)));
-        bind(&listener, &SocketAddrUnix::new_abstract_name(address.as_bytes())?)?;
-        listen(&listener, 16)?;
+        let address = format!("driftline-locks-{:x}", fastrand::u128(..));
+        let listener = listen_at(&address)?;
         let files = locked.values().map(|file| file.duplicate()).collect::<io::Result<_>>()?;
         let paths =
             locked.values().map(|file| (file.name.clone(), file.path.clone().into())).collect();
@@ -60,10 +68,8 @@ impl Offer {
     pub fn give(self, wait: &mut impl Wait) -> io::Result<Twin> {
         let target = loop {
             wait.until(self.listener.as_fd(), PollFlags::IN)?;
-            // Anyone on the machine can find the address.
-            match accept_with(&self.listener, SocketFlags::CLOEXEC) {
-                Ok(caller) if is_ours(&caller) => break Leash::new(caller),
-                _ => {}
+            if let Some(caller) = admit(&self.listener) {
+                break caller;
             }
         };
         let twin = meet(&target, wait)?;
@@ -74,18 +80,37 @@ impl Offer {
 
 /// The target's side. Returns the files that are passed.
 pub(super) fn take(locks: &Locks, wait: &mut impl Wait) -> io::Result<(Twin, Vec<OwnedFd>)> {
-    let source = Leash::new(socket()?);
-    let address = SocketAddrUnix::new_abstract_name(locks.address.as_bytes())?;
-    if connect(&source, &address).is_err() || !is_ours(&source) {
+    let Some(source) = call(&locks.address)? else {
         return Err(io::Error::other(format!(
             "it holds a lock on {}, which cannot be handed to another machine; it can move there \
              once it lets go, or if the file is in $TMPDIR",
             locks.example.display()
         )));
-    }
+    };
     let twin = meet(&source, wait)?;
     let files = locks.files.iter().map(|_| receive(&source, wait));
     Ok((twin, files.collect::<io::Result<_>>()?))
+}
+
+impl Venue {
+    pub fn open(tree: &Tree, attempt: u64) -> io::Result<Self> {
+        listen_at(&Self::address(tree)).map(|listener| Self { listener, attempt })
+    }
+
+    /// The target's side. `None` unless the source has opened one on this machine.
+    pub fn visit(tree: &Tree, wait: &mut impl Wait) -> io::Result<Option<Twin>> {
+        call(&Self::address(tree))?.map(|source| meet(&source, wait)).transpose()
+    }
+
+    /// `None` unless the target has come.
+    pub fn greet(&self, wait: &mut impl Wait) -> Option<Twin> {
+        meet(&admit(&self.listener)?, wait).ok()
+    }
+
+    /// No other program with that pid has stopped in the same nanosecond.
+    fn address(tree: &Tree) -> String {
+        format!("driftline-venue-{}-{}", tree.root, tree.clocks[0].as_nanos())
+    }
 }
 
 impl Twin {
@@ -112,6 +137,23 @@ fn receive(from: &Leash, wait: &mut impl Wait) -> io::Result<OwnedFd> {
             None => wait.until(from.as_fd(), PollFlags::IN)?,
         }
     }
+}
+
+fn listen_at(address: &str) -> io::Result<OwnedFd> {
+    let listener = socket()?;
+    bind(&listener, &SocketAddrUnix::new_abstract_name(address.as_bytes())?)?;
+    listen(&listener, 16)?;
+    Ok(listener)
+}
+
+/// Anyone on the machine can find the address.
+fn admit(listener: &OwnedFd) -> Option<Leash> {
+    accept_with(listener, SocketFlags::CLOEXEC).ok().filter(is_ours).map(Leash::new)
+}
+
+fn call(address: &str) -> io::Result<Option<Leash>> {
+    let (socket, address) = (socket()?, SocketAddrUnix::new_abstract_name(address.as_bytes())?);
+    Ok((connect(&socket, &address).is_ok() && is_ours(&socket)).then(|| Leash::new(socket)))
 }
 
 fn socket() -> io::Result<OwnedFd> {

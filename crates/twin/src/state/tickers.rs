@@ -31,19 +31,25 @@ impl Ticker {
         let (clock, flags) =
             (number(&first, "clockid:", 10)? as i32, number(&first, "settime flags:", 8)? as i32);
         let mut script = Script::default();
-        let setting = script.room(size_of::<libc::itimerspec>());
-        // This also counts the periods that have passed since the first unread tick.
-        script.call(libc::SYS_timerfd_gettime, args![file, setting]);
-        let now = timers::ask_clock(&mut script, reference(clock, flags));
+        // A delay between a setting and its clock makes the deadline look later, so the earlier of two counts.
+        let readings = [(); 2].map(|()| {
+            let setting = script.room(size_of::<libc::itimerspec>());
+            // This also counts the periods that have passed since the first unread tick.
+            script.call(libc::SYS_timerfd_gettime, args![file, setting]);
+            [setting, setting.at(16), timers::ask_clock(&mut script, reference(clock, flags))]
+        });
         // The ticks are read on both sides of the time, as one that came in between would count twice.
         let mut ticks = number(&first, "ticks:", 10)?;
         for _ in 0..READINGS_MAX {
             let (done, later) = (run(process, &script)?, number(&info(), "ticks:", 10)?);
-            let [interval, left, now] =
-                [setting, setting.at(16), now].map(|it| nanoseconds(done.words(it)));
+            let [[interval, left, now], [_, left_later, then]] =
+                readings.map(|all| all.map(|it| nanoseconds(done.words(it))));
             let is_spent = ticks > 0 && (interval, left) == (0, 0);
-            if std::mem::replace(&mut ticks, later) == later && (left > 0 || is_spent) {
-                let due = now.saturating_add(left).saturating_sub(interval.saturating_mul(ticks));
+            if std::mem::replace(&mut ticks, later) == later
+                && (left.min(left_later) > 0 || is_spent)
+            {
+                let next = now.saturating_add(left).min(then.saturating_add(left_later));
+                let due = next.saturating_sub(interval.saturating_mul(ticks));
                 let due = if is_spent { 0 } else { due };
                 return Ok(Some(Self { clock, flags, interval, due }));
             }

@@ -112,3 +112,20 @@ fn a_program_that_begins_during_a_move_has_all_its_pages_though_the_old_ones_are
     assert!(crate::text(&moved.stdout).contains("by a twin"), "{moved:?}");
     assert_eq!(job.finish().expect(0, &[]), "whole\n");
 }
+
+/// The file is written through a mapping, as a linker does, and then run, and then written again.
+#[test]
+fn no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of() {
+    const BUILD: &str = "
+import mmap, os, select, subprocess, time
+code = open('/bin/sleep', 'rb').read()
+while not select.select([0], [], [], 0)[0]:
+    with open(os.open('program', os.O_RDWR | os.O_CREAT, 0o755), 'r+b') as file:
+        file.truncate(len(code))
+        with mmap.mmap(file.fileno(), 0) as mapped: mapped[:] = code; time.sleep(0.02)
+    subprocess.run(['./program', '0.02'], check=True)
+";
+    let rig = open_to_all();
+    rig.write("build.py", BUILD);
+    holds_under_moves(&rig, "/usr/bin/python3 build.py", 30);
+}
