@@ -49,3 +49,8 @@ CRIU also dumps such a program before and after a move, and every field must be 
 
 In two runs, 24 such programs made 5,745 moves in 830 s, all but one by a twin, and no output differed. Ten more were refused for a pipe without a reader. That was on three busy cores; `RESTLESS_MOVES` makes the test longer.
 Twice, under a load average of about 1,200, a program did not move for 25 s or more. The cause was not found, and it did not recur at lower loads.
+
+That comparison missed five ways in which a move changed a program, so `fickle.c` runs beside it. That has a table to which `mremap` joins pages, threads that change memory and end, `execve`, a file that is saved anew,
+children that wait to be reaped, timers and repeated waits. For some stretches it has what sends it by CRIU, or what has a move called off. `RESTLESS_SEED` chooses other seeds.
+
+At `9078b33a` it never got ahead, as its loops kept getting [earlier registers](bug-a-wait-got-an-earlier-ones-registers.md). With its counters in memory, 12 seeds made about 75 moves each. The table differed in 10, the threads' work in 12, the file in 1, the children in 12 and the timers in 12.

@@ -7,7 +7,7 @@ use prost::encoding::{WireType, decode_key, decode_varint};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::shell::open_to_all;
-use super::signals::{compile, up_around_criu};
+use super::signals::{compile, compile_with, up_around_criu};
 use super::state::{COMMAND, start, stays};
 use super::{Job, MODES, Rig, as_nobody};
 use crate::sandbox::eventually;
@@ -25,28 +25,45 @@ fn moves_saying(rig: &Rig, code: &str, words: &str) {
     job.finish().expect(0, &[]);
 }
 
-/// `RESTLESS_MOVES` says how often each of the four programs moves.
-#[test]
-fn programs_that_change_their_state_at_random_see_no_move() {
-    let moves = std::env::var("RESTLESS_MOVES").map_or(25, |it| it.parse().unwrap());
-    let rig = open_to_all();
-    compile(&rig, "restless", include_str!("restless.c"));
+/// Four runs of the program, with seeds from `RESTLESS_SEED` on, each move `RESTLESS_MOVES` times by a twin, and at least
+/// `by_criu` times by CRIU. The first is root's. Each must print what it does without moves.
+fn compare_with_unmoved(rig: &Rig, command: impl Fn(usize) -> String, by_criu: usize) {
+    let setting = |name, usual| std::env::var(name).map_or(usual, |it| it.parse().unwrap());
+    let (first, moves) = (setting("RESTLESS_SEED", 0), setting("RESTLESS_MOVES", 25));
     let run = |seed: usize, flags: &str, steps: &str| {
         let arguments = format!("run --verbose {} {flags}", MODES[seed % 2]);
-        let mut run = if seed == 0 { rig.command(&arguments) } else { as_nobody(&rig, &arguments) };
-        let mut job = Job::start(run.arg(format!("./restless {seed} {steps}")));
+        let mut run =
+            if seed == first { rig.command(&arguments) } else { as_nobody(rig, &arguments) };
+        let mut job =
+            Job::start(run.arg(format!("{} {steps}", command(seed))).env_remove("TMPDIR"));
         job.collect();
         job
     };
-    let jobs = [0, 1, 2, 3].map(|seed| run(seed, "--churn 50", ""));
-    (1..=moves).for_each(|count| jobs.iter().for_each(|it| _ = it.await_said(&[BY_TWIN], count)));
-    for (seed, moved) in jobs.map(Job::finish).iter().enumerate() {
+    let jobs = [0, 1, 2, 3].map(|it| run(first + it, "--churn 50", ""));
+    for (way, moves) in [(BY_TWIN, moves), ("by CRIU", by_criu)] {
+        (1..=moves).for_each(|count| jobs.iter().for_each(|it| _ = it.await_said(&[way], count)));
+    }
+    for (seed, moved) in (first..).zip(jobs.map(Job::finish)) {
         println!("seed {seed} moved {} times", moved.moves);
         let moved = moved.expect(0, &[]);
         let still = run(seed, "", &moved.lines().count().to_string()).finish().expect(0, &[]);
         let difference = moved.lines().zip(still.lines()).enumerate().find(|(_, it)| it.0 != it.1);
         assert!(!moved.is_empty() && moved == still, "seed {seed} differs at {difference:?}");
     }
+}
+
+#[test]
+fn programs_that_change_their_state_at_random_see_no_move() {
+    let rig = open_to_all();
+    compile(&rig, "restless", include_str!("restless.c"));
+    compare_with_unmoved(&rig, |seed| format!("./restless {seed}"), 0);
+}
+
+#[test]
+fn nor_do_programs_that_do_at_random_what_the_rounds_could_miss() {
+    let rig = open_to_all();
+    compile_with(&rig, "fickle", include_str!("fickle.c"), &["-O2"]);
+    compare_with_unmoved(&rig, |seed| format!("./fickle {seed} $TMPDIR"), 3);
 }
 
 #[test]
