@@ -7,7 +7,8 @@ Status: fixed, but for `timer_getoverrun`.
 **Cause.** CRIU adds only the whole seconds of the clock to the time that was left. It also gives each timer that time anew, so a periodic one loses the ticks of the move.
 
 **Fix.** The wardens read each `timerfd` once the program has stopped, and set it after the restore, with the code that a twin uses (`crates/twin/src/state/tickers.rs`). It keeps its deadline, and the kernel counts its unread ticks again.
-A time from now on `CLOCK_REALTIME` is kept by the monotonic clock, where a twin had begun it anew.
+A time from now on `CLOCK_REALTIME` is kept by the monotonic clock, where a twin had begun it anew. Its unread ticks are counted by the warden, and it is late by one script.
+Setting it to a time of day instead gave it ticks early by the monotonic clock.
 
 By reading, CRIU's other timers could be early too, if the target's clocks had begun to run later than the dump had read them. The target now waits until its clocks show the end of the dump.
 

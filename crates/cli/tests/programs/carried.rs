@@ -4,7 +4,7 @@ mod by_criu;
 
 use super::Rig;
 use super::shell::open_to_all;
-use super::state::{COMMAND, moves, start, stays};
+use super::state::{COMMAND, moves, start, start_by, stays};
 
 /// The code must also hold after a move that is refused at its very end, when the target has restored it.
 #[track_caller]
@@ -114,6 +114,23 @@ was = look(); pause(); assert (name, acl) in was == look()";
     moves(&open_to_all(), code);
 }
 
+/// The second file sends the program by CRIU.
+#[test]
+fn so_do_files_without_a_name_anywhere() {
+    let rig = open_to_all();
+    for more in ["", "files.append(os.open('gone', os.O_CREAT | os.O_RDWR)); os.remove('gone')"] {
+        let code = format!(
+            "files = [os.open('.', os.O_TMPFILE | os.O_RDWR)]; {more}
+for it in files: os.fchown(it, -1, 4000); os.setxattr(it, 'user.note', b'kept'); os.utime(it, ns=(1, 2))
+look = lambda: [(os.listxattr(it), *[getattr(os.fstat(it), 'st_' + name) for name in ('gid', 'atime_ns', 'mtime_ns')]) for it in files]
+was = look(); pause(); assert look() == was, (was, look())"
+        );
+        let job = start_by(&rig, rig.command("run"), &code);
+        (0..2).for_each(|_| drop(rig.ok(&rig.move_command(COMMAND))));
+        job.finish().expect(0, &[]);
+    }
+}
+
 #[test]
 fn so_does_an_empty_tmpdir_keep_its_mode_and_times() {
     let code = "os.chmod(tmp, 0o750); os.utime(tmp, (1, 2)); pause(); it = os.stat(tmp)\n\
@@ -135,6 +152,11 @@ fn so_does_an_unread_error_in_a_pair_of_sockets_which_is_still_there_afterwards(
     let job = start(&rig, code);
     rig.fails(&rig.move_command(COMMAND), 1, &["has an error waiting"]);
     job.finish().expect(0, &[]);
+}
+
+#[test]
+fn a_pipe_whose_mode_has_been_changed_keeps_a_program_where_it_is() {
+    stays(&open_to_all(), "os.fchmod(os.pipe()[0], 0o666)", &["a pipe with the mode 666"]);
 }
 
 /// The second kind is `MAP_DROPPABLE`, which older kernels lack.

@@ -203,7 +203,8 @@ fn a_job_that_asks_for_a_private_tmpdir_may_use_any_name() {
 #[test]
 #[should_panic(expected = "left: 7")]
 fn what_a_daemon_writes_there_later_arrives_too() {
-    let script = "hidden '(cat go; echo one >$D/$NAME; : >began) </dev/null >/dev/null 2>&1 &' || exit
+    let script =
+        "hidden '(cat go; echo one >$D/$NAME; : >began) </dev/null >/dev/null 2>&1 &' || exit
         : >go; cat began; [ -e /tmp/$NAME ] || exit 7";
     ends(&with_local_tmp(), script, 0, &[]);
 }

@@ -43,8 +43,9 @@ impl Warden {
         let room = self.check_welcome(&tree.paths, tree.scratch.as_deref(), tree.memory_bytes)?;
         let criu = Criu::new(&self.user, &self.findings, room)?;
         given.extend(self.take_files(tree)?);
-        self.threads.clocks = Clocks::resume(tree.clocks)?;
         let mut tunnel = Tunnel::new(tunnel)?;
+        tunnel.receive_value::<()>(self)?;
+        self.resume_clocks(&mut tunnel)?;
         let inodes = self.fetch(tree, &criu.images, &mut tunnel)?;
         // CRIU gives each timer the time that it had left, which must not count from before the end of the dump.
         let dumped_at = tunnel.receive_value(self)?;
@@ -54,6 +55,7 @@ impl Warden {
         given.extend(self.make_files(tree, &criu.images, &inodes)?);
         let nameless = self.scratch.as_ref().map(Scratch::nameless);
         file_table::mend(&criu.images, tree, nameless.as_deref())?;
+        file_table::adopt_ghosts(&criu.images, &self.user)?;
         tree.splits.level(&criu.images, &tree.parked.places())?;
         let founder = self.cell.found_group()?;
         let mut bare = criu.bare();
@@ -163,8 +165,15 @@ impl Warden {
         Ok(())
     }
 
-    /// Until the program's clocks show no less than they did on the source. They lag by as long as the readings
-    /// from which they go on have taken to come.
+    /// The program's clocks will lag by as long as the source's readings take to be used, so those are asked for.
+    /// The source must have spoken first: its node drops what comes along with the request for the tunnel.
+    pub(super) fn resume_clocks(&mut self, tunnel: &mut Tunnel) -> io::Result<()> {
+        tunnel.send_value(&(), self)?;
+        self.threads.clocks = Clocks::resume(tunnel.receive_value(self)?)?;
+        Ok(())
+    }
+
+    /// Until the program's clocks show no less than they did on the source.
     pub(super) fn await_clocks(&mut self, sources: [Duration; 2]) -> io::Result<()> {
         let lags = sources.into_iter().zip(self.threads.clocks.read());
         let lag = lags.map(|(its, ours)| its.saturating_sub(ours)).max().unwrap_or_default();

@@ -1,4 +1,4 @@
-//! The attributes of the files in a stage's `TMPDIR`, with or without a name.
+//! The attributes of the files that a move copies: those in a stage's `TMPDIR`, and those without a name.
 
 use std::ffi::OsString;
 use std::io;
@@ -31,9 +31,12 @@ struct Facts {
 }
 
 impl Attributes {
-    pub fn of(paths: &[PathBuf]) -> io::Result<Self> {
-        let entry = |path: &PathBuf| Ok((path.into(), Facts::of(path)?));
-        paths.iter().map(entry).collect::<io::Result<_>>().map(Self)
+    /// The `others` are on file systems that count their blocks in ways of their own.
+    pub fn of(in_tmpdir: &[PathBuf], others: &[PathBuf]) -> io::Result<Self> {
+        let whole = |path: &PathBuf| Ok((path.into(), Facts::of(path)?));
+        let blockless = |path: &PathBuf| Ok((path.into(), Facts { blocks: 0, ..Facts::of(path)? }));
+        let all = in_tmpdir.iter().map(whole).chain(others.iter().map(blockless));
+        all.collect::<io::Result<_>>().map(Self)
     }
 
     /// The caller must have only the user's rights, as the paths are another node's word.

@@ -1,10 +1,14 @@
 //! A program's monotonic clocks, which count from a machine's boot and so must be shifted in a move.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 use std::{fs, io};
 
 use rustix::thread::UnshareFlags;
 use rustix::time::{ClockId, clock_gettime};
+
+use super::mapping;
+use super::trace::Thread;
 
 const OFFSETS: &str = "/proc/self/timens_offsets";
 const CLOCKS: [(ClockId, &str); 2] =
@@ -36,6 +40,18 @@ impl Clocks {
     pub fn read(&self) -> [Duration; 2] {
         [0, 1].map(|it| Duration::from_nanos((now(CLOCKS[it].0) + self.0[it]) as u64))
     }
+}
+
+/// Whether a thread that has just been held is running the kernel's code for that, in the vDSO.
+pub(super) fn is_being_read_by(thread: Thread) -> bool {
+    static BYTES: LazyLock<u64> = LazyLock::new(|| {
+        let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
+        let code = maps.lines().find(|it| it.ends_with(" [vdso]")).and_then(mapping::area);
+        code.map_or(0, |(range, _)| range.end - range.start)
+    });
+    let Some(registers) = thread.registers().filter(|it| it.call() < 0) else { return false };
+    let start = thread.auxiliary(libc::AT_SYSINFO_EHDR);
+    start.is_some_and(|it| registers.instruction().wrapping_sub(it) < *BYTES)
 }
 
 pub(super) fn now(clock: ClockId) -> i128 {

@@ -4,8 +4,9 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use bytes::{Buf, BufMut};
@@ -13,6 +14,7 @@ use prost::Message;
 use rustix::fs::OFlags;
 
 use super::images::Images;
+use super::user::User;
 use crate::leash::Tree;
 
 const TABLE: &str = "files.img";
@@ -57,6 +59,27 @@ pub(super) fn mend(images: &Images, tree: &Tree, nameless: Option<&Path>) -> io:
         mended.extend(bytes);
     }
     File::from(images.open(TABLE, OFlags::WRONLY)?).write_all(&mended)
+}
+
+/// Makes the copy of another's removed file the user's own, as CRIU could make no other. Such a file is only
+/// mapped, as a library is after an upgrade, so that nothing shows its owner.
+pub(super) fn adopt_ghosts(images: &Images, user: &User) -> io::Result<()> {
+    let Some([uid, gid]) = user.confined_ids() else { return Ok(()) };
+    for name in images.names()?.iter().filter(|it| it.starts_with("ghost-file-")) {
+        let mut file = File::from(images.open(name, OFlags::RDWR)?);
+        let (mut head, mut entry) = ([0; MAGIC_BYTES + 4], Vec::new());
+        file.read_exact(&mut head)?;
+        (&file).take((&head[MAGIC_BYTES..]).get_u32_ne().into()).read_to_end(&mut entry)?;
+        let owner = Ghost::decode(&entry[..])?;
+        if !user.could_make(owner.uid, owner.gid) {
+            Ghost { uid, gid }.encode(&mut entry)?;
+            let mut image =
+                [&head[..MAGIC_BYTES], &(entry.len() as u32).to_ne_bytes(), &entry].concat();
+            file.read_to_end(&mut image)?;
+            file.write_all_at(&image, 0)?;
+        }
+    }
+    Ok(())
 }
 
 /// CRIU opens each external file anew, and seeks in it unless the position is all ones. Our FUSE files
@@ -172,6 +195,15 @@ struct Timer {
     interval_seconds: Option<u64>,
     #[prost(uint64, optional, tag = 10)]
     interval_nanoseconds: Option<u64>,
+}
+
+/// The part of its `ghost_file_entry` that matters here. The file's contents follow that.
+#[derive(Message)]
+struct Ghost {
+    #[prost(uint32, required, tag = 1)]
+    uid: u32,
+    #[prost(uint32, required, tag = 2)]
+    gid: u32,
 }
 
 /// The part of its `remap_file_path_entry` that matters here.

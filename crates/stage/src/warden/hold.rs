@@ -7,7 +7,7 @@ use rustix::process::Pid;
 
 use super::holdings::field;
 use super::trace::Thread;
-use super::{Warden, signals};
+use super::{Warden, clocks, signals};
 
 const LOOK_EVERY: Duration = Duration::from_micros(200);
 /// A thread that has ended never stops.
@@ -22,6 +22,9 @@ const STOP_TRIES: u32 = 8;
 const PARKED_PATIENCE: Duration = Duration::from_secs(60);
 /// So does a thread that has a signal to take, unless more keep coming.
 const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
+/// A thread that does nothing but read a clock is still outside it for a part of its time.
+const CLOCK_PATIENCE: Duration = Duration::from_secs(4);
+const CLOCK_TURN: Duration = Duration::from_micros(20);
 
 impl Warden {
     pub(super) fn hold(&mut self) -> io::Result<()> {
@@ -33,6 +36,32 @@ impl Warden {
             self.wait_until(patience / 8, |_| Ok(false))?;
         }
         Err(io::Error::other("it would not stop; it may be waiting for a disk"))
+    }
+
+    /// The hold after which the program may go on elsewhere. A thread that is reading a clock may have this machine's
+    /// time in a register, and be about to add the target's offset to it. So it runs on until it is caught outside.
+    pub(super) fn hold_to_leave(&mut self) -> io::Result<()> {
+        let (was_held, began) = (self.threads.is_holding(), Instant::now());
+        self.hold()?;
+        let mut readers = if was_held { Vec::new() } else { self.threads.all_held() };
+        loop {
+            readers.retain(|&it| clocks::is_being_read_by(it));
+            if readers.is_empty() {
+                return Ok(());
+            } else if began.elapsed() > CLOCK_PATIENCE
+                || readers.iter().any(|&it| self.threads.is_paused(it))
+            {
+                self.release()?;
+                return Err(io::Error::other(
+                    "one of its threads is in the middle of reading a clock; try again",
+                ));
+            }
+            self.threads.release(readers.into_iter());
+            // On a busy machine it must first get a processor.
+            self.watch(&[], Some(CLOCK_TURN.max(began.elapsed() / 64)))?;
+            self.hold()?;
+            readers = self.threads.all_held();
+        }
     }
 
     /// Holds the threads that are parked, once CRIU has ended. Says whether none has died. After a

@@ -75,6 +75,8 @@ pub(super) struct Holdings {
     pub linkable: BTreeMap<String, (PathBuf, OwnedFd)>,
     /// Files that are mapped and have no name, by device and inode. Only root can get at them.
     pub deleted: BTreeMap<String, OwnedFd>,
+    /// The links in `/proc` to the open files that have no name, and are not in `TMPDIR`.
+    pub nameless: Vec<PathBuf>,
     /// Files that have lost their last name, and were not in `TMPDIR`.
     pub removed: Vec<Removed>,
     /// How much of each piece of shared memory without a file is mapped, by its identity.
@@ -267,7 +269,8 @@ impl Rules<'_> {
         let path = old_path.unwrap_or(&path).clone();
         let writes = flags.intersects(OFlags::ACCMODE);
         let (is_own, shown) = (self.is_own(&path), path.display());
-        if self.scratch.is_some_and(|scratch| super::scratch::is_in_tmpdir(scratch, &path)) {
+        let is_in_tmpdir = self.scratch.is_some_and(|it| super::scratch::is_in_tmpdir(it, &path));
+        if is_in_tmpdir {
             (held.uses_tmpdir, held.highest_inode) = (true, held.highest_inode.max(file.stx_ino));
         }
         let position = field(&info, "pos:").and_then(|it| it.parse().ok()).unwrap_or(0);
@@ -292,6 +295,15 @@ impl Rules<'_> {
             // A file without a name is carried in the image.
             FileType::RegularFile if file.stx_nlink == 0 => {
                 held.memory_bytes += if is_own { 0 } else { file.stx_blocks * 512 };
+                if !is_in_tmpdir {
+                    if !self.user.could_make(file.stx_uid, file.stx_gid) {
+                        return Ok(Some(format!(
+                            "has {shown} open, which has no name, and whose copy could not have its owner \
+                             and group; it can move once it has closed that"
+                        )));
+                    }
+                    held.nameless.push(link);
+                }
                 if Linkable::is_one(&path, file.stx_ino) {
                     held.linkable.insert(known_as, (path, duplicate(pid, number)?));
                 } else if !is_own && !name.starts_with("/memfd:") {

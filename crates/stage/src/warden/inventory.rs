@@ -25,6 +25,8 @@ const LASTING_FLAGS: OFlags = (OFlags::ACCMODE.union(OFlags::APPEND).union(OFlag
     .union(OFlags::SYNC)
     .union(OFlags::PATH);
 
+const NEW_PIPES_MODE: u16 = 0o600;
+
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Inventory {
     /// For each process, what it has, in the words of a refusal.
@@ -105,6 +107,10 @@ impl Clerk<'_> {
         let is_stream = self.streams.contains(&name);
         if is_stream || path.is_relative() || path.starts_with("/proc") {
             items.insert(format!("descriptor {number} open"));
+            let mode = file.stx_mode & 0o7777;
+            if path.to_string_lossy().starts_with("pipe:") && mode != NEW_PIPES_MODE {
+                items.insert(format!("a pipe with the mode {mode:o} as descriptor {number}"));
+            }
             return Ok(());
         }
         let shown = path.display();

@@ -103,7 +103,7 @@ impl Warden {
     /// Begins the last stop. Returns the earlier inspection, if that is known to be true still.
     pub(super) fn hold_and_catch_up(&mut self) -> io::Result<Option<Inspection>> {
         let stays_held = self.threads.is_holding();
-        self.hold()?;
+        self.hold_to_leave()?;
         let inspection = self.with_twin(|source, sitter| {
             sitter.stays_held = stays_held;
             loop {
@@ -114,11 +114,11 @@ impl Warden {
                 }
                 sitter.release()?;
                 sitter.copy_ahead(source)?;
-                sitter.hold()?;
+                sitter.duty.attempt.0.hold_to_leave()?;
             }
         })?;
         if inspection.is_none() {
-            self.hold()?;
+            self.hold_to_leave()?;
         }
         Ok(inspection.flatten())
     }
@@ -206,7 +206,7 @@ impl Precopy {
             warden.digests.of([path.as_path()].into_iter(), &warden.user);
             duty.serve(&[], Some(Duration::ZERO))?;
         }
-        // The twin's clocks will lag by as long as this reading takes to be used.
+        // See `resume_clocks`.
         tunnel.receive_value::<()>(&mut duty)?;
         tunnel.send_value(&duty.attempt.0.threads.clocks.read(), &mut duty)?;
         while let Some(reader) =

@@ -15,7 +15,6 @@ use rustix::process::Pid;
 use rustix::thread::CapabilitySet;
 
 use super::Warden;
-use super::clocks::Clocks;
 use super::images::Images;
 use super::precopy::Outline;
 use super::transfer::{Part, Tunnel};
@@ -44,8 +43,7 @@ impl Warden {
         let library = self.install_preload(plan, true)?;
         self.digests.of(outline.compared.iter().map(Path::new), &self.user);
         self.writes.iter_mut().try_for_each(|writes| writes.fence(true))?;
-        tunnel.send_value(&(), self)?;
-        self.threads.clocks = Clocks::resume(tunnel.receive_value(self)?)?;
+        self.resume_clocks(&mut tunnel)?;
         let given = outline.stream_names.into_iter().zip(streams).collect();
         let (mut twin, group) = self.spawn_twin(outline.root, given)?;
         twin.follow(&mut Workshop { warden: self, tunnel: &mut tunnel, bytes_left: 0 }, room)?;

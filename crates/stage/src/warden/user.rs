@@ -56,6 +56,12 @@ impl User {
         (may.then(|| Uid::from_raw(owner.uid)), may.then(|| Gid::from_raw(owner.gid)))
     }
 
+    /// Whether a file of its making can have this owner and group.
+    pub fn could_make(&self, uid: u32, gid: u32) -> bool {
+        let is_in_group = |own| gid == own || self.warrant.owner.groups.contains(&gid);
+        self.confined_ids().is_none_or(|[user, group]| uid == user && is_in_group(group))
+    }
+
     /// Whether capabilities given to this user would end at the stage.
     pub fn check_confined(&self) -> io::Result<()> {
         if self.is_root() || self.namespace.is_some() || !geteuid().is_root() {

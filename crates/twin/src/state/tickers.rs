@@ -13,6 +13,8 @@ use crate::args;
 use crate::script::Script;
 use crate::trace::Thread;
 
+const TFD_IOC_SET_TICKS: u64 = 0x4008_5400;
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Ticker {
     pub clock: i32,
@@ -59,23 +61,41 @@ impl Ticker {
 
     /// The descriptor must be a `timerfd` with this clock.
     pub fn set(&self, (process, file): (Thread, i32), run: Run) -> io::Result<()> {
-        let (mut value, mut is_absolute) = (self.due, true);
+        let arm = |script: &mut Script, value: u64, is_absolute| {
+            let setting = Setting { interval: self.interval, value: value.max(1), is_absolute };
+            let (flags, setting) = setting.write(script);
+            let flags = flags | self.flags & libc::TFD_TIMER_CANCEL_ON_SET;
+            script.call(libc::SYS_timerfd_settime, args![file, flags, setting, 0]);
+        };
         let reference = reference(self.clock, self.flags);
-        if reference != base(self.clock) {
+        if reference == base(self.clock) {
             let mut script = Script::default();
-            let clocks = [reference, base(self.clock)].map(|it| timers::ask_clock(&mut script, it));
-            let done = run(process, &script)?;
-            let [now, its] = clocks.map(|it| nanoseconds(done.words(it)));
-            // Only a time of day can lie in the past.
-            is_absolute = self.due <= now;
-            value = if is_absolute { its.saturating_sub(now - self.due) } else { self.due - now };
+            arm(&mut script, self.due, true);
+            return run(process, &script).map(drop);
         }
-        let mut script = Script::default();
-        let setting = Setting { interval: self.interval, value: value.max(1), is_absolute };
-        let (flags, setting) = setting.write(&mut script);
-        let flags = flags | self.flags & libc::TFD_TIMER_CANCEL_ON_SET;
-        script.call(libc::SYS_timerfd_settime, args![file, flags, setting, 0]);
-        run(process, &script).map(drop)
+        // A time from now cannot lie in the past, so its ticks are counted here. It is late by one script.
+        let mut and_now = |mut script| {
+            let now = timers::ask_clock(&mut script, reference);
+            run(process, &script).map(|done| nanoseconds(done.words(now)))
+        };
+        let mut now = and_now(Script::default())?;
+        for _ in 0..READINGS_MAX {
+            let overdue = now.checked_sub(self.due).and_then(|it| it.checked_div(self.interval));
+            let ticks = overdue.map_or(0, |it| it + 1);
+            let (next, mut script) =
+                (self.due.saturating_add(ticks.saturating_mul(self.interval)), Script::default());
+            arm(&mut script, next.saturating_sub(now), false);
+            if ticks > 0 {
+                let ticks = script.words(&[ticks]);
+                script.call(libc::SYS_ioctl, args![file, TFD_IOC_SET_TICKS, ticks]);
+            }
+            now = and_now(script)?;
+            // Else that count may have replaced a tick that had just come.
+            if ticks == 0 || now < next {
+                break;
+            }
+        }
+        Ok(())
     }
 }
 

@@ -11,7 +11,7 @@ use crate::{Job, Rig, as_nobody};
 #[track_caller]
 fn holds_under_moves(rig: &Rig, command: &str, moves: usize) {
     let job = Job::start(as_nobody(rig, "run -v --churn 50").arg(command));
-    job.await_said(&["by a twin"], moves);
+    (1..=moves).for_each(|count| _ = job.await_said(&["by a twin"], count));
     job.finish().expect(0, &[]);
 }
 
@@ -128,4 +128,25 @@ while not select.select([0], [], [], 0)[0]:
     let rig = open_to_all();
     rig.write("build.py", BUILD);
     holds_under_moves(&rig, "/usr/bin/python3 build.py", 30);
+}
+
+/// Some moves find a thread between reading the machine's clock and adding its own offset.
+#[test]
+fn a_clock_that_is_being_read_as_the_program_stops_does_not_go_back() {
+    const READERS: &str = r#"
+#include <assert.h>
+static void *reads(void *_) {
+    for (struct timespec last = {0}, now;; last = now) {
+        clock_gettime(CLOCK_MONOTONIC, &now);
+        assert(now.tv_sec > last.tv_sec || now.tv_sec == last.tv_sec && now.tv_nsec >= last.tv_nsec);
+    }
+}
+int main(void) {
+    pthread_t thread;
+    for (int it = 0; it < 2; it++) pthread_create(&thread, 0, reads, 0);
+    getchar();
+}"#;
+    let rig = open_to_all();
+    compile(&rig, "readers", READERS);
+    holds_under_moves(&rig, "./readers", 60);
 }

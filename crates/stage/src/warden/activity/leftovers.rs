@@ -48,9 +48,14 @@ impl Warden {
         let Some(mut report) = self.lookups.as_ref().map(|it| it.blank()) else { return Ok(false) };
         report.names.extend(self.left_names()?.into_iter().map(|it| (it, NameUse::Made)));
         let (is_asked_for, has_files) = (report.is_asked_for, !report.names.is_empty());
-        TemporaryNames::merge(&mut self.observer.pending.temporary_names, has_files.then_some(report));
+        TemporaryNames::merge(
+            &mut self.observer.pending.temporary_names,
+            has_files.then_some(report),
+        );
         let is_excused = self.observer.leftovers.is_job && crate::fatal_signal(status).is_some();
-        Ok(!is_asked_for && !is_excused && (has_files || self.cell.has_child_besides(|it| self.tools.contains_key(it))?))
+        Ok(!is_asked_for
+            && !is_excused
+            && (has_files || self.cell.has_child_besides(|it| self.tools.contains_key(it))?))
     }
 
     pub(in crate::warden) fn hand_over(&mut self) -> io::Result<()> {

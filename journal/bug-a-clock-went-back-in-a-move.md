@@ -1,0 +1,24 @@
+# The monotonic clock went back in a move
+
+Status: fixed, but for a thread that a signal has interrupted just there.
+
+**Who found it.** Work on the raw clock, by reasoning. A loop that only reads `CLOCK_MONOTONIC` then saw it go back by 0.2 ms, twice in 105 moves on one machine. Between two machines the error would be the difference of their uptimes.
+
+**Cause.** In a time namespace the vDSO reads the machine's time, and then adds the namespace's offset. A thread that was stopped between the two added the target's offset to the source's time.
+
+**Fix.** In the last stop, a thread that is inside the vDSO runs on until it is caught outside, while the others stay held. After 4 s, or at once if a signal has stopped its process there, the move is refused.
+To step it out would take traps, and the kernel resets the handler of one that is blocked or ignored.
+
+A move by CRIU also set the monotonic clock back against the time of day, by up to 153 ms, so that a wait until a time of day looked short. The target went on from a reading that had come with the state.
+It now asks for a fresh one, as a twin's does. At first it asked before the source had spoken, and some moves hung. The clock still loses the time that this takes to cross, which was under 1 ms on one machine.
+
+**Test.** `ways::rounds::a_clock_that_is_being_read_as_the_program_stops_does_not_go_back`, which failed in 2 runs of 4 without the fix.
+
+**Cost.** The median freeze of that loop was 8.3 ms, and the longest of 93 was 32 ms, in a debug build. Other programs pay one read of `auxv` for each thread that was running.
+
+## Open
+
+A handler may be running that has interrupted the vDSO within those few instructions. Only a frame on the stack shows that, and a stale one looks the same. That is by reading, and has no test.
+
+**The raw clock** can still jump between machines [for a program without the preloaded library](twins-on-separate-machines.md#the-raw-clock-ran-backwards). A patch to each process's vDSO, with a seccomp rule for the system call, was tried and left out.
+A program that was started after the move then had two raw clocks, which were seen 1.3 s apart, and a signal could fail the call with `EINTR`.
