@@ -4,6 +4,7 @@
 Each asserts what it must see. A stage has the test act for it through `ask`.
 """
 
+import contextlib
 import ctypes
 import errno
 import fcntl
@@ -327,6 +328,36 @@ def lost_in_call() -> None:
     threading.Thread(target=kill).start()
     assert connection.recv_into(buffer, 0, socket.MSG_WAITALL) == SAVED_BYTES
     assert read_to_end(connection) == (b"", "reset")
+
+
+def lost_before_call() -> None:
+    connection = connect_through_a_doomed_node()
+    assert len(connection.recv(SAVED_BYTES - 10, socket.MSG_WAITALL)) == SAVED_BYTES - 10
+    until(lambda: len(connection.recv(10, socket.MSG_PEEK)) == 10)
+    ask("kill")
+    with contextlib.suppress(BrokenPipeError):
+        until(lambda: connection.send(b""))
+    assert len(connection.recv(11, socket.MSG_WAITALL)) == 10
+    assert read_to_end(connection) == (b"", "reset")
+
+
+def lost_unseen() -> None:
+    ask("isolate")
+    connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    until(lambda: connection.connect_ex("log.sock") == 0)
+    ask("leave")
+    connection.shutdown(socket.SHUT_WR)
+    ask("kill")
+    read_to_end(connection)
+    os.mkdir("acted")
+
+
+def lost_unseen_peer(_: socket.socket) -> None:
+    log = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    log.bind("log.sock")
+    log.listen()
+    with log.accept()[0]:
+        sys.stdin.read()
 
 
 def await_taken(connection: socket.socket) -> None:
@@ -684,7 +715,7 @@ def be_peer(serve: Callable[[socket.socket], None]) -> None:
     serve(listener)
 
 
-lost_half_closed_peer = lost_in_call_peer = lost_peer
+lost_half_closed_peer = lost_in_call_peer = lost_before_call_peer = lost_peer
 lost_in_parts, piped_peer = lost, crash_peer
 if sys.argv[3:]:
     be_peer(globals().get(sys.argv[1] + "_peer", echo_all))

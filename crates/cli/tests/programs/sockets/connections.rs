@@ -120,10 +120,27 @@ fn as_many_are_saved_if_a_large_write_follows_a_short_one() {
 }
 
 #[test]
-fn a_unix_socket_shows_that_reset_after_a_half_close_and_to_a_call_that_has_a_part_of_its_bytes() {
-    ["lost_half_closed", "lost_in_call"]
-        .iter()
-        .for_each(|it| holds(&cluster("--nodes 5"), it, "unix"));
+fn a_unix_socket_shows_that_reset_after_a_half_close() {
+    holds(&cluster("--nodes 5"), "lost_half_closed", "unix");
+}
+
+#[test]
+fn a_unix_socket_shows_it_after_a_receive_that_was_waiting_for_more() {
+    holds(&cluster("--nodes 5"), "lost_in_call", "unix");
+}
+
+#[test]
+fn a_unix_socket_shows_it_after_a_later_receive_that_finds_only_a_part() {
+    holds(&cluster("--nodes 5"), "lost_before_call", "unix");
+}
+
+#[test]
+fn a_program_that_could_only_read_a_lost_unix_peer_as_a_clean_end_is_killed() {
+    let rig = cluster("--nodes 5");
+    let mut case = Case::start(&rig, "", "lost_unseen unix");
+    case.attend();
+    case.finish(125).expect(125, &["its connection to log.sock was lost"]);
+    assert!(!rig.path().join("acted").exists());
 }
 
 #[test]

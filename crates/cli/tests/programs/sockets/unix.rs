@@ -153,6 +153,46 @@ print(it.recv(5)) if sys.argv[1] == 'connects' else it.accept()[0].sendall(b'hel
     server.finish().expect(0, &[]);
 }
 
+/// Expected to fail: the kernel drops the reset, as it does a Unix server's own.
+#[test]
+#[should_panic(expected = "the crash passed for an end")]
+fn a_peers_crash_is_a_reset_also_after_a_receive_that_got_only_a_part() {
+    const PROGRAM: &str = "
+import select, socket
+it, hangup = socket.socket(socket.AF_UNIX), select.poll()
+it.connect('shared.sock'); it.send(b'\\n')
+hangup.register(it, select.POLLRDHUP); hangup.poll()
+assert it.recv(5, socket.MSG_WAITALL) == b'half'
+try: it.recv(1)
+except ConnectionResetError: print('reset')
+";
+    let rig = rig();
+    let server = server(&rig, "", "a");
+    rig.write("late.py", PROGRAM);
+    let said = start(&rig, "--connect-unix shared.sock", "late.py").finish().expect(0, &[]);
+    server.finish().expect(134, &[]);
+    assert_eq!(said, "reset\n", "the crash passed for an end");
+}
+
+#[test]
+fn a_new_connection_is_reset_in_time_while_the_arbiter_is_down() {
+    let rig = cluster("--nodes 3 --arbiter etcd");
+    let mut client = client(&rig, "");
+    rig.await_blocked(&format!("{PYTHON} client.py"), libc::SYS_read);
+    for etcd in
+        rig.processes().iter().filter(|it| it.command.split(' ').next().unwrap().ends_with("etcd"))
+    {
+        rustix::process::kill_process(etcd.pid, Signal::STOP).unwrap();
+    }
+    let began = std::time::Instant::now();
+    assert_eq!(answer(&mut client, "old"), " reset");
+    assert!(began.elapsed().as_secs_f64() < 5.0, "{:?}", began.elapsed());
+    client.finish().expect(0, &[]);
+    for process in rig.processes() {
+        rustix::process::kill_process(process.pid, Signal::KILL).ok();
+    }
+}
+
 #[test]
 fn another_user_does_not_reach_a_declared_path() {
     let rig = rig();

@@ -259,6 +259,11 @@ impl Sockets {
         }
     }
 
+    /// Whether the call makes a connection to a declared path.
+    pub fn is_connect(&self, call: CallId) -> bool {
+        self.table.is_connect(call)
+    }
+
     pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) {
         if let Some(server) = self.server.as_mut().filter(|it| it.awaits(call)) {
             return server.completed(call, result);

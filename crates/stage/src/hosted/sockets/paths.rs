@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 use driftline_core::{CallError, CallId, Descriptor, Framing, Reply, Request};
 use serde::{Deserialize, Serialize};
 
-use super::relay::is_passing;
 use crate::hosted::turn::{DIAL_PATH, Turn};
 use crate::leash::{SocketOrder, ToWarden};
 
@@ -50,7 +49,7 @@ impl ServedPath {
             Ok(Reply::Opened(it)) => self.accepted = Some(it.descriptor),
             Err(CallError::NameInUse(_)) => self.is_joining = true,
             Err(CallError::NoSuchName(_)) => self.is_joining = false,
-            Err(error) if !is_passing(&error) && error != CallError::Cancelled => {
+            Err(error) if !error.may_be_retried() && error != CallError::Cancelled => {
                 self.failure = Some(error.to_string());
             }
             Ok(_) | Err(_) => {}

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use driftline_core::{CallError, CallId, Descriptor};
+use driftline_core::{CallId, Descriptor};
 use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::net::{Shutdown, shutdown};
@@ -222,6 +222,10 @@ impl Relay {
         self.socket = Some(socket);
     }
 
+    pub fn is_connecting(&self) -> bool {
+        self.connecting.is_some()
+    }
+
     pub fn is_done(&self) -> bool {
         self.stream.is_none() && self.connecting.is_none() && self.is_closed
     }
@@ -273,7 +277,11 @@ impl Relay {
             || to_socket.is_shut
             || (to_socket.has_ended && to_socket.pieces.is_empty());
         let is_over = is_spent && (to_stream.ending.is_some() || to_stream.is_refused);
-        if is_hopeless || is_over && (to_socket.is_refused || socket.has_delivered_all()) {
+        if is_over && self.must_hold_reset_back(&socket) {
+            let next = self.hold_reset_back(&socket);
+            self.socket = Some(socket);
+            return next;
+        } else if is_hopeless || is_over && (to_socket.is_refused || socket.has_delivered_all()) {
             self.is_lost |= is_hopeless;
             return self.close(socket);
         }
@@ -422,9 +430,7 @@ impl Relay {
         // Only a reset tells a program that it has written in vain.
         let is_short = self.to_stream.has_discarded || self.is_short() && !self.awaits_receipt();
         let is_reset = self.is_lost || is_short && (!is_unix || self.role == Role::Caller);
-        let is_listening =
-            !readiness(&socket).contains(PollFlags::HUP) && !self.to_stream.has_passed_refusal;
-        self.delivery.is_told |= self.is_lost && is_listening;
+        self.note_if_told(&socket);
         (self.is_closed, self.to_socket.is_refused) = (true, true);
         if self.role == Role::Anchor {
             self.give_receipt(&socket);
@@ -435,15 +441,9 @@ impl Relay {
     }
 }
 
-/// Whether a call that has failed so has had no effect, and may succeed later.
-pub(super) fn is_passing(error: &CallError) -> bool {
-    use CallError::{ArbiterUnavailable, BacklogFull, Busy, CutOff, OverQuota, Overloaded};
-    matches!(error, Overloaded | OverQuota(_) | Busy(_) | BacklogFull | ArbiterUnavailable | CutOff)
-}
-
 #[cfg(test)]
 mod tests {
-    use driftline_core::Reply;
+    use driftline_core::{CallError, Reply};
 
     use super::*;
 

@@ -17,7 +17,7 @@ use rustix::net::{bind, connect};
 use serde::{Deserialize, Serialize};
 
 use super::allowance::{Allowance, Charge};
-use super::relay::{Relay, is_passing};
+use super::relay::Relay;
 use super::socket::Socket;
 use super::table::Table;
 use crate::Report;
@@ -141,7 +141,7 @@ impl Server {
                     has_failed: false,
                 });
             }
-            (None, Err(error)) if !is_passing(&error) && error != CallError::Cancelled => {
+            (None, Err(error)) if !error.may_be_retried() && error != CallError::Cancelled => {
                 self.failure = Some(format!("its listener failed: {error}"));
             }
             (None, _) => {}
@@ -152,7 +152,7 @@ impl Server {
             }
             (Some(arrival), result) => {
                 (arrival.reading, arrival.has_failed) =
-                    (None, !result.is_err_and(|it| is_passing(&it)));
+                    (None, !result.is_err_and(|it| it.may_be_retried()));
             }
         }
     }

@@ -101,6 +101,10 @@ impl Table {
         self.relays.values_mut()
     }
 
+    pub fn is_connect(&self, call: CallId) -> bool {
+        self.calls.get(&call).and_then(|id| self.relays.get(id)).is_some_and(Relay::is_connecting)
+    }
+
     pub fn has_ready(&self) -> bool {
         !self.ready.is_empty()
     }

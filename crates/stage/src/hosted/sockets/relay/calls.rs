@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request};
 
-use super::{Connecting, Ending, READ_BYTES_MIN, Relay, Role, ToSocket, is_passing};
+use super::{Connecting, Ending, READ_BYTES_MIN, Relay, Role, ToSocket};
 use crate::hosted::sockets::records::{self, Kind};
 use crate::hosted::sockets::table::Caller;
 
@@ -53,7 +53,7 @@ impl Relay {
 
     /// Says whether the call is to be made again after a while.
     pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) -> bool {
-        let is_passing = result.as_ref().is_err_and(is_passing);
+        let is_passing = result.as_ref().is_err_and(CallError::may_be_retried);
         let is_it = |it: &mut CallId| *it == call;
         if let Some(connecting) = self.connecting.take_if(|it| it.call == Some(call)) {
             let is_vacant =
@@ -116,7 +116,7 @@ impl Relay {
             }
             Ok(_) => self.to_socket.has_ended = true,
             Err(_) if self.to_socket.is_refused && !self.awaits_receipt() => {}
-            Err(error) if is_passing(&error) => {}
+            Err(error) if error.may_be_retried() => {}
             Err(_) => self.on_lost(),
         }
     }

@@ -41,6 +41,33 @@ impl Relay {
             && !(self.to_socket.has_ended || self.is_lost)
     }
 
+    pub(super) fn note_if_told(&mut self, socket: &Socket) {
+        let is_listening =
+            !readiness(socket).contains(PollFlags::HUP) && !self.to_stream.has_passed_refusal;
+        self.delivery.is_told |= self.is_lost && is_listening;
+    }
+
+    /// The kernel drops a reset that a receive finds behind a part of the bytes that it waits for. So that of a lost
+    /// anchor waits until the program has read all. A server's own reset comes at once, as under a shell.
+    pub(super) fn must_hold_reset_back(&self, socket: &Socket) -> bool {
+        let has_lost_anchor = self.role == Role::Caller
+            && self.decoder.is_some()
+            && self.is_lost
+            && !self.delivery.is_final;
+        let is_reading = socket.is_unix && !socket.has_messages && !self.to_socket.is_refused;
+        has_lost_anchor && is_reading && !socket.has_peer_read_all()
+    }
+
+    /// Its sends fail meanwhile.
+    pub(super) fn hold_reset_back(&mut self, socket: &Socket) -> Next {
+        self.note_if_told(socket);
+        if std::mem::replace(&mut self.to_stream.has_passed_refusal, true) {
+            Next::Event
+        } else {
+            Next::Refuse
+        }
+    }
+
     /// Has the sends to a Unix socket fail, once it is clear that its peer has only stopped reading.
     pub(super) fn pass_refusal(&mut self, socket: &Socket) -> Next {
         let Self { to_socket, to_stream, .. } = self;
