@@ -9,6 +9,7 @@ import gc
 import io
 import os
 import pickle
+import sys
 import threading
 import zlib
 
@@ -22,6 +23,8 @@ from ._session import Session, as_it_is
 from ._wire import DONE, Kind, Reply
 
 _READ_BYTES_MAX = 64 << 20
+#: The wrappers that hold nothing back after a flush.
+_FLUSHED_WHOLE = (io.FileIO, io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 _DIVERGED = (
     "its step did not repeat the calls that it had made; "
     "a step's calls must depend only on the program's state and on their own results"
@@ -296,7 +299,7 @@ class _MovableSession(Session):
             problem = f"its step has read over {_READ_BYTES_MAX} bytes; make steps shorter"
         # The target would never hear of an endpoint that the collector has yet to find.
         gc.collect()
-        problem = problem or _flush_files()
+        problem = problem or _unfinished_archive() or _flush_files()
         self._hold("save", freeze, (self._saved, self._inherited_then, list(self._journal), idle), problem)
 
     def _hold(self, action, *arguments):
@@ -317,6 +320,26 @@ class _MovableSession(Session):
         self.arriving = False
         if interruption:
             raise interruption
+
+
+def _unfinished_archive() -> str | None:
+    """A compressor or an archive writes its last bytes only when it is closed, which a move that fails could not undo."""
+    files = [
+        (file, bottom.name)
+        for file, bottom in _endings.open_files()
+        if isinstance(bottom, io.FileIO) and not isinstance(file, _FLUSHED_WHOLE) and _is_a_written_file(bottom)
+    ]
+    if zipfile := sys.modules.get("zipfile"):
+        files += [(it, it.filename) for it in _endings.instances(zipfile.ZipFile) if it.fp and it.mode != "r" and it.filename]
+    if tarfile := sys.modules.get("tarfile"):
+        files += [(it, it.name) for it in _endings.instances(tarfile.TarFile) if it.name and not it.closed and it.mode != "r"]
+    for file, name in files:
+        return f"its {type(file).__name__} of {name!r} is whole only once it is closed; open and close it within a step"
+    return None
+
+
+def _is_a_written_file(file: io.FileIO) -> bool:
+    return not file.closed and file.writable() and file.fileno() not in (1, 2)
 
 
 def _flush_files():

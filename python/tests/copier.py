@@ -1,10 +1,11 @@
 """Copies the lines of its stream to the end of the file that it is given, and acknowledges each."""
 
+import bz2
 import sys
 
 import driftline
 
-copy = open(sys.argv[1], "a")
+copy = bz2.open(sys.argv[1], "at") if sys.argv[1].endswith(".bz2") else open(sys.argv[1], "a")
 
 
 class Copier(driftline.Movable):

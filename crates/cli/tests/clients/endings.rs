@@ -39,6 +39,7 @@ crate::tests! {
     a_send_that_was_refused_can_be_made_again,
     a_send_that_was_saved_does_not_fail_with_a_later_write,
     a_write_ahead_that_was_refused_says_only_once_to_try_again,
+    an_exit_reports_a_write_ahead_that_has_failed_before_it,
     an_empty_stream_that_is_read_by_offset_does_not_end_for_want_of_a_verdict,
     bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end,
     a_write_ahead_that_was_refused_makes_every_end_a_loss,
@@ -404,6 +405,17 @@ fn an_empty_stream_that_is_read_by_offset_does_not_end_for_want_of_a_verdict() {
         rig.stall(&fifo);
         assert_eq!(cause(waiting.join().unwrap()), Cause::ArbiterUnavailable);
     });
+}
+
+fn an_exit_reports_a_write_ahead_that_has_failed_before_it() {
+    let rig = Rig::start();
+    let node = rig.node(0);
+    let (from, to) = node.pipe().unwrap();
+    from.close().unwrap();
+    to.write_ahead("the report").unwrap();
+    // The node has failed that write by the time that it answers this.
+    eventually("the pipe is broken", || to.status().unwrap().broken.then_some(()));
+    assert_eq!(cause(node.exit()), Cause::BrokenPipe);
 }
 
 fn a_send_that_was_saved_does_not_fail_with_a_later_write() {

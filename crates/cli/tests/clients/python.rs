@@ -26,6 +26,7 @@ crate::tests! {
     a_failed_save_or_restore_leaves_it_on_its_source,
     an_original_that_cannot_say_why_it_stops_runs_no_handler,
     what_steps_wrote_to_a_file_outlives_a_move,
+    it_stays_while_it_writes_a_compressed_file,
     a_step_that_has_started_a_child_moves_and_still_gets_what_it_has_inherited,
     a_fileno_gives_the_saved_bytes_after_a_wait_for_a_verdict,
     a_stream_with_a_fileno_gets_its_saved_bytes_after_it_was_cut_off,
@@ -121,6 +122,16 @@ fn what_steps_wrote_to_a_file_outlives_a_move() {
 
 fn a_step_that_has_started_a_child_moves_and_still_gets_what_it_has_inherited() {
     moves::late(&python("tests/latecomer.py"));
+}
+
+fn it_stays_while_it_writes_a_compressed_file() {
+    let rig = Rig::start();
+    let (node, copy) = (rig.node(0), rig.0.dir().join("copy.bz2"));
+    let (mut ours, theirs) = node.socket_pair(Framing::Bytes).unwrap();
+    let id = node.spawn(python("tests/copier.py").arg(&copy), vec![theirs.into()], None).unwrap();
+    ours.send(b"one\n").unwrap();
+    ours.read_exact(&mut [0; 4]).unwrap();
+    rig.refuses(id, "is whole only once it is closed");
 }
 
 /// Waits until `stalled_reader.py` has taken a step, and lets it take the next after `meanwhile`.

@@ -390,8 +390,14 @@ impl Books {
         Poll::Ready(())
     }
 
+    /// The descriptors with writes ahead whose outcome no caller has heard.
     pub fn writing_ahead(&self) -> Vec<u64> {
-        self.lanes.iter().filter(|(_, it)| !it.ahead.is_empty()).map(|(&at, _)| at).collect()
+        let is_untold = |it: &Lane| it.failure.is_some() && !it.is_reported && it.fate.is_none();
+        self.lanes
+            .iter()
+            .filter(|(_, it)| !it.ahead.is_empty() || is_untold(it))
+            .map(|(&at, _)| at)
+            .collect()
     }
 
     pub fn begin_exit(&mut self) {

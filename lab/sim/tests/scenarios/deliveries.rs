@@ -90,3 +90,26 @@ fn no_number_of_lost_sharers_frees_what_was_set_aside() {
         (0..).take_while(|_| s.call(reader.process, Request::Recover(reader.descriptor)).is_ok());
     assert_eq!(recovered.count(), SHARERS);
 }
+
+#[test]
+fn a_socket_works_though_the_process_that_passes_it_is_killed_before_the_receipt() {
+    let mut s = Scenario::new(4);
+    let (passed, client) = s.socket_pair(Framing::Bytes, 0, 2);
+    let Ok(Reply::Pair(reader, sender)) = s.call(passed.process, Request::Pipe) else { panic!() };
+    let [reader, sender] = [reader, sender].map(|it| End { descriptor: it.descriptor, ..passed });
+    let receiver = s.hand_over(reader, 1);
+    s.start_pass(sender, 8, vec![passed.descriptor]);
+    s.stop_before(frames("write").to(1));
+    s.strike(Fault::Kill(passed.process));
+    s.run(400 * MS);
+    s.release_all();
+    let read = s.start_read(receiver, 8);
+    let Ok(Reply::Data { passed, .. }) = s.result(read) else { panic!("no message") };
+    let worker = End { descriptor: passed[0].descriptor, ..receiver };
+    assert_eq!(s.drain(receiver), "0 bytes, WriterLost, end");
+    for (from, to) in [(client, worker), (worker, client)] {
+        s.write(from, 8).unwrap();
+        assert_eq!(s.read(to, 8), Ok(8));
+    }
+    s.finish();
+}
