@@ -73,6 +73,7 @@ impl Census {
             None => self.0 = Round::begin(cx, traces.keys().copied().collect(), Some(traces)),
             Some(first) => {
                 traces.retain(|inbox, digest| first.get(inbox) == Some(digest));
+                traces.retain(|&inbox, _| !endpoints.inboxes.salvage_remnant(cx, inbox));
                 endpoints.references.end_searches(cx, |inbox| traces.contains_key(&inbox));
             }
         }

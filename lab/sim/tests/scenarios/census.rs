@@ -105,3 +105,36 @@ fn so_they_may_when_every_node_that_knew_them_has_restarted() {
     s.run(LONG);
     drains(s, reader, "24 bytes, Lost").unwrap();
 }
+
+/// Either copy goes on alone in a cut, serves its own reader, and dies.
+#[test]
+fn in_a_cluster_of_two_the_loser_keeps_its_bytes_for_recovery() {
+    for (winner, heals_first) in [(0, false), (1, false), (0, true), (1, true)] {
+        let mut s = Scenario::new(2);
+        let (writer, first) = s.pipe(0, 0);
+        let readers = [first, s.share(first, 1)];
+        s.write(writer, 24).unwrap();
+        s.run(SECOND);
+        let (loser, cut) = (readers[1 - winner], s.strike(isolation(0, 2)));
+        s.endure(Fault::ArbiterCut(1 - winner), LONG);
+        s.run(LONG);
+        assert_eq!(s.read(readers[winner], 8), Ok(8));
+        assert_eq!(s.read(loser, 8), Err(CallError::CutOff));
+        if heals_first {
+            s.heal(cut);
+            s.run(PROMISED);
+            assert_eq!(s.read(loser, 64), Ok(16));
+        } else {
+            s.endure(Fault::PowerLoss(winner), LONG);
+            s.heal(cut);
+            s.run(PROMISED);
+            assert_eq!(s.read(loser, 64), Err(CallError::Lost));
+            let recovered = s.call(loser.process, Request::Recover(loser.descriptor));
+            let Ok(Reply::SetAside { chunks, maybe_delivered: true }) = recovered else {
+                panic!("nothing was kept: {recovered:?}")
+            };
+            assert_eq!(chunks.concat().len(), 24);
+        }
+        s.finish();
+    }
+}
