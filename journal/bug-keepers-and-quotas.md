@@ -14,6 +14,6 @@ Without that last condition a user could pile keepers up by killing them. Keeper
 The first form of this lost a job of the 170 with both its keepers. We infer that they had shared a node, left it at once and met on another, where no third had room. Now only one of a pair ever moves of its own accord.
 The same run showed that no copy at all was made in the 10 s after a crash: each was first offered to the dead node, which the roster still listed, and a user's moves go two at a time. That node now comes last.
 
-In a drain a keeper that was refused now looks for a node itself, and in the end joins its peer. Before, one open node that did not admit its user held the drain up for ever.
+In a drain a keeper that was refused now looks for a node itself, and in the end takes one that does not admit its user, as a stream's copy would. Before, one such node held the drain up for ever.
 
 **Tests.** `jobs::placing::a_move_takes_no_node_past_the_quota_of_memory_unless_a_drain_has_no_other_way`, and `security::jobs::jobs_at_the_quota_of_processes_keep_two_copies_and_can_be_read_after_a_crash`. The forged state has none, as no message can carry it now.

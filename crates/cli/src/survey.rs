@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use driftline_cluster::{Asked, ClusterDir, Member};
 use driftline_core::Duty;
 use driftline_node::Identity;
-use driftline_node::control::{ClientError, ProcessInfo, Refusal, Request, Response};
+use driftline_node::control::{ClientError, Info, ProcessInfo, Refusal, Request, Response};
 
 use crate::output;
 use crate::shown_id::ShownId;
@@ -64,13 +64,26 @@ pub fn processes(dir: &ClusterDir) -> Result<Vec<Located>> {
 
 /// On the nodes with these names, or on all.
 pub fn processes_on(dir: &ClusterDir, only: &[String]) -> Result<Vec<Located>> {
-    let asked = dir.visit(names(&members(dir, only)?), |client| client.processes(TIMEOUT));
+    let asked = dir.visit(names(&members(dir, only)?), |client| {
+        Ok((client.info(TIMEOUT)?, client.processes(TIMEOUT)?))
+    });
     let mut all = Vec::new();
-    for (node, processes) in answered(asked) {
+    for (node, (info, processes)) in answered(asked) {
+        check_is_unique(&info).unwrap_or_else(output::warning);
         all.extend(processes.into_iter().map(|process| Located { node: node.clone(), process }));
     }
     all.sort_by_key(|located| located.process.id);
     Ok(all)
+}
+
+pub fn check_is_unique(node: &Info) -> Result<()> {
+    let (name, own) = (&node.identity.name, node.identity.address);
+    node.namesake.map_or(Ok(()), |other| {
+        bail!(
+            "two daemons have the name {name}, and this reaches the one at {own}, not that at \
+             {other}; stop one of them"
+        )
+    })
 }
 
 /// The one process that answers to `id`.

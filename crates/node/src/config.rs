@@ -35,7 +35,7 @@ pub struct Config {
     pub shared_streams: u64,
     pub users: Users,
     /// How long SIGTERM may drain the node before it stops all the same.
-    pub drain_timeout: Duration,
+    pub drain_timeout: Option<Duration>,
     /// How long it may stay awake for a busy program's next call.
     pub spin: Duration,
 }

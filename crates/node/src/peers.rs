@@ -67,6 +67,13 @@ impl Names {
         nodes.iter().map(|it| it.1).filter(|node| !duties.contains_key(node)).collect()
     }
 
+    /// Those that are not being drained.
+    pub fn staying(&self) -> Vec<NodeId> {
+        let Listing { nodes, duties } = &*self.0.borrow();
+        let stays = |node: &NodeId| duties.get(node).is_none_or(|it| !it.is_leaving());
+        nodes.iter().map(|it| it.1).filter(stays).collect()
+    }
+
     pub fn find(&self, name: &str) -> Option<NodeId> {
         let hash = xxh3_64(name.as_bytes());
         self.0.borrow().nodes.iter().rfind(|it| it.0 == hash).map(|it| it.1)
@@ -233,6 +240,18 @@ impl Peers {
         let recent =
             self.unlisted.values().filter(|(_, used)| used.get().elapsed() < UNLISTED_FOR_MAX);
         recent.map(|(entry, _)| &**entry).filter(move |entry| !names.contains(&entry.name))
+    }
+
+    /// Whether it has left the roster, and another run there has its address.
+    pub fn is_superseded(&self, node: NodeId) -> bool {
+        let left = self.unlisted.get(&node).filter(|_| !self.never_listed.contains(&node));
+        left.is_some_and(|(gone, _)| self.listed.values().any(|it| it.address == gone.address))
+    }
+
+    /// The run that the roster lists under this node's name, if that is another.
+    pub fn namesake_of(&self, node: &Identity) -> Option<&Entry> {
+        let listed = self.names.find(&node.name).filter(|&it| it != node.id)?;
+        self.listed.get(&listed).map(Arc::as_ref)
     }
 
     pub fn named(&self, name: &str) -> Option<&Entry> {

@@ -22,6 +22,7 @@ mod pipe_buffers;
 mod plan;
 mod preload;
 pub mod remote_caches;
+mod reserved_ids;
 mod sender;
 mod site;
 mod socket_calls;
@@ -42,6 +43,7 @@ pub use plan::{
     Exit, FileRange, FileState, Inherited, Input, NamedJobserver, OWN_TMPDIR_PREFIX, Order, Plan,
     Report, StdinFile, UnixPath, fatal_signal,
 };
+pub use reserved_ids::check_reserved_ids;
 pub use tmpdir::{NameUse, Piece, TemporaryNames, Tmpdir};
 pub use warden::attend;
 

@@ -14,7 +14,7 @@ use crate::forecast::try_every_move;
 use crate::maintenance::{POLL, Stays, Subject};
 use crate::options::Format;
 use crate::output;
-use crate::survey::TIMEOUT;
+use crate::survey::{self, TIMEOUT};
 
 const PROGRESS_GAP: Duration = Duration::from_secs(1);
 
@@ -96,6 +96,7 @@ impl Plan {
         ending: &str,
     ) -> Result<()> {
         let began = Instant::now();
+        check_names(subjects)?;
         check_room(subjects)?;
         // First for all of them, or each would send processes to the others.
         for subject in subjects.iter_mut().filter(|it| it.report.duty == Duty::Open) {
@@ -106,6 +107,7 @@ impl Plan {
         }
         let failure = self.follow(subjects, began)?;
         if failure.is_none() {
+            check_names(subjects)?;
             subjects.iter_mut().try_for_each(afterwards)?;
         }
         let took = began.elapsed().as_secs_f64();
@@ -160,6 +162,11 @@ impl Plan {
         }
         subjects.iter().map(text).try_for_each(output::line)
     }
+}
+
+/// The machine that is switched off next could be the other one.
+fn check_names(subjects: &mut [Subject]) -> Result<()> {
+    subjects.iter_mut().try_for_each(|it| survey::check_is_unique(&it.client.info(TIMEOUT)?))
 }
 
 fn check_room(subjects: &[Subject]) -> Result<()> {

@@ -7,7 +7,7 @@ use anyhow::Result;
 use driftline_cluster::ClusterDir;
 use driftline_core::{NodeId, ProcessId};
 use driftline_node::Identity;
-use driftline_node::control::{Event, Incoming, Request};
+use driftline_node::control::{Event, Incoming, Request, Response};
 use serde::Serialize;
 
 use crate::options::Format;
@@ -21,8 +21,8 @@ const ROSTER_PERIOD: Duration = Duration::from_millis(500);
 
 /// Print what happens in the cluster, a line an event, until interrupted
 ///
-/// Processes are `started`, `moved`, `exited` and `killed`. Nodes have `joined` and `left`, and change
-/// their `duty`. Between `watching` and `lost_touch`, no event of a node's processes is missed.
+/// Processes are `started`, `moved`, `exited` and `killed`. Nodes have `joined` and `left`, are
+/// `adrift`, and change their `duty`. Between `watching` and `lost_touch`, no event of a node's processes is missed.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   driftline events
@@ -55,6 +55,13 @@ struct Feed<'a> {
     board: Switchboard<'a>,
     roster: BTreeMap<NodeId, Identity>,
     watched: BTreeSet<String>,
+    /// Those that the roster has dropped while they were watched, by name. They stay in `roster` while they answer.
+    dropped: BTreeMap<String, Dropped>,
+}
+
+struct Dropped {
+    heard: Instant,
+    has_answered: bool,
 }
 
 impl Args {
@@ -65,6 +72,7 @@ impl Args {
             board: Switchboard::new(dir)?,
             roster: roster(dir)?,
             watched: BTreeSet::new(),
+            dropped: BTreeMap::new(),
         };
         let print = |line: Line| match self.format.json {
             true => output::line_if_read(serde_json::to_string(&line)?),
@@ -108,6 +116,11 @@ impl Feed<'_> {
             ..Line::new(event, &node)
         };
         Ok(match heard {
+            Ok(Incoming::Reply(_, Ok(Response::Info(_)))) => {
+                let answered = Dropped { heard: Instant::now(), has_answered: true };
+                let before = self.dropped.get_mut(&node).map(|it| std::mem::replace(it, answered));
+                before.filter(|it| !it.has_answered).map(|_| Line::new("adrift", &node))
+            }
             Ok(Incoming::Reply(_, result)) => {
                 result?;
                 self.watched.insert(node.clone());
@@ -126,15 +139,29 @@ impl Feed<'_> {
     }
 
     fn on_roster(&mut self, roster: BTreeMap<NodeId, Identity>) -> Vec<Line> {
-        let before = std::mem::replace(&mut self.roster, roster);
-        let mut lines = Vec::new();
-        for gone in before.values().filter(|node| !self.roster.contains_key(&node.id)) {
+        let mut before = std::mem::replace(&mut self.roster, roster);
+        let (mut lines, mut dropped) = (Vec::new(), std::mem::take(&mut self.dropped));
+        let all_gone = before.values().filter(|node| !self.roster.contains_key(&node.id));
+        for gone in Vec::from_iter(all_gone) {
+            // It may lack only the arbiter, and then its processes go on.
+            let new = Dropped { heard: Instant::now(), has_answered: false };
+            let state = dropped.remove(&gone.name).unwrap_or(new);
+            if self.watched.contains(&gone.name)
+                && state.heard.elapsed() < TIMEOUT
+                && self.roster.values().all(|it| it.name != gone.name)
+                && self.board.send(&gone.name, Request::Info).is_ok()
+            {
+                self.roster.insert(gone.id, gone.clone());
+                self.dropped.insert(gone.name.clone(), state);
+                continue;
+            }
             // A machine that has lost its power closes no connection.
             self.board.hang_up(&gone.name);
             let was_watched = self.watched.remove(&gone.name);
             lines.extend(was_watched.then(|| Line::new("lost_touch", &gone.name)));
             lines.push(Line::new("left", &gone.name));
         }
+        before.retain(|_, it| !dropped.get(&it.name).is_some_and(|it| it.has_answered));
         for node in self.roster.values() {
             let event = match before.get(&node.id) {
                 None => "joined",

@@ -66,9 +66,10 @@ pub struct Args {
     /// After a crash they must all fail over within 5 s
     #[arg(long, env = "DRIFTLINE_SHARED_STREAMS", default_value_t = Config::SHARED_STREAMS_DEFAULT, value_name = "N", value_parser = clap::value_parser!(u64).range(16..))]
     shared_streams: u64,
-    /// How long SIGTERM may drain it; what is still here then is lost
-    #[arg(long, env = "DRIFTLINE_DRAIN_TIMEOUT", default_value = "60s", value_name = "TIME", value_parser = humantime::parse_duration)]
-    drain_timeout: Duration,
+    /// How long SIGTERM may drain it; what is still here then is lost [default: 60s, or until the
+    /// programs that cannot leave have read their saved bytes]
+    #[arg(long, env = "DRIFTLINE_DRAIN_TIMEOUT", value_name = "TIME", value_parser = humantime::parse_duration)]
+    drain_timeout: Option<Duration>,
     /// How long it may stay awake for a busy program's next call, on a core that is otherwise idle.
     /// It shortens each write, and shows as CPU time; 0s turns it off
     #[arg(long, env = "DRIFTLINE_SPIN", default_value = "250us", value_name = "TIME", value_parser = humantime::parse_duration)]
@@ -110,6 +111,7 @@ pub struct Args {
 impl Args {
     pub fn run(self, dir: &ClusterDir, lab: crate::Lab) -> Result<()> {
         driftline_stage::check_kernel()?;
+        driftline_stage::check_reserved_ids()?;
         let log = self.logging.start()?;
         dir.create()?;
         if self.users.names_others() {

@@ -49,6 +49,7 @@ pub struct Args {
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
         driftline_stage::check_kernel()?;
+        driftline_stage::check_reserved_ids()?;
         if self.detach && !self.detached { detach(dir) } else { self.supervise(dir) }
     }
 

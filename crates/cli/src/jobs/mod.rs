@@ -95,7 +95,7 @@ impl<'a> Jobs<'a> {
                 let (since, has_warned) = in_doubt_since.get_or_insert((Instant::now(), false));
                 let doubt = format!(
                     "job {id} may still be running: its former keeper on {nodes} is out of reach. It \
-                     goes on or fails when that node is back, or after `driftline declare-dead`"
+                     goes on or fails when that node is back, or after `driftline declare-dead --discard`"
                 );
                 ensure!(since.elapsed() < PATIENCE, doubt);
                 if since.elapsed() > TIMEOUT / 2 && !std::mem::replace(has_warned, true) {

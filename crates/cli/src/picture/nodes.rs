@@ -16,7 +16,7 @@ use crate::survey::{self, TIMEOUT};
 #[serde(rename_all = "lowercase")]
 pub enum State {
     Up,
-    /// It answers, but is not in the roster: it cannot reach the arbiter
+    /// It answers, but is not in the roster: it cannot reach the arbiter, or another has its name
     Adrift,
     /// It takes connections and does not answer: paused, overloaded, or still joining
     Silent,
@@ -70,6 +70,8 @@ pub struct Node {
     /// Its CPU and memory are the daemon's own.
     #[serde(flatten)]
     pub activity: Activity,
+    /// Where another daemon runs under its name.
+    pub namesake: Option<SocketAddr>,
     /// Why it gave no answer.
     pub trouble: Option<String>,
 }
@@ -112,8 +114,11 @@ impl Node {
                 return Self { state, trouble: Some(error.to_string()), ..node };
             }
         };
+        let is_displaced = info.namesake.is_some()
+            && member.identity.is_some_and(|listed| listed.id != info.identity.id);
         Self {
-            state: if member.departed { State::Adrift } else { State::Up },
+            state: if member.departed || is_displaced { State::Adrift } else { State::Up },
+            namesake: info.namesake,
             pid: Some(info.pid),
             uptime_s: Some(usage.uptime.as_secs()),
             certificate_left_s: Some(usage.certificate_left.as_secs()),

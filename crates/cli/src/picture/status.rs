@@ -147,6 +147,9 @@ fn node_problems(nodes: &[Node]) -> Vec<String> {
         those("down", &|node| node.state == State::Down),
         those("silent", &|node| node.state == State::Silent),
         those("out of touch with the arbiter", &|node| node.state == State::Adrift),
+        those("names that two daemons have, of which commands reach only one", &|node| {
+            node.namesake.is_some()
+        }),
         // So that a rolling restart does not go on before a drained node has come back.
         those("draining or drained", &|node| {
             node.pid.is_some() && node.duty.is_some_and(Duty::is_leaving)

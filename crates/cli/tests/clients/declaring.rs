@@ -38,7 +38,11 @@ fn what_is_kept_for_a_dead_sharer_is_freed_when_its_node_is_declared_dead() {
     eventually("the processes end", || list(&rig, &["ps"]).is_empty().then_some(()));
     assert_eq!(list(&rig, &["streams"]).len(), 1);
 
-    assert_eq!(list(&rig, &["declare-dead", &name])[0]["id"], missed["id"]);
+    let refusal = String::from_utf8(driftline(&rig, &["declare-dead", &name]).stderr).unwrap();
+    assert!(refusal.contains("5 saved bytes wait") && refusal.contains("--discard"), "{refusal}");
+    assert_eq!(list(&rig, &["streams"]).len(), 1);
+
+    assert_eq!(list(&rig, &["declare-dead", "--discard", &name])[0]["id"], missed["id"]);
     eventually("the stream is freed", || list(&rig, &["streams"]).is_empty().then_some(()));
     assert!(list(&rig, &["declare-dead"]).is_empty());
 }

@@ -215,7 +215,7 @@ fn a_job_is_called_lost_only_once_its_missing_keeper_is_known_to_be_dead() {
     await_new_keeper(&rig, &pair);
     eventually("an answer", || ok(&rig, "jobs").contains("trap").then_some(()));
     rig.0.kill(sound);
-    let declare = || driftline(&rig, &format!("declare-dead n{sound}")).output().unwrap();
+    let declare = || driftline(&rig, &format!("declare-dead --discard n{sound}")).output().unwrap();
     eventually("the end of its lease", || {
         let listing = ok(&rig, "jobs");
         assert!(

@@ -23,6 +23,7 @@ mod jobs;
 mod losses;
 mod moves;
 mod networks;
+mod operators;
 mod programs;
 mod python;
 mod recopying;
@@ -68,6 +69,7 @@ fn main() -> std::io::Result<()> {
         services::endings::TESTS,
         services::servers::TESTS,
         services::drains::TESTS,
+        operators::TESTS,
         jobs::TESTS,
         networks::TESTS,
         recopying::TESTS,

@@ -119,6 +119,8 @@ pub enum Request {
     Missed,
     /// Has the node keep and await nothing more on account of these runs of other nodes. Replies `Done`.
     DeclareDead(Vec<NodeId>),
+    /// From the daemon at this address, whose name this node has taken. Replies `Done`.
+    Namesake(SocketAddr),
     /// Replies `Load`, from what was last measured.
     Load { with_candidates: bool },
 }
@@ -144,7 +146,7 @@ pub enum Response {
     Pass(Box<IssuedPass>),
     /// The runs of nodes that have left the roster, and on whose account this one keeps or awaits
     /// something. It knows no name for one that had left before it started.
-    Missed(Vec<(NodeId, Option<String>)>),
+    Missed(Vec<MissedRun>),
     Service(service::Response),
     Load(NodeLoad, Vec<Candidate>),
 }
@@ -218,6 +220,17 @@ pub struct Info {
     pub pid: u32,
     /// How many nodes this one knows to be in the cluster, itself included.
     pub roster_size: u32,
+    /// Where another daemon runs under its name.
+    pub namesake: Option<SocketAddr>,
+}
+
+/// A run of a node, on whose account another keeps or awaits something.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissedRun {
+    pub id: NodeId,
+    pub name: Option<String>,
+    /// A later run has its address, so it is dead.
+    pub is_superseded: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

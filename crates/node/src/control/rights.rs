@@ -25,6 +25,8 @@ impl Request {
             }
             // Each of these brings a secret of its own.
             Self::Prove(_) | Self::Fetch { .. } => Right::Visitor,
+            // The daemon goes on to check which node has sent it.
+            Self::Namesake(_) => Right::Visitor,
             Self::Processes { .. } | Self::Inboxes { .. } | Self::References { .. } => Right::User,
             Self::Load { .. } => Right::User,
             // The node at the far end judges the user for itself.

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use driftline_core::{
-    Duty, Holdings, Input, MoveOutcome, MoveRefusal, NodeId, ProcessId, Relaying,
+    Direction, Duty, EndView, Holdings, Input, MoveOutcome, MoveRefusal, NodeId, ProcessId,
+    Relaying,
 };
 use driftline_mesh::DEADLINE;
 use tracing::{info, warn};
@@ -23,6 +24,7 @@ const ROUND: Duration = Duration::from_millis(100);
 const RETRY_MAX: Duration = Duration::from_secs(10);
 /// How much of SIGTERM's time is kept for parking the connections at doors.
 const HANDOVER_TIME: Duration = Duration::from_secs(10);
+const TIMEOUT_DEFAULT: Duration = Duration::from_secs(60);
 const STRAGGLERS_NAMED: usize = 100;
 
 pub(super) struct Evacuation {
@@ -38,8 +40,18 @@ pub(super) struct Evacuation {
     turn: usize,
     moved: u64,
     next_round: Instant,
-    /// When SIGTERM came, and how long it waits.
-    termination: Option<(Instant, Duration)>,
+    termination: Option<Termination>,
+}
+
+/// What SIGTERM has asked for.
+#[derive(Clone, Copy)]
+struct Termination {
+    /// When it came, plus the time for which it has waited for readers.
+    since: Instant,
+    timeout: Duration,
+    /// The operator has set no timeout, and so has not agreed to lose saved bytes.
+    waits_for_readers: bool,
+    has_said_so: bool,
 }
 
 struct Refused {
@@ -62,12 +74,19 @@ impl Daemon {
     }
 
     /// A second SIGTERM does not wait.
-    pub(super) fn drain_and_stop(&mut self, timeout: Duration) {
-        info!("draining for {timeout:?} at most, and then stopping; SIGTERM again stops at once");
+    pub(super) fn drain_and_stop(&mut self, timeout: Option<Duration>) {
+        let (waits_for_readers, timeout) = (timeout.is_none(), timeout.unwrap_or(TIMEOUT_DEFAULT));
+        info!("draining for {timeout:?}, and then stopping; SIGTERM again stops at once");
         self.give(Input::Duty(Duty::Draining));
         self.services.is_restarting.set(true);
         if let Some(evacuation) = &mut self.evacuation {
-            self.stopping |= evacuation.termination.replace((Instant::now(), timeout)).is_some();
+            let new = Termination {
+                since: Instant::now(),
+                timeout,
+                waits_for_readers,
+                has_said_so: false,
+            };
+            self.stopping |= evacuation.termination.replace(new).is_some();
         }
     }
 
@@ -110,10 +129,55 @@ impl Daemon {
         while let Some((process, target)) = evacuation.next_move() {
             self.host.evacuate(process, target);
         }
-        if let Some((since, timeout)) = evacuation.termination.filter(|_| is_due) {
-            self.hand_doors_over_if_due(now - since, timeout);
-            self.stop_if_over(now - since, timeout);
+        if is_due && let Some(mut termination) = evacuation.termination {
+            let is_held = self.wait_for_readers(now, &mut termination);
+            let (waited, timeout) = (now - termination.since, termination.timeout);
+            if !is_held {
+                self.hand_doors_over_if_due(waited, timeout);
+            }
+            self.stop_if_over(waited, if is_held { Duration::MAX } else { timeout });
+            self.evacuation.iter_mut().for_each(|it| it.termination = Some(termination));
         }
+    }
+
+    /// For the daemon's end. Fails if SIGTERM has stopped it with programs or saved bytes still here.
+    pub(super) fn check_nothing_is_lost(&self) -> Result<(), crate::Error> {
+        let is_program = |it: &_| !matches!(it, (_, _, Some(Anchor::Door | Anchor::Service)));
+        let processes = self.host.residents().filter(is_program).count();
+        let bytes = self.core.inboxes_after(None).map(|it| it.queued_bytes).sum();
+        let was_terminated = self.evacuation.as_ref().is_some_and(|it| it.termination.is_some());
+        match was_terminated && (processes > 0 || bytes > 0) {
+            true => Err(crate::Error::Undrained { processes, bytes }),
+            false => Ok(()),
+        }
+    }
+
+    /// Says whether the stop is put off, since programs here have yet to read saved bytes. The doors keep
+    /// their time, and serve meanwhile.
+    fn wait_for_readers(&self, now: Instant, termination: &mut Termination) -> bool {
+        let Termination { since, timeout, waits_for_readers, has_said_so } = termination;
+        let last_moment = timeout.saturating_sub(HANDOVER_TIME);
+        if !*waits_for_readers || now - *since < last_moment {
+            return false;
+        }
+        let is_a_reader_here = |end: &EndView| {
+            let anchor = self.core.owner_of(end.reference).and_then(|it| self.host.anchor_of(it));
+            (end.direction, end.node) == (Direction::Read, self.core.id())
+                && anchor != Some(Anchor::Connection)
+        };
+        let unread =
+            self.core.inboxes_after(None).filter(|it| it.ends.iter().any(is_a_reader_here));
+        let bytes: u64 = unread.map(|it| it.queued_bytes).sum();
+        if bytes > 0 && !self.doors.is_handing_over.get() {
+            *since = now - last_moment;
+        }
+        if bytes > 0 && !std::mem::replace(has_said_so, true) {
+            warn!(
+                "not stopping while programs that cannot leave have {bytes} saved bytes to read; \
+                 `driftline drain` names them, and SIGTERM again discards those bytes"
+            );
+        }
+        bytes > 0
     }
 
     pub(super) fn drain_report(&self) -> DrainReport {

@@ -11,7 +11,8 @@ use tracing::debug;
 use super::Daemon;
 use crate::Identity;
 use crate::control::{
-    Asker, Departing, Info, MemberHealth, NodeUsage, Notice, Refusal, Request, Response, Right,
+    Asker, Departing, Info, MemberHealth, MissedRun, NodeUsage, Notice, Refusal, Request, Response,
+    Right,
 };
 use crate::door::{Destination, InboundDoor, OutboundDoor, Route};
 use crate::host::Newborn;
@@ -168,9 +169,16 @@ impl Daemon {
             Request::Cordon => self.take_duty(Duty::Cordoned, false)?,
             Request::Drain { close_doors } => self.take_duty(Duty::Draining, close_doors)?,
             Request::Uncordon => self.take_duty(Duty::Open, false)?,
+            Request::Namesake(at) => self.on_namesake(&caller, at).map(|()| Response::Done)?,
             Request::Missed => {
-                let named = |node| (node, self.peers.last_name(node).map(str::to_owned));
-                Response::Missed(self.core.missed_nodes().into_iter().map(named).collect())
+                let named = |id| MissedRun {
+                    id,
+                    name: self.peers.last_name(id).map(str::to_owned),
+                    is_superseded: self.peers.is_superseded(id),
+                };
+                let mut missed = self.core.missed_nodes();
+                missed.extend(self.host.missed_nodes());
+                Response::Missed(missed.into_iter().map(named).collect())
             }
             Request::DeclareDead(nodes) => {
                 for node in nodes {
@@ -217,6 +225,7 @@ impl Daemon {
             identity: Identity { duty: self.core.duty(), ..self.host.identity().clone() },
             pid: std::process::id(),
             roster_size: self.peers.listed().len() as u32,
+            namesake: self.namesake(),
         }
     }
 
@@ -230,7 +239,8 @@ impl Daemon {
         let Some(client) = self.control.release(asker) else { return };
         match self.peers.named(name) {
             Some(entry) => {
-                self.links.open_tunnel(entry, client, caller, self.host.users().is_admin(caller))
+                let is_admin = self.host.users().is_admin(caller);
+                self.links.open_tunnel(entry, client, caller, is_admin, &self.peers)
             }
             None => client.turn_back("the cluster has no node of that name"),
         }

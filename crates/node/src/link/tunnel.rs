@@ -58,6 +58,20 @@ pub(super) struct Tunnels {
     dials: HashMap<(u32, NodeId), Ration>,
 }
 
+pub(super) enum Way<'a> {
+    /// If its machine does not answer, it is also dialled through the `spare`.
+    Direct { spare: Option<&'a Entry> },
+    /// Through this relay, for as long as the link that has taken that.
+    Detour(&'a Entry, Weak<NodeId>),
+}
+
+/// How a direct dial may yet go round a cut.
+enum Spare {
+    None,
+    Ready { to: Box<Entry>, through: Box<Entry>, user: Owner },
+    Taken,
+}
+
 struct Tunnel {
     /// The uid against which it counts. Administrators have no bound but the total, and the control
     /// server bounds visitors.
@@ -70,7 +84,7 @@ struct Tunnel {
 
 #[allow(clippy::large_enum_variant, reason = "the tunnels are few")]
 enum State {
-    Dialling { handshake: Handshake, us: Box<Introduction>, client: Departing },
+    Dialling { handshake: Handshake, us: Box<Introduction>, client: Departing, spare: Spare },
     Open(Splice),
 }
 
@@ -88,7 +102,7 @@ impl Tunnels {
         &mut self,
         us: &Introduction,
         to: &Entry,
-        detour: Option<(&Entry, Weak<NodeId>)>,
+        way: Way,
         client: Departing,
         user: &Owner,
         is_admin: bool,
@@ -96,14 +110,22 @@ impl Tunnels {
         if !is_admin && !self.may_dial(user.uid, to.id) {
             return client.turn_back_with(Refusal::Overloaded);
         }
-        let (through, relay) = detour.unzip();
+        let ready = |through: &Entry| Spare::Ready {
+            to: to.clone().into(),
+            through: through.clone().into(),
+            user: user.clone(),
+        };
+        let (through, relay, spare) = match way {
+            Way::Direct { spare } => (None, None, spare.map_or(Spare::None, ready)),
+            Way::Detour(through, link) => (Some(through), Some(link), Spare::None),
+        };
         match Handshake::dial(us.me.address.ip(), to, through, Errand::Tunnel(user.clone())) {
             Ok(handshake) => {
                 let us = Box::new(us.clone());
                 self.add(Tunnel {
                     user: (!is_admin).then_some(user.uid),
                     relay,
-                    state: State::Dialling { handshake, us, client },
+                    state: State::Dialling { handshake, us, client, spare },
                 });
             }
             Err(error) => client.turn_back(error),
@@ -207,6 +229,7 @@ impl Digger {
             let now = Instant::now();
             if sweep_at <= now {
                 sweep_at = now + SWEEP;
+                self.go_round_silent_dials();
                 self.give_up_slow_dials(now);
                 self.give_up_ended_detours();
             }
@@ -266,6 +289,34 @@ impl Digger {
         ended.for_each(|(_, tunnel)| tunnel.refuse("the way round a cut has ended; try again"));
     }
 
+    /// The dial keeps its deadline, so that a dead node is called so no later.
+    fn go_round_silent_dials(&mut self) {
+        let silent = self.tunnels.extract_if(|_, tunnel| match &mut tunnel.state {
+            State::Dialling { handshake, spare: Spare::Ready { .. }, .. } => {
+                !handshake.is_connected() && sys::unanswered_retries(handshake.socket()) > 0
+            }
+            _ => false,
+        });
+        for (_, mut tunnel) in Vec::from_iter(silent) {
+            if let State::Dialling { handshake, us, client, spare } = &mut tunnel.state
+                && let Spare::Ready { to, through, user } = mem::replace(spare, Spare::Taken)
+            {
+                let began = handshake.began;
+                match Handshake::dial(us.me.address.ip(), &to, Some(&through), Errand::Tunnel(user))
+                {
+                    Ok(detour) => *handshake = detour,
+                    Err(error) => {
+                        tunnel.refuse(error);
+                        continue;
+                    }
+                }
+                handshake.began = began;
+                self.poll.registry().deregister(&mut client.socket).ok();
+            }
+            self.admit(tunnel);
+        }
+    }
+
     fn give_up_slow_dials(&mut self, now: Instant) {
         let slow = self.tunnels.extract_if(|_, tunnel| match &mut tunnel.state {
             State::Dialling { handshake, .. } => {
@@ -275,9 +326,9 @@ impl Digger {
             State::Open(_) => false,
         });
         for (_, Tunnel { state, .. }) in slow {
-            let State::Dialling { mut handshake, client, .. } = state else { continue };
+            let State::Dialling { mut handshake, client, spare, .. } = state else { continue };
             // A machine that takes the connection has the node, which is paused or very busy.
-            if handshake.socket().peer_addr().is_ok() {
+            if handshake.socket().peer_addr().is_ok() && !matches!(spare, Spare::Taken) {
                 client.turn_back_with(Refusal::Overloaded);
             } else {
                 client.turn_back("its machine does not answer");
@@ -303,21 +354,23 @@ impl State {
                 Self::Open(mut splice) => {
                     return splice.pump(scratch).ok().map(|()| Self::Open(splice));
                 }
-                Self::Dialling { handshake, us, client } => match handshake.advance(&us, scratch) {
-                    Ok(Progress::Pending { handshake, received: Received::Nothing }) => {
-                        return Some(Self::Dialling { handshake, us, client });
+                Self::Dialling { handshake, us, client, spare } => {
+                    match handshake.advance(&us, scratch) {
+                        Ok(Progress::Pending { handshake, received: Received::Nothing }) => {
+                            return Some(Self::Dialling { handshake, us, client, spare });
+                        }
+                        Ok(Progress::Pending { handshake, .. }) => {
+                            Self::Dialling { handshake, us, client, spare }
+                        }
+                        Ok(Progress::Greeted(greeted)) => Self::Open(
+                            Splice::new(client.socket, greeted.connection, client.said).ok()?,
+                        ),
+                        Err(fault) => {
+                            client.turn_back(fault);
+                            return None;
+                        }
                     }
-                    Ok(Progress::Pending { handshake, .. }) => {
-                        Self::Dialling { handshake, us, client }
-                    }
-                    Ok(Progress::Greeted(greeted)) => Self::Open(
-                        Splice::new(client.socket, greeted.connection, client.said).ok()?,
-                    ),
-                    Err(fault) => {
-                        client.turn_back(fault);
-                        return None;
-                    }
-                },
+                }
             }
         }
     }

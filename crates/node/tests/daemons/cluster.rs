@@ -151,7 +151,7 @@ impl Cluster {
             shared_bytes: Config::SHARED_BYTES_DEFAULT,
             shared_streams: Config::SHARED_STREAMS_DEFAULT,
             users: Users { allow_root: true, ..Users::default() },
-            drain_timeout: Duration::ZERO,
+            drain_timeout: Some(Duration::ZERO),
             spin: Duration::from_micros(250),
             name,
         }

@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use driftline_core::{Duty, MoveRefusal, NodeId};
 use driftline_node::Identity;
-use serde::{Deserialize, Serialize};
 
 const PAUSE_MIN: Duration = Duration::from_millis(200);
 /// Each try sends all the unread output.
@@ -16,15 +15,6 @@ pub(super) enum Separation {
     None,
     Nodes,
     Zones,
-}
-
-/// What a keeper that has to move may do, now that every node has refused it.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Leeway {
-    #[default]
-    None,
-    PastQuotas,
-    BesideItsPeer,
 }
 
 /// A keeper's tries to move, since it came to this node. It asks each node once in a round.

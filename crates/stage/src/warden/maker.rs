@@ -7,17 +7,16 @@
 //! has a maker among the highest ids, which no program of a stage may have.
 
 use std::io;
-use std::ops::Range;
 
 use rustix::fs::Uid;
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use rustix::thread::{capabilities, set_capabilities, set_thread_res_uid};
 
+use crate::reserved_ids::MAKERS;
+
 /// In a warden's environment, the id of the stage's owner. The namespaces are made before any message is
 /// read, so that their first process holds none of the files that come with one.
 pub(crate) const OWNER_VARIABLE: &str = "DRIFTLINE_STAGE_OWNER";
-/// The very highest ids are left out, as some systems give those to `nobody`.
-const MAKERS: Range<u32> = 4_293_000_000..4_294_000_000;
 
 /// While this lasts, the kernel counts what the process makes against another user than root. The process
 /// keeps its capabilities.

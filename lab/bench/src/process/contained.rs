@@ -108,7 +108,7 @@ mod tests {
             shared_bytes: Config::SHARED_BYTES_DEFAULT,
             shared_streams: Config::SHARED_STREAMS_DEFAULT,
             users: Default::default(),
-            drain_timeout: Duration::ZERO,
+            drain_timeout: Some(Duration::ZERO),
             spin: Duration::ZERO,
         };
         let node = std::thread::spawn(move || {

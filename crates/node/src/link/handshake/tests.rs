@@ -116,7 +116,7 @@ impl Victim {
             shared_bytes: crate::Config::SHARED_BYTES_DEFAULT,
             shared_streams: crate::Config::SHARED_STREAMS_DEFAULT,
             users: Default::default(),
-            drain_timeout: Duration::ZERO,
+            drain_timeout: Some(Duration::ZERO),
             spin: Duration::ZERO,
         };
         thread::spawn(|| crate::run(config, Default::default()));

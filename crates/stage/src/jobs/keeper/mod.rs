@@ -9,7 +9,9 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, MoveRefusal, ProcessId, Reply, Request};
+use driftline_core::{
+    CallError, CallId, Descriptor, MoveRefusal, NodeId, ProcessId, Reply, Request,
+};
 use driftline_node::control::JobId;
 use driftline_node::program::{Context, Pace, Program};
 use driftline_node::service::{Channel, Heard};
@@ -19,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use self::serving::Reception;
 use self::succession::Succession;
 use super::Description;
-use super::placement::{Leeway, Search};
+use super::placement::Search;
 use super::protocol::{Handover, Whereabouts};
 use super::record::{Loan, OUTPUTS, Record};
 use super::source::{Position, Refused, Source};
@@ -52,7 +54,8 @@ pub(super) struct Keeper {
     replaced: Vec<Whereabouts>,
     is_removed: bool,
     reception: Option<Reception>,
-    leeway: Leeway,
+    /// It has to move, and every open node has refused it. See `Program::is_displaced`.
+    is_displaced: bool,
     #[serde(skip)]
     site: Rc<Site>,
     #[serde(skip)]
@@ -153,7 +156,7 @@ impl Keeper {
             site: Rc::default(),
             charge: None,
             is_resting: false,
-            leeway: Leeway::None,
+            is_displaced: false,
             search: Search::default(),
             was_held_back: false,
             stalled_at: None,
@@ -195,7 +198,7 @@ impl Keeper {
 
     /// Returns how much unread output its user's keepers now have on this node.
     fn charge(&mut self, cx: &Context) -> u64 {
-        let new = || Charge::new(self.site.usage.clone(), cx.user());
+        let new = || Charge::new(self.site.usage.clone(), cx.user(), cx.process());
         self.charge.get_or_insert_with(new).set(self.record.unread())
     }
 
@@ -323,12 +326,17 @@ impl Program for Keeper {
         self.step(cx);
     }
 
+    fn missed_nodes(&self) -> Vec<NodeId> {
+        let may_have_more = !self.is_removed && self.wants().iter().any(Option::is_some);
+        self.replaced.iter().filter(|_| may_have_more).map(|it| it.node.id).collect()
+    }
+
     fn is_displaced(&self) -> bool {
-        self.leeway > Leeway::None
+        self.is_displaced
     }
 
     fn arrived(&mut self, cx: &mut Context) {
-        self.leeway = Leeway::None;
+        self.is_displaced = false;
         self.step(cx);
     }
 

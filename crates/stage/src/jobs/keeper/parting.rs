@@ -1,7 +1,8 @@
 //! When a keeper moves of its own accord, and where it may arrive.
 //!
 //! It goes as far from its peer as the open nodes allow, and looks again whenever the roster changes. It stays
-//! within its user's quotas, unless a drain or a node's failure has left no place for it there.
+//! within its user's quotas and nodes, unless a drain or a node's failure has left no place for it there.
+//! It never joins its peer, since a drain would then end with all the output on one node.
 
 use std::time::Instant;
 
@@ -10,7 +11,7 @@ use driftline_node::Identity;
 use driftline_node::program::Context;
 
 use super::{Keeper, Role, wake_later};
-use crate::jobs::placement::{Leeway, Separation, further_from};
+use crate::jobs::placement::{Separation, further_from};
 
 const PAUSE_TIMER: u64 = 1;
 
@@ -41,15 +42,7 @@ impl Keeper {
             return cx.move_to(*self.search.target.insert(target.id));
         }
         if self.was_held_back || !self.search.refusers.is_empty() {
-            self.leeway = match self.leeway {
-                Leeway::PastQuotas | Leeway::BesideItsPeer if self.was_held_back => {
-                    Leeway::BesideItsPeer
-                }
-                _ if self.was_held_back || has_to_move && self.has_lost_a_node(&roster) => {
-                    Leeway::PastQuotas
-                }
-                _ => Leeway::None,
-            };
+            self.is_displaced = self.was_held_back || has_to_move && self.has_lost_a_node(&roster);
             self.search.end_round();
             wake_later(cx);
         }
@@ -77,17 +70,16 @@ impl Keeper {
 
     /// On the target of a move.
     pub(super) fn check_arrival(&mut self, cx: &Context) -> Result<(), String> {
-        let here = cx.node();
-        let has_choice = || {
-            let roster = self.site.roster.get();
-            roster.is_none_or(|it| further_from(&*it, here, Separation::None, &[]).is_some())
+        let is_beside_peer = match &self.role {
+            Role::Paired(peer) => self.site.usage.has(peer.whereabouts.process),
+            Role::Alone(_) | Role::Exiting => false,
         };
-        let is_beside_peer = self.heard().is_some_and(|it| it.node.id == here.id);
-        if is_beside_peer && self.leeway < Leeway::BesideItsPeer && has_choice() {
-            return Err("the job's other copy is on that node".to_owned());
+        if is_beside_peer && !self.is_removed {
+            return Err("the job's other copy is on that node, and a job needs two; start or \
+                        uncordon another"
+                .to_owned());
         }
-        let is_forced = self.leeway > Leeway::None;
-        if self.charge(cx) > cx.memory_quota() && self.record.unread() > 0 && !is_forced {
+        if self.charge(cx) > cx.memory_quota() && self.record.unread() > 0 && !self.is_displaced {
             return Err("its unread output would take its user over that node's `quota-memory`; \
                         `driftline attach` reads it"
                 .to_owned());

@@ -1,0 +1,164 @@
+//! An operator's commands and signals lose nothing unasked, and say what is so.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use driftline_client::{Direction, Framing};
+use driftline_cluster::{ArbiterKind, Cut, Traffic};
+use driftline_node::control::{Client, Request, Response};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::rig::{PATIENCE, Rig, Running, eventually};
+use crate::services::{driftline, ok, start};
+
+crate::tests! {
+    sigterm_waits_for_a_reader_that_cannot_leave,
+    a_daemon_that_stops_with_saved_bytes_fails_and_says_so,
+    a_name_that_two_daemons_have_is_a_problem_and_is_not_drained,
+    commands_reach_a_node_round_a_cut,
+    a_node_that_lacks_only_the_arbiter_has_not_left,
+    a_drain_leaves_no_job_on_one_node,
+    no_node_starts_where_its_reserved_ids_are_somebodys,
+}
+
+const DRIFTLINE: &str = env!("CARGO_BIN_EXE_driftline");
+
+fn terminate(rig: &Rig, node: usize) {
+    let pid = rig.0.node(node).pid.unwrap();
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::TERM).unwrap();
+}
+
+fn log_of(rig: &Rig, node: usize) -> String {
+    std::fs::read_to_string(rig.0.node(node).log).unwrap()
+}
+
+/// What a command says on either output, if it fails.
+fn failure(rig: &Rig, arguments: &str) -> Option<String> {
+    let output = driftline(rig, arguments).output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    (!output.status.success()).then_some(said)
+}
+
+/// Another daemon with the certificate of `name`, which admits nobody. Its sockets are in `dir`.
+fn start_by_hand(rig: &Rig, name: &str, dir: &str) -> Running {
+    let Response::Arbiter(roll) = rig.ask(2, Request::Arbiter) else { panic!() };
+    let mut node = Command::new(DRIFTLINE);
+    node.args(["node", "--name", name, "--listen", "127.0.0.1:0", "--dir", dir]);
+    node.args(roll.iter().map(|member| format!("--arbiter={}", member.address)));
+    node.args(["--cacert", "pki/ca.pem"]);
+    node.args([format!("--cert=pki/{name}.pem"), format!("--key=pki/{name}.key")]);
+    rig.run(0, node.current_dir(rig.0.dir()).stderr(Stdio::null()))
+}
+
+fn sigterm_waits_for_a_reader_that_cannot_leave() {
+    let rig = Rig::start();
+    let (near, far) = (rig.node(1), rig.node(0));
+    let reader = near.open_fifo("late", Direction::Read).unwrap();
+    let writer = far.open_fifo("late", Direction::Write).unwrap();
+    writer.send(b"saved").unwrap();
+    terminate(&rig, 1);
+    std::thread::sleep(Duration::from_secs(65));
+    assert_eq!(&reader.receive(5).unwrap().unwrap().data[..], b"saved");
+    assert!(log_of(&rig, 1).contains("have 5 saved bytes to read"));
+    drop((reader, writer, near));
+    eventually("its end", || log_of(&rig, 1).find("nothing left"));
+}
+
+fn a_daemon_that_stops_with_saved_bytes_fails_and_says_so() {
+    let rig = Rig::with("--drain-timeout 1s");
+    let [_reader, (_node, writer)] = rig.connected(1, 0, Framing::Bytes);
+    writer.send(b"saved").unwrap();
+    terminate(&rig, 1);
+    eventually("its failure", || rig.0.crashed().pop());
+    assert!(log_of(&rig, 1).contains("1 processes and 5 unread bytes"), "{}", log_of(&rig, 1));
+}
+
+fn a_name_that_two_daemons_have_is_a_problem_and_is_not_drained() {
+    let rig = Rig::start();
+    let _second = start_by_hand(&rig, "n1", "second");
+    let is_named = |said: &String| said.contains("two daemons");
+    eventually("the problem", || failure(&rig, "status --wait 0s").filter(is_named));
+    assert!(ok(&rig, "nodes").contains("adrift"));
+    assert!(failure(&rig, "drain n1").filter(is_named).is_some());
+    let warning = driftline(&rig, "ps").output().unwrap().stderr;
+    assert!(is_named(&String::from_utf8(warning).unwrap()));
+    // Commands on any other machine reach only the second.
+    let mut second = Client::connect(&rig.0.dir().join("second/sockets/n1")).unwrap();
+    eventually("its word of the first", || second.info(PATIENCE).unwrap().namesake);
+}
+
+fn commands_reach_a_node_round_a_cut() {
+    let rig = start(4, ArbiterKind::Embedded);
+    rig.0.cut(&Cut::Between { victim: 0, other: 1, one_way: false }, Traffic::All).unwrap();
+    let reach = || {
+        let mut client = Client::connect_through(&rig.0.node(0).socket, "n1").unwrap();
+        assert_eq!(client.info(PATIENCE).unwrap().identity.name, "n1");
+    };
+    // First with no link between the two, and then with one.
+    reach();
+    let _ends = rig.connected(0, 1, Framing::Bytes);
+    reach();
+}
+
+fn a_node_that_lacks_only_the_arbiter_has_not_left() {
+    let rig = start(4, ArbiterKind::Etcd);
+    let mut feed = rig.run(0, &mut driftline(&rig, "events n3 --json"));
+    let mut lines = BufReader::new(feed.0.stdout.take().unwrap()).lines();
+    let mut expect = |event: &str| {
+        let line: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+        assert_eq!(line["event"], event);
+    };
+    expect("watching");
+    let cuts = [0, 1, 2].map(|other| Cut::Between { victim: 3, other, one_way: false });
+    cuts.iter().for_each(|it| rig.0.cut(it, Traffic::All).unwrap());
+    expect("adrift");
+    assert!(failure(&rig, "declare-dead n3 --discard").unwrap().contains("n3 is alive"));
+    cuts.iter().for_each(|it| rig.0.heal(it, Traffic::All).unwrap());
+    expect("joined");
+    rig.0.kill(3);
+    expect("lost_touch");
+    expect("left");
+}
+
+fn a_drain_leaves_no_job_on_one_node() {
+    let rig = Rig::start();
+    ok(&rig, "cordon n0");
+    let id = ok(&rig, "run --detach hostname");
+    ok(&rig, &format!("wait {id}"));
+    let is_explained = |said: &String| said.contains("a job needs two");
+    eventually("the reason", || {
+        Some(failure(&rig, "drain n1 --timeout 2s").expect("it has one copy")).filter(is_explained)
+    });
+
+    // A node that admits nobody keeps streams' copies, and so it does a job's.
+    rig.0.kill(0);
+    let _closed = start_by_hand(&rig, "n0", "closed");
+    ok(&rig, "drain n1 --timeout 50s");
+    rig.0.kill(2);
+    rig.0.restart(2).unwrap();
+    let output = driftline(&rig, &format!("attach {id}")).output().unwrap();
+    assert!(output.status.success() && !output.stdout.is_empty(), "{output:?}");
+}
+
+fn no_node_starts_where_its_reserved_ids_are_somebodys() {
+    let dir = tempfile::tempdir().unwrap();
+    for (file, line, is_refused) in [
+        ("subuid", "ann:4292999999:2", true),
+        ("subuid", "ann:100000:4294000000", true),
+        ("subuid", "ann:0xFFE20000:65536", true),
+        ("passwd", "ann:x:4293999999:1::/:", true),
+        ("subuid", "ann:4292999999:1", false),
+    ] {
+        let script = format!(
+            "mount -t tmpfs none /etc && echo {line} >/etc/{file} && exec {DRIFTLINE} node --name n0 \
+             --listen 127.0.0.1:0 --arbiter 127.0.0.1:1 --cacert none --cert none --key none --dir ."
+        );
+        let mut node = Command::new("unshare");
+        let output =
+            node.args(["--mount", "sh", "-c", &script]).current_dir(&dir).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(said.contains(&format!("/etc/{file} gives `ann`")), is_refused, "{said}");
+    }
+}
