@@ -115,7 +115,9 @@ fn sigterm_drains_and_a_whole_cluster_that_gets_it_stops_at_once() {
     assert_flows(&sandbox, &stages);
 
     let rest = sandbox.processes().into_iter().filter(|it| it.command.contains("--name n"));
-    rest.for_each(|node| rustix::process::kill_process(node.pid, Signal::TERM).unwrap());
+    // A daemon's helper has its command line, and may have ended with it by now.
+    let signalled = rest.filter(|it| rustix::process::kill_process(it.pid, Signal::TERM).is_ok());
+    assert!(signalled.count() >= 3);
     eventually("all stop", || !runs("--name n"));
     let log =
         |node| std::fs::read_to_string(sandbox.path().join(format!("cluster/logs/{node}.log")));
