@@ -21,7 +21,9 @@ and the program gets `EINTR` or `EAGAIN`. `run` writes through a non-blocking op
 
 `run`'s advice about small writes now comes only on a terminal or with `--verbose`, since under `2>&1` it was part of the output.
 
-**What is left.** A recalled write that has begun, or that finds room, returns before all of it is copied. So a signal or a move can let a lock's next holder into the end of a long write.
+At first a recall that found room was answered at once. Under a timer, stderr then overtook stdout in 3 of the 200 lines of `habits::crossed`. A recall is now judged only when the copying has to wait.
+
+**What is left.** A recalled write that is partly in a full pipe returns before all of it is copied. So a signal or a move can let a lock's next holder into the end of a long write.
 Buffered writes have no labels, and `run` cuts them at the ends of lines.
 
 **Test.** `callers::commands_that_share_a_pipe_do_not_tear_each_others_lines`, `what_is_written_under_a_lock_comes_before_the_next_holders`, `descriptors_that_lead_to_one_file_keep_their_order` and

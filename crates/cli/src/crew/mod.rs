@@ -327,11 +327,6 @@ impl Crew {
         move |label, fate| _ = post.send(Event::Fate(label, fate))
     }
 
-    /// The same, ahead of all that is yet to be announced.
-    pub fn answer(&self, label: Label, fate: Fate) {
-        self.members.get(label.member as usize).inspect(|it| it.order(Order::Fate(label, fate)));
-    }
-
     pub fn announce_after(&self, wait: impl FnOnce() + Send + 'static, news: News) {
         let post = self.post.clone();
         thread::spawn(move || {
@@ -376,7 +371,8 @@ impl Crew {
         match self.events.recv_timeout(timeout).ok()? {
             Event::News(news) => Some(news),
             Event::Fate(label, fate) => {
-                self.answer(label, fate);
+                let member = self.members.get(label.member as usize);
+                member.inspect(|it| it.order(Order::Fate(label, fate)));
                 None
             }
             Event::Report(index, _) if self.members[index].line.is_none() => None,

@@ -10,7 +10,7 @@ use std::thread;
 
 use anyhow::{Context, Result};
 use driftline_client::Cause;
-use driftline_stage::copying::Label;
+use driftline_stage::copying::{Fate, Label};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat, open};
 use rustix::io::{Errno, retry_on_intr};
@@ -21,12 +21,13 @@ use super::stdio::{CHUNK_BYTES, write_all};
 
 pub struct Outlet {
     file: OwnedFd,
-    is_pipe: bool,
+    kind: FileType,
     /// It is this command's own opening of a pipe. Any other file is asked for room before each write.
     is_nonblocking: bool,
     recalls: Mutex<Recalls>,
     /// Readable once a write has been dropped.
     bell: OwnedFd,
+    announce: Box<dyn Fn(Label, Fate) + Send + Sync>,
 }
 
 #[derive(Default)]
@@ -34,10 +35,16 @@ struct Recalls {
     /// By member and descriptor, the last write that can no longer be dropped.
     begun: BTreeMap<(u32, i32), u64>,
     dropped: BTreeSet<Label>,
+    /// These are judged only if the file is full before they are copied. Each may want to hear of room.
+    pending: BTreeMap<Label, bool>,
+    is_full: bool,
 }
 
 impl Outlet {
-    pub fn new(file: OwnedFd) -> io::Result<Self> {
+    pub fn new(
+        file: OwnedFd,
+        announce: impl Fn(Label, Fate) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
         let (flags, kind) = (fcntl_getfl(&file)?, FileType::from_raw_mode(fstat(&file)?.st_mode));
         let is_pipe = kind == FileType::Fifo;
         // `poll` calls a pipe full while its last page still takes short writes.
@@ -48,21 +55,22 @@ impl Outlet {
         let own = is_pipe.then(|| open(path, flags, Mode::empty()).ok()).flatten();
         let bell = eventfd(0, EventfdFlags::CLOEXEC)?;
         Ok(Self {
-            is_pipe,
+            kind,
             is_nonblocking: own.is_some(),
             file: own.unwrap_or(file),
             recalls: Mutex::default(),
             bell,
+            announce: Box::new(announce),
         })
     }
 
     /// Until `from` ends, or nobody reads the file; then its writers get the broken pipe. The loss of a
     /// writer is not reported here, as that is a member, and is missed anyway.
     pub fn drain(
-        &self,
+        self: &Arc<Self>,
         from: Portable,
         has_labels: bool,
-        on_copied: impl Fn(usize, Option<Label>),
+        on_copied: impl Fn(usize),
     ) -> Result<()> {
         let (from, mut pending) = (Arc::new(from), Vec::new());
         let _watching = self.close_when_unread(from.clone())?;
@@ -77,7 +85,7 @@ impl Outlet {
                 pending.extend_from_slice(&data);
                 self.copy_writes(&mut pending, &on_copied)
             } else {
-                self.copy_lines(&data).map(|()| on_copied(data.len(), None))
+                self.copy_lines(&data).map(|()| on_copied(data.len()))
             };
             match copied {
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
@@ -86,34 +94,53 @@ impl Outlet {
         }
     }
 
-    /// Says whether that write will never be copied.
-    pub fn drop_if_full(&self, label: Label) -> bool {
+    /// See [`driftline_stage::Report::Recall`].
+    pub fn recall(self: &Arc<Self>, label: Label, wants_room: bool) {
         let mut recalls = self.recalls();
-        let has_begun = recalls.begun.get(&(label.member, label.number)) >= Some(&label.ordinal);
-        if has_begun || self.has_room(Some(&Timespec::default())) {
-            return false;
+        // A member has one write at a time, so an earlier recall came too late.
+        recalls.pending.retain(|it, _| (it.member, it.number) != (label.member, label.number));
+        recalls.pending.insert(label, wants_room);
+        if recalls.is_full {
+            self.judge(&mut recalls);
         }
-        recalls.dropped.insert(label);
-        rustix::io::write(&self.bell, &1_u64.to_ne_bytes()).ok();
-        true
+    }
+
+    /// For when the file is full.
+    fn judge(self: &Arc<Self>, recalls: &mut Recalls) {
+        for (label, wants_room) in std::mem::take(&mut recalls.pending) {
+            if recalls.begun.get(&(label.member, label.number)) >= Some(&label.ordinal) {
+                (self.announce)(label, Fate::Copied);
+                continue;
+            }
+            recalls.dropped.insert(label);
+            rustix::io::write(&self.bell, &1_u64.to_ne_bytes()).ok();
+            (self.announce)(label, Fate::Dropped { tells_of_room: wants_room });
+            if wants_room {
+                let this = self.clone();
+                thread::spawn(move || {
+                    this.has_room(None);
+                    (this.announce)(label, Fate::Room);
+                });
+            }
+        }
     }
 
     /// Also if a write would fail.
-    pub fn has_room(&self, within: Option<&Timespec>) -> bool {
+    fn has_room(&self, within: Option<&Timespec>) -> bool {
         retry_on_intr(|| poll(&mut [PollFd::new(&self.file, PollFlags::OUT)], within)) != Ok(0)
     }
 
     /// Leaves the start of a write that has yet to come whole.
     fn copy_writes(
-        &self,
+        self: &Arc<Self>,
         pending: &mut Vec<u8>,
-        on_copied: impl Fn(usize, Option<Label>),
+        on_copied: impl Fn(usize),
     ) -> io::Result<()> {
         let mut left = &pending[..];
         while let Some((label, data, rest)) = Label::split(left) {
-            if let Some(count) = self.begin(label, data)? {
-                write_all(&self.file, &data[count..])?;
-                on_copied(data.len(), Some(label));
+            if self.copy(label, data)? {
+                on_copied(data.len());
+                (self.announce)(label, Fate::Copied);
             }
             left = rest;
         }
@@ -121,35 +148,52 @@ impl Outlet {
         Ok(())
     }
 
-    /// Waits until the write cannot be dropped any more, and says how much of it is in the file. None if it was dropped.
-    fn begin(&self, label: Label, data: &[u8]) -> io::Result<Option<usize>> {
-        loop {
+    /// Says no if it was dropped. It never waits inside a write, where no recall would be judged.
+    fn copy(self: &Arc<Self>, label: Label, mut data: &[u8]) -> io::Result<bool> {
+        let takes_all = self.is_nonblocking || self.kind == FileType::RegularFile;
+        while !data.is_empty() {
             let mut recalls = self.recalls();
+            recalls.is_full = false;
             if recalls.dropped.remove(&label) {
-                return Ok(None);
+                return Ok(false);
             }
-            let count = match self.is_nonblocking.then(|| rustix::io::write(&self.file, data)) {
-                Some(Err(Errno::AGAIN | Errno::INTR)) => None,
-                Some(written) => Some(written?),
-                None => self.has_room(Some(&Timespec::default())).then_some(0),
-            };
-            if count.is_some() {
-                recalls.begun.insert((label.member, label.number), label.ordinal);
-                return Ok(count);
-            }
+            // No recall is judged meanwhile, as the file does not count as full.
             drop(recalls);
-            let mut both =
-                [PollFd::new(&self.file, PollFlags::OUT), PollFd::new(&self.bell, PollFlags::IN)];
-            retry_on_intr(|| poll(&mut both, None))?;
-            if !both[1].revents().is_empty() {
-                rustix::io::read(&self.bell, &mut [0; 8])?;
+            let written = match takes_all || self.has_room(Some(&Timespec::default())) {
+                true if takes_all => rustix::io::write(&self.file, data),
+                true => rustix::io::write(&self.file, &data[..data.len().min(PIPE_BUF)]),
+                false => Err(Errno::AGAIN),
+            };
+            match written {
+                Err(Errno::AGAIN) => self.await_room()?,
+                Err(Errno::INTR) => {}
+                written => {
+                    data = &data[written?..];
+                    self.recalls().begun.insert((label.member, label.number), label.ordinal);
+                }
             }
         }
+        Ok(true)
+    }
+
+    /// Or until a write has been dropped.
+    fn await_room(self: &Arc<Self>) -> io::Result<()> {
+        let mut recalls = self.recalls();
+        recalls.is_full = true;
+        self.judge(&mut recalls);
+        drop(recalls);
+        let mut both =
+            [PollFd::new(&self.file, PollFlags::OUT), PollFd::new(&self.bell, PollFlags::IN)];
+        retry_on_intr(|| poll(&mut both, None))?;
+        if !both[1].revents().is_empty() {
+            rustix::io::read(&self.bell, &mut [0; 8])?;
+        }
+        Ok(())
     }
 
     /// A kernel pipe has joined these writes, and nothing shows where one ended. But most end with a line.
     fn copy_lines(&self, mut data: &[u8]) -> io::Result<()> {
-        while self.is_pipe && data.len() > PIPE_BUF {
+        while self.kind == FileType::Fifo && data.len() > PIPE_BUF {
             let end = memchr::memrchr(b'\n', &data[..PIPE_BUF]).map_or(PIPE_BUF, |it| it + 1);
             write_all(&self.file, &data[..end])?;
             data = &data[end..];

@@ -155,3 +155,15 @@ fn a_recipes_stdin_can_signal_that_it_has_input() {
     rig.write("ask.py", "import fcntl, os\nfcntl.fcntl(0, fcntl.F_SETFL, os.O_ASYNC); print(fcntl.fcntl(0, fcntl.F_GETFL) & os.O_ASYNC)");
     assert_as_with_bash(&rig, &STRICT, &["$R 'python3 ask.py'"]);
 }
+
+#[test]
+fn a_signal_lets_no_write_overtake_another() {
+    let rig = Rig::new();
+    let main = r#"static void tick(int _) {}
+        int main(void) {
+            sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, 0), ualarm(100, 100);
+            for (int i = 0; i < 3000; i++) dprintf(i % 2 ? 1 : 3, "%d\n", i);
+        }"#;
+    crate::signals::compile(&rig, "turns", main);
+    assert_as_with_bash(&rig, &STRICT, &["$R ./turns 3>&1 | cksum"]);
+}

@@ -14,7 +14,7 @@ use std::{env, io, iter, thread};
 use anyhow::{Context, Result};
 use driftline_client::{Cause, Stream};
 use driftline_core::Direction;
-use driftline_stage::copying::{Fate, Label};
+use driftline_stage::copying::Label;
 use driftline_stage::{Exit, Inherited, NamedJobserver, Plan};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::{FdFlags, fcntl_getfd};
@@ -151,14 +151,13 @@ impl Pipes {
     pub fn outlet(&mut self, crew: &Crew, numbers: &[i32], to: OwnedFd) -> Result<Stream> {
         let ((reader, writer), copied) = (crew.pipe_from_members()?, Arc::<Copied>::default());
         self.outlets.push((numbers.to_vec(), copied.clone()));
-        let (outlet, announce) = (Arc::new(Outlet::new(to)?), crew.fate_announcer());
+        let outlet = Arc::new(Outlet::new(to, crew.fate_announcer())?);
         self.outputs.push((numbers.to_vec(), outlet.clone(), copied.clone()));
         let has_labels = !crew.options.buffered_writes;
         crew.task(move || {
-            let drained = outlet.drain(reader, has_labels, |bytes, label| {
+            let drained = outlet.drain(reader, has_labels, |bytes| {
                 copied.has_begun.store(true, Ordering::SeqCst);
                 copied.add(bytes as u64);
-                label.into_iter().for_each(|label| announce(label, Fate::Copied));
             });
             copied.add(u64::MAX);
             drained
@@ -178,19 +177,10 @@ impl Pipes {
         numbers.filter(|&number| number != 1 || is_last).collect()
     }
 
-    pub fn on_recall(&self, crew: &Crew, label: Label, wants_room: bool) {
+    /// If its outlet has ended, the stage hears of that.
+    pub fn on_recall(&self, label: Label, wants_room: bool) {
         let outlet = self.outputs.iter().find(|it| it.0.contains(&label.number));
-        let Some(outlet) = outlet.map(|it| it.1.clone()).filter(|it| it.drop_if_full(label)) else {
-            return crew.answer(label, Fate::Copied);
-        };
-        crew.answer(label, Fate::Dropped { tells_of_room: wants_room });
-        if wants_room {
-            let announce = crew.fate_announcer();
-            thread::spawn(move || {
-                outlet.has_room(None);
-                announce(label, Fate::Room);
-            });
-        }
+        outlet.into_iter().for_each(|it| it.1.recall(label, wants_room));
     }
 
     /// Whether any byte has come from this descriptor of the stages'.

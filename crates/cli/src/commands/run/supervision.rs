@@ -81,9 +81,7 @@ impl Supervision<'_> {
             News::WantsRange { offset, bytes } => {
                 self.pipes.stdin_file.iter().for_each(|file| file.on_wanted(offset, bytes))
             }
-            News::Recall { label, wants_room } => {
-                self.pipes.on_recall(self.crew, label, wants_room)
-            }
+            News::Recall { label, wants_room } => self.pipes.on_recall(label, wants_room),
             News::Tokens(tokens) => self.pipes.on_tokens(&tokens),
             News::Outlived(index, exit) => drop(progress.exits.insert(index, Some(exit))),
             News::Ended(index, exit) => {
