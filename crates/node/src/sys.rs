@@ -128,6 +128,11 @@ pub(crate) fn sort_datagrams_by_top_bit(socket: &impl AsRawFd) -> io::Result<()>
     set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)
 }
 
+/// The kernel would join datagrams of both kinds, and the sorting sees only the first.
+pub(crate) fn forbid_joined_datagrams(socket: &impl AsRawFd) -> io::Result<()> {
+    set_option(socket, libc::SOL_UDP, libc::UDP_GRO, 0)
+}
+
 fn set_option<T: Copy>(socket: &impl AsRawFd, level: i32, name: i32, value: T) -> io::Result<()> {
     let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
     // SAFETY: the pointer and the length describe `value`, which outlives the call.

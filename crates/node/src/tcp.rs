@@ -17,6 +17,15 @@ pub(crate) fn socket(address: SocketAddr) -> io::Result<Socket> {
     Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)
 }
 
+/// For a connection between nodes. A path may drop larger packets in silence, and the kernel would repeat
+/// them for ever. The limit holds for both directions.
+pub(crate) fn socket_for_any_path(address: SocketAddr) -> io::Result<Socket> {
+    const PACKET_BYTES_MAX: u32 = 1_024;
+    let socket = socket(address)?;
+    socket.set_tcp_mss(PACKET_BYTES_MAX - if address.is_ipv4() { 40 } else { 60 })?;
+    Ok(socket)
+}
+
 /// Begins a connection from that address of this machine's.
 pub(crate) fn connect(socket: Socket, from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     sys::defer_port_choice(&socket)?;

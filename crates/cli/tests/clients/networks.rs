@@ -40,6 +40,8 @@ crate::tests! {
     loss_and_a_long_round_trip_only_delay,
     starved_nodes_make_links_and_lose_nothing,
     a_filter_on_tcp_or_a_wrong_mtu_needs_no_detour,
+    nor_does_a_wrong_mtu_where_links_or_tunnels_use_tcp,
+    known_issue_without_tcp_an_mtu_of_1060_loses_a_stream,
     a_full_network_only_delays_and_is_not_flooded,
 }
 
@@ -458,6 +460,36 @@ fn a_filter_on_tcp_or_a_wrong_mtu_needs_no_detour() {
         pair.exchange(100_000);
         assert_eq!((links(&rig, 0).channels.open, links(&rig, 0).resets), (1, 0), "{packets}");
     }
+}
+
+/// The filter is to see packets as a wire would.
+fn drop_larger_than(bytes: usize) {
+    let words = ["link", "set", "lo", "gso_max_segs", "1"];
+    assert!(Command::new("ip").args(words).status().unwrap().success());
+    drop_all(&format!("ip length > {bytes}"));
+}
+
+fn nor_does_a_wrong_mtu_where_links_or_tunnels_use_tcp() {
+    for has_udp in [true, false] {
+        let rig = start(2);
+        drop_larger_than(1400);
+        if !has_udp {
+            drop_all("ip protocol udp");
+        }
+        let (stage, pair) = (Stage::start(&rig), Pair::between(&rig, 0, 1));
+        pair.exchange(100_000);
+        rig.try_move(stage.id).unwrap();
+        stage.ends_whole();
+    }
+}
+
+/// Expected to fail: the smallest datagrams of a link are larger, with their headers.
+fn known_issue_without_tcp_an_mtu_of_1060_loses_a_stream() {
+    let rig = start(2);
+    let Pair([(_near, writer), (_far, _reader)]) = Pair::between(&rig, 0, 1);
+    drop_all("ip protocol tcp");
+    drop_larger_than(1060);
+    assert!(writer.send(&pattern(100_000)).is_err(), "this is fixed now");
 }
 
 /// Every pair has packets to send at once, and together they are many times what the queue holds.

@@ -36,8 +36,6 @@ const UNSENT_BYTES_MAX: usize = 8 << 10;
 const READ_BYTES: usize = 16 << 10;
 /// How much may come with no genuine datagram in it.
 const CREDIT_BYTES: usize = 2 * (READ_BYTES + PADDING_BYTES_MAX);
-/// Any path carries this, so a wrong MTU does not stop a lifeline.
-const LIFELINE_SEGMENT_BYTES: u32 = 1_100;
 const BACKOFF_MAX: Duration = Duration::from_secs(1);
 
 pub(super) struct Streams {
@@ -98,7 +96,7 @@ impl Streams {
         if let Some(kept) = self.all.iter_mut().find(|it| is_kept && it.role == role) {
             return kept.put_knock(knock);
         }
-        let Ok(socket) = self.connect(address, None) else { return };
+        let Ok(socket) = self.connect(address) else { return };
         let head = vec![MARK, if is_kept { KEPT_KNOCK } else { KNOCK }];
         let mut stream = Stream::new(now, socket, role, head);
         stream.put_knock(knock);
@@ -119,7 +117,7 @@ impl Streams {
     }
 
     pub fn dial_lifeline(&mut self, now: Time, to: NodeId, address: SocketAddr) {
-        if let Ok(socket) = self.connect(address, Some(LIFELINE_SEGMENT_BYTES)) {
+        if let Ok(socket) = self.connect(address) {
             self.all.push(Stream::new(now, socket, Role::OwnLifeline(to), vec![MARK, LIFELINE]));
         }
     }
@@ -184,10 +182,8 @@ impl Streams {
         }
     }
 
-    fn connect(&self, to: SocketAddr, segment_bytes: Option<u32>) -> io::Result<TcpStream> {
-        let socket = tcp::socket(to)?;
-        segment_bytes.map_or(Ok(()), |bytes| socket.set_tcp_mss(bytes))?;
-        tcp::connect(socket, self.own_address, to)
+    fn connect(&self, to: SocketAddr) -> io::Result<TcpStream> {
+        tcp::connect(tcp::socket_for_any_path(to)?, self.own_address, to)
     }
 }
 

@@ -76,6 +76,7 @@ impl Port {
         sys::sort_datagrams_by_top_bit(&socket)?;
         enlarge_buffers(&socket)?;
         let state = UdpSocketState::new((&socket).into())?;
+        sys::forbid_joined_datagrams(&socket)?;
         let source = &mut SourceFd(&socket.as_raw_fd());
         registry.register(source, Source::Channels.into(), Interest::READABLE)?;
         Ok(Self { socket: socket.into(), state, address, output: Vec::new(), run: (address, 0) })
@@ -207,4 +208,27 @@ fn enlarge_buffers(socket: &Socket) -> io::Result<()> {
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// On loopback only a batch of one sender's can stay joined. A real card joins heartbeats to it too.
+    #[test]
+    fn datagrams_are_never_joined() {
+        let (heartbeats, poll) =
+            (UdpSocket::bind("127.0.0.1:0").unwrap(), mio::Poll::new().unwrap());
+        let port = Port::beside(&heartbeats, poll.registry()).unwrap();
+        let sender = UdpSocket::bind("127.0.0.1:0").unwrap();
+        let (destination, contents) = (port.address, &[0x80; 200]);
+        let batch =
+            Transmit { destination, ecn: None, contents, segment_size: Some(100), src_ip: None };
+        UdpSocketState::new((&sender).into()).unwrap().try_send((&sender).into(), &batch).unwrap();
+        port.socket.set_nonblocking(false).unwrap();
+        port.socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        assert_eq!(port.socket.recv(&mut [0; 200]).unwrap(), 100);
+    }
 }
