@@ -122,7 +122,11 @@ fn load(paths: &CredentialPaths) -> Result<Credentials, Error> {
 
 async fn reload_at_each(mut hangups: Signal, paths: CredentialPaths, keys: Keys) {
     while hangups.recv().await.is_some() {
-        match load(&paths).and_then(|credentials| keys.reload(&credentials)) {
+        let reload = |credentials: Credentials| {
+            credentials.check_trusted()?;
+            keys.reload(&credentials)
+        };
+        match load(&paths).and_then(reload) {
             Ok(()) => tracing::info!("reloaded the certificates"),
             Err(error) => tracing::error!("the certificates stay as they were: {error}"),
         }

@@ -64,9 +64,5 @@ fn check(section: &Section) -> Result<()> {
         _ => unreachable!("no other command has a section"),
     };
     // A daemon would start with it, and then be turned away by every other.
-    ensure!(
-        credentials.is_trusted()?,
-        "the certificate is from another authority than `cacert`, or is revoked or expired"
-    );
-    Ok(())
+    Ok(credentials.check_trusted()?)
 }

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod cleanup;
+mod known;
 mod maintaining;
 mod operating;
 #[allow(dead_code, reason = "it is shared with the other tests of the binaries")]

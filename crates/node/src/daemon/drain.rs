@@ -31,7 +31,7 @@ pub(super) struct Evacuation {
     /// What the last round found to move, and has not asked for yet, by user.
     waiting: BTreeMap<u32, Vec<ProcessId>>,
     /// Each with its user.
-    moving: BTreeMap<ProcessId, u32>,
+    moving: BTreeMap<ProcessId, (u32, NodeId)>,
     /// A move has ended since the last round.
     has_progressed: bool,
     refused: BTreeMap<ProcessId, Refused>,
@@ -58,6 +58,8 @@ struct Refused {
     why: MoveRefusal,
     pause: Duration,
     again_at: Instant,
+    /// The targets of its tries, since each last had one.
+    tried: Vec<NodeId>,
 }
 
 impl Daemon {
@@ -277,22 +279,32 @@ impl Evacuation {
     }
 
     fn next_move(&mut self) -> Option<(ProcessId, NodeId)> {
-        let under_way = |user| self.moving.values().filter(|&&it| it == user).count();
+        let under_way = |user| self.moving.values().filter(|it| it.0 == user).count();
         let (count, user) = self.waiting.keys().map(|&user| (under_way(user), user)).min()?;
         if count > 0 && self.moving.len() >= MOVES_AT_ONCE || self.targets.is_empty() {
             return None;
         }
         let process = self.waiting.get_mut(&user)?.pop()?;
         self.waiting.retain(|_, processes| !processes.is_empty());
-        self.moving.insert(process, user);
         self.turn += 1;
-        Some((process, self.targets[self.turn % self.targets.len()]))
+        let mut in_turn = self.targets.iter().cycle().skip(self.turn % self.targets.len()).copied();
+        let target = match self.refused.get_mut(&process).map(|it| &mut it.tried) {
+            Some(tried) => {
+                if self.targets.iter().all(|it| tried.contains(it)) {
+                    tried.clear();
+                }
+                in_turn.find(|it| !tried.contains(it))?
+            }
+            None => in_turn.next()?,
+        };
+        self.moving.insert(process, (user, target));
+        Some((process, target))
     }
 
     fn on_ended(&mut self, now: Instant, process: ProcessId, outcome: MoveOutcome) {
-        if self.moving.remove(&process).is_none() {
+        let Some((_, target)) = self.moving.remove(&process) else {
             return; // An earlier drain asked for it.
-        }
+        };
         self.has_progressed = true;
         match outcome {
             MoveOutcome::Completed | MoveOutcome::Unconfirmed => self.moved += 1,
@@ -300,7 +312,9 @@ impl Evacuation {
             MoveOutcome::Refused(why) => {
                 let pause =
                     self.refused.get(&process).map_or(ROUND, |it| RETRY_MAX.min(2 * it.pause));
-                self.refused.insert(process, Refused { why, pause, again_at: now + pause });
+                let mut tried = self.refused.remove(&process).map_or(Vec::new(), |it| it.tried);
+                tried.push(target);
+                self.refused.insert(process, Refused { why, pause, again_at: now + pause, tried });
             }
         }
     }
@@ -323,5 +337,29 @@ fn explain_refusal(why: &MoveRefusal) -> String {
         // The host still has it, so the core must have seen its exit begin.
         MoveRefusal::NoSuchProcess => "it is exiting, and its last writes wait for a reader".into(),
         why => why.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_refused_process_is_offered_to_every_target() {
+        let (mut evacuation, mut now) = (Evacuation::new(), Instant::now());
+        evacuation.targets = (0..3).map(NodeId).collect();
+        let process = |serial| ProcessId(driftline_core::Id { birth: NodeId(9), serial });
+        let mut offers = BTreeSet::new();
+        for _ in 0..3 {
+            evacuation.survey(now, (0..6).map(|serial| (process(serial), 0)).collect());
+            while let Some((process, target)) = evacuation.next_move() {
+                offers.insert((process, target));
+                evacuation.on_ended(now, process, MoveOutcome::Refused(MoveRefusal::OverQuota));
+            }
+            now += RETRY_MAX;
+        }
+        assert_eq!(offers.len(), 6 * 3);
     }
 }

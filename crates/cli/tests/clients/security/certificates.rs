@@ -17,6 +17,7 @@ crate::tests! {
     a_revoked_node_is_cut_off_by_etcd,
     a_member_with_an_old_list_lets_no_revoked_node_in,
     a_node_of_another_cluster_is_refused,
+    a_reload_refuses_an_authority_that_has_not_issued_the_certificate,
 }
 
 const ALL: [&str; 4] = ["arbiter", "n0", "n1", "n2"];
@@ -153,6 +154,20 @@ fn a_member_with_an_old_list_lets_no_revoked_node_in() {
     let roster = || ROOT.control(&rig, 0).info(PATIENCE).unwrap().roster_size as usize;
     eventually("the roster is whole", || (roster() == NODES).then_some(()));
     is_kept_out(&rig, "thief", &stolen);
+}
+
+fn a_reload_refuses_an_authority_that_has_not_issued_the_certificate() {
+    let rig = Rig::on_etcd(USERS);
+    let (witness, new) = (Witness::start(&rig), rig.0.dir().join("new"));
+    certs(&rig, &new, &["n0"]);
+    fs::copy(new.join("ca.pem"), pki(&rig).join("ca.pem")).unwrap();
+    rig.0.reload().unwrap();
+    for log in fs::read_dir(ClusterDir::new(rig.0.dir()).logs()).unwrap().flatten() {
+        let said = || fs::read_to_string(log.path()).unwrap();
+        eventually("the refusal", || said().find("from another authority"));
+    }
+    is_whole(&rig, &witness);
+    witness.ends_whole();
 }
 
 fn a_node_of_another_cluster_is_refused() {
