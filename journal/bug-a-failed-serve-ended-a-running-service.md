@@ -18,12 +18,13 @@ After the healing that removal outranked the real service, which was first unlis
 | --- | --- |
 | Refuse while two nodes are silent | Among 2,000 nodes that is always. |
 | The arbiter's word alone | It forgets the name when all copies are cut off from it. |
+| Take a name for free if every known node has answered and none has a copy | It was built, and an independent test of the fix broke it: a node that has restarted misses nobody. So a name whose copies are gone for good stays listed until it is removed. |
 | Tell every node of the living name before the creation | A command that is killed just then leaves a service that is listed and has no copy. |
 
 **Left.** A service that an earlier release made is known only to its copies until it is next scaled. So is one that is tied to its caller. If all its copies are cut off, a new service can take its name, and replaces it.
 A name is also forgotten where 1,024 later ones of its user have pushed it out.
 
-**Tests.** In `services::partitions`: `a_machine_that_is_cut_off_neither_makes_nor_changes_one`, `its_name_stays_taken_while_all_its_copies_are_cut_off` and
+**Tests.** In `services::partitions`: `a_machine_that_is_cut_off_neither_makes_nor_changes_one`, `its_name_stays_taken_while_all_its_copies_are_cut_off`, `and_on_a_node_that_has_restarted_since_they_went_down` and
 `a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name`. Each failed with the daemons and commands of 9078b33a.
 
 **Cost.** A named `serve` needs the arbiter at once, and writes one or two small files on every node. Each silent node in the roster delays it by up to 2 s at each of its steps. `Replica` has a new field. The stored format is the same.

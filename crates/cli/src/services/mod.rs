@@ -31,8 +31,6 @@ pub struct Service {
     pub desired: Desired,
     /// By node. Some may be behind.
     pub replicas: Vec<(String, Replica)>,
-    /// Every node has answered, so there is no further copy.
-    is_whole: bool,
 }
 
 impl Service {
@@ -48,9 +46,9 @@ impl Service {
         self.replicas.iter().filter(|(_, it)| it.has_copy && it.desired.id == self.desired.id)
     }
 
-    /// It has not been removed, and has a copy or may have one on a silent node.
+    /// Also with no copy in sight: one may be on a machine that has been off for so long that nobody misses it.
     pub fn is_live(&self) -> bool {
-        !self.desired.is_removed && (!self.is_whole || self.current().next().is_some())
+        !self.desired.is_removed
     }
 
     /// Also one that has been removed, while its leader has yet to hear of that.
@@ -90,14 +88,12 @@ pub fn listed_nodes(dir: &ClusterDir) -> Result<Vec<String>> {
     Ok(survey::names(&members))
 }
 
-/// As `survey`, of the whole cluster. Also says whether every node has answered.
+/// As `survey`, of the whole cluster. Also says whether every node that is known has answered.
 pub fn survey_all(dir: &ClusterDir, only: Option<&Key>) -> Result<(Vec<Service>, bool)> {
     let (departed, listed): (Vec<_>, Vec<_>) =
         survey::members(dir, &[])?.into_iter().partition(|member| member.departed);
-    let (mut services, is_answered) = gather(dir, survey::names(&listed), only)?;
-    let is_whole = is_answered && departed.is_empty();
-    services.iter_mut().for_each(|service| service.is_whole = is_whole);
-    Ok((services, is_whole))
+    let (services, is_answered) = gather(dir, survey::names(&listed), only)?;
+    Ok((services, is_answered && departed.is_empty()))
 }
 
 /// Services that have been removed are listed too. Nodes that do not answer are left out.
@@ -120,8 +116,7 @@ fn gather(
         for replica in asked.answer.map_err(|it| _ = failure.get_or_insert(it)).unwrap_or_default()
         {
             let (key, desired) = (replica.key.clone(), replica.desired);
-            let new =
-                || Service { key: key.clone(), desired, replicas: Vec::new(), is_whole: false };
+            let new = || Service { key: key.clone(), desired, replicas: Vec::new() };
             let service = all.entry(key.clone()).or_insert_with(new);
             service.desired = service.desired.max(desired);
             service.replicas.push((asked.name.clone(), replica));

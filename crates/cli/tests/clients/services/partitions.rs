@@ -13,6 +13,7 @@ use super::*;
 crate::tests! {
     a_machine_that_is_cut_off_neither_makes_nor_changes_one,
     its_name_stays_taken_while_all_its_copies_are_cut_off,
+    and_on_a_node_that_has_restarted_since_they_went_down,
     a_removal_reaches_copies_that_were_all_cut_off,
     a_scaling_reaches_copies_that_were_all_down,
     a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name,
@@ -127,6 +128,17 @@ fn its_name_stays_taken_while_all_its_copies_are_cut_off() {
     await_roster(&rig, 6);
     settled(&rig, 2, 3);
     serves(([127, 0, 0, 1], 7003).into());
+}
+
+fn and_on_a_node_that_has_restarted_since_they_went_down() {
+    let rig = start(6, ArbiterKind::Etcd);
+    serve_far(&rig, 2);
+    FAR.into_iter().for_each(|node| rig.0.kill(node));
+    await_roster(&rig, 3);
+    rig.0.kill(0);
+    rig.0.restart(0).unwrap();
+    await_roster(&rig, 3);
+    Machine::of(&rig, 0).refuses(SERVE_NEAR, "already, on nodes that do not answer");
 }
 
 fn a_removal_reaches_copies_that_were_all_cut_off() {
