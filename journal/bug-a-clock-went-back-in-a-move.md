@@ -18,7 +18,8 @@ It now asks for a fresh one, as a twin's does. At first it asked before the sour
 
 ## Open
 
-A handler may be running that has interrupted the vDSO within those few instructions. Only a frame on the stack shows that, and a stale one looks the same. That is by reading, and has no test.
+A handler may be running that has interrupted the vDSO within those few instructions. Only a frame on the stack shows that, and a stale one looks the same. The wrong reading itself has not been seen.
+Expected to fail: `ways::rounds::a_move_waits_for_a_handler_that_has_interrupted_the_reading_of_a_clock`.
 
 **The raw clock** can still jump between machines [for a program without the preloaded library](twins-on-separate-machines.md#the-raw-clock-ran-backwards). A patch to each process's vDSO, with a seccomp rule for the system call, was tried and left out.
 A program that was started after the move then had two raw clocks, which were seen 1.3 s apart, and a signal could fail the call with `EINTR`.

@@ -20,6 +20,7 @@ flags of memory and of descriptors, epoll entries, and options of sockets. The t
 What the kernel does not show is refused before the dump. A twin has no portrait, since it is given each thing by a call that is checked. The inventory of files is compared in both ways, and now has the executable.
 
 Nothing shows which process has added a `signalfd` to an epoll that several share, so that is refused even where CRIU would have guessed right. A test that expected such a move now expects the refusal, and still that no event is lost.
+Its old form is expected to fail, as `state::such_a_program_moves`.
 
 **Tests.** `carried::by_criu::`, as root and as an ordinary user. Each test of a refusal failed without the fix.
 

@@ -261,21 +261,28 @@ fn nor_does_it_lose_one_to_a_move_that_is_refused() {
     job.finish().expect(0, &[]);
 }
 
-/// Whether a `signalfd` is ready depends on who asks, so nobody but the program may take its event. Nothing shows
-/// for whose signals the entry waits, so the move is refused.
-#[test]
-fn nor_that_of_a_signalfd_in_an_epoll_that_a_child_has_inherited() {
-    let code = "
+const INHERITED_EPOLL: &str = "
 import signal
 signal.pthread_sigmask(signal.SIG_BLOCK, [1]); poller, (reader, writer) = select.epoll(), os.pipe()
 poller.register(os.eventfd(1), select.EPOLLET | select.EPOLLIN); assert poller.poll(0)
 poller.register(it := libc.signalfd(-1, struct.pack('Q120x', 1), 0), select.EPOLLIN)
 if not os.fork(): os.close(writer); os.read(reader, 1); os._exit(0)
 os.kill(os.getpid(), 1); pause(); assert it in dict(poller.poll(0)); os.close(writer); os.wait()";
+
+/// Whether a `signalfd` is ready depends on who asks, so nobody but the program may take its event.
+#[test]
+fn nor_that_of_a_signalfd_in_an_epoll_that_a_child_has_inherited() {
     let rig = rig();
-    let job = start(&rig, code);
+    let job = start(&rig, INHERITED_EPOLL);
     (0..2).for_each(|_| rig.fails(&rig.move_command(COMMAND), 1, &["watches a signalfd"]));
     job.finish().expect(0, &[]);
+}
+
+/// Expected to fail: nothing shows that the entry waits for the parent's signals, and not for the child's.
+#[test]
+#[should_panic(expected = "shares an epoll that watches a signalfd")]
+fn such_a_program_moves() {
+    moves(&rig(), INHERITED_EPOLL);
 }
 
 /// Its user could not ask for that priority, and a target raises none on another node's word.

@@ -150,3 +150,27 @@ int main(void) {
     compile(&rig, "readers", READERS);
     holds_under_moves(&rig, "./readers", 60);
 }
+
+/// Expected to fail: only a frame on the stack shows the reading, and a stale one looks the same.
+#[test]
+#[should_panic(expected = "it has moved")]
+fn a_move_waits_for_a_handler_that_has_interrupted_the_reading_of_a_clock() {
+    const PROGRAM: &str = r#"
+#include <sys/auxv.h>
+static volatile int was_caught;
+static void handle(int signal, siginfo_t *info, void *context) {
+    if (((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] - getauxval(AT_SYSINFO_EHDR) < 8192 && !was_caught++)
+        ualarm(0, 0), write(1, "caught\n", 7), getchar();
+}
+int main(void) {
+    sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = handle, .sa_flags = SA_SIGINFO}, 0);
+    for (ualarm(1000, 1000); !was_caught;) clock_gettime(CLOCK_MONOTONIC_COARSE, &(struct timespec){0});
+}"#;
+    let rig = open_to_all();
+    compile(&rig, "reader", PROGRAM);
+    let mut job = rig.start("", "./reader");
+    assert_eq!(job.read_line(), "caught");
+    let moved = rig.command(&rig.move_command("./reader")).output().unwrap();
+    job.finish().expect(0, &[]);
+    assert!(!moved.status.success(), "it has moved");
+}
