@@ -13,6 +13,14 @@ so the twin lacked read-only pages, flags, or the new break.
 
 **Cost.** The last stop reads `smaps` again if a thread has ended since the last round.
 
+With all the fixes of this table, `scripts/bench-freeze` gave these medians in ms, in three runs of each build in turn. That was a release build without LTO, on a quiet AMD EPYC with 32 cores.
+
+| | at `9078b33a` | after |
+| --- | --: | --: |
+| gzip, frozen | 5.3 to 5.8 | 5.5 to 5.9 |
+| 1 GiB, frozen | 8.7 to 11.3 | 9.4 to 10.9 |
+| 1 GiB, earlier stops | 6.8 to 7.8 | 7.1 to 8.1 |
+
 ## Every shortcut of the last stop
 
 | it skips | now |

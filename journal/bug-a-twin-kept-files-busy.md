@@ -10,6 +10,10 @@ Giving the twin those only in the last stop was not enough, as the test showed. 
 
 **Fix.** A twin gets its executable and its writable shared mappings last. If the program runs or may write a shared file, two wardens on one machine also meet, as they do to hand over locks, and the copy that goes on waits for the other to end.
 
-**Test.** `ways::rounds::no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of`, which failed in every run without the fix, and with only its first half.
+At first every such program waited before it ran again. `scripts/bench-freeze`, whose Python was in a shared path, then saw a heap of 1 GiB stand still for 133 to 171 ms in place of 9 to 11: the kernel frees a program's memory before it lets go of its files.
+But nobody in a stage can expect to write the file that its first process runs. If that is all, only the news of the stage's end now waits.
 
-**Cost.** On one machine, such a program is held for that much longer. One that runs from `--same-paths` and writes only to its streams and `$TMPDIR` is not, nor is any that goes to another machine.
+**Test.** `ways::rounds::no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of`, which failed in every run without the fix, and with only its first half. `nor_the_file_of_a_first_process_that_has_ended` is beside it.
+
+**Cost.** On one machine, a stage that has a shared file open for writing, or whose later processes run shared files, is held for about 10 ms longer, and for over 0.1 s more for each GiB.
+The freeze that `move` reports ends with the commit, and leaves that out. No stage that goes to another machine waits.

@@ -57,8 +57,10 @@ pub(super) struct Holdings {
     pub copies: BTreeSet<PathBuf>,
     /// Files that are open or mapped for writing, and that may be.
     pub written: BTreeSet<PathBuf>,
-    /// It runs a shared file or may write one, which keeps others from doing the reverse.
-    pub keeps_files_busy: bool,
+    /// It may write a shared file, which nobody can run meanwhile.
+    pub writes_shared_file: bool,
+    /// The shared files that its processes run, which nobody can write meanwhile.
+    pub shared_programs: BTreeMap<i32, PathBuf>,
     /// It has files in `TMPDIR`, with or without a name.
     pub uses_tmpdir: bool,
     /// The highest inode number of those that are open.
@@ -189,9 +191,10 @@ impl Rules<'_> {
             return Ok(Some(only_here("works in", &directory)));
         }
         let program = fs::read_link(process.join("exe"))?;
-        held.keeps_files_busy |= self.paths.is_shared(&program)
-            && !self.paths.is_same(&program)
-            && !self.is_own(&program);
+        if self.paths.is_shared(&program) && !self.paths.is_same(&program) && !self.is_own(&program)
+        {
+            held.shared_programs.insert(pid, program);
+        }
         let maps = fs::read(process.join("maps"))?;
         Ok(Mapping::all_in(&maps).find_map(|it| self.judge_mapping(process, &it, held)))
     }
@@ -411,7 +414,7 @@ impl Rules<'_> {
         }
         if self.is_own(path) || self.paths.is_shared(path) {
             held.written.extend(writes.then(|| path.into()));
-            held.keeps_files_busy |= writes && !self.is_own(path);
+            held.writes_shared_file |= writes && !self.is_own(path);
             return None;
         }
         held.copies.insert(path.into());

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::{
@@ -36,10 +36,16 @@ pub(super) struct Offer {
 pub(super) struct Venue {
     pub listener: OwnedFd,
     pub attempt: u64,
+    is_urgent: bool,
 }
 
 /// The other copy of the program, as the first process of its namespace, which is the last to end.
-pub(super) struct Twin(OwnedFd);
+pub(super) struct Twin {
+    init: OwnedFd,
+    /// The program must wait for that end. Otherwise only the news of its own end must, as the other has nothing
+    /// but the file that the first process runs. It takes over 0.1 s to end for each GiB.
+    pub is_urgent: bool,
+}
 
 impl Offer {
     /// `None` if the program has no such lock. It must be held, as it was when
@@ -72,8 +78,8 @@ impl Offer {
                 break caller;
             }
         };
-        let twin = meet(&target, wait)?;
-        self.files.iter().try_for_each(|file| send(&target, file.as_fd()))?;
+        let twin = meet(&target, true, wait)?;
+        self.files.iter().try_for_each(|file| target.send_now(&true, &[file.as_fd()]))?;
         Ok(twin)
     }
 }
@@ -87,24 +93,31 @@ pub(super) fn take(locks: &Locks, wait: &mut impl Wait) -> io::Result<(Twin, Vec
             locks.example.display()
         )));
     };
-    let twin = meet(&source, wait)?;
-    let files = locks.files.iter().map(|_| receive(&source, wait));
+    let twin = meet(&source, true, wait)?;
+    let files = locks.files.iter().map(|_| receive(&source, wait).map(|it| it.1));
     Ok((twin, files.collect::<io::Result<_>>()?))
 }
 
 impl Venue {
-    pub fn open(tree: &Tree, attempt: u64) -> io::Result<Self> {
-        listen_at(&Self::address(tree)).map(|listener| Self { listener, attempt })
+    /// `None` if the program keeps no shared file busy.
+    pub fn open(tree: &Tree, holdings: &Holdings, attempt: u64) -> io::Result<Option<Self>> {
+        let programs = &holdings.shared_programs;
+        let is_urgent = holdings.writes_shared_file
+            || programs.values().any(|it| Some(it) != programs.get(&tree.root));
+        if !is_urgent && programs.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(Self { listener: listen_at(&Self::address(tree))?, attempt, is_urgent }))
     }
 
     /// The target's side. `None` unless the source has opened one on this machine.
     pub fn visit(tree: &Tree, wait: &mut impl Wait) -> io::Result<Option<Twin>> {
-        call(&Self::address(tree))?.map(|source| meet(&source, wait)).transpose()
+        call(&Self::address(tree))?.map(|source| meet(&source, false, wait)).transpose()
     }
 
     /// `None` unless the target has come.
     pub fn greet(&self, wait: &mut impl Wait) -> Option<Twin> {
-        meet(&admit(&self.listener)?, wait).ok()
+        meet(&admit(&self.listener)?, self.is_urgent, wait).ok()
     }
 
     /// No other program with that pid has stopped in the same nanosecond.
@@ -116,24 +129,23 @@ impl Venue {
 impl Twin {
     /// Else the program could let go of a lock, and then find it still taken.
     pub fn outlive(self) {
-        let mut ended = [PollFd::new(&self.0, PollFlags::IN)];
+        let mut ended = [PollFd::new(&self.init, PollFlags::IN)];
         rustix::io::retry_on_intr(|| poll(&mut ended, Some(&TWIN_PATIENCE))).ok();
     }
 }
 
-fn meet(other: &Leash, wait: &mut impl Wait) -> io::Result<Twin> {
-    send(other, pidfd_open(Pid::INIT, PidfdFlags::empty())?.as_fd())?;
-    receive(other, wait).map(Twin)
+/// It is urgent if either side says so.
+fn meet(other: &Leash, is_urgent: bool, wait: &mut impl Wait) -> io::Result<Twin> {
+    other.send_now(&is_urgent, &[pidfd_open(Pid::INIT, PidfdFlags::empty())?.as_fd()])?;
+    receive(other, wait).map(|(says_so, init)| Twin { init, is_urgent: is_urgent || says_so })
 }
 
-fn send(to: &Leash, file: BorrowedFd) -> io::Result<()> {
-    to.send_now(&true, &[file])
-}
-
-fn receive(from: &Leash, wait: &mut impl Wait) -> io::Result<OwnedFd> {
+fn receive(from: &Leash, wait: &mut impl Wait) -> io::Result<(bool, OwnedFd)> {
     loop {
         match from.receive::<bool>()? {
-            Some((_, mut files)) => return Ok(files.pop().ok_or(rustix::io::Errno::MFILE)?),
+            Some((word, mut files)) => {
+                return Ok((word, files.pop().ok_or(rustix::io::Errno::MFILE)?));
+            }
             None => wait.until(from.as_fd(), PollFlags::IN)?,
         }
     }

@@ -130,6 +130,30 @@ while not select.select([0], [], [], 0)[0]:
     holds_under_moves(&rig, "/usr/bin/python3 build.py", 30);
 }
 
+/// It ends as soon as it finds itself moved. Only the old copy has the page tables for its zeroes to give back.
+#[test]
+fn nor_the_file_of_a_first_process_that_has_ended() {
+    const PROGRAM: &str = r#"
+#include <sys/mman.h>
+int main(void) {
+    char first[99] = "", now[99] = "";
+    char *zeroes = mmap(0, 4L << 30, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    madvise(zeroes, 4L << 30, MADV_NOHUGEPAGE), madvise(zeroes, 4L << 30, MADV_POPULATE_READ);
+    readlink("/proc/self/ns/pid", first, 98);
+    do usleep(100), readlink("/proc/self/ns/pid", now, 98);
+    while (!strcmp(first, now));
+}"#;
+    let rig = open_to_all();
+    compile(&rig, "program", PROGRAM);
+    for _ in 0..3 {
+        rig.ok("run --churn 50 ./program");
+        // Opening it for writing could keep it busy in a child that another test has just forked.
+        let mut write = Command::new("dd");
+        write.args(["if=/dev/null", "of=program", "conv=notrunc", "status=none"]);
+        assert!(write.current_dir(rig.path()).status().unwrap().success());
+    }
+}
+
 /// Some moves find a thread between reading the machine's clock and adding its own offset.
 #[test]
 fn a_clock_that_is_being_read_as_the_program_stops_does_not_go_back() {
