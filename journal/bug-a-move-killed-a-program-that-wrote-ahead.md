@@ -8,6 +8,7 @@
 
 **Fix.** It also looks for one as each call begins, once that is in the journal. A first try answered before the journal had it, and the successor then refused the move for not repeating its calls.
 A second answered without reading the socket. That passed the test, whose program filled the socket and so read it, but not the first case, whose program is slower. The test's program now pauses.
+A third also answered between two steps, where the program cannot be saved, so moves were refused as "waiting outside a step". The audit's round `mid-move-crash` showed that.
 
 **Test.** `security::fan_in::a_program_that_writes_ahead_to_many_streams_outlives_a_move`.
 

@@ -312,7 +312,7 @@ impl Session {
             return result;
         }
         // Calls that never wait would otherwise go on without end, and a frozen process gets no replies.
-        self.heed_move();
+        self.heed_move_in_step();
         let result = operation.await;
         self.link.lock().journal.iter_mut().for_each(|journal| journal.end(&result));
         result

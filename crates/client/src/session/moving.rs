@@ -46,6 +46,7 @@ thread_local! {
     /// Only on the thread that runs the steps, and not while it is in use.
     static SAVER: RefCell<Option<Saver>> = const { RefCell::new(None) };
     static DROPPED: RefCell<Vec<u64>> = const { RefCell::new(Vec::new()) };
+    static IS_IN_STEP: Cell<bool> = const { Cell::new(false) };
     static NEWS_SEEN: Cell<u64> = const { Cell::new(0) };
 }
 
@@ -84,6 +85,7 @@ impl Session {
     }
 
     pub fn on_step_ended(&self) -> Result<()> {
+        IS_IN_STEP.set(false);
         self.release_dropped();
         if self.is_arriving() { Err(self.refuse(DIVERGED)) } else { self.link.lock().books.check() }
     }
@@ -92,9 +94,17 @@ impl Session {
         let inherited = self.inherited.load(Ordering::Relaxed);
         self.link.lock().journal.iter_mut().for_each(|journal| journal.begin_step(inherited));
         self.heed_move();
+        IS_IN_STEP.set(true);
     }
 
-    pub(super) fn heed_move(&self) {
+    /// Between two steps the program cannot be saved, so to answer there would only refuse the move.
+    pub(super) fn heed_move_in_step(&self) {
+        if IS_IN_STEP.get() {
+            self.heed_move();
+        }
+    }
+
+    fn heed_move(&self) {
         let mut state = self.link.lock();
         // A program that has not had to wait has not heard of a move.
         if self.link.news.load(Ordering::Relaxed) == NEWS_SEEN.get() {
