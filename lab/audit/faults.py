@@ -17,8 +17,8 @@ LONG = 6.5
 BRIEF = 1.2
 #: Where a move stands after each turn that its source and its target are given.
 PHASES = ("restored", "sealed", "prepared", "committed", "running")
-#: A source that has sent less than this to a stopped target is waiting neither for room nor for a word.
-_BYTES_A_TURN = 60_000
+#: A seal of some MiB needs a few turns. After this many, its move must have been called off.
+_SEALING_TURNS_MAX = 20
 
 
 class Nemesis:
@@ -255,6 +255,7 @@ def _advance_moves(it, source, target, phase):
             it.mover.move(actor, node, source)
     actors = [actor for actor, _ in chosen if actor in it.mover.actors_on(source)]
     it.record.raise_flag("gate")
+    log_start = os.path.getsize(it.machines.log(target))
     for actor in actors:
         it.record.raise_flag(f"gated-{actor}")
         threading.Thread(target=it.mover.move, args=(actor, source, target), daemon=True).start()
@@ -266,20 +267,25 @@ def _advance_moves(it, source, target, phase):
     time.sleep(0.15)
     running, stopped = target, source
     for turn in PHASES[1 : PHASES.index(phase) + 1]:
-        if turn == "prepared":
-            move["lags"] = not _finish_sealing(it, source, target)
         running, stopped = stopped, running
         _give_turn(it, running, stopped)
+        if turn == "prepared":
+            move["lags"] = not _finish_sealing(it, move, log_start)
     return move, stopped
 
 
-def _finish_sealing(it, source, target):
-    """A large seal crosses in several turns. Returns whether all of it has left the source."""
-    for _ in range(5):
-        if it.machines.bytes_unread(source, target) < _BYTES_A_TURN:
+def _finish_sealing(it, move, log_start):
+    """A large seal crosses in several turns. Returns whether the target says that it holds every process."""
+    source, target = move["source"], move["target"]
+    for turns in range(_SEALING_TURNS_MAX):
+        move["further_turns"] = turns
+        with open(it.machines.log(target), errors="replace") as log:
+            log.seek(log_start)
+            said = log.read()
+        if all(f"Move({it.mover.process_of(actor)}, Prepared)" in said for actor in move["actors"]):
             return True
-        _give_turn(it, target, source)
         _give_turn(it, source, target)
+        _give_turn(it, target, source)
     return False
 
 

@@ -167,16 +167,6 @@ class Machines:
     def await_idle(self, node):
         wait_until(lambda: self._state(node) == "S", 0.2, 0.0005)
 
-    def bytes_unread(self, source, target):
-        """What the source has written to the target, and the target has not yet taken from its kernel."""
-
-        def queued(column, local, peer):
-            command = ["ss", "--tcp", "--numeric", "--no-header", "src", ip(local), "dst", ip(peer)]
-            sockets = subprocess.run(command, check=True, capture_output=True, text=True).stdout
-            return sum(int(line.split()[column]) for line in sockets.splitlines())
-
-        return queued(2, source, target) + queued(1, target, source)
-
     def drop(self, pairs, only=None):
         """Drops packets from the first to the second of each pair of lists, all at once. Returns what to `heal`."""
         rules = [

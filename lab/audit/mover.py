@@ -33,6 +33,9 @@ class Mover(threading.Thread):
     def release(self, actor):
         self._busy[actor].release()
 
+    def process_of(self, actor):
+        return self._processes[actor]
+
     def actors_on(self, node):
         with contextlib.suppress(OSError):
             return [self._actors[it] for it in self._machines.control(node).processes() if it in self._actors]
