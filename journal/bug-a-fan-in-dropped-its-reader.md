@@ -6,7 +6,7 @@
 
 **Cause.** The core frees a read's bytes when it answers, which lets the next write in. The answer then lay in the client's encoder, where only the dropping of clients bounded it.
 
-**Fix.** Those bytes go back on the core's books, as queued bytes of the same account, so writers wait as for any slow reader. Nobody is dropped for being slow to take replies.
+**Fix.** Those bytes go back on the core's books, as queued bytes of the same account, so writers wait as for any slow reader. That covers the streams that are kept on the reader's node.
 
 | also considered | why not |
 | --- | --- |
@@ -16,6 +16,6 @@
 **Left.** The books hold back only writes into queues on this node. A client is still dropped when its user has twice `quota-memory` in replies, which takes some 32 large reads of shared streams that are kept elsewhere.
 An administrator's is dropped at the budget plus one largest reply for each descriptor. So is any client that stalls for 2 s in the middle of sending a large call while such calls are short of room.
 
-**Tests.** The first two of `security::fan_in`. With 9078b33a the writers got `Lost`.
+**Tests.** The first two of `security::fan_in`. With 9078b33a the writers got `Lost`. The third shows what is left, which a second independent test found on real nodes, and is expected to fail.
 
 **Cost.** None measured. A stalled reader can now use up its user's quota, as its queues always could.

@@ -28,7 +28,7 @@ The changes since cded3b4c have [a reading of their own](#the-changes-since-cded
 | --- | --- |
 | The lab's cut of TCP stops links of datagrams too; its wrong MTU is 1,000 bytes, not 1,400 | Accepted, as the old ones would cut nothing. An error is now owed from 600 bytes on. An MTU of 1,400 has one test, and no campaign. |
 | The audit's filters | **They had not followed; fixed.** They cut no link of datagrams. Its wrong MTU dropped nothing even on TCP, as it first set the MTU to its own limit. One round of each of the four plots now passes. |
-| The audit's aim at a large seal | **Open.** `bytes_unread` asks about TCP, so on datagrams a fault may strike before the seal has left. |
+| The audit's aim at a large seal | `bytes_unread` asked about TCP, so on datagrams a fault could strike before the seal had left. [Mended since](bug-the-audit-struck-a-move-too-early.md). |
 | The lab's wire has a high priority | Accepted. It now adds the delay that it records. |
 | A simulated query ends a second after it was asked | Accepted. The real client waits 1.1 s. |
 | Simulated lifelines send what has waited at once | Accepted, as TCP does. |

@@ -198,6 +198,15 @@ impl Drop for Running {
     }
 }
 
+/// Stands for the attribute, which this harness lacks, in a test that is expected to fail.
+pub fn should_panic(expected: &str, test: fn()) {
+    let panic = std::panic::catch_unwind(test).expect_err("this is fixed now");
+    let said = panic.downcast_ref::<String>().map(String::as_str);
+    if !said.or(panic.downcast_ref::<&str>().copied()).is_some_and(|it| it.contains(expected)) {
+        std::panic::resume_unwind(panic);
+    }
+}
+
 /// This binary, as one of the programs.
 pub fn role(name: &str) -> Command {
     let mut command = Command::new(std::env::current_exe().unwrap());

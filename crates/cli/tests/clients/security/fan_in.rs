@@ -12,16 +12,24 @@ use crate::hostile::{frame, hello};
 crate::tests! {
     a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte,
     so_does_an_administrators_whose_replies_pass_the_budget,
+    known_issue_one_whose_streams_are_kept_on_other_nodes_is_dropped,
     a_program_that_writes_ahead_to_many_streams_outlives_a_move,
 }
 
 fn a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte() {
-    let held = pauses_and_reads(&Rig::with(USERS), BOB, 40) >> 20;
+    let held = pauses_and_reads(&Rig::with(USERS), BOB, 40, false) >> 20;
     assert!(held < 128, "n0 held {held} MiB of his 160, at a quota of 64");
 }
 
 fn so_does_an_administrators_whose_replies_pass_the_budget() {
-    pauses_and_reads(&Rig::with(&format!("{USERS} --budget 64MiB")), ROOT, 24);
+    pauses_and_reads(&Rig::with(&format!("{USERS} --budget 64MiB")), ROOT, 24, false);
+}
+
+fn known_issue_one_whose_streams_are_kept_on_other_nodes_is_dropped() {
+    crate::rig::should_panic("it was dropped", || {
+        let held = pauses_and_reads(&Rig::with(USERS), BOB, 40, true) >> 20;
+        assert!(held < 128, "n0 held {held} MiB of his 160, at a quota of 64");
+    });
 }
 
 fn a_program_that_writes_ahead_to_many_streams_outlives_a_move() {
@@ -49,16 +57,18 @@ fn a_program_that_writes_ahead_to_many_streams_outlives_a_move() {
 
 /// It speaks the protocol itself, since the libraries take replies whenever they can. Returns how many
 /// bytes of them its node held during the pause.
-fn pauses_and_reads(rig: &Rig, user: User, streams: u64) -> u64 {
+fn pauses_and_reads(rig: &Rig, user: User, streams: u64, has_idle_sharers: bool) -> u64 {
     let mut reader = user.does(|| UnixStream::connect(rig.socket(0))).unwrap();
+    let await_reply = |it: &mut UnixStream| assert!(it.read(&mut [0; 4096]).unwrap() > 0);
     reader.write_all(&hello()).unwrap();
+    await_reply(&mut reader);
     let open = |index: u64| {
-        reader.write_all(&frame(Kind::OpenFifo, &[0], index.to_string().as_bytes())).unwrap();
-        let has_name =
-            || (ROOT.control(rig, 0).inboxes(PATIENCE).unwrap().len() as u64 > index).then_some(());
-        eventually("it is open", has_name);
         let writer = user.node(rig, 1 + index as usize % 2);
-        (writer.open_fifo(&index.to_string(), Direction::Write).unwrap(), writer)
+        let share = || writer.open_fifo(&index.to_string(), Direction::Read).unwrap();
+        let sharer = has_idle_sharers.then(share);
+        reader.write_all(&frame(Kind::OpenFifo, &[0], index.to_string().as_bytes())).unwrap();
+        await_reply(&mut reader);
+        (writer.open_fifo(&index.to_string(), Direction::Write).unwrap(), (writer, sharer))
     };
     let writers = Vec::from_iter((0..streams).map(open));
     for descriptor in 0..streams {
