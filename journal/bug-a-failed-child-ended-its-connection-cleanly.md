@@ -18,7 +18,7 @@ On a node that is not root, so did that of a child which crashed in its first se
 To count every failure in the kernel's accounts would have been less code. But each failed `grep` would then reset whichever healthy connections had just been closed.
 
 **What remains.** These end cleanly, as under a shell: the connection of another program that the server has started, if a signal such as `SIGTERM` ends that; and on a node that is not root, that of a child which is reaped before the warden looks,
-unless it crashed and Linux is 6.15 or later.
+unless it crashed and Linux is 6.15 or later. `sockets::servers::so_is_the_termination_of_another_program_that_serves_the_connection` shows the first, and is expected to fail.
 
 The test that held a failed child's end to be the kernel's is replaced by the first one above, which also runs helpers that fail or are killed beside a whole answer.
 

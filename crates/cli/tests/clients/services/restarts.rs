@@ -121,8 +121,11 @@ fn a_daemon_that_stays_away_is_a_reset_and_a_loss() {
     let (node, server) = (rig.node(1), TcpListener::bind("127.0.0.1:0").unwrap());
     let inside = node.dial("out", server.local_addr().unwrap()).unwrap();
     let (mut outside, _) = server.accept().unwrap();
+    let began = std::time::Instant::now();
     terminate(&rig, 0);
     assert_eq!(outside.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    // A known issue: the socket waits for a daemon that never comes, where an error may take five seconds.
+    assert!(began.elapsed().as_secs() >= 5, "it is fixed");
     assert_eq!(cause(inside.receive(1)), Cause::WriterLost);
 }
 

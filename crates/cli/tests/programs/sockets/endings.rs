@@ -193,3 +193,17 @@ fn a_tcp_server_is_reset_if_the_node_dies_before_its_anchor_has_the_connection()
     assert_eq!(ending, Err(io::ErrorKind::ConnectionReset));
     [mover, job].into_iter().for_each(|it| drop(it.finish()));
 }
+
+/// Expected to fail: only bytes of the server's own that lie unread can reset it.
+#[test]
+#[should_panic(expected = "it passed for a clean end")]
+fn a_unix_server_is_reset_if_its_clients_anchor_is_lost() {
+    let rig = cluster("--nodes 3");
+    let (job, server) = start_with(&rig, "", "pause()");
+    let left = rig.stage(CLIENT)["node"].as_str().unwrap().to_owned();
+    rig.ok(&rig.move_command(CLIENT));
+    rig.signal_node(&left, Signal::KILL);
+    let ending = io::read_to_string(server);
+    job.finish();
+    assert!(ending.is_err(), "it passed for a clean end");
+}

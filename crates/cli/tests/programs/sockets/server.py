@@ -41,6 +41,9 @@ def count_slowly(connection: socket.socket) -> None:
 def end(connection: socket.socket, how: str, number: int) -> None:
     connection.sendall(b"half")
     until(lambda: not os.path.exists(f"/proc/{os.getppid()}/fd/{connection.fileno()}"))
+    if how == "program":
+        os.set_inheritable(connection.fileno(), True)
+        os.execvp("sh", ["sh", "-c", f"kill -{number} $$"])
     if how == "signal":
         signal.signal(number, signal.SIG_DFL)
         os.kill(os.getpid(), number)

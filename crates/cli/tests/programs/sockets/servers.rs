@@ -207,6 +207,17 @@ fn so_is_its_failure_or_any_other_signal_also_on_a_node_that_is_not_root() {
     }
 }
 
+/// Expected to fail: nothing tells it from a helper that has none of the server's connections.
+#[test]
+#[should_panic(expected = "it passed for a clean end")]
+fn so_is_the_termination_of_another_program_that_serves_the_connection() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "forks");
+    let answer = io::read_to_string(service.call("end program 15"));
+    service.stop();
+    assert!(answer.is_err(), "it passed for a clean end");
+}
+
 /// The warden hears of such an exit, and must not wait for one that it has caused itself.
 #[test]
 fn a_server_moves_with_a_failed_child_and_one_that_cannot_start_says_so() {
