@@ -12,6 +12,12 @@ So the stage still moves among one machine's nodes. A server in the stage itself
 **Not built.** To dial later connections from the first machine would keep such a stage movable, but every machine that it has left would need a lasting anchor.
 To let it move and fail the later `connect` would turn a refused move into a failed program.
 
-**What remains.** A datagram that is sent without `connect` is not heard. Nor is any call where the filter could not be installed.
+**What a second independent test found.** At first any `connect` to a loopback address counted, but for datagrams to ports 0 and 53. glibc sorts addresses by connecting to each with the service's port, and clients try `::1` before their own server on 127.0.0.1.
+So a mere lookup pinned a stage. Now a call counts only if a socket outside the stage waits at that port.
+
+It also found that a signal can fail the resolver's own `connect`, which the preloaded library cannot repeat: 141 of 10,000 lookups failed under a timer of 0.2 ms, and none of 1,500 under one of 1 ms.
+That stays, and `sockets::local::no_signal_fails_a_lookup` is expected to fail. A filter sees no address. To report only the library's calls would bring the wrong answer back for every program that it does not reach.
+
+**What remains.** A port that only the packet filter forwards does not count. A datagram that is sent without `connect` is not heard. Nor is any call where the filter could not be installed.
 
 **Cost.** Such a stage holds up its machine's drain until it ends. Each `connect` of any stage waits for the warden, which was not measured.

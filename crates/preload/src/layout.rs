@@ -3,6 +3,9 @@
 /// Our FUSE files are known by this time of modification.
 pub const MARK_NANOSECONDS: u32 = 271_828_183;
 
+/// A `close` of this number, which no file can have, tells a server's warden the status in its second argument.
+pub const FAILURE_DESCRIPTOR: u32 = 0xd21f_71e0;
+
 /// A node finds each of the library's tables by the mark at its start.
 pub type Mark = [u8; 24];
 pub const MACHINE_MARK: Mark = *b"driftline devices\0\0\0\0\0\0\0";

@@ -14,6 +14,7 @@ mod next;
 
 mod clocks;
 mod dlsym;
+mod exits;
 mod file_log;
 #[macro_use]
 mod files;
@@ -40,6 +41,7 @@ use core::ffi::c_char;
 static CONSTRUCTOR: extern "C" fn() = {
     extern "C" fn begin() {
         clocks::follow_forks();
+        exits::begin();
         file_log::read_settings();
         size_limit::read();
         #[cfg(target_arch = "x86_64")]

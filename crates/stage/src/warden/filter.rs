@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::OnceLock;
 
-use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JGT, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, sock_filter};
+use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, sock_filter};
 use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
@@ -26,9 +26,6 @@ use crate::leash::Leash;
 use crate::socket_calls::readiness;
 
 const ARCHITECTURE: u32 = if cfg!(target_arch = "aarch64") { 0xc000_00b7 } else { 0xc000_003e };
-
-/// The length of the C library's `_exit`.
-const EXIT_BYTES_MAX: u64 = 256;
 
 /// How many filters a program has that has added none, once it has ours.
 static FILTERS: OnceLock<u32> = OnceLock::new();
@@ -50,9 +47,8 @@ pub(super) enum When {
     IsNotNull(usize),
     /// The number is that of a call of 32-bit programs, which no other rule applies to.
     Is32Bit,
-    /// The first argument has any of these bits, and the call is not one that the warden would be waiting for:
-    /// the exit of its child that could not start, or one that it has a twin make.
-    IsProgramsWith(u32),
+    /// Unless it is one that the warden has a twin make, and waits for.
+    IsNoTwins,
 }
 
 /// Where the calls are heard.
@@ -159,21 +155,10 @@ fn program(rules: &[Rule]) -> Vec<sock_filter> {
             When::HasAnyOf(index, bits) => {
                 vec![argument(index), step(BPF_JMP | BPF_JSET, bits, 0, 1)]
             }
-            When::IsProgramsWith(bits) => {
-                let exit = libc::_exit as *const () as u64;
+            When::IsNoTwins => {
                 let place = offset_of!(libc::seccomp_data, instruction_pointer);
-                let mut steps = vec![argument(0), step(BPF_JMP | BPF_JSET, bits, 0, 1)];
-                for code in [exit..exit + EXIT_BYTES_MAX, driftline_twin::puppets::ROOM] {
-                    let outside = [
-                        load(place + size_of::<u32>()),
-                        skip((code.start >> 32) as u32, 0, 3),
-                        load(place),
-                        step(BPF_JMP | BPF_JGE, code.start as u32, 0, 1),
-                        step(BPF_JMP | BPF_JGT, code.end as u32, 0, steps.len() + 1),
-                    ];
-                    steps.splice(..0, outside);
-                }
-                steps
+                let room = (driftline_twin::puppets::ROOM.start >> 32) as u32;
+                vec![load(place + size_of::<u32>()), skip(room, 1, 0)]
             }
             When::IsNotNull(index) => {
                 vec![argument(index), skip(0, 0, 2), half(index, 1), skip(0, 1, 0)]

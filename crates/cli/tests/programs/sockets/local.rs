@@ -46,6 +46,8 @@ fn a_stage_that_has_called_its_machines_own_server_moves_only_where_that_is_the_
         ("socket.socket(socket.AF_UNIX).connect('it.sock')", None),
         ("socket.create_connection(('10.9.0.1', 7000)).close()", None),
         ("socket.getaddrinfo('localhost', None)", None),
+        ("socket.getaddrinfo(None, 7000, flags=socket.AI_PASSIVE)", None),
+        ("socket.socket().connect_ex(('127.0.0.1', 7002))", None),
         (own, None),
     ] {
         rig.write(
@@ -70,4 +72,35 @@ fn a_stage_that_has_called_its_machines_own_server_moves_only_where_that_is_the_
     for process in rig.processes() {
         rustix::process::kill_process(process.pid, rustix::process::Signal::KILL).ok();
     }
+}
+
+/// Expected to fail: the resolver makes its own `connect`, which the filter reports and nothing repeats.
+#[test]
+#[should_panic(expected = "a signal has failed a lookup")]
+fn no_signal_fails_a_lookup() {
+    const PROGRAM: &str = r#"
+#include <resolv.h>
+static void tick(int signal) {}
+int main(void) {
+    unsigned char packet[512];
+    struct sockaddr_in server = {AF_INET, htons(5300), {htonl(INADDR_LOOPBACK)}}, asker;
+    int served = socket(AF_INET, SOCK_DGRAM, 0), size = sizeof asker, count;
+    bind(served, (void *)&server, sizeof server);
+    int child = fork();
+    while (!child && (count = recvfrom(served, packet, 512, 0, (void *)&asker, &size)) > 0)
+        packet[2] |= 0x80, packet[3] = 0x83, sendto(served, packet, count, 0, (void *)&asker, size);
+    res_init(), _res.nsaddr_list[0] = server, _res.nscount = _res.retry = 1;
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, 0), ualarm(100, 100);
+    for (count = 0; count < 100000; count++) {
+        int length = res_mkquery(QUERY, "example.test", C_IN, T_A, 0, 0, 0, packet, 256);
+        if (res_send(packet, length, packet + 256, 256) < 0) break;
+    }
+    kill(child, SIGKILL);
+    printf("%d\n", count);
+}
+"#;
+    let rig = Rig::new();
+    crate::signals::compile_with(&rig, "lookups", PROGRAM, &["-lresolv"]);
+    let answered = rig.start("", "./lookups").finish().expect(0, &[]);
+    assert_eq!(answered, "100000\n", "a signal has failed a lookup");
 }

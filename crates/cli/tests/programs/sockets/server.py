@@ -1,6 +1,7 @@
 """A worker for `serve --port 80`. The first line of each connection says what to do with it."""
 
 import contextlib
+import ctypes
 import os
 import select
 import signal
@@ -41,12 +42,11 @@ def count_slowly(connection: socket.socket) -> None:
 def end(connection: socket.socket, how: str, number: int) -> None:
     connection.sendall(b"half")
     until(lambda: not os.path.exists(f"/proc/{os.getppid()}/fd/{connection.fileno()}"))
-    if how == "program":
-        os.set_inheritable(connection.fileno(), True)
-        os.execvp("sh", ["sh", "-c", f"kill -{number} $$"])
     if how == "signal":
         signal.signal(number, signal.SIG_DFL)
         os.kill(os.getpid(), number)
+    if how == "return":
+        ctypes.CDLL(None).exit(number)
     os._exit(number)
 
 
@@ -54,6 +54,9 @@ def run_helpers(connection: socket.socket) -> None:
     """Programs that fail or are ended, whether or not they have the connection, and a whole answer."""
     assert subprocess.call(["false"], stdout=connection) == 1
     assert subprocess.call(["sh", "-c", "kill $$"]) == -signal.SIGTERM
+    if (child := os.fork()) == 0:
+        os.kill(os.getpid(), signal.SIGTERM)
+    assert os.waitpid(child, 0)[1] == signal.SIGTERM
     connection.sendall(b"whole")
 
 

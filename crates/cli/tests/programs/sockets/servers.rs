@@ -185,9 +185,9 @@ fn so_is_that_of_a_child_which_has_lived_for_one_connection() {
 }
 
 #[test]
-fn so_is_its_failure_or_any_other_signal_also_on_a_node_that_is_not_root() {
+fn so_is_its_failure_also_on_a_node_that_is_not_root() {
     let as_user = || Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
-    let by_root: &[&str] = &["exit 1", "signal 15", "signal 13"];
+    let by_root: &[&str] = &["exit 1", "return 2", "signal 6"];
     for (start, ends) in [(rig as fn() -> Rig, by_root), (as_user, &["exit 1", "signal 11"])] {
         let (rig, flags) =
             (start(), "--listen 127.0.0.1:0 --port 80 --workers 1 --buffered-writes");
@@ -207,18 +207,47 @@ fn so_is_its_failure_or_any_other_signal_also_on_a_node_that_is_not_root() {
     }
 }
 
+#[test]
+fn no_signal_keeps_a_failing_child_from_exiting_or_its_connection_from_being_reset() {
+    const SERVER: &str = r#"
+#include <netinet/in.h>
+static void tick(int signal) {}
+int main(void) {
+    int listener = socket(AF_INET, SOCK_STREAM, 0), told[2];
+    struct sockaddr_in address = {AF_INET, htons(80)};
+    if (bind(listener, (void *)&address, sizeof address) || listen(listener, 9) || pipe(told)) return 1;
+    for (char byte;; wait(0)) {
+        int client = accept(listener, 0, 0);
+        if (!fork()) {
+            read(told[0], &byte, 1);
+            sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, 0), ualarm(100, 100);
+            exit(3);
+        }
+        close(client), write(told[1], "x", 1);
+    }
+}
+"#;
+    let rig = rig();
+    crate::signals::compile(&rig, "failing", SERVER);
+    let service = Service::start(&rig, "--listen 127.0.0.1:0 --port 80 --workers 1", "./failing");
+    for round in 0..300 {
+        let ending = TcpStream::connect(&service.1).and_then(io::read_to_string);
+        assert_eq!(ending.map_err(|it| it.kind()), Err(ErrorKind::ConnectionReset), "{round}");
+    }
+    service.stop();
+}
+
 /// Expected to fail: nothing tells it from a helper that has none of the server's connections.
 #[test]
 #[should_panic(expected = "it passed for a clean end")]
-fn so_is_the_termination_of_another_program_that_serves_the_connection() {
+fn so_is_the_termination_of_such_a_child() {
     let rig = rig();
     let service = Service::of_one(&rig, "forks");
-    let answer = io::read_to_string(service.call("end program 15"));
+    let answer = io::read_to_string(service.call("end signal 15"));
     service.stop();
     assert!(answer.is_err(), "it passed for a clean end");
 }
 
-/// The warden hears of such an exit, and must not wait for one that it has caused itself.
 #[test]
 fn a_server_moves_with_a_failed_child_and_one_that_cannot_start_says_so() {
     let rig = rig();

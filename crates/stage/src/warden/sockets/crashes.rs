@@ -1,7 +1,7 @@
 //! Noticing that one of a program's processes has crashed or failed, as a server's worker may while its master goes on.
 //!
-//! The kernel closes its connections as if it had finished, and only its parent is told otherwise. An exit with a
-//! failure is heard through the filter, while the process still has them. A death by a signal is not. But just
+//! The kernel closes its connections as if it had finished, and only its parent is told otherwise. The preloaded
+//! library announces an exit with a failure, while the process still has them. Nothing announces a crash. But just
 //! before the closes the kernel adds to the accounts of the stage's pid namespace, if root has asked it to keep
 //! those. A node that is not root can only look at each process as it exits, or since Linux 6.15 afterwards.
 
@@ -20,6 +20,7 @@ use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
 
 use super::queue::has_shut_writing;
 use crate::leash::{Connections, FromWarden, SocketNews};
+use crate::preload::layout::FAILURE_DESCRIPTOR;
 use crate::socket_calls::Ends;
 use crate::warden::Warden;
 use crate::warden::cell::{self, Cell};
@@ -44,8 +45,6 @@ const PIDFD_INFO_EXIT: i32 = 8;
 const RECORD_BYTES: usize = 64;
 const STATUS_PLACE: usize = 4;
 const OLD_STATUS_PLACE: usize = 32;
-/// In a record's first byte: the process has begun no other program since its fork.
-const AFORK: u8 = 1;
 /// A process that exits frees its memory before it closes its files.
 const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 /// A crash can be seen before it is in the accounts, and is to be reported once.
@@ -54,8 +53,8 @@ const LOOKS_MAX: usize = 2;
 /// The calls that `note_process` is to hear. A child of the GNU C library's `fork` begins with the second, and so
 /// is followed before it can crash.
 pub(super) fn rules() -> impl Iterator<Item = Rule> {
-    let birth = (libc::SYS_set_robust_list, When::IsProgramsWith(u32::MAX));
-    let failure = (libc::SYS_exit_group, When::IsProgramsWith(0xff));
+    let birth = (libc::SYS_set_robust_list, When::IsNoTwins);
+    let failure = (libc::SYS_close, When::Is(0, FAILURE_DESCRIPTOR));
     [failure].into_iter().chain((!geteuid().is_root()).then_some(birth))
 }
 
@@ -105,8 +104,8 @@ impl Crashes {
         self.follow_new(cell)?;
         let mut has_crashed = false;
         for (&pid, file) in &mut self.processes {
-            if let Some((status, is_fork)) = file.as_ref().and_then(|file| exit_status(pid, file)) {
-                has_crashed |= is_crash(status, is_fork);
+            if let Some(status) = file.as_ref().and_then(|file| exit_status(pid, file)) {
+                has_crashed |= is_crash(status);
                 file.take().map(|file| epoll::delete(&self.exits, file));
             }
         }
@@ -115,7 +114,7 @@ impl Crashes {
         while accounts.read_exact_at(&mut record, *offset).is_ok() {
             *offset += RECORD_BYTES as u64;
             let place = if record[1] == 3 { STATUS_PLACE } else { OLD_STATUS_PLACE };
-            has_crashed |= is_crash((&record[place..]).get_i32_ne(), record[0] & AFORK != 0);
+            has_crashed |= is_crash((&record[place..]).get_i32_ne());
         }
         if *offset > was {
             fallocate(
@@ -132,7 +131,7 @@ impl Crashes {
 impl Warden {
     /// The thread waits in one of the calls of the `rules`.
     pub(super) fn note_process(&mut self, call: &Call) -> io::Result<()> {
-        if call.number != libc::SYS_exit_group {
+        if call.number != libc::SYS_close || call.arguments[1] == 0 {
             return self.sockets.crashes.iter_mut().try_for_each(|it| it.follow_new(&self.cell));
         }
         let Some(failing) = call.thread.first() else { return Ok(()) };
@@ -175,10 +174,9 @@ impl AsFd for Crashes {
     }
 }
 
-/// A server ends the other programs that it has started by such signals as `SIGTERM` and `SIGPIPE` all the time, and
-/// they have none of its connections. A fork of itself has.
-fn is_crash(status: i32, is_fork: bool) -> bool {
-    libc::WIFSIGNALED(status) && (is_fork || SIGNALS.contains(&libc::WTERMSIG(status)))
+/// A healthy server ends its helpers by such signals as `SIGTERM` and `SIGPIPE` all the time.
+fn is_crash(status: i32) -> bool {
+    libc::WIFSIGNALED(status) && SIGNALS.contains(&libc::WTERMSIG(status))
 }
 
 /// The warden must be in a pid namespace of the stage's own.
@@ -207,20 +205,17 @@ fn follow(pid: i32, exits: &OwnedFd) -> Option<OwnedFd> {
     Some(file)
 }
 
-/// `None` until the process has begun to exit, and zero if it is too late to tell. Also says whether it is known to
-/// have begun no other program since its fork.
-fn exit_status(pid: i32, file: &OwnedFd) -> Option<(i32, bool)> {
+/// `None` until the process has begun to exit, and zero if it is too late to tell.
+fn exit_status(pid: i32, file: &OwnedFd) -> Option<i32> {
     let stat = Thread(pid).text("stat");
     let fields = Vec::from_iter(stat.rsplit(')').next()?.split_whitespace());
     if let (Some(flags), Some(status)) = (fields.get(6), fields.get(49)) {
-        let flags: u32 = flags.parse().ok()?;
-        let [is_exiting, is_fork] =
-            [libc::PF_EXITING, libc::PF_FORKNOEXEC].map(|it| flags & it as u32 != 0);
-        return is_exiting.then(|| (status.parse().unwrap_or(0), is_fork));
+        let is_exiting = flags.parse::<u32>().ok()? & libc::PF_EXITING as u32 != 0;
+        return is_exiting.then(|| status.parse().unwrap_or(0));
     }
     let mut info = [0; 16];
     info[0] = PIDFD_INFO_EXIT;
     // SAFETY: the kernel reads and writes as many bytes as the request says, which is all of these.
     unsafe { libc::ioctl(file.as_raw_fd(), PIDFD_GET_INFO, &raw mut info) };
-    Some((info[15], false))
+    Some(info[15])
 }

@@ -3,8 +3,9 @@
 //! Those are `localhost`, abstract names and Unix paths. The program may call again at any time, and count on what
 //! it has stored there. So it moves only to nodes where they mean the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
+use std::io::{BufRead, BufReader};
 use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
@@ -12,6 +13,7 @@ use std::os::unix::net::UnixDatagram;
 use std::path::Path;
 use std::{fs, io};
 
+use rustix::fs::fstat;
 use rustix::net::SocketType;
 use rustix::net::sockopt::socket_type;
 use serde::{Deserialize, Serialize};
@@ -23,9 +25,9 @@ use crate::socket_calls::network_of;
 use crate::warden::Warden;
 use crate::warden::filter::Call;
 
-/// The C library connects datagram sockets to these, to sort addresses and to look names up.
-const PORTS_OF_THE_LIBRARY: [u16; 2] = [0, 53];
-/// It also asks this server, which gives it a file, and so is none of those that `contacts` overlooks.
+/// The C library's, for any program.
+const NAME_SERVERS_PORT: u16 = 53;
+/// It asks this server, which gives it a file, and so is none of those that `contacts` overlooks.
 const NAME_CACHE: &str = "/run/nscd";
 
 /// It moves with the program.
@@ -59,13 +61,13 @@ impl Warden {
             Name::Ip(_) | Name::Abstract(_) => None,
         };
         let (socket, network) = (call.socket()?, own_network().ok()?);
-        let is_lookup = matches!(name, Name::Ip(it) if PORTS_OF_THE_LIBRARY.contains(&it.port()))
-            && socket_type(&socket) == Ok(SocketType::DGRAM);
         let is_own = || {
             let mut all = self.cell.processes().into_iter().flatten().flat_map(sockets_of);
             all.any(|it| serves(&it, &socket, &name))
         };
-        if is_lookup || directory.is_none() && network_of(&socket) != network || is_own() {
+        let is_vacant =
+            || matches!(name, Name::Ip(it) if !has_server(it.port(), &socket, self.own_sockets()));
+        if directory.is_none() && network_of(&socket) != network || is_own() || is_vacant() {
             return None;
         }
         let known = &mut self.sockets.local;
@@ -98,9 +100,35 @@ impl Warden {
         Ok(())
     }
 
+    /// By their inodes.
+    fn own_sockets(&self) -> BTreeSet<u64> {
+        let all = self.cell.processes().into_iter().flatten().flat_map(sockets_of);
+        all.filter_map(|it| Some(fstat(it).ok()?.st_ino)).collect()
+    }
+
     fn identify(&self, directory: &Path) -> Option<(u64, u64)> {
         self.user.with_file_rights(|| directory.metadata().ok()).map(|it| (it.dev(), it.ino()))
     }
+}
+
+/// Whether any socket but the program's `own` waits for such callers at this port. Clients try `::1` first, or wait
+/// for a server that they have started, and the C library connects to addresses only to sort them.
+fn has_server(port: u16, caller: &OwnedFd, own: BTreeSet<u64>) -> bool {
+    let is_stream = socket_type(caller) == Ok(SocketType::STREAM);
+    let (tables, waits) = if is_stream { (["tcp", "tcp6"], "0A") } else { (["udp", "udp6"], "07") };
+    let port_as_shown = format!(":{port:04X}");
+    let has_one = |table: &str| {
+        let file = fs::File::open(format!("/proc/self/net/{table}"));
+        let lines = file
+            .into_iter()
+            .flat_map(|it| BufReader::new(it).lines().skip(1).map_while(Result::ok));
+        let rows = lines.map(|it| Vec::from_iter(it.split_whitespace().map(String::from)));
+        // The listeners come first.
+        let mut rows = rows.take_while(|it| it.len() > 9 && (!is_stream || it[3] == waits));
+        let is_own = |inode: &str| inode.parse().is_ok_and(|it| own.contains(&it));
+        rows.any(|it| it[3] == waits && it[1].ends_with(&port_as_shown) && !is_own(&it[9]))
+    };
+    (is_stream || port != NAME_SERVERS_PORT) && tables.into_iter().any(has_one)
 }
 
 /// Whether `own` is the socket that `caller` reaches at `name`.

@@ -342,7 +342,7 @@ impl Warden {
             return None;
         } else if crashes::rules().any(|it| it.0 == call.number) {
             is_programs.then(|| self.note_process(call));
-            return None;
+            return (call.number == libc::SYS_close).then_some(Ok(()));
         }
         let is_ours = call.number != libc::SYS_socket
             && self.user.confined_ids().is_none_or(|ids| call.has_only(ids));
