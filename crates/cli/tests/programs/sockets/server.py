@@ -69,6 +69,14 @@ def keep(connection: socket.socket) -> None:
     time.sleep(600)
 
 
+def fill(connection: socket.socket) -> None:
+    """Closes it with its last bytes still unsent."""
+    while select.select([], [connection], [], 0.5)[1]:
+        connection.send(bytes(50_000), socket.MSG_DONTWAIT)
+    connection.close()
+    os.mkdir("filled")
+
+
 def sink(connection: socket.socket) -> None:
     connection.shutdown(socket.SHUT_WR)
     until(lambda: os.path.exists("scaled"))
@@ -103,6 +111,8 @@ def serve(connection: socket.socket, order: str) -> None:
             run_helpers(connection)
         elif order == "sink":
             sink(connection)
+        elif order == "fill":
+            fill(connection)
         elif order == "keep":
             keep(connection)
         elif order == "count":

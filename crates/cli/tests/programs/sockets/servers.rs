@@ -263,6 +263,17 @@ fn a_server_moves_with_a_failed_child_and_one_that_cannot_start_says_so() {
     assert!(ended.status != 0 && ended.stderr.contains("No such file"), "{}", ended.stderr);
 }
 
+#[test]
+fn a_move_by_criu_takes_neither_a_zombie_nor_its_own_helpers_for_a_crash() {
+    let rig = Rig::by_criu();
+    let service = Service::of_one(&rig, "zombie");
+    let mut slow = service.call("fill");
+    eventually("it has closed it", || rig.path().join("filled").exists());
+    (0..2).for_each(|_| move_worker(&rig));
+    io::copy(&mut slow, &mut io::sink()).expect("a whole answer ends cleanly");
+    service.stop();
+}
+
 /// A client that has gone and a later one have the same address and port, as behind a balancer.
 #[test]
 fn a_move_gives_no_clients_bytes_to_an_earlier_connection() {

@@ -66,6 +66,8 @@ pub(super) struct Crashes {
     accounts: Option<(File, u64)>,
     /// Readable once one of them has exited.
     exits: OwnedFd,
+    /// The program is being restored. The accounts then have the tools' children, and its zombies are old news.
+    pub is_arriving: bool,
 }
 
 impl Crashes {
@@ -78,6 +80,7 @@ impl Crashes {
             last_pid: 0,
             accounts: keep_accounts().ok().map(|it| (it, 0)),
             exits,
+            is_arriving: false,
         })
     }
 
@@ -86,22 +89,36 @@ impl Crashes {
             let all = Vec::from_iter(cell.processes()?);
             self.processes.retain(|pid, file| file.is_some() || all.contains(pid));
             for pid in all {
-                self.processes.entry(pid).or_insert_with(|| follow(pid, &self.exits));
+                let is_old =
+                    || self.is_arriving && Pid::from_raw(pid).is_some_and(cell::is_exiting);
+                self.processes
+                    .entry(pid)
+                    .or_insert_with(|| if is_old() { None } else { follow(pid, &self.exits) });
             }
         }
         Ok(())
     }
 
     /// For the time in which the program was held. The tools that move it kill children of their own.
-    pub fn skip_accounts(&mut self) -> io::Result<()> {
+    fn skip_accounts(&mut self) -> io::Result<()> {
         self.accounts
             .iter_mut()
             .try_for_each(|(file, offset)| file.metadata().map(|it| *offset = it.len()))
     }
 
+    /// The program is about to go on, after a dump or an arrival.
+    pub fn resume(&mut self, cell: &Cell) -> io::Result<()> {
+        self.follow_new(cell)?;
+        self.is_arriving = false;
+        self.skip_accounts()
+    }
+
     /// Says whether one has crashed since the last look.
     pub fn look(&mut self, cell: &Cell) -> io::Result<bool> {
         self.follow_new(cell)?;
+        if self.is_arriving {
+            self.skip_accounts()?;
+        }
         let mut has_crashed = false;
         for (&pid, file) in &mut self.processes {
             if let Some(status) = file.as_ref().and_then(|file| exit_status(pid, file)) {

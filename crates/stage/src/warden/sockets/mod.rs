@@ -107,6 +107,8 @@ pub(super) struct Sockets {
     port: Option<Port>,
     /// Once the program has connections that are carried.
     crashes: Option<Crashes>,
+    /// It has come from another node.
+    has_moved: bool,
 }
 
 /// See `SocketOrder::Lend`.
@@ -184,10 +186,16 @@ impl Sockets {
     pub fn on_filter(&mut self, is_installed: bool, cell: &cell::Cell) -> io::Result<()> {
         if self.port.is_some() || !self.declared.is_empty() {
             is_installed.then_some(()).ok_or(Errno::MFILE)?;
-            self.crashes = Some(Crashes::new(cell)?);
+            self.watch_crashes(cell)?;
         } else if !is_installed {
             self.contacts = Contacts::new(false);
         }
+        Ok(())
+    }
+
+    /// Before the program starts, or while it is restored.
+    fn watch_crashes(&mut self, cell: &cell::Cell) -> io::Result<()> {
+        self.crashes.insert(Crashes::new(cell)?).is_arriving = self.has_moved;
         Ok(())
     }
 
@@ -298,6 +306,8 @@ impl Warden {
     /// Gives the node its ends, and returns the program's.
     pub(super) fn restore_sockets(&mut self, saved: &SavedSockets) -> io::Result<Vec<OwnedFd>> {
         self.adopt_local_servers(&saved.local)?;
+        self.sockets.has_moved = true;
+        self.sockets.crashes.iter_mut().for_each(|it| it.is_arriving = true);
         if saved.has_sandbox {
             self.sockets.contacts = Contacts::new(false);
         }
@@ -323,7 +333,7 @@ impl Warden {
 
     /// The program is about to go on here, after a dump or an arrival.
     pub(super) fn resume_sockets(&mut self) -> io::Result<()> {
-        self.sockets.crashes.iter_mut().try_for_each(Crashes::skip_accounts)?;
+        self.sockets.crashes.iter_mut().try_for_each(|it| it.resume(&self.cell))?;
         self.sockets.restore_lingers()?;
         self.sockets.withdraw_offer();
         self.sockets.controls.drain(..).try_for_each(|(it, socket)| it.bind(&socket, &self.user))
@@ -413,7 +423,7 @@ impl Warden {
         if all.is_empty() {
             return Ok(Vec::new());
         }
-        self.sockets.crashes = Some(Crashes::new(&self.cell)?);
+        self.sockets.watch_crashes(&self.cell)?;
         let wanted = all.iter().map(|(_, it)| it.description.clone()).collect();
         let mut made = self.make_sockets(&factory::Order::StandIns(wanted))?.into_iter();
         let (mut nears, mut fars) = (Vec::new(), Vec::new());
