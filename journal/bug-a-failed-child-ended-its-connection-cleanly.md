@@ -19,7 +19,7 @@ To count every failure in the kernel's accounts would have been less code. But e
 
 - The filter reported `exit_group` itself. A handler could interrupt that, and glibc then ended only the thread: with a timer of 1 ms, about one threaded child in 50 lived on, and 57 of 600 others ended cleanly.
   `no_signal_keeps_a_failing_child_from_exiting_or_its_connection_from_being_reset` now holds that.
-- Any signal counted as a crash of a process that had begun no other program since its fork. But `multiprocessing.Pool` ends its workers so each time, and 7 of 21 whole answers to slow clients were reset. That part is undone.
+- Any signal counted as a crash of a process that had begun no other program since its fork. But `multiprocessing.Pool` ends its workers so each time, and 7 of 21 whole answers to slow clients were reset. That part is undone, which `a_helper_that_fails_or_is_terminated_resets_no_answer_that_is_still_on_its_way` holds.
   To note which connections had been closed earlier would spare those, but not the answer of the handler that used the pool.
 
 **What remains.** These end cleanly, as under a shell: the connection of a child that a signal such as `SIGTERM` ends; that of a failing child which the library does not reach, or that returns from `main` under musl;

@@ -16,7 +16,11 @@ To let it move and fail the later `connect` would turn a refused move into a fai
 So a mere lookup pinned a stage. Now a call counts only if a socket outside the stage waits at that port.
 
 It also found that a signal can fail the resolver's own `connect`, which the preloaded library cannot repeat: 141 of 10,000 lookups failed under a timer of 0.2 ms, and none of 1,500 under one of 1 ms.
-That stays, and `sockets::local::no_signal_fails_a_lookup` is expected to fail. A filter sees no address. To report only the library's calls would bring the wrong answer back for every program that it does not reach.
+Now the library repeats a lookup that has found no server without waiting for one, while the signals that can interrupt a call are blocked. Test: `sockets::local::no_signal_fails_a_lookup`, which failed before.
+A program with such a handler thus asks twice where its server refuses or fails at once.
+
+A filter sees no address, so it cannot spare the resolver. To report only the library's calls would bring the wrong answer back for every program that it does not reach.
+To block the signals for every lookup would keep an alarm from ending the wait for a dead server.
 
 **What remains.** A port that only the packet filter forwards does not count. A datagram that is sent without `connect` is not heard. Nor is any call where the filter could not be installed.
 

@@ -20,6 +20,7 @@ mod file_log;
 mod files;
 mod io_uring;
 mod layout;
+mod lookups;
 mod semaphores;
 mod size_limit;
 mod sockets;

@@ -74,11 +74,11 @@ fn a_stage_that_has_called_its_machines_own_server_moves_only_where_that_is_the_
     }
 }
 
-/// Expected to fail: the resolver makes its own `connect`, which the filter reports and nothing repeats.
+/// The resolver makes its own `connect`, which the filter reports. The name server says that no name exists.
 #[test]
-#[should_panic(expected = "a signal has failed a lookup")]
 fn no_signal_fails_a_lookup() {
     const PROGRAM: &str = r#"
+#include <netdb.h>
 #include <resolv.h>
 static void tick(int signal) {}
 int main(void) {
@@ -94,6 +94,10 @@ int main(void) {
     for (count = 0; count < 100000; count++) {
         int length = res_mkquery(QUERY, "example.test", C_IN, T_A, 0, 0, 0, packet, 256);
         if (res_send(packet, length, packet + 256, 256) < 0) break;
+        if (count % 10) continue;
+        struct addrinfo *found;
+        if (getaddrinfo("example.test.", "80", 0, &found) != EAI_NONAME) break;
+        if (gethostbyname("example.test.") || h_errno != HOST_NOT_FOUND) break;
     }
     kill(child, SIGKILL);
     printf("%d\n", count);

@@ -274,6 +274,17 @@ fn a_move_by_criu_takes_neither_a_zombie_nor_its_own_helpers_for_a_crash() {
     service.stop();
 }
 
+#[test]
+fn a_helper_that_fails_or_is_terminated_resets_no_answer_that_is_still_on_its_way() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "forks");
+    let mut slow = service.call("fill");
+    eventually("it has closed it", || rig.path().join("filled").exists());
+    assert_eq!(io::read_to_string(service.call("helpers")).unwrap(), "whole");
+    io::copy(&mut slow, &mut io::sink()).expect("a whole answer ends cleanly");
+    service.stop();
+}
+
 /// A client that has gone and a later one have the same address and port, as behind a balancer.
 #[test]
 fn a_move_gives_no_clients_bytes_to_an_earlier_connection() {
