@@ -1,6 +1,9 @@
 //! A job outlives a cut of either keeper's node, with the arbiter on etcd.
 
+mod lapses;
+
 use std::path::Path;
+use std::process::Output;
 use std::thread::{self, sleep};
 use std::time::Duration;
 
@@ -8,6 +11,7 @@ use driftline_cluster::{ArbiterKind, Cluster, Cut, Network, Plan, Traffic};
 use driftline_core::ProcessId;
 use driftline_node::control::{Client, ProcessInfo};
 
+use self::lapses::*;
 use crate::rig::{PATIENCE, Rig, eventually};
 use crate::services::{driftline, ok, start};
 
@@ -22,6 +26,9 @@ crate::tests! {
     saved_output_outlives_a_cut_of_the_other_keeper_while_the_arbiter_is_down,
     saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets,
     a_signal_fails_no_write_that_waits_for_a_failover,
+    two_pairs_of_keepers_become_one_that_knows_what_was_read,
+    a_pair_that_gives_way_hands_over_the_output_that_only_it_has,
+    a_revived_keeper_does_not_repeat_what_its_successors_have_given,
 }
 
 /// Longer than it takes to give a node up.
@@ -154,11 +161,15 @@ fn output_that_is_read_from_a_keeper_that_gives_way_goes_on_at_the_other() {
     assert!(first.status.success(), "{}", String::from_utf8_lossy(&first.stderr));
 }
 
+fn cut_from_the_arbiter(rig: &Rig, victim: usize) -> [Cut; 3] {
+    let cuts = [0, 1, 2].map(|other| Cut::Between { victim, other, one_way: false });
+    cuts.iter().for_each(|it| rig.0.cut(it, Traffic::All).unwrap());
+    cuts
+}
+
 /// Returns the cuts that still keep the sound one from the arbiter.
 fn cut_off_and_let_back_a_keeper(rig: &Rig, [sound, victim]: [usize; 2]) -> [Cut; 3] {
-    let from_the_arbiter =
-        [0, 1, 2].map(|other| Cut::Between { victim: sound, other, one_way: false });
-    from_the_arbiter.iter().for_each(|it| rig.0.cut(it, Traffic::All).unwrap());
+    let from_the_arbiter = cut_from_the_arbiter(rig, sound);
     let cut = Cut::Apart { victims: vec![victim], one_way: false };
     rig.0.cut(&cut, Traffic::All).unwrap();
     sleep(LONG);

@@ -4,6 +4,7 @@ mod handover;
 mod parting;
 mod serving;
 mod succession;
+mod terms;
 
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -20,9 +21,10 @@ use serde::{Deserialize, Serialize};
 
 use self::serving::Reception;
 use self::succession::Succession;
+use self::terms::Term;
 use super::Description;
 use super::placement::Search;
-use super::protocol::{Handover, Whereabouts};
+use super::protocol::{Handover, Lead, Whereabouts};
 use super::record::{Loan, OUTPUTS, Record};
 use super::source::{Position, Refused, Source};
 use super::usage::{Charge, Usage};
@@ -47,8 +49,7 @@ pub(super) struct Keeper {
     sources: Vec<Source>,
     /// How often a keeper of the job has been replaced.
     term: u64,
-    /// The listeners that hold the names of the latest terms.
-    terms: Vec<Descriptor>,
+    terms: Vec<Term>,
     role: Role,
     /// The keepers of earlier terms that may still exist.
     replaced: Vec<Whereabouts>,
@@ -96,6 +97,8 @@ enum ToPeer {
     Progress(Box<Progress>),
     Handover(Handover),
     Loan(Loan),
+    Abdicate,
+    Lead(Lead),
 }
 
 /// What each keeper tells the other, whenever it changes.
@@ -105,6 +108,7 @@ struct Progress {
     positions: Vec<Position>,
     is_full: bool,
     replaced: Vec<ProcessId>,
+    displaced_terms: Vec<u64>,
     is_removed: bool,
     /// See `Peer::checks`.
     checks: u64,
@@ -170,6 +174,7 @@ impl Keeper {
             self.part_from_peer(cx);
         }
         self.forget_the_dead(cx);
+        self.watch_terms(cx);
         match self.role {
             Role::Exiting => {}
             Role::Alone(_) if self.is_removed && self.replaced.is_empty() => self.exit(cx),
@@ -203,8 +208,10 @@ impl Keeper {
     }
 
     fn tell_peer(&mut self, cx: &mut Context, is_full: bool) {
+        let displaced_terms = self.displaced_terms();
         let Role::Paired(peer) = &mut self.role else { return };
         let progress = Progress {
+            displaced_terms,
             node: cx.node().clone(),
             positions: self.sources.iter().map(|it| it.position).collect(),
             is_full,
@@ -249,11 +256,19 @@ impl Keeper {
         if let Some(source) = self.sources.iter_mut().find(|it| it.watching == Some(call)) {
             return source.on_watched(result);
         }
+        if let Some(index) = self.terms.iter().position(|it| it.awaits(call)) {
+            self.on_term(cx, index, result);
+            return Ok(());
+        }
         match &mut self.role {
             Role::Paired(peer) if peer.channel.awaits(call) => {
                 match peer.channel.completed(call, result) {
                     Heard::Message(ToPeer::Progress(progress)) => self.on_progress(cx, *progress),
-                    Heard::Message(ToPeer::Handover(handover)) => self.take_over(handover, passed),
+                    Heard::Message(ToPeer::Handover(handover)) => {
+                        self.take_over(cx, handover, passed)
+                    }
+                    Heard::Message(ToPeer::Abdicate) => self.abdicate(cx),
+                    Heard::Message(ToPeer::Lead(lead)) => self.catch_up(lead),
                     Heard::Message(ToPeer::Loan(loan)) => _ = self.record.lend(&loan),
                     Heard::Sent => {}
                     Heard::Later => return Err(Refused),
@@ -267,6 +282,7 @@ impl Keeper {
     }
 
     fn on_progress(&mut self, cx: &mut Context, progress: Progress) {
+        self.give_up_terms(cx, &progress.displaced_terms);
         if progress.is_removed {
             self.become_tombstone(cx);
         }
@@ -353,8 +369,9 @@ impl Program for Keeper {
         }
     }
 
-    fn timer(&mut self, cx: &mut Context, _: u64) {
+    fn timer(&mut self, cx: &mut Context, key: u64) {
         self.is_resting = false;
+        self.terms.iter_mut().for_each(|it| it.is_resting &= key != terms::RETRY_TIMER);
         self.step(cx);
     }
 

@@ -79,7 +79,9 @@ impl Keeper {
 
     fn greeting(&self, cx: &Context) -> Greeting {
         let theirs = self.heard().into_iter().flat_map(|it| it.replaced.iter().copied());
+        let both = self.sources.iter().zip(self.heard().into_iter().flat_map(|it| &it.positions));
         Greeting {
+            offsets: both.map(|(own, theirs)| own.position.offset.min(theirs.offset)).collect(),
             // A rival must not exit for a term that has only one copy.
             term: self.heard().filter(|it| it.node.id != cx.node().id).map_or(0, |_| self.term),
             awaited: self.replaced.iter().map(|it| it.process).chain(theirs).collect(),
@@ -145,6 +147,7 @@ impl Keeper {
         passed: &mut [Option<Descriptor>],
     ) -> (u64, Withheld) {
         let (mut bytes, mut reader, mut check) = (<[Bytes; OUTPUTS]>::default(), 0, 0);
+        let has_room = self.record.unread() == 0 || self.charge(cx) <= cx.memory_quota();
         match query {
             Query::Status => {}
             Query::Read(reading) | Query::Stop(reading) => {
@@ -156,9 +159,20 @@ impl Keeper {
                 (reader, check) = (reading.reader, self.lend(Loan { reading, ends }));
             }
             Query::Remove => self.become_tombstone(cx),
+            // Any command of the user's can send these. A keeper repeats them until they are taken.
+            Query::HandOver(handover)
+                if !has_room && handover.sources.iter().any(Option::is_some) => {}
+            Query::CatchUp(lead) => {
+                if let (Role::Paired(peer), true) = (&mut self.role, has_room && !self.is_removed) {
+                    peer.channel.send(&ToPeer::Lead(lead.clone()));
+                    peer.checks = peer.checks.saturating_add(1);
+                    check = peer.checks;
+                    self.catch_up(lead);
+                }
+            }
             Query::HandOver(handover) => {
                 self.share(cx, &handover, &Vec::from_iter(passed.iter().flatten().copied()));
-                self.take_over(handover, passed);
+                self.take_over(cx, handover, passed);
             }
             Query::Terminate => self.signal(cx, libc::SIGTERM),
             Query::Kill => self.signal(cx, libc::SIGKILL),

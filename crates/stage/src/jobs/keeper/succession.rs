@@ -4,7 +4,7 @@
 //! of them. The other exits once it meets a later term. Until then neither begins a read, nor answers a command.
 //! A keeper bids only when it has duplicated its streams, which one that is cut off from them cannot do.
 //! It also tries each, since one that was given up learns of its loss only by reading. Whichever wins gets
-//! what it lacks from the other: see `handover`.
+//! what it lacks from the other: see `handover`. If both win, since the name has lapsed, see `terms`.
 
 use std::time::Duration;
 
@@ -14,20 +14,20 @@ use driftline_node::program::{Context, Launch};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Keeper, Reception, Refused, Role, Source, write};
+use super::{Keeper, Reception, Refused, Role, Source, Term, write};
 use crate::jobs::placement::Separation;
 use crate::jobs::protocol::Greeting;
 use crate::jobs::{KIND, Query, Whereabouts, name_of};
 
-const ANSWER_WITHIN: Option<Duration> = Some(Duration::from_secs(2));
-/// A keeper that has slept through more terms than this can win an old one again. It then finds the gaps in its streams.
-const TERMS_HELD: usize = 8;
+pub(super) const ANSWER_WITHIN: Option<Duration> = Some(Duration::from_secs(2));
 const BACKLOG: u32 = 64;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Succession {
     pending: Option<(CallId, Purpose)>,
     has_won: bool,
+    /// It was one of a second pair. See `terms`.
+    pub has_abdicated: bool,
     /// For the new keeper, each after its original.
     duplicates: Vec<(Descriptor, Descriptor)>,
     /// How many of the sources it has tried.
@@ -56,7 +56,11 @@ enum Purpose {
 impl Succession {
     pub fn new(has_won: bool) -> Self {
         let (pending, duplicates, sockets) = Default::default();
-        Self { pending, has_won, duplicates, probed: 0, sockets }
+        Self { pending, has_won, has_abdicated: false, duplicates, probed: 0, sockets }
+    }
+
+    pub fn abdicated() -> Self {
+        Self { has_abdicated: true, ..Self::new(false) }
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
@@ -72,11 +76,15 @@ impl Keeper {
         let Role::Alone(succession @ Succession { pending: None, .. }) = &mut self.role else {
             return;
         };
-        let Succession { pending, has_won, duplicates, probed, sockets } = succession;
+        let Succession { pending, has_won, has_abdicated, duplicates, probed, sockets } =
+            succession;
         let id = self.record.description.id;
         let open = self.sources.iter().filter_map(|it| it.descriptor);
-        let listeners =
-            self.reception.iter().map(|it| it.listener).chain(self.terms.iter().copied());
+        let listeners = self
+            .reception
+            .iter()
+            .map(|it| it.listener)
+            .chain(self.terms.iter().filter_map(|it| it.listener));
         let originals = Vec::from_iter(open.chain(listeners));
         for (_, ended) in duplicates.extract_if(.., |it| !originals.contains(&it.0)) {
             cx.call(Request::Close(ended));
@@ -87,6 +95,7 @@ impl Keeper {
         let listen = |name| Request::Listen { name, framing: Framing::Messages, backlog: BACKLOG };
         let name = full_name(cx, id);
         *pending = Some(match (originals.get(duplicates.len()), *sockets) {
+            _ if *has_abdicated => look_for_rival(cx, name),
             _ if self.reception.is_none() => (cx.call(listen(name)), Purpose::Listener),
             (Some(&next), _) => (cx.call(Request::Duplicate(next)), Purpose::Duplicate(next)),
             // At offset 0 it frees nothing.
@@ -95,7 +104,8 @@ impl Keeper {
                 (cx.call_within(probe, Some(Duration::ZERO)), Purpose::Probe)
             }
             _ if !*has_won => {
-                (cx.call(listen(format!("{name}/after-{}", self.term))), Purpose::Bid)
+                let name = Term::name(cx, id, self.term);
+                (cx.call(listen(name)), Purpose::Bid)
             }
             (None, None) => (cx.call(Request::SocketPair(Framing::Messages)), Purpose::Sockets),
             (None, Some((_, theirs))) => {
@@ -107,7 +117,7 @@ impl Keeper {
                 let copy = Self {
                     term: self.term,
                     reception: Some(Reception::new(next())),
-                    terms: self.terms.iter().map(|_| next()).collect(),
+                    terms: self.terms.iter().map(|it| it.renumbered(&mut next)).collect(),
                     role: Role::paired(Whereabouts::own(cx), next()),
                     replaced: self.replaced.clone(),
                     is_removed: self.is_removed,
@@ -157,10 +167,8 @@ impl Keeper {
                 }
             }
             (Purpose::Bid, Ok(Reply::Opened(it))) => {
-                (self.term, *has_won) = (self.term.saturating_add(1), true);
-                self.terms.push(it.descriptor);
-                let old = self.terms.drain(..self.terms.len().saturating_sub(TERMS_HELD));
-                old.for_each(|it| _ = cx.call(Request::Close(it)));
+                *has_won = true;
+                self.begin_term(cx, it.descriptor);
             }
             (Purpose::Bid, Err(_)) => *pending = Some(look_for_rival(cx, name)),
             (Purpose::Sockets, Ok(Reply::Pair(ours, theirs))) => {
@@ -198,20 +206,32 @@ impl Keeper {
 
     fn give_way(&mut self, cx: &mut Context, socket: Descriptor, rival: &Greeting) {
         let (handover, pass) = self.handover(cx, &rival.wants);
+        let is_awaited = rival.awaited.contains(&cx.process());
+        let lead = self.lead_over(&rival.offsets).filter(|_| !rival.is_removed);
         match &mut self.role {
-            Role::Alone(succession) if rival.awaited.contains(&cx.process()) => {
+            Role::Alone(succession)
+                if succession.has_abdicated
+                    && let Some(lead) = lead =>
+            {
+                let lead = write(socket, &Query::CatchUp(lead), Vec::new());
+                let purpose = Purpose::Handover { socket, is_last: false };
+                succession.pending = Some((cx.call_within(lead, ANSWER_WITHIN), purpose));
+            }
+            Role::Alone(succession) if is_awaited || succession.has_abdicated => {
                 let call =
                     cx.call_within(write(socket, &Query::HandOver(handover), pass), ANSWER_WITHIN);
                 // A tombstone goes as soon as it has heard, and could not be asked again.
-                succession.pending =
-                    Some((call, Purpose::Handover { socket, is_last: rival.is_removed }));
+                succession.pending = Some((
+                    call,
+                    Purpose::Handover { socket, is_last: rival.is_removed || !is_awaited },
+                ));
             }
             _ => self.exit(cx),
         }
     }
 }
 
-fn full_name(cx: &Context, job: super::JobId) -> String {
+pub(super) fn full_name(cx: &Context, job: super::JobId) -> String {
     cx.resolve(&name_of(job)).unwrap_or_default()
 }
 

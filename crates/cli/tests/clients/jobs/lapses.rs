@@ -1,0 +1,109 @@
+//! A replaced keeper is back when both its successors have lacked the arbiter for so long that their names have lapsed.
+
+use std::io::Read;
+use std::process::Stdio;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+use super::*;
+
+/// A job that has ended with `seq 1000` unread, and the node of one of its keepers.
+fn end_a_job() -> (Rig, String, usize) {
+    let line = "trap - TERM; seq 1000; sleep 600";
+    let (rig, id, [_, node]) = run_apart_from_the_arbiter(start(8, ArbiterKind::Etcd), line);
+    ok(&rig, &format!("jobs cancel {id}"));
+    (rig, id, node)
+}
+
+fn cut_off(rig: &Rig, victims: Vec<usize>) -> Cut {
+    let cut = Cut::Apart { victims, one_way: false };
+    rig.0.cut(&cut, Traffic::All).unwrap();
+    cut
+}
+
+/// Returns the cut that holds the keeper on `first`, and the nodes of its successors.
+fn replace_a_keeper(rig: &Rig, first: usize) -> (Cut, Vec<usize>) {
+    let cut = cut_off(rig, vec![first]);
+    let successors = eventually("a new pair", || {
+        let mut nodes = keepers(rig);
+        nodes.retain(|&it| it != first);
+        (nodes.len() == 2 && nodes[0] != nodes[1]).then_some(nodes)
+    });
+    (cut, successors)
+}
+
+fn await_a_second_pair(rig: &Rig, cut: Cut) {
+    rig.0.heal(&cut, Traffic::All).unwrap();
+    eventually("its peer", || (keepers(rig).len() >= 4).then_some(()));
+}
+
+/// `meanwhile` runs while only the keeper on `first` is cut off.
+/// Returns once that one has a peer of its own, with the cut that still holds the others.
+fn revive_a_replaced_keeper(rig: &Rig, first: usize, meanwhile: impl FnOnce()) -> Cut {
+    let (cut, successors) = replace_a_keeper(rig, first);
+    meanwhile();
+    let second_cut = cut_off(rig, successors);
+    await_a_second_pair(rig, cut);
+    second_cut
+}
+
+/// A machine that has only `n0`, which is never cut off.
+fn machine_of_n0(rig: &Rig) -> TempDir {
+    let machine = tempfile::tempdir().unwrap();
+    std::fs::create_dir(machine.path().join("sockets")).unwrap();
+    for socket in [rig.0.node(0).socket, rig.socket(0)] {
+        let link = machine.path().join("sockets").join(socket.file_name().unwrap());
+        std::os::unix::fs::symlink(socket, link).unwrap();
+    }
+    machine
+}
+
+fn attach(rig: &Rig, id: &str) -> Output {
+    let machine = machine_of_n0(rig);
+    driftline(rig, &format!("attach {id}")).env("DRIFTLINE_DIR", machine.path()).output().unwrap()
+}
+
+pub fn two_pairs_of_keepers_become_one_that_knows_what_was_read() {
+    let (rig, id, first) = end_a_job();
+    let cut = revive_a_replaced_keeper(&rig, first, || {});
+    assert!(attach(&rig, &id).stdout.ends_with(b"\n1000\n"));
+    rig.0.heal(&cut, Traffic::All).unwrap();
+    eventually("one pair", || (keepers(&rig).len() == 2).then_some(()));
+    let again = attach(&rig, &id);
+    assert!(again.status.code() == Some(143) && again.stdout.is_empty(), "{again:?}");
+}
+
+/// The successors lack only the arbiter, so both pairs have the streams. The one that is read takes bytes from the other.
+pub fn a_pair_that_gives_way_hands_over_the_output_that_only_it_has() {
+    let dir = tempfile::tempdir().unwrap();
+    let (rig, id, [_, first]) = start_and_fill_the_quota(dir.path());
+    let (cut, successors) = replace_a_keeper(&rig, first);
+    let cuts = Vec::from_iter(successors.iter().flat_map(|&it| cut_from_the_arbiter(&rig, it)));
+    let adrift = || ok(&rig, "nodes").matches("adrift").count();
+    eventually("their leases end", || (adrift() == 3).then_some(()));
+    await_a_second_pair(&rig, cut);
+
+    let machine = machine_of_n0(&rig);
+    let mut reader = driftline(&rig, &format!("attach {id}"));
+    let reader = reader.env("DRIFTLINE_DIR", machine.path()).stdout(Stdio::piped());
+    let (mut reader, mut read) = (reader.spawn().unwrap(), vec![0; 8 << 20]);
+    reader.stdout.as_mut().unwrap().read_exact(&mut read).unwrap();
+    kill_process(Pid::from_child(&reader), Signal::TERM).unwrap();
+    read.extend(reader.wait_with_output().unwrap().stdout);
+
+    cuts.iter().for_each(|it| rig.0.heal(it, Traffic::All).unwrap());
+    eventually("one pair", || (keepers(&rig).len() == 2).then_some(()));
+    let Output { status, stdout, stderr } = attach(&rig, &id);
+    assert!(status.success(), "{} bytes: {}", stdout.len(), String::from_utf8_lossy(&stderr));
+    assert!([read, stdout].concat() == std::fs::read(dir.path().join("copy")).unwrap());
+}
+
+/// Known issue, so it is expected to fail: nothing on that side of the cut knows of the successors.
+pub fn a_revived_keeper_does_not_repeat_what_its_successors_have_given() {
+    let (rig, id, first) = end_a_job();
+    revive_a_replaced_keeper(&rig, first, || {
+        assert!(attach(&rig, &id).stdout.ends_with(b"\n1000\n"));
+    });
+    assert!(attach(&rig, &id).stdout.ends_with(b"\n1000\n"), "it is fixed");
+}
