@@ -29,3 +29,8 @@ They had failed in a quarter of their runs, and were then made to move that keep
 
 Only the newer `a_job_is_called_lost_only_once_its_missing_keeper_is_known_to_be_dead` still moves its keeper, since it needs one that has lost its streams. Without that it staged another case in 2 runs of 3:
 the standby was cut off, the holder died just after the healing, and the job failed for a lost stage.
+
+## `saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets`
+
+It failed in 1 of 3 runs, with "Address already in use". If the standby's machine also had a member of the arbiter, the test's cluster started that member with the others, and a second one with the node.
+A machine's restart now keeps a member that runs. The test is unchanged.

@@ -279,8 +279,11 @@ impl Cluster {
     }
 
     fn boot(&self, node: usize) -> Result<(), ClusterError> {
-        let has_member = self.member_nodes().contains(&node);
-        let member = has_member.then(|| self.launch_member(node)).transpose()?;
+        // `restart_arbiter` may have started its member already.
+        let mut member = self.machine(node).member.take();
+        if member.is_none() && self.member_nodes().contains(&node) {
+            member = Some(self.launch_member(node)?);
+        }
         let daemon = Some(self.launch(Layout::name(node), self.layout.node_command(node))?);
         *self.machine(node) = Machine { daemon, member };
         Ok(())

@@ -28,7 +28,7 @@ crate::tests! {
     a_signal_fails_no_write_that_waits_for_a_failover,
     two_pairs_of_keepers_become_one_that_knows_what_was_read,
     a_pair_that_gives_way_hands_over_the_output_that_only_it_has,
-    a_revived_keeper_does_not_repeat_what_its_successors_have_given,
+    known_issue_a_revived_keeper_does_not_repeat_what_its_successors_have_given,
 }
 
 /// Longer than it takes to give a node up.

@@ -99,11 +99,13 @@ pub fn a_pair_that_gives_way_hands_over_the_output_that_only_it_has() {
     assert!([read, stdout].concat() == std::fs::read(dir.path().join("copy")).unwrap());
 }
 
-/// Known issue, so it is expected to fail: nothing on that side of the cut knows of the successors.
-pub fn a_revived_keeper_does_not_repeat_what_its_successors_have_given() {
-    let (rig, id, first) = end_a_job();
-    revive_a_replaced_keeper(&rig, first, || {
-        assert!(attach(&rig, &id).stdout.ends_with(b"\n1000\n"));
+/// Nothing on that side of the cut knows of the successors.
+pub fn known_issue_a_revived_keeper_does_not_repeat_what_its_successors_have_given() {
+    crate::rig::should_panic("the output is repeated", || {
+        let (rig, id, first) = end_a_job();
+        revive_a_replaced_keeper(&rig, first, || {
+            assert!(attach(&rig, &id).stdout.ends_with(b"\n1000\n"));
+        });
+        assert!(attach(&rig, &id).stdout.is_empty(), "the output is repeated");
     });
-    assert!(attach(&rig, &id).stdout.ends_with(b"\n1000\n"), "it is fixed");
 }
