@@ -1,6 +1,6 @@
 # Writes waited in silence for memory that nobody would free
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** An independent test on real nodes showed two known deadlocks at the default limits, with no fault. A merge of 12 FIFOs with writes of 4 MiB stopped at `shared-budget`, and eight pipelines of one user
 delivered nothing at `quota-memory`. No call failed in 30 s.
@@ -10,17 +10,17 @@ delivered nothing at `quota-memory`. No call failed in 30 s.
 
 | option | why not |
 | --- | --- |
-| Follow who waits for whom | A program can wait through a kernel pipe, a lock or another node, and the node sees none of those. |
 | Refuse any write that a bound has kept from a waiting reader for 3 s | Slow readers of other streams would cause errors in pipelines that complete. |
-| **The same, but only while no write of about its size is being read within that bound** | Chosen. Smaller writes have room of their own, so their flow says nothing. |
+| The same, but only while no write of about its size is being read within that bound | Tried, and taken back: see below. |
+| **Follow who waits for whom** | Chosen. It misses waits that the node cannot see, but a slow reader causes no error. |
 
-**Fix.** `reference/shut_out.rs` and `budget/turnover.rs`. The writer asks its inbox once a second, since only that knows whether a reader waits, and either node may be the full one. An inbox tells its writers' nodes once a second that a large write is being read,
-as a receipt comes only at its end. The third answer in a row refuses the write with `EDQUOT`, and names the bound.
+**Fix.** `reference/shut_out.rs` and `process/deadlocks.rs`. The writer asks its inbox once a second. If a reader waits there and a bound keeps the write out, that node finds its *blocked* processes, and sums what they have not read.
+If that alone keeps the write out, the third answer in a row refuses it with `EDQUOT`, and names the bound. The older rule of `standstills.rs` stays, since it lets some pipelines through that would otherwise fail.
 
-**What went wrong.** The first form counted sweeps, but each suspicion brings one forward. A duplicate that was to wait 3 s by the same means was refused after 1.6 s, which showed it.
+**What went wrong.** The second option was on `main` for half an hour. An independent test then ran 25 pipelines whose readers paused for 10 s, and 14 writers got `EDQUOT` where all had completed before.
+That breaks the promise that a live, stalled reader causes no error. The cost had been known and written down, but had not been held against that promise. That nothing is read is no evidence that nothing will be.
 
-**Cost.** If large writes fill a bound, and *all* their readers pause for over 3 s while another stream's reader waits, that one's write now fails where it used to wait.
-While another stream of the same user carries writes of an eighth of the size or more, a deadlock is not reported. The older rule of `standstills.rs` stays, since it lets some pipelines through that would otherwise fail.
+**Still open.** A deadlock stays silent if it runs through a kernel pipe, a lock, a process with several calls, or the processes of a second node. Its two expected failures remain, in `quotas::` and `recopying::`.
+The other way round, a program whose one waiting thread is kept out by the bytes of its own sleeping threads looks like a merge. So does a merge whose idle sharers would have read on later.
 
-**Tests.** `shut_out::`, `quotas::pipelines_on_one_node_are_told_if_their_middle_stages_write_more_than_fits` and `recopying::if_each_has_a_sharer_elsewhere_the_write_that_they_stop_is_told_why`.
-The last two were expected to fail, and asked for progress, which no rule can give. They now ask for the refusal, within 5 s.
+**Tests.** `shut_out::`.

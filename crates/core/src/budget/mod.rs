@@ -8,14 +8,12 @@
 //! While other accounts hold much, an account has fewer bytes than its quota: see [`Shares`].
 
 mod pool;
-mod turnover;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::pool::{Pool, Tally};
-pub(crate) use self::turnover::{Store, Turnover};
 use crate::limits::{Limits, WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::shares::Shares;
 
@@ -68,7 +66,6 @@ pub(crate) struct Budget {
     pub exposed: Pool,
     /// The bytes of the inboxes that are held here, and are being offered or sent to a new mirror.
     copying_bytes: u64,
-    pub turnover: Turnover,
     pub quota: Quota,
     accounts: BTreeMap<Account, Held>,
     /// The sum of `accounts`.
@@ -100,6 +97,19 @@ impl Held {
         Self { mirrored_bytes: bytes, ..Self::bytes(bytes) }
     }
 
+    /// See [`Budget::may_queue`].
+    pub fn has_room_to_queue(&self, allowed: u64, bytes: u64) -> bool {
+        let is_first = self.own_bytes() - self.queued_bytes <= allowed / 16;
+        let spare = if is_first { 0 } else { bytes.saturating_mul(4).min(allowed / 4) };
+        self.own_bytes().saturating_add(bytes) <= allowed - spare
+    }
+
+    /// See [`Budget::may_append`].
+    pub fn has_room_to_append(&self, allowed: u64, bytes: u64) -> bool {
+        let spare = bytes.saturating_mul(3).min(allowed / 16 * 3);
+        self.own_bytes() < allowed - spare || self.queued_bytes <= allowed / 4 - spare
+    }
+
     /// What counts towards stopping a stream altogether. If mirrors did, two nodes that mirror each
     /// other's inboxes could stop each other for good.
     fn own_bytes(&self) -> u64 {
@@ -116,7 +126,6 @@ impl Budget {
             shared: Pool::new(limits),
             exposed: Pool::new(limits),
             copying_bytes: 0,
-            turnover: Turnover::default(),
             quota,
             accounts: BTreeMap::new(),
             accounted: Held::NOTHING,
@@ -179,13 +188,13 @@ impl Budget {
     /// for writes that leave room for four more of their size. Inboxes alone do not forbid it while
     /// it fits, since their readers may have to write before they read on.
     pub fn may_queue(&self, account: Account, bytes: u64) -> bool {
-        let fits = |held: Held| {
-            let allowed = self.bytes_allowed(held);
-            let is_first = held.own_bytes() - held.queued_bytes <= allowed / 16;
-            let spare = if is_first { 0 } else { bytes.saturating_mul(4).min(allowed / 4) };
-            held.own_bytes().saturating_add(bytes) <= allowed - spare
-        };
+        let fits = |held: Held| held.has_room_to_queue(self.bytes_allowed(held), bytes);
         bytes <= SMALL_WRITE_BYTES || self.held(account).is_none_or(fits)
+    }
+
+    /// What the account may hold here at present.
+    pub fn allowance(&self, account: Account) -> u64 {
+        self.held(account).map_or(u64::MAX, |held| self.bytes_allowed(held))
     }
 
     /// Whether a write that its inbox cannot take yet may wait in its outbox. Such writes leave room
@@ -204,10 +213,7 @@ impl Budget {
     pub fn may_append(&self, account: Account, bytes: u64, is_awaited: bool) -> bool {
         let is_exempt = is_awaited && bytes <= SMALL_WRITE_BYTES + WRITE_OVERHEAD_BYTES;
         self.held(account).is_none_or(|held| {
-            let allowed = self.bytes_allowed(held);
-            let spare = bytes.saturating_mul(3).min(allowed / 16 * 3);
-            let fits =
-                held.own_bytes() < allowed - spare || held.queued_bytes <= allowed / 4 - spare;
+            let fits = held.has_room_to_append(self.bytes_allowed(held), bytes);
             (fits || is_exempt) && held.references / 2 <= self.quota.references
         })
     }

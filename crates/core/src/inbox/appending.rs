@@ -4,9 +4,7 @@ use std::mem::take;
 
 use super::holder::Holder;
 use super::replication::{Owed, Sequel};
-use crate::budget::{Account, SMALL_WRITE_BYTES, Store};
-use crate::call::MemoryBound;
-use crate::context::Context;
+use crate::context::{Context, Event, KeptOut};
 use crate::id::ReferenceId;
 use crate::ledger::{Command, Seat, Writing};
 use crate::limits::{WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
@@ -172,46 +170,34 @@ impl Holder {
             && cx.budget.may_relieve(self.ledger.account, bytes)
     }
 
-    /// See `reference::shut_out`. No answer is given while the write only waits for readers.
-    pub(super) fn on_shut_out(&mut self, cx: &mut Context, writer: ReferenceId, bytes: u64) {
-        let (account, budget) = (self.ledger.account, &cx.budget);
-        let cost = bytes.min(WRITE_BYTES_MAX as u64) + WRITE_OVERHEAD_BYTES;
+    /// See `process::deadlocks`. Most such writes only wait for their own reader.
+    pub(super) fn on_shut_out(
+        &mut self,
+        cx: &mut Context,
+        writer: ReferenceId,
+        bytes: u64,
+        allowance: Option<u64>,
+    ) {
+        let Some(&Seat { node, epoch, .. }) = self.ledger.seats.get(writer) else { return };
+        let (account, bytes) = (self.ledger.account, bytes.min(WRITE_BYTES_MAX as u64));
+        let cost = bytes + WRITE_OVERHEAD_BYTES;
         let is_awaited = self.ledger.queued() == 0
             && !self.turned_down.is_empty()
             && self.has_reader_here(cx)
             && !self.state.is_stalled();
-        let obstacle = if !budget.may_append(account, cost, true) {
-            Some((Store::Quota(account), MemoryBound::Quota(budget.quota.bytes)))
-        } else {
-            (!self.has_reserve_for(cx, cost)).then_some((Store::Exposed, MemoryBound::SharedBudget))
-        };
-        if is_awaited
-            && !obstacle.is_some_and(|it| budget.turnover.may_make_room(cx.now, it.0, bytes))
-        {
-            self.tell(cx, writer, ToReference::Awaited(obstacle.map(|it| it.1)));
+        let has_room = cx.budget.may_append(account, cost, true) && self.has_reserve_for(cx, cost);
+        if is_awaited && (allowance.is_some() || !has_room) {
+            let (inbox, is_exposed) = (self.id, self.is_exposed());
+            let writer = Party { reference: writer, epoch };
+            let write = KeptOut { inbox, is_exposed, account, writer, node, bytes, allowance };
+            cx.raise(Event::KeptOut(Box::new(write)));
         }
     }
 
-    pub(super) fn note_turnover(&mut self, cx: &mut Context) -> Option<u64> {
-        let bytes = self.ledger.take_turnover()?;
-        cx.budget.turnover.note(cx.now, Store::Quota(self.ledger.account), bytes);
-        if self.is_exposed() {
-            cx.budget.turnover.note(cx.now, Store::Exposed, bytes);
-        }
-        Some(bytes)
-    }
-
-    /// Due on every sweep. An outbox hears nothing else of a write until all of it has been read.
-    pub(super) fn report_turnover(&mut self, cx: &mut Context) {
-        let Some(bytes) = self.note_turnover(cx) else { return };
-        if bytes > SMALL_WRITE_BYTES && self.ledger.account != Account::UNLIMITED {
-            for (reference, seat) in self.ledger.seats.iter() {
-                if seat.node != cx.id && seat.writing().is_some_and(|it| it.unread > 0) {
-                    let writer = Party { reference, epoch: seat.epoch };
-                    cx.tell(seat.node, self.id, writer, ToReference::Reading { bytes });
-                }
-            }
-        }
+    /// Due on every sweep.
+    pub(super) fn note_if_read(&mut self) {
+        let grants = self.ledger.grants();
+        self.grants_at_sweeps = [self.grants_at_sweeps[1], grants];
     }
 
     pub(super) fn blockage(&self, cx: &Context) -> Option<Blockage> {

@@ -10,9 +10,17 @@ use super::replication::{Member, Replication};
 use crate::budget::Account;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
+use crate::ledger::Ledger;
 use crate::wire::Burden;
 
 impl Inboxes {
+    /// An inbox that is held here and has not been read for a whole sweep, and whether it is exposed.
+    pub fn unread(&self, inbox: InboxId) -> Option<(&Ledger, bool)> {
+        let holder = self.holders.get(&inbox)?;
+        let is_unread = holder.grants_at_sweeps[0] == holder.ledger.grants();
+        is_unread.then(|| (&holder.ledger, holder.is_exposed()))
+    }
+
     /// Whether so many readers of each of these inboxes may leave this node. A duplicate counts as none.
     ///
     /// An inbox that all its readers leave is soon pinned again on their new node, so its place may come

@@ -69,8 +69,7 @@ impl Holders {
     }
 
     pub fn remove(&mut self, cx: &mut Context, id: InboxId) -> Option<Holder> {
-        let mut holder = self.holders.swap_remove(&id)?;
-        holder.note_turnover(cx);
+        let holder = self.holders.swap_remove(&id)?;
         self.ticking.remove(&id);
         holder.rests_with.inspect(|&partner| self.resting.remove(partner, id));
         holder.ledger.delivered().for_each(|(end, node)| self.delivered.insert(end, node));
@@ -180,7 +179,7 @@ impl Holders {
         self.by_node.forget();
         let mut unsettled = Vec::new();
         for (&id, holder) in &mut self.holders {
-            holder.report_turnover(cx);
+            holder.note_if_read();
             holder.note_if_alone(cx.now);
             holder.seek_stragglers(cx);
             holder.publish_for_stragglers(cx);

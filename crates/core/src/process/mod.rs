@@ -1,6 +1,7 @@
 //! The processes that run on this node: their descriptors and their calls.
 
 mod calls;
+mod deadlocks;
 mod opening;
 mod resolved;
 mod standstills;
@@ -8,10 +9,11 @@ mod standstills;
 use std::mem::take;
 
 use self::calls::{Calls, Shared};
+use self::deadlocks::Deadlocks;
 use crate::arbiter::{Answer, Binding, Name, QueryId};
 use crate::budget::{Account, Held};
 use crate::call::{Call, CallError, CallId, Direction, Framing, Reply, Request};
-use crate::context::{Caller, Context, Parting};
+use crate::context::{Caller, Context, KeptOut, Parting};
 use crate::driver::Effect;
 use crate::endpoints::Endpoints;
 use crate::id::{InboxId, ProcessId, Table};
@@ -26,6 +28,7 @@ pub(crate) struct Processes {
     pub endpoints: Endpoints,
     processes: Table<ProcessId, Box<Process>>,
     shared: Shared,
+    deadlocks: Deadlocks,
 }
 
 impl Processes {
@@ -81,6 +84,10 @@ impl Processes {
     pub fn on_stirred(&mut self, cx: &mut Context, process: ProcessId) {
         cx.stirred.remove(&process);
         self.with(cx, process, |calls| calls.on_stirred());
+    }
+
+    pub fn on_kept_out(&mut self, cx: &mut Context, write: KeptOut) {
+        self.deadlocks.on_kept_out(cx, &self.processes, &self.endpoints, write);
     }
 
     pub fn on_connected(
@@ -204,6 +211,7 @@ impl Processes {
     pub fn sweep(&mut self, now: Time) {
         self.shared.resolved.sweep(now);
         self.shared.standstills.sweep(now);
+        self.deadlocks.sweep(now);
     }
 
     /// The first step of a move: the process starts nothing more that could not be sealed halfway.

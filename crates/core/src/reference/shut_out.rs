@@ -1,8 +1,7 @@
 //! A writer that has nothing unread, and whose write is not taken.
 //!
-//! Its reader may only not have come yet. But if that one waits, and a bound on memory keeps the write out
-//! while nothing that fills the bound is read, the readers there may be waiting for this very write. So the
-//! writer asks its inbox at each sweep, and a write is refused whole once enough answers in a row say so.
+//! Only its reader's node can tell whether that is a deadlock: see `process::deadlocks`. So the writer asks its
+//! inbox at each sweep, and a write is refused whole once enough answers in a row say so.
 
 use crate::call::MemoryBound;
 use crate::time::Time;

@@ -1,59 +1,116 @@
-//! A write that a bound on memory keeps from a waiting reader is refused, unless what fills the bound is being read.
+//! A write that a bound on memory keeps out is refused if those who would free the bound wait for it, and only then.
 
-use crate::quotas::{GREEDY, LARGE, SCALED, pipe_of};
+use crate::quotas::{GREEDY, LARGE, SCALED, pipe_in, pipe_of};
 use crate::support::*;
 
-/// Writers on node 0 fill its quota with writes that are saved on other nodes. Returns their readers, and
-/// both ends of one more pipe.
-fn late_pipe(s: &mut Scenario) -> (Vec<End>, End, End) {
-    s.set_quota(0, SCALED);
-    let (late, mut readers) = (pipe_of(s, GREEDY, 0, 1), Vec::new());
-    for (writer, reader) in Vec::from_iter((0..16).map(|it| pipe_of(s, GREEDY, 0, 1 + it % 2))) {
-        s.start_read(reader, 8);
-        readers.extend(s.write(writer, LARGE).ok().map(|()| reader));
+const OVER_QUOTA: CallError = CallError::QuotaDeadlock(MemoryBound::Quota(SCALED.bytes));
+const DUE: Micros = PROMISED + SECOND;
+
+/// A pipe whose reading end stays in `reader`.
+fn pipe_to(s: &mut Scenario, reader: ProcessId, from: Machine) -> (End, End) {
+    let (writer, reader) = pipe_in(s, reader).unwrap();
+    (s.hand_over(writer, from), reader)
+}
+
+/// Begins one large write after another, until one is kept out. Returns its writer, its waiting read, and the
+/// earlier readers.
+fn fill(s: &mut Scenario, pipes: &[(End, End)]) -> (End, CallId, Vec<End>) {
+    for (at, &(writer, reader)) in pipes.iter().enumerate() {
+        let read = s.start_read(reader, 8);
+        let write = s.start_write(writer, LARGE);
+        s.run(PROMPT);
+        if s.poll(read).is_none() {
+            s.cancel(writer.process, write);
+            s.result(write).unwrap_err();
+            return (writer, read, pipes[..at].iter().map(|it| it.1).collect());
+        }
     }
-    (readers, late.0, late.1)
+    panic!("the bound has kept nothing out");
 }
 
 /// Repeats the write as the libraries do. Returns how it has ended, if it has.
 fn insist(s: &mut Scenario, writer: End, span: Micros) -> Option<Result<(), CallError>> {
     let due = s.now() + span;
+    let mut write = s.start_write(writer, LARGE);
     while s.now() < due {
-        match s.write(writer, LARGE) {
-            Err(CallError::Overloaded) => s.run(20 * MS),
-            outcome => return Some(outcome),
+        s.run(20 * MS);
+        match s.poll(write).cloned() {
+            Some(Err(CallError::Overloaded)) => write = s.start_write(writer, LARGE),
+            Some(outcome) => return Some(outcome.map(drop)),
+            None => {}
         }
     }
     None
 }
 
-#[test]
-fn a_write_that_its_own_node_keeps_from_a_waiting_reader_is_refused_and_can_be_made_later() {
+/// The quota on `full` is the only small one.
+fn merge(writers_on: Machine, full: Machine) -> (Scenario, (End, CallId, Vec<End>)) {
     let mut s = Scenario::new(3);
-    let (readers, writer, reader) = late_pipe(&mut s);
-    s.run(2 * SECOND);
-    let read = s.start_read(reader, LARGE as u32);
-    let refusal = CallError::QuotaDeadlock(MemoryBound::Quota(SCALED.bytes));
-    assert_eq!(insist(&mut s, writer, PROMISED), Some(Err(refusal)));
-    readers.into_iter().for_each(|it| assert_eq!(s.read(it, LARGE as u32), Ok(LARGE - 8)));
-    assert_eq!(insist(&mut s, writer, PROMISED), Some(Ok(())));
-    assert_eq!(bytes(s.result(read)), LARGE);
+    s.set_quota(full, SCALED);
+    let merger = s.spawn_of(GREEDY, 1);
+    let pipes = Vec::from_iter((0..20).map(|_| pipe_to(&mut s, merger, writers_on)));
+    let filled = fill(&mut s, &pipes);
+    (s, filled)
 }
 
 #[test]
-fn one_whose_reader_does_not_wait_is_only_delayed() {
+fn the_write_that_a_merge_waits_for_is_refused_at_either_quota_and_can_be_made_later() {
+    for (writers_on, full) in [(0, 0), (0, 1), (1, 1)] {
+        let (mut s, (writer, read, readers)) = merge(writers_on, full);
+        assert_eq!(insist(&mut s, writer, DUE), Some(Err(OVER_QUOTA)));
+        readers.into_iter().for_each(|it| assert_eq!(s.read(it, LARGE as u32), Ok(LARGE - 8)));
+        assert_eq!(insist(&mut s, writer, PROMISED), Some(Ok(())));
+        assert_eq!(bytes(s.result(read)), 8);
+    }
+}
+
+#[test]
+fn so_is_one_at_the_shared_budget() {
+    let mut s = limited(4, Limits { shared_bytes: 8 * LARGE as u64, ..Limits::default() });
+    let merger = s.spawn_of(GREEDY, 0);
+    let pipes = Vec::from_iter((0..12).map(|_| pipe_to(&mut s, merger, 2)));
+    pipes.iter().for_each(|it| _ = s.share(it.1, 1));
+    let (writer, ..) = fill(&mut s, &pipes);
+    let refusal = CallError::QuotaDeadlock(MemoryBound::SharedBudget);
+    assert_eq!(insist(&mut s, writer, DUE), Some(Err(refusal)));
+}
+
+/// The process with the unread bytes waits for a helper, which waits for the write.
+#[test]
+fn so_is_one_that_they_wait_for_through_another_process() {
     let mut s = Scenario::new(3);
-    let (_, writer, _) = late_pipe(&mut s);
+    s.set_quota(0, SCALED);
+    let holder = s.spawn_of(GREEDY, 0);
+    let (answers, answered) = pipe_to(&mut s, holder, 0);
+    let last = pipe_to(&mut s, answers.process, 0);
+    let pipes = Vec::from_iter((0..20).map(|_| pipe_to(&mut s, holder, 0)));
+    let (_, read, _) = fill(&mut s, &pipes);
+    s.cancel(holder, read);
+    s.start_read(last.1, 8);
+    s.start_read(answered, 8);
+    assert_eq!(insist(&mut s, last.0, DUE), Some(Err(OVER_QUOTA)));
+}
+
+#[test]
+fn readers_that_only_pause_cause_no_error() {
+    for (readers_on, full) in [(1, 0), (1, 1), (0, 0)] {
+        let mut s = Scenario::new(3);
+        s.set_quota(full, SCALED);
+        let pipes = Vec::from_iter((0..20).map(|_| pipe_of(&mut s, GREEDY, 0, readers_on)));
+        let (writer, ..) = fill(&mut s, &pipes);
+        assert_eq!(insist(&mut s, writer, 4 * PROMISED), None);
+    }
+}
+
+#[test]
+fn nor_does_a_merge_that_has_another_call_or_reads_on_slowly() {
+    let (mut s, (writer, _, readers)) = merge(0, 0);
+    s.start(readers[0].process, Request::Wait(vec![(readers[0].descriptor, Interest::Loss)]));
     assert_eq!(insist(&mut s, writer, 4 * PROMISED), None);
-}
 
-#[test]
-fn so_is_one_behind_a_reader_elsewhere_that_is_slow() {
-    let mut s = Scenario::new(3);
-    let (readers, writer, reader) = late_pipe(&mut s);
-    s.start_read(reader, LARGE as u32);
+    let (mut s, (writer, _, readers)) = merge(0, 0);
     for _ in 0..10 {
-        assert_eq!(s.read(readers[0], 8), Ok(8));
+        readers.iter().for_each(|&it| assert_eq!(s.read(it, 8), Ok(8)));
         assert_eq!(insist(&mut s, writer, 2 * SECOND), None);
     }
 }
