@@ -8,6 +8,8 @@ Status: partly fixed
 
 **Fix.** Every read by offset makes its stream *patient*, as a job's are, so both wait. A stage cannot be told to try again in any case.
 
+**What that broke.** An independent test found that a library's write to such a stream hung past its own timeout. Now it fails as unknown then, as on any other stream: `patient::a_sent_write_does_not_outlast_its_timeout`.
+
 **Tests.** `endings::an_empty_stream_that_is_read_by_offset_does_not_end_for_want_of_a_verdict`, and `patient::` in the simulator.
 
 **Still open.** A test of the whole fault with `run` passed 59 times, and failed once, beside 35 other tests on four busy cores: an idle output of the stage got `Lost`. That was not reproduced, nor did 1,600 simulated crashes of either copy lose an idle writer.

@@ -8,6 +8,7 @@ Status: partly fixed
 
 **Fix.** A holder notes since when it has owed an answer and had no standby. After 2 s of that, if the nodes that it asks are silent, duplicates are refused whole. Clients get `CutOff`, with that reason.
 The history has a failure of its own for it, which needs the same excuse as the wait did.
+That rule first left out half of the excuse, a node that is alone, so it failed true refusals over 7.5 s into a cut (seeds 23000000251 and 5000000314).
 
 **Test.** `alone::a_duplicate_is_refused_in_time_and_its_original_reads_on`. An older test had a duplicate wait for a paused node, to show that its seat is kept meanwhile. It now holds the offer of a copy back instead.
 

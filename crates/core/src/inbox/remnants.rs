@@ -6,8 +6,6 @@
 
 use std::collections::BTreeMap;
 
-use super::holder::Holder;
-use super::inboxes::Inboxes;
 use crate::budget::Held;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId, ReferenceId};
@@ -33,33 +31,18 @@ impl Remnants {
         }
     }
 
-    fn take(&mut self, cx: &mut Context, inbox: InboxId) -> Option<Ledger> {
+    pub fn take(&mut self, cx: &mut Context, inbox: InboxId) -> Option<Ledger> {
         let ledger = self.0.remove(&inbox)?;
         cx.budget.record(ledger.account, Held::mirrored(ledger.bytes()), Held::NOTHING);
         Some(ledger)
     }
-}
 
-impl Inboxes {
     /// Drops those of which no reader `is_unserved` on this node.
-    pub fn sweep_remnants(
-        &mut self,
-        cx: &mut Context,
-        is_unserved: impl Fn(&Context, ReferenceId) -> bool,
-    ) {
-        let remnants = &mut self.mirrors.remnants;
+    pub fn sweep(&mut self, cx: &mut Context, is_unserved: impl Fn(&Context, ReferenceId) -> bool) {
         let spent =
-            remnants.0.iter().filter(|(_, it)| !it.seats.iter().any(|(id, _)| is_unserved(cx, id)));
+            self.0.iter().filter(|(_, it)| !it.seats.iter().any(|(id, _)| is_unserved(cx, id)));
         for inbox in Vec::from_iter(spent.map(|(&inbox, _)| inbox)) {
-            remnants.take(cx, inbox);
+            self.take(cx, inbox);
         }
-    }
-
-    /// No node has a copy of the inbox. Returns whether a salvage has been made of its remnant.
-    pub fn salvage_remnant(&mut self, cx: &mut Context, inbox: InboxId) -> bool {
-        let Some(ledger) = self.mirrors.remnants.take(cx, inbox) else { return false };
-        let salvage = Holder::of_salvage(cx, inbox, &ledger, std::iter::empty());
-        self.insert(cx, salvage);
-        true
     }
 }

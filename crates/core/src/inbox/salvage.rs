@@ -6,9 +6,10 @@
 //! own because a successor of the other copy may still be serving the old one.
 
 use super::holder::Holder;
+use super::inboxes::Inboxes;
 use super::replication::Replication;
 use crate::context::Context;
-use crate::id::InboxId;
+use crate::id::{InboxId, ReferenceId};
 use crate::ledger::Ledger;
 use crate::stream::Address;
 
@@ -24,5 +25,23 @@ impl Holder {
         let (id, ledger) = (cx.mint.inbox(), ledger.clone().into_salvage(lost, unagreed));
         cx.tick_next();
         Self::new(cx, id, Address::first(cx.id), ledger, Replication::default())
+    }
+}
+
+impl Inboxes {
+    pub fn sweep_remnants(
+        &mut self,
+        cx: &mut Context,
+        is_unserved: impl Fn(&Context, ReferenceId) -> bool,
+    ) {
+        self.mirrors.remnants.sweep(cx, is_unserved);
+    }
+
+    /// No node has a copy of the inbox. Returns whether a salvage has been made of its remnant.
+    pub fn salvage_remnant(&mut self, cx: &mut Context, inbox: InboxId) -> bool {
+        let Some(ledger) = self.mirrors.remnants.take(cx, inbox) else { return false };
+        let salvage = Holder::of_salvage(cx, inbox, &ledger, std::iter::empty());
+        self.insert(cx, salvage);
+        true
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Reads are refused, and so are the writes that no copy can have. A write that has been sent cannot be
 //! taken back, so its outcome is unknown, and that loses the writer. A close returns, and takes effect
-//! when the stream goes on. Only on a patient stream do those two wait.
+//! when the stream goes on. Only on a patient stream do those two wait, and a write only until its timeout.
 
 use super::hold::{Reference, Side};
 use crate::context::Context;
@@ -38,7 +38,8 @@ impl Reference {
                 let is_early =
                     line.tether.route.silent_copies(line.cx).any(|it| line.cx.peers.is_dead(it))
                         && outbox.wait(line.cx.now) < LAST_TRY;
-                if !is_early && !line.tether.is_patient && outbox.stop_waiting(&mut line) {
+                let is_patient = line.tether.is_patient && !outbox.is_overdue();
+                if !is_early && !is_patient && outbox.stop_waiting(&mut line) {
                     self.abandon(cx);
                 }
             }

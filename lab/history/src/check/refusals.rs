@@ -3,6 +3,7 @@
 
 use super::causes::may_be_lost;
 use super::dependencies::Dependencies;
+use super::hindrances::alone;
 use super::limits::Case;
 use super::naming::{
     may_be_displaced, may_be_stale, may_be_taken, may_be_unkept, may_have_turned_callers_away,
@@ -71,7 +72,8 @@ pub fn check_call(case: &Case, call: &Call) -> Verdict {
         // It takes the place of a wait, and needs the same excuse.
         Failure::NoSecondNode => {
             let needed = Dependencies::new(case, lately).process(caller).call(call);
-            matches!(call.request, Request::Duplicate(_)) && needed.hindrances().meets(lately)
+            matches!(call.request, Request::Duplicate(_))
+                && needed.hindrances().or(&alone(case, caller, lately)).meets(lately)
         }
         Failure::NameInUse | Failure::WrongKind => may_be_taken(case, call),
         Failure::NoSuchName => {

@@ -458,3 +458,24 @@ fn a_fault_of_a_sole_receiver_does_not_excuse_the_loss_of_a_passed_listener() {
         }
     });
 }
+
+#[test]
+fn a_duplicate_lacks_a_second_node_though_its_own_is_not_cut_off() {
+    let refused = |s: &mut Script, end: End| {
+        s.call(end.process, Request::Duplicate(end.descriptor), Err(Failure::NoSecondNode))
+    };
+    planted(RefusalWithoutCause, |s, bug| {
+        s.cluster(4);
+        let (_, reader) = s.pipe(1, 1);
+        s.strike(isolate(if bug { 2 } else { 1 }));
+        s.wait(20_000);
+        refused(s, reader);
+    });
+    planted(RefusalWithoutCause, |s, bug| {
+        s.cluster(4);
+        let (_, reader) = s.pipe(1, 1);
+        s.suffer(isolate(1), 20_000);
+        s.wait(if bug { 5_100 } else { 4_900 });
+        refused(s, reader);
+    });
+}

@@ -104,6 +104,22 @@ fn each_reader_gets_the_saved_bytes_from_its_offset_when_the_verdict_is_forgotte
 }
 
 #[test]
+fn a_sent_write_does_not_outlast_its_timeout() {
+    for timeout in [MS, SECOND, 2 * PROMISED] {
+        let mut s = Scenario::new(5);
+        let (pipe, _) = patient_pipe(&mut s, true);
+        s.strike(Fault::ArbiterDown);
+        s.strike(Fault::Pause(pipe.standby));
+        let (to, data) = (pipe.writer.descriptor, s.payload(24));
+        let write = Request::Write { to, data, pass: Vec::new(), chained: false };
+        let write = s.start_timed(pipe.writer.process, write, Some(timeout));
+        s.assert_waits(timeout, write);
+        s.run(PROMISED.saturating_sub(timeout).max(PROMPT));
+        assert_eq!(s.poll(write), Some(&Err(CallError::Unknown)), "{timeout}");
+    }
+}
+
+#[test]
 fn its_writer_is_still_told_in_time_when_all_readers_die() {
     for reads_at_standby in [false, true] {
         let mut s = Scenario::new(5);
