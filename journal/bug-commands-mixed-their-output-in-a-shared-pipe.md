@@ -23,6 +23,9 @@ and the program gets `EINTR` or `EAGAIN`. `run` writes through a non-blocking op
 
 At first a recall that found room was answered at once. Under a timer, stderr then overtook stdout in 3 of the 200 lines of `habits::crossed`. A recall is now judged only when the copying has to wait.
 
+A write that was saved also succeeded if the caller's reader left without it, since the news of that could overtake `run`'s answer. An independent test found that. `run` now says on the same line that it copies no more.
+Tests: `callers::a_signal_lets_no_write_overtake_another` and `a_write_fails_if_its_reader_leaves_without_it`.
+
 **What is left.** A recalled write that is partly in a full pipe returns before all of it is copied. So a signal or a move can let a lock's next holder into the end of a long write.
 Buffered writes have no labels, and `run` cuts them at the ends of lines.
 

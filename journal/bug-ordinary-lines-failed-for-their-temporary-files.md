@@ -13,13 +13,17 @@ What a program left was dropped in silence if its status was over 128. A job mis
 
 - Where the caller's directory is shared, every stage has it, which is exact. The exception stays for a line that counts on a `$TMPDIR` that its caller lacks, since it may empty that.
 - Elsewhere the node asks for what is left when the last process has ended, a megabyte at a time, and the stage does not move meanwhile. Unreadable files are made readable for `tar`, and get their modes back.
-- If processes outlive the line, up to 1 MiB is handed over when `run` is about to return, for the caller's next command. More waits for their end, and `run`'s second process waits with it.
-- A job fails for a name that cannot be random, or that it only looks for. To allow only the names of known templates failed every job that used Python's `tempfile`. A watcher on the caller's machine would tie the job to that.
+- If processes outlive the line, each entry of up to 1 MiB is handed over when `run` is about to return, for the caller's next command. A larger one waits for their end, and `run`'s second process waits with it.
+- A job fails for a name that calls itself a lock, or that it only looks for. To allow only the names of known templates failed every job that used Python's `tempfile`. A watcher on the caller's machine would tie the job to that.
 
 To wait ten seconds for the other processes was tried first. A slower `sort` still failed.
 
+An independent test then found three faults in this fix. One archive for all early files held a small report back, for as long as a helper wrote its log beside it.
+A job waited for ever for a daemon that had a temporary file; it now ends, and excuses what the daemon has open. And to demand six random characters in a job's names failed `mktemp -t build-XXXXX`.
+
 **Open.** A process that outlives its line keeps the stage's directory, so what it writes there after the handing over ends with it. Expected to fail: `temporary::what_a_daemon_writes_there_later_arrives_too`.
-Six random characters can spell any word, so a job that makes and removes a lock called `backup` misses one that its caller makes later. Expected to fail: `temporary::so_it_does_if_that_name_could_be_random`.
+A larger file comes only once those processes have ended, so the caller's next command can miss it.
+Nothing tells a lock from a private file, so a job that makes and removes a lock called `backup` misses one that its caller makes later. Expected to fail: `temporary::so_it_does_if_that_name_could_be_random`.
 
 **Test.** `temporary::`, on nodes that share `/tmp` and on nodes that do not, and the 200 lines of `habits::crossed`.
 

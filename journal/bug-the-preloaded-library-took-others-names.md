@@ -24,4 +24,4 @@ musl has no versions, so under it a library's own `times` is still taken.
 
 **Test.** `preload::it_leaves_a_library_its_own_names`, `it_gives_an_old_program_the_old_version_of_a_call` and `it_exports_only_what_glibc_does_and_each_name_under_a_version`. Each fails at 9078b33a.
 
-**Cost.** A sanitizer, or a library that is preloaded in front of this one, gets glibc's own `open` and `stat`.
+**Cost.** A sanitizer, or a library that is preloaded in front of this one, gets glibc's own `open` and `stat`. An independent test found that a sanitized program so saw a stream as a file, so the warden now corrects that as for a static one.

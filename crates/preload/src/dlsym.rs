@@ -22,7 +22,11 @@ interpose! {
     /// The C library goes by the address of its caller, so the call of it must stay one that compiles to a jump.
     fn dlsym(handle: *const Object, name: *const c_char) -> usize {
         match find_ours(handle, name) {
-            Some(ours) => ours,
+            Some(ours) => {
+                // That clears the error of an earlier search.
+                next!(dlsym(handle, name) -> usize);
+                ours
+            }
             None => next!(dlsym(handle, name) -> usize),
         }
     }

@@ -31,6 +31,8 @@ pub enum Fate {
     Dropped { tells_of_room: bool },
     /// The descriptor is no longer full.
     Room,
+    /// Nothing more will be copied to that descriptor, so a write that still waits has failed.
+    Closed,
 }
 
 impl Copied {

@@ -127,17 +127,22 @@ impl Installed {
 }
 
 /// Whether the `stat` of the process at this place in `/proc` goes through the library. That of a
-/// static program does not, nor of one whose environment was cleared, nor of one written in Go.
+/// static program does not, nor of one whose environment was cleared, nor of one written in Go. A sanitizer
+/// has a `stat` of its own, which goes straight to the C library.
 pub(crate) fn reaches(process: &Path) -> io::Result<bool> {
-    let names_it =
-        |file| io::Result::Ok(find(&fs::read(process.join(file))?, FILE_NAME.as_bytes()).is_some());
+    let maps = fs::read(process.join("maps"))?;
+    let names_it = |text: &[u8]| find(text, FILE_NAME.as_bytes()).is_some();
     // A process that has only just begun has yet to load it.
     let has_loader = || {
         let vector = fs::read(process.join("auxv"))?;
         let base = vector.chunks_exact(16).find(|it| it[..8] == libc::AT_BASE.to_ne_bytes());
         io::Result::Ok(base.is_none_or(|it| it[8..] != [0; 8]))
     };
-    if !(names_it("maps")? || names_it("environ")? && has_loader()?) {
+    let is_loaded =
+        names_it(&maps) || names_it(&fs::read(process.join("environ"))?) && has_loader()?;
+    if !is_loaded
+        || ["/libasan.so", "/libtsan.so"].iter().any(|it| find(&maps, it.as_bytes()).is_some())
+    {
         return Ok(false);
     }
     let mut start = Vec::new();

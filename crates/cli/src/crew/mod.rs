@@ -150,6 +150,7 @@ struct Member {
 enum Event {
     Report(usize, driftline_client::Result<Option<Report>>),
     Fate(Label, Fate),
+    Closed(Vec<i32>),
     News(News),
 }
 
@@ -327,6 +328,12 @@ impl Crew {
         move |label, fate| _ = post.send(Event::Fate(label, fate))
     }
 
+    /// Tells every member that these of its descriptors are no longer copied.
+    pub fn closure_announcer(&self, numbers: &[i32]) -> impl FnOnce() + use<> {
+        let (post, numbers) = (self.post.clone(), numbers.to_vec());
+        move || _ = post.send(Event::Closed(numbers))
+    }
+
     pub fn announce_after(&self, wait: impl FnOnce() + Send + 'static, news: News) {
         let post = self.post.clone();
         thread::spawn(move || {
@@ -370,6 +377,15 @@ impl Crew {
         let timeout = timeout.min(self.churn.time_left());
         match self.events.recv_timeout(timeout).ok()? {
             Event::News(news) => Some(news),
+            Event::Closed(numbers) => {
+                for (member, index) in self.members.iter().zip(0..) {
+                    let label = |&number| Label { member: index, number, ordinal: 0 };
+                    numbers
+                        .iter()
+                        .for_each(|it| member.order(Order::Fate(label(it), Fate::Closed)));
+                }
+                None
+            }
             Event::Fate(label, fate) => {
                 let member = self.members.get(label.member as usize);
                 member.inspect(|it| it.order(Order::Fate(label, fate)));

@@ -65,19 +65,19 @@ impl Outlet {
     }
 
     /// Until `from` ends, or nobody reads the file; then its writers get the broken pipe. The loss of a
-    /// writer is not reported here, as that is a member, and is missed anyway.
+    /// writer is not reported here, as that is a member, and is missed anyway. Says whether it was read to its end.
     pub fn drain(
         self: &Arc<Self>,
         from: Portable,
         has_labels: bool,
         on_copied: impl Fn(usize),
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (from, mut pending) = (Arc::new(from), Vec::new());
         let _watching = self.close_when_unread(from.clone())?;
         loop {
             let data = match from.receive_output(CHUNK_BYTES) {
                 Ok(Some(message)) => message.data,
-                Ok(None) => return Ok(()),
+                Ok(None) => return Ok(!from.is_closed()),
                 Err(error) if error.cause() == Cause::WriterLost => continue,
                 Err(error) => return Err(error).context("the output is cut short"),
             };
@@ -88,7 +88,7 @@ impl Outlet {
                 self.copy_lines(&data).map(|()| on_copied(data.len()))
             };
             match copied {
-                Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
+                Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(false),
                 copied => copied.context("cannot write the output")?,
             }
         }

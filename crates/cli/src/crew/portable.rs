@@ -203,6 +203,10 @@ impl Portable {
         self.remove().iter().for_each(|it| _ = it.stream.get().half_close(Direction::Read));
     }
 
+    pub fn is_closed(&self) -> bool {
+        !lock(&self.streams.table).duplicates.contains_key(&self.key)
+    }
+
     fn receive_from(&self, stream: &Stream, max: usize) -> Result<Option<Message>> {
         let table = lock(&self.streams.table);
         if !table.reads_by_offset {

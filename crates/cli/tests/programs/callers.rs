@@ -167,3 +167,12 @@ fn a_signal_lets_no_write_overtake_another() {
     crate::signals::compile(&rig, "turns", main);
     assert_as_with_bash(&rig, &STRICT, &["$R ./turns 3>&1 | cksum"]);
 }
+
+#[test]
+fn a_write_fails_if_its_reader_leaves_without_it() {
+    let scripts = [
+        "head -c 100000 /dev/zero >file; $R 'cat file; echo $? >status' | head -c 1 >/dev/null; cat status",
+        "for _ in {1..20}; do $R 'echo one' | head -n 1; echo ${PIPESTATUS[0]}; done",
+    ];
+    assert_as_with_bash(&Rig::new(), &STRICT, &scripts);
+}

@@ -103,3 +103,19 @@ fn a_library_that_looks_a_name_up_searches_from_its_own_place() {
     let line = format!("cc -w -shared -fPIC -o own.so own.c && python3 -c \"{call}\"");
     rig.start("", &line).finish().expect(0, &[]);
 }
+
+#[test]
+fn a_lookup_clears_an_earlier_error_and_a_sanitized_program_sees_a_pipe() {
+    let rig = Rig::new();
+    let main = r#"#include <dlfcn.h>
+        #include <sys/stat.h>
+        int main(void) {
+            struct stat it;
+            dlsym(0, "nothing"), dlsym(0, "write"), stat("/dev/stdout", &it);
+            return (dlerror() != 0) + 2 * !S_ISFIFO(it.st_mode);
+        }"#;
+    rig.write("main.c", main);
+    for flags in ["", "-fsanitize=address"] {
+        rig.start("", &format!("cc {flags} main.c && ./a.out")).finish().expect(0, &[]);
+    }
+}

@@ -149,6 +149,16 @@ fn a_small_one_is_there_for_the_next_command_though_a_daemon_lives_on() {
 }
 
 #[test]
+fn so_it_is_beside_a_daemons_own_files() {
+    let daemon = "(seq 999999 >$D/$NAME.large; : >began; until [ -e stop ]; do echo >>$D/$NAME.log; done; rm $D/$NAME.*)";
+    let script = format!(
+        "hidden 'echo one >$D/$NAME; {daemon} >/dev/null 2>&1 & cat began' && grep -qx one /tmp/$NAME
+        status=$?; rm -f /tmp/$NAME.log; : >stop; exit $status"
+    );
+    ends(&with_local_tmp(), &script, 0, &[]);
+}
+
+#[test]
 fn a_job_fails_if_its_own_tmpdir_has_made_a_difference() {
     let rig = with_local_tmp();
     for (before, stage, status, phrase) in [
@@ -156,7 +166,7 @@ fn a_job_fails_if_its_own_tmpdir_has_made_a_difference() {
         (":", "echo >$D/$NAME", 125, "meant to leave"),
         (":", "echo >$D/$NAME; rm $D/$NAME", 0, ""),
         (":", "echo >$D/$NAME; (sleep 0.2; rm $D/$NAME) &", 0, ""),
-        (":", "echo >$D/job.out; rm $D/job.out", 125, "may have missed /tmp/job.out"),
+        (":", "echo >$D/job.out; rm $D/job.out", 0, ""),
         (":", "! test -e $D/sortAb12Cd", 125, "may have missed /tmp/sort"),
         (":", "echo $D/*", 125, "may have missed a file"),
         (
@@ -190,6 +200,13 @@ fn so_it_does_if_that_name_could_be_random() {
     let script = "FLAGS=--detach; job=$(hidden 'cat go; mkdir $D/$NAME; rmdir $D/$NAME')
         mkdir /tmp/$NAME; : >go; driftline wait $job";
     ends(&with_local_tmp(), script, 125, &[]);
+}
+
+#[test]
+fn a_job_ends_though_its_daemon_has_a_temporary_file() {
+    let script = "FLAGS=--detach; job=$(hidden 'cat go 3>$D/$NAME >/dev/null 2>&1 & until [ -e $D/$NAME ]; do :; done')
+        timeout 60 driftline wait $job; status=$?; : >go; exit $status";
+    ends(&with_local_tmp(), script, 0, &[]);
 }
 
 #[test]

@@ -31,11 +31,13 @@ impl Leftovers {
 
     /// Says whether to ask now.
     pub fn asks(&mut self, occasion: Occasion) -> bool {
-        let asks = self.owed.is_some_and(|it| it == StillOwed::More || self.asked_for < occasion);
-        if asks {
-            (self.asked_for, self.owed) = (occasion.max(self.asked_for), None);
+        match self.owed {
+            Some(StillOwed::More) => {}
+            Some(_) if self.asked_for < occasion => self.asked_for = occasion,
+            _ => return false,
         }
-        asks
+        self.owed = None;
+        true
     }
 
     pub fn on_answer(&mut self, owed: StillOwed) {

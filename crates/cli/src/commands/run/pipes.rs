@@ -154,13 +154,17 @@ impl Pipes {
         let outlet = Arc::new(Outlet::new(to, crew.fate_announcer())?);
         self.outputs.push((numbers.to_vec(), outlet.clone(), copied.clone()));
         let has_labels = !crew.options.buffered_writes;
+        let announce_closure = crew.closure_announcer(numbers);
         crew.task(move || {
             let drained = outlet.drain(reader, has_labels, |bytes| {
                 copied.has_begun.store(true, Ordering::SeqCst);
                 copied.add(bytes as u64);
             });
             copied.add(u64::MAX);
-            drained
+            if has_labels && !matches!(drained, Ok(true)) {
+                announce_closure();
+            }
+            drained.map(drop)
         });
         self.tasks += 1;
         Ok(writer)

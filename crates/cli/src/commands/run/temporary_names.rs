@@ -199,7 +199,7 @@ pub fn check_job<'a>(
         let is_private = |name: &OsStr| {
             (1..=name.len())
                 .map(|end| &name.as_bytes()[..end])
-                .any(|it| is_made(it) && may_be_random(it))
+                .any(|it| is_made(it) && !is_a_lock(it))
         };
         for (name, how) in stage.names.iter().filter(|it| !is_a_cache(&it.0)) {
             let path = directory.join(name);
@@ -229,15 +229,14 @@ pub fn check_job<'a>(
     contested.map_or(Ok(()), |it| Err(fault("has missed another stage's", &paths[&it])))
 }
 
-/// `mkstemp` and its like put at least six random characters in a row. If the name says that it is a
-/// lock, those must not look like a word.
-fn may_be_random(name: &[u8]) -> bool {
+/// It says so, and has no run of letters and digits that looks random, as `mkstemp` would put there.
+fn is_a_lock(name: &[u8]) -> bool {
     const LOCKS: [&str; 7] = ["lock", "lockfile", "lockdir", "lck", "mutex", "pid", "pidfile"];
     let mut words = name.split(|it| !it.is_ascii_alphanumeric());
     let is_lock = words.any(|word| LOCKS.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes())));
     let is_word = |run: &[u8]| run[1..].iter().all(|&it| it.is_ascii_lowercase() || it == b'_');
     let mut runs = name.split(|&it| !it.is_ascii_alphanumeric() && it != b'_');
-    runs.any(|run| run.len() >= 6 && !(is_lock && is_word(run)))
+    is_lock && runs.all(|run| run.len() < 6 || is_word(run))
 }
 
 fn is_ours(entry: &fs::DirEntry) -> bool {

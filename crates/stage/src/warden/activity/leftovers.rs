@@ -1,11 +1,11 @@
 //! Handing over what a program leaves in its own `TMPDIR`. `hosted/leftovers.rs` says when.
 //!
 //! Once its last process has ended, all of that goes to the client, a piece at a time. Until then a file may be
-//! one that is yet to be removed, so only what fits in one piece is sent, for the caller's next command.
+//! one that is yet to be removed, so only the small ones are sent, for the caller's next command.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
-use std::fs::{self, Permissions};
+use std::fs::{self, Metadata, Permissions};
 use std::io::{self, Read};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
@@ -14,12 +14,13 @@ use std::process::{ChildStdout, Stdio};
 use rustix::process::Pid;
 use rustix::thread::CapabilitySet;
 
-use super::Warden;
+use super::{Warden, open_files};
 use crate::leash::{FromWarden, StillOwed};
 use crate::{NameUse, Piece, Plan, TemporaryNames};
 
 /// The node holds a report outside any quota.
 const PIECE_BYTES: usize = 1 << 20;
+const EARLY_BYTES_MAX: u64 = 1 << 20;
 const MODES_MAX: usize = 256;
 
 #[derive(Default)]
@@ -34,6 +35,10 @@ struct Packer {
     tar: Pid,
     archive: ChildStdout,
     modes: Vec<(OsString, u32)>,
+    /// After this archive.
+    owed: StillOwed,
+    /// Files may change while they are read.
+    is_early: bool,
 }
 
 impl Leftovers {
@@ -58,13 +63,13 @@ impl Warden {
             && (has_files || self.cell.has_child_besides(|it| self.tools.contains_key(it))?))
     }
 
-    pub(in crate::warden) fn hand_over(&mut self) -> io::Result<()> {
+    pub(in crate::warden) fn hand_over(&mut self, is_last: bool) -> io::Result<()> {
         let Some(mut report) = self.lookups.as_ref().map(|it| it.blank()) else {
             return self.tell(&FromWarden::HandedOver(StillOwed::Nothing));
         };
         let owed = match self.observer.leftovers.packer.take() {
             Some(packer) => self.pack_piece(packer, &mut report)?,
-            None => self.begin_archive(&mut report)?,
+            None => self.begin_archive(&mut report, is_last)?,
         };
         TemporaryNames::merge(&mut self.observer.pending.temporary_names, Some(report));
         self.report_activity()?;
@@ -80,35 +85,46 @@ impl Warden {
         Ok(entries.map(|it| it.file_name()).filter(is_new).collect())
     }
 
-    fn begin_archive(&mut self, report: &mut TemporaryNames) -> io::Result<StillOwed> {
-        let (names, is_final) = (self.left_names()?, self.is_empty);
-        let mut owed =
-            if is_final || names.is_empty() { StillOwed::Nothing } else { StillOwed::AtTheEnd };
-        if !names.is_empty() && !self.observer.leftovers.is_job {
-            let packer = self.start_packer(&names, is_final)?;
-            owed = self.pack_piece(packer, report)?;
-            if !is_final && !matches!(report.leftovers.last(), Some(Piece::End(_))) {
-                (self.observer.leftovers.packer, report.leftovers) = (None, Vec::new());
-                owed = StillOwed::AtTheEnd;
-            }
+    fn begin_archive(
+        &mut self,
+        report: &mut TemporaryNames,
+        is_last: bool,
+    ) -> io::Result<StillOwed> {
+        let (tmpdir, is_job) = (self.tmpdir()?, self.observer.leftovers.is_job);
+        let mut open = Vec::new();
+        if is_job {
+            let look = |pid| open.extend(open_files(pid, libc::S_IRUSR | libc::S_IWUSR));
+            self.user.with_file_rights(|| self.cell.visit_processes(look));
         }
-        if owed == StillOwed::AtTheEnd {
-            report.names.extend(names.into_iter().map(|it| (it, NameUse::Made)));
-        } else {
-            report.names.extend(names.iter().map(|it| (it.clone(), NameUse::Left)));
-            self.observer.leftovers.reported.extend(names);
+        // A job does not wait for a daemon, whose open files are its own affair.
+        let is_due = |name: &OsString| match is_job {
+            _ if self.is_empty => true,
+            true => is_last && !open.iter().any(|it| it.starts_with(tmpdir.join(name))),
+            false => self.user.with_file_rights(|| is_small(&tmpdir.join(name))),
+        };
+        let (due, later): (Vec<_>, Vec<_>) = self.left_names()?.into_iter().partition(is_due);
+        let owed =
+            if later.is_empty() || is_job { StillOwed::Nothing } else { StillOwed::AtTheEnd };
+        report.names.extend(later.into_iter().map(|it| (it, NameUse::Made)));
+        report.names.extend(due.iter().map(|it| (it.clone(), NameUse::Left)));
+        self.observer.leftovers.reported.extend(due.iter().cloned());
+        if due.is_empty() || is_job {
+            return Ok(owed);
         }
-        Ok(owed)
+        let packer = self.start_packer(&due, owed)?;
+        self.pack_piece(packer, report)
     }
 
-    fn start_packer(&mut self, names: &[OsString], is_final: bool) -> io::Result<Packer> {
-        let (tmpdir, mut modes) = (self.tmpdir()?, Vec::new());
-        if is_final {
+    fn start_packer(&mut self, names: &[OsString], owed: StillOwed) -> io::Result<Packer> {
+        let (tmpdir, mut modes, is_early) = (self.tmpdir()?, Vec::new(), !self.is_empty);
+        if !is_early {
             self.user.with_file_rights(|| make_readable(&tmpdir, names, &mut modes));
         }
         let mut tar = self.user.tool("tar", CapabilitySet::empty());
         tar.args(["--file=-", "--numeric-owner", "--xattrs", "--directory"]).arg(tmpdir);
         tar.args(["--create", "--format=posix", "--sparse", "--blocking-factor=1", "--no-unquote"]);
+        // A file may be removed meanwhile, and `is_small` has seen that the others can be read.
+        tar.args(is_early.then_some("--ignore-failed-read"));
         let mut tar = self.spawn(
             tar.args(names.iter().map(|it| Path::new(".").join(it))).stdout(Stdio::piped()),
         )?;
@@ -116,6 +132,8 @@ impl Warden {
             tar: Pid::from_child(&tar),
             archive: tar.stdout.take().expect("it is piped"),
             modes,
+            owed,
+            is_early,
         })
     }
 
@@ -134,10 +152,31 @@ impl Warden {
         while self.has_succeeded(packer.tar).is_none() {
             self.watch(&[], None)?;
         }
-        let has_succeeded = self.has_succeeded(packer.tar) == Some(true);
-        report.leftovers.push(if has_succeeded { Piece::End(packer.modes) } else { Piece::Failed });
-        Ok(StillOwed::Nothing)
+        let status = self.tools[&packer.tar].and_then(|it| it.exit_status());
+        // With 1 it says that a file has changed.
+        let is_whole = status == Some(0) || packer.is_early && status == Some(1);
+        report.leftovers.push(if is_whole { Piece::End(packer.modes) } else { Piece::Failed });
+        Ok(packer.owed)
     }
+}
+
+/// With all that is in it, and only if that can be read.
+fn is_small(top: &Path) -> bool {
+    let (mut paths, mut bytes) = (vec![top.to_owned()], 0);
+    while let Some(path) = paths.pop() {
+        let Ok(found) = path.symlink_metadata() else { continue };
+        bytes += found.blocks() * 512;
+        if bytes > EARLY_BYTES_MAX || found.mode() & needed_mode(&found) != needed_mode(&found) {
+            return false;
+        }
+        let entries = found.is_dir().then(|| fs::read_dir(path)).into_iter().flatten();
+        paths.extend(entries.flatten().flatten().map(|it| it.path()));
+    }
+    true
+}
+
+fn needed_mode(found: &Metadata) -> u32 {
+    if found.is_dir() { 0o500 } else { 0o400 }
 }
 
 /// `tar` fails for whatever this misses.
@@ -146,7 +185,7 @@ fn make_readable(top: &Path, names: &[OsString], modes: &mut Vec<(OsString, u32)
     while let Some(path) = paths.pop().filter(|_| modes.len() < MODES_MAX) {
         let whole = top.join(&path);
         let Ok(found) = whole.symlink_metadata() else { continue };
-        let needed = if found.is_dir() { 0o500 } else { 0o400 };
+        let needed = needed_mode(&found);
         if found.mode() & needed != needed {
             fs::set_permissions(&whole, Permissions::from_mode(found.mode() | needed)).ok();
             modes.push((path.clone().into(), found.mode()));
