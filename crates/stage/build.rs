@@ -53,7 +53,9 @@ fn write_exports(directory: &Path) -> [OsString; 2] {
         }
     }
     let [versions, aliases, names] = [versions, aliases, names].map(String::from_iter);
-    let map = format!("{OWN_VERSIONS}{versions} DRIFTLINE {{ {names} }};");
+    let map = format!(
+        "{OWN_VERSIONS}{versions} DRIFTLINE {{ global: {names} local: driftline_adopt; }};"
+    );
     let [map_path, script] = ["versions.map", "aliases.ld"].map(|it| directory.join(it));
     std::fs::write(&map_path, map).and_then(|()| std::fs::write(&script, aliases)).unwrap();
     [format!("-Wl,--version-script={}", map_path.display()).into(), script.into()]
@@ -87,7 +89,7 @@ fn main() {
         run(cc::Build::new()
             .get_compiler()
             .to_command()
-            .args(["-shared", round, "-s", "-Wl,--gc-sections,-Bsymbolic"])
+            .args(["-shared", round, "-s", "-Wl,--gc-sections,-Bsymbolic,--entry=driftline_adopt"])
             .args(&exports)
             .arg("-o")
             .args([&library, &object]));

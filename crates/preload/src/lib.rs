@@ -12,6 +12,7 @@
 #[macro_use]
 mod next;
 
+mod adopter;
 mod clocks;
 mod dlsym;
 mod exits;

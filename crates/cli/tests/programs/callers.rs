@@ -176,3 +176,33 @@ fn a_write_fails_if_its_reader_leaves_without_it() {
     ];
     assert_as_with_bash(&Rig::new(), &STRICT, &scripts);
 }
+
+#[test]
+fn a_program_has_only_its_own_children() {
+    let rig = Rig::new();
+    let driver = r#"my $server = `sleep 600 >/dev/null 2>&1 & echo \$!` + 0;
+        fork or exit for 1 .. 3; my $ended = 0; alarm 30; $ended++ while wait != -1;
+        kill 'TERM', $server; select undef, undef, undef, 0.01 while kill 0, $server; print "$ended\n""#;
+    rig.write("driver.pl", driver);
+    for line in ["perl driver.pl", "(sleep 0.1 &); exec perl driver.pl"] {
+        assert_eq!(rig.start("", line).finish().expect(0, &[]), "3\n");
+    }
+}
+
+/// Expected to fail: the kernel refuses that with `EINVAL`.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn a_program_can_make_a_pid_namespace() {
+    assert_as_with_bash(&Rig::new(), &STRICT, &["$R 'unshare -pf true'; echo $?"]);
+}
+
+/// Expected to fail: it looks like `cat rows >>rows`, which would never end.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn a_line_can_append_to_a_file_that_it_has_finished_reading() {
+    assert_as_with_bash(
+        &Rig::new(),
+        &STRICT,
+        &["seq 9 >rows; $R 'exec 3<rows; wc -l <&3' >>rows; echo $?"],
+    );
+}

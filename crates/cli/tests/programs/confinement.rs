@@ -46,9 +46,10 @@ print(flush=True); sys.stdin.read(); other.close()
         let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
         stat.to_lowercase().contains(&format!(") {letter} "))
     };
-    let (is_still, warden) = (|| state(&pid, 't'), super::large::figure(pid, "status", "PPid:"));
+    let (is_still, warden) = (|| state(&pid, 't'), super::warden_of(pid));
     let children = || fs::read_to_string(format!("/proc/{warden}/task/{warden}/children")).unwrap();
-    let is_copying = || children().split_whitespace().any(|child| state(&child, 'd'));
+    let adopter = super::large::figure(pid, "status", "PPid:").to_string();
+    let is_copying = || children().split_whitespace().any(|it| it != adopter && state(&it, 'd'));
     eventually("the warden's child to wait for the pipe", || is_still() && is_copying());
     rig.write("go", "");
     // Before this returns, it has made a process that a signal had stopped runnable.

@@ -239,9 +239,7 @@ fn signal_a_sharer_in_its_move(signal: Signal) -> [Ended; 2] {
     assert_eq!(sipper.read_line(), "ready");
     let program = only_sipper(&rig);
     rig.await_blocked(program.command.trim(), libc::SYS_read);
-    let status = std::fs::read_to_string(format!("/proc/{}/status", program.pid)).unwrap();
-    let parent = status.lines().find_map(|line| line.strip_prefix("PPid:")).unwrap();
-    let warden = Pid::from_raw(parent.trim().parse().unwrap()).unwrap();
+    let warden = super::warden_of(program.pid);
     let mut writer = rig.start("--stdout-fifo jobs", "cat");
     writer.await_said(&["started on"], 1);
 

@@ -6,7 +6,7 @@ use std::fs;
 use std::ops::Deref;
 use std::process::{Child, Command, Stdio};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Signal, kill_process};
 
 use super::confinement::pid_of;
 use super::moves::stays;
@@ -440,7 +440,7 @@ for name in range(10_000): os.mkdir(f'{name:200}'); os.rmdir(f'{name:200}')";
     let name = apart.stage("{ cat")["node"].as_str().unwrap().as_bytes()[0];
     let node = apart.nodes[usize::from(name - b'a')].id();
     let shell = super::large::figure(pid_of(&apart, "cat"), "status", "PPid:");
-    let warden = Pid::from_raw(super::large::figure(shell, "status", "PPid:") as i32).unwrap();
+    let warden = super::warden_of(shell);
     kill_process(warden, Signal::STOP).unwrap();
     let mut flood = Command::new("/usr/bin/python3");
     flood.current_dir(format!("/proc/{node}/root{}/local", apart.path().display()));
@@ -474,8 +474,7 @@ print(b'spare\\0' in heard)
     assert_eq!(job.read_line(), "ready");
     let name = apart.stage("cat")["node"].as_str().unwrap().as_bytes()[0];
     let node = apart.nodes[usize::from(name - b'a')].id();
-    let warden = super::large::figure(pid_of(&apart, "cat"), "status", "PPid:");
-    let warden = Pid::from_raw(warden as i32).unwrap();
+    let warden = super::warden_of(pid_of(&apart, "cat"));
     kill_process(warden, Signal::STOP).unwrap();
     let status = || fs::read_to_string(format!("/proc/{warden}/status")).unwrap();
     eventually("the warden to stop", || status().contains("State:\tT"));

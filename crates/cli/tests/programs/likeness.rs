@@ -97,7 +97,7 @@ look = lambda: [it.getsockopt(1, option, 12) for it in (one, other, alone) for o
 was = look(); pause(); other.send(b'back'); packets[0].send(b'1'); packets[0].send(b'2'); assert look() == was
 assert [it.recv(9) for it in (other, other, one, alone, alone, packets[1])] == [b'abc', b'', b'back', b'last', b'', b'1']",
         // A session of its own, with an orphan that it has adopted.
-        "os.setsid(); reader, writer = os.pipe()
+        "libc.prctl(36, 1, 0, 0, 0); os.setsid(); reader, writer = os.pipe()
 if not os.fork():
     if not os.fork(): os.read(reader, 1); os._exit(7)
     os._exit(0)

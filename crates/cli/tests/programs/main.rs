@@ -317,3 +317,9 @@ impl Ended {
 fn numbers(last: usize) -> String {
     (1..=last).map(|number| format!("{number}\n")).collect()
 }
+
+/// That of a line's first process, which has the adopter between them.
+fn warden_of(first: impl std::fmt::Display) -> Pid {
+    let adopter = large::figure(first, "status", "PPid:");
+    Pid::from_raw(large::figure(adopter, "status", "PPid:") as i32).unwrap()
+}

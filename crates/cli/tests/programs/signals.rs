@@ -471,7 +471,7 @@ fn an_ignored_signal_interrupts_no_other_thread_after_a_move() {
         let is_waiting = || threads("wchan").iter().any(|it| it.contains("poll"));
         rig.write("go", "");
         eventually("the other thread to wait", || is_waiting() && threads("stat").len() == 2);
-        let warden = Pid::from_raw(super::large::figure(pid, "status", "PPid:") as i32).unwrap();
+        let warden = super::warden_of(pid);
         let is_in = |pid: Pid, state: &str| {
             fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(state)
         };

@@ -73,7 +73,7 @@ fn a_program_runs_while_its_twin_is_built_and_moves_by_criu_if_that_dies() {
             entries.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
         twin = all.find(|&it| it != original && name(it) == wanted);
     }
-    let warden = Pid::from_raw(figure(twin.unwrap(), "status", "PPid:") as i32).unwrap();
+    let warden = super::warden_of(twin.unwrap());
     kill_process(warden, Signal::STOP).unwrap();
     eventually("the original to be free", || figure(original, "status", "TracerPid:") == 0);
     kill_process(twin.unwrap(), Signal::KILL).unwrap();

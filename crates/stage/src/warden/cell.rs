@@ -201,10 +201,11 @@ impl Cell {
     }
 
     /// CRIU can put processes into the warden's session only by way of the first one.
-    pub fn check_session(&self, first: Pid) -> io::Result<()> {
+    pub fn check_session(&self, root: Pid, first: Pid) -> io::Result<()> {
         let ours = getpid().to_string();
         let is_in_ours = |pid: &i32| field(&Thread(*pid).text("status"), "NSsid:") == Some(&ours);
-        match self.processes()?.find(is_in_ours).filter(|_| !is_in_ours(&first.as_raw_pid())) {
+        let mut others = self.processes()?.filter(|&it| it != root.as_raw_pid());
+        match others.find(is_in_ours).filter(|_| !is_in_ours(&first.as_raw_pid())) {
             Some(pid) => Err(io::Error::other(format!(
                 "`{}` was left behind when its first process began a new session; it can move once \
                  that has ended",

@@ -87,6 +87,9 @@ impl Scratch {
             chown(directory, uid, gid)?;
         }
         fs::create_dir(self.file_log())?;
+        let adopters = self.path.join("adopter");
+        fs::create_dir(&adopters)?;
+        fs::set_permissions(adopters, Permissions::from_mode(0o755))?;
         Ok(())
     }
 
@@ -143,6 +146,11 @@ impl Scratch {
 
     pub fn preload(&self) -> PathBuf {
         self.path.join(crate::preload::FILE_NAME)
+    }
+
+    /// A second copy of the library, since a file that runs cannot be written.
+    pub fn adopter(&self) -> PathBuf {
+        self.path.join("adopter").join(crate::preload::FILE_NAME)
     }
 
     pub fn has_files(&self) -> io::Result<bool> {

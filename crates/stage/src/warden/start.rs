@@ -14,7 +14,7 @@ use rustix::thread::CapabilitySet;
 
 use super::scratch::Scratch;
 use super::stdin_file::{self, Stdin};
-use super::{Devices, Root, Warden};
+use super::{Devices, Root, Warden, adopter};
 use crate::leash::Leash;
 use crate::{Plan, StdinFile, preload};
 
@@ -89,6 +89,7 @@ impl Warden {
         };
         let is_served = plan.served_file().is_some();
         let file = plan.stdin_file.clone().filter(|it| !is_served || is_here(it));
+        let adopter = self.scratch.as_ref().filter(|_| self.has_adopter).map(Scratch::adopter);
         let has_file = plan.stdin_file.is_some();
         let settle = move || {
             // CRIU moves one tree, so orphans must stay in it, as they do under a container's first process.
@@ -107,7 +108,8 @@ impl Warden {
             renumber(&inherited)?;
             // SAFETY: nothing in this process uses a standard descriptor any more.
             closed.iter().for_each(|&number| unsafe { rustix::io::close(number) });
-            attributes.apply()
+            attributes.apply()?;
+            adopter.as_deref().map_or(Ok(()), adopter::fork_program)
         };
         // SAFETY: the warden has one thread, so its child may do anything.
         unsafe { command.pre_exec(settle) };
