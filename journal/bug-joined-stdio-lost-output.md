@@ -26,4 +26,11 @@ A stream also claimed a block size of 64 KiB. Python then held that much, where 
 
 **Test.** `stdio::a_kill_or_a_raw_call_finds_no_block_held_back`, `a_program_that_catches_signals_cuts_its_blocks_as_on_a_pipe`, `only_the_pieces_of_a_wide_stream_are_joined` and `python_holds_no_more_than_for_a_pipe`. Each fails at 9078b33a.
 
-**Cost.** Every 4 KiB of stdio is a round trip. [docs/performance.md](../docs/performance.md#text-pipelines) has the figures.
+**Cost.** Every 4 KiB of stdio is a round trip. `scripts/bench-jobs` timed 9078b33a and the new code in turn, three times each, on 32 quiet cores. The new code also had [the wait for the caller's outputs](bug-commands-mixed-their-output-in-a-shared-pipe.md).
+
+| ms under `run` | before | after |
+| --- | --: | --: |
+| grep, cut, tr | 933 to 1,054 | 6,268 to 7,015 |
+| awk, sort, uniq | 2,873 to 3,162 | 4,928 to 5,401 |
+| rev, short | 72 to 76 | 70 to 98 |
+| the start of three stages | 39 to 42 | 37 to 41 |
