@@ -100,10 +100,15 @@ pub(super) fn take(locks: &Locks, wait: &mut impl Wait) -> io::Result<(Twin, Vec
 
 impl Venue {
     /// `None` if the program keeps no shared file busy.
-    pub fn open(tree: &Tree, holdings: &Holdings, attempt: u64) -> io::Result<Option<Self>> {
+    pub fn open(
+        tree: &Tree,
+        first: i32,
+        holdings: &Holdings,
+        attempt: u64,
+    ) -> io::Result<Option<Self>> {
         let programs = &holdings.shared_programs;
         let is_urgent = holdings.writes_shared_file
-            || programs.values().any(|it| Some(it) != programs.get(&tree.root));
+            || programs.values().any(|it| Some(it) != programs.get(&first));
         if !is_urgent && programs.is_empty() {
             return Ok(None);
         }
