@@ -41,7 +41,7 @@ pub use kernel::check_kernel;
 pub use paths::Paths;
 pub use plan::{
     Exit, FileRange, FileState, Inherited, Input, NamedJobserver, OWN_TMPDIR_PREFIX, Order, Plan,
-    Report, StdinFile, UnixPath, fatal_signal,
+    Report, StdinFile, UnixPath, Want, fatal_signal,
 };
 pub use reserved_ids::check_reserved_ids;
 pub use tmpdir::{NameUse, Piece, TemporaryNames, Tmpdir};

@@ -30,7 +30,7 @@ use driftline_client::{Direction, Endpoint, Framing, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
 use driftline_stage::copying::{Fate, Label};
-use driftline_stage::{Activity, Exit, Input, Order, Plan, Report, UnixPath};
+use driftline_stage::{Activity, Exit, Input, Order, Plan, Report, UnixPath, Want};
 use rand::seq::SliceRandom;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
@@ -171,8 +171,13 @@ pub enum News {
     Wants {
         member: usize,
         number: i32,
-        bytes: u32,
+        answers: u64,
+        want: Want,
     },
+    /// See [`Report::Closed`].
+    Closed(i32),
+    /// The caller may have a use for the status before standard output has ended.
+    Impatient,
     /// See [`Report::WantsRange`].
     WantsRange {
         offset: u64,
@@ -432,9 +437,10 @@ impl Crew {
                 }
                 return None;
             }
-            Ok(Some(Report::Wants { number, bytes })) => {
-                return Some(News::Wants { member: index, number, bytes });
+            Ok(Some(Report::Wants { number, answers, want })) => {
+                return Some(News::Wants { member: index, number, answers, want });
             }
+            Ok(Some(Report::Closed(number))) => return Some(News::Closed(number)),
             Ok(Some(Report::SlowWrites { bytes_each, wait_each })) => {
                 // In a pipe or a file, advice would be taken for the program's own output.
                 let is_watched = self.options.verbose || io::stderr().is_terminal();

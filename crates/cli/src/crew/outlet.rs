@@ -71,6 +71,7 @@ impl Outlet {
         from: Portable,
         has_labels: bool,
         on_copied: impl Fn(usize),
+        on_loss: impl Fn(),
     ) -> Result<bool> {
         let (from, mut pending) = (Arc::new(from), Vec::new());
         let _watching = self.close_when_unread(from.clone())?;
@@ -78,7 +79,10 @@ impl Outlet {
             let data = match from.receive_output(CHUNK_BYTES) {
                 Ok(Some(message)) => message.data,
                 Ok(None) => return Ok(!from.is_closed()),
-                Err(error) if error.cause() == Cause::WriterLost => continue,
+                Err(error) if error.cause() == Cause::WriterLost => {
+                    on_loss();
+                    continue;
+                }
                 Err(error) => return Err(error).context("the output is cut short"),
             };
             let copied = if has_labels {

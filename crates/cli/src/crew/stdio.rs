@@ -11,17 +11,16 @@ use super::Portable;
 
 pub const CHUNK_BYTES: usize = 256 << 10;
 
-/// Makes one read of each size, until the file ends or nobody reads `to`. The reader hears of a failure.
+/// Sends what each `read` gives, until that is nothing or nobody reads `to`. The reader hears of a failure.
 pub fn feed(
-    mut read: impl FnMut(&mut [u8]) -> io::Result<usize>,
-    sizes: impl Iterator<Item = usize>,
+    mut read: impl FnMut(&mut [u8]) -> io::Result<Option<usize>>,
     to: Portable,
 ) -> io::Result<()> {
     let mut buffer = vec![0; CHUNK_BYTES];
-    for size in sizes {
-        match read(&mut buffer[..size.min(CHUNK_BYTES)]) {
-            Ok(0) => break,
-            Ok(count) if to.send(Message::Data(&buffer[..count])).is_ok() => {}
+    loop {
+        match read(&mut buffer) {
+            Ok(None) => break,
+            Ok(Some(count)) if to.send(Message::Data(&buffer[..count])).is_ok() => {}
             Ok(_) => return Ok(()),
             // As `nohup` leaves standard input, when it was a terminal.
             Err(error) if error.raw_os_error() == Some(Errno::BADF.raw_os_error()) => break,

@@ -211,3 +211,17 @@ fn so_it_does_if_the_node_of_the_recipes_caller_dies() {
     rig.await_idle();
     assert!(!rig.path().join("result").exists());
 }
+
+#[test]
+fn an_ordinary_users_recipe_runs_and_moves() {
+    let by_twins =
+        || Rig::with(|sandbox| sandbox.command("up --detach --nodes 3 --users everyone"));
+    for (start, way) in [(by_twins as fn() -> Rig, "by a twin"), (Rig::by_criu, "by CRIU")] {
+        let rig = start();
+        let mut recipe = as_nobody(&rig, "sh --verbose --churn 10 -c");
+        let mut job = Job::start(recipe.arg("echo one >made; cat >>made; mv made out; cat out"));
+        job.await_said(&[way], 2);
+        job.feed(b"two\n");
+        assert_eq!(job.finish().expect(0, &[]), "one\ntwo\n");
+    }
+}

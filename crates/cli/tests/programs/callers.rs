@@ -8,12 +8,13 @@ use rustix::process::Signal;
 use super::Rig;
 use super::builds::bash;
 
-const RUNNERS: [&str; 3] = ["driftline run", "driftline run --buffered-writes", "driftline sh -c"];
-const STRICT: [&str; 2] = [RUNNERS[0], RUNNERS[2]];
+pub const RUNNERS: [&str; 3] =
+    ["driftline run", "driftline run --buffered-writes", "driftline sh -c"];
+pub const STRICT: [&str; 2] = [RUNNERS[0], RUNNERS[2]];
 
 /// Each script has `$R` for the command that runs a line. It must print the same as with bash there.
 #[track_caller]
-fn assert_as_with_bash(rig: &Rig, runners: &[&str], scripts: &[&str]) {
+pub fn assert_as_with_bash(rig: &Rig, runners: &[&str], scripts: &[&str]) {
     for script in scripts {
         let with = |runner| bash(rig, &format!("R='{runner}'\n{script}")).finish().expect(0, &[]);
         let theirs = with("bash -o pipefail -c");
@@ -205,4 +206,25 @@ fn a_line_can_append_to_a_file_that_it_has_finished_reading() {
         &STRICT,
         &["seq 9 >rows; $R 'exec 3<rows; wc -l <&3' >>rows; echo $?"],
     );
+}
+
+/// Expected to fail: a status does not say whether its program was killed.
+#[test]
+#[should_panic(expected = "it has died")]
+fn run_exits_if_its_line_has_handled_an_interrupt_and_exited_with_130() {
+    let rig = Rig::new();
+    let mut job = rig.start("", "trap 'exit 130' INT; echo up; while :; do sleep 0.1; done");
+    assert_eq!(job.read_line(), "up");
+    job.signal(Signal::INT);
+    assert_eq!(job.child.wait().unwrap().code(), Some(130), "it has died");
+}
+
+/// Expected to fail: the call returns the whole count, and the rest follows, so another writer can overtake that.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn a_long_write_that_a_signal_ends_counts_only_what_is_in_the_callers_pipe() {
+    let rig = Rig::new();
+    rig.write("long.py", "import os, signal\nsignal.signal(14, lambda *_: 0); signal.setitimer(0, 0.2, 0.2)\nos._exit(os.write(1, bytes(100_000)) // 1000)");
+    let script = "rm -f go; mkfifo go; { $R 'python3 long.py'; echo $? >go; } | { cat go; wc -c; }";
+    assert_as_with_bash(&rig, &STRICT, &[script]);
 }

@@ -26,6 +26,13 @@ pub(super) struct HungUp;
 
 impl ClientLine {
     pub fn tell(&mut self, report: Report) {
+        // A storm of signals changes a program's wants faster than they are sent, and only the last counts.
+        if let Report::Wants { number, .. } = report {
+            let is_outdated =
+                |it: &Report| matches!(it, Report::Wants { number: its, .. } if *its == number);
+            let place = self.reports.iter().skip(1).position(is_outdated);
+            place.and_then(|it| self.reports.remove(it + 1));
+        }
         let mut unsent = self.reports.iter_mut().skip(1);
         let report = match (report, unsent.find(|it| matches!(it, Report::Activity(_)))) {
             // These are large, so a client that does not read them must not make the node hold many.

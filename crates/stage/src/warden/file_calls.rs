@@ -93,6 +93,11 @@ pub(super) fn rules() -> impl Iterator<Item = Rule> {
         Effect::Open(_, flags) => (number, When::HasAnyOf(flags, WRITING)),
         // Without a path it is about a descriptor.
         Effect::Write((_, path), _) => (number, When::IsNotNull(path)),
+        // Those change no path. The warden's own child joins a user namespace while the warden waits for it.
+        _ if number == libc::SYS_setns => (
+            number,
+            When::IsNeither(1, [libc::CLONE_NEWUSER, libc::CLONE_NEWNET].map(|it| it as u32)),
+        ),
         _ => (number, When::Always),
     };
     EFFECTS.iter().chain(OLDER_EFFECTS).map(rule).chain([(START_OF_32_BITS, When::Is32Bit)])

@@ -14,8 +14,8 @@ use driftline_node::users::{Owner, Warrant};
 use rustix::fs::{Gid, Uid};
 use rustix::process::{getegid, geteuid, getgroups};
 use rustix::thread::{
-    CapabilitySet, CapabilitySets, configure_capability_in_ambient_set, move_into_link_name_space,
-    set_capabilities, set_keep_capabilities, set_thread_groups,
+    CapabilitySet, CapabilitySets, LinkNameSpaceType, configure_capability_in_ambient_set,
+    move_into_link_name_space, set_capabilities, set_keep_capabilities, set_thread_groups,
 };
 
 use super::maker::{self, Account};
@@ -79,10 +79,10 @@ impl User {
         matches!((ours, of(&thread.to_string())), (Ok(ours), Ok(its)) if ours.st_ino == its.st_ino)
     }
 
-    /// The calling process must have one thread. This writes no file.
+    /// The calling process must have one thread. This makes no call that the `filter` reports.
     pub fn take_rights(&self, capabilities: CapabilitySet) -> io::Result<()> {
         if let Some(namespace) = &self.namespace {
-            move_into_link_name_space(namespace.as_fd(), None)?;
+            move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::User))?;
         }
         if self.is_root() || capabilities.is_empty() {
             return self.warrant.assume();

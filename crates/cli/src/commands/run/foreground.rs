@@ -24,6 +24,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::*;
 
+use super::pipes;
 use crate::crew::{self, ENDING};
 use crate::output;
 
@@ -85,6 +86,7 @@ pub fn split(work: impl FnOnce(&Foreground) -> Option<u8>) -> Result<Option<u8>>
     match unsafe { fork() }.context("cannot start a process")? {
         ForkResult::Parent { child } => {
             drop(theirs);
+            pipes::let_go()?;
             let signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
             let socket = UnixStream::from(ours);
             socket.set_nonblocking(true)?;
@@ -134,10 +136,6 @@ impl Foreground {
             output::await_notes(crew::was_told_to_end);
             self.tell(&FromChild::Status { status, lives_on: true });
         }
-    }
-
-    pub fn is_released(&self) -> bool {
-        self.0.is_released.get().is_some()
     }
 
     fn listen(socket: UnixStream) -> Self {

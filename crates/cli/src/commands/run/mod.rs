@@ -1,5 +1,7 @@
 //! `driftline run`.
 
+mod calling_shell;
+mod demand;
 mod detached;
 mod foreground;
 mod fragments;

@@ -8,18 +8,19 @@ use std::fs::{self, File};
 use std::io::IsTerminal;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Condvar, Mutex, PoisonError, mpsc};
-use std::{env, io, iter, thread};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::{env, io, thread};
 
 use anyhow::{Context, Result};
 use driftline_client::{Cause, Stream};
 use driftline_core::Direction;
 use driftline_stage::copying::Label;
-use driftline_stage::{Exit, Inherited, NamedJobserver, Plan};
+use driftline_stage::{Exit, Inherited, NamedJobserver, Plan, Want};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::{FdFlags, fcntl_getfd};
 use rustix::stdio::{dup2_stderr, dup2_stdin, dup2_stdout};
 
+use super::demand::{Demand, Source};
 use super::jobserver::{self, Address, Jobserver};
 use super::stdin_file::LentFile;
 use crate::crew::{Crew, Outlet, stdio};
@@ -31,8 +32,8 @@ pub struct Pipes {
     jobserver: Option<Arc<Jobserver>>,
     named_jobserver: Option<NamedJobserver>,
     pub stdin_file: Option<LentFile>,
-    /// By stage and descriptor, where to say how many bytes are wanted.
-    feeders: BTreeMap<(usize, i32), mpsc::Sender<usize>>,
+    /// By stage and descriptor, where to say what is wanted.
+    feeders: BTreeMap<(usize, i32), Demand>,
     /// How many of the crew's tasks are copying output.
     pub tasks: usize,
     /// For each of those, the stages' descriptors that lead to it.
@@ -49,6 +50,7 @@ struct Copied {
     bytes: Mutex<u64>,
     has_grown: Condvar,
     has_begun: AtomicBool,
+    has_lost_writer: AtomicBool,
 }
 
 impl Copied {
@@ -69,8 +71,7 @@ impl Copied {
 }
 
 enum Pipe {
-    Input(Arc<OwnedFd>),
-    Tokens(Arc<Jobserver>),
+    Input(Source),
     /// Each stage gets a duplicate.
     Output(Stream),
 }
@@ -92,7 +93,7 @@ impl Pipes {
                 break;
             }
             let pipe = match direction {
-                Direction::Read => Pipe::Input(Arc::new(file)),
+                Direction::Read => Pipe::Input(Source::File(file.into())),
                 Direction::Write => Pipe::Output(pipes.outlet(crew, &[number], file)?),
             };
             pipes.inherited.insert(number, pipe);
@@ -111,16 +112,7 @@ impl Pipes {
                     streams.push(stream.duplicate()?);
                     continue;
                 }
-                Pipe::Input(file) => {
-                    let file = file.clone();
-                    on_demand(crew, number, move |buffer| stdio::read(&file, buffer))?
-                }
-                Pipe::Tokens(jobserver) => {
-                    let jobserver = jobserver.clone();
-                    on_demand(crew, number, move |mut buffer| {
-                        io::Write::write(&mut buffer, jobserver.take()?.as_slice())
-                    })?
-                }
+                Pipe::Input(source) => on_demand(crew, number, source.clone())?,
             };
             plan.inherited.push(Inherited { number, direction: Direction::Read });
             streams.push(stream);
@@ -136,13 +128,15 @@ impl Pipes {
 
     /// A stream of standard input, for the first stage. Nothing waits for it to end.
     pub fn stdin(&mut self, crew: &Crew, reads_ahead: bool) -> Result<Stream> {
-        let ((stop, reading), file) = (io::pipe()?, io::stdin().as_fd().try_clone_to_owned()?);
-        self.reading_stdin = Some(reading);
-        let read = move |buffer: &mut [u8]| stdio::read_until(&file, &stop, buffer);
+        let file = io::stdin().as_fd().try_clone_to_owned()?;
         if reads_ahead {
-            return inlet(crew, 0, read, iter::repeat(stdio::CHUNK_BYTES));
+            let (stop, reading) = io::pipe()?;
+            self.reading_stdin = Some(reading);
+            return inlet(crew, 0, move |buffer| {
+                stdio::read_until(&file, &stop, buffer).map(|count| (count > 0).then_some(count))
+            });
         }
-        let (stream, feeder) = on_demand(crew, 0, read)?;
+        let (stream, feeder) = on_demand(crew, 0, Source::File(file.into()))?;
         self.feeders.insert((0, 0), feeder);
         Ok(stream)
     }
@@ -156,10 +150,12 @@ impl Pipes {
         let has_labels = !crew.options.buffered_writes;
         let announce_closure = crew.closure_announcer(numbers);
         crew.task(move || {
-            let drained = outlet.drain(reader, has_labels, |bytes| {
+            let on_copied = |bytes| {
                 copied.has_begun.store(true, Ordering::SeqCst);
                 copied.add(bytes as u64);
-            });
+            };
+            let on_loss = || copied.has_lost_writer.store(true, Ordering::SeqCst);
+            let drained = outlet.drain(reader, has_labels, on_copied, on_loss);
             copied.add(u64::MAX);
             if has_labels && !matches!(drained, Ok(true)) {
                 announce_closure();
@@ -211,10 +207,9 @@ impl Pipes {
     pub fn give_back(&mut self, first: Option<&Exit>) -> Result<()> {
         // A terminal belongs to the caller's next command.
         if !first.is_some_and(|it| it.is_stdin_held) || io::stdin().is_terminal() {
-            self.reading_stdin = None;
+            self.end_input(0);
         }
-        let nothing = open_nothing()?;
-        dup2_stdin(&nothing).and_then(|()| dup2_stdout(&nothing))?;
+        let_go_of_stdin_and_stdout()?;
         self.settle_tokens();
         Ok(())
     }
@@ -228,8 +223,31 @@ impl Pipes {
         Ok(())
     }
 
-    pub fn on_wanted(&self, stage: usize, number: i32, bytes: u32) {
-        self.feeders.get(&(stage, number)).into_iter().for_each(|it| _ = it.send(bytes as usize));
+    pub fn on_wanted(&self, stage: usize, number: i32, answers: u64, want: Want) {
+        self.feeders.get(&(stage, number)).inspect(|it| it.set(answers, want));
+    }
+
+    /// The only stage has closed this descriptor. Standard error stays, for this command's own complaints.
+    pub fn close(&mut self, number: i32) -> Result<()> {
+        self.end_input(number);
+        self.outputs.retain(|it| it.0 != [number]);
+        match number {
+            0 => Ok(dup2_stdin(open_nothing()?)?),
+            1 => Ok(dup2_stdout(open_nothing()?)?),
+            _ => Ok(()),
+        }
+    }
+
+    /// One of the first stage.
+    fn end_input(&mut self, number: i32) {
+        self.feeders.remove(&(0, number));
+        self.reading_stdin.take_if(|_| number == 0);
+    }
+
+    /// Once standard output has ended, whether that has lost a writer.
+    pub fn is_stdout_cut_short(&self) -> Option<bool> {
+        let (_, copied) = self.outlets.iter().find(|it| it.0.contains(&1) && it.1.is_all())?;
+        Some(copied.has_lost_writer.load(Ordering::SeqCst))
     }
 
     /// Whatever does not come back this way is settled in the end.
@@ -265,15 +283,17 @@ impl Pipes {
                 self.named_jobserver =
                     Some(NamedJobserver { number, flags: jobserver::around(&flags, path) });
                 let jobserver = Arc::new(Jobserver::new(fifo.try_clone()?.into(), fifo.into()));
-                self.inherited
-                    .insert(number, Pipe::Tokens(self.jobserver.insert(jobserver).clone()));
+                self.inherited.insert(
+                    number,
+                    Pipe::Input(Source::Tokens(self.jobserver.insert(jobserver).clone())),
+                );
                 return Ok(());
             }
             None => return Ok(()),
         };
         let jobserver = self.jobserver.insert(Arc::new(Jobserver::new(reader, writer))).clone();
         let (returned, stream) = crew.pipe_from_members()?;
-        self.inherited.insert(read, Pipe::Tokens(jobserver.clone()));
+        self.inherited.insert(read, Pipe::Input(Source::Tokens(jobserver.clone())));
         self.inherited.insert(write, Pipe::Output(stream));
         // Whatever does not come back this way is settled in the end.
         thread::spawn(move || {
@@ -293,6 +313,17 @@ impl Drop for Pipes {
     fn drop(&mut self) {
         self.settle_tokens();
     }
+}
+
+/// For a process of this command that copies nothing, and so must keep no pipe of the caller's from ending.
+pub fn let_go() -> io::Result<()> {
+    drop(inherited_pipes());
+    let_go_of_stdin_and_stdout()
+}
+
+fn let_go_of_stdin_and_stdout() -> io::Result<()> {
+    let nothing = open_nothing()?;
+    Ok(dup2_stdin(&nothing).and_then(|()| dup2_stdout(&nothing))?)
 }
 
 fn open_nothing() -> io::Result<File> {
@@ -317,25 +348,20 @@ pub fn outputs_are_one() -> bool {
             .is_some_and(|it| Some(it) == describe(io::stderr().as_fd()))
 }
 
-fn on_demand(
-    crew: &Crew,
-    number: i32,
-    read: impl FnMut(&mut [u8]) -> io::Result<usize> + Send + 'static,
-) -> Result<(Stream, mpsc::Sender<usize>)> {
-    let (feeder, sizes) = mpsc::channel();
-    Ok((inlet(crew, number, read, sizes.into_iter())?, feeder))
+fn on_demand(crew: &Crew, number: i32, source: Source) -> Result<(Stream, Demand)> {
+    let (demand, mut supply) = source.open()?;
+    Ok((inlet(crew, number, move |buffer| supply.answer(buffer))?, demand))
 }
 
 fn inlet(
     crew: &Crew,
     number: i32,
-    read: impl FnMut(&mut [u8]) -> io::Result<usize> + Send + 'static,
-    sizes: impl Iterator<Item = usize> + Send + 'static,
+    read: impl FnMut(&mut [u8]) -> io::Result<Option<usize>> + Send + 'static,
 ) -> Result<Stream> {
     let (reader, writer) = crew.pipe_to_member()?;
     let name = if number == 0 { "stdin".into() } else { format!("descriptor {number}") };
     thread::spawn(move || {
-        let fed = stdio::feed(read, sizes, writer);
+        let fed = stdio::feed(read, writer);
         fed.map_err(|error| output::note(format_args!("driftline: {name}: {error}")))
     });
     Ok(reader)

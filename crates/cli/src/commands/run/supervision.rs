@@ -1,7 +1,10 @@
 //! Seeing the stages of a pipeline to their end.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::os::unix::process::parent_id;
 use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Context, Error, Result};
 use driftline_stage::{Activity, Exit, OutputFile, remote_caches};
@@ -9,12 +12,15 @@ use signal_hook::consts::{SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTSTP};
 
 use super::foreground::{Foreground, OUR_FAILURE};
 use super::fragments::Fragments;
-use super::output_files;
 use super::pipes::Pipes;
 use super::stdin_file::LentFile;
 use super::temporary_names::Names;
+use super::{calling_shell, output_files};
 use crate::crew::{Crew, ENDING, News, Outlet};
 use crate::output;
+
+/// A shell may stop reading a pipe before its end.
+const ASK_CALLER_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Supervision<'a> {
     pub crew: &'a mut Crew,
@@ -35,6 +41,10 @@ struct Progress {
     exits: BTreeMap<usize, Option<Exit>>,
     /// How many stages have let go of their streams too.
     ended: usize,
+    /// See [`News::CaughtUp`].
+    is_caught_up: bool,
+    /// See [`News::Impatient`].
+    is_impatient: bool,
     has_loss: bool,
     /// A signal that came when only the output was left, which nobody may be taking.
     ending: Option<u8>,
@@ -67,17 +77,35 @@ impl Supervision<'_> {
             if progress.exits.len() == self.stages && !std::mem::replace(&mut have_exited, true) {
                 self.on_all_exited(&mut progress);
             }
-            if self.foreground.is_released() {
+            if self.is_status_due(&progress) {
+                self.foreground.release(self.status(&progress));
                 self.end_outputs(&mut progress)?;
             }
         }
         Ok(self.status(&progress))
     }
 
+    /// For when a stage has left something running.
+    fn is_status_due(&self, progress: &Progress) -> bool {
+        // The output can tell of a loss before the stage's socket does.
+        let is_judged = |is_cut_short: bool| !is_cut_short || self.status(progress).is_none();
+        progress.is_impatient
+            || progress.is_caught_up && self.pipes.is_stdout_cut_short().is_some_and(is_judged)
+    }
+
     fn on_news(&mut self, news: News, progress: &mut Progress) -> Result<()> {
         match news {
             News::Started => {}
-            News::Wants { member, number, bytes } => self.pipes.on_wanted(member, number, bytes),
+            News::Wants { member, number, answers, want } => {
+                self.pipes.on_wanted(member, number, answers, want)
+            }
+            // The shell of a longer pipeline would keep its own copy.
+            News::Closed(_) if self.stages > 1 => {}
+            News::Closed(number) => {
+                self.drop_remote_caches().ok();
+                self.pipes.close(number)?;
+            }
+            News::Impatient => progress.is_impatient = true,
             News::WantsRange { offset, bytes } => {
                 self.pipes.stdin_file.iter().for_each(|file| file.on_wanted(offset, bytes))
             }
@@ -95,8 +123,16 @@ impl Supervision<'_> {
                 if let Some(file) = self.held_stdin_file(progress) {
                     file.refuse_to_share().unwrap_or_else(|error| progress.diverge(&error));
                 }
+                let (stdout, command) = (fs::read_link("/proc/self/fd/1"), parent_id());
                 self.pipes.give_back(progress.exits[&0].as_ref())?;
-                self.foreground.release(self.status(progress));
+                progress.is_caught_up = true;
+                let wait = move || {
+                    while stdout.as_ref().is_ok_and(|it| calling_shell::awaits_end_of(it, command))
+                    {
+                        thread::sleep(ASK_CALLER_EVERY);
+                    }
+                };
+                self.crew.announce_after(wait, News::Impatient);
             }
             News::Loss => progress.has_loss = true,
             News::TaskDone => self.pipes.tasks -= 1,

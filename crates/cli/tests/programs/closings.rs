@@ -1,0 +1,60 @@
+//! When the caller's pipes end, and when its status comes, if a line closes them early or leaves them to others.
+
+use std::fs;
+
+use super::Rig;
+use super::builds::bash;
+use super::callers::{RUNNERS, STRICT, assert_as_with_bash};
+use crate::sandbox::eventually;
+
+#[test]
+fn a_pipe_that_a_living_line_has_closed_ends() {
+    let rig = Rig::new();
+    rig.write("await", "until [ -e go ]; do sleep 0.05; done");
+    let script = |body: &str| format!("rm -f go; W='timeout 30 sh await'; {body}");
+    let standard = [
+        r#"$R "echo ready; exec >&-; $W 1>&2" </dev/null | { cat; touch go; }; echo ${PIPESTATUS[0]}"#,
+        r#"{ yes; touch go; } | $R "exec <&-; $W"; echo $?"#,
+    ];
+    let inherited = [
+        r#"$R "echo ready >&3; exec 3>&-; $W" 3>&1 >&2 </dev/null | { cat; touch go; }; echo ${PIPESTATUS[0]}"#,
+        r#"{ yes; touch go; } | $R "exec 3<&-; $W" 3<&0 </dev/null; echo $?"#,
+    ];
+    standard.iter().for_each(|it| assert_as_with_bash(&rig, &RUNNERS, &[&script(it)]));
+    inherited.iter().for_each(|it| assert_as_with_bash(&rig, &STRICT, &[&script(it)]));
+}
+
+/// Expected to fail: `run` keeps that for its own complaints.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn so_does_standard_error() {
+    let script = "rm -f go; $R 'exec &>/dev/null; for _ in {1..100}; do [ -e go ] && exit; sleep 0.1; done; false' 2>&1 |
+        { cat; touch go; }; echo ${PIPESTATUS[0]}";
+    assert_as_with_bash(&Rig::new(), &STRICT, &[script]);
+}
+
+#[test]
+fn a_shell_that_waits_for_the_output_hears_that_a_background_writer_was_lost() {
+    let rig = Rig::new();
+    let run = "driftline run '{ sleep 3; : >half; sleep 600; echo rest; } &'";
+    for script in [format!("set -o pipefail; {run} | cat"), format!("all=$({run})")] {
+        let job = bash(&rig, &script);
+        eventually("it has begun", || fs::remove_file(rig.path().join("half")).is_ok());
+        rig.kill_left_running("{ sleep");
+        job.finish().expect(125, &["was lost"]);
+        rig.await_idle();
+    }
+}
+
+#[test]
+fn one_that_does_not_gets_the_status_while_the_writer_lives() {
+    let scripts = [
+        "{ $R \"$L\"; echo $? >go; } | cat",
+        "$R \"$L\" > >(cat); echo $? >go",
+        "exec 3< <($R \"$L\"); wait $!; echo $? >go; cat <&3",
+        "exec 3> >(cat); $R \"$L\" >&3 & exec 3>&-; wait $!; echo $? >go",
+        "$R \"echo up; $L\" | head -n 1; echo ${PIPESTATUS[0]} | tee go",
+    ];
+    let scripts = scripts.map(|it| format!("rm -f go; mkfifo go; L='cat go & exit 3'; {it}"));
+    assert_as_with_bash(&Rig::new(), &STRICT[..1], &scripts.each_ref().map(String::as_str));
+}

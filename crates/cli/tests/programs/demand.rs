@@ -1,0 +1,45 @@
+//! An input that is read on demand loses nothing to a stage that has stopped waiting for it.
+
+use super::Rig;
+use super::callers::{STRICT, assert_as_with_bash};
+
+/// The stage's read of another pipe shows that `run` has heard all that came before.
+#[test]
+fn a_read_or_a_poll_that_has_timed_out_takes_no_later_bytes() {
+    let rig = Rig::new();
+    for (runners, number, rest) in [(&STRICT[1..], 0, ""), (&STRICT[..], 3, "3<&0 </dev/null")] {
+        for wait in ["timeout 0.3 cat", "read -t 0.3"] {
+            let script = format!(
+                "rm -f late sent; mkfifo late sent; {{ cat late; echo precious; : >sent; }} |
+                {{ $R '{wait} <&{number}; read <&4; : >late; cat sent; read <&4' {rest} 4< <(seq 2); cat; }}"
+            );
+            assert_as_with_bash(&rig, runners, &[&script]);
+        }
+    }
+}
+
+#[test]
+fn one_that_is_made_again_and_again_gets_each_byte_and_no_more() {
+    let rig = Rig::new();
+    let main = r#"#include <poll.h>
+        static void tick(int _) {}
+        int main(void) {
+            sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, 0), ualarm(5000, 5000);
+            for (int got = 0, byte = 0; got < 90;) {
+                if (got % 2 && poll(&(struct pollfd){3, POLLIN}, 1, -1) < 1) continue;
+                if (read(3, &byte, 1) == 1) putchar(byte), got++;
+            }
+        }"#;
+    crate::signals::compile(&rig, "sips", main);
+    let script = "for it in {10..50}; do sleep 0.01; echo $it; done | { $R ./sips 3<&0 </dev/null; echo rest; cat; }";
+    assert_as_with_bash(&rig, &[STRICT[0], "driftline sh --churn 10 -c"], &[script]);
+}
+
+/// Expected to fail: they are fetched, so that a read which does not wait finds them.
+#[test]
+#[should_panic(expected = "driftline sh -c: ")]
+fn a_poll_that_finds_bytes_takes_none() {
+    let rig = Rig::new();
+    rig.write("look.py", "import select; select.select([0], [], [])");
+    assert_as_with_bash(&rig, &STRICT[1..], &["echo precious | { $R 'python3 look.py'; cat; }"]);
+}
