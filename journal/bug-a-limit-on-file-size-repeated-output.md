@@ -14,7 +14,8 @@ The program was told the short count, and wrote the rest again.
 ## Open
 
 A pipe has no such limit. Here a write that is longer than the limit is short, unless [the preloaded library finishes it](bug-an-output-was-no-pipe-to-some-programs.md). An output that was opened with `O_APPEND` has an offset that grows, so its writer gets `SIGXFSZ` in the end, as any writer does under a limit of 0.
-The preloaded library's `open` leaves that flag out for a pipe, which cures `>>/dev/stdout`, but not `fopen` or a static program.
+The preloaded library's `open` and `fopen` leave that flag out for a pipe, which cures `>>/dev/stdout` and `tee -a /dev/stderr`, but not a static program.
+Test: `callers::nor_does_it_end_a_program_that_appends_by_fopen`.
 The kernel checks before FUSE is asked. Not to pass the limit on would lift it for real files too. `--buffered-writes` has real pipes.
 
 Expected to fail: `whole_writes::nor_does_a_limit_of_zero_forbid_all_output`.

@@ -27,6 +27,7 @@ A write that was saved also succeeded if the caller's reader left without it, si
 Tests: `callers::a_signal_lets_no_write_overtake_another` and `a_write_fails_if_its_reader_leaves_without_it`.
 
 **What is left.** A recalled write that is partly in a full pipe returns before all of it is copied. So a signal or a move can let a lock's next holder into the end of a long write.
+Expected to fail: `callers::a_long_write_that_a_signal_ends_counts_only_what_is_in_the_callers_pipe`.
 Buffered writes have no labels, and `run` cuts them at the ends of lines.
 
 **Test.** `callers::commands_that_share_a_pipe_do_not_tear_each_others_lines`, `what_is_written_under_a_lock_comes_before_the_next_holders`, `descriptors_that_lead_to_one_file_keep_their_order` and

@@ -62,14 +62,8 @@ unsafe fn open_with(directory: i32, path: Path, mut flags: i32, next: &dyn Fn(i3
             return -1;
         }
         log_opening(directory, path);
-        // On a pipe `O_APPEND` means nothing, but it gives the FUSE file that stands for one a growing
-        // offset, which `ulimit -f` would limit.
-        if flags & O_APPEND != 0 && starts_with(path, &["/dev/", "/proc/"]) {
-            let mut found = Stat::of(directory, path);
-            found.amend();
-            if found.kind() == S_IFIFO {
-                flags &= !O_APPEND;
-            }
+        if flags & O_APPEND != 0 && is_not_to_append(directory, path) {
+            flags &= !O_APPEND;
         }
         loop {
             let file = next(flags);
@@ -80,12 +74,36 @@ unsafe fn open_with(directory: i32, path: Path, mut flags: i32, next: &dyn Fn(i3
     }
 }
 
-unsafe fn open_stream(path: Path, next: &dyn Fn() -> usize) -> usize {
+/// On a pipe `O_APPEND` means nothing, but it gives the FUSE file that stands for one a growing
+/// offset, which `ulimit -f` would limit.
+unsafe fn is_not_to_append(directory: i32, path: Path) -> bool {
+    // SAFETY: the caller's promise.
+    unsafe {
+        starts_with(path, &["/dev/", "/proc/"]) && {
+            let mut found = Stat::of(directory, path);
+            found.amend();
+            found.kind() == S_IFIFO
+        }
+    }
+}
+
+unsafe fn open_stream(
+    path: Path,
+    mode: *const c_char,
+    next: &dyn Fn(*const c_char) -> usize,
+) -> usize {
     // SAFETY: the caller's promise.
     unsafe {
         log_opening(AT_FDCWD, path);
+        let plain = match system::text(mode) {
+            Some(b"a" | b"ab" | b"at") => Some(c"w"),
+            Some(b"ae" | b"abe") => Some(c"we"),
+            _ => None,
+        };
+        let mode =
+            plain.filter(|_| is_not_to_append(AT_FDCWD, path)).map_or(mode, |it| it.as_ptr());
         loop {
-            let stream = next();
+            let stream = next(mode);
             if stream != 0 || !must_open_again(AT_FDCWD, path) {
                 return stream;
             }
@@ -111,7 +129,7 @@ macro_rules! openings {
             }
 
             fn $fopen(path: Path, mode: *const c_char) -> usize {
-                open_stream(path, &|| next!($fopen(path, mode) -> usize))
+                open_stream(path, mode, &|mode| next!($fopen(path, mode) -> usize))
             }
         }
     };

@@ -5,8 +5,8 @@ use std::os::unix::process::ExitStatusExt;
 
 use rustix::process::Signal;
 
-use super::Rig;
-use super::builds::bash;
+use super::builds::{bash, driftline_as_nobody};
+use super::{Ended, Rig, as_nobody};
 
 pub const RUNNERS: [&str; 3] =
     ["driftline run", "driftline run --buffered-writes", "driftline sh -c"];
@@ -148,6 +148,31 @@ fn a_limit_on_the_size_of_files_cuts_no_write_short() {
     assert_as_with_bash(&rig, &RUNNERS, &scripts);
 }
 
+#[test]
+fn nor_does_it_end_a_program_that_appends_by_fopen() {
+    let script = "ulimit -f 8; $R 'seq 20000 | tee -a /dev/stderr' 2>&1 >/dev/null | cksum";
+    assert_as_with_bash(&Rig::new(), &STRICT, &[script]);
+}
+
+/// It has no preloaded library, and its output goes to the file `out`.
+fn run_bare_without_root(command: &str) -> Ended {
+    let rig = Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
+    let run = format!("{} run --buffered-writes", driftline_as_nobody(&rig));
+    bash(&rig, &format!("umask 0; {run} 'echo one; env -i {command}' >out")).finish()
+}
+
+#[test]
+fn a_node_that_is_not_root_ends_any_program_that_follows_its_own_output() {
+    run_bare_without_root("timeout 30 tail -f out").expect(125, &["out"]);
+}
+
+/// Expected to fail: only root can hear of each use, and the warden looks twice a second.
+#[test]
+#[should_panic(expected = "left: 0")]
+fn it_notices_a_brief_use_too() {
+    run_bare_without_root("perl -e \"truncate q(out), 0\"").expect(125, &[]);
+}
+
 /// Expected to fail: the kernel gives FUSE no way to raise `SIGIO`.
 #[test]
 #[should_panic(expected = "driftline sh -c: ")]
@@ -227,4 +252,15 @@ fn a_long_write_that_a_signal_ends_counts_only_what_is_in_the_callers_pipe() {
     rig.write("long.py", "import os, signal\nsignal.signal(14, lambda *_: 0); signal.setitimer(0, 0.2, 0.2)\nos._exit(os.write(1, bytes(100_000)) // 1000)");
     let script = "rm -f go; mkfifo go; { $R 'python3 long.py'; echo $? >go; } | { cat go; wc -c; }";
     assert_as_with_bash(&rig, &STRICT, &[script]);
+}
+
+/// Expected to fail: neither a twin nor CRIU gives the adopter a child in that session.
+#[test]
+#[should_panic(expected = "as its parent")]
+fn a_stage_moves_with_an_orphan_in_a_session_of_its_own() {
+    let rig = Rig::new();
+    let mut job = rig.start("", "setsid sh -c '(sleep 600 &); echo up; cat; kill 0'");
+    assert_eq!(job.read_line(), "up");
+    rig.ok(&rig.move_command("setsid"));
+    job.finish();
 }

@@ -225,3 +225,10 @@ fn what_a_daemon_writes_there_later_arrives_too() {
         : >go; cat began; [ -e /tmp/$NAME ] || exit 7";
     ends(&with_local_tmp(), script, 0, &[]);
 }
+
+/// Expected to fail: nothing shows which names a listing was for.
+#[test]
+#[should_panic(expected = "has listed")]
+fn a_listing_that_would_match_none_of_the_callers_files_does_no_harm() {
+    ends(&with_local_tmp(), "touch /tmp/$NAME; hidden 'echo $D/$NAME.*'", 0, &[]);
+}

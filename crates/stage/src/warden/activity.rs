@@ -160,6 +160,13 @@ impl Warden {
         let mut used = BTreeSet::new();
         observer.output_uses.iter_mut().try_for_each(|it| it.take(|path| _ = used.insert(path)))?;
         used.extend(observer.log.iter().flat_map(FileLog::take));
+        // The log lacks the programs that the preloaded library does not reach.
+        if observer.output_uses.is_none() && !observer.outputs.is_empty() {
+            let is_output = |path: &PathBuf| observer.outputs.iter().any(|it| *path == it.path);
+            let look =
+                |pid| used.extend(open_files(pid, libc::S_IRUSR | libc::S_IWUSR).filter(is_output));
+            self.user.with_file_rights(|| self.cell.visit_processes(look));
+        }
         activity.temporary_names = self.lookups.as_mut().map_or(Ok(None), Lookups::take)?;
         for path in used.into_iter().filter(|_| !observer.are_outputs_current) {
             let is_it = |it: &&OutputFile| self.user.with_file_rights(|| is_inode(&path, it.inode));
