@@ -250,7 +250,7 @@ fn run_exits_if_its_line_has_handled_an_interrupt_and_exited_with_130() {
 fn a_long_write_that_a_signal_ends_counts_only_what_is_in_the_callers_pipe() {
     let rig = Rig::new();
     rig.write("long.py", "import os, signal\nsignal.signal(14, lambda *_: 0); signal.setitimer(0, 0.2, 0.2)\nos._exit(os.write(1, bytes(100_000)) // 1000)");
-    let script = "rm -f go; mkfifo go; { $R 'python3 long.py'; echo $? >go; } | { cat go; wc -c; }";
+    let script = "rm -f go; mkfifo go; $R 'python3 long.py; echo $? >go' | { cat go; wc -c; }";
     assert_as_with_bash(&rig, &STRICT, &[script]);
 }
 
