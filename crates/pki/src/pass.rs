@@ -138,12 +138,21 @@ impl Pass {
         self.check_at(UnixTime::now().as_secs(), trust, &binding, proof)
     }
 
-    /// A connection that the pass has opened must end once this is false.
+    /// A connection that the pass has opened must carry nothing while this is false.
     pub fn is_issuer_trusted(&self, trust: &Trust) -> bool {
         let chain = self.chain();
         trust.still_accepts(&chain)
             && certifies(&chain[0], &self.issuer)
             && !is_reserved(&self.issuer)
+    }
+
+    /// Whether both are one node's same word for the same holder.
+    pub fn says_the_same_as(&self, other: &Self) -> bool {
+        (self.holder, &self.issuer, &self.claim) == (other.holder, &other.issuer, &other.claim)
+    }
+
+    pub fn has_the_certificate_of(&self, other: &Self) -> bool {
+        self.chain == other.chain
     }
 
     fn check_at(

@@ -1,7 +1,8 @@
 //! The nodes on which this command can be a process while its own is drained, and the ways to them.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -12,7 +13,7 @@ use driftline_node::control::{Client, Request, Response};
 use driftline_node::remote::Dialler;
 use rand::seq::SliceRandom;
 
-use super::sockets;
+use super::sockets::{self, LOOK_EVERY};
 
 /// A node that is silent for longer is left, if another answers. That loses nothing, so it may be short.
 pub const ANSWER_WITHIN: Duration = Duration::from_secs(2);
@@ -71,6 +72,7 @@ impl Places {
         let Identity { name, zone, .. } = control.info(ANSWER_WITHIN)?.identity;
         let home = Place { name, zone, way: Way::Local(socket.into()) };
         let dialler = Dialler::new(&mut control, ANSWER_WITHIN)?.into();
+        keep_renewed(Arc::downgrade(&dialler), home.clone());
         Ok(Self { home, local, dialler, roster: roster_of(&mut control)? })
     }
 
@@ -96,6 +98,19 @@ impl Places {
         };
         Place { name: node.name.clone(), zone: node.zone.clone(), way }
     }
+}
+
+/// A pass ends with its issuer's certificate, which may be rotated while that node is drained.
+fn keep_renewed(dialler: Weak<Dialler>, home: Place) {
+    thread::spawn(move || {
+        loop {
+            thread::sleep(LOOK_EVERY);
+            let Some(dialler) = dialler.upgrade() else { return };
+            if let Ok(mut issuer) = home.control() {
+                dialler.renew(&mut issuer, ANSWER_WITHIN).ok();
+            }
+        }
+    });
 }
 
 fn roster_of(control: &mut Client) -> Result<Vec<Identity>> {

@@ -11,6 +11,7 @@ mod splice;
 
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, TcpStream};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::Mismatch;
@@ -82,6 +83,10 @@ impl Write for Timed<'_> {
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// The protocol's version, a length, and the message.

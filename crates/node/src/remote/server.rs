@@ -6,16 +6,16 @@
 use std::io;
 use std::net::{IpAddr, TcpStream};
 use std::os::unix::net::UnixStream;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 
 use driftline_arbiter::complain;
-use driftline_pki::{Credentials, Error, IssuedPass, PublicKey, Trust};
+use driftline_pki::{Credentials, Error, IssuedPass, Pass, PublicKey, Trust};
 use mio::Waker;
 use rustls::{ServerConfig, ServerConnection};
 use tracing::debug;
 
-use super::{Api, Claim, Greeting, Timed, receive, send, splice};
+use super::{Api, Claim, Greeting, Timed, lock, receive, send, splice};
 use crate::Identity;
 use crate::users::Owner;
 
@@ -33,6 +33,8 @@ pub(crate) struct Server {
 struct Shared {
     trust: Mutex<Trust>,
     callers: Mutex<Vec<Caller>>,
+    /// The latest that each connected command has shown. It stands for all that command's connections.
+    passes: Mutex<Vec<Weak<Mutex<Pass>>>>,
     waker: Arc<Waker>,
 }
 
@@ -46,8 +48,8 @@ pub(crate) struct Caller {
 
 impl Server {
     pub fn new(credentials: &Credentials, waker: Arc<Waker>) -> Result<Self, Error> {
-        let shared =
-            Shared { trust: credentials.trust()?.into(), callers: Mutex::default(), waker };
+        let (callers, passes) = Default::default();
+        let shared = Shared { trust: credentials.trust()?.into(), callers, passes, waker };
         Ok(Self {
             credentials: credentials.clone(),
             config: credentials.server_config_for_passes()?.into(),
@@ -62,7 +64,7 @@ impl Server {
         Ok(())
     }
 
-    /// Connections whose passes came from a node that is no longer trusted end within a second.
+    /// Connections whose passes came from a node that is no longer trusted stand still within a second.
     pub fn set_trust(&self, trust: &Trust) {
         *lock(&self.shared.trust) = trust.clone();
     }
@@ -127,12 +129,26 @@ impl Shared {
         });
         send(&mut stream, &checked.as_ref().map(|_| ()))?;
         let (Greeting { api, pass, .. }, claim) = checked.map_err(io::Error::other)?;
+        let pass = self.keep(pass);
 
         let (near, socket) = UnixStream::pair()?;
         socket.set_nonblocking(true)?;
         lock(&self.callers).push(Caller { api, socket, claim, _pending: from });
         self.waker.wake()?;
-        Ok(splice::run(tls.into(), far, near, || pass.is_issuer_trusted(&self.trust())))
+        Ok(splice::run(tls.into(), far, near, || lock(&pass).is_issuer_trusted(&self.trust())))
+    }
+
+    fn keep(&self, pass: Pass) -> Arc<Mutex<Pass>> {
+        let mut passes = lock(&self.passes);
+        passes.retain(|it| it.strong_count() > 0);
+        let mut all = passes.iter().filter_map(Weak::upgrade);
+        if let Some(earlier) = all.find(|it| lock(it).says_the_same_as(&pass)) {
+            *lock(&earlier) = pass;
+            return earlier;
+        }
+        let pass = Arc::new(Mutex::new(pass));
+        passes.push(Arc::downgrade(&pass));
+        pass
     }
 
     fn check(
@@ -148,8 +164,4 @@ impl Shared {
         }
         Ok(claim.user.claimed_by(&pass.issuer))
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

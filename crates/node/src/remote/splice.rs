@@ -16,6 +16,9 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// That many take about five seconds. `TCP_USER_TIMEOUT` would be simpler, but it also ends the
 /// connection of a command that has been stopped with its buffer full, though its machine answers.
 const UNANSWERED_MAX: u8 = 5;
+/// A connection whose pass is no longer good carries nothing for so many checks, and then ends.
+/// Its command may be about to show a new one.
+const CHECKS_FAILED_MAX: usize = 4;
 const READ_BYTES: usize = 64 << 10;
 
 struct Splice {
@@ -27,7 +30,7 @@ struct Splice {
     is_near_full: bool,
 }
 
-/// Runs until either side ends, the other machine falls silent, or `may_go_on` says no, and says which.
+/// Runs until either side ends, the other machine falls silent, or `may_go_on` keeps saying no, and says which.
 pub(super) fn run(
     mut tls: Connection,
     far: TcpStream,
@@ -53,8 +56,12 @@ impl Splice {
                 checked = Instant::now();
                 if sys::unanswered_retries(&self.far) >= UNANSWERED_MAX {
                     return Err(ErrorKind::TimedOut.into());
-                } else if !may_go_on() {
-                    return Err(ErrorKind::PermissionDenied.into());
+                }
+                for failed in (1..).take_while(|_| !may_go_on()) {
+                    if failed == CHECKS_FAILED_MAX {
+                        return Err(ErrorKind::PermissionDenied.into());
+                    }
+                    std::thread::sleep(CHECK_EVERY);
                 }
             }
             if !(self.carry_out()? | self.carry_in()?) {

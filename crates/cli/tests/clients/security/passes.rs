@@ -3,12 +3,14 @@
 use driftline_cluster::ClusterDir;
 use driftline_node::Identity;
 use driftline_node::remote::Dialler;
+use socket2::{Domain, Socket, Type};
 
 use super::*;
 
 crate::tests! {
     a_pass_carries_a_users_rights_and_no_more,
     a_pass_and_its_connections_end_with_its_issuers_certificate,
+    known_issue_idle_connections_from_its_machine_keep_no_pass_out,
 }
 
 fn pass_from_n0(rig: &Rig, user: User) -> std::io::Result<Dialler> {
@@ -53,4 +55,23 @@ fn a_pass_and_its_connections_end_with_its_issuers_certificate() {
     rig.0.reload().unwrap();
     eventually("its connection ends", || node.nodes().err());
     assert_says(pass.client_socket(&n1).unwrap_err(), "revoked");
+}
+
+/// Until it has shown its pass, a caller is known only by its address.
+fn known_issue_idle_connections_from_its_machine_keep_no_pass_out() {
+    crate::rig::should_panic("it is kept out", || {
+        let rig = Rig::with(USERS);
+        let (n1, pass) = (n1(&rig), pass_from_n0(&rig, ANN).unwrap());
+        let mut machine = ROOT.control(&rig, 0).info(PATIENCE).unwrap().identity.address;
+        machine.set_port(0);
+        let mut idle = Vec::new();
+        for _ in 0..500 {
+            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+            socket.bind(&machine.into()).unwrap();
+            socket.connect(&n1.address.into()).unwrap();
+            socket.send(&[0xD9]).unwrap();
+            idle.push(socket);
+            assert!(pass.control(&n1).is_ok(), "it is kept out");
+        }
+    });
 }
