@@ -226,6 +226,21 @@ fn a_job_reads_a_file_on_stdin_and_never_takes_a_pipe_for_empty() {
 }
 
 #[test]
+fn a_job_has_its_stdin_by_the_time_that_its_id_is_printed() {
+    let rig = Rig::new();
+    let input = rig.path().join("input");
+    let start = |number| {
+        rig.write("input", &format!("{number}\n"));
+        let id = rig.detach_with("", "cat", File::open(&input).unwrap());
+        std::fs::remove_file(&input).unwrap();
+        (id, number)
+    };
+    for (id, number) in Vec::from_iter((0..10).map(start)) {
+        assert_eq!(rig.follow("attach", &id).finish().expect(0, &[]), format!("{number}\n"));
+    }
+}
+
+#[test]
 fn a_job_that_is_removed_while_a_keeper_is_paused_stays_removed() {
     let rig = Rig::new();
     let (id, node) = rig.spent_job();

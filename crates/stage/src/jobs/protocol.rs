@@ -141,8 +141,10 @@ impl Answer {
 /// What a stage's reports add up to.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct StageSummary {
-    /// None until it has started.
+    /// None until it has been placed.
     pub node: Option<String>,
+    /// See [`crate::Report::Begun`].
+    pub has_begun: bool,
     /// None while anything that the stage has left running may still write, as that could yet be lost.
     pub exit: Option<Exit>,
     /// It will report no more. Without an exit it was lost, or could not run.

@@ -79,7 +79,11 @@ impl Record {
         };
         let stage = &mut self.stages[stage];
         match postcard::from_bytes(&bytes) {
-            Ok(Report::Here { name, .. }) => stage.node = Some(name),
+            Ok(Report::Here { name, frozen, .. }) => {
+                stage.node = Some(name);
+                stage.has_begun |= frozen.is_some();
+            }
+            Ok(Report::Begun) => stage.has_begun = true,
             Ok(Report::Exited(exit)) => stage.exit = Some(exit),
             Ok(Report::Loss(why) | Report::Failed(why)) => _ = stage.failure.get_or_insert(why),
             Ok(Report::Wants { .. } | Report::WantsRange { .. }) => {

@@ -103,7 +103,7 @@ impl<'a> NewJob<'a> {
             drop(from_home);
             node.exit()?;
             let have_started =
-                |job: &Answer| job.stages.iter().all(|it| it.node.is_some() || it.has_ended);
+                |job: &Answer| job.stages.iter().all(|it| it.has_begun || it.has_ended);
             let job = jobs.ask_until(id, Query::Status, have_started)?;
             if let Some(index) = job.stages.iter().position(|it| it.node.is_none()) {
                 bail!("stage {} was lost as it started; run the job again", index + 1);
