@@ -4,7 +4,7 @@
 //! takes. So they must not speak for one that has hung, and the daemon aborts if it does.
 //! A loop that is only waiting for a core has not hung: with a sixtieth of one, a turn can take
 //! over ten seconds. So while it is runnable only its own CPU time counts, however it is kept from
-//! running: by other threads, by a cgroup's limit or by signals.
+//! running: by other threads, by a cgroup's limit or by signals. Nor has one that keeps reading pages in.
 
 use std::fs::File;
 use std::io;
@@ -55,6 +55,7 @@ struct Sample {
     /// For how long in all it has run, and has stood in the scheduler's queue.
     ran: Duration,
     queued: Duration,
+    major_faults: u64,
 }
 
 /// Adds up the time in which the main loop could have run, but was not let.
@@ -135,6 +136,7 @@ impl MainLoop {
             is_runnable: matches!(fields[0], "R" | "T"),
             ran: Duration::from_millis(ticks * 1000 / clock_ticks_per_second()),
             queued: self.time_queued(),
+            major_faults: fields[9].parse().ok()?,
         })
     }
 
@@ -157,6 +159,9 @@ pub(super) struct Watchdog {
     starved_before: Option<Duration>,
     starved: Duration,
     starvation: Starvation,
+    major_faults: u64,
+    /// How much of the standstill had passed when the last of those came.
+    paging: Duration,
 }
 
 impl Watchdog {
@@ -181,20 +186,27 @@ impl Watchdog {
     }
 
     fn has_hung(&self) -> bool {
-        self.standstill >= STANDSTILL_MAX + self.starved
+        self.standstill >= STANDSTILL_MAX + self.paging + self.starved
     }
 
     fn observe(&mut self, now: Time, busy_turn: Option<u64>, sample: impl Fn() -> Option<Sample>) {
         let stands_still = busy_turn.is_some() && busy_turn == self.busy_turn;
-        let starved = stands_still.then(sample).flatten().map(|it| self.starvation.note(now, it));
+        let sample = stands_still.then(sample).flatten();
+        let starved = sample.map(|it| self.starvation.note(now, it));
         self.note(now, busy_turn, || starved);
+        if let Some(Sample { major_faults, .. }) = sample
+            && std::mem::replace(&mut self.major_faults, major_faults) != major_faults
+        {
+            (self.paging, self.starved_before, self.starved) =
+                (self.standstill, starved, Duration::ZERO);
+        }
     }
 
     fn note(&mut self, now: Time, busy_turn: Option<u64>, starved: impl Fn() -> Option<Duration>) {
         let gap = now.since(self.looked_at.replace(now).unwrap_or(now));
         let was_busy_turn = std::mem::replace(&mut self.busy_turn, busy_turn);
         if busy_turn.is_none() || busy_turn != was_busy_turn {
-            (self.standstill, self.starved_before, self.starved) = Default::default();
+            (self.standstill, self.paging, self.starved_before, self.starved) = Default::default();
             return;
         }
         self.standstill += gap.min(LOOK_GAP_MAX);
@@ -243,6 +255,18 @@ mod tests {
         assert_eq!(hung_when_paused_often(true, 2), None);
         assert_eq!(hung_when_paused_often(true, 400), Some(10_000));
         assert_eq!(hung_when_paused_often(false, 0), Some(10_000));
+    }
+
+    #[test]
+    fn a_loop_that_waits_for_the_disk_has_hung_only_once_no_page_comes() {
+        let mut watchdog = Watchdog::default();
+        let hung_at = (0..600_000).step_by(250).find(|&ms: &u64| {
+            let sample =
+                || Some(Sample { major_faults: ms.min(60_000) / 2000, ..Sample::default() });
+            watchdog.observe(Time(ms as i64 * 1000), Some(7), sample);
+            watchdog.has_hung()
+        });
+        assert_eq!(hung_at, Some(70_000));
     }
 
     #[test]
