@@ -24,6 +24,7 @@ With the successors cut off from all nodes, a running job's revived keeper got n
 
 **What is left.** During the second cut the revived keeper serves what it has. So `attach` can repeat output that the successors gave before, and a job that they had removed is listed until the healing.
 Nothing on that side knows of them. To let no keeper that was off the roster take over until its peer is proved dead would cure it, but after any long outage of the arbiter two lone keepers would then wait for each other. That was not built.
+Nor was a note of each term's winner among the arbiter's verdicts, which outlast a lease. It would leave the bug only where the arbiter forgets too.
 The rules have not been checked in a model.
 
 **Tests.** `jobs::two_pairs_of_keepers_become_one_that_knows_what_was_read`, `jobs::a_pair_that_gives_way_hands_over_the_output_that_only_it_has`, and `jobs::known_issue_a_revived_keeper_does_not_repeat_what_its_successors_have_given`, which is expected to fail.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use driftline_cluster::ClusterDir;
 use driftline_core::{Duty, Holdings};
-use driftline_node::control::{Client, DrainReport, Request, Response, Straggler};
+use driftline_node::control::{Client, DrainReport, MissedRun, Request, Response, Straggler};
 use serde_json::{Value, json};
 
 use crate::shown_id::ShownId;
@@ -66,6 +66,21 @@ impl Subject {
             ", until the other ends know where its streams went"
         };
         format!("{}: {moved} moved; left: {}{waits}", self.name, self.holdings())
+    }
+
+    /// A line for each node off the roster on whose account it keeps something.
+    pub fn missed_nodes(&mut self) -> Vec<String> {
+        let Ok(Response::Missed(runs)) = self.client.call(Request::Missed, TIMEOUT) else {
+            return Vec::new();
+        };
+        let line = |run: MissedRun| {
+            let (name, missed) = (&self.name, run.name.unwrap_or(run.id.to_string()));
+            format!(
+                "{name}: may be waiting for {missed}, which is off the roster; bring that back, or \
+                 if it is dead run `driftline declare-dead {missed}`"
+            )
+        };
+        runs.into_iter().map(line).collect()
     }
 
     pub fn to_json(&self) -> Value {

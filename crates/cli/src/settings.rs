@@ -169,6 +169,8 @@ mod tests {
             ("[node]\nnmae = 'a'", "[node] nmae: there is no such key; the keys are name, "),
             ("[node]\nconfig = 'a'", "[node] config: there is no such key"),
             ("[node]\nbudget = 64", "[node] budget: a size needs a unit"),
+            ("[node]\nshared-budget = '64'", "a size needs a unit"),
+            ("[node]\nshared-budget = 1.5", "a size needs a unit"),
             ("[node]\nlisten = 'alpha'", "[node] listen: invalid value 'alpha': invalid socket"),
             ("[node]\nname = ['a', 'b']", "[node] name: it takes one value"),
             ("[arbiter]\nmembers = ['10.0.0.1:1', 'x']", "[arbiter] members: invalid value 'x'"),

@@ -36,7 +36,7 @@ pub struct Options {
     // measured. Off, since no one size suits all jobs, and a program that needs more fails. Set it
     // where users share machines and no scheduler limits their memory. See
     // `journal/bug-a-program-had-its-node-killed-for-memory.md`.
-    #[arg(long, env = "DRIFTLINE_QUOTA_PROGRAM_MEMORY", value_name = "SIZE")]
+    #[arg(long, env = "DRIFTLINE_QUOTA_PROGRAM_MEMORY", value_name = "SIZE", value_parser = memory_limit)]
     quota_program_memory: Option<ByteSize>,
     /// Such programs cannot fork once a user's have this many processes and threads between them
     #[arg(long, env = "DRIFTLINE_QUOTA_TASKS", default_value_t = Quota::DEFAULT.tasks, value_name = "N")]
@@ -68,7 +68,7 @@ impl Options {
             format!("--quota-tasks={}", self.quota_tasks),
         ];
         let program = self.quota_program_memory;
-        flags.extend(program.map(|size| format!("--quota-program-memory={}", size.as_u64())));
+        flags.extend(program.map(|size| format!("--quota-program-memory={}B", size.as_u64())));
         flags.extend(self.users.iter().map(|who| format!("--users={who}")));
         flags.extend(self.admins.iter().map(|who| format!("--admins={who}")));
         flags
@@ -82,6 +82,16 @@ pub fn who(text: &str) -> Result<Who, String> {
     };
     let unknown = || "this machine knows no such user or @group".to_owned();
     text.parse().ok().or_else(by_name).ok_or_else(unknown)
+}
+
+/// A bare number is in bytes. Nobody means that by a small one, and it would stop all work.
+pub fn memory_limit(text: &str) -> Result<ByteSize, String> {
+    match text.trim().parse::<f64>() {
+        Ok(bare) if bare > 0.0 && bare < bytesize::MIB as f64 => {
+            Err("a size needs a unit, as in \"64MiB\"".into())
+        }
+        _ => text.parse(),
+    }
 }
 
 fn memory(text: &str) -> Result<ByteSize, String> {

@@ -28,6 +28,8 @@ pub enum ClusterError {
     NodeRunning(String),
     #[error("{0}; a node answers once it has reached the arbiter, and its log says if it cannot")]
     NoAnswer(driftline_node::control::ClientError),
+    #[error("{0}")]
+    Mismatch(driftline_node::control::ClientError),
     #[error("cannot keep a cluster in {dir}: {why}; choose another --dir")]
     BadDirectory { dir: PathBuf, why: &'static str },
     #[error(

@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
-use std::{env, io, thread};
+use std::{env, thread};
 
 use driftline_node::Identity;
-use driftline_node::control::{Client, ClientError, Request, Response};
+use driftline_node::control::{Client, ClientError, Refusal, Request, Response};
 use driftline_pki::AdminKey;
 
 use crate::dir::{ClusterDir, rank};
@@ -20,6 +20,8 @@ const PLACES: usize = 32;
 /// ...not counting those that have kept us waiting this long, or a dead rack would hold up the rest.
 const PLACE_FOR_MAX: Duration = Duration::from_millis(125);
 const STACK_BYTES: usize = 256 << 10;
+
+type KeySource = fn() -> Result<Option<AdminKey>, driftline_pki::Error>;
 
 /// A node that is in the cluster, or lately was.
 #[derive(Clone)]
@@ -40,6 +42,10 @@ pub struct Asked<T> {
 impl ClusterDir {
     /// To any node of the cluster. Never blocks: that a far node is down shows in the first call.
     pub fn client(&self, name: &str) -> Result<Client, ClientError> {
+        self.client_with(name, admin_key)
+    }
+
+    fn client_with(&self, name: &str, key: KeySource) -> Result<Client, ClientError> {
         let direct = Client::connect(&self.socket(name));
         if direct.is_ok() || self.is_supervised() {
             return direct;
@@ -47,11 +53,9 @@ impl ClusterDir {
         let mut gateways = self.names().into_iter().filter(|other| other != name);
         let through = |it: String| Client::connect_through(&self.socket(&it), name).ok();
         let Some(mut client) = gateways.find_map(through) else { return direct };
-        let proof = admin_key().and_then(|key| key.map(|key| key.prove_to(name)).transpose());
-        let unusable = |error| ClientError::Unreachable {
-            node: format!("node {name}"),
-            source: io::Error::other(error),
-        };
+        let proof = key().and_then(|key| key.map(|key| key.prove_to(name)).transpose());
+        let unusable =
+            |error| Refusal::Denied(format!("the administrator's key cannot be used: {error}"));
         proof.map_err(unusable)?.into_iter().for_each(|proof| client.prove(proof));
         Ok(client)
     }
@@ -59,9 +63,15 @@ impl ClusterDir {
     /// The nodes of this machine that answer.
     pub fn live_here(&self, timeout: Duration) -> Result<Vec<String>, ClusterError> {
         let asked = self.visit(self.names(), |client| client.info(timeout));
-        let live: Vec<_> =
-            asked.into_iter().filter(|it| it.answer.is_ok()).map(|it| it.name).collect();
-        if live.is_empty() { Err(self.not_running()) } else { Ok(live) }
+        let (mut live, mut failure) = (Vec::new(), self.not_running());
+        for Asked { name, answer } in asked {
+            match answer {
+                Ok(_) => live.push(name),
+                Err(ClientError::Unreachable { .. }) => {}
+                Err(error) => failure = no_answer(error),
+            }
+        }
+        if live.is_empty() { Err(failure) } else { Ok(live) }
     }
 
     /// Every node, in the order of their names, as the first node here to answer knows them.
@@ -84,7 +94,25 @@ impl ClusterDir {
         names: Vec<String>,
         ask: impl Fn(&mut Client) -> Result<T, ClientError> + Sync,
     ) -> Vec<Asked<T>> {
-        let converse = |name: &String| ask(&mut self.client(name)?);
+        self.visit_with(admin_key, names, ask)
+    }
+
+    /// As `visit`, for what a node tells anybody. A bad key of the administrator's then hides no node.
+    pub fn visit_without_key<T: Send>(
+        &self,
+        names: Vec<String>,
+        ask: impl Fn(&mut Client) -> Result<T, ClientError> + Sync,
+    ) -> Vec<Asked<T>> {
+        self.visit_with(|| Ok(None), names, ask)
+    }
+
+    fn visit_with<T: Send>(
+        &self,
+        key: KeySource,
+        names: Vec<String>,
+        ask: impl Fn(&mut Client) -> Result<T, ClientError> + Sync,
+    ) -> Vec<Asked<T>> {
+        let converse = |name: &String| ask(&mut self.client_with(name, key)?);
         let (sender, ended) = mpsc::channel();
         let mut answers = BTreeMap::new();
         thread::scope(|scope| {
@@ -129,7 +157,7 @@ impl ClusterDir {
         for answer in answers {
             match answer {
                 Ok(members) => return Ok(members),
-                Err(error) => failure = ClusterError::NoAnswer(error),
+                Err(error) => failure = no_answer(error),
             }
         }
         Err(failure)
@@ -138,6 +166,10 @@ impl ClusterDir {
     fn not_running(&self) -> ClusterError {
         ClusterError::NotRunning(self.path().into())
     }
+}
+
+fn no_answer(error: ClientError) -> ClusterError {
+    if error.is_mismatch() { ClusterError::Mismatch(error) } else { ClusterError::NoAnswer(error) }
 }
 
 /// The key of the person who gives the command, if they are an administrator of the whole cluster.

@@ -39,6 +39,11 @@ impl RosterCache {
         self.has_news.set(true);
     }
 
+    /// The operator was wrong, and that run's next silence proves nothing.
+    pub(crate) fn on_joined(&self, node: NodeId) {
+        self.declared_dead.borrow_mut().remove(&node);
+    }
+
     /// Whether anything has changed since this was last asked.
     pub(crate) fn take_news(&self) -> bool {
         self.has_news.take()

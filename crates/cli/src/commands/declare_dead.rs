@@ -79,6 +79,11 @@ impl DeclareDead {
             check_none_answers(dir, &departed, &runs)?;
             if !self.discard && !is_proved {
                 check_nothing_is_at_stake(&missed, are_all_heard)?;
+                ensure!(
+                    runs.is_empty(),
+                    "no stream waits for it, but it may only be cut off, with a copy of a job; if you \
+                     know that it is dead, add --discard"
+                );
             }
             declare(dir, &listed, runs)?;
         }

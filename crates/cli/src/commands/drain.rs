@@ -136,11 +136,13 @@ impl Plan {
             }
             if Instant::now() >= next_word {
                 next_word = Instant::now() + PROGRESS_GAP;
-                for subject in subjects.iter().filter(|subject| !subject.report.is_done()) {
+                for subject in subjects.iter_mut().filter(|subject| !subject.report.is_done()) {
+                    let is_slow = began.elapsed() >= PROGRESS_GAP;
+                    let missed = if is_slow { subject.missed_nodes() } else { Vec::new() };
                     let stays = subject.report.stragglers.iter();
                     let stays =
                         stays.map(|it| format!("{}: waits for {}", subject.name, Stays(it)));
-                    let lines = [subject.progress()].into_iter().chain(stays);
+                    let lines = [subject.progress()].into_iter().chain(stays).chain(missed);
                     lines.filter(|line| said.insert(line.clone())).for_each(output::note);
                 }
             }

@@ -60,7 +60,7 @@ pub struct Args {
     budget: ByteSize,
     /// The same for FIFOs and other shared streams alone. After a crash their bytes must be copied
     /// again within 5 s, so give no more than its link carries in 3 s. The default suits 100 Mbit/s
-    #[arg(long, env = "DRIFTLINE_SHARED_BUDGET", default_value_t = ByteSize(Config::SHARED_BYTES_DEFAULT), value_name = "SIZE")]
+    #[arg(long, env = "DRIFTLINE_SHARED_BUDGET", default_value_t = ByteSize(Config::SHARED_BYTES_DEFAULT), value_name = "SIZE", value_parser = crate::users::memory_limit)]
     shared_budget: ByteSize,
     /// How many shared streams it keeps whose readers are on several nodes, or that have none yet.
     /// After a crash they must all fail over within 5 s

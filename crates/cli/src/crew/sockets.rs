@@ -44,7 +44,9 @@ impl Sockets {
         let mut found = Err(ClusterError::NotRunning(self.dir.clone()).into());
         for socket in &self.all {
             let error = match Node::connect_at(socket) {
-                Ok(node) => return Ok(Found::Joined(node, socket.clone())),
+                Ok(node) => {
+                    return check_protocol(socket).map(|()| Found::Joined(node, socket.clone()));
+                }
                 Err(error) => error,
             };
             if let Some(name) = name_if_leaving(socket) {
@@ -62,6 +64,14 @@ impl Sockets {
 
     fn is_named(&self) -> bool {
         env::var_os(SOCKET_VARIABLE).is_some()
+    }
+}
+
+/// A node takes clients of any release. But what commands say to its stages and keepers is part of its protocol.
+fn check_protocol(socket: &Path) -> Result<()> {
+    match control_beside(socket).map(|mut it| it.info(TIMEOUT)) {
+        Ok(Err(error)) if error.is_mismatch() => Err(ClusterError::Mismatch(error).into()),
+        _ => Ok(()),
     }
 }
 

@@ -26,9 +26,11 @@ pub fn watch(socket: PathBuf) -> impl FnMut() -> Reading {
         let answer = ask();
         has_joined |= answer.is_ok();
         match answer {
-            Ok((info, usage)) => {
-                Reading { live: Ok(()), ready: readiness(&info), metrics: metrics(&info, &usage) }
-            }
+            Ok((info, usage)) => Reading {
+                live: Ok(()),
+                ready: readiness(&info, &usage),
+                metrics: metrics(&info, &usage),
+            },
             // Restarting a node that waits for the arbiter would help nobody.
             Err(error) => Reading {
                 live: if has_joined { Err(error.to_string()) } else { Ok(()) },
@@ -39,9 +41,11 @@ pub fn watch(socket: PathBuf) -> impl FnMut() -> Reading {
     }
 }
 
-fn readiness(info: &Info) -> Result<(), String> {
+fn readiness(info: &Info, usage: &NodeUsage) -> Result<(), String> {
     if info.identity.duty.is_leaving() {
         Err(format!("it is {}", info.identity.duty.name()))
+    } else if usage.certificate_left.is_zero() {
+        Err("its certificate has expired".into())
     } else if info.roster_size < 2 {
         Err("it knows no other node, and a write needs two".into())
     } else {

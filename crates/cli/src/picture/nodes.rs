@@ -79,8 +79,9 @@ pub struct Node {
 /// The nodes with these names, or all of them.
 pub fn take(dir: &ClusterDir, only: &[String]) -> Result<Vec<Node>> {
     let members = survey::members(dir, only)?;
-    let answers =
-        dir.visit(survey::names(&members), |it| Ok((it.info(TIMEOUT)?, it.usage(TIMEOUT)?)));
+    let answers = dir.visit_without_key(survey::names(&members), |it| {
+        Ok((it.info(TIMEOUT)?, it.usage(TIMEOUT)?))
+    });
     Ok(members.into_iter().zip(answers).map(|(it, asked)| Node::new(it, asked.answer)).collect())
 }
 

@@ -2,12 +2,18 @@
 
 use std::process::{Command, Output};
 
+use driftline_client::{Cause, Direction};
+use driftline_cluster::{ArbiterKind, Cut, Traffic};
+use driftline_node::control::{Request, Response};
 use serde_json::Value;
 
 use crate::rig::{Rig, eventually};
+use crate::services::start;
 
 crate::tests! {
     what_is_kept_for_a_dead_sharer_is_freed_when_its_node_is_declared_dead,
+    a_drain_names_the_dead_node_for_which_it_may_wait,
+    a_node_that_was_wrongly_declared_dead_keeps_its_later_bytes,
 }
 
 fn driftline(rig: &Rig, words: &[&str]) -> Output {
@@ -45,4 +51,51 @@ fn what_is_kept_for_a_dead_sharer_is_freed_when_its_node_is_declared_dead() {
     assert_eq!(list(&rig, &["declare-dead", "--discard", &name])[0]["id"], missed["id"]);
     eventually("the stream is freed", || list(&rig, &["streams"]).is_empty().then_some(()));
     assert!(list(&rig, &["declare-dead"]).is_empty());
+}
+
+fn a_drain_names_the_dead_node_for_which_it_may_wait() {
+    let rig = Rig::start();
+    let fifo = rig.shared_fifo("kept");
+    rig.0.kill(fifo.third);
+    let missed = eventually("the node is missed", || list(&rig, &["declare-dead"]).pop());
+    let node = missed["missed_by"][0].as_str().unwrap();
+    let said = driftline(&rig, &["drain", node, "--timeout", "10s"]).stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(said.contains(&format!("declare-dead n{}", fifo.third)), "{said}");
+}
+
+fn a_node_that_was_wrongly_declared_dead_keeps_its_later_bytes() {
+    let rig = start(5, ArbiterKind::Etcd);
+    let knows = |count| {
+        let size = |node| match rig.ask(node, Request::Info) {
+            Response::Info(info) => info.roster_size,
+            other => panic!("{other:?}"),
+        };
+        (0..4).all(|node| size(node) == count).then_some(())
+    };
+    rig.0.pause(4);
+    eventually("its lease ends", || knows(4));
+    let refusal = String::from_utf8(driftline(&rig, &["declare-dead", "n4"]).stderr).unwrap();
+    assert!(refusal.contains("--discard"), "{refusal}");
+    list(&rig, &["declare-dead", "--discard", "n4"]);
+    rig.0.resume(4);
+    eventually("it is back", || knows(5));
+
+    let (near, far) = (rig.node(0), rig.node(4));
+    let first = near.open_fifo("later", Direction::Read).unwrap();
+    let writer = near.open_fifo("later", Direction::Write).unwrap();
+    let second = eventually("it opens", || far.open_fifo("later", Direction::Read).ok());
+    writer.send(b"saved").unwrap();
+    let losses =
+        || std::fs::read_to_string(rig.0.node(0).log).unwrap().matches("lost a node").count();
+    let (cut, before) = (Cut::Apart { victims: vec![4], one_way: false }, losses());
+    rig.0.cut(&cut, Traffic::All).unwrap();
+    eventually("it is given up", || knows(4).filter(|()| losses() > before));
+    drop((first, writer));
+    rig.0.heal(&cut, Traffic::All).unwrap();
+    let read = eventually("its read ends", || match second.receive(5) {
+        Err(error) if matches!(error.cause(), Cause::CutOff | Cause::ArbiterUnavailable) => None,
+        read => Some(read),
+    });
+    assert_eq!(&read.unwrap().unwrap().data[..], b"saved");
 }

@@ -2,7 +2,8 @@
 
 mod bad_input;
 mod cleanup;
-mod known;
+mod restoring;
+mod routines;
 mod maintaining;
 mod operating;
 #[allow(dead_code, reason = "it is shared with the other tests of the binaries")]

@@ -242,6 +242,25 @@ fn a_command_and_a_node_of_different_releases_say_so_and_do_nothing() {
 }
 
 #[test]
+fn so_do_commands_that_start_programs() {
+    let sandbox = Sandbox::with_cluster(2);
+    // Its socket for clients is a real node's, as that takes any release.
+    let sockets = sandbox.path().join("other/sockets");
+    std::fs::create_dir_all(&sockets).unwrap();
+    let real = sandbox.path().join("cluster/sockets/n0.clients");
+    std::os::unix::fs::symlink(real, sockets.join("n0.clients")).unwrap();
+    let node = UnixListener::bind(sockets.join("n0")).unwrap();
+    std::thread::spawn(move || {
+        let greet =
+            |mut it: &UnixStream| _ = it.write_all(&(0xd71f_u32 << 16 | 9999).to_le_bytes());
+        Vec::from_iter(node.incoming().flatten().inspect(greet))
+    });
+    for (command, status) in [("run true", 125), ("serve --listen 127.0.0.1:0 -- cat", 1)] {
+        sandbox.fails(&format!("--dir other {command}"), status, &["protocol 9999"]);
+    }
+}
+
+#[test]
 fn sigterm_stops_a_node_that_still_waits_for_its_arbiter() {
     let sandbox = Sandbox::new();
     sandbox.ok("certs --out pki alpha");

@@ -188,6 +188,18 @@ fn health_is_told_past_a_crowd_of_idle_and_rude_callers() {
 }
 
 #[test]
+fn a_node_whose_certificate_has_expired_is_not_ready() {
+    let service = Service::start("", &[]);
+    service.sandbox.ok("certs --out cluster/pki --valid-for 8s extra");
+    service.signal(Signal::HUP);
+    let expired = (503, "its certificate has expired\n".into());
+    eventually("it to be unready", || service.get("/readyz") == expired);
+    service.sandbox.ok("certs --out cluster/pki extra");
+    service.signal(Signal::HUP);
+    eventually("it to be ready", || service.get("/readyz").0 == 200);
+}
+
+#[test]
 fn the_loop_feeds_the_watchdog() {
     let service = Service::start("", &[("WATCHDOG_USEC", "400000")]);
     for _ in 0..3 {

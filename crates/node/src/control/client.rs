@@ -45,6 +45,14 @@ pub enum ClientError {
     Refused(#[from] Refusal),
 }
 
+impl ClientError {
+    /// Whether the node speaks another protocol.
+    pub fn is_mismatch(&self) -> bool {
+        let Self::Lost { source, .. } = self else { return false };
+        source.get_ref().is_some_and(|it| it.is::<driftline_arbiter::Mismatch>())
+    }
+}
+
 impl Client {
     /// Never blocks, even if the node is paused.
     pub fn connect(path: &Path) -> Result<Self, ClientError> {
@@ -180,6 +188,9 @@ impl Client {
         match self.pipe.receive().map_err(|source| self.lost(source))? {
             Some(Incoming::Reply(RequestId::REACH, Err(Refusal::Overloaded))) => {
                 Err(self.lost(io::Error::other("it takes connections, and does not answer")))
+            }
+            Some(Incoming::Reply(RequestId::REACH, Err(why @ Refusal::Denied(_)))) => {
+                Err(why.into())
             }
             Some(Incoming::Reply(RequestId::REACH, Err(why))) => Err(ClientError::Unreachable {
                 node: self.node.clone(),

@@ -190,13 +190,22 @@ impl Services {
     }
 
     /// Deletes the copies that a stolen node could have planted. Their controllers are killed as any process is.
+    /// A service that began on that node has no honest copy, so it is removed, and no old disk brings it back.
     pub fn forget_from(&self, node: &str) {
         let mut replicas = self.replicas.borrow_mut();
         let is_its =
             |live: &store::Live| live.came_through.iter().any(|it| it.eq_ignore_ascii_case(node));
         let planted = replicas.iter().filter(|(_, entry)| entry.live().is_some_and(is_its));
         let planted: Vec<_> = planted.map(|(key, _)| key.clone()).collect();
-        planted.iter().for_each(|key| replicas.forget(key));
+        for key in &planted {
+            let origin = replicas
+                .get(key)
+                .and_then(|it| Some((it.live()?.came_through.first()?, it.desired())));
+            match origin.filter(|it| it.0.eq_ignore_ascii_case(node)) {
+                Some((_, desired)) => replicas.change(key, desired.removed()),
+                None => replicas.forget(key),
+            }
+        }
     }
 
     /// None until the daemon's next turn, if it has just changed or was not wanted before.

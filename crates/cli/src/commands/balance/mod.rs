@@ -106,15 +106,12 @@ impl Balancer<'_> {
             let request = Request::Move { process: planned.process, target: planned.to };
             self.ask(&from, request, Question::Move(planned, to))?;
         }
+        self.give_up_the_silent(now)?;
         for node in self.policy.next_to_ask(now, &mut rand::rng()) {
             let name = self.names[&node].clone();
             let mut open = self.lines.get(&name).into_iter().flat_map(|it| it.open.values());
-            match open.find(|it| matches!(it.0, Question::Load(_))).map(|it| it.1) {
-                Some(since) if since + TIMEOUT < now => self.fail(&name, "it does not answer")?,
-                Some(_) => {}
-                None => {
-                    self.ask(&name, Request::Load { with_candidates: true }, Question::Load(node))?
-                }
+            if !open.any(|it| matches!(it.0, Question::Load(_))) {
+                self.ask(&name, Request::Load { with_candidates: true }, Question::Load(node))?;
             }
         }
         let deadline = Instant::now() + STEP;
@@ -126,6 +123,17 @@ impl Balancer<'_> {
             }
         }
         Ok(())
+    }
+
+    /// A long move is awaited while its source reports its load. One that is no longer open is not asked for that.
+    fn give_up_the_silent(&mut self, now: Duration) -> Result<()> {
+        let is_overdue = |(question, since): &(Question, Duration)| {
+            *since + TIMEOUT < now
+                && !matches!(question, Question::Move(it, _) if self.names.contains_key(&it.from))
+        };
+        let silent = self.lines.iter().filter(|(_, line)| line.open.values().any(is_overdue));
+        let silent = Vec::from_iter(silent.map(|(name, _)| name.clone()));
+        silent.iter().try_for_each(|name| self.fail(name, "it does not answer"))
     }
 
     fn ask(&mut self, name: &str, request: Request, question: Question) -> Result<()> {
@@ -185,5 +193,32 @@ impl Balancer<'_> {
             reply.map_or_else(|why| (Outcome::Unknown, Some(why.into())), Outcome::of);
         let (id, took_us) = (ShownId(ended.process.0), (now - since).as_micros() as u64);
         Ended { id, from: Some(from.into()), to, outcome, reason, took_us }.print(&self.format)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftline_core::{Id, ProcessId};
+
+    use super::*;
+
+    #[test]
+    fn a_move_is_given_up_once_its_silent_source_has_left_the_roster() {
+        let directory = tempfile::tempdir().unwrap();
+        let dir = ClusterDir::new(directory.path());
+        std::fs::create_dir_all(dir.socket("n0").parent().unwrap()).unwrap();
+        let _paused = std::os::unix::net::UnixListener::bind(dir.socket("n0")).unwrap();
+        let (policy, names, lines) = Default::default();
+        let (format, board) = (Format { json: true }, Switchboard::new(&dir).unwrap());
+        let mut balancer = Balancer { format, began: Instant::now(), policy, board, names, lines };
+        let (from, to) = (NodeId(1), NodeId(2));
+        let process = ProcessId(Id { birth: from, serial: 1 });
+        let question = Question::Move(Move { process, from, to }, "n1".into());
+        balancer.ask("n0", Request::Move { process, target: to }, question).unwrap();
+        for awaited in [1, 0] {
+            balancer.step().unwrap();
+            assert_eq!(balancer.lines["n0"].open.len(), awaited);
+            balancer.began -= TIMEOUT;
+        }
     }
 }

@@ -107,7 +107,8 @@ fn one_that_a_stolen_node_planted_is_deleted() {
     let state = ClusterDir::new(rig.0.dir());
     let copies = |uid| {
         let file = |node| state.state(node).join(format!("services/{uid}.who.msgpack"));
-        ["n0", "n1"].map(|node| file(node).exists())
+        let has_command = |file: Vec<u8>| String::from_utf8_lossy(&file).contains("id -u");
+        ["n0", "n1"].map(|node| std::fs::read(file(node)).is_ok_and(has_command))
     };
     eventually("its copies", || (copies(BOB.uid) == [true; 2]).then_some(()));
     assert_eq!(answer(&planted), "61002\n");

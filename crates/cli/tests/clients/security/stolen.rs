@@ -16,6 +16,7 @@ crate::tests! {
     groups_are_those_that_the_target_knows,
     a_system_user_is_not_taken_from_another_node,
     a_nodes_key_is_no_administrators,
+    a_bad_administrators_key_makes_no_node_look_down,
     an_administrators_key_manages_other_nodes_until_it_is_revoked,
     an_administrators_key_that_expires_ends_the_connection_that_showed_it,
     a_node_whose_certificate_expires_is_warned_of_and_then_cut_off,
@@ -131,6 +132,18 @@ fn a_nodes_key_is_no_administrators() {
     let relay = Relay::start_on(&admin, &relay(&rig), None);
     relay.passes_a_record();
     assert_says(refusal(&rig, relay.id, remote.id), "--users");
+}
+
+fn a_bad_administrators_key_makes_no_node_look_down() {
+    let rig = Rig::with(USERS);
+    let (_far, near) = (Remote::start(&rig, "far", &[]), Remote::start(&rig, "near", &[]));
+    let foreign = rig.0.dir().join("foreign");
+    ROOT.runs(&rig, &["certs", "--out", foreign.to_str().unwrap(), "administrator"]).unwrap();
+    let mut nodes = ROOT.command(&rig, &["nodes", "far"]);
+    nodes.env("DRIFTLINE_DIR", near.dir.path()).env("DRIFTLINE_ADMIN_DIR", &foreign);
+    assert_says(String::from_utf8(nodes.output().unwrap().stdout).unwrap(), " up ");
+    fs::write(foreign.join("administrator.key"), "spoilt").unwrap();
+    assert_says(String::from_utf8(nodes.output().unwrap().stdout).unwrap(), " up ");
 }
 
 fn an_administrators_key_manages_other_nodes_until_it_is_revoked() {
