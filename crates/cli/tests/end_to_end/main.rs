@@ -2,10 +2,10 @@
 
 mod bad_input;
 mod cleanup;
-mod restoring;
-mod routines;
 mod maintaining;
 mod operating;
+mod restoring;
+mod routines;
 #[allow(dead_code, reason = "it is shared with the other tests of the binaries")]
 mod sandbox;
 mod seeing;
