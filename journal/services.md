@@ -55,7 +55,7 @@ In the rebalance, CRIU's "Unable to set a pipe size" is likely the kernel's allo
 
 While the arbiter is down, a door that has had no new connection for 30 s resets new ones, as any door does: its node has forgotten which listener has the name.
 A controller cannot keep that fresh by connecting, since a worker would run its program for each try. The core would have to let a process pin a resolved name.
-`services::faults::an_unused_door_serves_while_the_arbiter_is_down` is expected to fail.
+`services::faults::known_issue_an_unused_door_serves_while_the_arbiter_is_down` is expected to fail.
 
 In one of the three measured runs of nginx, only 4 of 10 moves were made and the rate was about half, with no error and no refusal. That looks like a stall of over 5 s, which `wrk` does not count if it lasts to the end.
 It has not been traced: 27 further runs with 1,752 moves, watched for just that, had none. `scripts/front-door` now fails if a server does not answer after `wrk` has ended.

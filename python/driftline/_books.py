@@ -142,6 +142,8 @@ class Slot:
         #: The call has been cancelled for the sake of a waiter who has less time.
         self.is_displaced = False
         self.has_had_loss = False
+        #: What every call gets once its stream has stopped reading a `fileno()` that others still read.
+        self.last_word = None
 
     def fill(self, reply):
         self.has_had_loss |= reply.cause in BEFORE_THE_END
@@ -294,11 +296,27 @@ class Lane:
         self._advance()
 
     def forsake(self, sharer, counts, has_unread):
-        """Gives up what was taken for an endpoint that has had only `counts` of its replies."""
-        self.forfeits |= has_unread
+        """Gives up what was taken for an endpoint that has had only `counts` of its replies. Says whether that has bytes."""
+        had_forfeited, self.forfeits = self.forfeits, has_unread
         for kind, count in counts.items():
             if (slot := self.slots.get((kind, sharer))) and (reply := slot.untaken(count)):
                 self.discard(reply)
+        has_bytes, self.forfeits = self.forfeits, self.forfeits or had_forfeited
+        return has_bytes
+
+    def find_untaken(self, job: Job, sharer: int, counts: dict[int, int], _: object = None) -> None:
+        """Replies whether there is more than `counts`, once the calls of interrupted callers have ended."""
+        slots = [(slot, count) for kind, count in counts.items() if (slot := self.slots.get((kind, sharer)))]
+        if any(slot.call is not None and not slot.first_waiter()[0] for slot, _ in slots):
+            self.books.rest(functools.partial(self.find_untaken, job, sharer, counts))
+        else:
+            job.finish(_wire.Reply(Kind.DONE, (any(slot.count > count for slot, count in slots),)))
+
+    def report_unused(self) -> None:
+        """For an end that comes now. The node knows of a loan, but takes all other bytes that were read for used."""
+        if self.forfeits or (self.proxy and self.proxy.holds_unlent()):
+            self.forfeits = False
+            self.books.make(Kind.FORFEIT, (self.descriptor,))
 
     def discard(self, reply):
         self.forfeits |= reply.kind == Kind.DATA and bool(reply.data)
@@ -395,13 +413,20 @@ class Lane:
             return self._mourners.append((job, reply))
         self.is_ending, self._mourners = True, [(job, reply)]
         if self.proxy:
+            forfeits = self.forfeits or self.proxy.holds_unlent()
             self.proxy.abort()
+            # The node sets a lost borrower's loan aside, where the others can recover it.
+            self.forfeits = forfeits
         for output in (*self._refused, *self._queue, *self._waiting):
             self.books.cancel(output.alarm)
             output.job.finish(_CANCELLED)
         for outputs in self._refused, self._queue, self._waiting:
             outputs.clear()
         self._abandon()
+
+    def lose_one_sharer(self) -> None:
+        """The node has one descriptor for all the streams that share a `fileno()`, so another is made, and abandoned."""
+        self.send(Output(Job(None, ()), Kind.DUPLICATE))
 
     def report_failure(self) -> "_wire.Reply | None":
         """The failure, for a caller. A cause that says to try again is given only once, since no try can succeed."""
@@ -417,6 +442,9 @@ class Lane:
             self.books.cancel(slot.call)
         for call in self._flying:
             self.books.cancel(call)
+        if any(slot.kind == Kind.READ and slot.call is not None for slot in self.slots.values()):
+            return self.books.rest(self._abandon)
+        self.report_unused()
         self.books.make(Kind.ABANDON, (self.descriptor,), then=self._on_abandoned)
 
     def _on_abandoned(self, reply):
@@ -481,9 +509,8 @@ class Lane:
     def _begin(self, output):
         job, kind = output.job, output.kind
         ends = kind in (Kind.CLOSE, Kind.EXIT) or (kind == Kind.SHUTDOWN and self.is_spoiled)
-        if self.forfeits and kind in (Kind.CLOSE, Kind.EXIT):
-            self.forfeits = False
-            self.books.make(Kind.FORFEIT, (self.descriptor,))
+        if kind in (Kind.CLOSE, Kind.EXIT):
+            self.report_unused()
         if ends and (self.failure or self.is_spoiled):
             self.abort(job, self.report_failure() or DONE)
         elif self.failure and output.is_ahead:
@@ -504,7 +531,10 @@ class Lane:
     def _on_sent(self, output, reply):
         del self._flying[output.call]
         is_patient = output.kind != Kind.WRITE or output.numbers[0] == _wire.NO_TIMEOUT
-        if reply.cause in NO_ROOM and is_patient and self._mourners is None:
+        if output.kind == Kind.DUPLICATE:
+            self.is_spoiled |= bool(reply.cause)
+            self.discard(reply)
+        elif reply.cause in NO_ROOM and is_patient and self._mourners is None:
             output.chains = False
             self._refused.append(output)
         elif output.kind == Kind.CLOSE:

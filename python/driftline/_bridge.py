@@ -15,7 +15,7 @@ import termios
 import time
 
 from . import _wire
-from ._books import Job, Output
+from ._books import Job, Output, Slot
 from ._children import Children
 from ._errors import BEFORE_THE_END, EXPIRED, REFUSED, Cause
 from ._wire import DONE, Kind, Reply, failed
@@ -35,6 +35,9 @@ _CHILD_SECONDS = 0.02
 #: For a thread that was blocked in a write to wake, before there is an error that it could take.
 _WAKING_SECONDS = 0.1
 _SO_PEEK_OFF = 42
+#: Empty messages take no room in the socket pair, so only this bounds them.
+_OUTGOING_MAX = 4096
+_LEFT_UNUSED = failed(Cause.WRITER_LOST, "a duplicate has left bytes unused that it had read ahead")
 
 
 class Proxy:
@@ -70,6 +73,10 @@ class Proxy:
     def save_all(self):
         """Hands the lane all that has been written to `outer`."""
 
+    def holds_unlent(self) -> bool:
+        """Whether it has unread bytes that could not go back to the stream."""
+        return False
+
     def _on_stirred(self):
         self._turn()
         self._flush()
@@ -78,7 +85,7 @@ class Proxy:
         now, deadlines = time.monotonic(), {}
         for slot in list(filter(self.serves, self._lane.slots.values())):
             job, numbers = slot.first_waiter()
-            if job and (reply := self._take(slot, *numbers[1:])):
+            if job and (reply := slot.last_word or self._take(slot, *numbers[1:])):
                 slot.fill(reply)
             for job, (timeout, *_) in slot.waiters:
                 deadline = self._deadlines.get(job, now + timeout / 1e6)
@@ -115,13 +122,15 @@ class Bridge(Proxy):
 
         #: The program's streams that share it.
         self.sharers = {0}
+        #: Those that have shut each direction down. The last one to do so ends it.
+        self._shut = {socket.SHUT_RD: set(), socket.SHUT_WR: set()}
         self.children = Children()
         #: How many bytes have been put into the socket pair for the program, and taken from it.
         self._fed = self._taken = 0
         #: What has been read from the stream, and has not fitted into the socket pair yet.
         self._unfed = unread
         #: Where each message ends in those two counts. Incoming ones have the descriptors that came along,
-        #: and say whether they are empty.
+        #: and say whether they are empty. Outgoing ones have their start, and what did not fit.
         self._incoming, self._outgoing = collections.deque(), collections.deque()
         self._incoming.extend([(len(unread), [], False)] if unread else [])
         #: How many bytes the program has written with `send`, and not through the descriptor.
@@ -158,6 +167,8 @@ class Bridge(Proxy):
             # A descriptor cannot say "try later", so to its reader the stream is only slow.
             self._refusal = reply
             self._pump.set_timer(self._retry, time.monotonic() + _RETRY_SECONDS)
+        elif reply.kind == Kind.END and self._lane.loss is _LEFT_UNUSED:
+            self._ending = _LEFT_UNUSED
         elif reply.cause not in EXPIRED:
             # The latter says that it has no reading end.
             self._ending = Reply(Kind.END) if reply.cause == Cause.BAD_DESCRIPTOR else reply
@@ -167,15 +178,37 @@ class Bridge(Proxy):
         return os.path.samestat(stat, self._outer_stat)
 
     def write_now(self, data):
-        """As a non-blocking socket's `send`."""
+        """As a non-blocking socket's `send`. It takes all or nothing, since this may be a message."""
         if self._lane.failure:
             return self._lane.report_failure()
         self.children.forget_those_seen()
+        if len(self._outgoing) >= _OUTGOING_MAX:
+            return failed(Cause.WOULD_BLOCK, "earlier writes have yet to be saved")
         start = self._taken + self._unsaved()
         count = self.outer.send(data, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
-        self._outgoing.extend((start, start + count))
+        # If somebody has written to the descriptor just now, nothing says where the rest belongs.
+        rest = data[count:] if self._taken + self._unsaved() == start + count else b""
+        self._outgoing.append((start + count, start, rest))
         self._sent += count
-        return Reply(Kind.DONE, (count,))
+        self.stir()
+        return Reply(Kind.DONE, (count + len(rest),))
+
+    def holds_unlent(self) -> bool:
+        return self._is_reading and not self._lane.borrowed and bool(self._unfed or _has_unread(self._inner))
+
+    def shut_down(self, sharer: int, how: int) -> bool:
+        """Says whether that direction is to end, as no other stream has it."""
+        self._shut[how].add(sharer)
+        if is_last := self.sharers <= self._shut[how]:
+            self._shut[how].clear()
+        return is_last
+
+    def part_with(self, sharer: int, count: int, last_word: Reply, has_unused: bool) -> None:
+        """One stream, which has had `count` replies, reads no more. The others go on."""
+        self._lane.slots.setdefault((Kind.READ, sharer), Slot(Kind.READ, count)).last_word = last_word
+        if has_unused:
+            self._lane.loss = self._lane.loss or _LEFT_UNUSED
+        self.stir()
 
     def share(self, job):
         """Fails if it holds bytes that could not go back to the new sharer."""
@@ -194,7 +227,7 @@ class Bridge(Proxy):
 
     def save_all(self):
         written = self._taken + self._unsaved()
-        while self._taken < written and self._save():
+        while self._is_saving and (self._taken < written or self._outgoing) and self._save():
             pass
 
     def close(self, job, sharer):
@@ -202,6 +235,11 @@ class Bridge(Proxy):
         self.sharers.discard(sharer)
         if not self.sharers:
             self._close_outer()
+        elif self.sharers <= self._shut[socket.SHUT_WR]:
+            self.outer.shutdown(socket.SHUT_WR)
+        if self.sharers and self.sharers <= self._shut[socket.SHUT_RD]:
+            self.stop_reading()
+            self._lane.stop_reading(Job(None, ()), {}, False)
         if self.sharers or not self._may_end():
             self.stir()
             return self._lane.send(Output(job, None))
@@ -223,9 +261,8 @@ class Bridge(Proxy):
 
     def _turn(self):
         while self._passing and self._call is None:
-            holds = self._is_reading and not self._lane.borrowed and (self._unfed or _has_unread(self._inner))
             refusal = failed(Cause.BUSY, "a stream has taken what nobody has read yet")
-            self._passing.pop().finish(refusal if holds else DONE)
+            self._passing.pop().finish(refusal if self.holds_unlent() else DONE)
         self._feed()
         self._serve()
         self._feed()
@@ -391,9 +428,9 @@ class Bridge(Proxy):
 
     def _save(self):
         """Hands the lane one message or chunk, and says whether there was one."""
-        while self._outgoing and self._outgoing[0] <= self._taken:
-            self._outgoing.popleft()
-        size = self._outgoing[0] - self._taken if self._outgoing else _CHUNK_BYTES
+        end, start, _ = self._outgoing[0] if self._outgoing else (self._taken + _CHUNK_BYTES, 0, b"")
+        is_before = self._taken < start
+        size = (start if is_before else end) - self._taken
         try:
             data = self._inner.recv(size, socket.MSG_PEEK)
         except BlockingIOError:
@@ -402,7 +439,7 @@ class Bridge(Proxy):
             # The kernel says this once, if the program has closed with bytes unread.
             self._leave_input(has_left_some=True)
             return self._save()
-        if not data:
+        if size and not data:
             # A shutdown is taken at its word, but a child's death looks the same.
             if self._has_hung_up() and not self._may_end():
                 return False
@@ -412,6 +449,8 @@ class Bridge(Proxy):
             return False
         self._inner.recv(len(data))
         self._taken += len(data)
+        if self._outgoing and not is_before and self._taken == end:
+            data += self._outgoing.popleft()[2]
         self._lane.append(Output(Job(None, ()), Kind.WRITE, (_wire.NO_TIMEOUT,), data, is_ahead=True))
         return True
 

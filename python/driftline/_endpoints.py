@@ -213,7 +213,8 @@ class Endpoint:
             raise io.UnsupportedOperation("a descriptor of the kernel cannot move; use `node.wait`")
 
     def _holds_something(self):
-        return any(asked > self._taken[kind] for kind, asked in self._asked.items())
+        has_asked = any(asked > self._taken[kind] for kind, asked in self._asked.items())
+        return has_asked and self._session.run("find_untaken", self._identity()).numbers[0]
 
     def _peek(self, kind, count, *numbers):
         """The reply after the first `count`, which is given again until `_taken` says that it was taken.
@@ -281,6 +282,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     _has_messages = False
     #: A text file from `makefile` was closed with bytes that it had read ahead.
     _has_lost_text = False
+    #: The ways in which it has been shut down.
+    _shut = frozenset()
 
     def __init__(self, session, descriptor, is_given=(True,)):
         #: The `vars` of its open text files, by token. The files themselves would be in a cycle with it.
@@ -333,6 +336,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         twin = Stream(self._session, self._number(), is_given)
         twin._sharer, is_given[0] = next(_sharers), True
         twin.fileno()
+        for how in self._shut:
+            twin.shutdown(how)
         return twin
 
     def detach(self):
@@ -363,10 +368,11 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         check_flags(flags)
         data = memoryview(data).cast("B")
         if self._is_bridged() and self._timeout == 0 and not passing:
+            self._check_not_shut()
             if not _endings.is_sending_a_rest():
                 self._note_work()
                 self._asyncio_writer = self._asyncio_writer or _endings.AsyncioWriter.of_caller()
-            return self._session.run("write_now", self._number(), _copied(data[: 1 << 20])).numbers[0]
+            return self._session.run("write_now", self._number(), _copied(data[: _wire.DATA_BYTES_MAX])).numbers[0]
         passed = [endpoint._to_pass(self._session) for endpoint in passing]
         self._write((_wire.timeout(self._timeout), *passed), False, data)
         return len(data)
@@ -380,9 +386,11 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if how not in (SHUT_RD, SHUT_WR, SHUT_RDWR):
             raise failure(Cause.INVALID, f"{how!r} is no way to shut down")
         if how != SHUT_RD:
-            self._session.run("stop_writing", self._number())
+            self._session.run("stop_writing", self._number(), self._sharer)
+            self._shut |= {SHUT_WR}
         if how != SHUT_WR:
             self._session.run("stop_reading", self._identity())
+            self._shut |= {SHUT_RD}
 
     def makefile(self, mode="r", buffering=None, *, encoding=None, errors=None, newline=None):
         """As a socket's. What it returns cannot be part of a movable program's state."""
@@ -485,7 +493,13 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     def _holds_something(self):
         return super()._holds_something() or bool(self._unread.size) or self._is_bridged()
 
+    def _check_not_shut(self) -> None:
+        """The node cannot tell apart the streams that share a `fileno()`."""
+        if SHUT_WR in self._shut and self._fileno is not None and not self.closed:
+            raise failure(Cause.BROKEN_PIPE, "the endpoint is shut down for writing")
+
     def _write(self, numbers, is_ahead, data):
+        self._check_not_shut()
         _wire.check_size((0, 0, *numbers), data)
         self._note_work()
         self._session.run("write", self._number(), numbers, is_ahead, _copied(data))

@@ -86,7 +86,7 @@ class Epilogue:
                 reply = self._write(arguments[0], (_wire.NO_TIMEOUT,), False, arguments[1])
                 return reply if reply.cause else _wire.Reply(Kind.DONE, (len(arguments[1]),))
             if action == "stop_writing":
-                return self._call(Kind.SHUTDOWN, (*arguments, 1))
+                return self._call(Kind.SHUTDOWN, (arguments[0], 1))
             if action in ("abort", "spoil"):
                 return self._abandon(arguments[0][0] if action == "abort" else arguments[0])
             if action == "call":

@@ -16,6 +16,10 @@ _PARTS_MAX = 256
 #: How long a thread that has dropped an endpoint gets to show that it is failing.
 _DROP_SECONDS = 0.2
 _STOPPED = "the node has stopped, or has ended this process"
+_CLOSED = _wire.failed(Cause.CANCELLED, "the endpoint is closed")
+
+#: A descriptor, a sharer of it, and the other arguments of `Lane.forsake`.
+_Identity = tuple[int, int, dict[int, int], bool]
 
 
 class Link:
@@ -51,7 +55,7 @@ class Link:
         self._pump.soon(self._flush)
 
     def drop(self, endpoint, drop):
-        """`endpoint` is a descriptor, a sharer of it, and the arguments of `Lane.forsake`."""
+        """`endpoint` is an `_Identity`."""
         _, earlier = self.dropped.get(endpoint[:2], (None, drop))
         is_lost = drop.is_lost or earlier.is_lost or self.books.requires_close
         self.dropped[endpoint[:2]] = endpoint, drop._replace(is_lost=is_lost)
@@ -102,10 +106,11 @@ class Link:
     def do_flush(self, job, descriptor):
         self.books.lane(descriptor).send(Output(job, None))
 
-    def do_stop_writing(self, job, descriptor):
+    def do_stop_writing(self, job, descriptor, sharer):
         lane = self.books.lane(descriptor)
         if lane.proxy:
-            lane.proxy.outer.shutdown(socket.SHUT_WR)
+            if lane.proxy.shut_down(sharer, socket.SHUT_WR):
+                lane.proxy.outer.shutdown(socket.SHUT_WR)
             job.finish(DONE)
         else:
             lane.send(Output(job, Kind.SHUTDOWN, (1,)))
@@ -113,6 +118,9 @@ class Link:
     def do_stop_reading(self, job, endpoint):
         descriptor, sharer, counts, has_unread = endpoint
         lane = self.books.lane(descriptor)
+        if lane.proxy and not lane.proxy.shut_down(sharer, socket.SHUT_RD):
+            self._forsake(endpoint, Reply(Kind.END))
+            return job.finish(DONE)
         if lane.proxy:
             lane.proxy.stop_reading()
         lane.stop_reading(job, {(Kind.READ, sharer): counts[Kind.READ]}, has_unread)
@@ -126,9 +134,8 @@ class Link:
         job.finish(DONE)
 
     def do_close(self, job, endpoint, waits):
-        descriptor, sharer, *left = endpoint
-        lane = self.books.lane(descriptor)
-        lane.forsake(sharer, *left)
+        lane, sharer = self.books.lane(endpoint[0]), endpoint[1]
+        self._forsake(endpoint)
         if self.is_leaving:
             return job.finish(DONE)
         if lane.proxy and not waits:
@@ -140,8 +147,15 @@ class Link:
 
     def do_abort(self, job, endpoint):
         lane = self.books.lane(endpoint[0])
-        lane.forsake(*endpoint[1:])
-        lane.abort(job)
+        if self._forsake(endpoint) and not self.is_leaving:
+            lane.lose_one_sharer()
+            lane.proxy.close(Job(None, ()), endpoint[1])
+            job.finish(DONE)
+        else:
+            lane.abort(job)
+
+    def do_find_untaken(self, job: Job, endpoint: _Identity) -> None:
+        self.books.lane(endpoint[0]).find_untaken(job, *endpoint[1:3])
 
     def do_forget(self, job, descriptors):
         """They are another process's now."""
@@ -212,13 +226,27 @@ class Link:
         job.finish(Reply(Kind.DONE, (self._socket.dup().detach(), self.books.calls_made), self._received))
         self.hang_up("this process has left its node")
 
-    def do_hang_up(self, job, reason):
+    def do_hang_up(self, job, reason, endpoints):
         if self._socket.fileno() >= 0:
+            for endpoint in (*endpoints, *(it for it, _ in self.dropped.values())):
+                self._forsake(endpoint)
+            for lane in list(self.books.lanes.values()):
+                lane.report_unused()
+            self._flush()
             # A child that is between its fork and its exec has a copy.
             self._socket.shutdown(socket.SHUT_RDWR)
         self.hang_up(reason)
         self._flush()
         job.finish(DONE)
+
+    def _forsake(self, endpoint: _Identity, last_word: Reply = _CLOSED) -> bool:
+        """Says whether other streams still have its `fileno()`."""
+        descriptor, sharer, counts, has_unread = endpoint
+        lane = self.books.lane(descriptor)
+        has_unused = lane.forsake(sharer, counts, has_unread)
+        if has_twins := isinstance(lane.proxy, Bridge) and bool(lane.proxy.sharers - {sharer}):
+            lane.proxy.part_with(sharer, counts[Kind.READ], last_word, has_unused)
+        return has_twins
 
     def _proxy(self, descriptor):
         lane = self.books.lanes.get(descriptor)

@@ -155,8 +155,7 @@ class Node:
 
     def abort(self):
         """Leaves as if the process had died."""
-        _connected.discard(self)
-        self._session.hang_up("this process has left its node")
+        self._hang_up([] if self._session.gone or self._session.epilogue else self._endpoints())
 
     def __enter__(self):
         return self
@@ -170,6 +169,13 @@ class Node:
     def _open(self, wrap, kind, numbers=(), name=""):
         return self._session.open(wrap, kind, numbers, name.encode())
 
+    def _endpoints(self) -> list[Endpoint]:
+        return [it for it in _endings.instances(Endpoint) if it._is_given[0] and it._session is self._session and not it.closed]
+
+    def _hang_up(self, endpoints: list[Endpoint]) -> None:
+        _connected.discard(self)
+        self._session.hang_up("this process has left its node", endpoints)
+
     def _leave(self, exit):
         try:
             if self in _connected:
@@ -182,13 +188,12 @@ class Node:
         finally:
             self._session.is_leaving = False
             if not self._session.epilogue:
-                self.abort()
+                self._hang_up([])
 
     def _settle(self):
         """Has all output saved, and returns the errors that this met and the streams that files lead to."""
         session, errors, settled = self._session, [], set()
-        endpoints = _endings.instances(Endpoint)
-        endpoints = [it for it in endpoints if it._is_given[0] and it._session is session and not it.closed]
+        endpoints = self._endpoints()
         session.is_leaving = True
         session.run("leave", [it._identity() for it in endpoints])
         for endpoint in endpoints:

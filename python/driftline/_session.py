@@ -106,12 +106,12 @@ class Session:
         if self.gone:
             raise failure(Cause.DISCONNECTED, self.gone)
 
-    def hang_up(self, reason):
-        """Leaves as if the process had died."""
+    def hang_up(self, reason, endpoints=()):
+        """Leaves as if the process had died. Other sharers hear of what the `endpoints` have read ahead."""
         if self.epilogue:
             self.epilogue.hang_up()
         else:
-            self._await(Job("hang_up", (reason,)))
+            self._await(Job("hang_up", (reason, [it._identity() for it in endpoints])))
 
     def _run_aside(self, action, *arguments):
         """As `run`, for what is no call of the program's."""

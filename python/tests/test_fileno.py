@@ -1,6 +1,7 @@
 """Streams in the hands of select, asyncio, ssl and subprocess. It needs what test_streams.py does."""
 
 import asyncio
+import contextlib
 import gc
 import inspect
 import os
@@ -15,6 +16,7 @@ import threading
 import time
 import unittest
 import warnings
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from test import test_ssl
 
@@ -294,6 +296,69 @@ class Fileno(unittest.TestCase):
         self.assertRaises(driftline.WriterLost, first.dup().recv, 9)
         first.fileno()
         self.assertRaises(driftline.WriterLost, first.dup().recv, 9)
+
+    def twins(self) -> Iterator[tuple[driftline.Stream, driftline.Stream, driftline.Stream]]:
+        """A stream, its duplicate and their peer, which must do the same with a `fileno()` as without."""
+        for has_fileno in False, True:
+            first, peer = self.near.socketpair()
+            if has_fileno:
+                first.fileno()
+            yield first, first.dup(), peer
+
+    def test_a_duplicates_shutdown_for_reading_leaves_its_original_every_byte(self) -> None:
+        for first, second, peer in self.twins():
+            peer.send(DATA)
+            second.shutdown(socket.SHUT_RD)
+            for stopped in second, second.dup():
+                # Without a `fileno()` it is a bad descriptor.
+                with contextlib.suppress(OSError):
+                    self.assertEqual(stopped.recv(1), b"")
+            self.assertTrue(first.read(len(DATA)) == DATA)
+            first.close()
+            with self.assertRaises(BrokenPipeError):
+                while True:
+                    peer.send(b"more")
+
+    def test_its_shutdown_for_writing_is_the_end_only_with_its_originals(self) -> None:
+        for first, second, peer in self.twins():
+            second.shutdown(socket.SHUT_WR)
+            self.assertRaises(OSError, second.send, b"never")
+            first.send(b"more")
+            first.close()
+            self.assertEqual(peer.read(), b"more")
+
+    def test_its_abort_is_a_loss_that_its_original_outlives(self) -> None:
+        for first, second, peer in self.twins():
+            peer.send(DATA)
+            second.abort()
+            first.send(b"more")
+            first.shutdown(socket.SHUT_WR)
+            self.assertEqual(peer.recv(9), b"more")
+            self.assertRaises(driftline.WriterLost, peer.recv, 9)
+            self.assertTrue(first.read(len(DATA)) == DATA)
+
+    def test_its_original_hears_of_lines_that_it_leaves_unused(self) -> None:
+        for first, second, peer in self.twins():
+            peer.send(b"one\ntwo\n")
+            self.assertEqual(second.readline(), b"one\n")
+            second.close()
+            peer.close()
+            self.assertRaises(driftline.WriterLost, first.recv, 9)
+
+    def test_messages_that_asyncio_sends_stay_whole(self) -> None:
+        near, far = self.connected(messages=True)
+        messages = [DATA[:size] for size in (5, 0, 0, *range(40_000, 90_000, 1000), len(DATA), 0)]
+
+        async def send() -> None:
+            for message in messages:
+                await asyncio.get_running_loop().sock_sendall(near, message)
+            near.close()
+
+        near.fileno()
+        near.setblocking(False)
+        sent = self.pool.submit(asyncio.run, send())
+        self.assertTrue([data for data, _ in iter(far.receive, None)] == messages)
+        sent.result()
 
     def test_empty_messages_are_received_after_fileno(self):
         near, far = self.connected(messages=True)

@@ -54,6 +54,31 @@ class Streams(unittest.TestCase):
                     self.assertRaises(driftline.WriterLost, other.recv, 1)
                 self.assertEqual(other.recv(1), b"")
 
+    def test_they_hear_of_lines_that_a_failing_sharer_has_read_ahead(self) -> None:
+        program = "import driftline, sys; node = driftline.connect(); fifo = node.open(sys.argv[1]); fifo.readline()\n"
+        endings = "fifo.abort()", "fifo.fileno(); fifo.abort()", "node.abort()", "fifo.fileno(); 1 / 0", "with fifo: 1 / 0", "1 / 0"
+        for lines, ending in itertools.product((1, 100), endings):
+            with self.subTest(lines=lines, ending=ending):
+                name = os.urandom(8).hex()
+                other = self.far.open(name)
+                with self.far.open(name, "w") as sink:
+                    sink.write(b"line\n" * lines)
+                subprocess.run([sys.executable, "-c", program + ending, name], stderr=subprocess.DEVNULL, check=False)
+                if lines > 1:
+                    self.assertRaises(driftline.WriterLost, other.recv, 1)
+                self.assertEqual(other.recv(1), b"")
+
+    def test_an_interrupted_read_does_not_make_a_stream_readable(self) -> None:
+        near, far = self.connected()
+        self.addCleanup(signal.signal, signal.SIGALRM, signal.signal(signal.SIGALRM, signal.default_int_handler))
+        with self.assertRaises(KeyboardInterrupt):
+            signal.setitimer(signal.ITIMER_REAL, 0.2)
+            near.recv(5)
+        wanted = [(near, Interest.READABLE)]
+        self.assertEqual(self.near.wait(wanted, 0.1), [])
+        far.send(b"now")
+        self.assertEqual(self.near.wait(wanted, 30), wanted)
+
     def test_a_stream_is_a_file_to_the_standard_library(self):
         near, far = self.connected()
         lines = [f"line {number} {os.urandom(40).hex()}\n" for number in range(20_000)]

@@ -17,6 +17,7 @@ crate::tests! {
     no_connection_is_lost_with_a_dropped_accept,
     a_dropped_opening_of_a_fifo_goes_to_the_next_or_is_lost,
     a_dropped_read_leaves_later_bytes_to_other_sharers,
+    an_aborted_sharer_tells_the_others_of_a_dropped_reads_bytes,
     receive_cuts_the_bytes_of_a_larger_dropped_read_and_no_message,
     many_tasks_share_one_connection,
     a_dead_node_fails_the_calls_in_progress,
@@ -131,6 +132,20 @@ fn a_dropped_read_leaves_later_bytes_to_other_sharers() {
         assert!(impatiently(0, first.receive(10)).await.is_none());
         assert_eq!(node.wait(&[(first.as_ref(), Interest::Readable)], None).await.unwrap(), [0]);
         assert_eq!(first.receive(10).await.unwrap().unwrap().data, "b");
+    });
+}
+
+fn an_aborted_sharer_tells_the_others_of_a_dropped_reads_bytes() {
+    on_a_cluster(async |_, node, _| {
+        let (first, to) = node.pipe().await.unwrap();
+        let second = first.duplicate().await.unwrap();
+        to.send("ab").await.unwrap();
+        assert!(impatiently(0, first.receive(10)).await.is_none());
+        assert_eq!(first.receive(1).await.unwrap().unwrap().data, "a");
+        to.close().await.unwrap();
+        node.require_close();
+        drop(first);
+        assert_eq!(cause(second.receive(1).await), Cause::WriterLost);
     });
 }
 

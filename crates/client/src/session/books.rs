@@ -498,7 +498,7 @@ impl Books {
                 let Some(lane) = self.lanes.get_mut(&descriptor) else {
                     return self.discard(result, untaken(slot == Slot::Accept));
                 };
-                if slot.takes() && (self.exit != Exit::NotYet || lane.fate == Some(Fate::Closed)) {
+                if slot.takes() && (self.exit != Exit::NotYet || lane.fate.is_some()) {
                     lane.slots[slot as usize] = None;
                     lane.wake();
                     self.forsake(descriptor, slot, result);
@@ -558,7 +558,7 @@ impl Books {
             Some(Fate::Closed) => Kind::Close,
             Some(Fate::Lost) => Kind::Abandon,
         };
-        if kind == Kind::Close && self.poll_forsaken(descriptor, None).is_pending() {
+        if self.poll_forsaken(descriptor, None).is_pending() {
             return;
         }
         self.lane(descriptor).parting = true;

@@ -8,7 +8,7 @@ use driftline_cluster::{Cut, Traffic};
 use super::*;
 
 crate::tests! {
-    an_unused_door_serves_while_the_arbiter_is_down,
+    known_issue_an_unused_door_serves_while_the_arbiter_is_down,
     it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk,
     a_leader_that_is_cut_off_starts_nothing_and_the_surplus_retires,
     it_survives_a_crash_of_every_node_and_of_the_arbiter,
@@ -148,12 +148,14 @@ fn it_is_scaled_and_a_worker_too_many_finishes_its_connection() {
 }
 
 /// Expected to fail: only the arbiter can tell a door's node which listener has the name.
-fn an_unused_door_serves_while_the_arbiter_is_down() {
-    let rig = start(5, ArbiterKind::Etcd);
-    let doors = serve(&rig, &[0, 1], 2);
-    std::thread::sleep(Duration::from_secs(2));
-    rig.0.kill_arbiter();
-    std::thread::sleep(Duration::from_secs(35));
-    let failure = connect(doors[0]).and_then(|it| echo(&it, b"hello")).expect_err("it is fixed");
-    assert_eq!(failure.kind(), io::ErrorKind::ConnectionReset);
+fn known_issue_an_unused_door_serves_while_the_arbiter_is_down() {
+    crate::rig::should_panic("it was turned away: ConnectionReset", || {
+        let rig = start(5, ArbiterKind::Etcd);
+        let doors = serve(&rig, &[0, 1], 2);
+        std::thread::sleep(Duration::from_secs(2));
+        rig.0.kill_arbiter();
+        std::thread::sleep(Duration::from_secs(35));
+        let answer = connect(doors[0]).and_then(|it| echo(&it, b"hello"));
+        answer.map_err(|it| it.kind()).expect("it was turned away");
+    });
 }

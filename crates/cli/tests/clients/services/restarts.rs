@@ -15,6 +15,7 @@ crate::tests! {
     every_daemon_is_restarted_in_turn_and_no_connection_fails,
     connections_in_every_state_outlast_a_restart,
     a_daemon_that_stays_away_is_a_reset_and_a_loss,
+    known_issue_that_reset_comes_within_five_seconds,
 }
 
 fn terminate(rig: &Rig, node: usize) {
@@ -116,6 +117,17 @@ fn connections_in_every_state_outlast_a_restart() {
 }
 
 fn a_daemon_that_stays_away_is_a_reset_and_a_loss() {
+    time_until_the_reset();
+}
+
+/// The socket waits for a daemon that never comes.
+fn known_issue_that_reset_comes_within_five_seconds() {
+    crate::rig::should_panic("it was late", || {
+        assert!(time_until_the_reset().as_secs() < 5, "it was late");
+    });
+}
+
+fn time_until_the_reset() -> Duration {
     let rig = Rig::start();
     rig.open_door("out");
     let (node, server) = (rig.node(1), TcpListener::bind("127.0.0.1:0").unwrap());
@@ -124,9 +136,9 @@ fn a_daemon_that_stays_away_is_a_reset_and_a_loss() {
     let began = std::time::Instant::now();
     terminate(&rig, 0);
     assert_eq!(outside.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
-    // A known issue: the socket waits for a daemon that never comes, where an error may take five seconds.
-    assert!(began.elapsed().as_secs() >= 5, "it is fixed");
+    let time = began.elapsed();
     assert_eq!(cause(inside.receive(1)), Cause::WriterLost);
+    time
 }
 
 struct OnDrop<F: Fn()>(F);
