@@ -21,7 +21,10 @@ After the healing that removal outranked the real service, which was first unlis
 | Take a name for free if every known node has answered and none has a copy | It was built, and an independent test of the fix broke it: a node that has restarted misses nobody. So a name whose copies are gone for good stays listed until it is removed. |
 | Tell every node of the living name before the creation | A command that is killed just then leaves a service that is listed and has no copy. |
 
-**Left.** A service that an earlier release made is known only to its copies until it is next scaled. So is one that is tied to its caller. If all its copies are cut off, a new service can take its name, and replaces it.
+**Nodes that joined later.** A second independent test found that these never learned the name, so the same loss happened there. A leader's envoy now leaves the name where it goes, and visits each node that joins.
+That also spreads the names of services that an earlier release made. Test: `and_on_nodes_that_no_command_has_told`.
+
+**Left.** If every node that knows a name is cut off, a new `serve` can take it, and ends the old service even if it fails. A service that is tied to its caller is known only to its copies, and no envoy visits a cordoned node.
 A name is also forgotten where 1,024 later ones of its user have pushed it out.
 
 **Tests.** In `services::partitions`: `a_machine_that_is_cut_off_neither_makes_nor_changes_one`, `its_name_stays_taken_while_all_its_copies_are_cut_off`, `and_on_a_node_that_has_restarted_since_they_went_down` and

@@ -12,4 +12,7 @@ A third also answered between two steps, where the program cannot be saved, so m
 
 **Test.** `security::fan_in::a_program_that_writes_ahead_to_many_streams_outlives_a_move`.
 
-**Cost.** A movable program's call that follows one which did not wait makes one more system call.
+**The same under tokio.** A second independent test killed a tokio program so, with 1,000 writes to each of 40 pipes. There only the program can answer a freeze, and its task never yielded.
+Both libraries now let each stream carry one write at a time once the process has 2,048 calls in progress. Test: `security::fan_in::so_does_one_on_tokio`.
+
+**Cost.** Programs with many streams of short writes run less far ahead, which was not measured. A movable program's call that follows one which did not wait makes one more system call.

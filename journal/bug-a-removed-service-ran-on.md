@@ -14,9 +14,11 @@ A leader that may have missed something, since it is not the first or its node h
 | A majority of the copies | A service must start again from any one disk, and the set of copies changes. |
 | Each removal polls the leader's name | 1,024 removals for each user on 2,000 nodes would never stop asking. |
 | The last leader stays as a tombstone | It would hold a quota and the name for as long as one node is dead. |
-| Envoys also leave the name where they go | One could put back a name that `kill --from` has just deleted. |
 
 Copies that are cut off serve on until they are back, as their workers always did. The leader does not wait for its envoys, since one silent node would hold up the replacement of workers.
+
+**Cordoned nodes.** A second independent test had a removal saved only on those, and no envoy can move there. Without a leader, a change now needs two nodes that are open or run a copy.
+Test: `a_removal_that_only_cordoned_nodes_would_have_is_refused`. If all of them are cordoned afterwards, and before the copies return, the change waits until one is uncordoned.
 
 **Tests.** In `services::partitions`: `a_machine_that_is_cut_off_neither_makes_nor_changes_one`, `a_removal_reaches_copies_that_were_all_cut_off` and `a_scaling_reaches_copies_that_were_all_down`. Each failed with 9078b33a.
 

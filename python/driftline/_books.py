@@ -14,6 +14,8 @@ from ._wire import DONE, Kind, failed
 #: How far writes may run ahead of being saved.
 _AHEAD_BYTES_MAX = 1 << 20
 _AHEAD_WRITES_MAX = 256
+#: Past so many calls in all, each stream carries one write at a time. A frozen process hears no refusal.
+_CALLS_MAX = 2048
 #: How long to wait before offering again a call that the node was not ready for.
 _RETRY_MICROS = 2_000
 _CLOSED = failed(Cause.BAD_DESCRIPTOR, "the endpoint is closed")
@@ -80,6 +82,9 @@ class Books:
         self._pending[self.calls_made] = then, delivers
         self.calls_made += 1
         return self.calls_made - 1
+
+    def is_crowded(self) -> bool:
+        return len(self._pending) >= _CALLS_MAX
 
     def cancel(self, call):
         if call in self._pending:
@@ -481,6 +486,7 @@ class Lane:
             output = self._waiting[0]
             if output.is_ahead:
                 is_full = self._ahead_bytes > _AHEAD_BYTES_MAX or self._ahead_writes > _AHEAD_WRITES_MAX
+                is_full |= self._ahead_writes > 0 and self.books.is_crowded()
                 gone = self.books.gone and failed(Cause.DISCONNECTED, self.books.gone)
                 refusal = self.report_failure() or gone or (output.job.is_withdrawn and _CANCELLED)
                 if is_full and not refusal:

@@ -213,8 +213,11 @@ class Endpoint:
             raise io.UnsupportedOperation("a descriptor of the kernel cannot move; use `node.wait`")
 
     def _holds_something(self):
-        has_asked = any(asked > self._taken[kind] for kind, asked in self._asked.items())
-        return has_asked and self._session.run("find_untaken", self._identity()).numbers[0]
+        return any(asked > self._taken[kind] for kind, asked in self._asked.items())
+
+    def _has_taken_ahead(self) -> bool:
+        """A call that it holds may be another thread's, or have been interrupted before it took anything."""
+        return self._holds_something() and bool(self._session.run("find_untaken", self._identity()).numbers[0])
 
     def _peek(self, kind, count, *numbers):
         """The reply after the first `count`, which is given again until `_taken` says that it was taken.
@@ -490,8 +493,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         """Also finishes a `fileno()` that was interrupted."""
         return self._unread.bridged is not None and self.fileno() is not None
 
-    def _holds_something(self):
-        return super()._holds_something() or bool(self._unread.size) or self._is_bridged()
+    def _has_taken_ahead(self) -> bool:
+        return super()._has_taken_ahead() or bool(self._unread.size) or self._is_bridged()
 
     def _check_not_shut(self) -> None:
         """The node cannot tell apart the streams that share a `fileno()`."""

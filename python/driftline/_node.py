@@ -117,7 +117,7 @@ class Node:
         for endpoint in give:
             if isinstance(endpoint, Stream):
                 endpoint.flush()
-            if endpoint._holds_something() or endpoint._has_unread():
+            if endpoint._has_taken_ahead() or endpoint._has_unread():
                 raise failure(Cause.BUSY, "an endpoint has taken what nobody has read yet")
         data = (on or "").replace("\0", " ").encode() + b"\0" + command
         _, (birth, serial), _ = self._session.call(Kind.SPAWN, (arguments, *numbers), data)
@@ -132,7 +132,7 @@ class Node:
         if any(isinstance(it, Stream) and it._is_bridged() for it, _ in interests):
             raise failure(Cause.INVALID, "a stream that has a `fileno()` is waited for with `select`")
         pairs = {(it._number(self._session), Interest(interest)): it for it, interest in interests}
-        ready = [key for key, it in pairs.items() if not key[1] and it._holds_something()]
+        ready = [key for key, it in pairs.items() if not key[1] and it._has_taken_ahead()]
         if not ready:
             with contextlib.suppress(TimeoutError, BlockingIOError):
                 asked = (_wire.timeout(timeout), *(number for key in pairs for number in key))

@@ -174,6 +174,7 @@ impl Started<'_> {
                 "driftline: `{name}` goes on; `driftline service remove {name}` ends it"
             ));
         } else if self.follow()? {
+            self.log.finish(&mut io::stderr());
             output::note(format_args!("driftline: the service `{name}` has been removed"));
         }
         Ok(detaches)

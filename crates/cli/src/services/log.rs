@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::Write;
+use std::thread;
 
 use anyhow::{Result, anyhow};
 use driftline_cluster::ClusterDir;
@@ -11,7 +12,7 @@ use driftline_core::ProcessId;
 use driftline_node::control::service::{Desired, Key, LogLine, Replica, Request, Response, Status};
 use driftline_node::control::{Client, ClientError};
 
-use super::{COPIES_MIN, ask, listed_nodes, survey};
+use super::{COPIES_MIN, POLL, ask, listed_nodes, survey};
 use crate::output;
 
 const MISSING: &str = "part of the log is missing, as it was written faster than it was read";
@@ -22,6 +23,7 @@ pub struct Log<'a> {
     /// Whether to show each start and each move.
     is_verbose: bool,
     leader: Option<Client>,
+    leaders_node: Option<String>,
     /// The nodes that are likely to lead next.
     pub copies: Vec<String>,
     term: u64,
@@ -44,6 +46,7 @@ impl<'a> Log<'a> {
             key,
             is_verbose,
             leader: None,
+            leaders_node: None,
             copies,
             term: 0,
             next_line: 0,
@@ -79,10 +82,25 @@ impl<'a> Log<'a> {
         };
         let Some(service) = found else { return Ok(None) };
         match service.leader() {
-            Some((node, _)) => self.leader = self.dir.client(node).ok(),
+            Some((node, _)) => {
+                (self.leader, self.leaders_node) = (self.dir.client(node).ok(), Some(node.into()))
+            }
             None => self.copies.retain(|_| self.term == 0),
         }
         Ok(Some((service.desired, heard)))
+    }
+
+    /// Copies what the leader of a service that has been removed still has for its caller.
+    pub fn finish(&mut self, sink: &mut impl Write) -> Option<()> {
+        let mut leader = self.dir.client(self.leaders_node.as_ref()?).ok()?;
+        while let Some((desired, _)) = self.hear(&mut leader, sink).ok()? {
+            desired.is_removed.then(|| thread::sleep(POLL))?;
+        }
+        self.is_busy = true;
+        while self.is_busy {
+            self.copy_lines(&mut leader, false, sink).ok()?;
+        }
+        Some(())
     }
 
     pub fn has_leader(&self) -> bool {
@@ -103,6 +121,19 @@ impl<'a> Log<'a> {
         };
         let is_first = std::mem::replace(&mut self.term, status.term) != status.term;
         self.report_missing(&status, is_first, &command);
+        if status.copies.len() >= COPIES_MIN {
+            self.copies.clone_from(&status.copies);
+        }
+        self.copy_lines(leader, is_first, sink)?;
+        Ok(Some((desired, status)))
+    }
+
+    fn copy_lines(
+        &mut self,
+        leader: &mut Client,
+        is_first: bool,
+        sink: &mut impl Write,
+    ) -> Result<(), ClientError> {
         let wanted = if is_first { 0 } else { self.next_line };
         self.next_line = wanted;
         let request =
@@ -114,9 +145,6 @@ impl<'a> Log<'a> {
             output::warning(MISSING);
         }
         (self.next_line, self.is_busy) = (first + lines.len() as u64, !lines.is_empty());
-        if status.copies.len() >= COPIES_MIN {
-            self.copies.clone_from(&status.copies);
-        }
         for line in lines {
             match line {
                 LogLine::Output { worker, offset, bytes } => {
@@ -135,7 +163,7 @@ impl<'a> Log<'a> {
                 LogLine::Error(text) => output::error(&anyhow!(text)),
             }
         }
-        Ok(Some((desired, status)))
+        Ok(())
     }
 
     /// No leader tells of a worker that was lost together with the last one.

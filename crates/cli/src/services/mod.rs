@@ -14,7 +14,7 @@ use driftline_node::control::service::{Desired, Key, Replica, Request, Response,
 use driftline_node::control::{self, Client, ClientError};
 
 pub use self::log::Log;
-use self::standing::establish;
+use self::standing::{check_witnesses, establish};
 use crate::survey;
 
 pub const POLL: Duration = Duration::from_millis(50);
@@ -134,12 +134,14 @@ pub fn find(dir: &ClusterDir, key: &Key) -> Result<Service> {
 
 pub fn scale(dir: &ClusterDir, key: &Key, workers: u32) -> Result<()> {
     let service = establish(dir, key, None).context(UNCHANGED)?.filter(Service::is_live);
-    change(dir, key, Desired { workers, ..service.with_context(|| missing(key))?.desired })
+    let service = service.with_context(|| missing(key))?;
+    change(dir, &service, Desired { workers, ..service.desired })
 }
 
 pub fn remove(dir: &ClusterDir, key: &Key) -> Result<()> {
     let service = establish(dir, key, None).context(UNCHANGED)?.filter(Service::is_shown);
-    change(dir, key, service.with_context(|| missing(key))?.desired.removed())
+    let service = service.with_context(|| missing(key))?;
+    change(dir, &service, service.desired.removed())
 }
 
 fn missing(key: &Key) -> String {
@@ -157,7 +159,9 @@ fn tell(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) -> Re
 }
 
 /// Every node is told, so that those which were down or cut off can learn of it from any other.
-fn change(dir: &ClusterDir, key: &Key, desired: Desired) -> Result<()> {
+fn change(dir: &ClusterDir, service: &Service, desired: Desired) -> Result<()> {
+    check_witnesses(dir, service).context(UNCHANGED)?;
+    let key = &service.key;
     let desired = Desired { version: next_stamp(desired.version), ..desired };
     await_disks(dir, tell(dir, listed_nodes(dir)?, key, desired)?, key, desired)?;
     establish(dir, key, Some(desired)).context("the change is saved, but may take effect late")?;

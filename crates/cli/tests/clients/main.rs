@@ -67,6 +67,7 @@ fn main() -> std::io::Result<()> {
         services::stored::TESTS,
         services::deadlines::TESTS,
         services::endings::TESTS,
+        services::seeded::TESTS,
         services::servers::TESTS,
         services::drains::TESTS,
         operators::TESTS,

@@ -15,6 +15,7 @@ pub fn run(role: &str) -> io::Result<()> {
         "server" => driftline_client::run::<Server>(),
         "large writer" => driftline_client::run::<LargeWriter>(),
         "scatterer" => driftline_client::run::<Scatterer>(),
+        "tokio scatterer" => scatter_on_tokio(),
         "strict" => driftline_client::run::<Strict>(),
         "latecomer" => driftline_client::run::<Latecomer>(),
         "forgetful" => forgetful(),
@@ -231,6 +232,40 @@ impl Movable for Scatterer {
 
     fn apply(&mut self, (): ()) -> ControlFlow<()> {
         ControlFlow::Break(())
+    }
+}
+
+/// As `Scatterer`. Its one thread hears of no move until a write has to wait.
+#[tokio::main(flavor = "current_thread")]
+async fn scatter_on_tokio() -> io::Result<()> {
+    type State = (Vec<asynchronous::Stream>, usize);
+    async fn work((all, count): &mut State) -> io::Result<()> {
+        while !fs::exists(env::var("GO").unwrap())? {
+            thread::sleep(std::time::Duration::from_millis(5));
+        }
+        while *count < SCATTERED {
+            all[*count % all.len()].write_ahead("x").await?;
+            *count += 1;
+        }
+        for stream in all {
+            stream.saved().await?;
+        }
+        Ok(())
+    }
+    let (node, arrived) = asynchronous::Node::connect_movable::<State>().await?;
+    let mut state = match arrived {
+        Some(state) => state,
+        None => {
+            let all = Vec::from_iter(node.inherited().into_iter().map(asynchronous::Stream::from));
+            all[0].send("!").await?;
+            (all, 0)
+        }
+    };
+    loop {
+        tokio::select! {
+            done = work(&mut state) => return done,
+            request = node.move_requested() => request.hand_over(&state),
+        }
     }
 }
 

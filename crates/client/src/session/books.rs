@@ -22,6 +22,9 @@ use crate::{Error, Result};
 const AHEAD_BYTES_MAX: usize = 512 << 10;
 const AHEAD_WRITES_MIN: usize = 3;
 const AHEAD_WRITES_MAX: usize = 1024;
+/// Past so many calls in all, each stream carries one write at a time. A node would refuse more, but a
+/// process that is frozen for a move hears no refusal, and is dropped if it goes on.
+const CALLS_MAX: usize = 2 * AHEAD_WRITES_MAX;
 /// How long to wait before offering again a write that the node had no room for.
 pub(crate) const RETRY_MICROS: u64 = 2_000;
 
@@ -302,9 +305,13 @@ impl Books {
     ) -> Poll<Result<()>> {
         self.lane(descriptor).check()?;
         self.check()?;
+        let is_crowded = self.pending.len() >= CALLS_MAX;
         let lane = self.lane(descriptor);
-        let writes_max =
-            if lane.ahead_bytes < AHEAD_BYTES_MAX { AHEAD_WRITES_MAX } else { AHEAD_WRITES_MIN };
+        let writes_max = match lane.ahead_bytes {
+            _ if is_crowded => 1,
+            ..AHEAD_BYTES_MAX => AHEAD_WRITES_MAX,
+            _ => AHEAD_WRITES_MIN,
+        };
         if lane.ahead.len() >= writes_max || lane.unsent > 0 {
             return lane.wait(waker);
         }

@@ -2,6 +2,7 @@
 //!
 //! A change is put on every node that answers, but a node without a copy runs nothing that could tell a
 //! leader. So a leader that may have missed one sends a small process to each node in turn, to ask.
+//! That also leaves the name there, so that it is taken on nodes which no command has told.
 
 use std::collections::HashSet;
 use std::rc::Rc;
@@ -22,6 +23,7 @@ const LEADER: Descriptor = Descriptor(0);
 struct Errand {
     service: String,
     to: NodeId,
+    desired: Desired,
 }
 
 /// What the node knows of the name. An envoy that could not get there ends without a word.
@@ -77,6 +79,11 @@ impl Program for Envoy {
             return;
         }
         let key = Key { owner: cx.owner.uid, name: self.errand.service.clone() };
+        let room = self.services.check_room(&key, false);
+        if room.is_err() || self.services.change(&key, self.errand.desired).is_err() {
+            cx.call(Request::Exit);
+            return;
+        }
         let known = self.services.replicas.borrow_mut().get(&key).map(|entry| entry.desired());
         self.answer(cx, known);
     }
@@ -102,8 +109,9 @@ impl Program for Envoy {
 }
 
 impl Envoys {
-    pub fn new(here: NodeId, seed: u64) -> Self {
-        Self { heard: HashSet::from([here]), placement: Placement::new(seed), trip: None }
+    /// Those that are `heard` need no envoy.
+    pub fn new(heard: impl IntoIterator<Item = NodeId>, seed: u64) -> Self {
+        Self { heard: HashSet::from_iter(heard), placement: Placement::new(seed), trip: None }
     }
 
     /// Every other node is to be asked again.
@@ -133,13 +141,13 @@ impl Envoys {
     pub fn completed(
         &mut self,
         cx: &mut Context,
-        service: &str,
+        (service, desired): (&str, Desired),
         result: Result<Reply, CallError>,
     ) -> Answer {
         let trip = self.trip.as_mut()?;
         let answer = match result {
             Ok(Reply::Pair(ours, theirs)) => {
-                let errand = encode(&Errand { service: service.to_owned(), to: trip.to });
+                let errand = encode(&Errand { service: service.to_owned(), to: trip.to, desired });
                 let launch = Launch::offered(KIND, format!("envoy of {service}"), errand);
                 trip.held = vec![ours.descriptor, theirs.descriptor];
                 trip.call = cx.spawn(vec![theirs.descriptor], launch, None);

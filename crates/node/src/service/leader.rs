@@ -61,7 +61,7 @@ pub(super) struct Leader {
     followers: Followers,
     worker_pool: WorkerPool,
     placement: Placement,
-    /// None while it has led since the service was made, and so can have missed no change.
+    /// None until the first leader has seen the roster. The creator tells the nodes that are in that.
     envoys: Option<Envoys>,
     /// How often its node had come back into the roster when the envoys last began.
     returns: u64,
@@ -125,10 +125,8 @@ impl ServiceInfo {
         replicas.set_ports(&self.key, ports.into_iter().collect());
     }
 
-    fn set_lead(&self, lead: Option<Lead>) {
-        if let Some(entry) = self.services.replicas.borrow_mut().get(&self.key) {
-            entry.lead = lead;
-        }
+    fn set_lead(&self, lead: Option<Lead>) -> Option<Lead> {
+        std::mem::replace(&mut self.services.replicas.borrow_mut().get(&self.key)?.lead, lead)
     }
 
     fn with_lead<T>(&self, change: impl FnOnce(&mut Lead) -> T) -> Option<T> {
@@ -165,7 +163,7 @@ impl Leader {
             calls: HashMap::new(),
             followers: Followers::default(),
             worker_pool: WorkerPool::new(&info.definition.spec, last_number),
-            envoys: (!is_first).then(|| Envoys::new(cx.node().id, placement.draw())),
+            envoys: (!is_first).then(|| Envoys::new([cx.node().id], placement.draw())),
             returns: info.services.returns.get(),
             unshown: VecDeque::new(),
             is_log_full: false,
@@ -195,7 +193,8 @@ impl Leader {
         result: Result<Reply, CallError>,
     ) -> bool {
         if let Some(envoys) = self.envoys.as_mut().filter(|it| it.awaits(call)) {
-            let news = envoys.completed(cx, &info.key.name, result);
+            let ours = info.desired().unwrap_or(info.definition.desired);
+            let news = envoys.completed(cx, (&info.key.name, ours), result);
             return news.inspect(|&desired| info.hear(desired)).is_some();
         }
         let opened = match &result {
@@ -330,7 +329,9 @@ impl Leader {
             .into_values()
             .filter_map(|it| if let Purpose::Hire(it) = it { Some(it) } else { None });
         half_hired.flatten().for_each(|it| _ = cx.call(Request::Close(it)));
-        info.set_lead(None);
+        if let Some(Lead { log, .. }) = info.set_lead(None).filter(|_| removal.is_some()) {
+            info.services.last_logs.borrow_mut().keep(&info.key, log);
+        }
     }
 
     pub fn last_number(&self) -> u64 {
@@ -359,12 +360,13 @@ impl Leader {
     /// A tied service needs no envoys: it ends when its caller hears of a removal, or is gone.
     fn catch_up(&mut self, cx: &mut Context, info: &ServiceInfo, roster: &[Identity]) {
         let (here, returns) = (cx.node().id, info.services.returns.get());
+        let present = roster.iter().map(|it| it.id).chain([here]);
+        let envoys = self.envoys.get_or_insert_with(|| Envoys::new(present, self.placement.draw()));
         if std::mem::replace(&mut self.returns, returns) != returns {
-            let seed = self.placement.draw();
-            self.envoys.get_or_insert_with(|| Envoys::new(here, seed)).start_over(here);
+            envoys.start_over(here);
         }
         if !info.definition.spec.is_tied && !info.services.is_leaving.get() {
-            self.envoys.iter_mut().for_each(|envoys| envoys.pump(cx, roster));
+            envoys.pump(cx, roster);
         }
     }
 

@@ -2,10 +2,14 @@
 
 use std::collections::VecDeque;
 
-use super::LogLine;
+use super::{Key, LogLine};
 
 /// It counts against no quota but that of processes, so it is no more than a stage holds.
 const BYTES_MAX: usize = 256 << 10;
+/// For each user, since a caller that has gone never fetches its own.
+const LAST_LOGS_MAX: usize = 8;
+const CUT_SHORT: &str =
+    "the service was removed while its workers' stderr was held up; the rest of that is lost";
 
 pub(super) struct Log {
     lines: VecDeque<LogLine>,
@@ -14,6 +18,33 @@ pub(super) struct Log {
     start: u64,
     /// A line is kept until the service's caller has shown it. Otherwise the oldest make room.
     has_caller: bool,
+}
+
+/// The logs of removed services, until their callers have shown the rest.
+#[derive(Default)]
+pub(super) struct LastLogs(Vec<(Key, Log)>);
+
+impl LastLogs {
+    pub fn keep(&mut self, key: &Key, mut log: Log) {
+        if log.has_caller && log.is_full() {
+            log.note(LogLine::Error(CUT_SHORT.to_owned()));
+        }
+        let mut count = 0;
+        self.0.retain(|(other, _)| {
+            count += usize::from(other.owner == key.owner);
+            other.owner != key.owner || (other != key && count < LAST_LOGS_MAX)
+        });
+        if log.has_caller && !log.lines.is_empty() {
+            self.0.insert(0, (key.clone(), log));
+        }
+    }
+
+    /// As `Log::read`, by the caller.
+    pub fn read(&mut self, key: &Key, from: u64) -> Option<(u64, Vec<LogLine>)> {
+        let read = self.0.iter_mut().find(|it| it.0 == *key)?.1.read(from, true);
+        self.0.retain(|it| !it.1.lines.is_empty());
+        Some(read)
+    }
 }
 
 impl Log {

@@ -57,6 +57,7 @@ pub const CONTROLLER_KIND: &str = "controller";
 pub(crate) struct Services {
     doors: Rc<Doors>,
     replicas: RefCell<Replicas>,
+    last_logs: RefCell<log::LastLogs>,
     /// The node is being drained, so the controllers leave once other nodes have their copies.
     pub is_leaving: Cell<bool>,
     /// It is so on SIGTERM, which unlike `drain` does not ask that its ports stay closed.
@@ -104,6 +105,7 @@ impl Services {
         Rc::new(Self {
             doors,
             replicas,
+            last_logs: RefCell::default(),
             is_leaving,
             is_restarting,
             unwanted_doors,
@@ -186,7 +188,10 @@ impl Services {
     }
 
     pub fn log(&self, key: &Key, from: u64, is_caller: bool) -> Option<(u64, Vec<LogLine>)> {
-        Some(self.replicas.borrow_mut().get(key)?.lead.as_mut()?.log.read(from, is_caller))
+        match &mut self.replicas.borrow_mut().get(key)?.lead {
+            Some(lead) => Some(lead.log.read(from, is_caller)),
+            None => is_caller.then(|| self.last_logs.borrow_mut().read(key, from))?,
+        }
     }
 
     /// Deletes the copies that a stolen node could have planted. Their controllers are killed as any process is.

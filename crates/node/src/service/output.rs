@@ -42,6 +42,11 @@ impl Output {
         self.sent >= self.kept.len() && !self.is_behind
     }
 
+    /// A leader keeps what it was sent only for as long as it leads.
+    pub fn awaits_caller(&self) -> bool {
+        self.has_caller && (self.is_behind || !self.kept.is_empty())
+    }
+
     pub fn pump(&mut self, cx: &mut Context) {
         if self.kept.len() > BYTES_KEPT {
             self.is_behind = true;

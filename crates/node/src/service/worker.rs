@@ -119,6 +119,10 @@ impl Membership {
             && self.last_words.is_none()
     }
 
+    pub fn has_unshown_output(&self) -> bool {
+        self.output.awaits_caller()
+    }
+
     pub fn awaits(&self, call: CallId) -> bool {
         self.output.awaits(call)
             || match &self.link {

@@ -47,6 +47,10 @@ impl Line {
         }
     }
 
+    pub fn may_end(&self) -> bool {
+        self.has_told_all() && !matches!(self, Self::Service(it) if it.has_unshown_output())
+    }
+
     pub fn is_telling(&self, is_it: impl Fn(&Report) -> bool) -> bool {
         matches!(self, Self::Client(line) if line.is_telling(is_it))
     }

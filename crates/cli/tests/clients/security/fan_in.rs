@@ -14,6 +14,7 @@ crate::tests! {
     so_does_an_administrators_whose_replies_pass_the_budget,
     known_issue_one_whose_streams_are_kept_on_other_nodes_is_dropped,
     a_program_that_writes_ahead_to_many_streams_outlives_a_move,
+    so_does_one_on_tokio,
 }
 
 fn a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte() {
@@ -33,11 +34,19 @@ fn known_issue_one_whose_streams_are_kept_on_other_nodes_is_dropped() {
 }
 
 fn a_program_that_writes_ahead_to_many_streams_outlives_a_move() {
+    scatters_through_a_move("scatterer");
+}
+
+fn so_does_one_on_tokio() {
+    scatters_through_a_move("tokio scatterer");
+}
+
+fn scatters_through_a_move(role: &str) {
     let rig = Rig::with(USERS);
     let (bob, go) = (BOB.node(&rig, 0), open_directory(&rig).join("go"));
     let (readers, writers): (Vec<_>, Vec<_>) = (0..64).map(|_| bob.pipe().unwrap()).unzip();
     let mut program = relay(&rig);
-    program.env(crate::rig::ROLE, "scatterer").env("GO", &go);
+    program.env(crate::rig::ROLE, role).env("GO", &go);
     let id =
         bob.spawn(&program, writers.into_iter().map(Into::into).collect(), Some("n1")).unwrap();
     readers[0].receive(1).unwrap();

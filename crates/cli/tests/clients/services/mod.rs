@@ -6,6 +6,7 @@ pub mod endings;
 pub mod faults;
 pub mod partitions;
 pub mod restarts;
+pub mod seeded;
 pub mod servers;
 pub mod stored;
 
@@ -70,11 +71,13 @@ fn settled(rig: &Rig, workers: usize, open_doors: usize) -> Value {
 
 /// As the nodes themselves have them, and not as the leader believes.
 fn count_workers(rig: &Rig) -> usize {
-    let on = |node| {
-        let all = Client::connect(&rig.0.node(node).socket).ok()?.processes(PATIENCE).ok()?;
-        Some(all.into_iter().filter(|it| it.command == "cat").map(|it| it.id))
-    };
-    (0..rig.0.size()).filter_map(on).flatten().collect::<std::collections::BTreeSet<_>>().len()
+    let workers = processes(rig).filter(|it| it.command == "cat");
+    workers.map(|it| it.id).collect::<std::collections::BTreeSet<_>>().len()
+}
+
+fn processes(rig: &Rig) -> impl Iterator<Item = driftline_node::control::ProcessInfo> {
+    let on = |node| Client::connect(&rig.0.node(node).socket).ok()?.processes(PATIENCE).ok();
+    (0..rig.0.size()).filter_map(on).flatten()
 }
 
 fn index(name: &Value) -> usize {

@@ -14,6 +14,8 @@ crate::tests! {
     a_machine_that_is_cut_off_neither_makes_nor_changes_one,
     its_name_stays_taken_while_all_its_copies_are_cut_off,
     and_on_a_node_that_has_restarted_since_they_went_down,
+    and_on_nodes_that_no_command_has_told,
+    a_removal_that_only_cordoned_nodes_would_have_is_refused,
     a_removal_reaches_copies_that_were_all_cut_off,
     a_scaling_reaches_copies_that_were_all_down,
     a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name,
@@ -26,10 +28,10 @@ const FAR_DOORS: &str =
 const SERVE_NEAR: &str = "serve --name echo --detach --listen n0=127.0.0.1:7000 -- cat";
 
 /// Its commands reach other nodes only through the network.
-struct Machine<'a>(&'a Rig, TempDir);
+pub(super) struct Machine<'a>(&'a Rig, TempDir);
 
 impl<'a> Machine<'a> {
-    fn of(rig: &'a Rig, node: usize) -> Self {
+    pub fn of(rig: &'a Rig, node: usize) -> Self {
         let dir = TempDir::new().unwrap();
         let socket = ClusterDir::new(dir.path()).socket(&format!("n{node}"));
         fs::create_dir_all(socket.parent().unwrap()).unwrap();
@@ -44,7 +46,7 @@ impl<'a> Machine<'a> {
         command
     }
 
-    fn run(&self, arguments: &str) -> Output {
+    pub fn run(&self, arguments: &str) -> Output {
         self.command(arguments).output().unwrap()
     }
 
@@ -74,13 +76,13 @@ fn await_only_far_copies(rig: &Rig) {
     eventually("its copies", || list(rig).pop().filter(are_far));
 }
 
-fn cut_off<'a>(rig: &'a Rig, victims: &[usize]) -> impl FnOnce() + use<'a> {
+pub(super) fn cut_off<'a>(rig: &'a Rig, victims: &[usize]) -> impl FnOnce() + use<'a> {
     let cut = Cut::Apart { victims: victims.to_vec(), one_way: false };
     rig.0.cut(&cut, Traffic::All).unwrap();
     move || rig.0.heal(&cut, Traffic::All).unwrap()
 }
 
-fn await_roster(rig: &Rig, size: usize) {
+pub(super) fn await_roster(rig: &Rig, size: usize) {
     for node in 0..size {
         eventually("the roster", || match rig.ask(node, control::Request::Roster) {
             control::Response::Roster(roster) => (roster.len() == size).then_some(()),
@@ -139,6 +141,31 @@ fn and_on_a_node_that_has_restarted_since_they_went_down() {
     rig.0.restart(0).unwrap();
     await_roster(&rig, 3);
     Machine::of(&rig, 0).refuses(SERVE_NEAR, "already, on nodes that do not answer");
+}
+
+fn and_on_nodes_that_no_command_has_told() {
+    let rig = start(6, ArbiterKind::Etcd);
+    serve_far(&rig, 2);
+    for node in 0..3 {
+        rig.0.kill(node);
+        wipe_disk(&rig, node);
+        rig.0.restart(node).unwrap();
+    }
+    let state = ClusterDir::new(rig.0.dir()).state("n0");
+    eventually("it hears of it", || state.join("services/0.echo.msgpack").exists().then_some(()));
+    FAR.into_iter().for_each(|node| rig.0.kill(node));
+    Machine::of(&rig, 0).refuses(SERVE_NEAR, "already, on nodes that do not answer");
+}
+
+fn a_removal_that_only_cordoned_nodes_would_have_is_refused() {
+    let rig = start(6, ArbiterKind::Etcd);
+    ok(&rig, "cordon n0 n1 n2");
+    serve_far(&rig, 2);
+    FAR.into_iter().for_each(|node| rig.0.kill(node));
+    let near = Machine::of(&rig, 0);
+    near.refuses("service remove echo", "too few open nodes");
+    near.does("uncordon n0 n1");
+    near.does("service remove echo");
 }
 
 fn a_removal_reaches_copies_that_were_all_cut_off() {
