@@ -22,6 +22,9 @@ To count every failure in the kernel's accounts would have been less code. But e
 - Any signal counted as a crash of a process that had begun no other program since its fork. But `multiprocessing.Pool` ends its workers so each time, and 7 of 21 whole answers to slow clients were reset. That part is undone, which `a_helper_that_fails_or_is_terminated_resets_no_answer_that_is_still_on_its_way` holds.
   To note which connections had been closed earlier would spare those, but not the answer of the handler that used the pool.
 
+**A parent that was slow to close.** On busy cores `each_crash_of_a_child_that_is_forked_for_one_connection_is_a_reset` failed once. A child can die while its parent still has its copy of the connection, which then counts as kept.
+The warden now lets the running threads of such processes go on until they sleep or have computed for 10 ms. `so_it_is_if_the_child_is_faster_than_its_parent` stages that order. A parent that sleeps before it closes its copy still ends the connection cleanly.
+
 **What remains.** These end cleanly, as under a shell: the connection of a child that a signal such as `SIGTERM` ends; that of a failing child which the library does not reach, or that returns from `main` under musl;
 and on a node that is not root and before Linux 6.15, that of a crashed child which is reaped before the warden looks. `sockets::servers::so_is_the_termination_of_such_a_child` shows the first, and is expected to fail.
 

@@ -251,6 +251,15 @@ def piped() -> None:
     crash(signal.SIGPIPE)
 
 
+def piped_unreaped() -> None:
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    connection = connect()
+    ask("move 1")
+    connection.sendall(b"half")
+    ask("look")
+    os.kill(os.getpid(), signal.SIGPIPE)
+
+
 def crash(how: int = signal.SIGKILL) -> None:
     connection = connect()
     ask("move 1")
@@ -716,7 +725,7 @@ def be_peer(serve: Callable[[socket.socket], None]) -> None:
 
 
 lost_half_closed_peer = lost_in_call_peer = lost_before_call_peer = lost_peer
-lost_in_parts, piped_peer = lost, crash_peer
+lost_in_parts, piped_peer, piped_unreaped_peer = lost, crash_peer, crash_peer
 if sys.argv[3:]:
     be_peer(globals().get(sys.argv[1] + "_peer", echo_all))
 else:

@@ -3,6 +3,8 @@
 use std::fs;
 use std::process::Command;
 
+use rustix::process::{Pid, Signal};
+
 use super::{Case, cluster, holds};
 use crate::shell::open_to_all as rig;
 use crate::{Rig, as_nobody};
@@ -106,6 +108,21 @@ fn so_is_its_death_of_a_broken_pipe() {
     let rig = rig();
     let mut case = Case::start(&rig, "", "piped tcp");
     case.attend();
+    case.finish(141);
+}
+
+#[test]
+fn so_it_is_while_its_adopter_has_yet_to_pass_that_on() {
+    let rig = rig();
+    let mut case = Case::start(&rig, "", "piped_unreaped tcp");
+    case.attend();
+    let adopter = crate::large::figure(&rig.stage(super::COMMAND)["pid"], "status", "PPid:");
+    let adopter = Pid::from_raw(adopter as i32).unwrap();
+    rustix::process::kill_process(adopter, Signal::STOP).unwrap();
+    case.job.feed(b"\n");
+    // Long enough for an end that does not wait to have reached the server.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    rustix::process::kill_process(adopter, Signal::CONT).unwrap();
     case.finish(141);
 }
 

@@ -227,14 +227,38 @@ int main(void) {
     }
 }
 "#;
+    resets_each_connection(SERVER, 300);
+}
+
+fn resets_each_connection(server: &str, rounds: usize) {
     let rig = rig();
-    crate::signals::compile(&rig, "failing", SERVER);
+    crate::signals::compile(&rig, "failing", server);
     let service = Service::start(&rig, "--listen 127.0.0.1:0 --port 80 --workers 1", "./failing");
-    for round in 0..300 {
+    for round in 0..rounds {
         let ending = TcpStream::connect(&service.1).and_then(io::read_to_string);
         assert_eq!(ending.map_err(|it| it.kind()), Err(ErrorKind::ConnectionReset), "{round}");
     }
     service.stop();
+}
+
+#[test]
+fn so_it_is_if_the_child_is_faster_than_its_parent() {
+    const SERVER: &str = r#"
+#include <netinet/in.h>
+#include <sched.h>
+int main(void) {
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    struct sockaddr_in address = {AF_INET, htons(80)};
+    if (bind(listener, (void *)&address, sizeof address) || listen(listener, 9)) return 1;
+    for (int round = 0;; round++, wait(0)) {
+        int client = accept(listener, 0, 0);
+        if (!fork()) exit(round % 2 ? raise(SIGKILL) : 3);
+        for (clock_t began = clock(); clock() - began < CLOCKS_PER_SEC / 250;) sched_yield();
+        close(client);
+    }
+}
+"#;
+    resets_each_connection(SERVER, 40);
 }
 
 /// Expected to fail: nothing tells it from a helper that has none of the server's connections.

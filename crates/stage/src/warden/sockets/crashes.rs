@@ -47,6 +47,8 @@ const STATUS_PLACE: usize = 4;
 const OLD_STATUS_PLACE: usize = 32;
 /// A process that exits frees its memory before it closes its files.
 const EXIT_PATIENCE: Duration = Duration::from_secs(2);
+/// A parent that has computed for this long without closing its copy of a child's connection means to keep it.
+const CLOSING_TIME: Duration = Duration::from_millis(10);
 /// A crash can be seen before it is in the accounts, and is to be reported once.
 const LOOKS_MAX: usize = 2;
 
@@ -154,13 +156,13 @@ impl Warden {
         let Some(failing) = call.thread.first() else { return Ok(()) };
         let open = sockets_of(failing.0).filter(|it| !has_shut_writing(it));
         let mut abandoned: Connections = open.filter_map(Ends::of).collect();
-        for other in self.cell.processes()?.filter(|&it| it != failing.0) {
-            if abandoned.is_empty() {
-                return Ok(());
-            } else if !Pid::from_raw(other).is_some_and(cell::is_exiting) {
-                sockets_of(other).filter_map(Ends::of).for_each(|it| _ = abandoned.remove(&it));
-            }
+        if abandoned.is_empty() {
+            return Ok(());
         }
+        let lives = |&it: &i32| it != failing.0 && !Pid::from_raw(it).is_some_and(cell::is_exiting);
+        let others = Vec::from_iter(self.cell.processes()?.filter(lives));
+        let kept = self.kept_by(others, |it| abandoned.contains(it))?;
+        abandoned.retain(|it| !kept.contains(it));
         self.tell(&FromWarden::Sockets(SocketNews::Abandoned(abandoned)))
     }
 
@@ -180,8 +182,30 @@ impl Warden {
         if !has_crashed {
             return Ok(());
         }
-        let held = self.cell.processes()?.flat_map(sockets_of).filter_map(Ends::of).collect();
+        let all = Vec::from_iter(self.cell.processes()?);
+        let held = self.kept_by(all, |_| true)?;
         self.tell(&FromWarden::Sockets(SocketNews::Crashed(held)))
+    }
+
+    /// The connections of those processes that have one that `matters`. A child can die before its parent has had a
+    /// core on which to close its copy, so the threads that are running first get one.
+    fn kept_by(
+        &mut self,
+        mut processes: Vec<i32>,
+        matters: impl Fn(&Ends) -> bool,
+    ) -> io::Result<Connections> {
+        let connections = |&pid: &i32| sockets_of(pid).filter_map(Ends::of);
+        processes.retain(|it| connections(it).any(|it| matters(&it)));
+        let threads = self.cell.threads()?.filter(|it| processes.contains(&it.0));
+        let mut running =
+            Vec::from_iter(threads.filter_map(|it| Some((it.1, time_if_running(it.1)?))));
+        self.wait_until(EXIT_PATIENCE, |_| {
+            running.retain(|&(it, then)| {
+                time_if_running(it).is_some_and(|now| now < then + CLOSING_TIME)
+            });
+            Ok(running.is_empty())
+        })?;
+        Ok(processes.iter().flat_map(connections).collect())
     }
 }
 
@@ -194,6 +218,13 @@ impl AsFd for Crashes {
 /// A healthy server ends its helpers by such signals as `SIGTERM` and `SIGPIPE` all the time.
 fn is_crash(status: i32) -> bool {
     libc::WIFSIGNALED(status) && SIGNALS.contains(&libc::WTERMSIG(status))
+}
+
+/// The thread's processor time, unless it waits for something else than a core or a page.
+fn time_if_running(thread: i32) -> Option<Duration> {
+    let times =
+        matches!(Thread(thread).state()?, 'R' | 'D').then(|| Thread(thread).text("schedstat"))?;
+    Some(Duration::from_nanos(times.split_whitespace().next()?.parse().ok()?))
 }
 
 /// The warden must be in a pid namespace of the stage's own.

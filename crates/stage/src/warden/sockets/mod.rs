@@ -385,7 +385,7 @@ impl Warden {
             SocketOrder::Vouch => {
                 self.await_exit_in_progress()?;
                 self.report_crashes()?;
-                self.tell(&FromWarden::Sockets(SocketNews::Vouched))
+                self.vouch(FromWarden::Sockets(SocketNews::Vouched))
             }
             SocketOrder::Blanks { is_v6 } => {
                 let blanks = self.make_sockets(&factory::Order::Blanks { is_v6, count: BLANKS })?;
