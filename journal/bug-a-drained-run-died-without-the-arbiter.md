@@ -6,9 +6,10 @@ Status: partly fixed
 
 **Cause.** Its streams are shared meanwhile. With no verdict, an empty shared stream ends and a write that has been sent fails as unknown.
 
-**Fix.** Every read by offset makes its stream *patient*, as a job's are, so both wait. A stage cannot be told to try again in any case.
+**Fix.** Its reads by offset make their stream *patient*, as a job's are, so both wait. A stage cannot be told to try again in any case.
 
-**What that broke.** An independent test found that a library's write to such a stream hung past its own timeout. Now it fails as unknown then, as on any other stream: `patient::a_sent_write_does_not_outlast_its_timeout`.
+**What that broke.** At first the library's `receive_at` did so too, and an independent test found that a write to such a stream hung past its own timeout. Now only `run` asks for it, and a timeout still counts:
+`endings::a_programs_own_read_by_offset_makes_no_write_wait_for_one`, `patient::a_sent_write_does_not_outlast_its_timeout`.
 
 **Tests.** `endings::an_empty_stream_that_is_read_by_offset_does_not_end_for_want_of_a_verdict`, and `patient::` in the simulator.
 

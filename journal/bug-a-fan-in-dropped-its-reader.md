@@ -13,9 +13,13 @@
 | Reserve each read's size when it is made | A thousand idle reads would take all the room. |
 | Have the core make no claims for a client that is behind | It bounds one client, and not a user's 256. All its reads would also fire at once when it catches up. |
 
-**Left.** The books hold back only writes into queues on this node. A client is still dropped when its user has twice `quota-memory` in replies, which takes some 32 large reads of shared streams that are kept elsewhere.
+Those books held back only writes into queues on the same node. A second independent test lost 132 of 192 MiB from 48 FIFOs that were held elsewhere.
+So a claim on another node now waits its turn while its account's untaken replies, and what its open claims may bring, would pass 1.25 quotas. A read that only waits for bytes has no open claim, and takes no room.
+To shrink the claim instead would have cut a sharer's records, and a message comes whole.
+
+**Left.** A read that does not wait, or a straggler's, claims without a turn. A client is still dropped at twice `quota-memory`, if it stalls with a dozen such large reads in flight.
 An administrator's is dropped at the budget plus one largest reply for each descriptor. So is any client that stalls for 2 s in the middle of sending a large call while such calls are short of room.
 
-**Tests.** The first two of `security::fan_in`. With 9078b33a the writers got `Lost`. The third shows what is left, which a second independent test found on real nodes, and is expected to fail.
+**Tests.** The first two of `security::fan_in`. With 9078b33a the writers got `Lost`. The third has the streams elsewhere.
 
-**Cost.** None measured. A stalled reader can now use up its user's quota, as its queues always could.
+**Cost.** None measured. A stalled reader can now use up its user's quota, as its queues always could, and hold up that user's other reads of distant queues.

@@ -126,7 +126,7 @@ On real nodes, `scripts/campaigns errors/overlapping-1101` had a watch for a los
 | A living listener's name was given away | 90013478 | [an eviction just after a pause](bug-a-name-is-taken-from-a-node-that-has-just-woken.md), which is fixed |
 | A copy was never freed | 90046936 | [a dead node's consent](bug-a-standby-awaits-the-consent-of-a-dead-node.md), which is fixed |
 | An opening got `Lost` | 90038573 | [a standby sent it to a lost holder](bug-a-reader-is-lost-with-the-node-that-it-has-left.md), which is fixed |
-| A connect returned a socket that nobody had accepted | 90220469 | The sharer took its claim back, and a cut kept that word away. The call returned when that node was lost. It has no test. |
+| A connect returned a socket that nobody had accepted | 90220469 | The sharer took its claim back, and a cut kept that word away. The call returned when that node was lost. It is [fixed](bug-connect-gave-a-socket-that-nobody-had-accepted.md). |
 | An error or a refusal with no cause | 90060279, 90172962, 90190218 | Not traced. |
 | A late error | 90094469, 90223014, 90245275, 2090004581 | Not traced. |
 

@@ -172,14 +172,23 @@ impl Stream {
 
     /// A read for one program that is all of the stream's readers, and has had its first `offset` bytes.
     /// The bytes stay in the stream until an offset past them is asked for, so a call that fails can be
-    /// made again through any duplicate. From then on the stream's writes wait for a verdict of the arbiter,
-    /// however long, where those of other streams would fail.
+    /// made again through any duplicate.
     pub fn receive_at(&self, offset: u64, max: usize) -> Result<Option<Bytes>> {
-        let numbers = [self.inner.endpoint.descriptor, offset, max as u64];
+        self.read_at(&[self.inner.endpoint.descriptor, offset, max as u64])
+    }
+
+    /// For `run`, whose stages cannot be told to try again. From then on the stream waits for a verdict
+    /// of the arbiter even while it is empty, and so do its writes.
+    #[doc(hidden)]
+    pub fn receive_patiently_at(&self, offset: u64, max: usize) -> Result<Option<Bytes>> {
+        self.read_at(&[self.inner.endpoint.descriptor, offset, max as u64, 1])
+    }
+
+    fn read_at(&self, numbers: &[u64]) -> Result<Option<Bytes>> {
+        let offset = numbers[1];
         // The first reply is empty if the stream held only the bytes before the offset.
         for _ in 0..2 {
-            let reply =
-                self.session().block_on(self.session().call(Kind::ReadAt, &numbers, &[]))?;
+            let reply = self.session().block_on(self.session().call(Kind::ReadAt, numbers, &[]))?;
             if reply.is_end || !reply.data.is_empty() {
                 return Ok((!reply.is_end).then_some(reply.data));
             }

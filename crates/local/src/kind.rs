@@ -100,6 +100,7 @@ numbered! {
         GiveBack = 39,
         /// `[descriptor, offset, most bytes]`. As `Read`, by a program that has had the stream up to
         /// that offset. The bytes stay in the stream until an offset past them is asked for.
+        /// A fourth number, 1, makes the stream's writes wait for a verdict of the arbiter.
         ReadAt = 40,
 
         /// `[version, the two halves of the process's identifier, descriptors inherited, arriving]`

@@ -153,6 +153,9 @@ pub enum Failure {
     CutOff,
     /// A duplicate is refused, since its stream finds no node for a copy.
     NoSecondNode,
+    /// `WriterLost` stands for any error before the end. These two say which.
+    LostWriter,
+    Skipped,
 }
 
 impl Request {

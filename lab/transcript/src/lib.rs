@@ -168,10 +168,11 @@ fn failure(error: &core::CallError) -> history::Failure {
     namesake!(
         error, core::CallError => history::Failure:
         BadDescriptor Busy NoSuchProcess TooLarge Invalid WouldBlock TimedOut Cancelled
-        EarlierRefused Overloaded BrokenPipe Lost Unknown WriterLost NameInUse NoSuchName WrongKind
+        EarlierRefused Overloaded BrokenPipe Lost Unknown NameInUse NoSuchName WrongKind
         ConnectionRefused BacklogFull ArbiterUnavailable CutOff NoSecondNode;
         TooMuchShared => Overloaded;
-        OverQuota => Overloaded; QuotaDeadlock => Overloaded; Skipped => WriterLost; Forfeited => WriterLost
+        OverQuota => Overloaded; QuotaDeadlock => Overloaded;
+        WriterLost => LostWriter; Skipped => Skipped; Forfeited => Skipped
     )
 }
 

@@ -215,7 +215,7 @@ impl Portable {
             return stream.receive(max);
         }
         drop(table);
-        let data = stream.receive_at(self.received_bytes.load(Ordering::Relaxed), max)?;
+        let data = stream.receive_patiently_at(self.received_bytes.load(Ordering::Relaxed), max)?;
         Ok(data.map(|data| Message { data, passed: Vec::new() }))
     }
 

@@ -41,6 +41,7 @@ crate::tests! {
     a_write_ahead_that_was_refused_says_only_once_to_try_again,
     an_exit_reports_a_write_ahead_that_has_failed_before_it,
     an_empty_stream_that_is_read_by_offset_does_not_end_for_want_of_a_verdict,
+    a_programs_own_read_by_offset_makes_no_write_wait_for_one,
     bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end,
     a_write_ahead_that_was_refused_makes_every_end_a_loss,
     what_a_forked_child_drops_stays_open_in_its_parent,
@@ -396,15 +397,27 @@ fn an_empty_stream_that_is_read_by_offset_does_not_end_for_want_of_a_verdict() {
     let rig = Rig::on_etcd("");
     let fifo = rig.shared_fifo("kept");
     let reader = &fifo.readers[fifo.standby];
-    assert_eq!(reader.receive_at(0, 9).unwrap().unwrap(), "saved");
+    assert_eq!(reader.receive_patiently_at(0, 9).unwrap().unwrap(), "saved");
     thread::scope(|scope| {
-        let waiting = scope.spawn(|| reader.receive_at(5, 9));
+        let waiting = scope.spawn(|| reader.receive_patiently_at(5, 9));
         let mut holder = Client::connect(&rig.0.node(fifo.holder).socket).unwrap();
         let is_empty = |it: InboxView| (it.queued_bytes == 0).then_some(());
         eventually("it is empty", || holder.inboxes(PATIENCE).unwrap().pop().and_then(is_empty));
         rig.stall(&fifo);
         assert_eq!(cause(waiting.join().unwrap()), Cause::ArbiterUnavailable);
     });
+}
+
+fn a_programs_own_read_by_offset_makes_no_write_wait_for_one() {
+    let rig = Rig::on_etcd("");
+    let fifo = rig.shared_fifo("kept");
+    let to = rig.node(fifo.standby).open_fifo("kept", Direction::Write).unwrap();
+    assert_eq!(fifo.readers[fifo.standby].receive_at(0, 9).unwrap().unwrap(), "saved");
+    rig.signal_arbiter(rustix::process::Signal::STOP);
+    rig.0.pause(fifo.holder);
+    let writing = thread::spawn(move || to.send(b", in doubt"));
+    eventually("the write ends", || writing.is_finished().then_some(()));
+    assert!(writing.join().unwrap().is_err());
 }
 
 fn an_exit_reports_a_write_ahead_that_has_failed_before_it() {

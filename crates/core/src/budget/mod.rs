@@ -51,6 +51,8 @@ pub(crate) struct Held {
     pub queued_bytes: u64,
     /// Those that are in mirrors. Nothing that is done on this node frees them.
     pub mirrored_bytes: u64,
+    /// What open claims on other nodes may bring, and what has been read and is still with the driver.
+    pub reply_bytes: u64,
     pub references: u64,
     /// In the inboxes that are held here.
     pub seats: u64,
@@ -86,11 +88,15 @@ impl Held {
     }
 
     pub const fn bytes(bytes: u64) -> Self {
-        Self { bytes, queued_bytes: 0, mirrored_bytes: 0, references: 0, seats: 0 }
+        Self { bytes, queued_bytes: 0, mirrored_bytes: 0, reply_bytes: 0, references: 0, seats: 0 }
     }
 
     pub const fn queued(bytes: u64) -> Self {
         Self { queued_bytes: bytes, ..Self::bytes(bytes) }
+    }
+
+    pub const fn untaken(bytes: u64) -> Self {
+        Self { reply_bytes: bytes, ..Self::queued(bytes) }
     }
 
     pub const fn mirrored(bytes: u64) -> Self {
@@ -152,6 +158,7 @@ impl Budget {
                     changed(held.queued_bytes, before.queued_bytes, after.queued_bytes);
                 held.mirrored_bytes =
                     changed(held.mirrored_bytes, before.mirrored_bytes, after.mirrored_bytes);
+                held.reply_bytes = changed(held.reply_bytes, before.reply_bytes, after.reply_bytes);
                 held.references = changed(held.references, before.references, after.references);
                 held.seats = changed(held.seats, before.seats, after.seats);
             }
@@ -215,6 +222,15 @@ impl Budget {
         self.held(account).is_none_or(|held| {
             let fits = held.has_room_to_append(self.bytes_allowed(held), bytes);
             (fits || is_exempt) && held.references / 2 <= self.quota.references
+        })
+    }
+
+    /// Whether a read may fetch so many bytes from another node, whose writers the books here do not hold back.
+    /// Such reads go a little further than those writers, so that a stalled reader of local streams stops none.
+    pub fn may_claim(&self, account: Account, bytes: u64) -> bool {
+        self.held(account).is_none_or(|held| {
+            let allowed = self.bytes_allowed(held);
+            held.reply_bytes == 0 || held.reply_bytes + bytes <= allowed.saturating_add(allowed / 4)
         })
     }
 

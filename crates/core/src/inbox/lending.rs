@@ -51,7 +51,7 @@ impl Holder {
         let is_new = self.granted(reader).is_some_and(|it| number.checked_sub(it) == Some(1));
         let has_borrowed = self.ledger.has_loan(reader) || self.ledger.has_loan_set_aside(reader);
         match want {
-            Want::Read { .. } if is_new && has_borrowed => {
+            Want::Read { .. } | Want::Peek { .. } if is_new && has_borrowed => {
                 self.apply(cx, Command::EndLoan { reader, unused: 0 })
             }
             Want::GiveBack { bytes, .. } if is_new && self.ledger.can_take_back(reader, bytes) => {
@@ -72,6 +72,15 @@ impl Holder {
             self.answer(cx, reader, ToReference::Granted { number, grant, more: true });
         }
         is_back
+    }
+
+    /// A forfeit is told only before the end, and a datagram socket has none. So a borrowed message is set aside.
+    pub(super) fn forfeit(&mut self, cx: &mut Context, reader: ReferenceId) {
+        self.apply(cx, Command::Forfeit);
+        if self.ledger.has_lent_a_message(reader) {
+            self.apply(cx, Command::WriteOffLoan { reader, unused: u32::MAX });
+            self.announce_losses(cx);
+        }
     }
 
     fn granted(&self, reader: ReferenceId) -> Option<u64> {

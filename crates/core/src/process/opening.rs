@@ -51,7 +51,7 @@ impl Calls<'_> {
             }
             Stage::Joining(descriptor) => watch_join(self, call, descriptor),
             Stage::Granted(descriptor) if self.is_seated(descriptor) => {
-                self.complete(call, self.opened(descriptor).map(Reply::Opened))
+                on_connected(self, call, descriptor)
             }
             _ => {}
         }
@@ -189,6 +189,29 @@ pub(super) fn on_granted(calls: &mut Calls, call: CallId, socket: Description) {
     advance(calls, call, Stage::Granted(descriptor));
 }
 
+/// If the sharer's node was lost before it answered, nobody may have accepted. Saved bytes show that somebody has.
+fn on_connected(calls: &mut Calls, call: CallId, descriptor: Descriptor) {
+    let socket = calls.process.descriptors.get(descriptor);
+    let tethers =
+        || socket.into_iter().flat_map(|it| calls.endpoints.halves(it)).map(|it| &it.tether);
+    let has_bytes = |it: &Tether| {
+        calls.endpoints.inboxes.held_ledger(it.inbox).is_some_and(|it| it.queued() > 0)
+    };
+    if tethers().any(|it| it.is_premature() && it.ending() == Some(Ending::Lost))
+        && !tethers().any(has_bytes)
+    {
+        disown(calls, descriptor);
+        return calls.complete(call, Err(CallError::Unknown));
+    }
+    calls.complete(call, calls.opened(descriptor).map(Reply::Opened))
+}
+
+fn disown(calls: &mut Calls, descriptor: Descriptor) {
+    for half in calls.process.descriptors.remove(descriptor).iter().flat_map(Description::halves) {
+        calls.endpoints.references.update(calls.cx, half, |it, cx| it.disown(cx));
+    }
+}
+
 /// No sharer ever had the other end of the socket with this `writer`, so the connection waits anew.
 pub(super) fn on_declined(calls: &mut Calls, writer: ReferenceId) {
     let Process { calls: pending, descriptors, .. } = &*calls.process;
@@ -199,9 +222,7 @@ pub(super) fn on_declined(calls: &mut Calls, writer: ReferenceId) {
         is_its_own.then(|| (call, descriptor, pending.expiry.clone()))
     });
     let Some((call, descriptor, expiry)) = granted else { return };
-    for half in calls.process.descriptors.remove(descriptor).iter().flat_map(Description::halves) {
-        calls.endpoints.references.update(calls.cx, half, |it, cx| it.disown(cx));
-    }
+    disown(calls, descriptor);
     match expiry {
         Some(error) => calls.complete(call, Err(*error)),
         None => advance(calls, call, Stage::Due(calls.cx.now)),

@@ -127,9 +127,9 @@ fn call(kind: Kind, numbers: &[u64], data: Bytes) -> Option<(Request, u64)> {
         (Kind::Pipe, []) => Request::Pipe,
         (Kind::SocketPair, &[number]) => Request::SocketPair(framing(number)?),
         (Kind::Duplicate, &[on]) => Request::Duplicate(Descriptor(on)),
-        (Kind::ReadAt, &[from, offset, max]) => {
+        (Kind::ReadAt, numbers @ (&[from, offset, max] | &[from, offset, max, 1])) => {
             let max = narrow(max, driftline_local::DATA_BYTES_MAX);
-            Request::ReadAt { from: Descriptor(from), offset, max, is_patient: true }
+            Request::ReadAt { from: Descriptor(from), offset, max, is_patient: numbers.len() > 3 }
         }
         (Kind::Recover, &[on]) => Request::Recover(Descriptor(on)),
         (Kind::Shutdown, &[on, number]) => Request::Shutdown(Descriptor(on), direction(number)?),

@@ -52,8 +52,10 @@ pub fn check_call(case: &Case, call: &Call) -> Verdict {
             (Failure::BrokenPipe, _) => may_be_broken(case, stream, call.during),
             (Failure::WriterLost, _) => {
                 may_all_be_gone(case, &stream.writers, call.during)
-                    && (may_have_lost_writers(case, stream, 1, at)
-                        || may_have_skipped(case, stream, at))
+                    && (call.exact_failure != Some(Failure::Skipped)
+                        && may_have_lost_writers(case, stream, 1, at)
+                        || call.exact_failure != Some(Failure::LostWriter)
+                            && may_have_skipped(case, stream, at))
             }
             (_, Direction::Write) => writing_may_be_lost(case, hold, call.during),
             (_, Direction::Read) => reading_may_be_lost(case, hold, at),

@@ -36,7 +36,7 @@ pub fn check_call(case: &Case, call: &Call) -> Verdict {
     let explained = match failure {
         Failure::Invalid => is_invalid(&call.request),
         Failure::Busy => is_busy(case, call),
-        Failure::CutOff => name.is_empty(),
+        Failure::CutOff | Failure::LostWriter | Failure::Skipped => name.is_empty(),
         Failure::Lost | Failure::Unknown | Failure::WriterLost | Failure::BrokenPipe
             if name.is_empty() =>
         {

@@ -59,6 +59,7 @@ impl Calls {
             cancelled: false,
             during: span(at, NEVER),
             failure: None,
+            exact_failure: None,
             holds: Vec::new(),
             misdirected: !held,
             crowded: *in_progress > 1,
@@ -91,6 +92,11 @@ impl Calls {
         };
         model.processes.all[key.0].calls_in_progress -= 1;
         pending.call.during.to = at;
+        pending.call.exact_failure = answer.as_ref().err().copied();
+        let answer = answer.map_err(|it| match it {
+            Failure::LostWriter | Failure::Skipped => Failure::WriterLost,
+            other => other,
+        });
         pending.call.failure = answer.as_ref().err().copied();
         match (&pending.call.request, &answer) {
             (&Request::Read { from, .. }, Ok(Reply::Data { pieces, .. })) if !pieces.is_empty() => {

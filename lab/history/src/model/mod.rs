@@ -227,6 +227,8 @@ pub struct Call {
     pub cancelled: bool,
     pub during: Span,
     pub failure: Option<Failure>,
+    /// As it was recorded. In `failure`, every error before the end is `WriterLost`.
+    pub exact_failure: Option<Failure>,
     /// What it acted on, or opened by name.
     pub holds: Vec<usize>,
     /// It named a descriptor that its process did not hold, or not for this use, or not to its end.

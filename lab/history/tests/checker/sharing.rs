@@ -274,6 +274,25 @@ fn an_end_shows_a_loss_for_a_sharer_that_died_long_after_its_last_read() {
     passes(|s| end_after_a_sharers_death(s, 0));
 }
 
+#[test]
+fn an_end_blames_a_writer_for_a_sharers_death_or_a_sharer_for_a_writers() {
+    for writer_dies in [false, true] {
+        planted(ErrorWithoutCause, |s, bug| {
+            let [writer, other, _] = shared(s);
+            let victim = s.share(if writer_dies { writer } else { other }, 4);
+            let record = s.write(writer);
+            s.read(if writer_dies { other } else { victim }, &[record]);
+            s.crash(4);
+            s.wait(4_400);
+            s.close(writer);
+            s.gets(
+                other,
+                Err(if writer_dies != bug { Failure::LostWriter } else { Failure::Skipped }),
+            );
+        });
+    }
+}
+
 fn end_after_a_sharers_death(s: &mut Script, milliseconds_after_its_read: u64) {
     let [writer, other, _] = shared(s);
     let victim = s.share(other, 4);

@@ -491,3 +491,38 @@ fn a_move_that_has_waited_freezes_nothing_for_a_target_that_has_died() {
     s.run(PROMPT);
     assert!(s.can_act(reader.process));
 }
+
+/// From seed 90220469. The worker takes its claim back, and a cut keeps that word from the caller.
+#[test]
+fn a_caller_gets_no_socket_that_nobody_has_accepted() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let accept = s.start_accept(worker);
+    s.run(PROMPT);
+    let (_, connect) = s.start_connect(1);
+    s.stop_before(frames("connection-answer"));
+    s.strike(isolation(1, 4));
+    assert_eq!(s.within(PROMISED, connect), Err(CallError::Unknown));
+    s.release_all();
+    s.assert_waits(SECOND, accept);
+    s.finish();
+}
+
+#[test]
+fn it_gets_one_whose_worker_has_saved_a_greeting_and_died_before_its_answer() {
+    let mut s = Scenario::new(4);
+    let worker = s.listen(0, 8);
+    let accept = s.start_accept(worker);
+    s.hold(frames("attach").from(1));
+    let (caller, connect) = s.start_connect(1);
+    let far = s.opened(worker.process, accept);
+    let greeting = s.start_write(far, 24);
+    s.run(10 * MS);
+    s.hold(frames("attached").from(0));
+    s.release(frames("attach").from(1));
+    s.result(greeting).unwrap();
+    assert!(s.poll(connect).is_none());
+    s.strike(Fault::PowerLoss(0));
+    let near = s.opened(caller, connect);
+    assert_eq!(s.drain(near), "24 bytes, WriterLost, end");
+}

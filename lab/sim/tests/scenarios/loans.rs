@@ -264,3 +264,45 @@ fn a_borrower_that_waits_to_read_is_woken_for_the_end() {
     s.within(PROMPT, readable).unwrap();
     assert_eq!(s.drain(reader), "0 bytes, end");
 }
+
+#[test]
+fn a_read_by_offset_ends_its_readers_loan() {
+    let mut s = Scenario::new(5);
+    let End { process, descriptor: from } = lent(&mut s).elsewhere;
+    assert_eq!(bytes(s.call(process, Request::Borrow { from, max: 64 })), 16);
+    let end = s.start(process, Request::ReadAt { from, offset: 40, max: 64, is_patient: false });
+    assert_eq!(s.within(PROMPT, end), Ok(Reply::End));
+}
+
+/// A sharer of a datagram socket has borrowed a message that passes an end. Returns it, and another sharer.
+fn lent_with_an_end(s: &mut Scenario) -> (End, End) {
+    let idle = s.open(0, Request::BindDatagram { name: "jobs".into() });
+    let (busy, sender) = (s.share(idle, 1), s.open(2, Request::Connect { name: "jobs".into() }));
+    let (passed, _) = crate::quotas::pipe_in(s, sender.process).unwrap();
+    let pass = s.start_pass(sender, 24, vec![passed.descriptor]);
+    s.result(pass).unwrap();
+    assert_eq!(bytes(s.call(idle.process, Request::Borrow { from: idle.descriptor, max: 64 })), 24);
+    (idle, busy)
+}
+
+#[test]
+fn a_datagram_that_its_borrower_forfeits_is_reported_and_can_be_recovered() {
+    let mut s = Scenario::new(3);
+    let (idle, busy) = lent_with_an_end(&mut s);
+    s.call(idle.process, Request::Forfeit(idle.descriptor)).unwrap();
+    s.run(PROMPT);
+    assert_eq!(s.status(busy).set_aside, 1);
+    let recovered = s.call(busy.process, Request::Recover(busy.descriptor));
+    assert!(matches!(recovered, Ok(Reply::SetAside { chunks, .. }) if chunks.concat().len() == 24));
+}
+
+/// An open defect, asserted to fail: the end has become the borrower's own.
+#[test]
+#[should_panic(expected = "it stays with the borrower")]
+fn a_loan_that_has_brought_an_end_goes_back() {
+    let mut s = Scenario::new(3);
+    let (idle, busy) = lent_with_an_end(&mut s);
+    let back = give_back(&mut s, idle, 24);
+    s.result(back).expect("it stays with the borrower");
+    assert_eq!(s.read(busy, 64), Ok(24));
+}

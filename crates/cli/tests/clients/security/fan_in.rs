@@ -12,7 +12,7 @@ use crate::hostile::{frame, hello};
 crate::tests! {
     a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte,
     so_does_an_administrators_whose_replies_pass_the_budget,
-    known_issue_one_whose_streams_are_kept_on_other_nodes_is_dropped,
+    so_does_one_whose_streams_are_kept_on_other_nodes,
     a_program_that_writes_ahead_to_many_streams_outlives_a_move,
     so_does_one_on_tokio,
 }
@@ -26,11 +26,9 @@ fn so_does_an_administrators_whose_replies_pass_the_budget() {
     pauses_and_reads(&Rig::with(&format!("{USERS} --budget 64MiB")), ROOT, 24, false);
 }
 
-fn known_issue_one_whose_streams_are_kept_on_other_nodes_is_dropped() {
-    crate::rig::should_panic("it was dropped", || {
-        let held = pauses_and_reads(&Rig::with(USERS), BOB, 40, true) >> 20;
-        assert!(held < 128, "n0 held {held} MiB of his 160, at a quota of 64");
-    });
+fn so_does_one_whose_streams_are_kept_on_other_nodes() {
+    let held = pauses_and_reads(&Rig::with(USERS), BOB, 40, true) >> 20;
+    assert!(held < 128, "n0 held {held} MiB of his 160, at a quota of 64");
 }
 
 fn a_program_that_writes_ahead_to_many_streams_outlives_a_move() {
