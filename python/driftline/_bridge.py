@@ -376,13 +376,19 @@ class Bridge(Proxy):
             self._lane.leave_unused(0 if has_left_some else len(self._unfed))
             self._drop_unfed()
 
+    def _has_empty_message(self) -> bool:
+        """Whether one waits to be taken. No count of bytes shows that."""
+        return any(is_empty and end >= self._fed for end, _, is_empty in self._incoming)
+
     def _was_closed_with_unread(self):
         return bool(self._inner.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR))
 
     def _drop_unfed(self):
         self._unfed = b""
         while self._incoming and self._incoming[-1][0] > self._fed:
-            self._lane.discard(Reply(Kind.DATA, self._incoming.pop()[1]))
+            for passed in map(self._lane.books.lane, self._incoming.pop()[1]):
+                # Another sharer would have served it.
+                (passed.abort if self._is_shared else passed.close)(Job(None, ()))
 
     def _take(self, slot, size, is_whole):
         """Up to `size` bytes of one message, or all its rest, and the descriptors passed along."""
@@ -497,6 +503,7 @@ class Bridge(Proxy):
         if self._inner.fileno() < 0:
             return
         is_whole = not self._unfed
+        self._lane.forfeits |= self._has_empty_message()
         # After the end nothing is borrowed, and the program may read on.
         if self._unfed or not self._ending:
             self._leave_input()

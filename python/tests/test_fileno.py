@@ -380,6 +380,23 @@ class Fileno(unittest.TestCase):
         busy.settimeout(3)
         self.assertEqual(busy.receive()[0], b"request")
 
+    def test_a_message_that_an_idle_sharer_cannot_give_back_ends_nothing_cleanly(self) -> None:
+        for has_stream in True, False:
+            with self.subTest(has_stream=has_stream):
+                (idle, far), (answers, passed) = self.near.socketpair(messages=True), self.near.pipe()
+                other = idle.dup()
+                idle.fileno()
+                far.send(b"request", passing=[passed]) if has_stream else far.send(b"")
+                passed.close()
+                far.close()
+                bridge = self.near._session._link.books.lanes[idle._descriptor].proxy
+                while not bridge._incoming:
+                    time.sleep(0.01)
+                idle.close()
+                self.assertRaises(driftline.WriterLost, other.receive)
+                if has_stream:
+                    self.assertRaises(driftline.WriterLost, answers.read)
+
     def test_a_write_that_was_not_saved_fails_the_flush(self):
         reader, writer = self.near.pipe()
         reader.close()
