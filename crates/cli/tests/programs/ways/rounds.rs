@@ -1,6 +1,10 @@
 //! Whatever a program does between the rounds in which it is copied to its twin, the twin has in the end.
 
+use std::fs::File;
+use std::os::fd::AsFd;
 use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 
 use crate::confinement::pid_of;
 use crate::shell::open_to_all;
@@ -152,6 +156,30 @@ int main(void) {
         write.args(["if=/dev/null", "of=program", "conv=notrunc", "status=none"]);
         assert!(write.current_dir(rig.path()).status().unwrap().success());
     }
+}
+
+/// The old copy's namespace cannot end until this test has reaped a child that it has put there.
+/// So the new copy waits for as long as it ever does, which is a second.
+#[test]
+fn the_wait_for_the_old_copy_is_reported_as_part_of_the_freeze() {
+    let rig = open_to_all();
+    let job = rig.start("", "sh -c 'exec 3>file; exec cat -u'");
+    rig.await_blocked("cat -u", libc::SYS_read);
+    let namespace = File::open(format!("/proc/{}/ns/pid", pid_of(&rig, "cat -u"))).unwrap();
+    let spawn = move || {
+        rustix::thread::move_into_link_name_space(namespace.as_fd(), None).unwrap();
+        Command::new("true").spawn().unwrap()
+    };
+    let mut child = std::thread::spawn(spawn).join().unwrap();
+    let unreaped = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+    waitid(WaitId::Pid(Pid::from_child(&child)), unreaped).unwrap();
+    rig.ok(&rig.move_command("sh -c"));
+    job.await_moves(1);
+    child.wait().unwrap();
+    let said = job.last_words();
+    job.finish().expect(0, &[]);
+    let frozen = said.split_once("frozen for ").and_then(|it| it.1.split_once(" ms")).unwrap().0;
+    assert!(frozen.parse::<f64>().unwrap() >= 1000.0, "{said}");
 }
 
 /// Some moves find a thread between reading the machine's clock and adding its own offset.
