@@ -165,11 +165,12 @@ impl Warden {
         Ok(())
     }
 
-    /// The program's clocks will lag by as long as the source's readings take to be used, so those are asked for.
+    /// The source's reading is asked for, since that bounds its age.
     /// The source must have spoken first: its node drops what comes along with the request for the tunnel.
     pub(super) fn resume_clocks(&mut self, tunnel: &mut Tunnel) -> io::Result<()> {
+        let asked_at = Instant::now();
         tunnel.send_value(&(), self)?;
-        self.threads.clocks = Clocks::resume(tunnel.receive_value(self)?)?;
+        self.threads.clocks = Clocks::resume(&tunnel.receive_value(self)?, asked_at)?;
         Ok(())
     }
 

@@ -208,7 +208,7 @@ impl Precopy {
         }
         // See `resume_clocks`.
         tunnel.receive_value::<()>(&mut duty)?;
-        tunnel.send_value(&duty.attempt.0.threads.clocks.read(), &mut duty)?;
+        tunnel.send_value(&duty.attempt.0.threads.clocks.reading(), &mut duty)?;
         while let Some(reader) =
             self.lock_reader.as_ref().filter(|it| !readiness(it).contains(PollFlags::IN))
         {

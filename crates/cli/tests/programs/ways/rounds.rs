@@ -9,7 +9,7 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 use crate::confinement::pid_of;
 use crate::shell::open_to_all;
 use crate::signals::compile;
-use crate::{Job, Rig, as_nobody};
+use crate::{Job, Rig, as_nobody, state};
 
 /// The program checks itself, until its input ends.
 #[track_caller]
@@ -201,6 +201,20 @@ int main(void) {
     let rig = open_to_all();
     compile(&rig, "readers", READERS);
     holds_under_moves(&rig, "./readers", 60);
+}
+
+/// Each move once lost the time that a message takes, so a wait until a time of day looked short.
+#[test]
+fn the_monotonic_clock_keeps_step_with_the_time_of_day() {
+    const CODE: &str = "
+lead = lambda: max(time.monotonic_ns() - time.time_ns() for _ in range(1000))
+was = lead(); pause(); assert abs(lead() - was) < 50_000, lead() - was";
+    for rig in [open_to_all, Rig::by_criu] {
+        let rig = rig();
+        let job = state::start(&rig, CODE);
+        (0..10).for_each(|_| drop(rig.ok(&rig.move_command(state::COMMAND))));
+        job.finish().expect(0, &[]);
+    }
 }
 
 /// Expected to fail: only a frame on the stack shows the reading, and a stale one looks the same.
