@@ -10,7 +10,11 @@ Status: fixed, but for a thread that a signal has interrupted just there.
 To step it out would take traps, and the kernel resets the handler of one that is blocked or ignored.
 
 A move by CRIU also set the monotonic clock back against the time of day, by up to 153 ms, so that a wait until a time of day looked short. The target went on from a reading that had come with the state.
-It now asks for a fresh one, as a twin's does. At first it asked before the source had spoken, and some moves hung. The clock still loses the time that this takes to cross, which was under 1 ms on one machine.
+It now asks for a fresh one, as a twin's does. At first it asked before the source had spoken, and some moves hung.
+
+The clock still lost the time that the reading took to cross, in each move. On busy cores the same independent test then saw a `sem_timedwait` of 1.3 s end after 1.296.
+So the reading now carries its time of day, by which the target tells its age. That is kept between zero and the round trip of the question, in case the machines disagree on the time of day.
+Test: `ways::rounds::the_monotonic_clock_keeps_step_with_the_time_of_day`.
 
 **Test.** `ways::rounds::a_clock_that_is_being_read_as_the_program_stops_does_not_go_back`, which failed in 2 runs of 4 without the fix.
 

@@ -16,4 +16,7 @@ But nobody in a stage can expect to write the file that its first process runs. 
 **Test.** `ways::rounds::no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of`, which failed in every run without the fix, and with only its first half. `nor_the_file_of_a_first_process_that_has_ended` is beside it.
 
 **Cost.** On one machine, a stage that has a shared file open for writing, or whose later processes run shared files, is held for about 10 ms longer, and for over 0.1 s more for each GiB.
-The freeze that `move` reports ends with the commit, and leaves that out. No stage that goes to another machine waits.
+No stage that goes to another machine waits.
+
+At first the freeze that `run --verbose` reports ended with the commit, and left that wait out. The stage now reports its arrival once its warden has done waiting.
+Test: `ways::rounds::the_wait_for_the_old_copy_is_reported_as_part_of_the_freeze`. `move` reports no freeze, only the time until the commit.

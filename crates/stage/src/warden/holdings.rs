@@ -187,6 +187,13 @@ impl Rules<'_> {
             }
         }
         let directory = fs::read_link(process.join("cwd"))?;
+        // CRIU would make it anew, under another parent.
+        if statx_cached(&process.join("cwd"))?.stx_nlink == 0 {
+            return Ok(Some(format!(
+                "works in {}, from which `..` would lead elsewhere after a move; it can move once it has left that",
+                directory.display()
+            )));
+        }
         if !self.is_readable_everywhere(&directory) && !self.directory.starts_with(&directory) {
             return Ok(Some(only_here("works in", &directory)));
         }
@@ -261,8 +268,7 @@ impl Rules<'_> {
             let objection = || format!("uses {}, which cannot move", kind.trim_matches(['[', ']']));
             return Ok((!SELF_CONTAINED.contains(&kind)).then(objection));
         }
-        // From the cache, since asking a FUSE file would wait for its server.
-        let file = statx(CWD, &link, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?;
+        let file = statx_cached(&link)?;
         let known_as = known_as(&info, file.stx_ino);
         if self.streams.contains(&known_as) {
             return Ok(None);
@@ -282,6 +288,9 @@ impl Rules<'_> {
             FileType::CharacterDevice | FileType::BlockDevice => {
                 Some(format!("has the device {shown} open"))
             }
+            FileType::Directory if file.stx_nlink == 0 => Some(format!(
+                "has {shown} open, from which `..` would lead elsewhere after a move; it can move once it has closed that"
+            )),
             FileType::Directory if is_own => Some(format!(
                 "has the directory {shown} open, as a program that lists or walks it does, and would \
                  miss or repeat names after a move; it can move once it has closed that"
@@ -467,6 +476,11 @@ fn sketch_info(link: &Path) -> io::Result<String> {
 fn is_hidden_by_nfs(path: &Path) -> bool {
     let digits = path.file_name().and_then(|name| name.to_str()?.strip_prefix(".nfs"));
     digits.is_some_and(|it| it.len() == 24 && it.bytes().all(|digit| digit.is_ascii_hexdigit()))
+}
+
+/// Asking a FUSE file would wait for its server.
+pub(super) fn statx_cached(link: &Path) -> io::Result<rustix::fs::Statx> {
+    Ok(statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?)
 }
 
 fn only_here(verb: &str, path: &Path) -> String {

@@ -10,10 +10,10 @@ use std::{fs, io};
 
 use driftline_twin::Portrait;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{AtFlags, CWD, FileType, OFlags, StatxFlags, statx};
+use rustix::fs::{FileType, OFlags};
 use serde::{Deserialize, Serialize};
 
-use super::holdings::{duplicate, field, known_as};
+use super::holdings::{duplicate, field, known_as, statx_cached};
 use super::mapping::Mapping;
 use super::trace::Thread;
 use crate::Paths;
@@ -148,11 +148,6 @@ impl Clerk<'_> {
         let is_shared = self.paths.is_shared(path) && !is_own;
         if is_shared { format!(" (inode {number})") } else { String::new() }
     }
-}
-
-/// Asking a FUSE file would wait for its server.
-fn statx_cached(link: &Path) -> io::Result<rustix::fs::Statx> {
-    Ok(statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?)
 }
 
 /// A FIFO that has never had a writer has not, though CRIU restores it as if it had.

@@ -261,3 +261,16 @@ os.close(it); pause(); assert ctypes.string_at(page, 3) == b'old'",
     (0..2).for_each(|_| drop(rig.ok(&rig.move_command(COMMAND))));
     job.finish().expect(0, &[]);
 }
+
+#[test]
+fn a_removed_directory_keeps_a_program_with_its_parent() {
+    let rig = open_to_all();
+    for parent in ["'.'", "tmp"] {
+        for hold in ["os.chdir(path)", "os.open(path, 0)"] {
+            let code = format!(
+                "os.mkdir(path := os.path.abspath({parent}) + '/gone'); {hold}; os.rmdir(path)"
+            );
+            crate::state::stays(&rig, &code, &["/gone", "`..` would lead elsewhere"]);
+        }
+    }
+}
