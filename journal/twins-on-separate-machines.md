@@ -67,7 +67,7 @@ and nor has a keeper or an anchor. They were never measured, and so counted as a
 None of these has a test that is expected to fail.
 
 - The raw clock can still jump for a program that the library does not reach.
-- `move` says that the source "did not answer within 60s" when a copy takes longer, and the move then completes. That was 750 MiB at 100 Mbit/s.
+- `move` says that the source "did not answer within 60s" when a copy takes longer, and the move then completes. That was 750 MiB at 100 Mbit/s. It has [been fixed](bug-move-gave-up-on-a-long-copy.md).
 - A program that dirties its memory faster than the link carries it is throttled for longer than a plain copy would have frozen it.
 - Six removed jobs were listed again. Four had a keeper on a node that was cut off or paused, and three of those came back as failed after they had succeeded. Two were removed just after a loss of power;
   `ac3e7a54` came later, and was not run here.

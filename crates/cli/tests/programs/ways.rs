@@ -116,3 +116,28 @@ assert sorted(os.listdir()) == sorted(model)
     job.await_said(&["by a twin"], 10);
     job.finish().expect(0, &[]);
 }
+
+/// The heap alone needs 64 s of this network.
+#[test]
+fn move_waits_for_a_copy_that_takes_over_a_minute() {
+    let moves_slowly = |is_batch: bool| {
+        let rig = crate::shell::open_to_all();
+        let job = crate::state::start(&rig, "heap = os.urandom(160_000_000); pause()");
+        let stage = rig.stage(crate::state::COMMAND);
+        let to = if stage["node"] == "n1" { "n2" } else { "n1" };
+        rig.write("wishes", &serde_json::json!({"id": stage["id"], "to": to}).to_string());
+        let single = rig.move_command(crate::state::COMMAND);
+        let shape = |how: &str| {
+            assert!(
+                std::process::Command::new("tc").args(how.split(' ')).status().unwrap().success()
+            );
+        };
+        shape("qdisc add dev lo root tbf rate 20mbit burst 200k limit 50m");
+        rig.ok(if is_batch { "move --batch wishes" } else { &single });
+        job.finish().expect(0, &[]);
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| moves_slowly(true));
+        moves_slowly(false);
+    });
+}

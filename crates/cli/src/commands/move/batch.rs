@@ -13,7 +13,7 @@ use driftline_core::{MoveOutcome, ProcessId};
 use driftline_node::control::{Incoming, Refusal, Request, RequestId, Response};
 use serde::{Deserialize, Serialize};
 
-use super::TIMEOUT;
+use super::{TIMEOUT, is_still_at_work};
 use crate::options::Format;
 use crate::shown_id::ShownId;
 use crate::switchboard::Switchboard;
@@ -85,7 +85,7 @@ pub fn run(dir: &ClusterDir, file: &Path, format: &Format) -> Result<()> {
             Err(why) => tally.end((process, wish), Outcome::Refused, Some(why.to_string()))?,
         }
     }
-    follow(&mut board, open, &mut tally)?;
+    follow(dir, &mut board, open, &mut tally)?;
     match tally.failed {
         0 => Ok(()),
         failed => bail!("{failed} of {count} moves did not complete"),
@@ -114,12 +114,18 @@ fn read(file: &Path) -> Result<Vec<(ProcessId, Wish)>> {
 }
 
 fn follow(
+    dir: &ClusterDir,
     board: &mut Switchboard,
     mut open: BTreeMap<String, BTreeMap<RequestId, (ProcessId, Wish)>>,
     tally: &mut Tally,
 ) -> Result<()> {
     while !open.is_empty() {
-        let Some((node, heard)) = board.next(Instant::now() + TIMEOUT)? else { break };
+        let Some((node, heard)) = board.next(Instant::now() + TIMEOUT)? else {
+            if open.keys().any(|node| is_still_at_work(dir, node)) {
+                continue;
+            }
+            break;
+        };
         let Some(asked) = open.get_mut(&node) else { continue };
         match heard {
             Ok(Incoming::Reply(request, result)) => {

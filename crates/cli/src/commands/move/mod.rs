@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use driftline_cluster::ClusterDir;
 use driftline_core::{Duty, Id, MoveOutcome, ProcessId};
-use driftline_node::control::{Request, Response};
+use driftline_node::control::{ClientError, Incoming, Request, Response};
 use driftline_node::program::Way;
 use rand::seq::IndexedRandom;
 use serde::Serialize;
 
 use crate::options::Format;
+use crate::output;
 use crate::shown_id::ShownId;
 use crate::survey::{self, Located};
 
@@ -82,7 +83,7 @@ pub fn relocate(
         None => "the cluster has no other open node to move to".into(),
     })?;
     let (id, to, began) = (ShownId(process.0), target.name.clone(), Instant::now());
-    match dir.client(from)?.call(Request::Move { process, target: target.id }, TIMEOUT)? {
+    match ask_patiently(dir, from, Request::Move { process, target: target.id })? {
         Response::Moved(MoveOutcome::Completed) => {
             let took_us = began.elapsed().as_micros() as u64;
             let (way, fallback) = match way_of(dir, process, &to) {
@@ -100,6 +101,31 @@ pub fn relocate(
         }
         other => bail!("{from} answered the move with {other:?}; do versions match?"),
     }
+}
+
+fn ask_patiently(dir: &ClusterDir, node: &str, request: Request) -> Result<Response> {
+    let mut client = dir.client(node)?;
+    let asked = client.send(request);
+    loop {
+        match client.wait(TIMEOUT)? {
+            Some(Incoming::Reply(id, reply)) if id == asked => {
+                return Ok(reply.map_err(ClientError::from)?);
+            }
+            None if !is_still_at_work(dir, node) => {
+                bail!("{node} did not answer within {TIMEOUT:?}")
+            }
+            _ => {}
+        }
+    }
+}
+
+/// For a source that has ended no move within `TIMEOUT`. A copy takes as long as its size and its link make it.
+fn is_still_at_work(dir: &ClusterDir, node: &str) -> bool {
+    let answers = dir.client(node).is_ok_and(|mut it| it.info(LISTING_TIMEOUT).is_ok());
+    if answers {
+        output::note(format_args!("a move from {node} is still under way"));
+    }
+    answers
 }
 
 impl fmt::Display for Moved {
