@@ -44,7 +44,7 @@ pub use plan::{
     Report, StdinFile, UnixPath, Want, fatal_signal,
 };
 pub use reserved_ids::check_reserved_ids;
-pub use tmpdir::{NameUse, Piece, TemporaryNames, Tmpdir};
+pub use tmpdir::{NameUse, Piece, TemporaryNames, Tmpdir, fingerprint};
 pub use warden::attend;
 
 /// The kind of program that a client launches, with a [`Plan`].

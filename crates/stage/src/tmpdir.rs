@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
+use walkdir::WalkDir;
 
 use crate::OWN_TMPDIR_PREFIX;
 
@@ -107,4 +110,14 @@ impl TemporaryNames {
         all.is_partial |= bytes > NAME_BYTES_MAX;
         *earlier = Some(all);
     }
+}
+
+/// It changes whenever this file does, or anything in this directory.
+pub fn fingerprint(top: &Path) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    let entries = WalkDir::new(top).follow_root_links(false).sort_by_file_name();
+    for it in entries.into_iter().flatten().flat_map(|it| it.metadata()) {
+        (it.ino(), it.size(), it.ctime(), it.ctime_nsec()).hash(&mut hasher);
+    }
+    hasher.finish()
 }

@@ -234,6 +234,20 @@ fn nor_is_one_from_a_recipe_that_is_lost_before_it_has_reported_it() {
 }
 
 #[test]
+fn nor_is_one_from_a_recipe_whose_shell_is_killed() {
+    let rig = Rig::new();
+    let (node, out) = (daemon_of(&rig, "n0"), rig.path().join("out"));
+    let job = start_make(&rig, &after_deletion("sleep 0.5; echo half >out"));
+    eventually("it has a target", || out.exists());
+    kill_process(node, Signal::STOP).unwrap();
+    kill_process(shell_of(&job), Signal::KILL).unwrap();
+    eventually("it has another", || fs::read(&out).is_ok_and(|it| it == b"half\n"));
+    kill_process(node, Signal::CONT).unwrap();
+    let said = job.finish().stderr;
+    assert!(!is_up_to_date(&rig), "{said}");
+}
+
+#[test]
 fn a_lost_recipe_begins_no_file_of_which_its_caller_has_not_heard() {
     let rig = Rig::new();
     let steps = "exec &>/dev/null </dev/null; mkdir ready; until [ -e go ]; do sleep 0.01; done; \

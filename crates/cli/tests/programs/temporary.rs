@@ -216,14 +216,75 @@ fn a_job_that_asks_for_a_private_tmpdir_may_use_any_name() {
     ends(&with_local_tmp(), script, 0, &[]);
 }
 
-/// Expected to fail: the directory is the stage's own, and `run` has gone.
+/// `hidden` leaves a daemon, which runs `later` once `run` has returned. It has no pipe, not even one that
+/// the tests have inherited.
+fn with_daemon(first: &str, later: &str) -> String {
+    let close = "for it in {3..255}; do exec {it}>&-; done";
+    format!("{close}; hidden '{first}; (cat go; {later}) </dev/null >/dev/null 2>&1 &' || exit")
+}
+
+#[test]
+fn what_a_daemon_writes_there_later_arrives_too() {
+    let rig = with_local_tmp();
+    for (first, file, all) in [
+        (":", "$NAME", "two"),
+        ("echo one >$D/$NAME", "$NAME", "one two"),
+        ("mkdir $D/$NAME; echo one >$D/$NAME/log", "$NAME/log", "one two"),
+    ] {
+        let daemon = with_daemon(first, &format!("echo two >>$D/{file}"));
+        let arrives =
+            format!("until cat /tmp/{file} | xargs | grep -qx \"{all}\"; do sleep 0.05; done");
+        ends(&rig, &format!("{daemon}; : >go; timeout 60 sh -c '{arrives}'"), 0, &[]);
+    }
+}
+
+/// Expected to fail: the directory is the stage's own.
 #[test]
 #[should_panic(expected = "left: 7")]
-fn what_a_daemon_writes_there_later_arrives_too() {
+fn it_does_while_the_daemon_lives() {
+    let daemon = with_daemon(":", "echo one >$D/$NAME; : >began; sleep 600");
+    ends(
+        &with_local_tmp(),
+        &format!("{daemon}; : >go; cat began; [ -e /tmp/$NAME ] || exit 7"),
+        0,
+        &[],
+    );
+}
+
+#[test]
+fn a_daemon_outlives_the_process_that_waits_for_its_files() {
+    let rig = with_local_tmp();
+    ends(&rig, &with_daemon(":", "echo alive >began"), 0, &[]);
+    let waiter = rig.processes().into_iter().find(|it| it.command.starts_with("driftline run"));
+    let count = rig.list("ps").len();
+    bash(&rig, &format!("kill -9 {}", waiter.unwrap().pid)).finish().expect(0, &[]);
+    eventually("it has gone", || rig.list("ps").len() < count && rig.list("streams").is_empty());
+    let said = bash(&rig, "timeout 60 sh -c ': >go; cat began'").finish().expect(0, &[]);
+    assert_eq!(said, "alive\n");
+}
+
+#[test]
+fn a_line_that_fails_for_a_name_loses_no_file() {
+    let script = "mkdir /tmp/$NAME; export TMPDIR=/tmp/$NAME
+        for it in one two; do echo $it >$it; hidden \"mkdir -p \\$D/old; mv $it \\$D/old\"; done
+        [ \"$? $(cat $TMPDIR/old/one $TMPDIR/left-by-a-stage.*/old/two | xargs)\" = '125 one two' ]";
+    ends(&with_local_tmp(), script, 0, &["is kept in /tmp/name."]);
+}
+
+#[test]
+fn nor_do_the_callers_options_for_tar() {
     let script =
-        "hidden '(cat go; echo one >$D/$NAME; : >began) </dev/null >/dev/null 2>&1 &' || exit
-        : >go; cat began; [ -e /tmp/$NAME ] || exit 7";
+        "TAR_OPTIONS=--exclude=name.* hidden 'echo one >$D/$NAME' && grep -qx one /tmp/$NAME";
     ends(&with_local_tmp(), script, 0, &[]);
+}
+
+#[test]
+fn a_line_that_names_the_directory_itself_or_works_in_it_has_the_callers() {
+    let rig = with_local_tmp();
+    for start in ["driftline run 'mv $NAME /tmp/;", "mv $NAME /tmp; cd /tmp; driftline run '"] {
+        let script = format!("touch $NAME; [ $({start} printenv TMP\"\"DIR') = /tmp ]");
+        ends(&rig, &script, 0, &[]);
+    }
 }
 
 /// Expected to fail: nothing shows which names a listing was for.

@@ -44,6 +44,8 @@ struct Link {
     interrupted_at: OnceLock<SystemTime>,
     is_flushed: OnceLock<()>,
     is_released: OnceLock<()>,
+    /// See [`Foreground::outlive_a_kill`].
+    grace: OnceLock<Duration>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -119,6 +121,11 @@ impl Foreground {
         self.tell(&FromChild::TakesSignals);
     }
 
+    /// The death of the parent then counts as an interrupt by `SIGKILL`, and kills this process only so much later.
+    pub fn outlive_a_kill(&self, grace: Duration) {
+        self.0.grace.get_or_init(|| grace);
+    }
+
     /// The earliest time at which the first of the signals that end a command can have been sent.
     pub fn interrupted_at(&self) -> Option<SystemTime> {
         self.0.interrupted_at.get().copied()
@@ -139,8 +146,9 @@ impl Foreground {
     }
 
     fn listen(socket: UnixStream) -> Self {
-        let (on_signal, interrupted_at, is_flushed, is_released) = Default::default();
-        let link = Arc::new(Link { socket, on_signal, interrupted_at, is_flushed, is_released });
+        let (on_signal, interrupted_at, is_flushed, is_released, grace) = Default::default();
+        let link =
+            Arc::new(Link { socket, on_signal, interrupted_at, is_flushed, is_released, grace });
         let foreground = Self(link.clone());
         thread::spawn(move || {
             while let Some(message) = receive(&link.socket) {
@@ -155,6 +163,12 @@ impl Foreground {
             }
             // The parent has been killed, and the stages are to die with it.
             if link.is_released.get().is_none() {
+                if let Some((&grace, on_signal)) = link.grace.get().zip(link.on_signal.get()) {
+                    link.interrupted_at.get_or_init(|| SystemTime::now() - NOTE_QUIET_EVERY);
+                    link.is_flushed.get_or_init(|| ());
+                    on_signal(SIGKILL);
+                    thread::sleep(grace);
+                }
                 die_of(SIGKILL);
             }
         });

@@ -10,15 +10,22 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
-use driftline_stage::Piece;
+use driftline_stage::{Piece, fingerprint};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
+
+use crate::output;
+
+/// See [`Piece::End`].
+type Modes = Vec<(OsString, u32)>;
 
 #[derive(Default)]
 pub struct Leftovers {
     /// The archive that each stage is sending.
     coming: HashMap<u32, File>,
-    /// Each with the modes of [`Piece::End`].
-    whole: Vec<(File, Vec<(OsString, u32)>)>,
+    /// Each after its stage.
+    whole: Vec<(u32, File, Modes)>,
+    /// The fingerprint of each stage's name as it was put in place. A stage sends it again if it has changed there.
+    placed: HashMap<(u32, OsString), u64>,
 }
 
 impl Leftovers {
@@ -29,7 +36,7 @@ impl Leftovers {
                 it.insert(tempfile::tempfile_in(directory)?).write_all(bytes)?
             }
             (Piece::End(modes), Entry::Occupied(it)) => {
-                self.whole.push((it.remove(), modes.clone()))
+                self.whole.push((stage, it.remove(), modes.clone()))
             }
             _ => bail!("its node cannot read them"),
         }
@@ -38,30 +45,64 @@ impl Leftovers {
 
     /// Those that have come whole.
     pub fn unpack(&mut self, directory: &Path) -> Result<()> {
-        self.whole.drain(..).try_for_each(|(archive, modes)| unpack(archive, &modes, directory))
+        let all = std::mem::take(&mut self.whole).into_iter();
+        let outcomes =
+            all.map(|(stage, archive, modes)| self.unpack_one(stage, archive, &modes, directory));
+        // One that fails must not keep the others back.
+        Vec::from_iter(outcomes).into_iter().collect()
     }
-}
 
-/// It replaces no file, and enters no directory that somebody else has made meanwhile.
-fn unpack(mut archive: File, modes: &[(OsString, u32)], directory: &Path) -> Result<()> {
-    let (aside, mut tar) = (tempfile::tempdir_in(directory)?, Command::new("tar"));
-    archive.rewind()?;
-    tar.args(["--extract", "--file=-", "--same-permissions", "--xattrs", "--warning=none"]);
-    let status = tar.current_dir(&aside).stdin(archive).status().context("cannot run tar")?;
-    ensure!(status.success(), "tar has failed");
-    for (path, mode) in modes.iter().rev() {
-        fs::set_permissions(aside.path().join(path), Permissions::from_mode(*mode))?;
+    /// What cannot be put in its place may be the only copy, and is kept beside that.
+    fn unpack_one(
+        &mut self,
+        stage: u32,
+        archive: File,
+        modes: &[(OsString, u32)],
+        directory: &Path,
+    ) -> Result<()> {
+        let aside = tempfile::Builder::new().prefix("left-by-a-stage.").tempdir_in(directory)?;
+        extract(archive, modes, aside.path())?;
+        let mut outcome = Ok(());
+        for entry in fs::read_dir(&aside)?.collect::<Result<Vec<_>, _>>()? {
+            outcome = outcome.and(self.place(stage, &entry, directory));
+        }
+        outcome.inspect_err(|_| {
+            output::warning(format_args!(
+                "what a stage has left is kept in {}",
+                aside.keep().display()
+            ))
+        })
     }
-    for entry in fs::read_dir(&aside)?.collect::<Result<Vec<_>, _>>()? {
+
+    /// It replaces no file that anybody else has made or changed, and enters no such directory.
+    fn place(&mut self, stage: u32, entry: &fs::DirEntry, directory: &Path) -> Result<()> {
         let (found, place) = (entry.metadata()?, directory.join(entry.file_name()));
         // Only a directory that can be written can be given another parent.
         if found.is_dir() {
             fs::set_permissions(entry.path(), Permissions::from_mode(0o700))?;
         }
-        renameat_with(CWD, entry.path(), CWD, &place, RenameFlags::NOREPLACE)?;
+        let is_ours = self
+            .placed
+            .get(&(stage, entry.file_name()))
+            .is_some_and(|&it| it == fingerprint(&place));
+        let how = if is_ours { RenameFlags::EXCHANGE } else { RenameFlags::NOREPLACE };
+        renameat_with(CWD, entry.path(), CWD, &place, how)?;
         if found.is_dir() {
-            fs::set_permissions(place, found.permissions())?;
+            fs::set_permissions(&place, found.permissions())?;
         }
+        self.placed.insert((stage, entry.file_name()), fingerprint(&place));
+        Ok(())
+    }
+}
+
+fn extract(mut archive: File, modes: &[(OsString, u32)], into: &Path) -> Result<()> {
+    let mut tar = Command::new("tar");
+    archive.rewind()?;
+    tar.args(["--extract", "--file=-", "--same-permissions", "--xattrs", "--warning=none"]);
+    tar.env_remove("TAR_OPTIONS").current_dir(into).stdin(archive);
+    ensure!(tar.status().context("cannot run tar")?.success(), "tar has failed");
+    for (path, mode) in modes.iter().rev() {
+        fs::set_permissions(into.join(path), Permissions::from_mode(*mode))?;
     }
     Ok(())
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Error, Result};
 use driftline_stage::{Activity, Exit, OutputFile, remote_caches};
 use signal_hook::consts::{SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTSTP};
 
-use super::foreground::{Foreground, OUR_FAILURE};
+use super::foreground::{Foreground, OUR_FAILURE, die_of};
 use super::fragments::Fragments;
 use super::pipes::Pipes;
 use super::stdin_file::LentFile;
@@ -177,7 +177,9 @@ impl Supervision<'_> {
             // The kernel would drop SIGTSTP for a stage that has begun a session of its own.
             self.crew.signal(SIGSTOP);
             signal_hook::low_level::raise(SIGSTOP).ok();
-        } else if !ENDING.contains(&signal) {
+        } else if signal == SIGKILL && self.fragments.is_none() {
+            die_of(SIGKILL);
+        } else if !ENDING.contains(&signal) && signal != SIGKILL {
             self.crew.signal(signal);
         } else if progress.exits.len() == self.stages {
             progress.ending = Some(128 + signal as u8);
@@ -204,6 +206,9 @@ impl Supervision<'_> {
         progress.ending_outputs.drain(..answered);
         if activity.inspections > 0 && !progress.held_signals.is_empty() {
             self.invalidate_fragments();
+            if progress.held_signals.contains(&SIGKILL) {
+                die_of(SIGKILL);
+            }
             progress.held_signals.drain(..).chain([SIGCONT]).for_each(|it| self.crew.signal(it));
         }
     }

@@ -58,6 +58,8 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
     if has_default || (!wants_own && passes_names_on) {
         files.push(tmpdir.clone());
     }
+    // Every machine has such a directory, so a stage would start in another one without a word.
+    files.extend(PLACES.iter().map(PathBuf::from).filter(|it| *it == plan.directory));
     plan.observe.temporary_names = true;
     plan.tmpdir = match tmpdir {
         _ if wants_own && is_set && !Tmpdir::is_a_stages(&tmpdir) => {
@@ -76,7 +78,7 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
 fn named_files(line: &[u8], tmpdir: &Path) -> Result<Vec<PathBuf>> {
     let is_temporary = |path: &PathBuf| {
         let mut places = PLACES.iter().map(Path::new).chain([tmpdir]);
-        Tmpdir::is_a_stages(path) || places.any(|place| path.starts_with(place) && path != place)
+        Tmpdir::is_a_stages(path) || places.any(|place| path.starts_with(place))
     };
     let but_tmpdir = |it: Variable| env::var_os(it.name).filter(|_| it.name != "TMPDIR");
     let existing = words::paths_in(line)

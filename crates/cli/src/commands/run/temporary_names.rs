@@ -66,8 +66,18 @@ impl Names {
         }
     }
 
-    /// Fails if it has mattered that these names are not in the caller's directory.
+    /// Fails if it has mattered that these names are not in the caller's directory. What the stage has left
+    /// is taken all the same.
     pub fn check(&mut self, report: &TemporaryNames) -> Result<()> {
+        let judged = self.judge(report);
+        let mut pieces = report.leftovers.iter();
+        let added =
+            pieces.try_for_each(|it| self.leftovers.add(report.directory, it, &self.callers));
+        added.with_context(|| self.loss())?;
+        if self.is_finished { judged.and(self.unpack()) } else { judged }
+    }
+
+    fn judge(&mut self, report: &TemporaryNames) -> Result<()> {
         let TemporaryNames { directory, is_asked_for, is_listed, is_partial, .. } = *report;
         let names =
             report.names.iter().filter(|it| !is_a_cache(&it.0) && !self.left.contains(&it.0));
@@ -95,19 +105,13 @@ impl Names {
         if is_partial {
             return Err(self.fault("has used more names than could be compared with", "".as_ref()));
         }
-        let added = report
-            .leftovers
-            .iter()
-            .try_for_each(|it| self.leftovers.add(directory, it, &self.callers));
-        added.with_context(|| self.loss())?;
-        if self.is_finished { self.unpack() } else { Ok(()) }
+        Ok(())
     }
 
     /// The stages' first processes have exited.
     pub fn finish(&mut self) -> Result<()> {
-        self.check_others()?;
         self.is_finished = true;
-        self.unpack()
+        self.check_others().and(self.unpack())
     }
 
     fn unpack(&mut self) -> Result<()> {

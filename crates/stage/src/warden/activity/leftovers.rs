@@ -1,9 +1,10 @@
 //! Handing over what a program leaves in its own `TMPDIR`. `hosted/leftovers.rs` says when.
 //!
 //! Once its last process has ended, all of that goes to the client, a piece at a time. Until then a file may be
-//! one that is yet to be removed, so only the small ones are sent, for the caller's next command.
+//! one that is yet to be removed, so only the small ones are sent, for the caller's next command. Those that
+//! have changed are sent again in the end.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::{self, Metadata, Permissions};
 use std::io::{self, Read};
@@ -16,7 +17,7 @@ use rustix::thread::CapabilitySet;
 
 use super::{Warden, open_files};
 use crate::leash::{FromWarden, StillOwed};
-use crate::{NameUse, Piece, Plan, TemporaryNames};
+use crate::{NameUse, Piece, Plan, TemporaryNames, fingerprint};
 
 /// The node holds a report outside any quota.
 const PIECE_BYTES: usize = 1 << 20;
@@ -27,7 +28,8 @@ const MODES_MAX: usize = 256;
 pub(super) struct Leftovers {
     /// Nobody is there to take them.
     is_job: bool,
-    reported: BTreeSet<OsString>,
+    /// Each with its fingerprint.
+    reported: BTreeMap<OsString, u64>,
     packer: Option<Packer>,
 }
 
@@ -77,9 +79,16 @@ impl Warden {
     }
 
     fn left_names(&self) -> io::Result<Vec<OsString>> {
-        let entries = fs::read_dir(self.tmpdir()?).into_iter().flatten().flatten();
+        let (tmpdir, Leftovers { is_job, reported, .. }) =
+            (self.tmpdir()?, &self.observer.leftovers);
+        let entries = fs::read_dir(&tmpdir).into_iter().flatten().flatten();
+        let is_due_again = |name: &OsString, was: u64| {
+            self.is_empty
+                && !is_job
+                && self.user.with_file_rights(|| fingerprint(&tmpdir.join(name))) != was
+        };
         let is_new = |name: &OsString| {
-            !self.observer.leftovers.reported.contains(name)
+            reported.get(name).is_none_or(|&was| is_due_again(name, was))
                 && !TemporaryNames::is_a_cache(name, self.user.warrant.owner.uid)
         };
         Ok(entries.map(|it| it.file_name()).filter(is_new).collect())
@@ -103,11 +112,11 @@ impl Warden {
             false => self.user.with_file_rights(|| is_small(&tmpdir.join(name))),
         };
         let (due, later): (Vec<_>, Vec<_>) = self.left_names()?.into_iter().partition(is_due);
-        let owed =
-            if later.is_empty() || is_job { StillOwed::Nothing } else { StillOwed::AtTheEnd };
+        let owed = if self.is_empty || is_job { StillOwed::Nothing } else { StillOwed::AtTheEnd };
         report.names.extend(later.into_iter().map(|it| (it, NameUse::Made)));
         report.names.extend(due.iter().map(|it| (it.clone(), NameUse::Left)));
-        self.observer.leftovers.reported.extend(due.iter().cloned());
+        let sent = due.iter().map(|it| (it.clone(), fingerprint(&tmpdir.join(it))));
+        self.user.with_file_rights(|| self.observer.leftovers.reported.extend(sent));
         if due.is_empty() || is_job {
             return Ok(owed);
         }
