@@ -18,6 +18,7 @@ use crate::process_record::{Description, Exit, Hold, Parked, Pending, Process, T
 use crate::reference::Reference;
 use crate::stream::{Grant, Item, Parcel, Want};
 use crate::time::Time;
+use crate::timing::READINESS_PATIENCE;
 
 /// One process, with all that its calls can touch.
 pub(super) struct Calls<'a> {
@@ -115,6 +116,13 @@ impl Calls<'_> {
                     self.complete(call, Ok(Reply::Ready(ready)));
                 } else if is_cut_off {
                     self.complete(call, Err(CallError::CutOff));
+                } else if let Some(error) = pending.expiry.clone() {
+                    let asks = |id| {
+                        self.endpoints.references.get(id).is_some_and(Reference::asks_if_readable)
+                    };
+                    if !self.polled_readers(call).into_iter().any(asks) {
+                        self.complete(call, Err(*error));
+                    }
                 }
             }
             &Task::Accept(_, listener) => match pending.expiry.clone() {
@@ -163,10 +171,33 @@ impl Calls<'_> {
             {
                 pending.expiry.get_or_insert(Box::new(error));
             }
+            Task::Wait(_) if error == CallError::WouldBlock && pending.expiry.is_none() => {
+                pending.expiry = Some(Box::new(error));
+                pending.deadline = Some((self.cx.now + READINESS_PATIENCE, true));
+                self.end_poll(call);
+            }
             Task::Accept(..) | Task::Wait(_) => self.complete(call, Err(error)),
             Task::Opening(_) => self.expire_opening(call, error),
             Task::Closing { .. } | Task::Duplicating(_) => {}
         }
+    }
+
+    /// A wait with no time must not call an inbox empty that has not said so. Only the first one asks.
+    fn end_poll(&mut self, call: CallId) {
+        let mut has_asked = false;
+        for id in self.polled_readers(call) {
+            has_asked |= self.endpoints.references.update(self.cx, id, Reference::ask_if_readable)
+                == Some(true);
+        }
+        if has_asked { self.arm(call) } else { self.complete(call, Err(CallError::WouldBlock)) }
+    }
+
+    fn polled_readers(&self, call: CallId) -> Vec<ReferenceId> {
+        let Some(Pending { task: Task::Wait(interests), .. }) = self.process.calls.get(call) else {
+            return Vec::new();
+        };
+        let polled = interests.iter().filter(|it| it.1 == Interest::Readable);
+        polled.filter_map(|it| self.process.descriptors.get(it.0)?.half(Direction::Read)).collect()
     }
 
     /// Ends the process's shares of a listener whose name has gone to another.

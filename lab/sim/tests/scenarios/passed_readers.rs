@@ -300,9 +300,21 @@ fn an_end_that_was_given_up_in_its_message_gets_only_the_bytes_that_were_saved_b
     }
 }
 
-/// An open defect, asserted to fail: a wait with no time does not await the holder's answer.
 #[test]
-#[should_panic(expected = "it is called empty")]
+fn a_poll_of_an_empty_pipe_awaits_its_holder_once_and_briefly() {
+    for (is_silent, first) in [(false, 20 * MS), (true, 400 * MS)] {
+        let mut s = Scenario::new(5);
+        let End { process, descriptor } = s.shared_pipe().elsewhere;
+        is_silent.then(|| s.strike(Fault::Pause(0)));
+        for limit in [first, MS] {
+            let wait = Request::Wait(vec![(descriptor, Interest::Readable)]);
+            let poll = s.start_timed(process, wait, Some(0));
+            assert_eq!(s.within(limit, poll), Err(CallError::WouldBlock));
+        }
+    }
+}
+
+#[test]
 fn a_poll_finds_the_bytes_of_an_end_that_has_only_just_been_passed() {
     let mut s = Scenario::new(MACHINES);
     let (sender, receiver) = s.pipe(0, 1);
