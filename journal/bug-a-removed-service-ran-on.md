@@ -15,7 +15,10 @@ A leader that may have missed something, since it is not the first or its node h
 | Each removal polls the leader's name | 1,024 removals for each user on 2,000 nodes would never stop asking. |
 | The last leader stays as a tombstone | It would hold a quota and the name for as long as one node is dead. |
 
-Copies that are cut off serve on until they are back, as their workers always did. The leader does not wait for its envoys, since one silent node would hold up the replacement of workers.
+Copies that are cut off serve on until they are back, as their workers always did. A leader that knows of workers does not wait for its envoys, since a silent node would hold up their replacement.
+
+**Old disks.** A second independent test had a removed service start from old disks and answer for a moment, while its one envoy waited for a silent node. A leader that knows of no worker now starts none until a node without a copy has answered,
+or none is left to ask, and sends four envoys at once until then. Test: `copies_that_missed_a_removal_start_no_worker_beside_silent_nodes`.
 
 **Cordoned nodes.** A second independent test had a removal saved only on those, and no envoy can move there. Without a leader, a change now needs two nodes that are open or run a copy.
 Test: `a_removal_that_only_cordoned_nodes_would_have_is_refused`. If all of them are cordoned afterwards, and before the copies return, the change waits until one is uncordoned.

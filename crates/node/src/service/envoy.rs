@@ -18,6 +18,8 @@ use crate::program::{Context, Launch, Program, Programs};
 
 const KIND: &str = "envoy";
 const LEADER: Descriptor = Descriptor(0);
+/// So many are out at once until the leader has caught up, so that a few silent nodes do not hold it up.
+const URGENT_TRIPS: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 struct Errand {
@@ -35,12 +37,12 @@ struct Envoy {
     answering: Option<CallId>,
 }
 
-/// The leader's side. One envoy is out at a time.
+/// The leader's side.
 pub(super) struct Envoys {
     heard: HashSet<NodeId>,
     /// Apart from the leader's own, so that a node which fails an envoy still gets workers.
     placement: Placement,
-    trip: Option<Trip>,
+    trips: Vec<Trip>,
 }
 
 struct Trip {
@@ -111,7 +113,11 @@ impl Program for Envoy {
 impl Envoys {
     /// Those that are `heard` need no envoy.
     pub fn new(heard: impl IntoIterator<Item = NodeId>, seed: u64) -> Self {
-        Self { heard: HashSet::from_iter(heard), placement: Placement::new(seed), trip: None }
+        Self {
+            heard: HashSet::from_iter(heard),
+            placement: Placement::new(seed),
+            trips: Vec::new(),
+        }
     }
 
     /// Every other node is to be asked again.
@@ -120,21 +126,34 @@ impl Envoys {
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
-        self.trip.as_ref().is_some_and(|trip| trip.call == call)
+        self.trips.iter().any(|trip| trip.call == call)
     }
 
-    pub fn pump(&mut self, cx: &mut Context, roster: &[Identity]) {
-        if self.trip.is_some() {
-            return;
+    /// `may_know_more` says that a node has none of the leader's copies. Returns whether the leader has caught up: one
+    /// such node has answered, or none is left to ask.
+    pub fn pump(
+        &mut self,
+        cx: &mut Context,
+        roster: &[Identity],
+        may_know_more: impl Fn(&Identity) -> bool,
+    ) -> bool {
+        let others = || roster.iter().filter(|it| may_know_more(it));
+        let has_caught_up = others().any(|it| self.heard.contains(&it.id))
+            || !others().any(|it| self.placement.is_fit(it));
+        if self.trips.len() >= if has_caught_up { 1 } else { URGENT_TRIPS } {
+            return has_caught_up;
         }
-        let unheard = roster.iter().filter(|it| !self.heard.contains(&it.id));
-        if let Some(to) = self.placement.choose(unheard, |_| ()) {
+        let is_asked =
+            |node| self.heard.contains(&node) || self.trips.iter().any(|it| it.to == node);
+        let unasked = roster.iter().filter(|it| !is_asked(it.id));
+        if let Some(to) = self.placement.choose(unasked, |it| !may_know_more(it)) {
             let call = cx.call(Request::SocketPair(Framing::Messages));
-            self.trip = Some(Trip { to, call, held: Vec::new() });
+            self.trips.push(Trip { to, call, held: Vec::new() });
         } else if self.heard.len() > roster.len() {
             self.heard =
                 roster.iter().map(|it| it.id).filter(|it| self.heard.contains(it)).collect();
         }
+        has_caught_up
     }
 
     /// Returns what a node has said of the name.
@@ -142,9 +161,11 @@ impl Envoys {
         &mut self,
         cx: &mut Context,
         (service, desired): (&str, Desired),
+        call: CallId,
         result: Result<Reply, CallError>,
     ) -> Answer {
-        let trip = self.trip.as_mut()?;
+        let index = self.trips.iter().position(|it| it.call == call)?;
+        let trip = &mut self.trips[index];
         let answer = match result {
             Ok(Reply::Pair(ours, theirs)) => {
                 let errand = encode(&Errand { service: service.to_owned(), to: trip.to, desired });
@@ -165,12 +186,17 @@ impl Envoys {
             Some(_) => _ = self.heard.insert(trip.to),
             None => self.placement.avoid(trip.to),
         }
-        self.recall(cx);
+        self.trips.swap_remove(index).end(cx);
         answer?
     }
 
     pub fn recall(&mut self, cx: &mut Context) {
-        let held = self.trip.take().into_iter().flat_map(|trip| trip.held);
-        held.for_each(|it| _ = cx.call(Request::Close(it)));
+        self.trips.drain(..).for_each(|trip| trip.end(cx));
+    }
+}
+
+impl Trip {
+    fn end(self, cx: &mut Context) {
+        self.held.into_iter().for_each(|it| _ = cx.call(Request::Close(it)));
     }
 }

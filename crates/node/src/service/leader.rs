@@ -1,7 +1,7 @@
 //! The one controller that acts for a service. It has a socket to each follower and each worker, and
 //! carries out what `followers` and `worker_pool` decide.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -194,7 +194,7 @@ impl Leader {
     ) -> bool {
         if let Some(envoys) = self.envoys.as_mut().filter(|it| it.awaits(call)) {
             let ours = info.desired().unwrap_or(info.definition.desired);
-            let news = envoys.completed(cx, (&info.key.name, ours), result);
+            let news = envoys.completed(cx, (&info.key.name, ours), call, result);
             return news.inspect(|&desired| info.hear(desired)).is_some();
         }
         let opened = match &result {
@@ -282,8 +282,12 @@ impl Leader {
         let sockets: Vec<_> = self.channels.keys().copied().collect();
         sockets.into_iter().for_each(|socket| self.pump(cx, socket));
         let Some(roster) = info.services.roster() else { return false };
-        self.catch_up(cx, info, &roster);
-        self.keep_workers(cx, info, own.desired.workers);
+        // Copies that know of no worker have come from disks, which may all have missed a removal.
+        if self.catch_up(cx, info, own, &roster) || !self.worker_pool.is_untouched() {
+            self.keep_workers(cx, info, own.desired.workers);
+        } else if !self.followers.has_second() {
+            self.unsettle();
+        }
         self.keep_copies(cx, info, own, &roster) && own.is_leaving
     }
 
@@ -357,17 +361,24 @@ impl Leader {
         doors
     }
 
-    /// A tied service needs no envoys: it ends when its caller hears of a removal, or is gone.
-    fn catch_up(&mut self, cx: &mut Context, info: &ServiceInfo, roster: &[Identity]) {
+    /// Says whether it has. A tied service needs no envoys: it ends when its caller hears of a removal, or is gone.
+    fn catch_up(
+        &mut self,
+        cx: &mut Context,
+        info: &ServiceInfo,
+        own: &ControllerReport,
+        roster: &[Identity],
+    ) -> bool {
         let (here, returns) = (cx.node().id, info.services.returns.get());
         let present = roster.iter().map(|it| it.id).chain([here]);
         let envoys = self.envoys.get_or_insert_with(|| Envoys::new(present, self.placement.draw()));
         if std::mem::replace(&mut self.returns, returns) != returns {
             envoys.start_over(here);
         }
-        if !info.definition.spec.is_tied && !info.services.is_leaving.get() {
-            envoys.pump(cx, roster);
-        }
+        let copies = BTreeSet::from_iter(self.followers.reports().chain([own]).map(|it| &it.name));
+        info.definition.spec.is_tied
+            || info.services.is_leaving.get()
+            || envoys.pump(cx, roster, |it| !copies.contains(&it.name))
     }
 
     fn acknowledge_output(&mut self, cx: &mut Context, info: &ServiceInfo) {

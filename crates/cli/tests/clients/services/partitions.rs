@@ -18,6 +18,7 @@ crate::tests! {
     a_removal_that_only_cordoned_nodes_would_have_is_refused,
     a_removal_reaches_copies_that_were_all_cut_off,
     a_scaling_reaches_copies_that_were_all_down,
+    copies_that_missed_a_removal_start_no_worker_beside_silent_nodes,
     a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name,
 }
 
@@ -193,6 +194,30 @@ fn a_scaling_reaches_copies_that_were_all_down() {
         rig.0.restart_arbiter().unwrap();
     });
     settled(&rig, 1, 3);
+}
+
+fn copies_that_missed_a_removal_start_no_worker_beside_silent_nodes() {
+    let rig = &start(9, ArbiterKind::Etcd);
+    let (near, far) = (Machine::of(rig, 0), Machine::of(rig, 3));
+    let doors = FAR.map(|node| format!("--listen n{node}=127.0.0.1:0")).join(" ");
+    (0..6).for_each(|it| far.does(&format!("serve --name s{it} -d {doors} --workers 1 -- cat")));
+    FAR.into_iter().for_each(|node| rig.0.kill(node));
+    (0..6).for_each(|it| near.does(&format!("service remove s{it}")));
+    eventually("their workers end", || (count_workers(rig) == 0).then_some(()));
+    (6..9).for_each(|node| rig.0.pause(node));
+    std::thread::scope(|scope| {
+        FAR.into_iter().for_each(|node| _ = scope.spawn(move || rig.0.restart(node).unwrap()));
+    });
+    let has_copy =
+        |node| match rig.ask(node, control::Request::Service(service::Request::List(None))) {
+            control::Response::Service(service::Response::Replicas(all)) => {
+                let has_worker = |it: &service::Status| !it.workers.is_empty();
+                assert!(!all.iter().flat_map(|it| &it.status).any(has_worker), "one has started");
+                all.iter().any(|it| it.has_copy)
+            }
+            other => panic!("{other:?}"),
+        };
+    eventually("they end", || (FAR.map(has_copy) == [false; 3]).then_some(()));
 }
 
 fn a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name() {
