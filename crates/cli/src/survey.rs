@@ -1,6 +1,7 @@
 //! Questions put to the nodes of a cluster, on this machine and beyond.
 
-use std::sync::mpsc;
+use std::collections::BTreeMap;
+use std::sync::{Mutex, PoisonError, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -8,7 +9,7 @@ use anyhow::{Result, bail};
 use driftline_cluster::{Asked, ClusterDir, Member};
 use driftline_core::Duty;
 use driftline_node::Identity;
-use driftline_node::control::{ClientError, Info, ProcessInfo, Refusal, Request, Response};
+use driftline_node::control::{Client, ClientError, Info, ProcessInfo, Refusal, Request, Response};
 
 use crate::output;
 use crate::shown_id::ShownId;
@@ -27,6 +28,23 @@ pub fn members(dir: &ClusterDir, only: &[String]) -> Result<Vec<Member>> {
     match only.iter().find(|&name| !members.iter().any(|member| member.name == *name)) {
         Some(name) => Err(no_such_node(name)),
         None => Ok(members),
+    }
+}
+
+/// The departed nodes that others know of. A node of this machine knows of none that left before it started.
+#[derive(Default)]
+pub struct Departures(Mutex<BTreeMap<String, Identity>>);
+
+impl Departures {
+    pub fn ask(&self, node: &mut Client) -> Result<(), ClientError> {
+        let departed = node.departed(TIMEOUT)?.into_iter().map(|it| (it.name.clone(), it));
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).extend(departed);
+        Ok(())
+    }
+
+    pub fn besides(self, known: &[String]) -> impl Iterator<Item = Identity> {
+        let all = self.0.into_inner().unwrap_or_else(PoisonError::into_inner).into_values();
+        all.filter(|node| known.iter().all(|it| !it.eq_ignore_ascii_case(&node.name)))
     }
 }
 

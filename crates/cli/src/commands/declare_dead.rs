@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::options::Format;
 use crate::output::{self, Row};
-use crate::survey::{self, TIMEOUT};
+use crate::survey::{self, Departures, TIMEOUT};
 
 /// Stop waiting for a node that has died, and free what is kept for its processes
 ///
@@ -51,9 +51,10 @@ struct Missed {
 impl DeclareDead {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
         let members = survey::members(dir, &[])?;
+        let (known, departures) = (survey::names(&members), Departures::default());
         let (departed, listed): (Vec<_>, Vec<_>) =
             members.into_iter().partition(|it| it.departed || it.identity.is_none());
-        let (mut missed, are_all_heard) = missed_runs(dir, &listed)?;
+        let (mut missed, are_all_heard) = missed_runs(dir, &listed, &departures)?;
         for word in &self.nodes {
             let is_named = |it: &Member| it.name == *word;
             if missed.values().any(|run| run.answers_to(word)) {
@@ -69,8 +70,10 @@ impl DeclareDead {
             }
         }
         if !self.nodes.is_empty() {
-            let is_proved =
-                are_all_heard && departed.is_empty() && missed.values().all(|it| it.has_restarted);
+            let is_proved = are_all_heard
+                && departed.is_empty()
+                && departures.besides(&known).next().is_none()
+                && missed.values().all(|it| it.has_restarted);
             missed.retain(|_, run| self.nodes.iter().any(|word| run.answers_to(word)));
             let named = departed.iter().filter(|it| self.nodes.contains(&it.name));
             let last_runs = named.filter_map(|it| Some(it.identity.as_ref()?.id));
@@ -92,9 +95,14 @@ impl DeclareDead {
 }
 
 /// Also says whether every listed node has answered.
-fn missed_runs(dir: &ClusterDir, listed: &[Member]) -> Result<(BTreeMap<NodeId, Missed>, bool)> {
+fn missed_runs(
+    dir: &ClusterDir,
+    listed: &[Member],
+    departures: &Departures,
+) -> Result<(BTreeMap<NodeId, Missed>, bool)> {
     let mut missed = BTreeMap::<NodeId, Missed>::new();
     let ask = |client: &mut Client| {
+        departures.ask(client)?;
         Ok((client.call(Request::Missed, TIMEOUT)?, client.inboxes(TIMEOUT)?))
     };
     let answers = survey::answered(dir.visit(survey::names(listed), ask));

@@ -146,11 +146,14 @@ impl Feed<'_> {
             // It may lack only the arbiter, and then its processes go on.
             let new = Dropped { heard: Instant::now(), has_answered: false };
             let state = dropped.remove(&gone.name).unwrap_or(new);
-            if self.watched.contains(&gone.name)
+            if (self.watched.contains(&gone.name) || state.has_answered)
                 && state.heard.elapsed() < TIMEOUT
                 && self.roster.values().all(|it| it.name != gone.name)
-                && self.board.send(&gone.name, Request::Info).is_ok()
             {
+                // If its tunnel has ended, `subscribe` dials it again.
+                if self.board.is_connected(&gone.name) {
+                    self.board.send(&gone.name, Request::Info).ok();
+                }
                 self.roster.insert(gone.id, gone.clone());
                 self.dropped.insert(gone.name.clone(), state);
                 continue;

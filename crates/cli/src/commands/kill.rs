@@ -3,12 +3,13 @@
 use std::thread;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use driftline_cluster::ClusterDir;
-use driftline_node::control::{Request, Response};
+use driftline_node::control::{Client, Request, Response};
 
 use super::r#move::TIMEOUT;
 use crate::maintenance::POLL;
+use crate::survey::Departures;
 use crate::{output, survey};
 
 /// Kill a process, so that the other ends of its streams see a loss
@@ -39,22 +40,28 @@ impl Args {
 fn kill_from(dir: &ClusterDir, suspect: &str) -> Result<()> {
     let (began, mut killed) = (Instant::now(), 0);
     let mut members = survey::members(dir, &[])?;
+    let known = [survey::names(&members), vec![suspect.to_owned()]].concat();
     members.retain(|member| !member.name.eq_ignore_ascii_case(suspect));
     loop {
         let (mut found, mut missed) = (0, Vec::new());
         let request = Request::KillFrom(suspect.to_owned());
-        for asked in
-            dir.visit(survey::names(&members), |it| it.call(request.clone(), survey::TIMEOUT))
-        {
+        let departures = Departures::default();
+        let ask = |it: &mut Client| {
+            let killed = it.call(request.clone(), survey::TIMEOUT)?;
+            departures.ask(it).map(|()| killed)
+        };
+        for asked in dir.visit(survey::names(&members), ask) {
             match asked.answer {
                 Ok(Response::Killed(it)) => {
                     (killed, found) = (killed + it.killed, found + it.killed + it.moving)
                 }
                 Ok(other) => bail!("{} answered with {other:?}; do versions match?", asked.name),
-                Err(error) => missed.push((asked.name, error)),
+                Err(error) => missed.push((asked.name, anyhow!(error))),
             }
         }
         if found == 0 {
+            let unknown = departures.besides(&known);
+            missed.extend(unknown.map(|it| (it.name, anyhow!("it is off the roster"))));
             let names = output::some_of(&Vec::from_iter(missed.iter().map(|it| &*it.0)));
             let summary = format!("killed {killed} that came through {suspect}");
             return match missed.pop() {

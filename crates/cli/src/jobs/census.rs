@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use driftline_cluster::ClusterDir;
-use driftline_node::control::{JobId, ProcessInfo};
+use driftline_node::control::{Client, JobId, ProcessInfo};
 use driftline_stage::jobs::{Answer, Whereabouts};
 
-use crate::survey::{self, Located, TIMEOUT};
+use crate::survey::{self, Departures, Located, TIMEOUT};
 
 #[derive(Default)]
 pub struct Census {
@@ -21,12 +21,16 @@ pub struct Census {
 impl Census {
     /// A node that has left the roster is asked too, since it may lack only the arbiter.
     pub fn of(dir: &ClusterDir, id: JobId) -> Result<Self> {
-        Ok(Self::on(dir, id, survey::names(&survey::members(dir, &[])?)))
+        let (names, departures) =
+            (survey::names(&survey::members(dir, &[])?), Departures::default());
+        let mut census = Self::on(dir, id, names.clone(), Some(&departures));
+        census.silent.extend(departures.besides(&names).map(|it| it.name));
+        Ok(census)
     }
 
     /// One look can miss a process that is moving. This one does not wait for the silent nodes.
     pub fn again(&self, dir: &ClusterDir, id: JobId) -> Self {
-        let mut later = Self::on(dir, id, self.answered.clone());
+        let mut later = Self::on(dir, id, self.answered.clone(), None);
         later.silent.extend_from_slice(&self.silent);
         later
     }
@@ -47,9 +51,18 @@ impl Census {
         self.silent.is_empty() || job.is_some_and(is_covered)
     }
 
-    fn on(dir: &ClusterDir, id: JobId, nodes: Vec<String>) -> Self {
+    fn on(
+        dir: &ClusterDir,
+        id: JobId,
+        nodes: Vec<String>,
+        departures: Option<&Departures>,
+    ) -> Self {
         let mut census = Self::default();
-        for asked in dir.visit(nodes, |client| client.processes(TIMEOUT)) {
+        let ask = |client: &mut Client| {
+            departures.map_or(Ok(()), |it| it.ask(client))?;
+            client.processes(TIMEOUT)
+        };
+        for asked in dir.visit(nodes, ask) {
             let Ok(all) = asked.answer else {
                 census.silent.push(asked.name);
                 continue;

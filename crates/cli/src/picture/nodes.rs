@@ -1,5 +1,6 @@
 //! Every node, the dead and the silent included.
 
+use std::io;
 use std::net::SocketAddr;
 
 use anyhow::Result;
@@ -10,7 +11,7 @@ use serde::Serialize;
 
 use super::Activity;
 use crate::output::{Row, or_dash, size};
-use crate::survey::{self, TIMEOUT};
+use crate::survey::{self, Departures, TIMEOUT};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
@@ -79,10 +80,18 @@ pub struct Node {
 /// The nodes with these names, or all of them.
 pub fn take(dir: &ClusterDir, only: &[String]) -> Result<Vec<Node>> {
     let members = survey::members(dir, only)?;
-    let answers = dir.visit_without_key(survey::names(&members), |it| {
+    let (names, departures) = (survey::names(&members), Departures::default());
+    let answers = dir.visit_without_key(names.clone(), |it| {
+        departures.ask(it)?;
         Ok((it.info(TIMEOUT)?, it.usage(TIMEOUT)?))
     });
-    Ok(members.into_iter().zip(answers).map(|(it, asked)| Node::new(it, asked.answer)).collect())
+    let unknown = departures.besides(&names).filter(|_| only.is_empty()).map(|it| {
+        let source = io::Error::other("it left the roster before this machine's node started");
+        let error = ClientError::Unreachable { node: format!("node {}", it.name), source };
+        Node::new(Member { name: it.name.clone(), identity: Some(it), departed: true }, Err(error))
+    });
+    let known = members.into_iter().zip(answers).map(|(it, asked)| Node::new(it, asked.answer));
+    Ok(known.chain(unknown).collect())
 }
 
 impl Node {

@@ -15,6 +15,8 @@ use crate::services::{driftline, ok, start};
 
 crate::tests! {
     sigterm_waits_for_a_reader_that_cannot_leave,
+    sigterm_waits_for_a_stage_whose_input_is_in_its_pipe,
+    a_restarted_node_shows_those_that_left_before_it_started,
     a_daemon_that_stops_with_saved_bytes_fails_and_says_so,
     a_name_that_two_daemons_have_is_a_problem_and_is_not_drained,
     commands_reach_a_node_round_a_cut,
@@ -66,6 +68,44 @@ fn sigterm_waits_for_a_reader_that_cannot_leave() {
     eventually("its end", || log_of(&rig, 1).find("nothing left"));
 }
 
+fn sigterm_waits_for_a_stage_whose_input_is_in_its_pipe() {
+    let rig = Rig::start();
+    // A process that a stage has left running keeps it on its node.
+    let reader = "{ exec 3<&0; { trap 'wc -c <&3; exit' TERM; echo up; while :; do sleep 0.1; done; } 2>&- & }";
+    let id = driftline(&rig, "run --detach").arg(format!("seq 1000 | {reader}")).output().unwrap();
+    let id = String::from_utf8(id.stdout).unwrap();
+    let list = |what| serde_json::from_str::<Vec<Value>>(&ok(&rig, what)).unwrap();
+    eventually("its trap", || (list("jobs --json")[0]["unread_bytes"] == 3).then_some(()));
+    let stage =
+        list("ps --json").into_iter().find(|it| it["command"].as_str().unwrap().contains("trap"));
+    let node = stage.unwrap()["node"].as_str().unwrap()[1..].parse().unwrap();
+    terminate(&rig, node);
+    std::thread::sleep(Duration::from_secs(65));
+    ok(&rig, &format!("jobs cancel --grace 1m {id}"));
+    assert_eq!(ok(&rig, &format!("attach {id}")), "up\n3893\n");
+}
+
+fn a_restarted_node_shows_those_that_left_before_it_started() {
+    let rig = Rig::start();
+    rig.0.kill(2);
+    let has_left =
+        || matches!(rig.ask(1, Request::Departed), Response::Roster(it) if !it.is_empty());
+    eventually("its lease ends", || has_left().then_some(()));
+    rig.0.kill(0);
+    rig.0.restart(0).unwrap();
+    let machine = rig.machine_with_only(0);
+    for (command, words) in [
+        ("status", "down: n2"),
+        ("wait 0123456789ab", "no answer came from n2"),
+        ("kill --from n9", "could not ask n2"),
+    ] {
+        let output =
+            driftline(&rig, command).env("DRIFTLINE_DIR", machine.path()).output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(said.contains(words), "{said}");
+    }
+}
+
 fn a_daemon_that_stops_with_saved_bytes_fails_and_says_so() {
     let rig = Rig::with("--drain-timeout 1s");
     let [_reader, (_node, writer)] = rig.connected(1, 0, Framing::Bytes);
@@ -102,14 +142,18 @@ fn commands_reach_a_node_round_a_cut() {
     reach();
 }
 
+fn expecting(feed: &mut Running) -> impl FnMut(&str) + use<> {
+    let mut lines = BufReader::new(feed.0.stdout.take().unwrap()).lines();
+    move |event| {
+        let line: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
+        assert_eq!(line["event"], event);
+    }
+}
+
 fn a_node_that_lacks_only_the_arbiter_has_not_left() {
     let rig = start(4, ArbiterKind::Etcd);
     let mut feed = rig.run(0, &mut driftline(&rig, "events n3 --json"));
-    let mut lines = BufReader::new(feed.0.stdout.take().unwrap()).lines();
-    let mut expect = |event: &str| {
-        let line: Value = serde_json::from_str(&lines.next().unwrap().unwrap()).unwrap();
-        assert_eq!(line["event"], event);
-    };
+    let mut expect = expecting(&mut feed);
     expect("watching");
     let cuts = [0, 1, 2].map(|other| Cut::Between { victim: 3, other, one_way: false });
     cuts.iter().for_each(|it| rig.0.cut(it, Traffic::All).unwrap());

@@ -116,6 +116,17 @@ impl Rig {
         assert!(refusal.contains(phrase), "{refusal}");
     }
 
+    /// A `DRIFTLINE_DIR` from which commands reach all other nodes through this one.
+    pub fn machine_with_only(&self, node: usize) -> tempfile::TempDir {
+        let machine = tempfile::tempdir().unwrap();
+        fs::create_dir(machine.path().join("sockets")).unwrap();
+        for socket in [self.0.node(node).socket, self.socket(node)] {
+            let link = machine.path().join("sockets").join(socket.file_name().unwrap());
+            std::os::unix::fs::symlink(socket, link).unwrap();
+        }
+        machine
+    }
+
     /// A FIFO with a reader on every node, and the bytes "saved" in it.
     pub fn shared_fifo(&self, name: &str) -> SharedFifo {
         let nodes: Vec<_> = (0..NODES).map(|node| self.node(node)).collect();

@@ -179,6 +179,17 @@ fn output_past_the_quota_waits_for_its_reader_and_says_so() {
 }
 
 #[test]
+fn a_cancel_kills_what_has_left_the_stages_process_group() {
+    let rig = Rig::new();
+    for wrapper in ["timeout 600", "setsid"] {
+        let id = rig.detach(&format!("{wrapper} sh -c 'echo up; sleep 600'; echo done"));
+        rig.job_when(&id, |job| job["unread_bytes"] == 3);
+        rig.ok(&format!("jobs cancel --grace 100ms {id}"));
+        assert_eq!(rig.job_when(&id, |job| job["state"] == "exited")["unread_bytes"], 3);
+    }
+}
+
+#[test]
 fn a_cancelled_job_keeps_its_output_until_that_is_read_or_discarded() {
     let rig = Rig::new();
     let id = rig.detach("{ echo up; sleep 600; } | cat");

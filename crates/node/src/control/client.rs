@@ -13,6 +13,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::pipe::Pipe;
 use super::{Incoming, Info, NodeUsage, Page, ProcessInfo, Refusal, Request, RequestId, Response};
+use crate::Identity;
 
 const CONNECT_TRIES: usize = 10_000;
 const REPLY_BYTES_MAX: usize = 1 << 30;
@@ -90,6 +91,14 @@ impl Client {
     pub fn info(&mut self, timeout: Duration) -> Result<Info, ClientError> {
         match self.call(Request::Info, timeout)? {
             Response::Info(info) => Ok(info),
+            _ => Err(self.unexpected()),
+        }
+    }
+
+    /// The nodes that it has lately seen leave the roster.
+    pub fn departed(&mut self, timeout: Duration) -> Result<Vec<Identity>, ClientError> {
+        match self.call(Request::Departed, timeout)? {
+            Response::Roster(nodes) => Ok(nodes),
             _ => Err(self.unexpected()),
         }
     }

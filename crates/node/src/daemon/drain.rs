@@ -170,16 +170,17 @@ impl Daemon {
         let unread =
             self.core.inboxes_after(None).filter(|it| it.ends.iter().any(is_a_reader_here));
         let bytes: u64 = unread.map(|it| it.queued_bytes).sum();
-        if bytes > 0 && !self.doors.is_handing_over.get() {
+        let is_held = bytes > 0 || self.host.may_have_unread_input();
+        if is_held && !self.doors.is_handing_over.get() {
             *since = now - last_moment;
         }
-        if bytes > 0 && !std::mem::replace(has_said_so, true) {
+        if is_held && !std::mem::replace(has_said_so, true) {
             warn!(
-                "not stopping while programs that cannot leave have {bytes} saved bytes to read; \
-                 `driftline drain` names them, and SIGTERM again discards those bytes"
+                "not stopping while programs that cannot leave have {bytes} saved bytes to read, or \
+                 may have some in their pipes; `driftline drain` names them, and SIGTERM again discards those bytes"
             );
         }
-        bytes > 0
+        is_held
     }
 
     pub(super) fn drain_report(&self) -> DrainReport {

@@ -261,6 +261,17 @@ impl Cell {
         visit_descendants(getpid(), self.keeper, visit);
     }
 
+    /// The warden's helpers go on.
+    pub fn kill_program(&self) {
+        for signal in [libc::SIGSTOP, libc::SIGKILL] {
+            self.visit_processes(|pid| {
+                if self.helpers.iter().all(|it| it.as_raw_pid() != pid) {
+                    send(pid, signal);
+                }
+            });
+        }
+    }
+
     pub fn kill_all(&self) {
         if self.has_namespaces() {
             return send(-1, libc::SIGKILL);

@@ -4,7 +4,6 @@ use std::io::Read;
 use std::process::Stdio;
 
 use rustix::process::{Pid, Signal, kill_process};
-use tempfile::TempDir;
 
 use super::*;
 
@@ -48,19 +47,9 @@ fn revive_a_replaced_keeper(rig: &Rig, first: usize, meanwhile: impl FnOnce()) -
     second_cut
 }
 
-/// A machine that has only `n0`, which is never cut off.
-fn machine_of_n0(rig: &Rig) -> TempDir {
-    let machine = tempfile::tempdir().unwrap();
-    std::fs::create_dir(machine.path().join("sockets")).unwrap();
-    for socket in [rig.0.node(0).socket, rig.socket(0)] {
-        let link = machine.path().join("sockets").join(socket.file_name().unwrap());
-        std::os::unix::fs::symlink(socket, link).unwrap();
-    }
-    machine
-}
-
+/// Through `n0`, which is never cut off.
 fn attach(rig: &Rig, id: &str) -> Output {
-    let machine = machine_of_n0(rig);
+    let machine = rig.machine_with_only(0);
     driftline(rig, &format!("attach {id}")).env("DRIFTLINE_DIR", machine.path()).output().unwrap()
 }
 
@@ -84,7 +73,7 @@ pub fn a_pair_that_gives_way_hands_over_the_output_that_only_it_has() {
     eventually("their leases end", || (adrift() == 3).then_some(()));
     await_a_second_pair(&rig, cut);
 
-    let machine = machine_of_n0(&rig);
+    let machine = rig.machine_with_only(0);
     let mut reader = driftline(&rig, &format!("attach {id}"));
     let reader = reader.env("DRIFTLINE_DIR", machine.path()).stdout(Stdio::piped());
     let (mut reader, mut read) = (reader.spawn().unwrap(), vec![0; 8 << 20]);

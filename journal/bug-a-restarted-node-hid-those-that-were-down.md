@@ -1,0 +1,17 @@
+# A restarted node hid those that were down
+
+Status: partly fixed.
+
+**Found by** an independent test of the operator's tools. On a node that had just restarted, `status --wait` succeeded while two others were cut off, and `wait` said that their job must be run again.
+`events` also said `left` of a node that was adrift, once its tunnel to that had ended.
+
+**Causes.** Commands took the departed nodes from their own machine's node, which knows only of those that it has seen leave. And `events` never dialled such a node again.
+
+**Fix.** `status`, `nodes`, `kill --from`, `declare-dead` and the search for a job ask every node that they visit for its departed ones too. `events` dials an adrift node again.
+To keep departures at the arbiter would serve all commands, but it forgets with each generation.
+
+**What is left.** The restarted node has no way to such a node. So one that is only adrift is `down` there, `events` says that it has left, and `ps` and `jobs` leave it out with no warning.
+
+**Test.** `operators::a_restarted_node_shows_those_that_left_before_it_started`. The change to `events` was checked only by the finder's script.
+
+**Cost.** One more round trip to each node in those commands.
