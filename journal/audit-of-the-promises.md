@@ -6,7 +6,7 @@ Another is an independent recorder, which is not in this repository and shares n
 
 ## The promises
 
-The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at the last of those runs: 41 promises held, 19 are broken, 4 are narrowed, and 21 are not checked. *Broken* means that one of those runs or a [known issue](../docs/known-issues.md) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
+The verdicts are those of [an outside recorder's runs](#an-outside-recorder) from `6bbb84aa` on, and of the known issues at the last of those runs: 41 promises held, 19 are broken, 4 are narrowed, and 21 are not checked. *Broken* means that one of those runs or a [known issue](../README.md#known-issues) breaks the promise, however rarely. *Held* means that a recorder checks it, and neither does.
 *Narrowed* means that a guide now states an exception, which used to be a known issue or is not in the promise. *Not checked* means that no recorder does; the checklist names the tests of those.
 The outside recorder does not check 57 to 61, 67, 71 to 77 or 80 to 83, so their verdicts are those of `scripts/audit`, from `ca98afab` on.
 

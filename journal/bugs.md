@@ -1,14 +1,16 @@
 # The bugs
 
 Each file says how the bug showed, what caused it, what was done, which test shows it and what the fix cost.
-What is left of those that are open or partly fixed is in the [known issues](../docs/known-issues.md).
+What is left of those that are open or partly fixed is in the [known issues](../README.md#known-issues).
+[fixes-since-9078b33a.md](fixes-since-9078b33a.md) has the test of each recent fix.
 
 ## Open
 
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
-- [A standby without readers outbids the one that has them all](bug-a-standby-without-readers-outbids-one-with-them.md)
+- [On a node that is not root, files of other owners look like nobody's](bug-a-node-that-is-not-root-hides-owners.md)
+- [A poll calls a pipe empty that has just been passed](bug-a-poll-calls-a-passed-pipe-empty.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
@@ -20,28 +22,57 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Partly fixed
 
+- [A call waited for a verdict in silence](bug-a-call-waited-for-a-verdict-in-silence.md)
+- [One client's close killed a whole Unix server](bug-a-clients-close-killed-a-unix-server.md)
+- [The monotonic clock went back in a move](bug-a-clock-went-back-in-a-move.md)
+- [A drained `run` lost its pipeline for want of the arbiter](bug-a-drained-run-died-without-the-arbiter.md)
+- [A server's failed child ended its connection cleanly](bug-a-failed-child-ended-its-connection-cleanly.md)
+- [A failed dump killed the program on a processor without `XSAVE`](bug-a-failed-dump-killed-the-program-without-xsave.md)
+- [A `serve` that failed on a cut-off machine ended a running service](bug-a-failed-serve-ended-a-running-service.md)
+- [A reader of many streams was dropped, with its saved bytes](bug-a-fan-in-dropped-its-reader.md)
 - [A few nodes flooded a narrow network with a deep queue](bug-a-few-nodes-flooded-a-narrow-network.md)
+- [A job had two pairs of keepers](bug-a-job-had-two-pairs-of-keepers.md)
+- [A job that lost a background writer succeeded](bug-a-job-that-lost-a-background-writer-succeeded.md)
 - [Under `ulimit -f` a stage's output was repeated](bug-a-limit-on-file-size-repeated-output.md)
 - [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
 - [A new copy took far longer than five seconds](bug-a-new-copy-took-too-long.md)
+- [A program waited for processes that were not its own](bug-a-program-waited-for-processes-that-were-not-its-own.md)
 - [Make took a stale or half-made target for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
 - [A signal failed a write that had room](bug-a-signal-failed-a-write-that-had-room.md)
+- [A signal failed calls that the seccomp filter reports](bug-a-signal-failed-calls-that-the-filter-reports.md)
+- [A starved heartbeat thread lost living peers](bug-a-starved-heartbeat-thread-lost-living-peers.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
+- [A Unix client's sends succeeded in vain](bug-a-unix-clients-sends-succeeded-in-vain.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
+- [An output was no pipe to some programs](bug-an-output-was-no-pipe-to-some-programs.md)
 - [The benches of the end-to-end tests starved each other](bug-benches-of-the-tests-starved-each-other.md)
+- [Calls wait on a node that is cut off](bug-calls-wait-on-a-node-that-is-cut-off.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
+- [Commands mixed their output in a shared pipe](bug-commands-mixed-their-output-in-a-shared-pipe.md)
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
+- [CRIU dropped what a twin had refused](bug-criu-dropped-what-a-twin-refused.md)
+- [Ctrl-C of `run` did not stop its script](bug-ctrl-c-did-not-stop-a-script.md)
+- [epoll never heard of a declared connection](bug-epoll-never-heard-of-a-declared-connection.md)
 - [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A path that passes only heartbeats went unnoticed while it was idle](bug-idle-path-goes-unnoticed.md)
 - [A shared stream's last reader lost its saved bytes just after a move](bug-last-reader-away-from-both-copies.md)
+- [After a move, `localhost` was another machine's server](bug-localhost-became-another-machines-server.md)
 - [Errors beside a wrong MTU are needless or late](bug-needless-errors-beside-a-wrong-mtu.md)
+- [Ordinary lines failed for their temporary files](bug-ordinary-lines-failed-for-their-temporary-files.md)
 - [Ordinary programs never moved](bug-ordinary-programs-never-moved.md)
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
+- [Python hid bytes that it had read ahead](bug-python-hid-bytes-that-it-had-read-ahead.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
+- [Some varied stories ended with `Lost` in place of their saved bytes](bug-some-varied-stories-lose-their-bytes.md)
 - [Stages lost each other's temporary files](bug-stages-lost-each-others-temporary-files.md)
 - [Suspicion fed the overload, and living nodes were given up](bug-suspicion-fed-the-overload.md)
+- [TCP between nodes did not cross a wrong MTU](bug-tcp-did-not-cross-a-wrong-mtu.md)
+- [Open bugs of the operator's tools](bug-the-operators-tools-have-open-bugs.md)
+- [The preloaded library took other libraries' names](bug-the-preloaded-library-took-others-names.md)
+- [Timers rang early after a move by CRIU](bug-timers-rang-early-after-a-move.md)
+- [Writes waited in silence for memory that nobody would free](bug-writes-waited-in-silence-for-memory.md)
 
 ## Fixed
 
@@ -50,7 +81,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A brief pause started an endless storm of failovers](bug-a-brief-pause-started-an-endless-failover-storm.md)
 - [A write to a closed pipe waited for as long as a filter lasted](bug-a-broken-pipe-waits-for-a-mirror.md)
 - [A write got `BrokenPipe`, and a straggler read it](bug-a-broken-write-is-read-by-a-straggler.md)
-- [A call waited for a verdict in silence](bug-a-call-waited-for-a-verdict-in-silence.md)
 - [A cancelled accept took a connection](bug-a-cancelled-accept-took-a-connection.md)
 - [Two errors in a row were timed as one of 7.6 s](bug-a-cascade-was-timed-as-one-error.md)
 - [A clean end hid the bytes of a read that was cut off](bug-a-clean-end-hid-a-refused-reads-bytes.md)
@@ -62,24 +92,30 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A connect waits for a listener whose move is in doubt](bug-a-connect-waits-for-a-listener-in-doubt.md)
 - [A new connection was lost when its first frames overtook its grant](bug-a-connection-overtook-its-grant.md)
 - [A `sendfile` from stdin lost bytes, or hung, on older kernels](bug-a-copy-from-stdin-lost-bytes-on-older-kernels.md)
+- [A crashed child reported success after two moves](bug-a-crashed-child-reported-success.md)
+- [A cut freed the saved bytes of an unmodified sharer](bug-a-cut-freed-the-bytes-of-an-unmodified-sharer.md)
 - [A standby that was cut off outbid a starved holder](bug-a-cut-off-standby-outbid-a-starved-holder.md)
 - [A standby that was cut off took over a FIFO that had no reader yet](bug-a-cut-off-standby-takes-an-unread-fifo.md)
 - [A cut that had a way round refused every move of an unmodified program](bug-a-cut-with-a-way-round-refused-moves.md)
 - [A cycle of passed ends was freed though a FIFO's name led to it](bug-a-cycle-behind-a-fifo-was-freed.md)
 - [A dead caller held up an accept](bug-a-dead-caller-holds-up-an-accept.md)
 - [A dead sharer blocked the drain of every node with a copy of its stream](bug-a-dead-sharer-blocks-every-drain.md)
+- [A new connection to a declared path was reset late](bug-a-declared-connection-was-reset-late.md)
 - [A holder that knew itself deposed first looked for heirs](bug-a-deposed-holder-looks-for-heirs.md)
 - [A door dropped saved bytes](bug-a-door-drops-saved-bytes.md)
 - [A doubt freed the saved bytes of a reading end in a message](bug-a-doubt-freed-a-passed-ends-bytes.md)
 - [A drain of the node of `run` dropped saved writes from its output](bug-a-drain-dropped-lines-of-runs-output.md)
 - [A drain dropped the last copy of a paused reader's bytes](bug-a-drain-drops-a-dormant-copy.md)
+- [A drain left a job's output on one node](bug-a-drain-left-a-job-on-one-node.md)
+- [A drain succeeded though no other disk had the service](bug-a-drain-left-a-service-on-no-disk.md)
 - [A drain left both copies of a shared stream in one zone](bug-a-drain-left-both-copies-in-one-zone.md)
+- [A drain offered each process to the same node for ever](bug-a-drain-offered-a-process-to-one-node-for-ever.md)
 - [A standby that drained took the saved bytes from a holder with readers](bug-a-draining-standby-outbids-a-living-holder.md)
 - [On tokio, a dropped `abort` or `spawn` closed its streams cleanly](bug-a-dropped-abort-or-spawn-closed-cleanly.md)
+- [A dropped opening ended a FIFO cleanly](bug-a-dropped-opening-ended-a-fifo.md)
 - [A reader that was being duplicated waited for a verdict on its own node](bug-a-duplicate-at-home-needs-a-verdict.md)
 - [A duplicate or a passed end could not recover the bytes of a salvage](bug-a-duplicate-cannot-recover-a-salvage.md)
 - [A duplicate reads past the bytes that are kept for its original](bug-a-duplicate-reads-past-kept-bytes.md)
-- [A failed dump killed the program on a processor without `XSAVE`](bug-a-failed-dump-killed-the-program-without-xsave.md)
 - [An opening that failed counted as a lost writer](bug-a-failed-opening-counts-as-a-lost-writer.md)
 - [A failover undid an attach whose tombstone had gone](bug-a-failover-undoes-an-attach-whose-tombstone-has-gone.md)
 - [A FIFO ended cleanly after the loss of an earlier stage, or a killed program](bug-a-fifo-ended-cleanly-after-a-lost-stage.md)
@@ -91,7 +127,9 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A forked child of a Rust program closed its parent's streams](bug-a-forked-child-closes-its-parents-streams.md)
 - [A frozen process counted as a late error](bug-a-frozen-process-counted-as-a-late-error.md)
 - [A full machine gave living nodes up](bug-a-full-machine-gave-living-nodes-up.md)
+- [A full node failed writes that a pipe takes](bug-a-full-node-failed-writes-that-a-pipe-takes.md)
 - [A full quota held back the end that could empty it](bug-a-full-quota-held-back-the-end-that-could-empty-it.md)
+- [One user's full quota and any node's death reset everybody's connections](bug-a-full-quota-reset-every-door.md)
 - [A full stderr kept `run` from coming back after a drain](bug-a-full-stderr-stranded-run.md)
 - [A holder with no verdict left its saved bytes to a standby that was dead](bug-a-holder-leaves-its-bytes-to-a-dead-standby.md)
 - [A holder outbid the node that its reader was moving to](bug-a-holder-outbids-the-target-of-its-reader.md)
@@ -107,13 +145,24 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A handover that was lost beside a second standby left the bytes to `recover`](bug-a-lost-handover-beside-a-second-standby.md)
 - [A lost worker closed its connection cleanly](bug-a-lost-worker-closes-cleanly.md)
 - [A member of the arbiter on a full disk started etcd again and again](bug-a-member-on-a-full-disk-never-rested.md)
+- [A member on an old disk let a revoked node back in](bug-a-member-on-an-old-disk-let-a-revoked-node-in.md)
+- [A move by CRIU passed for a crash](bug-a-move-by-criu-passed-for-a-crash.md)
+- [A move changed the attributes of files without a name](bug-a-move-changed-files-without-a-name.md)
+- [A move cut a compressed file short](bug-a-move-cut-a-compressed-file-short.md)
+- [A move gave a client's bytes to an earlier connection](bug-a-move-gave-a-clients-bytes-to-an-earlier-connection.md)
 - [A move took a process to a node that was cut off from its peer](bug-a-move-goes-into-a-cut.md)
 - [A move in doubt dropped its reader's saved bytes](bug-a-move-in-doubt-drops-a-readers-bytes.md)
+- [A move killed a Rust program that wrote ahead to many streams](bug-a-move-killed-a-program-that-wrote-ahead.md)
 - [A move let a user steer a process of root's](bug-a-move-let-a-user-steer-a-root-process.md)
+- [A move missed the calls of a thread that had ended](bug-a-move-missed-the-calls-of-an-ended-thread.md)
 - [A move put off the refusal of a connection](bug-a-move-put-off-a-refusal.md)
 - [A move put off the error of a write that could not cross](bug-a-move-put-off-the-error-of-a-stuck-write.md)
+- [A move reset the clients that waited at a second listener](bug-a-move-reset-the-clients-of-a-second-listener.md)
+- [A move parted a removed file from its writer](bug-a-move-split-a-removed-file.md)
 - [A move took a stream to a node that was about to lose one of its ends](bug-a-move-takes-a-stream-out-of-reach.md)
+- [A move took inherited streams away, and a step with a child never moved](bug-a-move-took-inherited-streams-away.md)
 - [A move waited for as long as a stream of its process waited for a verdict](bug-a-move-waited-for-a-verdict.md)
+- [A move zeroed part of a file in `$TMPDIR`](bug-a-move-zeroed-part-of-a-file.md)
 - [A reader that moved while it waited at a standby forgot its holder](bug-a-moved-reader-forgets-its-holder.md)
 - [A listener's name was free while its process was prepared on a target](bug-a-moving-listener-has-no-keeper.md)
 - [A name had two owners, and nobody was told](bug-a-name-had-two-owners.md)
@@ -122,24 +171,35 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A new arbiter held free names for less than a lease](bug-a-new-arbiter-holds-names-for-less-than-a-lease.md)
 - [A program that started as its node was paused stayed stopped](bug-a-new-program-stayed-stopped.md)
 - [A node could plant a key for heartbeats in another's name](bug-a-node-could-plant-a-heartbeat-key.md)
+- [A node did not know what its server had closed](bug-a-node-did-not-know-what-a-server-had-closed.md)
 - [A node with two copies of a stream took it over twice](bug-a-node-with-two-copies-takes-over-twice.md)
 - [A node that was out of descriptors kept its callers waiting](bug-a-node-without-descriptors-kept-callers-waiting.md)
 - [A passed end was sought on the wrong node, and lost with no fault](bug-a-passed-end-is-sought-on-the-wrong-node.md)
 - [A passed end waited for a verdict beside its holder](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md)
 - [A worker that polled `accept` starved, and a connection was never refused](bug-a-polling-worker-starved.md)
 - [A program that used up the memory had its node killed](bug-a-program-had-its-node-killed-for-memory.md)
+- [A Python duplicate took a loss for a close](bug-a-python-duplicate-took-a-loss-for-a-close.md)
 - [A Python text file, and `readlines`, forgot what they had taken when a read failed](bug-a-python-file-forgot-what-it-had-read.md)
 - [A read that was closed during a long cut left its bytes to `recover`](bug-a-read-closed-during-a-cut-keeps-its-grant.md)
 - [A sharer lost its saved bytes with the node that it had just left](bug-a-reader-is-lost-with-the-node-that-it-has-left.md)
 - [A reader waited for ever at a deposed holder](bug-a-reader-waits-at-a-deposed-holder.md)
 - [A recipe saw a false end of its input](bug-a-recipe-sees-a-false-end-of-input.md)
+- [After a drain and an uncordon, a node's copy of a service rested on the leader's word](bug-a-recruit-replaced-a-homes-own-copy.md)
 - [A reference that turned to a standby in vain went astray](bug-a-reference-that-turns-to-a-standby-goes-astray.md)
 - [A last reader moved to a node with no copy, just after another move was refused](bug-a-refused-move-stands-in-for-the-next.md)
 - [A Rust stream ended cleanly without a write that had been refused](bug-a-refused-write-ahead-ends-cleanly.md)
+- [A refused write ahead said to try again for ever](bug-a-refused-write-ahead-said-to-try-again-for-ever.md)
 - [A refused write was read](bug-a-refused-write-was-read.md)
+- [A reload took an authority that `config check` refuses](bug-a-reload-took-a-foreign-authority.md)
+- [A removed job came back, and a removal called its job lost](bug-a-removed-job-came-back.md)
+- [A service that was removed in a partition ran on, unlisted](bug-a-removed-service-ran-on.md)
 - [A write that was about to start again was taken for a short one](bug-a-restarted-write-was-taken-for-a-short-one.md)
 - [A process that resumed on its source waited anew for a lost peer](bug-a-resumed-process-waits-anew-for-a-lost-peer.md)
+- [A revocation was void if `ca.pem` lacked its last newline](bug-a-revocation-was-void-after-a-missing-newline.md)
 - [A standby made a salvage while a swap was unanswered](bug-a-salvage-beside-an-unanswered-swap.md)
+- [A second `attach` repeated output in silence](bug-a-second-attach-repeated-output.md)
+- [A file on stdin was not always the caller's](bug-a-served-stdin-was-not-the-callers-file.md)
+- [A user's messages to a service's leader grew the daemon past the quota](bug-a-services-log-grew-a-daemon.md)
 - [A sharer that moved to a door's node swamped it](bug-a-sharer-beside-a-door-swamped-its-node.md)
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
 - [The silent target of a last reader's move lost its copy](bug-a-silent-target-loses-its-copy.md)
@@ -154,8 +214,9 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A standby freed the name of a FIFO that lived on](bug-a-standby-frees-the-name-of-a-living-fifo.md)
 - [A second standby that lost an election during a renewal dropped its copy](bug-a-standby-that-loses-during-a-renewal-goes.md)
 - [A standby that had missed a swap made a salvage of a living stream](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md)
+- [A standby without readers outbids the one that has them all](bug-a-standby-without-readers-outbids-one-with-them.md)
+- [A starting job held up a drain](bug-a-starting-job-held-up-a-drain.md)
 - [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
-- [A starved heartbeat thread lost living peers](bug-a-starved-heartbeat-thread-lost-living-peers.md)
 - [A starved node loses an end that has moved](bug-a-starved-node-loses-a-moved-end.md)
 - [A step of the clock ended a node's heartbeats for good](bug-a-step-of-the-clock-ended-heartbeats.md)
 - [A storm of probes fed itself](bug-a-storm-of-probes-feeds-itself.md)
@@ -171,19 +232,26 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The target of a move gave up a peer that only its source had lost](bug-a-target-inherits-its-sources-loss.md)
 - [A target that gave way never ran the process, and a drain said "safe"](bug-a-target-that-gave-way-never-ran.md)
 - [On tokio, a refused `send` could never be made again, and a saved one could fail](bug-a-tokio-send-shared-the-fate-of-other-writes.md)
+- [Another copy of a program kept its files busy](bug-a-twin-kept-files-busy.md)
+- [A twin lacked pages after an `execve`](bug-a-twin-lacked-pages-after-execve.md)
 - [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
+- [A wait got the registers of an earlier one](bug-a-wait-got-an-earlier-ones-registers.md)
 - [A `run` that waits after a drain heeds neither signals nor losses](bug-a-waiting-run-heeds-nothing.md)
 - [A holder that wakes gives up the ends that wait at its standby](bug-a-waking-holder-gives-up-ends-that-wait-at-its-standby.md)
 - [A holder that woke refused calls for an outage that was over](bug-a-waking-holder-refuses-for-an-old-outage.md)
 - [The winner of an election dies with the only copy](bug-a-winner-dies-with-the-only-copy.md)
 - [A worker of `serve` took half an upload for the whole](bug-a-worker-took-a-cut-upload-for-whole.md)
+- [A worker's deadline travelled as a time of day](bug-a-workers-deadline-travelled-as-a-time-of-day.md)
 - [A write that waited behind others ignored its timeout](bug-a-write-behind-others-ignored-its-timeout.md)
+- [A write that was read in part held its stream's window](bug-a-write-that-was-read-in-part-held-the-window.md)
 - [A writer was lost with a holder that had only just got its queue](bug-a-writer-forgets-the-node-that-swapped.md)
 - [A writer behind a wrong MTU was told late if its reader moved](bug-a-writer-is-not-told-of-its-eviction.md)
 - [A writer waited twice for the loss of its reader's new node](bug-a-writer-waited-twice-for-a-lost-target.md)
 - [Aborting one endpoint took the whole process off its node](bug-abort-of-one-stream-loses-all.md)
 - [An administrator of one node had no quota on the others](bug-administrator-elsewhere-had-no-quota.md)
+- [An anchor got two endings wrong as it began](bug-an-anchor-got-two-endings-wrong.md)
 - [An answer that outlasted a one-way cut put an error off](bug-an-answer-outlasts-a-one-way-cut.md)
+- [A passed end died with its sender](bug-an-end-died-with-its-sender.md)
 - [A reading end in a message that failed as unknown lost its saved bytes](bug-an-end-in-a-failed-message-lost-its-bytes.md)
 - [An end in a saved message was called gone](bug-an-end-in-a-message-is-called-gone.md)
 - [An end inherited the silence of the node that it moved to](bug-an-end-inherited-a-silence.md)
@@ -191,13 +259,17 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [An end that was sent to a killed reader closed cleanly](bug-an-end-sent-to-a-killed-reader-closes-cleanly.md)
 - [An end that moved back returned to a dead keeper](bug-an-end-that-moves-back-returns-to-its-first-guess.md)
 - [An ending was timed from a fault that had nothing to do with it](bug-an-ending-was-timed-from-the-wrong-fault.md)
+- [An exit hid a write that had failed](bug-an-exit-hid-a-failed-write.md)
 - [An idle end of a shared stream was lost to a wrong MTU at its holder](bug-an-idle-end-is-lost-to-its-holders-mtu.md)
 - [An idle holder that received only small packets evicted its healthy ends](bug-an-idle-holder-evicted-its-healthy-ends.md)
+- [An idle job stayed in one zone](bug-an-idle-job-stayed-in-one-zone.md)
 - [An inbox was never freed, and the arbiter was asked with no fault](bug-an-inbox-is-never-freed.md)
 - [An inbox swapped to a node that had just got a wrong MTU, and stayed there](bug-an-inbox-swaps-to-a-node-with-a-wrong-mtu.md)
 - [An interrupted read of a stage dropped bytes of a shared FIFO](bug-an-interrupted-read-drops-bytes.md)
+- [An interrupted `serve` exited with 0](bug-an-interrupted-serve-succeeded.md)
 - [An io_uring escaped the guards against torn writes and lost input](bug-an-io-uring-escaped-the-guards-of-a-stage.md)
 - [An old etcd was started for ever](bug-an-old-etcd-was-started-for-ever.md)
+- [A register from a backup took revocations back](bug-an-old-register-took-revocations-back.md)
 - [An old standby made a salvage beside the living inbox](bug-an-old-standby-salvaged-a-living-inbox.md)
 - [An opening went back to a keeper that had been lost, and held up a move](bug-an-opening-goes-back-to-a-lost-keeper.md)
 - [An opening that had moved left a lost writer behind](bug-an-opening-that-moved-left-a-lost-writer.md)
@@ -206,6 +278,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A FIFO without readers stayed on a node with a wrong MTU](bug-an-unread-fifo-stays-behind-a-wrong-mtu.md)
 - [The arbiter's key started programs, and a final dot hid a stolen node](bug-arbiters-key-was-a-nodes.md)
 - [Several arrivals counted the same free bytes](bug-arrivals-counted-the-same-free-bytes.md)
+- [`balance` panicked when a node was cordoned during a sweep](bug-balance-panicked-at-a-cordon.md)
 - [`bench` failed every connection unless root ran it](bug-bench-of-a-listener-needed-root.md)
 - [Blocked UDP and slowness together lost streams](bug-blocked-udp-and-slowness-lose-streams.md)
 - [Bytes that had gone back to a stream were used by their borrower too](bug-bytes-that-went-back-were-used-too.md)
@@ -238,6 +311,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A question that the arbiter has forgotten costs a shared stream its saved bytes](bug-forgotten-question-loses-saved-bytes.md)
 - [A sharer that was given up missed the bytes that the last other sharer left](bug-given-up-sharer-misses-the-last-bytes.md)
 - [A holder waited for the arbiter, though its standby had heard the verdict](bug-holder-waits-though-its-standby-has-lost.md)
+- [Joined stdio lost output](bug-joined-stdio-lost-output.md)
+- [Keepers passed one quota, and were stranded by another](bug-keepers-and-quotas.md)
 - [`driftline kill` missed a process that moved](bug-kill-missed-a-moving-process.md)
 - [A library program ran its error handlers while its copy might be running](bug-library-program-acts-in-two-places.md)
 - [The libraries tore some writes, and cut others short](bug-library-writes-torn-or-cut-short.md)
@@ -264,13 +339,18 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A moving reader missed the failover](bug-moving-reader-misses-the-failover.md)
 - [NFS hid from a moved stage what it had done itself](bug-nfs-hid-a-moved-stages-own-changes.md)
 - [A copy that could get no verdict gave the saved bytes up](bug-no-verdict-loses-saved-bytes.md)
+- [Nothing checked the reserved user ids](bug-nothing-checked-the-reserved-ids.md)
 - [What a node remembered of an inbox misled references, or stayed for ever](bug-old-memories-mislead-and-leak.md)
+- [One death lost saved bytes in a cluster of two](bug-one-death-lost-bytes-in-a-cluster-of-two.md)
 - [One sharer's death reset a door's connection](bug-one-sharer-resets-a-doors-connection.md)
 - [One user could use up root's fanotify groups](bug-one-user-used-up-roots-fanotify-groups.md)
 - [One user's stage could use up everybody's inotify instances](bug-one-user-used-up-roots-inotify-instances.md)
 - [Openings by name waited too long, or were refused for the wrong reason](bug-openings-waited-or-were-refused-wrongly.md)
+- [`declare-dead` and SIGTERM freed saved bytes unasked](bug-operators-commands-freed-saved-bytes.md)
 - [Other programs' writes could stall a stage's moves and signals](bug-others-writes-stall-a-warden.md)
 - [Overload and one crash lost a shared stream](bug-overload-and-a-crash-lose-a-stream.md)
+- [Pages went back to older values in a move](bug-pages-went-back-to-older-values.md)
+- [Passed ends were forgotten, and so lost](bug-passed-ends-were-forgotten.md)
 - [A node's key ran programs elsewhere as any user and in any group](bug-peers-claim-taken-for-the-kernels.md)
 - [A user who held a pipe's lock aborted the node](bug-pipe-lock-aborted-the-node.md)
 - [Users' programs shared the node's keyring](bug-programs-shared-the-nodes-keyring.md)
@@ -278,6 +358,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Python dropped buffered output at an exit or a move](bug-python-drops-buffered-output.md)
 - [An exception in the Python library gave a reader another stream's bytes](bug-python-interrupted-call-misroutes-bytes.md)
 - [Bytes that one sharer took and never used did not reach the others](bug-read-ahead-bytes-miss-the-other-sharers.md)
+- [`recover` gave bytes that their borrower had used](bug-recover-gave-bytes-that-had-been-used.md)
 - [Redirections went round in a circle](bug-redirections-go-round-in-a-circle.md)
 - [A refused move left a cut-off reader waiting for a verdict](bug-refused-move-leaves-a-reader-waiting.md)
 - [Refused moves filled a node's memory](bug-refused-moves-filled-the-nodes-memory.md)
@@ -287,12 +368,13 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [`run` changed the meaning of a line](bug-run-changes-the-meaning-of-a-line.md)
 - [`run` gave up a stand-in whose name had lapsed](bug-run-gave-up-a-stand-in-whose-name-had-lapsed.md)
 - [`run` waits in silence on a node that reaches no other](bug-run-waits-in-silence-on-an-isolated-node.md)
+- [`run` wrote through the wrong descriptor](bug-run-wrote-through-the-wrong-descriptor.md)
 - [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
+- [Sharers were cut off for ever from a stream that had ended](bug-sharers-were-cut-off-from-a-stream-that-had-ended.md)
 - [The side that could not serve won the election](bug-side-that-cannot-serve-wins.md)
 - [A `SIGCONT` made a moving program act twice, and gave its user root's file](bug-sigcont-woke-a-moving-program.md)
 - [A signal that comes as a Python read returns loses its bytes](bug-signal-as-a-read-returns-loses-its-bytes.md)
 - [Six planted bugs escaped their scenarios](bug-six-planted-bugs-escaped.md)
-- [Some varied stories ended with `Lost` in place of their saved bytes](bug-some-varied-stories-lose-their-bytes.md)
 - [A stage's buffers took 16 MiB that no quota counted](bug-stage-buffers-passed-the-quota.md)
 - [A stage could trace a tool that had the node's terminal, and CRIU could trace root's init](bug-stage-could-trace-the-nodes-helpers.md)
 - [Stages tore the records of a FIFO](bug-stages-tore-the-records-of-a-fifo.md)
@@ -302,9 +384,15 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Strangers could have work done at a raised priority](bug-strangers-ran-at-a-raised-priority.md)
 - [Five tests failed with no defect behind them](bug-tests-failed-by-chance.md)
 - [The arbiter's tests of partitions failed on a crowded machine](bug-tests-in-namespaces-were-starved.md)
+- [The audit struck a move before the phase that it recorded](bug-the-audit-struck-a-move-too-early.md)
 - [The audit took a mailbox's slow poll for a late error](bug-the-audit-took-a-slow-poll-for-a-late-error.md)
+- [The keepers' tests failed by chance](bug-the-keepers-tests-failed-by-chance.md)
+- [The kernel could join heartbeats to data](bug-the-kernel-could-join-heartbeats-to-data.md)
+- [The rest of a call lost its error, its deadline or its count](bug-the-rest-of-a-call-lost-its-error-deadline-or-count.md)
 - [The stand-in of `run` was put beside a writer](bug-the-stand-in-was-put-beside-a-writer.md)
 - [The test of a hail of ignored signals failed by chance](bug-the-test-of-a-hail-of-signals-failed-by-chance.md)
+- [The operator's tools misjudged living nodes](bug-the-tools-misjudged-nodes.md)
+- [Files in `$TMPDIR` lost their extended attributes](bug-tmpdir-lost-its-extended-attributes.md)
 - [A program on tokio that awaited a call outside its `select!` stood still for 10 s in a move](bug-tokio-call-deadlocks-with-a-move.md)
 - [Two tombstones led to each other, and stayed for ever](bug-tombstones-that-lead-to-each-other.md)
 - [A child that asked to be traced aborted its node](bug-traced-child-aborted-the-node.md)

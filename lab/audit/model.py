@@ -19,7 +19,7 @@ RACES = ("NoSuchProcess", "AlreadyMoving", "AlreadyThere", "SaveFailed: it is ex
 
 #: `limit` is the letter of the limit in docs/guarantees.md that allows it, if one does. A wait that was `late` by
 #: so many seconds is put down to the machine if one of `nodes` was kept from a processor for longer than that.
-#: `known` names the entry of docs/known-issues.md that it is.
+#: `known` names the entry of the README's known issues that it is.
 Finding = collections.namedtuple(
     "Finding", "rule t text limit late nodes known", defaults=[None, math.inf, (), None]
 )
