@@ -1,7 +1,7 @@
 //! The bounds on what clients can make a node hold.
 //!
-//! Calls over the bound are refused, and large frames wait for room. When that is short, a client that
-//! has stalled in the middle of sending one is dropped. Replies can neither wait nor be refused, so they
+//! Calls over the bound are refused, and large frames wait for room. When others have taken all of
+//! that, a client that has stalled in the middle of sending one is dropped. Replies can neither wait nor be refused, so they
 //! have `replies` to themselves. A user with a quota meets the same rules within it, and so never fills the node.
 
 use std::collections::BTreeMap;
@@ -188,26 +188,16 @@ impl Accounts {
         }
     }
 
-    /// Whether a large frame may be read now.
+    /// Whether a large frame may be read now. Behind its own user's frames it only waits.
     pub fn has_room(&mut self, payer: Account, frame_bytes: usize) -> bool {
         let (tab, max) = self.tab(payer);
-        if tab.frame_bytes + frame_bytes > max / 2 {
-            self.evict_stalled(Some(payer));
-        } else if self.frame_bytes + frame_bytes > self.bytes_max / 2
-            || tab.frame_bytes + frame_bytes
-                > self.share(payer, self.bytes_max / 2, |it| it.frame_bytes)
-        {
-            self.evict_stalled(None);
-        } else {
-            return true;
+        let theirs = tab.frame_bytes + frame_bytes;
+        let node_has_room = self.frame_bytes + frame_bytes <= self.bytes_max / 2
+            && theirs <= self.share(payer, self.bytes_max / 2, |it| it.frame_bytes);
+        if !node_has_room && tab.frame_bytes == 0 {
+            self.evict_worst(|it| if it.since.elapsed() > STALL { it.frame_bytes } else { 0 });
         }
-        false
-    }
-
-    fn evict_stalled(&mut self, among: Option<Account>) {
-        let is_eligible =
-            |it: &Holder| among.is_none_or(|payer| payer == it.payer) && it.since.elapsed() > STALL;
-        self.evict_worst(|it| if is_eligible(it) { it.frame_bytes } else { 0 });
+        node_has_room && theirs <= max / 2
     }
 
     fn evict_worst(&mut self, bytes: impl Fn(&Holder) -> usize) {

@@ -10,11 +10,38 @@ use super::*;
 use crate::hostile::{frame, hello};
 
 crate::tests! {
+    a_users_writers_that_pause_in_the_middle_of_large_calls_only_delay_each_other,
+    known_issue_so_do_enough_of_an_administrators_to_fill_the_node,
     a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte,
     so_does_an_administrators_whose_replies_pass_the_budget,
     so_does_one_whose_streams_are_kept_on_other_nodes,
     a_program_that_writes_ahead_to_many_streams_outlives_a_move,
     so_does_one_on_tokio,
+}
+
+fn a_users_writers_that_pause_in_the_middle_of_large_calls_only_delay_each_other() {
+    pause_in_large_calls(BOB, 12);
+}
+
+fn known_issue_so_do_enough_of_an_administrators_to_fill_the_node() {
+    crate::rig::should_panic("were dropped", || pause_in_large_calls(ROOT, 48));
+}
+
+fn pause_in_large_calls(user: User, writers: usize) {
+    let rig = Rig::with(USERS);
+    let write = frame(Kind::Write, &[1, u64::MAX, 0], &vec![1; DATA_BYTES_MAX]);
+    let (most, last) = write.split_at(write.len() - 1);
+    let pauses = || {
+        let mut writer = user.does(|| UnixStream::connect(rig.socket(0))).unwrap();
+        writer.write_all(&[&hello(), &frame(Kind::Pipe, &[], b""), most].concat()).unwrap();
+        thread::sleep(Duration::from_secs(4));
+        writer.write_all(last).is_err()
+    };
+    let dropped: usize = thread::scope(|scope| {
+        let all = Vec::from_iter((0..writers).map(|_| scope.spawn(pauses)));
+        all.into_iter().map(|it| usize::from(it.join().unwrap())).sum()
+    });
+    assert!(dropped == 0, "{dropped} were dropped");
 }
 
 fn a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte() {
