@@ -138,3 +138,16 @@ The aiming is not a gain everywhere: `commit-after-proposing` took 154 seeds bef
 **Two bugs in the core,** which stay in the table. With every push dropped, writers hung until they were lost, because an inbox's old
 node redirected only attaches (`stale-write-not-redirected`). And a node that reached only the arbiter could win a shared inbox
 (`bid-without-a-witness`; see `standbys-and-swaps.md`).
+
+## The run at `2fa5d321`
+
+166 of 173 were caught. Five of the other seven are caught now, with no scenario changed or removed:
+
+| bug | why it escaped | now |
+| --- | --- | --- |
+| `own-lag-ignored`, `crowding-ignored`, `loss-announced-before-agreement` | Their scenarios pass with them. Why was not traced. | Each names another scenario, which fails with it. |
+| `sharer-takes-the-inbox` | An assertion of the core stopped the run before the scenario's could. | The edit takes that assertion out too. |
+| `doubt-frees-a-passed-end` | In its scenario the source is cut off from every node, so its word reaches nobody. A first guess, that the edit had become harmless, was wrong. | A new scenario cuts the target off instead. |
+
+**Two still escape** the 171 scenarios of the mesh and the transport that were tried: `greeting-ignored`, also with healings at every millisecond from 2 to 4.6 s and four delays,
+and `knocks-judge-a-tiny-queue`, also in 16,000 further seeds. Either other rules now cover those two, or a scenario is missing. They stay in the table, so `cargo xtask planted` fails.

@@ -48,6 +48,26 @@ fn move_through_doubt(s: &mut Scenario, receiver: End, frame: &'static str) -> M
     s.outcome(moving)
 }
 
+/// Here the source can tell the passed end's node of its doubt.
+#[test]
+fn they_outlast_a_doubt_that_the_target_of_the_receivers_move_has_caused() {
+    holds_for_every_seed(|seed| {
+        let mut s = with_seed(seed, MACHINES);
+        let (sender, receiver) = s.pipe(0, 1);
+        pass_saved_bytes(&mut s, sender);
+        s.start_move(receiver.process, 2);
+        s.stop_before(frames("seal"));
+        let cut = s.strike(Fault::Partition(vec![2]));
+        s.endure(Fault::ArbiterDown, LONG);
+        s.run(LONG);
+        s.heal(cut);
+        s.release_all();
+        s.run(PROMISED);
+        let reader = receive(&mut s, receiver);
+        gets_saved_bytes(s, reader)
+    });
+}
+
 #[test]
 fn they_outlast_a_move_of_the_receiver_that_is_in_doubt_and_then_refused() {
     holds_for_every_seed(|seed| {
