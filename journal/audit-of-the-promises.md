@@ -515,9 +515,10 @@ Since then the simulator has shown [such a loss](bug-an-end-in-a-failed-message-
 No byte came twice, out of order, changed or on the wrong stream, and no loss looked like a close. One round lost saved bytes. The machine was busy and daemons waited up to half a second for a processor, which explains none of the first five findings.
 
 - **1,024 saved bytes were lost with no death** (seed 303). A sharer beside a deaf and empty standby got a final `Lost` while the holder kept bytes for it. [That is fixed](bug-a-stale-copy-ended-its-sharers.md), and three such rounds since have lost none.
-- **A writer was still refused after the healing** (seed 408 at `4021da40`, `drain-bystander`; open, with no test). Its node had a copy of a FIFO, and was isolated for 6.5 s. At the healing the node logged that the wait for a verdict was over, and the reader there got `Lost`.
+- **A writer was still refused after the healing** (seed 408 at `4021da40`, `drain-bystander`; fixed). Its node had a copy of a FIFO, and was isolated for 6.5 s. At the healing the node logged that the wait for a verdict was over, and the reader there got `Lost`.
   The writer went on getting `ArbiterUnavailable`, also from its close 6.7 s later. The record shows that a write ahead of its own was refused during the cut. Both libraries give such a failure to every later write and to the close, so as to leave no gap.
   So the stream had rightly ended for it, but under a cause that says to try again. The core, whose answer to that close would have been *unknown*, refused no such writer in 432 simulated runs.
+  Both libraries now give that cause once, and then `Lost`. To keep the refused writes and send them again would deliver bytes that a caller had been told were refused. Tests: `a_write_ahead_that_was_refused_says_only_once_to_try_again`.
 - **Sharers got `WriterLost` though every byte was read** (seeds 303 and 308; [fixed](bug-an-unconfirmed-read-looked-like-a-lost-writer.md)). In each case that was traced, another sharer's node could hear but not send, and that sharer's last read returned within 0.2 s after the cut, so it could not be confirmed. The writers then closed.
   The holder cannot tell that from a sharer that never got the bytes, but limit H names only a refused read or a death. Seed 303 had this shape on no stream at `1d2b4d4e`, and on five at both `a58ee158` and `4021da40`, counting those whose error had another excuse. So it may be new too.
 - **A new connection to a declared path waits for 7 to 9 s while the arbiter is down** (seeds 403 and 409; open). The relay looks at its deadline only when a call returns. `db502cb3` stopped it from trying again after `ArbiterUnavailable`, and the waits stayed.
@@ -594,3 +595,89 @@ one of its seeds gave a name two owners.
 
 The end-to-end tests need the whole machine. At `6939d771`, beside a load of over 200, 13 of their 71 failed. On 18 cores, 4 failed at `25748f63` beside other work, 2 at `84a9e1ca`, and 2 at `21df2413`.
 Those that were read were late or needless errors and slow recoveries, as on [starved nodes](bug-a-starved-node-reports-a-loss-late.md). On all 32 cores `84a9e1ca` passed them, and `fff912e0` failed 2. They now [take turns](bug-benches-of-the-tests-starved-each-other.md).
+
+## After the last fixes, on 9078b33a
+
+The outside recorder ran three times at its default load, for 280 s on 10 or 11 cores each. No run lost or repeated a byte.
+
+| seed | result |
+| --- | --- |
+| 714049 | Passed. |
+| 703930 | Failed on two `Skipped`, a cause that this recorder does not know. Both fit limit H. |
+| 708088 | Failed on two more of those, and on two sharers that still got `CutOff` 40 s after the healing. One standby had died, the empty holder had left, and a second standby had dropped its copy. Limit J's words do not cover that. |
+
+Three changed checks were found narrower. The test of the quota of memory no longer has a state of over 1 MiB. The tests of a keeper that was given up avoid a keeper on its streams' standby, which now has no test.
+And the audit of jobs takes the product's word for a lost stage until 0.5 s after its submission, though it still wants a real fault.
+
+## The last audit
+
+Whoever ran it had written none of the product. All builds are release builds without link-time optimization.
+
+### What a waiting job says
+
+At `67159a9c`, two members of the arbiter were killed, and then one of a job's nodes was cut off or paused for 15 to 28 s. `wait` and `attach` ran on another node. All seven jobs ended whole, with status 0.
+
+| the silent node had | trials | `wait` and `attach` warned after | `jobs` | the job ended, after the healing |
+| --- | --: | --- | --- | --- |
+| only the streams' standby | 1 | 4.0 s | `stalled`, in 3 s | 0.4 s |
+| a keeper | 6 | 8.8 to 14.5 s, but for one of 4.4 s | `unreachable`, in 9 s after a cut and 13 s after a pause | 11 to 14 s |
+
+Limit C allows 5 s for the warning. The last column fits [the wait for new names](bug-new-names-wait-for-a-lease.md). Neither was traced.
+
+### The outside recorder
+
+No round lost, repeated or changed a byte, and every owed error came within 4.7 s. Each had the default load, and members that came back on empty disks; all but 908357 had old disks too. Builds and tests ran on the same machine.
+
+| commit | seed | seconds | cores | faults | saved writes | moves | starved | status |
+| --- | --: | --: | --: | --: | --: | --: | --: | --- |
+| `2aa32ea5` | 815999 | 400 | 10 | 33 | 142,122 | 4,200 | 1,852 | **1:** two sharers got `WriterLost` (10) |
+| `b5701e0c` | 917665 | 280 | 10 | 26 | 123,299 | 3,001 | 322 | **1:** the same |
+| `b5701e0c` | 908357 | 280 | 11 | 38 | 53,835 | 2,540 | 2,546 | **1,** overloaded: 41 calls and 13 moves waited over 5 s, and a drain ran out its 25 s (14, 20, 46) |
+| `b5701e0c` | 915742 | 280 | 11 | 23 | 42,039 | 2,552 | 2,713 | **2,** overloaded: 100 calls and 23 moves waited over 5 s |
+
+- In the first, a sharer's daemon was killed under 0.1 s into its read. In the second, a sharer's read returned just as its node could no longer send. The writers closed, and the other sharers got one error before their end.
+  Limit H asks for that, and [the recorder wants a clean end](bug-an-unconfirmed-read-looked-like-a-lost-writer.md).
+- The last two shared their cores with the whole test suite, and the machine's load passed 500. Most of their waits were TCP clients', of 30 s, behind five workers whose moves took many seconds.
+  They were not repeated on a quiet machine, so load is only the likely cause. This recorder has not run on `fb5da244`.
+
+### The project's recorder
+
+| commit | seed | plots | highest load | result |
+| --- | --: | --- | --: | --- |
+| `67159a9c` | 601 | 3 of stdio | 58 | **failed:** 2 false alarms |
+| `67159a9c` | 602 | 2 of stdio, `upgrade` | 96 | passed, with a wait of 5.2 s on a starved node |
+| `fb6f8a0c` | 603 | 5 in mid-move, `drain-bystander`, `without-arbiter` | 53 | passed |
+| `2aa32ea5` | 604 | 8 of jobs | 226 | **failed:** a job lost 4,096 saved bytes |
+| `2aa32ea5` | 605 | 5 of stdio, 4 of bad links, `storm`, `zone`, `arbiter-restart` | 107 | passed |
+| `2aa32ea5` | 606 | 12 of sockets and services | 107 | passed |
+| `f1e299c3` | 604 | `jobs-arbiter-restart`, 8 times | 161 | **failed:** 2 jobs gave a needless 125, and kept their output |
+| `f1e299c3` | 607 | `upgrade-and-back`, to the made-up next protocol | 161 | passed: 48 restarts of nodes, beside 2,492 connections and 129 jobs |
+| `b5701e0c` | 611 | 2 in mid-move, `wrong-mtu`, `loss-fault`, `storm`, `arbiter-restart` | 631 | **failed:** errors after 5.6 s, a needless `CutOff`, and waits, in `wrong-mtu`; waits of up to 9.9 s in `storm` |
+| `b5701e0c` | 612 | 3 of stdio, `upgrade` | 631 | **failed:** the upgrade stopped; a wait of 9.9 s in `stdio-out` |
+| `b5701e0c` | 613 | 6 of sockets and services | 469 | passed |
+| `b5701e0c` | 614 | 6 of jobs | 469 | passed |
+| `b5701e0c` | 615 | `zone`, `partition`, `firewall`, `drain-then-crash`, `stdio-storm` | 469 | **failed:** a move took 7.0 s |
+| `fb5da244` | 621 | `upgrade` | 16 | passed |
+| `fb5da244` | 622 | `wrong-mtu` | 11 | passed, but no error was owed in it |
+| `fb5da244` | 623 | `storm` | 11 | **failed:** no finding, but the rules missed a planted error from a bystander's fault |
+| `fb5da244` | 624 | `jobs-arbiter-restart`, twice | 15 | passed |
+
+- **A job lost saved output** (fixed in `f1e299c3`). The node that had only its streams' standby lost power as two members restarted. Limit C offers such bytes to `recover`, which no keeper called. One round since has met the same case, and kept every byte.
+- **A job still fails then** (open). So did one whose keeper's node was paused as all members restarted: a stage that moved between two healthy nodes meanwhile was called lost.
+- **The rule for jobs had hidden the first such failure,** since a refused move to the dead node counted as a stay there. It no longer does.
+- In seed 612 a node did not end within 25 s of its SIGTERM, so the audit killed it, and 189 connections failed. Calls had already waited for up to 34 s. The daemons' own waits for a core do not explain that, nor the other findings at `b5701e0c`. None was traced.
+- The plots named `stdio-` are new, as no other wrote fast enough for its blocks to be joined. Their first draft called the output of a failed pipeline corrupt if it ended inside a burst. Both outputs were exact prefixes.
+
+### The cases that first showed the bugs, again
+
+Of 116 scripts, 105 held at `5e93c1ac`, ten at a time on ten cores. The one of a full network lost no stream, but 3,141 of its calls waited long enough to count as hangs.
+
+| script | why it did not hold |
+| --- | --- |
+| `tee >(sort)` | Whole output, but 125, as `sort` still had a temporary file. Fixed: it holds at `b5701e0c`. |
+| A listing of `$TMPDIR` across a move | The right listing, but 125, as the 5,000 empty files that it leaves count as over 1 MiB. That is a known issue. |
+| Four in an emulated machine | That loads no overlayfs, which stages now need. Copies that load it hold, but for make on NFS: it ran out of time in all three tries, and is unchecked. |
+| Python's collector | Its 60,000 connections ran out of time, twice. |
+| A restarted node that is taken for dead | It cuts only TCP, which links no longer need. |
+| A second crash after five seconds | It ran out of time, as its backlog is over `shared-budget`. `recopying.rs` has that case. |
+| A door's quota; a node's key | By reading, they send requests in formats that have changed. |

@@ -14,3 +14,7 @@ Status: open
 
 **One case is fixed.** A node that woke from a pause answered old probes, and the trial of its path took the pause for the round trip, and waited twice that for its knocks. A quick answer now ends that belief.
 Test: `a_filter_that_follows_a_pause_does_not_put_an_error_off`.
+
+**So is a filter that gives way to a wrong MTU.** The first small frame to cross began the trial of the path anew, so that a brief fault just after a healing would lose no stream. That put the loss off by up to 2 s.
+But no packet of full size has passed for a whole deadline by then, which is cause enough. The failed rounds now count, and only one more must fail, in case the path has healed.
+Test: `idle_paths::a_filter_that_gives_way_to_a_wrong_mtu_does_not_put_the_loss_off`. Two of the first 2,000 sieges on TCP, 23000001459 and 23000001884, had a late error before and after that fix, and were not traced.

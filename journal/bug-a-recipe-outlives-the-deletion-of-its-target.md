@@ -40,6 +40,8 @@ The filter also hears the calls after which it could miss a write: `io_uring_set
 **The filter's price is `EINTR`.** The kernel lets a handler interrupt a call that the listener has yet to receive, and the listener never learns of it. `SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` covers only the time after that.
 The preloaded library therefore repeats those calls. Under a timer of 200 µs without `SA_RESTART`, a program makes 8,000 of them with the library, and fails when it is linked statically.
 `SECCOMP_RET_TRACE` cannot be interrupted, but takes a permanent tracer, which shuts out debuggers and LeakSanitizer. It was not built.
+Every stage has the filter for `socket`, `bind` and `connect`, since without it [each move would search the whole machine](unix-servers.md) for passed files. So the library repeats those too, and `mkstemp` and `tmpfile`.
+A `connect` is repeated without waiting, and keeps its `EINTR` if it would have waited, as programs use alarms for timeouts.
 
 **A lost recipe** was judged at once, though it could write for 5 s more, and only by the files that it had reported since the interrupt. It is now judged after that wait, by every file that it has ever reported.
 That still missed a file that it first wrote after its last report. A warning was tried first, but the next make took the fragment all the same. A search of the tree would backdate whatever an editor had saved in those 10 s.
@@ -85,8 +87,16 @@ It costs each of the two machines its cached lookups on the shared mounts, once 
 - A source that the recipe itself rewrites between the interrupt and the stop is backdated, with a message, so what depends on it can pass for up to date.
   The recipe makes the same calls on an old target, which must be backdated, and only make knows which it is. To leave both alone is wrong for the target. To ask the caller before each write would not help:
   the interrupt can still come between the answer and the write. Expected to fail: `interrupts::so_is_one_that_the_recipe_itself_rewrites_meanwhile`.
-- For the same reason, a target without prerequisites stays up to date if it is only backdated: its name is worked out, it is first made after the interrupt, and an old file changes too. Stderr names it. No test.
-- Where writes went unheard, a target outside the working directory whose place the recipe works out is not found. No search can cover every mount, and stderr says to remove the target. No test.
+- An editor's save is backdated too, if it falls between the interrupt and the stop, and the recipe may have had that file open for writing just then. A write through a descriptor or a mapping leaves only a new time,
+  as the save does, and on NFS no node sees both writers. The second of slack is how long a closing goes unseen. To hear each `close` would shorten it, but not to nothing: the time of the interrupt is itself known only to within a pause of make's shell.
+  It would also let a signal fail a `close`, which then leaves its descriptor open. To leave such files alone would keep the fragment of each old target that is open at the interrupt.
+- A target without prerequisites stays up to date if it is only backdated: its name is worked out, it is first made after the interrupt, and an old file changes too. Stderr names it.
+  Only taking it away helps. But the very same calls make a new object and enter it in a repository's index, and then taking it away breaks that repository. The two tests share one recipe, and want opposite results.
+  To undo the old file's change as well would suit both. That takes its contents as they were at the interrupt, and nobody has those: writes through a descriptor are not heard, and the interrupt is known only afterwards.
+  Expected to fail: `interrupts::a_new_file_that_stays_in_place_is_no_target_without_prerequisites`.
+- Where writes went unheard, a target outside the working directory whose place the recipe works out is not found, and stderr says to remove the target. A search shows that a file has changed, but not by whom.
+  One over all mounts would therefore backdate what other builds and editors have just written, and so give them wrong answers. Fanotify names the writer, but not without root, nor by names on NFS.
+  To refuse the calls that make writes unheard would fail every recipe that uses a sandbox, `sudo` or a 32-bit tool, with no interrupt at all. Expected to fail: `interrupts::an_unheard_fragment_is_found_outside_the_working_directory`.
 - A handler without `SA_RESTART` can fail a reported call that the library does not repeat. Expected to fail: `interrupts::nor_one_of_a_static_program`.
 - `interrupts::a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node` lost its stage in 2 of 3 runs on busy cores. Two nodes that were both paused for 4.2 s went on, and after 5 s they gave each other up.
   The test pauses them for 3.5 s and a scan of `/proc`, so a slow scan may be the cause. That is not proved. The test now finds its process before the pause.

@@ -40,3 +40,5 @@ Each was run once, on cores that builds shared, so chance may have had a part, a
 
 **Tests,** expected to fail: `a_starved_node_reports_a_loss_in_time`, and in `mesh::`, `a_node_that_stays_short_of_a_core_loses_the_dead_in_time`, `the_only_node_that_is_short_of_a_core_loses_the_dead_in_time`
 and `an_overloaded_node_that_begins_to_watch_a_dead_one_loses_it_in_time`.
+
+**With a filter.** The clock for stuck frames stands while either main loop is behind, since a starved node's frames are stuck too. In the pinned seed 3000000609 a filter struck during a starvation that lasted 2.1 s longer, and the error came after 5.2 s.

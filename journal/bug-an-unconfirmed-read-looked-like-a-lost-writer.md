@@ -19,10 +19,16 @@ Status: fixed
 
 So the answer is an error that is true in both: another reader has not confirmed bytes, which `recover` fetches as maybe delivered. Once that reader is back and has confirmed or read them, later ends are clean.
 
-**Fix.** Clients get the cause `Skipped`, also for a sharer that died in a read, and for a borrower whose node is lost. Python's exception is a subclass of `WriterLost`, so a handler that reads on to the end still does.
-A reader that *leaves* with bytes unused, or whose process dies with a loan, is another matter, for which 0.1.0 documents `WriterLost`. The core calls that `Forfeited`, and clients get what they did.
+**A first fix, since taken back.** Clients got a new cause, `Skipped`, also for a sharer that died in a read, and for a borrower whose node is lost.
+That broke programs written for 0.1.0, which documents `WriterLost` as the one error that comes before an end, also for bytes that another reader left with. The outside recorder is such a program, and failed on seeds 703930 and 708088.
+A subclass in Python did not help it, since it compares causes.
 
-**The checks.** The audit wants a blow to a sharer for `SKIPPED`, and takes no writer's fault for one. A history still records all three as `WriterLost`.
+**Fix.** The cause is `WriterLost`, and is documented as covering this. The message tells the three cases apart, and so does `status`, which counts lost writers and grants that are set aside. The core keeps its three errors.
+
+**What the outside recorder still rejects.** It allows that error only if the cut-off sharer reads bytes afterwards. In both seeds it did: its node was deaf, so its claim arrived and the grant did not.
+If the grant arrives and only its confirmation is lost, or the sharer dies in the read, the recorder wants a clean end. The table says why there is none. That takes a fault within one round trip of a read, or a deaf node that then dies.
+
+**The checks.** A history records all three as `WriterLost`, and the audit allows that after a blow to a writer or to a sharer.
 Its checker gave a false alarm on the run without the grant, where the holder gives the sharer up a moment before that one's own node refuses the read. It now counts such a read too.
 
-**Tests.** `endings::an_unconfirmed_read_is_reported_as_skipped_and_no_writer_as_lost` plays both runs. `asynchronous::a_lost_sharer_leaves_bytes_to_recover` wants the cause on real nodes.
+**Tests.** `endings::an_unconfirmed_read_is_reported_as_skipped_and_no_writer_as_lost` plays both runs. `asynchronous::a_lost_sharer_leaves_bytes_to_recover` wants the cause and the message on real nodes.

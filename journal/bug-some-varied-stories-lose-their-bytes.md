@@ -1,6 +1,6 @@
 # Some varied stories ended with `Lost` in place of their saved bytes
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** Of 100,000 varied stories from 81000000 on, 23 failed at `5be43909`: every reader got `Lost`, and 5 to 8 saved words were read by nobody. With the first two causes below removed,
 three of the next 100,000 failed, each in a way of its own.
@@ -27,3 +27,26 @@ The seeds are those of the commits at which they were found.
 Every write that was saved before the first fault is owed, and every saved write if no reader has gone.
 
 At 4021da40, 100,000 fresh varied stories, from 93000000, all passed. Of 20,000 more, from 917000000 and shortly before `3940ed2f`, one failed: the last in the table. With its cure, 20,000 from 918000000 passed.
+
+## The stories from 930000000
+
+Of 25,000 of each of the four kinds, one lost bytes, and five had an error with no fault. In those five, frames had been held up for minutes.
+
+| cause | cure |
+| --- | --- |
+| A reading end lay in a message whose process was in doubt. The message was readdressed to a term that never began, and a straggler's address is not corrected. Its carrier found the holder, but its receiver preferred the higher rank, knew no other node, and ended. The holder took the seat for attached, so it never asked (930013915). | A later keeper remembers the node that the earlier one named. |
+| A poll waited for a node that was only slow. That counted as an arbiter's outage, so the stream refused calls, and a write ended as unknown (930004516, 930012661, 930013041, 930015367). | A poll is late only if it waits for a node that is out of touch. |
+| A standby that lost to its holder left a tombstone with the next term. The holder had swapped away within its own, and answered that nobody needed the tombstone. A reader that still named that node became a straggler (930016475). | It answers with its own tombstone's floor. |
+
+Tests: `stories_that_have_failed_pass`, which a change to the mesh can give other runs; and for the first, `an_end_whose_message_has_a_guessed_address_still_knows_its_carriers_holder`.
+
+Of the next 100,000, from 931000000, three failed:
+
+| cause | cure |
+| --- | --- |
+| One node of four was drained, and one had been paused since before the holder's started. So the holder took the cluster for one of two, went on alone in a cut, and died (931017090). | Drained nodes count while they are on the roster. |
+| A reader waited at an outbid holder, whose verdict was forgotten. The nominee lay dormant and never bid, so the reader was refused for ever, beside a salvage of its bytes (931014687). | A dormant nominee bids once that holder's node answers. |
+| Three copies outbid each other for 12 s under changing cuts, and two nominees took the same term (931004065). A nominee answers no call before its final win, but the simulator stops there, so what follows is not known. | **None.** To tell two nominations on one node apart by their tickets only moved the clash to another pair. Each copy counts terms from the verdicts that it happens to hear; a verdict would have to carry its term. `no_two_nominees_take_the_same_term` is expected to fail. |
+
+With the two cures, 20,000 stories from 932000000 passed.
+So did 100,000 from 944000000, at `97231865`.

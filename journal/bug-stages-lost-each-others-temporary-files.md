@@ -60,7 +60,25 @@ A 32-bit program without large-file support cannot `stat` that directory itself,
   A program that it starts shares the directory, and its files look the same. So only a name that is sought and never made is held against the caller's.
 - *A process that outlives `run`.* It keeps the stage's directory, and no status is left to fail. To fail its calls would break every such process that spills.
 
-**Open.** A detached job has no caller to watch the directory, so it is judged only by what that held at its start.
+**Detached jobs.** A job has no caller to watch the directory. It was judged by what that held at its start, and so missed a name or a lock that was made later. Only the last two of these were built.
 
-**Test.** In `crates/cli/tests/programs`: `temporary::`, `idioms.txt`, `habits::a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line` and the test after it,
+- *Always the caller's directory.* Unless that is shared, every stage would stay on the machine that a job is meant to outlive.
+- *Leave a watcher on the caller's machine.* While that is cut off the job must fail or miss names, so its status would depend on whether a laptop stayed open.
+- *Tell a random name by the call that makes it.* `mkdir -m 700 lock` is the call of `mkdtemp`, and `mkdir lock` that of Rust's `tempdir`.
+- *Allow only the names of ten known templates,* such as `sortXXXXXX`. That is 2592cb60. It failed every job that used Python's `tempfile` or a template of its own, which was worse than the fault.
+- *Allow a name that the stage makes and removes itself, unless it cannot be random.* Chosen. A job fails for a listing, for a name that it only looks for, for a short name, and for one such as `backup.lock`.
+
+**Files of a process that still runs.** `seq 2000000 | tee >(sort -r >sorted) | wc -l` gave 125, since `sort` still had its temporary file when `tee` exited.
+
+- *Overlook the files while any process runs, or those that are open.* A daemon's log would be lost in silence. Not built.
+- *Wait for the last process.* A daemon would keep `run` from returning. Not built.
+- *Wait only where the line would fail, for 10 seconds at most, and then look again.* Chosen. A slower `sort` still gives 125. So does one whose stage's first process has failed,
+  since the node must hear of a failure before it ends the outputs. A job still fails if the files are under 1 MiB, as nothing waits for those.
+
+The limit of 1 MiB is on the archive, with its headers, so 5,000 empty files exceed it.
+
+**Open.** Six random characters can spell any word, so a lock called `backup` looks like the work of `mkdtemp`. A job that makes and removes such a name misses one that its caller makes later.
+The name is still compared with the caller's at the start, and with the other stages'.
+
+**Test.** In `crates/cli/tests/programs`: `temporary::`, `jobs::a_job_fails_for_a_name_or_a_lock_that_its_caller_makes_later`, `idioms.txt`, `habits::a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line` and the test after it,
 `files::a_line_that_may_have_meant_the_callers_tmpdir_fails_and_harms_nothing` and `files::a_line_that_names_a_temporary_file_of_its_callers_stays_with_that`.

@@ -17,3 +17,11 @@ The tests' sandbox starts every command with all signals at their default action
 **Tests.** The four pass with SIGINT ignored. Each of the six things that `nothing_piles_up` counts was made to leak in the daemon, and the test named it.
 
 **Cost.** None.
+
+## Two tests of `ways::` looked at the wrong thing
+
+`a_program_with_a_connection_runs_while_its_twin_is_built` failed 23 of 96 runs on busy cores, counting 109 MB for a heap of 50. That looked like a postponed move, but traces of 48 runs, 15 of them failures, showed one copy in each.
+The test read the source daemon's `rchar`, to which the kernel adds that of a child once it is reaped, here the old warden. It now counts the bytes on its own network's loopback, with the same limits.
+
+`a_program_runs_while_its_twin_is_built_and_moves_by_criu_if_that_dies` failed once with its twin unharmed. It took any process of the machine with the program's innermost pid for the twin, so it must have killed another test's.
+It now also requires the program's network.

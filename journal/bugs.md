@@ -8,11 +8,10 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
-- [A standby without readers outbids the one that has them all](bug-a-standby-without-readers-outbids-one-with-them.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
-- [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
+- [A drain waits for the arbiter, or for a dead node](bug-drains-that-wait-for-others.md)
 - [Some fixed seeds fail on channels](bug-fixed-seeds-fail-on-channels.md)
 - [New names wait for a lease after the arbiter has forgotten](bug-new-names-wait-for-a-lease.md)
 - [`receive` returns more of a byte stream than was asked for](bug-receive-returns-more-than-was-asked.md)
@@ -20,6 +19,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 
 ## Partly fixed
 
+- [The probes of a crowd buried a slow machine](bug-a-crowd-buried-a-slow-machine.md)
 - [A few nodes flooded a narrow network with a deep queue](bug-a-few-nodes-flooded-a-narrow-network.md)
 - [Under `ulimit -f` a stage's output was repeated](bug-a-limit-on-file-size-repeated-output.md)
 - [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
@@ -40,8 +40,10 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
+- [Some varied stories ended with `Lost` in place of their saved bytes](bug-some-varied-stories-lose-their-bytes.md)
 - [Stages lost each other's temporary files](bug-stages-lost-each-others-temporary-files.md)
 - [Suspicion fed the overload, and living nodes were given up](bug-suspicion-fed-the-overload.md)
+- [The raw clock jumped for programs that the library does not reach](bug-the-raw-clock-jumped.md)
 
 ## Fixed
 
@@ -154,6 +156,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A standby freed the name of a FIFO that lived on](bug-a-standby-frees-the-name-of-a-living-fifo.md)
 - [A second standby that lost an election during a renewal dropped its copy](bug-a-standby-that-loses-during-a-renewal-goes.md)
 - [A standby that had missed a swap made a salvage of a living stream](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md)
+- [A standby without readers outbids the one that has them all](bug-a-standby-without-readers-outbids-one-with-them.md)
+- [A starting job held up a drain](bug-a-starting-job-held-up-a-drain.md)
 - [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
 - [A starved heartbeat thread lost living peers](bug-a-starved-heartbeat-thread-lost-living-peers.md)
 - [A starved node loses an end that has moved](bug-a-starved-node-loses-a-moved-end.md)
@@ -172,6 +176,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A target that gave way never ran the process, and a drain said "safe"](bug-a-target-that-gave-way-never-ran.md)
 - [On tokio, a refused `send` could never be made again, and a saved one could fail](bug-a-tokio-send-shared-the-fate-of-other-writes.md)
 - [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
+- [A wait got the registers of an earlier one](bug-a-wait-got-an-earlier-ones-registers.md)
 - [A `run` that waits after a drain heeds neither signals nor losses](bug-a-waiting-run-heeds-nothing.md)
 - [A holder that wakes gives up the ends that wait at its standby](bug-a-waking-holder-gives-up-ends-that-wait-at-its-standby.md)
 - [A holder that woke refused calls for an outage that was over](bug-a-waking-holder-refuses-for-an-old-outage.md)
@@ -288,11 +293,11 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [`run` gave up a stand-in whose name had lapsed](bug-run-gave-up-a-stand-in-whose-name-had-lapsed.md)
 - [`run` waits in silence on a node that reaches no other](bug-run-waits-in-silence-on-an-isolated-node.md)
 - [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
+- [Sharers were cut off for ever from a stream that had ended](bug-sharers-were-cut-off-from-a-stream-that-had-ended.md)
 - [The side that could not serve won the election](bug-side-that-cannot-serve-wins.md)
 - [A `SIGCONT` made a moving program act twice, and gave its user root's file](bug-sigcont-woke-a-moving-program.md)
 - [A signal that comes as a Python read returns loses its bytes](bug-signal-as-a-read-returns-loses-its-bytes.md)
 - [Six planted bugs escaped their scenarios](bug-six-planted-bugs-escaped.md)
-- [Some varied stories ended with `Lost` in place of their saved bytes](bug-some-varied-stories-lose-their-bytes.md)
 - [A stage's buffers took 16 MiB that no quota counted](bug-stage-buffers-passed-the-quota.md)
 - [A stage could trace a tool that had the node's terminal, and CRIU could trace root's init](bug-stage-could-trace-the-nodes-helpers.md)
 - [Stages tore the records of a FIFO](bug-stages-tore-the-records-of-a-fifo.md)
@@ -314,6 +319,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The watchdog aborted a node that was only starved](bug-watchdog-aborted-a-starved-node.md)
 - [What a stage left running was killed](bug-what-a-stage-left-running-was-killed.md)
 
-## No defect
+## Other
 
 - [Moves are slow to end after a wrong MTU has healed](bug-slow-moves-after-a-wrong-mtu-heals.md)

@@ -10,7 +10,7 @@ and tombstones; and a commit that its target has not confirmed. Killing the node
   pick this one next are all of them.
 - *Leave the roster.* No new state, but a node that is out of the roster cannot keep a name, and its peers rightly go on using it: it may only be cut off.
 - **A duty in the roster.** Placement already follows the roster, so mirrors, desks and shards need one more sort key each. One message is new, `Retire`.
-  The price is that a drain cannot end while the arbiter is down. It could not anyway, with names to hand over.
+  The price was that a drain could not end while the arbiter was down, until [the node told the others itself](bug-drains-that-wait-for-others.md).
 
 Only the last was built. The node decides that it is drained from what it *has*, never from what it has asked of others, and then refuses offers. So a stale
 roster can delay a drain, and cannot make its answer wrong.

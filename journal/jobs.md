@@ -61,10 +61,88 @@ Without a verdict an empty stream ends, as a stage's socket mostly is, but one t
 
 A keeper that was given up can lose an output that its peer still has. So losses are ranked: stdout, then stderr, then reports. The worse one bids later, and gives way if it has won nonetheless.
 No test stages two keepers that have both lost something, but not the same. Nor does one stage a winner that has read on before it gives way; only the arithmetic of that has a test.
-If one keeper has lost only stdout and the other only stderr, what was still in the stream of stderr is lost.
+If one keeper has lost only stdout and the other only stderr, what was still in the stream of stderr is lost. The next section replaces this design.
 
 The tests of a keeper that was given up failed in about a quarter of their runs. We infer that its node was then also the standby of the job's streams, which is the open fault of a cut without the arbiter.
 They now move that keeper off the standbys first, and 20 of 20 runs of the keepers' tests passed.
+
+## Keepers pool their streams, in place of ranking their losses
+
+Three faults had one cause: a lone keeper took its old peer for dead. So of two with different losses one exited with a stream that the other needed; one that had been given up called a running job lost
+after its head start of 15 s; and one that woke after `jobs remove` won the next term, and listed the job again.
+
+| | |
+| --- | --- |
+| A longer head start, or finer ranks | No time is long enough, and no order serves two keepers that each have what the other lacks. Not built. |
+| A keeper with a loss never bids | Its saved output would have one copy, and no reader, for as long as its peer is away. Not built. |
+| Any keeper may win, and the loser passes it the descriptors that it lacks | Chosen. The ranks, the head start and the slowed reading are gone. |
+
+The loser's descriptor fits because a lone keeper reads no further, so the stream still has all that the winner lacks. The loser's last chunk goes along, in case the stream has ended for both.
+A keeper that was given up still reads saved bytes, so at its quota it may not have met its loss yet. Each therefore waits for a loss on every stream, and asks for any that shows one.
+
+The pair lists the keepers that it has replaced. One leaves the list when it has handed over, when its node has restarted or is declared dead, or when a command finds that it was killed.
+While the list has any, a stream that both have lost is in doubt, and the job is `unreachable`. The end of a lease is no proof, since that is just what befalls a node that lacks only the arbiter.
+
+For a removal, to refuse it while the list has any would have been simpler. But then one dead node would keep jobs and their quotas until an operator came. So the keepers drop all else and stay as a tombstone.
+A keeper that wakes believes for a moment that it has a peer. So it now greets a command only after a round trip with that.
+The first form left a tombstone whenever the second keeper had gone to the caller's node and that was killed, which an old test caught. Keepers now avoid the caller's machine, as stages do.
+
+Different losses of two keepers are tested only on `Source`, since we found no cut that stages them. Real nodes test the handover of all streams, the doubt and the tombstone.
+
+## A job failed where it should have waited
+
+Without a verdict, limit C ends an empty shared stream, and gives up a write that has been sent. That suits a caller, who is owed an answer in 5 s. But a job's streams are shared only because it has two keepers,
+and are mostly empty. So a cut of one keeper during an outage of the arbiter killed stages that had no fault.
+
+| | |
+| --- | --- |
+| Stages write to each keeper apart, or connect again | Each write would need a number, and the keepers an order for the stages' stderr. A stage that is cut off could not know whether it has been called lost. Not built. |
+| Keepers leave one byte unread | It does nothing for a sent write, and a stream that is never empty has no end. Not built. |
+| A stream can be made *patient* | Chosen. A flag in the ledger makes it take the paths of a stream with saved bytes, so the failover has no new state. Its writers are told not to give up. |
+
+A scenario tries a pause, a cut, a crash and a loss of power of either copy, and both orders of healing. At first 6 of its 128 cases failed, for an older fault: a holder that was back dismissed its standby at once,
+which then answered the writer that had waited there with `Gone`. A parked frame now remembers its holder.
+Then 8 of 1,600 cases failed. In each the arbiter came back while a copy was still cut off from all nodes but not from the arbiter. In the two that we traced, that copy won a round.
+That is open, and `patient::a_sent_write_outlasts_a_cut_of_a_standby_that_has_the_arbiter_back_first` shows it.
+
+A job's commands and its new copy still wait for the arbiter. Two keepers that are cut apart look dead to each other, and if both went on, each would free bytes that the other needs.
+
+## The audit of these changes
+
+Eight of the `jobs-` plots first found that 3 removals among 130 jobs called the job unknown: its keepers had exited before their answer went out. `jobs remove` now asks whether the job exists beforehand.
+With that fixed, all 24 plots passed, with seed 508, in the dev profile, on three cores of a machine whose load was 140 to 240. They ran 420 jobs.
+The test of the tombstone also showed that a command could join a paused node of its machine, and wait there. It now takes one that has just answered.
+
+## A forgotten verdict lost saved bytes
+
+In the audit's plot `jobs-arbiter-restart`, with seed 604, the only standby of a job's streams lost power, and two of the arbiter's members restarted 0.2 s later.
+By limit C the streams failed with `Lost`, and their saved bytes went into a salvage. The keepers closed them, so `attach` gave 436,990 of 441,086 saved bytes. It also said that the stages were lost on their nodes, which were well.
+
+| | |
+| --- | --- |
+| Keepers call `Recover` | Its bytes have no offset, and include copies of unconfirmed reads, so a keeper cannot tell which it has. Not built. |
+| `Recover` also gives the offset | It gives each byte to one reader. The keepers would have to exchange bytes, which would have one copy meanwhile. Not built. |
+| A patient stream's salvage serves `ReadAt` | Chosen. Its writes keep their offsets, a read frees nothing, and one past the last byte fails with `Lost`. |
+
+Limit C forbids a read because it might repeat a byte, which a read by offset cannot. So both keepers read on as before, and no message has a new form. Other streams are untouched.
+A stage whose reports end in `Lost` is now said to have lost its stream to the keepers, and not its node.
+
+`saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets` stages the fault on real nodes, with a job at its quota, and lacked 253,952 bytes before this. A scenario in `patient` kills either copy, with readers at different offsets inside a write.
+
+## Open: a sound stage loses its stream when a cut heals
+
+`a_job_waits_while_a_keeper_is_cut_off_and_the_arbiter_is_down` failed once in CI and in 1 of 24 more runs: `attach` said that the stage was lost on a node that had no fault. With traces, 2 of 20 runs at once on three cores failed so.
+In both, the stage's *write* of a report failed with `Lost`, which `ClientLine` takes for a hang-up, so it killed its program. Our first guess, a race in the keepers' handover, was wrong for those two: the stage was dead before any handover, and the keeper that had not been cut off won.
+In the two untraced failures the other keeper won, so they may have a second cause.
+
+We infer that the holder which was cut off evicted the stage's writers, where it should have spared them (`evict_with` and `ask_spared` in `inbox/whereabouts.rs`). The core was not traced.
+In CI's run and both traced ones the streams stopped waiting before the arbiter served again, so this is not the lost round described above. A stage cannot get a lost writer back, so the fix belongs in the core.
+
+One more of those 20 runs failed otherwise, and was not explained. The stage reported its exit, but only one keeper met the end of its socket, and `jobs cancel` gave up, saying that last writes wait for a reader.
+
+**The cause, found later.** The simulator lost the writer in 1 of 400 such healings. The holder heard from the standby's *node* before the standby itself had spoken, so it was no longer parted from it, and evicted the seats that it had spared
+before anything had asked them back. A patient stream now asks them once more. Other streams do not, since that would put their errors off.
+After that, 3,200 seeds of `patient::an_idle_writer_outlasts_a_cut_of_the_holder_while_the_arbiter_is_down` passed, and so did 48 runs of the test on real nodes.
 
 ## Costs
 

@@ -39,6 +39,9 @@ What is left is a chain of wake-ups, injected calls for the processor time on bo
   program's output differed once, but CRIU's emptying of a pipe without a reader could explain that too.
 - **Times do not show whether a file in `$TMPDIR` has changed,** since a write through a mapping sets none. Pieces are compared by digest. A large file is skipped only if inotify has reported nothing and it was
   neither mapped nor open for writing at both rounds. So one that is being appended to is read whole in the last stop. This replaced `tar` for CRIU's way too.
+- **A frozen stage can make no anchor.** One that had made a connection was frozen once to find that out, and its second try built a new twin while it was held. Now a stage with sockets is held once more
+  after its rounds, and stays held from there if it needs an anchor. That costs other stages with sockets one more short stop.
+- **A file's size is no proof that it is the same.** Comparing sizes sent half of all moves by CRIU while others appended to a stage's log. A file may now have grown. Shared files are compared by inode, and copies by digest.
 
 ## Writes that meet a move
 
@@ -46,7 +49,7 @@ The aim was a p99 of 5 ms, from when a write is due until it is read. It was mis
 No freeze in them took more than 37. The fourth ran beside 24 other programs that moved without rest, and the fifth on two cores.
 
 In the fifth, a warden that was blocked in the kernel was most often in `perf_event_open`, while another closed the machine's last event on the witness's tracepoint and waited for a grace period.
-A program that needs its warden just then waits too. Keeping that tracepoint registered between moves has not been tried.
+A program that needs its warden just then waits too. Now a child of the warden opens the first event and closes the last. Keeping the tracepoint on between moves would cost every system call on the machine 0.1 µs.
 
 In `scripts/real-programs`, 191 of 205 moves went by a twin. The others were of `multiprocessing` (7), of `ffmpeg` with locked memory (6), and of a JVM that had a cgroup's file open.
 Nine jobs gave bash's output, though `cargo` and the JVM moved fewer than three times. The run was ended before `xz`, `sort`, SQLite and Node.js had finished, and left NumPy out.
@@ -58,5 +61,4 @@ was lost only with the node that had it.
 
 ## Not done
 
-- A stage that has made a connection on its node is frozen once to find that out, and its second try builds a new twin while it is held.
 - A stage with sockets that lead to itself goes by CRIU, since those are made by a child that borrows the program's pid.

@@ -28,7 +28,7 @@ The changes since cded3b4c have [a reading of their own](#the-changes-since-cded
 | --- | --- |
 | The lab's cut of TCP stops links of datagrams too; its wrong MTU is 1,000 bytes, not 1,400 | Accepted, as the old ones would cut nothing. An error is now owed from 600 bytes on. An MTU of 1,400 has one test, and no campaign. |
 | The audit's filters | **They had not followed; fixed.** They cut no link of datagrams. Its wrong MTU dropped nothing even on TCP, as it first set the MTU to its own limit. One round of each of the four plots now passes. |
-| The audit's aim at a large seal | **Open.** `bytes_unread` asks about TCP, so on datagrams a fault may strike before the seal has left. |
+| The audit's aim at a large seal | It asked only about TCP, so on datagrams a fault could strike before the seal had left. One of 660 KB then passed for a lost process. Mended since: it counts the source's full packets. |
 | The lab's wire has a high priority | Accepted. It now adds the delay that it records. |
 | A simulated query ends a second after it was asked | Accepted. The real client waits 1.1 s. |
 | Simulated lifelines send what has waited at once | Accepted, as TCP does. |
@@ -209,3 +209,54 @@ All were judged by reading. None was by the author of the change.
 | `timer_getoverrun` cannot be kept | Accepted only for static programs. The preloaded library could keep it, as it does clocks. |
 
 Standbys wait for their turn again in two new scenarios of `resting::`. Both fail if a tick wakes all resting standbys. No scenario of that file fails if a holder's *loss* wakes them all.
+
+## The changes since 9078b33a
+
+None was judged by its author. All is by reading, unless it says what was run. No checker was found looser.
+
+### Arguments that no fix exists
+
+| remainder | verdict |
+| --- | --- |
+| [A kill from outside loses held output](larger-writes-from-stdio.md) | **Not accepted.** To join nothing would fix it, and a buffer that the node shares would narrow it. No saved write is lost, but it is a price of speed: 037995ff doubled it, and 4726fbd7 brought it to Python and `sort`. |
+| [A reading of a clock that a signal interrupts](bug-the-raw-clock-jumped.md) | **Not accepted; fixed** in 507edf46, which finds the signal's frame on the stack. What that search misses is accepted, as only one of all memory would find it. |
+| The raw clock of a program that is started after a move | Accepted. It never jumps for that program. |
+| [A job's lock that could be a random name](bug-stages-lost-each-others-temporary-files.md) | Accepted. The two look alike, and the sound rule was built and failed ordinary jobs. `backup2.lock` and `BACKUP.LOCK` pass for random too. |
+| [An editor's save, a target without prerequisites, an unheard fragment](bug-a-recipe-outlives-the-deletion-of-its-target.md) | Accepted. Each has two runs that look alike and want opposite results. They stay wrong answers, of which stderr tells. |
+| [A merge beyond `shared-budget`](bug-a-new-copy-took-too-long.md) | Accepted that it cannot be let through. **Not accepted** that it must wait in silence: the held write's reader is waiting, and overload allows a refusal, as at `quota-memory`. |
+| [Drains that wait for a dead node](bug-drains-that-wait-for-others.md) | Accepted. A paused node looks the same, and `drain` names it. |
+| [Marks that a move which was called off has left](bug-mremap-left-pages-marked-as-unwritten.md) | **Not accepted.** The first round could remove them in a stop too. |
+| [A system call on a small stack](trying-to-break-joined-output-and-upgrades.md) | **Not accepted,** and its entry names a fix. ff055edf narrows it, and its tests are stricter. |
+| [What the census assumes](bug-sharers-were-cut-off-from-a-stream-that-had-ended.md) | Accepted only as a known issue. It is very remote, but where it fails, a sharer gets `Lost` while silent copies have its saved bytes. |
+
+### Limits, checkers and tests
+
+| change | verdict |
+| --- | --- |
+| Under limit C a job's streams wait even when empty, and so do their sent writes | Accepted, as that limit is a wait. But it allows none in silence for over 5 s, and on real nodes [the commands were often silent for longer](audit-of-the-promises.md#what-a-waiting-job-says). The sentence has since left the guarantees. |
+| Limit J ends with a census; two of its tests keep a third machine off | Accepted. The limit is narrower, and `census::` has the old stagings, with `Lost`. |
+| `WriterLost` in place of `Skipped` | Accepted. The rule for `WriterLost` is unchanged. The audit cannot tell a lost writer from a lost sharer, and one test reads the message. |
+| Either keeper may survive in three tests of jobs | Accepted. The cuts are the same, and all output is still wanted. Four tests now want success too. |
+| `a_job_is_called_lost_only_once_its_missing_keeper_is_known_to_be_dead` takes a whole job or a loss | Accepted, as each must agree with the listing. It would pass if the loss never came about. |
+| Both `saved_output_outlives_` tests want success | Stricter, and **narrower:** a job can still fail in such a cut, and only the audit checks its output then. |
+| A drain's test loses the word to one node; another ends by `declare-dead` | Accepted. `a_drain_that_waits_for_a_dead_target_ends_when_that_restarts` still has the restart. |
+| `vanish` prints how much was written; a blocked write may be the library's thread's | Accepted. Held bytes still show, and the raw exit has a test of its own. |
+| Seed 3621 is no longer pinned; the test of layers covers `inbox/` | Stricter. |
+| A twin checks its own files (6d2ce7a0) | Accepted. It compares the same identities, and sets the rest by checked calls. The test of a replaced file goes only by CRIU, so this check has none. |
+| A trial goes on when a small frame crosses (5b33e95d) | Accepted. A padded round must still fail after that frame. |
+| Keys are expanded when used (eab3cf2d) | Accepted. The cache is found by the whole key, and the nonces are as before. |
+| Two plants are left out of records that have no place for them | Accepted. Both were still caught in a run of ordinary plots. |
+| The plots of upgrades | **Too loose; tightened.** With one binary they passed if nothing was restarted. They have no fault, no program that cannot move, and no door but a service's. |
+| A late reader of a job begins after the stop if 14 MiB are unread (6b0d07d0) | Accepted. A job at its quota must wait, and the output is judged as before. |
+| The audit counts a seal's packets (4d08c124) | Accepted. Other traffic counts too, and could excuse a source's crash, but in five rounds it never did. |
+| The simulator's last readers wait for a grant (93607e2a) | Accepted. They read more, and no rule changes. |
+| Seed 3000000609 is pinned | Accepted only as an open bug. |
+| Two tests of `ways::` look at their own network (c9f7ec67) | Accepted. Each test has a network to itself, and a second copy of the heap would still exceed the limit. |
+| A lost job must say that its keepers lost the stream (f1e299c3) | Accepted. It still wants an explicit loss, and the stage's node is alive. |
+| The audit's `stdio-` plots let a failed pipeline end in part of a burst | Accepted, after 18 made-up outputs. The part must be an exact prefix, and does not count as delivered. |
+| The target of a quickly refused move excuses no job's failure (2559fd39) | Stricter. A move can be in doubt after 1 s, so one that is refused within 1.5 s could give a false alarm. |
+| A job's spared writers are asked once more (fb5da244) | Accepted. A second loss evicts them as before, and it only adds a test. |
+| b0173fc4's scenarios; 9d9b6542's new one | Accepted. The first is the `CutOff` above, with the same deadline and then `Lost`. The second only adds a test. |
+| SECURITY.md's sentences in dc7feb76, 10a0ea42 and 9d9b6542 | Accepted. They name the twin, `ring` and `EDQUOT`, and take no promise back. |
+
+Each switch that is off by default says what it gains, why it is off, when to turn it on, and where its entry is. Most say that the gain was not measured.

@@ -44,8 +44,8 @@ environment as a number, which would have cut the largest environment to about a
 
 ## Measured
 
-[docs/services.md](../docs/services.md#speed) has the figures. Behind a door nginx reaches 0.26, 0.35 and 0.27 of its direct rate, where the aim is half. Its p99 at a move a second is 144 to 211 ms,
-where the aim is 10: a connection stays with its worker, and so waits out CRIU's whole freeze. Neither has been worked on.
+At `dcd15e74`, nginx behind a door reached 0.26, 0.35 and 0.27 of its direct rate, where the aim is half. Its p99 at a move a second was 144 to 211 ms,
+where the aim is 10: a connection stays with its worker, and so waited out CRIU's whole freeze. [speed-behind-a-door.md](speed-behind-a-door.md) has the work on both.
 
 The first run showed that an ordinary user's nginx moved only once, since its shared page came back from CRIU as a memfd. That was mended in `bb499eee`.
 

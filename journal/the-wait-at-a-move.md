@@ -31,7 +31,7 @@ Two hops would do only without the commit, which [can lose a process](seal-and-c
 The source seals at once, and a target that cannot restore the process yields, as it does when it refuses a seal. The streams stand still meanwhile and a kill must wait, so no user's program may choose how long that takes.
 So far only the bench's simulated processes use it, and no real program.
 
-**On one machine it gained nothing that can be told from noise:** the headline was 2.22 ms without it and 2.47 with it, and the median freeze 1.17 and 1.07. Why 256 KiB took longer was not found.
+**On one machine it gained nothing that can be told from noise:** the headline was 2.22 ms without it and 2.47 with it, and the median freeze 1.17 and 1.07. 256 KiB took longer because [the state went twice](crowds-and-wake-ups.md), which spoils these figures.
 It is kept for the round trip that it saves between real machines, which was not measured.
 
 It was first the default for every kind of program inside the node. A test's program that blocks in its restore then held its source's stop up, so a kind must now ask for it.
@@ -54,7 +54,7 @@ A state was one frame, which the node's one thread copied, hashed and freed whol
 On `large-states.toml` small writes waited **0.51 ms** at the 99th percentile, and 1.24 if they met a move. That tree had measured 239 ms before its own change; it was not measured again here.
 A tunnel is not resumed. If it breaks, the move is refused whole, as one whose target fell silent.
 
-## Crowds: missed
+## Crowds
 
 | p99 of writes that meet a move, ms | measured | wanted |
 | --- | --: | --: |
@@ -66,4 +66,4 @@ The likely cause is first contacts: most targets must shake hands with the one h
 
 In `storm.toml` a collector of 50 writers takes 1.4 ms from prepared to running, where a relay takes 0.3. Its target tells each writer's node that it is prepared, and its source then tells each again, a system call at a time.
 
-Four ideas are neither measured nor in the tree: to hold moves back while the machine's run queue is full, to rest between hellos, to tell waiting writers first, and to read the socket in the middle of a long round of sends.
+[crowds-and-wake-ups.md](crowds-and-wake-ups.md) traces both, and has what was done.

@@ -34,3 +34,5 @@ So `Lost` could come in place of saved bytes, and the sharers get `CutOff` until
 abdicated, which needs no verdict. Nor would the word of every node on the roster, because a paused one drops off it.
 
 Tests: `stranded::a_straggler_finds_out_that_its_stream_has_gone_on_beyond_a_dead_node`, and `sharers_are_cut_off_until_the_standby_that_their_holder_gave_way_to_is_declared_dead`.
+
+The second case has since been [ended by a census](bug-sharers-were-cut-off-from-a-stream-that-had-ended.md), which does account for paused nodes.

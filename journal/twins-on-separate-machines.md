@@ -4,7 +4,7 @@
 their device and inode numbers and their page cache, and a dead node's connections are always closed for it. Do moves still give bash's output, and still go by twin,
 when none of that holds? And is a machine that falls silent in mid-move reported within 5 s? Four machines are the fewest that leave a caller, a source, a target and a survivor.
 
-Status: two bugs were fixed. Four things are [open](#open).
+Status: two bugs were fixed. The rest is [open](#open).
 
 The machines were VMs of 4 cores (AMD EPYC, Linux 7.3), joined by tunnels with a round trip of 2 ms and about 77 MB/s. Each ran a node, and three a member of the arbiter.
 No path was shared. The builds were for release, without LTO, from just before `54d37f33` up to the throttle of `8b8bea7c`. Each figure is from one run.
@@ -55,6 +55,7 @@ A job outlived its caller's machine. The services were back 14 s after all four 
 | **Carry the raw clock's lead, and let the preloaded library show it** | Chosen. It went back in none of 30 moves. |
 
 These were compared by reasoning. One kernel cannot show the fault, so `preload::tests::a_program_sees_the_raw_clock_of_the_machine_that_it_came_from` covers only the library's half.
+Programs that the library does not reach came [later](bug-the-raw-clock-jumped.md).
 
 ## `balance` left a machine idle
 
@@ -62,12 +63,16 @@ Fourteen busy stages settled at 6, 5, 3 and 0, twice. The first guess was that c
 and nor has a keeper or an anchor. They were never measured, and so counted as a busy core for ever, in the placement of stages too. Now they are measured, as using nothing.
 `balancing::idle_workers_are_not_taken_for_load` failed before that and passes after. The fix has not run on separate machines.
 
+## Slow links
+
+`move` said that the source "did not answer within 60s" when 750 MiB crossed at 100 Mbit/s, and the move then completed. Now it asks the source every 30 s whether it is there, and waits for as long as it is.
+A move of 67 s on a loopback of 17 Mbit/s showed that. It has no test, which would take a minute.
+
+The throttling of a hot heap was [changed again](twins.md#throttling).
+
 ## Open
 
 None of these has a test that is expected to fail.
 
-- The raw clock can still jump for a program that the library does not reach.
-- `move` says that the source "did not answer within 60s" when a copy takes longer, and the move then completes. That was 750 MiB at 100 Mbit/s.
-- A program that dirties its memory faster than the link carries it is throttled for longer than a plain copy would have frozen it.
 - Six removed jobs were listed again. Four had a keeper on a node that was cut off or paused, and three of those came back as failed after they had succeeded. Two were removed just after a loss of power;
   `ac3e7a54` came later, and was not run here.

@@ -53,8 +53,8 @@ have reached the pages of code, the last stop skips those, which took Python's s
 **Calls by `int 0x80`** have other numbers, and the tracepoint does not say so: a 32-bit `madvise` looks like `restart_syscall`. So the kernel drops only numbers that
 are harmless both ways. The rest are recorded with `rcx` and `rip`, which `syscall` leaves equal.
 
-**The last stop is given up** if it finds over 1,024 pages and twice what the last round left, three times at most. A program that keeps more than that written is
-held for 2 ms at a time while its pages are sent. That is no help to one that can write all its pages between the last round and the freeze: with 32 MiB
+**The last stop is given up** if it finds over 1,024 pages and twice what the last round left, three times at most. A program that keeps more than that written was at first
+held for 2 ms at a time while its pages were sent. That is no help to one that can write all its pages between the last round and the freeze: with 32 MiB
 rewritten in a loop, all 8,211 pages still went in the last stop.
 
 At first pages were also sent between two of those holds, and a round counted as a gain if it left three quarters. Between two machines at 70 MB/s one chunk takes
@@ -63,6 +63,20 @@ must halve what is due. That move then took 36 s in place of 52, and was throttl
 
 **Short time slices** (`sched_setattr`) for the wardens and the held threads were meant to spare them the wait for a busy processor. gzip's median freeze was 8.9
 and 10.1 ms without, and 9.2 and 11.9 ms with, on a crowded machine. They are in the commit "Ask for short time slices in a move's stops", and its revert.
+
+## Throttling
+
+Fixed holds let a program write whatever it could in each turn, however slow the link. And after a last stop had been given up, the rounds began again without throttling. Now each hold lasts until 16 pages have
+been sent for each page fault of the turn before, throttling stays on, and the surveys and the wait for the target's answer are inside holds.
+
+128 MiB with 3,000 random writes every 7 ms, on a loopback of 200 Mbit/s, whose plain copy takes 5.4 s by calculation. One run each, of a debug build on a busy machine:
+
+| | throttled | longest hold | freeze | held in all |
+| --- | --: | --: | --: | --: |
+| Holds of 2 ms | 5.3 s | 0.07 s | 3.9 s | 9.2 s |
+| **Holds by what was written** | 5.7 s | 1.9 s | 0.15 s | 5.9 s |
+
+No throttle can hold such a program for less than a plain copy does, since all its pages must cross while it hardly runs. A turn that lasts too long, as when the warden waits for a core, makes a long hold.
 
 ## Results
 
@@ -87,4 +101,4 @@ On its own clock a small Python saw a longest gap of 5.7 in the median move, and
   then fails with `EFAULT`. In the twin they are one. If the move is called off after the new one was written, they stay two. `realloc` never does this. To prevent
   it, the warden would have to hear each `mmap` before it returns. A seccomp filter cannot be added for the length of a move, and one that always reported
   `mmap` would let a signal fail that with `EINTR`. Tracing every call during the rounds has not been tried.
-- Shared memory without a name, deleted files and locked memory go by CRIU, as does any move between two builds of the kernel, whose vDSOs differ.
+- Shared memory without a name, deleted files and `mlockall(MCL_FUTURE)` go by CRIU, as does any move between two builds of the kernel, whose vDSOs differ.

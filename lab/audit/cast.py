@@ -28,6 +28,8 @@ _HOARDS, _PIPES_IN_A_HOARD = 4, 24
 
 
 class Cast:
+    pipeline_type = Pipeline
+
     def __init__(self, machines, record, dice, tag, floods):
         self._machines, self._record, self._dice = machines, record, dice
         #: Each actor's process, and the actors that cannot move.
@@ -40,7 +42,7 @@ class Cast:
         self.workers = []
         self.service = Service(machines, record, sorted(dice.sample(self._moorings, 2), key=NODES.index))
         homes = dice.sample(self._moorings, 3)
-        self.pipelines = [Pipeline(machines, record, *it) for it in enumerate(homes)]
+        self.pipelines = [self.pipeline_type(machines, record, *it) for it in enumerate(homes)]
         for pipeline in self.pipelines:
             pipeline.start()
         self.names = fifo, listener, mailbox, door = [

@@ -17,8 +17,8 @@ LONG = 6.5
 BRIEF = 1.2
 #: Where a move stands after each turn that its source and its target are given.
 PHASES = ("restored", "sealed", "prepared", "committed", "running")
-#: A source that has sent less than this to a stopped target is waiting neither for room nor for a word.
-_BYTES_A_TURN = 60_000
+#: A source that has sent fewer full packets to a stopped target is waiting neither for room nor for a word.
+_PACKETS_A_TURN = 3
 
 
 class Nemesis:
@@ -265,18 +265,19 @@ def _advance_moves(it, source, target, phase):
     it.record.lower_flag("gate")
     time.sleep(0.15)
     running, stopped = target, source
-    for turn in PHASES[1 : PHASES.index(phase) + 1]:
-        if turn == "prepared":
-            move["lags"] = not _finish_sealing(it, source, target)
-        running, stopped = stopped, running
-        _give_turn(it, running, stopped)
+    with it.machines.counting_full_packets(source, target) as sent:
+        for turn in PHASES[1 : PHASES.index(phase) + 1]:
+            if turn == "prepared":
+                move["lags"] = not _finish_sealing(it, source, target, sent)
+            running, stopped = stopped, running
+            _give_turn(it, running, stopped)
     return move, stopped
 
 
-def _finish_sealing(it, source, target):
+def _finish_sealing(it, source, target, sent):
     """A large seal crosses in several turns. Returns whether all of it has left the source."""
     for _ in range(5):
-        if it.machines.bytes_unread(source, target) < _BYTES_A_TURN:
+        if sent() < _PACKETS_A_TURN:
             return True
         _give_turn(it, target, source)
         _give_turn(it, source, target)

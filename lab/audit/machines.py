@@ -167,15 +167,19 @@ class Machines:
     def await_idle(self, node):
         wait_until(lambda: self._state(node) == "S", 0.2, 0.0005)
 
-    def bytes_unread(self, source, target):
-        """What the source has written to the target, and the target has not yet taken from its kernel."""
+    @contextlib.contextmanager
+    def counting_full_packets(self, source, target):
+        """Yields a function that says how many the source has sent to the target since it was last called."""
+        chain = self._add_chain("input", [])
+        match = f"ip saddr {ip(source)} ip daddr {ip(target)} meta length > 1400"
+        _nft(f"add counter ip audit {chain}; add rule ip audit {chain} {match} counter name {chain}")
 
-        def queued(column, local, peer):
-            command = ["ss", "--tcp", "--numeric", "--no-header", "src", ip(local), "dst", ip(peer)]
-            sockets = subprocess.run(command, check=True, capture_output=True, text=True).stdout
-            return sum(int(line.split()[column]) for line in sockets.splitlines())
+        def take():
+            words = subprocess.check_output(["nft", f"reset counter ip audit {chain}"], text=True).split()
+            return int(words[words.index("bytes") + 1]) // 1400
 
-        return queued(2, source, target) + queued(1, target, source)
+        yield take
+        self.heal(chain)
 
     def drop(self, pairs, only=None):
         """Drops packets from the first to the second of each pair of lists, all at once. Returns what to `heal`."""

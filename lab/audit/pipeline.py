@@ -3,6 +3,7 @@
 import os
 import subprocess
 import threading
+from typing import TextIO
 
 from .record import now
 
@@ -15,6 +16,13 @@ class Pipeline(threading.Thread):
         super().__init__(name=f"pipeline{number}", daemon=True)
         self._machines, self._record, self._node = machines, record, node
 
+    def first_stage(self) -> str:
+        return _COUNTER.format(self.name)
+
+    @staticmethod
+    def numbers_in(output: TextIO, status: int) -> str:
+        return output.read()
+
     def run(self):
         path, began = f"{self._record.directory}/{self.name}", now()
         self._record.add("pipeline", name=self.name, home=self._node, began=began)
@@ -25,7 +33,7 @@ class Pipeline(threading.Thread):
             "--churn",
             "1",
             "--verbose",
-            f"{_COUNTER.format(self.name)} | cat",
+            f"{self.first_stage()} | cat",
         ]
         environment = {"PATH": os.defpath, "DRIFTLINE_SOCKET": self._machines.client_socket(self._node)}
         with open(f"{path}.out", "w") as output:
@@ -39,8 +47,7 @@ class Pipeline(threading.Thread):
                 self._record.raise_flag(f"born-{self.name}")
         status = process.wait()
         with open(f"{path}.out") as output, open(f"{path}.saved") as saved:
-            self._record.add(
-                "pipeline", name=self.name, status=status, output=output.read(), saved=saved.read()
-            )
+            numbers = self.numbers_in(output, status)
+            self._record.add("pipeline", name=self.name, status=status, output=numbers, saved=saved.read())
         self._record.raise_flag(f"born-{self.name}")
         self._record.raise_flag(f"done-{self.name}")

@@ -350,6 +350,13 @@ def _recover_slowly(site):
     return call and late < site.played.over and site.change(call, t=late)
 
 
+def _is_only_word_of_a_worker(site, event):
+    """A new leader names each worker again, and would so undo the plant."""
+    if site.played.severe or event["name"] != "serve":
+        return False
+    return not any(") is on " in line for _, line in site.played.service.said)
+
+
 def _first(op, stream):
     return lambda site: site.calls(op, "OK", stream)[0]
 
@@ -414,7 +421,7 @@ _PLANTS = {
     "a stage that acts twice": ("two-places", _spoil_a_pipeline("saved", lambda it: "1\n" + it)),
     "a door that is shut without a fault": (
         "needless-error",
-        _spoil(_first("dial", None), outcome="ECONNREFUSED"),
+        lambda it: it.calls("dial", "OK", None) and _spoil(_first("dial", None), outcome="ECONNREFUSED")(it),
     ),
     "a wrong echo": ("corrupt", _spoil_event("visit", same=False)),
     "a short echo that ends well": ("false-end", _spoil_event("visit", _is_calm, got=0)),
@@ -429,7 +436,7 @@ _PLANTS = {
     ),
     "a worker that is not replaced": (
         "needless-error",
-        _spoil_event("said", lambda site, it: not site.played.severe and it["name"] == "serve", line=""),
+        _spoil_event("said", _is_only_word_of_a_worker, line=""),
     ),
     "a node far past its budget": (
         "over-budget",

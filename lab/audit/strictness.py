@@ -284,16 +284,6 @@ class Strictness(unittest.TestCase):
         s.call(other, "read", "WRITER_LOST", cells=4096)
 
     @caught
-    def test_bytes_are_said_to_be_skipped_though_only_a_writer_has_died(s, bug):
-        writer, other, victim = s.end("w", "n0", True), s.end("a", "n1"), s.end("b", "n2")
-        s.copies("n1", "n3")
-        s.read(victim, s.write(writer, 1))
-        s.suffer(6, dead=["n0" if bug else "n2"])
-        if not bug:
-            s.call(writer, "close", "OK")
-        s.call(other, "read", "SKIPPED", cells=4096)
-
-    @caught
     def test_the_bytes_of_a_refused_read_go_to_a_sharer_on_another_node(s, bug):
         taker = s.end("c", "n4" if bug else "n2")
         s.read(taker, s.overtake(s.end("w", "n0", True), s.end("a", "n1"), s.end("b", "n2")))

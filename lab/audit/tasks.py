@@ -115,7 +115,7 @@ class Read:
             return [Nap(), self] if outcome == _NO_VERDICT else [self]
         self.port.failed |= outcome not in ("OK", "END")
         if outcome != "OK":
-            self.endings += outcome not in ("WRITER_LOST", "SKIPPED")
+            self.endings += outcome != "WRITER_LOST"
             if outcome == "CUT_OFF" and self.count is None and 2 <= self.endings < 2 + _CUT_OFF_TRIES:
                 return [Nap(_CUT_OFF_PAUSE, until="stopping"), self]
             return [self] if self.endings < 2 and self.count is None else []

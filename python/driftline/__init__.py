@@ -10,7 +10,7 @@ A subclass of `Movable` can be moved. docs/client.md is the guide.
 """
 
 from ._endpoints import Listener, Status, Stream
-from ._errors import Cause, CutOff, Skipped, WriterLost, WriteUnknown
+from ._errors import Cause, CutOff, WriterLost, WriteUnknown
 from ._movable import Movable, run
 from ._node import Interest, Node, connect
 
@@ -21,7 +21,6 @@ __all__ = [
     "Listener",
     "Movable",
     "Node",
-    "Skipped",
     "Status",
     "Stream",
     "WriteUnknown",

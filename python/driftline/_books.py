@@ -395,6 +395,13 @@ class Lane:
             outputs.clear()
         self._abandon()
 
+    def report_failure(self) -> "_wire.Reply | None":
+        """The failure, for a caller. A cause that says to try again is given only once, since no try can succeed."""
+        failure = self.failure
+        if failure and failure.cause == Cause.ARBITER_UNAVAILABLE:
+            self.failure = failed(Cause.LOST, "an earlier write was refused, so the stream cannot go on without a gap")
+        return failure
+
     def _abandon(self, _=None):
         for slot in self.slots.values():
             for job, _ in slot.waiters:
@@ -439,7 +446,7 @@ class Lane:
             if output.is_ahead:
                 is_full = self._ahead_bytes > _AHEAD_BYTES_MAX or self._ahead_writes > _AHEAD_WRITES_MAX
                 gone = self.books.gone and failed(Cause.DISCONNECTED, self.books.gone)
-                refusal = self.failure or gone or (output.job.is_withdrawn and _CANCELLED)
+                refusal = self.report_failure() or gone or (output.job.is_withdrawn and _CANCELLED)
                 if is_full and not refusal:
                     return
                 output.job.finish(refusal or DONE)
@@ -470,9 +477,11 @@ class Lane:
             self.forfeits = False
             self.books.make(Kind.FORFEIT, (self.descriptor,))
         if ends and (self.failure or self.is_spoiled):
-            self.abort(job, self.failure or DONE)
+            self.abort(job, self.report_failure() or DONE)
+        elif self.failure and output.is_ahead:
+            self._conclude(output, self.failure)
         elif self.failure or (kind == Kind.WRITE and job.is_withdrawn and not output.is_ahead):
-            self._conclude(output, self.failure or _CANCELLED)
+            self._conclude(output, self.report_failure() or _CANCELLED)
         elif kind in (None, Kind.EXIT):
             job.finish(DONE)
         else:

@@ -168,7 +168,7 @@ class Bridge(Proxy):
     def write_now(self, data):
         """As a non-blocking socket's `send`."""
         if self._lane.failure:
-            return self._lane.failure
+            return self._lane.report_failure()
         self.children.forget_those_seen()
         start = self._taken + self._unsaved()
         count = self.outer.send(data, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
@@ -367,7 +367,7 @@ class Bridge(Proxy):
             reply = _wire.Message if self._lane.has_messages else Reply
             return reply(Kind.DATA, tuple(passed.pop(0) for _ in range(len(passed))), data)
         ending = self._ending
-        if ending and ending.cause in (Cause.WRITER_LOST, Cause.SKIPPED):
+        if ending and ending.cause == Cause.WRITER_LOST:
             self._reset()
             self._ending = Reply(Kind.END)
         elif ending and ending.cause == Cause.CUT_OFF:

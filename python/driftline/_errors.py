@@ -37,7 +37,6 @@ class Cause(enum.IntEnum):
     DENIED = 23, errno.EACCES
     OVER_QUOTA = 24, errno.EDQUOT
     CUT_OFF = 25, errno.ENETUNREACH
-    SKIPPED = 26, errno.ECONNRESET
 
 
 #: The call ended before it had done anything.
@@ -56,14 +55,7 @@ class WriteUnknown(ConnectionResetError):
 
 
 class WriterLost(ConnectionResetError):
-    """A writer died, or another reader left with bytes unused. This comes once; then the stream ends."""
-
-
-class Skipped(WriterLost):
-    """Every writer closed, but another reader has not confirmed the bytes that it was sent.
-
-    Like its base class it comes once, before the end. `Stream.recover` fetches those bytes.
-    """
+    """A writer died, or another reader left bytes unused or unconfirmed. This comes once; then the stream ends."""
 
 
 class CutOff(ConnectionError):
@@ -71,12 +63,7 @@ class CutOff(ConnectionError):
 
 
 #: The causes that have an exception of their own.
-_KINDS = {
-    Cause.UNKNOWN: WriteUnknown,
-    Cause.WRITER_LOST: WriterLost,
-    Cause.SKIPPED: Skipped,
-    Cause.CUT_OFF: CutOff,
-}
+_KINDS = {Cause.UNKNOWN: WriteUnknown, Cause.WRITER_LOST: WriterLost, Cause.CUT_OFF: CutOff}
 
 
 def failure(cause, message):

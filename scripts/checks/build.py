@@ -89,6 +89,8 @@ def _build(runner: Runner, workspace: Workspace, run_untimed: bool) -> dict[Suit
         if not runner.run(Step("build", ["cargo", "build", *_WHOLE, *everything]), on_line):
             return None
         start(Step("doctests", ["cargo", "test", *_WHOLE, "--doc", "--no-fail-fast"]))
+        quickly = ["--config", "profile.dev.opt-level=0", "--config", "profile.dev.incremental=false"]
+        start(Step("next release", ["scripts/build-next-release", *quickly]))
     for future in started:
         future.result()
     for suite in set(workspace.suites) - set(built):
@@ -113,4 +115,6 @@ def _steps_of_lanes(workspace: Workspace, built: dict[Suite, Step]) -> dict[str,
     plots = ["mid-move-crash", "partition", "drain-bystander"]
     steps["audit"].append(Step("audit", ["scripts/audit", "--plots", *plots], binary))
     steps["rehearsal"].append(Step("rehearsal", ["deploy/rehearsal/rehearse"], binary))
+    releases = [str(workspace.target / "debug" / it) for it in ("driftline", "driftline-next")]
+    steps["daemons"].append(Step("upgrade", ["scripts/test-upgrade", *releases]))
     return steps

@@ -70,6 +70,7 @@ pub struct Client {
 enum Errand {
     Ask(QueryId, Query),
     Announce(Duty),
+    RaiseProtocol,
 }
 
 impl Client {
@@ -120,6 +121,11 @@ impl Client {
     /// Never blocks. An `Event::Roster` shows it, once the arbiter has heard.
     pub fn announce(&self, duty: Duty) {
         self.send(Errand::Announce(duty));
+    }
+
+    /// Never blocks, and may come to nothing. If it works, every node soon speaks this one's newest version.
+    pub fn raise_protocol(&self) {
+        self.send(Errand::RaiseProtocol);
     }
 
     fn send(&self, errand: Errand) {

@@ -61,11 +61,11 @@ async fn serve(listener: Listener, stopped: oneshot::Receiver<()>) {
     let (service, mut queue) = Service::start(Ledger::new(nonce()));
     // Its cluster's nodes are children of the same process, and do not outlive it.
     service.apply(vec![Command::NewCluster]);
-    let served = Arc::clone(&service);
+    let (served, started) = (Arc::clone(&service), session::Start::now());
     let accept = listener.serve(move |channel, hello| async move {
         match hello {
             Hello::Node { entry, seen } => session::serve_node(&served, channel, entry, seen).await,
-            Hello::Survey => session::serve_survey(&served, channel).await,
+            Hello::Survey => session::serve_survey(&served, channel, started).await,
             Hello::Member { .. } => Err(ErrorKind::PermissionDenied.into()),
         }
     });

@@ -1,6 +1,7 @@
 //! Lets a fuzzer speak for the nodes, for the arbiter and for its members, past TLS.
 
 use bytes::BytesMut;
+use driftline_codec::Version;
 use serde::de::DeserializeOwned;
 
 use crate::channel::{REQUEST_BYTES_MAX, take_message};
@@ -21,8 +22,13 @@ pub fn arbiter(bytes: &[u8]) {
     }
 }
 
+/// The fuzzer's messages have no version, so that its corpus outlives one.
 fn next<T: DeserializeOwned>(stream: &mut BytesMut) -> Option<T> {
-    take_message(stream, REQUEST_BYTES_MAX).ok().flatten()
+    let (length, rest) = stream.split_first_chunk()?;
+    let length = u32::from_be_bytes(*length).saturating_add(1).to_be_bytes();
+    let mut versioned =
+        BytesMut::from(&[&length[..], &[Version::NEWEST.number()], rest].concat()[..]);
+    take_message(&mut versioned, REQUEST_BYTES_MAX).ok().flatten().inspect(|_| *stream = versioned)
 }
 
 /// One connection after another, to one arbiter.
@@ -46,7 +52,7 @@ fn follow_log(mut ledger: Ledger, stream: &mut BytesMut) {
     while let Some(batch) = next(stream) {
         let seen = ledger.version();
         ledger.apply(batch);
-        _ = (ledger.update_since(Some(seen)), ledger.survey());
+        _ = (ledger.update_since(Some(seen)), ledger.survey(Default::default()));
     }
 }
 
@@ -58,6 +64,7 @@ fn news(stream: &mut BytesMut) {
             ToNode::Standing(Some(_)) => _ = view.renewed(),
             ToNode::Standing(None) => view.begin_doubt(),
             ToNode::CatchingUp | ToNode::Answer { .. } | ToNode::Revoked(_) => {}
+            ToNode::OtherProtocol(_) => return,
         }
     }
 }

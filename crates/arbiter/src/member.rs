@@ -40,6 +40,7 @@ use crate::wire::Hello;
 use crate::wire::member::{Founding, Request, Status};
 use crate::{CERTIFICATE_NAME, Error, session};
 use etcd::Installation;
+pub use etcd::check_is_suitable as check_etcd;
 use peers::Peers;
 use supervisor::Supervisor;
 use tenure::Tenure;
@@ -102,6 +103,7 @@ pub fn run_member(config: MemberConfig) -> Result<(), Error> {
             tenure: watch::Sender::new(None),
             peers: Peers::start(members, seat, dialer),
             offers,
+            started: session::Start::now(),
         });
         let supervisor =
             Supervisor::new(Arc::clone(&member), installation, offered, is_new_cluster);
@@ -135,6 +137,7 @@ struct Member {
     tenure: watch::Sender<Option<Arc<Tenure>>>,
     peers: Arc<Peers>,
     offers: mpsc::Sender<Founding>,
+    started: session::Start,
 }
 
 impl Member {
@@ -143,7 +146,9 @@ impl Member {
             Hello::Node { entry, seen } => {
                 session::serve_node(&*self.service().await?, channel, entry, seen).await
             }
-            Hello::Survey => session::serve_survey(&*self.service().await?, channel).await,
+            Hello::Survey => {
+                session::serve_survey(&*self.service().await?, channel, self.started).await
+            }
             Hello::Member { .. } if !channel.is_with(CERTIFICATE_NAME) => {
                 Err(io::Error::new(ErrorKind::PermissionDenied, "it is not a member"))
             }

@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::ledger::{Command, Ledger, TICK};
+use crate::protocol;
 use crate::wire::ToNode;
 
 /// Past this, commands are dropped, and their senders give up on them in time.
@@ -39,6 +40,7 @@ pub struct Askers(Vec<ReplyTo>);
 impl Service {
     /// Must be called within a runtime.
     pub fn start(ledger: Ledger) -> (Arc<Self>, Queue) {
+        protocol::follow(ledger.protocol());
         let (queue, receiver) = mpsc::channel(QUEUED_MAX);
         let service = Arc::new(Self { ledger: ledger.into(), queue, news: watch::Sender::new(()) });
         tokio::spawn(Arc::clone(&service).keep_time());
@@ -59,7 +61,7 @@ impl Service {
         self.queue.send((command, reply_to)).await.is_ok() && replies.recv().await.is_some()
     }
 
-    /// Fires when the era or the roster has changed.
+    /// Fires when the era, the roster or the protocol has changed.
     pub fn news(&self) -> watch::Receiver<()> {
         self.news.subscribe()
     }
@@ -70,9 +72,10 @@ impl Service {
 
     pub fn apply(&self, commands: Vec<Command>) -> Vec<ToNode> {
         let mut ledger = self.ledger();
-        let before = (ledger.era(), ledger.version());
+        let before = (ledger.era(), ledger.version(), ledger.protocol());
         let replies = ledger.apply(commands);
-        if before != (ledger.era(), ledger.version()) {
+        if before != (ledger.era(), ledger.version(), ledger.protocol()) {
+            protocol::follow(ledger.protocol());
             self.news.send_replace(());
         }
         replies

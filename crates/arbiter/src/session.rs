@@ -9,16 +9,34 @@ use tokio::time::{Instant, sleep_until, timeout};
 use crate::channel::Channel;
 use crate::ledger::{Command, LEASE_TICKS, TICK};
 use crate::service::Service;
-use crate::wire::{Entry, ToArbiter, ToNode, Version};
+use crate::wire::{Entry, MemberRun, ToArbiter, ToNode, Version};
 
 const SILENCE_MAX: Duration = TICK.saturating_mul(LEASE_TICKS as u32);
 /// Every change costs every node work in proportion to the roster, so news is spaced by the roster's
 /// size: half a second at 2,000 nodes. The first change after a lull goes out at once.
 const NEWS_GAP_PER_NODE: Duration = Duration::from_micros(250);
 
-pub async fn serve_survey(service: &Service, mut channel: Channel) -> io::Result<()> {
+/// Of this server, so that an operator can tell that it has been restarted.
+#[derive(Clone, Copy)]
+pub struct Start {
+    id: u64,
+    at: Instant,
+}
+
+impl Start {
+    pub fn now() -> Self {
+        Self { id: crate::nonce(), at: Instant::now() }
+    }
+}
+
+pub async fn serve_survey(service: &Service, mut channel: Channel, start: Start) -> io::Result<()> {
     if timeout(SILENCE_MAX, service.commit(Command::Barrier)).await? {
-        let survey = service.ledger().survey();
+        let newest_protocol = driftline_codec::Version::NEWEST.number();
+        let survey = service.ledger().survey(MemberRun {
+            id: start.id,
+            newest_protocol,
+            uptime: start.at.elapsed(),
+        });
         channel.send(&survey);
     }
     timeout(SILENCE_MAX, channel.flush()).await?
@@ -84,17 +102,19 @@ impl Told {
         let (version, roster) = (ledger.version(), ledger.update_since(self.version));
         self.version = Some(version);
         self.quiet_until = Instant::now() + NEWS_GAP_PER_NODE * ledger.node_count() as u32;
-        ToNode::News { era: ledger.era(), version, roster }
+        ToNode::News { era: ledger.era(), version, roster, protocol: ledger.protocol() }
     }
 }
 
 pub fn command(entry: &Entry, message: ToArbiter) -> Command {
     match message {
-        ToArbiter::Register { serial, returning, duty } => {
-            Command::Register { entry: Entry { duty, ..entry.clone() }, serial, returning }
+        ToArbiter::Register { serial, returning, duty, offer } => {
+            let offer = offer.within_our_release();
+            Command::Register { entry: Entry { duty, ..entry.clone() }, serial, returning, offer }
         }
         ToArbiter::Renew => Command::Renew(entry.id),
         ToArbiter::Query { serial, query } => Command::Query { node: entry.id, serial, query },
+        ToArbiter::RaiseProtocol(version) => Command::RaiseProtocol { node: entry.id, version },
         ToArbiter::Leave => Command::Leave(entry.id),
     }
 }

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::Error;
 use crate::background::{Background, client_runtime};
 use crate::tls::Dialer;
-use crate::wire::{Hello, Survey};
+use crate::wire::{Hello, MemberRun, Survey};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 const ROLL_GAP: Duration = Duration::from_millis(500);
@@ -24,6 +24,8 @@ pub struct MemberHealth {
     pub address: SocketAddr,
     /// `None` if it serves.
     pub trouble: Option<String>,
+    /// Known if it serves.
+    pub run: Option<MemberRun>,
 }
 
 /// Asks every address at once, and blocks for up to two seconds. Success proves that the arbiter was
@@ -58,7 +60,8 @@ pub(crate) async fn take_rolls(
         bell.notified().await;
         let health = async |&address| {
             let outcome = async { timeout(PATIENCE, ask(dialer.clone(), address)).await? }.await;
-            MemberHealth { address, trouble: outcome.err().map(|error| error.to_string()) }
+            let run = outcome.as_ref().ok().map(|survey| survey.member);
+            MemberHealth { address, trouble: outcome.err().map(|error| error.to_string()), run }
         };
         report(join_all(members.iter().map(health)).await);
         sleep(ROLL_GAP).await;

@@ -1,13 +1,16 @@
-//! What nodes and the arbiter say to each other. The encoding is positional: any change here needs
-//! a new `PROTOCOL_VERSION`.
+//! What nodes and the arbiter say to each other. The encoding is positional; `driftline_codec` says how
+//! a type may change.
 
 pub mod member;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use driftline_core::{Answer, Duty, Era, NodeId, Query};
 use driftline_pki::{Certificate, Revoked};
 use serde::{Deserialize, Serialize};
+
+use crate::protocol::Offer;
 
 /// One node, as the roster lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +38,15 @@ pub struct Survey {
     pub names: usize,
     /// How many verdicts are kept.
     pub verdicts: usize,
+    pub member: MemberRun,
+}
+
+/// The run of the member that has answered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberRun {
+    pub id: u64,
+    pub newest_protocol: u8,
+    pub uptime: Duration,
 }
 
 /// The first message of every connection.
@@ -67,6 +79,7 @@ pub enum ToArbiter {
         serial: Serial,
         returning: bool,
         duty: Duty,
+        offer: Offer,
     },
     Renew,
     Query {
@@ -74,6 +87,7 @@ pub enum ToArbiter {
         query: Query,
     },
     Leave,
+    RaiseProtocol(u8),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,9 +104,12 @@ pub enum ToNode {
         era: Era,
         version: Version,
         roster: Update,
+        protocol: Option<u8>,
     },
     /// All that this member knows to be revoked.
     Revoked(Revoked),
+    /// Refuses a registration: the node cannot read this version, which the cluster speaks.
+    OtherProtocol(u8),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

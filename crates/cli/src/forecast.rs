@@ -26,7 +26,7 @@ struct Trial {
 /// Adds to the subject's report the processes that no target would take. `leaving` are the names of
 /// all the nodes that would be drained.
 pub fn try_every_move(subject: &mut Subject, leaving: &[String]) -> Result<()> {
-    let Subject { client, report, name } = subject;
+    let Subject { client, report, name, .. } = subject;
     let Response::Roster(roster) = client.call(Request::Roster, TIMEOUT)? else {
         return Err(client.unexpected().into());
     };

@@ -1,5 +1,6 @@
 //! A node that an operator cordons or drains, and how its report is shown.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -19,6 +20,8 @@ pub struct Subject {
     /// The answer to the latest request.
     pub report: DrainReport,
     pub client: Client,
+    /// The nodes that have left the roster and that it still waits for, when it was last asked.
+    missed: BTreeSet<String>,
 }
 
 /// A process that stays, in one line.
@@ -32,14 +35,41 @@ impl Subject {
         let reach = |name: String| {
             let absent = |why| anyhow!("{why}\n`driftline nodes` lists the nodes that are up");
             let mut client = dir.client(&name).map_err(absent)?;
-            Ok(Self { report: call(&mut client, &name, Request::DrainReport)?, name, client })
+            let report = call(&mut client, &name, Request::DrainReport)?;
+            Ok(Self { report, name, client, missed: BTreeSet::new() })
         };
         names.into_iter().map(reach).collect()
+    }
+
+    pub fn drain_all(subjects: &mut [Self], close_doors: bool) -> Result<()> {
+        // First for all of them, or each would send processes to the others.
+        for subject in subjects.iter_mut().filter(|it| it.report.duty == Duty::Open) {
+            subject.ask(Request::Cordon)?;
+        }
+        subjects.iter_mut().try_for_each(|it| it.ask(Request::Drain { close_doors }))
     }
 
     pub fn ask(&mut self, request: Request) -> Result<()> {
         self.report = call(&mut self.client, &self.name, request)?;
         Ok(())
+    }
+
+    pub fn ask_whom_it_misses(&mut self) -> Result<()> {
+        let (name, answer) = (&self.name, self.client.call(Request::Missed, TIMEOUT));
+        self.missed = match answer.with_context(|| format!("cannot ask {name}"))? {
+            Response::Missed(runs) => {
+                runs.into_iter().map(|(id, name)| name.unwrap_or(id.to_string())).collect()
+            }
+            other => bail!("{name} answered with {other:?}; do versions match?"),
+        };
+        Ok(())
+    }
+
+    /// Those of the missed nodes that may be holding the drain up.
+    fn awaited(&self) -> Vec<&str> {
+        let Holdings { moves, inboxes, references, mirrors, .. } = self.report.left;
+        let is_held_up = moves + inboxes + references + mirrors + self.report.straggling > 0;
+        self.missed.iter().map(String::as_str).filter(|_| is_held_up).collect()
     }
 
     /// Such as "3 processes, 1 mirror".
@@ -57,7 +87,9 @@ impl Subject {
     pub fn progress(&self) -> String {
         let DrainReport { duty, announced, moved, left, .. } = &self.report;
         let waits = if !announced || (left.unannounced && *duty == Duty::Draining) {
-            ", and the arbiter has yet to tell the others"
+            ", until the arbiter has told the others, or each of them has answered"
+        } else if left.names > 0 && left.processes == 0 {
+            ", until the arbiter has given its names to other nodes"
         } else if counts(left).iter().any(|&(count, ..)| count > 0) {
             ""
         } else if left.relaying.heartbeats {
@@ -65,7 +97,13 @@ impl Subject {
         } else {
             ", until the other ends know where its streams went"
         };
-        format!("{}: {moved} moved; left: {}{waits}", self.name, self.holdings())
+        let line = format!("{}: {moved} moved; left: {}{waits}", self.name, self.holdings());
+        match self.awaited().join(" ") {
+            nodes if nodes.is_empty() => line,
+            nodes => format!(
+                "{line}\n  it still waits for a run of {nodes} that has left the roster; if that is dead, and not just cut off, run `driftline declare-dead {nodes}`"
+            ),
+        }
     }
 
     pub fn to_json(&self) -> Value {
@@ -78,6 +116,7 @@ impl Subject {
             "drained": self.report.is_done(),
             "moved": moved,
             "left": Value::Object(left.into_iter().collect()),
+            "missed": self.awaited(),
             "staying": straggling,
             "stays": Vec::from_iter(stragglers.iter().map(stays)),
         })

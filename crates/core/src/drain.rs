@@ -25,7 +25,7 @@ pub struct Holdings {
     pub desks: u64,
     pub directory_entries: u64,
     pub names: u64,
-    /// The roster does not say yet that this node is draining.
+    /// Neither the roster nor this node itself has told all the others that it is draining.
     pub unannounced: bool,
     /// Inboxes and references that have left, whose other ends may still ask here where they went.
     pub forwards: u64,

@@ -168,6 +168,8 @@ pub enum Effect {
     },
     /// Have the roster show this as the node's duty, however long that takes.
     Announce(Duty),
+    /// The roster, with duties that nodes have told each other for want of the arbiter. The mesh is to go by it.
+    Roster(Roster),
 
     Complete {
         process: ProcessId,

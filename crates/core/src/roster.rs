@@ -56,11 +56,10 @@ impl FromIterator<(NodeId, Zone)> for Roster {
 }
 
 impl Roster {
-    pub fn with_duties(self, duties: impl IntoIterator<Item = (NodeId, Duty)>) -> Self {
-        Self {
-            duties: duties.into_iter().filter(|&(_, duty)| duty != Duty::Open).collect(),
-            ..self
-        }
+    pub fn with_duties(mut self, duties: impl IntoIterator<Item = (NodeId, Duty)>) -> Self {
+        self.duties.extend(duties);
+        self.duties.retain(|_, duty| *duty != Duty::Open);
+        self
     }
 
     pub fn duty(&self, node: NodeId) -> Duty {

@@ -29,7 +29,7 @@ numbered! {
         /// The write was delivered whole or not at all, and nobody can say which.
         Unknown = 13,
         /// Comes once, after every saved byte, and before the end of the stream. It also stands for
-        /// bytes that another reader left with, unused.
+        /// bytes that another reader left with unused, or has not confirmed. The message says which.
         WriterLost = 14,
         NameInUse = 15,
         NoSuchName = 16,
@@ -49,9 +49,6 @@ numbered! {
         /// The nodes that keep a shared stream are out of reach. Its writers are lost to this reader,
         /// but a later try may still get the bytes that were saved before.
         CutOff = 25,
-        /// Comes once before the end of a shared stream, whose writers have all closed. Another reader was
-        /// lost or cut off, and has not confirmed the bytes that it was sent. `Recover` fetches them.
-        Skipped = 26,
     }
 }
 
@@ -68,7 +65,7 @@ impl Cause {
             Self::Overloaded => Errno::NOBUFS,
             Self::TooManyDescriptors => Errno::MFILE,
             Self::BrokenPipe => Errno::PIPE,
-            Self::Lost | Self::WriterLost | Self::Skipped | Self::Unknown => Errno::CONNRESET,
+            Self::Lost | Self::WriterLost | Self::Unknown => Errno::CONNRESET,
             Self::NameInUse => Errno::ADDRINUSE,
             Self::NoSuchName => Errno::NOENT,
             Self::WrongKind => Errno::PROTOTYPE,

@@ -66,11 +66,21 @@ impl Probes {
     }
 
     /// The peer's main loop is taken to have dealt with all that reached it before this time.
-    pub fn served(&self) -> Time {
-        match (self.is_waiting, self.peer_lags) {
+    pub fn served(&self, members: u32) -> Time {
+        // No knock goes out in a respite, so nothing could set the link's clock back.
+        match (self.is_waiting || self.respite(members) > PROBE, self.peer_lags) {
             (true, _) => Time::LONG_AGO,
             (false, true) => self.answered - self.peer_lag,
             (false, false) => Time::NEVER,
+        }
+    }
+
+    /// How long a stuck link waits before it asks again. Its clock stands meanwhile, and the probes of a crowd
+    /// would take the very core that the peer's main loop lacks.
+    pub fn respite(&self, members: u32) -> Duration {
+        match self.peer_lags && members >= CROWD_MEMBERS_MIN {
+            true => RESPITE_MAX.min(self.peer_lag * RESPITE_LAGS),
+            false => Duration::ZERO,
         }
     }
 

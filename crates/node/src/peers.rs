@@ -223,11 +223,6 @@ impl Peers {
         self.listed.values().chain(unlisted).filter(move |entry| entry.address.ip() == ip)
     }
 
-    /// As the roster shows it.
-    pub fn duty(&self, node: NodeId) -> Option<Duty> {
-        self.listed.get(&node).map(|entry| entry.duty)
-    }
-
     pub fn listed(&self) -> impl ExactSizeIterator<Item = Identity> {
         self.listed.values().map(|entry| Identity::from(&**entry))
     }
@@ -255,12 +250,16 @@ impl Peers {
     }
 
     pub fn mesh_roster(&self) -> driftline_mesh::Roster {
-        driftline_mesh::Roster::new(self.listed.values().map(|entry| driftline_mesh::Member {
-            id: to_mesh(entry.id),
-            zone: zone(entry).0,
-            draining: entry.duty.is_leaving(),
-        }))
+        for_the_mesh(&self.roster())
     }
+}
+
+pub(crate) fn for_the_mesh(roster: &Roster) -> driftline_mesh::Roster {
+    driftline_mesh::Roster::new(roster.nodes().map(|node| driftline_mesh::Member {
+        id: to_mesh(node),
+        zone: roster.zone(node).map_or(0, |zone| zone.0),
+        draining: roster.duty(node).is_leaving(),
+    }))
 }
 
 /// The nodes that a cluster with these members has as its witnesses, while all are in reach.

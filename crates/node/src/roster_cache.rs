@@ -1,7 +1,10 @@
 //! The roster, for programs inside the daemon. Only a node on which one asks for it keeps this copy.
 
 use std::cell::{Cell, RefCell};
+use std::collections::HashSet;
 use std::rc::Rc;
+
+use driftline_core::NodeId;
 
 use crate::Identity;
 
@@ -11,6 +14,7 @@ pub struct RosterCache {
     /// It has been asked for since it last changed.
     is_used: Cell<bool>,
     is_due: Cell<bool>,
+    declared_dead: RefCell<HashSet<NodeId>>,
 }
 
 impl RosterCache {
@@ -20,6 +24,17 @@ impl RosterCache {
         self.is_used.set(true);
         self.is_due.set(nodes.is_none());
         nodes
+    }
+
+    /// Whether that run of a node has given way to another, or an operator has declared it dead.
+    pub fn is_dead(&self, node: &Identity) -> bool {
+        let succeeds = |it: &Identity| it.name == node.name && it.id != node.id;
+        self.declared_dead.borrow().contains(&node.id)
+            || self.get().is_some_and(|all| all.iter().any(succeeds))
+    }
+
+    pub(crate) fn on_declared_dead(&self, node: NodeId) {
+        self.declared_dead.borrow_mut().insert(node);
     }
 
     pub(crate) fn invalidate(&self) {

@@ -1,6 +1,5 @@
 //! The system calls that no safe wrapper among our dependencies offers. All `unsafe` is here.
 
-mod heap;
 mod last_datagrams;
 
 use std::io;
@@ -12,8 +11,26 @@ use std::time::Duration;
 use rustix::process::Pid;
 use socket2::SockAddr;
 
-pub(crate) use self::heap::Heap;
 pub(crate) use self::last_datagrams::LastDatagrams;
+
+/// By default glibc gives every large buffer back to the kernel, and faults the next one in again.
+pub(crate) fn keep_freed_memory(bytes: i32) {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: these calls take and return only numbers.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, bytes / 2);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, bytes);
+    }
+}
+
+/// Gives the kernel back what `keep_freed_memory` has kept, and the holes that a burst has left.
+pub(crate) fn return_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: this call takes and returns only numbers.
+    unsafe {
+        libc::malloc_trim(0);
+    }
+}
 
 /// Asks to run sooner on waking, and for less long at a time. It gains no share of the CPU, needs no
 /// privilege, and is not inherited. Linux before 6.12 ignores it. From then on, what the thread starts

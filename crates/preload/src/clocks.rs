@@ -167,11 +167,26 @@ pub fn read_processor_clock(clock: i32) -> Option<Time> {
     })
 }
 
+/// What the vDSO has added to the raw clock already, in a process that has moved since its `execve`.
+/// `twin/src/vdso.rs` records that.
+fn vdso_shift() -> i64 {
+    const AT_SYSINFO_EHDR: usize = 33;
+    const SHIFT_AT: usize = 88;
+    unsafe extern "C" {
+        safe fn getauxval(kind: usize) -> usize;
+    }
+    match keeping_errno(|| getauxval(AT_SYSINFO_EHDR)) {
+        0 => 0,
+        // SAFETY: the word lies in the image's first page.
+        image => unsafe { ((image + SHIFT_AT) as *const i64).read_volatile() },
+    }
+}
+
 fn read_raw_clock() -> Option<Time> {
     on_one_node(|| {
         let mut time = read_clock(RAW_CLOCK)?;
         if let Some([ahead, ..]) = note(b'w', 0) {
-            advance(&mut time, 1, ahead);
+            advance(&mut time, 1, ahead - vdso_shift());
         }
         Some(time)
     })
@@ -205,7 +220,6 @@ interpose! {
     }
 
     fn wait4(pid: i32, status: *mut i32, options: i32, usage: *mut Usage) -> i32 {
-        coalesce::flush();
         let pid = next!(wait4(pid, status, options, usage) -> i32);
         if pid > 0 && let Some(usage) = usage.as_mut() {
             if let Some([user, system, _]) = note(CHILD, pid as u64) {

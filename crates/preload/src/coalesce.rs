@@ -1,18 +1,20 @@
 //! Joining the full blocks of a fast stdout into large writes, since each write costs a round trip.
 //!
 //! Only bytes that the program has not asked to have flushed are held, and only while it does nothing that
-//! another process could notice. `barriers` has the calls before which they are written. `guard` has them
+//! another process could notice. `trap` shows each call to `barriers`, which has them written first. `guard` has them
 //! written if the program crashes or goes on computing.
 
 use core::sync::atomic::Ordering::{Relaxed, SeqCst};
 use core::sync::atomic::{AtomicBool, AtomicI32};
 
-use crate::system::{self, EINTR, SECOND, keeping_errno};
-use crate::{clocks, guard, stat, stdio};
+use crate::fitness::{self, Page, Status};
+use crate::system::{self, SECOND, keeping_errno};
+use crate::{clocks, courier, guard, stat, stdio, trap};
 
 /// What stdio writes to a kernel pipe at a time.
 pub const BLOCK_BYTES: usize = 4096;
-const HELD_BYTES_MAX: usize = 256 << 10;
+/// Of each of the two buffers.
+const ROOM_BYTES: usize = 256 << 10;
 /// Blocks that are further apart make a slow producer, and none waits longer for company.
 const HOLD_MAX: i64 = SECOND / 200;
 /// So many blocks in a row must have come quickly. Most programs never get that far.
@@ -20,31 +22,42 @@ const STREAK_MIN: u32 = 8;
 /// A fast input is often empty for a moment.
 const AWAIT_INPUT_MS: i32 = 1;
 
-const EAGAIN: i32 = 11;
 const MONOTONIC: i32 = 1;
 const POLLIN: i16 = 1;
-const POLLOUT: i16 = 4;
-const WRITE: usize = system::number(1, 64);
 
 static IS_OFF: AtomicBool = AtomicBool::new(false);
-/// Bytes are held only while this is set. The program then has one thread, and the guard has its signals.
+/// Bytes are held only while this is set.
 static IS_ACTIVE: AtomicBool = AtomicBool::new(false);
 /// Of a write that has failed, until stdio has been told.
 static ERROR: AtomicI32 = AtomicI32::new(0);
 static IS_BORROWED: AtomicBool = AtomicBool::new(false);
-static mut BUFFER: Buffer =
-    Buffer { room: &mut [], size: 0, limit: 0, since: 0, last_block_at: 0, streak: 0, input: None };
+static mut BUFFER: Buffer = Buffer {
+    room: &mut [],
+    spare: &mut [],
+    size: 0,
+    limit: 0,
+    since: 0,
+    last_block_at: 0,
+    streak: 0,
+    has_failed: false,
+    input: None,
+    page: [0; _],
+};
 
 struct Buffer {
     room: &'static mut [u8],
+    /// The `courier` may be writing from this.
+    spare: &'static mut [u8],
     size: usize,
     /// It doubles with each write, so that a reader that wants little is not outrun by much.
     limit: usize,
     since: i64,
     last_block_at: i64,
     streak: u32,
+    has_failed: bool,
     /// The descriptor that was last read, and whether it is a file that makes nobody wait.
     input: Option<(i32, bool)>,
+    page: Page,
 }
 
 /// Gives nothing to a signal handler that has interrupted another borrower.
@@ -55,13 +68,14 @@ fn borrow<T>(work: impl FnOnce(&mut Buffer) -> T) -> Option<T> {
     let buffer = &raw mut BUFFER;
     // SAFETY: the flag admits one borrower.
     let buffer = unsafe { &mut *buffer };
-    let result = keeping_errno(|| {
+    let work = || {
         let result = work(buffer);
         if is_off() {
             buffer.pause();
         }
         result
-    });
+    };
+    let result = keeping_errno(|| trap::bypassing(work));
     IS_BORROWED.store(false, SeqCst);
     Some(result)
 }
@@ -79,14 +93,25 @@ fn is_ready(file: i32, events: i16, within_ms: i32) -> bool {
 
 impl Buffer {
     fn activate(&mut self) -> Option<()> {
-        is_possible().then_some(())?;
-        if self.room.is_empty() {
-            self.room = system::map(HELD_BYTES_MAX)?;
+        let status = Status::read(&mut self.page);
+        (!status.is_sandboxed() && stat::is_blocking_stream(1)).then_some(())?;
+        let (needs_guard, is_traced) = (!fitness::is_gnu_sort(), status.is_traced());
+        (!needs_guard || fitness::is_on_first_stack() && status.allows_guard()).then_some(())?;
+        // A debugger would stop at each call that is caught. The tracer may as well be a move, which ends.
+        if is_traced {
+            self.streak = 0;
+            return Some(());
         }
-        guard::post()?;
+        if self.room.is_empty() {
+            (self.room, self.spare) =
+                system::map(2 * ROOM_BYTES)?.split_at_mut_checked(ROOM_BYTES)?;
+            if !needs_guard {
+                pause_before_forks();
+            }
+        }
         (self.limit, self.input) = (4 * BLOCK_BYTES, None);
         IS_ACTIVE.store(true, SeqCst);
-        Some(())
+        if needs_guard { guard::post() } else { Some(()) }
     }
 
     fn take(&mut self, data: &[u8], is_block: bool) -> bool {
@@ -98,7 +123,7 @@ impl Buffer {
             IS_OFF.store(true, SeqCst);
         }
         if self.size + data.len() > self.room.len() {
-            self.write();
+            self.write_behind();
         }
         if self.size == 0 {
             self.since = self.last_block_at;
@@ -108,34 +133,42 @@ impl Buffer {
         let Some(place) = place.filter(|_| is_wanted) else { return false };
         place.copy_from_slice(data);
         self.size += data.len();
-        if is_quick && self.size < self.limit && time - self.since < HOLD_MAX {
+        if !is_quick {
+            self.write();
+        } else if self.size < self.limit && time - self.since < HOLD_MAX {
             guard::set_timer();
         } else {
-            self.write();
+            self.write_behind();
         }
         true
     }
 
+    /// Returns when all is saved.
     fn write(&mut self) {
+        self.pass_to(courier::write);
+        if let Some(error) = courier::error().filter(|_| !self.has_failed) {
+            self.has_failed = true;
+            ERROR.store(error, Relaxed);
+            IS_OFF.store(true, SeqCst);
+            stdio::mark_stdout_failed();
+        }
+    }
+
+    /// For bytes that should go now, though nothing depends on their being saved. A short burst gets no thread.
+    fn write_behind(&mut self) {
+        if self.limit < ROOM_BYTES || courier::error().is_some() {
+            self.write();
+        } else if self.size > 0 {
+            self.pass_to(courier::write_behind);
+            core::mem::swap(&mut self.room, &mut self.spare);
+        }
+    }
+
+    fn pass_to(&mut self, write: fn(&[u8])) {
         let size = core::mem::take(&mut self.size);
-        let mut sent = 0;
-        while sent < size {
-            // SAFETY: those bytes are within the room.
-            match unsafe {
-                system::call(WRITE, [1, self.room.as_ptr() as usize + sent, size - sent])
-            } {
-                count @ 0.. => sent += count as usize,
-                error if -error == EINTR as isize => {}
-                // stdio has been told that these bytes were taken.
-                error if -error == EAGAIN as isize => _ = is_ready(1, POLLOUT, -1),
-                error => {
-                    ERROR.store(-error as i32, Relaxed);
-                    IS_OFF.store(true, SeqCst);
-                    return stdio::mark_stdout_failed();
-                }
-            }
-            self.limit = HELD_BYTES_MAX.min(2 * self.limit);
-            self.last_block_at = now();
+        write(self.room.get(..size).unwrap_or_default());
+        if size > 0 {
+            (self.limit, self.last_block_at) = (ROOM_BYTES.min(2 * self.limit), now());
         }
     }
 
@@ -143,9 +176,20 @@ impl Buffer {
         self.streak = 0;
         self.write();
         if IS_ACTIVE.swap(false, SeqCst) {
+            courier::dismiss();
             guard::dismiss();
         }
     }
+}
+
+fn pause_before_forks() {
+    extern "C" fn before_fork() {
+        pause();
+    }
+    // SAFETY: the other handlers and the library may be null.
+    unsafe {
+        next!(__register_atfork(before_fork as extern "C" fn(), 0_usize, 0_usize, 0_usize) -> i32)
+    };
 }
 
 pub fn is_off() -> bool {
@@ -156,25 +200,44 @@ fn is_active() -> bool {
     IS_ACTIVE.load(SeqCst)
 }
 
-/// If not, it never will be.
-pub fn is_possible() -> bool {
-    let is_possible = !is_off() && guard::can_be_posted() && stat::is_blocking_stream(1);
-    IS_OFF.fetch_or(!is_possible, SeqCst);
-    is_possible
+/// For a call that has passed its barrier.
+pub fn past_the_trap(call: impl FnOnce() -> isize) -> isize {
+    if is_active() { trap::bypassing(call) } else { call() }
 }
 
-/// Says whether it has taken the bytes. Less than a block is written at once, with all before it.
-pub fn offer(data: &[u8], is_block: bool) -> bool {
-    !is_off() && (is_block || is_active()) && borrow(|it| it.take(data, is_block)) == Some(true)
+pub fn write_elsewhere(write: impl FnOnce() -> isize) -> isize {
+    flush();
+    past_the_trap(write)
 }
 
-/// A producer is not slow for the time that its writes take.
-pub fn off_the_clock(write: impl FnOnce() -> isize) -> isize {
-    let count = write();
-    if !is_off() {
-        borrow(|it| it.last_block_at = now());
+/// Makes a `write` to stdout, or takes its bytes if they are `unflushed`. Less than a block is written at once,
+/// with all before it. `None` if an earlier write has failed, and `errno` is then set.
+pub fn send(
+    unflushed: Option<&[u8]>,
+    is_block: bool,
+    write: impl FnOnce() -> isize,
+) -> Option<isize> {
+    if guard::is_posted() && !fitness::is_on_first_stack() {
+        turn_off();
     }
-    count
+    let offered = unflushed.filter(|_| !is_off() && (is_block || is_active()));
+    let taken = offered.filter(|data| borrow(|it| it.take(data, is_block)) == Some(true));
+    if taken.is_none() {
+        flush();
+    }
+    if let Some(error) = take_error() {
+        system::set_errno(error);
+        return None;
+    }
+    Some(taken.map_or_else(
+        || {
+            let count = past_the_trap(write);
+            // A producer is not slow for the time that its writes take.
+            offered.and_then(|_| borrow(|it| it.last_block_at = now()));
+            count
+        },
+        |data| data.len() as isize,
+    ))
 }
 
 pub fn take_error() -> Option<i32> {
@@ -182,19 +245,21 @@ pub fn take_error() -> Option<i32> {
 }
 
 /// Writes what is held, if `is_needed`, which is asked only if there is something.
-pub fn flush_if(is_needed: &dyn Fn() -> bool) {
+pub fn flush_if(is_needed: &dyn Fn(&mut Page) -> bool) {
     if is_active() {
-        borrow(|it| (it.size > 0 && is_needed()).then(|| it.write()));
+        borrow(|it| {
+            ((it.size > 0 || courier::is_busy()) && is_needed(&mut it.page)).then(|| it.write())
+        });
     }
 }
 
 pub fn flush() {
-    flush_if(&|| true);
+    flush_if(&|_| true);
 }
 
 /// Says whether it could.
 pub fn flush_in_handler() -> bool {
-    borrow(Buffer::write).is_some()
+    borrow(Buffer::write_behind).is_some()
 }
 
 /// Flushes, and gives the program its signals back until another streak of blocks has come.
@@ -216,22 +281,20 @@ pub fn before_read(file: i32) {
         return;
     }
     borrow(|it| {
-        if it.size == 0 {
+        if it.size == 0 && !courier::is_busy() {
             return;
         }
         it.input.take_if(|known| known.0 != file);
         let is_plain = it.input.get_or_insert_with(|| (file, stat::is_plain_file(file))).1;
-        if now() - it.since >= HOLD_MAX || !is_plain && !is_ready(file, POLLIN, AWAIT_INPUT_MS) {
+        if !is_plain && !is_ready(file, POLLIN, AWAIT_INPUT_MS) {
             it.write();
+        } else if now() - it.since >= HOLD_MAX {
+            it.write_behind();
         }
     });
 }
 
 pub fn before_close(file: i32) {
-    if file == 1 {
-        pause();
-    } else if is_active() {
-        borrow(|it| it.input = None);
-        flush_if(&|| !stat::is_plain_file(file));
-    }
+    borrow(|it| it.input = None);
+    flush_if(&|page| !stat::is_plain_file(file) || !fitness::closes_unnoticed(file, page));
 }

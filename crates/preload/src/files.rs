@@ -9,7 +9,7 @@ use core::sync::atomic::Ordering::Relaxed;
 
 use crate::coalesce;
 use crate::file_log::log_opening;
-use crate::stat::{self, S_IFCHR, S_IFIFO, Stat};
+use crate::stat::{S_IFCHR, S_IFIFO, Stat};
 use crate::system::{self, AT_FDCWD, EINTR, EISDIR, errno};
 
 const EACCES: i32 = 13;
@@ -19,7 +19,7 @@ const O_APPEND: i32 = 0o2000;
 /// `O_WRONLY`, `O_CREAT` and `O_TRUNC`.
 const CREAT_FLAGS: i32 = 0o1101;
 /// Those, and `O_RDWR`.
-const CHANGING_FLAGS: i32 = CREAT_FLAGS | 2;
+pub const CHANGING_FLAGS: i32 = CREAT_FLAGS | 2;
 const AT_REMOVEDIR: usize = 0x200;
 const MEMORY_DEVICES: u64 = 1;
 
@@ -60,7 +60,6 @@ unsafe fn is_denied_to_jvm(path: Path, is_jvms_opening: bool) -> bool {
 }
 
 unsafe fn open_with(directory: i32, path: Path, mut flags: i32, next: &dyn Fn(i32) -> i32) -> i32 {
-    coalesce::flush_if(&|| flags & CHANGING_FLAGS != 0 || !stat::is_plain(directory, path));
     // SAFETY: the caller's promise.
     unsafe {
         if is_denied_to_jvm(path, flags & !O_CLOEXEC == O_NOFOLLOW) {
@@ -85,10 +84,9 @@ unsafe fn open_with(directory: i32, path: Path, mut flags: i32, next: &dyn Fn(i3
     }
 }
 
-unsafe fn open_stream(path: Path, mode: *const c_char, next: &dyn Fn() -> usize) -> usize {
+unsafe fn open_stream(path: Path, next: &dyn Fn() -> usize) -> usize {
     // SAFETY: the caller's promise.
     unsafe {
-        coalesce::flush_if(&|| !starts_with(mode, &["r"]) || !stat::is_plain(AT_FDCWD, path));
         log_opening(AT_FDCWD, path);
         loop {
             let stream = next();
@@ -117,7 +115,7 @@ macro_rules! openings {
             }
 
             fn $fopen(path: Path, mode: *const c_char) -> usize {
-                open_stream(path, mode, &|| next!($fopen(path, mode) -> usize))
+                open_stream(path, &|| next!($fopen(path, mode) -> usize))
             }
         }
     };
@@ -126,8 +124,7 @@ macro_rules! openings {
 openings!(open, openat, creat, fopen);
 openings!(open64, openat64, creat64, fopen64);
 
-fn repeat(call: &dyn Fn() -> i32) -> i32 {
-    coalesce::flush();
+pub fn repeat(call: &dyn Fn() -> i32) -> i32 {
     loop {
         let result = call();
         if result >= 0 || errno() != EINTR {
@@ -164,6 +161,60 @@ repeat! {
     utime(path, times);
     utimes(path, times);
 }
+
+/// A failure leaves the last name that was tried in the template.
+unsafe fn repeat_with_template(
+    template: *mut c_char,
+    suffix_bytes: i32,
+    call: &dyn Fn() -> i32,
+) -> i32 {
+    const BLANK_BYTES: usize = 6;
+    repeat(&|| {
+        let file = call();
+        if file < 0 && errno() == EINTR {
+            // SAFETY: the C library has found the blank and the suffix there.
+            unsafe {
+                let end = system::text(template).unwrap_or_default().len() - suffix_bytes as usize;
+                template.add(end - BLANK_BYTES).write_bytes(b'X', BLANK_BYTES);
+            }
+        }
+        file
+    })
+}
+
+macro_rules! temporaries {
+    ($plain:ident, $flagged:ident, $suffixed:ident, $both:ident, $stream:ident) => {
+        interpose! {
+            fn $plain(it: *mut c_char) -> i32 {
+                repeat_with_template(it, 0, &|| next!($plain(it) -> i32))
+            }
+
+            fn $flagged(it: *mut c_char, flags: i32) -> i32 {
+                repeat_with_template(it, 0, &|| next!($flagged(it, flags) -> i32))
+            }
+
+            fn $suffixed(it: *mut c_char, suffix: i32) -> i32 {
+                repeat_with_template(it, suffix, &|| next!($suffixed(it, suffix) -> i32))
+            }
+
+            fn $both(it: *mut c_char, suffix: i32, flags: i32) -> i32 {
+                repeat_with_template(it, suffix, &|| next!($both(it, suffix, flags) -> i32))
+            }
+
+            fn $stream() -> usize {
+                loop {
+                    let stream = next!($stream() -> usize);
+                    if stream != 0 || errno() != EINTR {
+                        return stream;
+                    }
+                }
+            }
+        }
+    };
+}
+
+temporaries!(mkstemp, mkostemp, mkstemps, mkostemps, tmpfile);
+temporaries!(mkstemp64, mkostemp64, mkstemps64, mkostemps64, tmpfile64);
 
 interpose! {
     /// If this fails it has closed its stream, so it cannot be repeated.

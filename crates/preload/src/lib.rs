@@ -14,16 +14,20 @@ mod next;
 #[macro_use]
 mod forward;
 
-#[cfg(target_arch = "x86_64")]
 mod barriers;
 mod clocks;
 mod coalesce;
+mod courier;
 mod file_log;
+#[macro_use]
 mod files;
+mod fitness;
 mod guard;
 mod layout;
+mod python;
 #[cfg(target_arch = "x86_64")]
 mod semaphores;
+mod sockets;
 mod splice;
 mod stat;
 mod stdio;
@@ -34,6 +38,7 @@ mod text;
 // Programs move only on this processor.
 #[cfg(target_arch = "x86_64")]
 mod timers;
+mod trap;
 
 use core::ffi::c_char;
 
@@ -44,9 +49,10 @@ static CONSTRUCTOR: extern "C" fn() = {
     extern "C" fn begin() {
         clocks::follow_forks();
         file_log::read_settings();
+        fitness::note_first_stack();
         #[cfg(target_arch = "x86_64")]
         if system::variable(c"DRIFTLINE_COALESCE") != Some(b"0") && stdio::install().is_some() {
-            return barriers::follow_forks();
+            return;
         }
         coalesce::turn_off();
     }

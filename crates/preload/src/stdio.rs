@@ -14,8 +14,6 @@ use crate::system::{self, PAGE_BYTES};
 const MPROTECT: usize = 10;
 const READ_ONLY: usize = 1;
 const READ_AND_WRITE: usize = 3;
-/// The address of its table of functions follows a `FILE`.
-const FILE_BYTES: usize = 216;
 
 // The flags of a stream.
 const USERS_BUFFER: i32 = 0x1;
@@ -28,10 +26,7 @@ const LINE_BUFFERED: i32 = 0x200;
 #[repr(C)]
 struct File {
     flags: AtomicI32,
-    positions: [AtomicUsize; 6],
-    buffer_start: AtomicUsize,
-    buffer_end: AtomicUsize,
-    others: [AtomicUsize; 5],
+    others: [AtomicUsize; 13],
     descriptor: AtomicI32,
 }
 
@@ -44,7 +39,6 @@ struct Hook {
 }
 
 static SYNC: Hook = Hook::new(12, "_IO_file_sync");
-static ALLOCATE: Hook = Hook::new(13, "_IO_file_doallocate");
 static READ: Hook = Hook::new(14, "_IO_file_read");
 static WRITE: Hook = Hook::new(15, "_IO_file_write");
 static CLOSE: Hook = Hook::new(17, "_IO_file_close");
@@ -88,9 +82,8 @@ pub fn install() -> Option<()> {
     let library = known_library()?;
     let find = |name: &str| library.find(name.as_bytes());
     let (narrow, wide) = (find("_IO_file_jumps")?, find("_IO_wfile_jumps")?);
-    let changes: [(usize, &Hook, Function); 11] = [
+    let changes: [(usize, &Hook, Function); 10] = [
         (narrow, &SYNC, on_sync),
-        (narrow, &ALLOCATE, on_allocate),
         (narrow, &READ, on_read),
         (narrow, &WRITE, on_write),
         (narrow, &CLOSE, on_close),
@@ -132,22 +125,6 @@ fn patch(library: &Object, changes: &[(usize, &Hook, Function)]) -> Option<()> {
     Some(())
 }
 
-interpose! {
-    /// Its streams have a table of their own, which has no name.
-    fn popen(command: usize, mode: usize) -> *const usize {
-        coalesce::pause();
-        let stream = next!(popen(command, mode) -> *const usize);
-        if !stream.is_null() && !coalesce::is_off() && let Some(library) = known_library() {
-            let table = *stream.byte_add(FILE_BYTES);
-            let changes: [(usize, &Hook, Function); 2] = [(table, &READ, on_read), (table, &WRITE, on_write)];
-            if patch(library, &changes).is_none() {
-                coalesce::turn_off();
-            }
-        }
-        stream
-    }
-}
-
 /// So that `ferror` tells of a write that has failed outside any call of stdio's.
 pub fn mark_stdout_failed() {
     // SAFETY: it is null, or glibc's own object.
@@ -175,18 +152,12 @@ impl File {
 
     /// Returns how much was taken.
     fn send(&self, data: &[u8]) -> isize {
-        let is_block = self.is_default_stdout() && data.len() >= BLOCK_BYTES;
-        let is_taken = self.is_default_stdout() && coalesce::offer(data, is_block);
-        if !is_taken {
-            coalesce::flush();
-        }
         let write = || WRITE.call(self, data.as_ptr() as usize, data.len());
-        match is_taken {
-            _ if self.has_failed_earlier() => 0,
-            true => data.len() as isize,
-            false if is_block => coalesce::off_the_clock(write),
-            false => write(),
+        if !self.is_stdout() {
+            return coalesce::write_elsewhere(write);
         }
+        let unflushed = self.is_default_stdout().then_some(data);
+        coalesce::send(unflushed, data.len() >= BLOCK_BYTES, write).unwrap_or(0)
     }
 
     fn send_joined(&self) -> bool {
@@ -206,16 +177,6 @@ impl File {
         IS_JOINING.store(false, Relaxed);
         if self.send_joined() { result } else { failure }
     }
-}
-
-/// The blocks are cut as for a kernel pipe, so that each is out by the same point in the program as there.
-extern "C" fn on_allocate(file: &File, _: usize, _: usize) -> isize {
-    let result = ALLOCATE.call(file, 0, 0);
-    let (start, end) = (file.buffer_start.load(Relaxed), file.buffer_end.load(Relaxed));
-    if file.is_default_stdout() && end - start > BLOCK_BYTES && coalesce::is_possible() {
-        file.buffer_end.store(start + BLOCK_BYTES, Relaxed);
-    }
-    result
 }
 
 extern "C" fn on_write(file: &File, data: usize, size: usize) -> isize {
@@ -238,11 +199,10 @@ extern "C" fn on_write(file: &File, data: usize, size: usize) -> isize {
 
 extern "C" fn on_read(file: &File, data: usize, size: usize) -> isize {
     coalesce::before_read(file.descriptor.load(Relaxed));
-    READ.call(file, data, size)
+    coalesce::past_the_trap(|| READ.call(file, data, size))
 }
 
 extern "C" fn on_close(file: &File, _: usize, _: usize) -> isize {
-    coalesce::before_close(file.descriptor.load(Relaxed));
     let result = CLOSE.call(file, 0, 0);
     if file.has_failed_earlier() { -1 } else { result }
 }

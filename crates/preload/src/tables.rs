@@ -8,7 +8,7 @@ use crate::layout::{
 };
 
 #[repr(C)]
-struct Marked<T>(Mark, T);
+pub struct Marked<T>(pub Mark, pub T);
 
 #[repr(C)]
 struct Machine {

@@ -19,6 +19,13 @@ impl<const ROOM: usize> Text<ROOM> {
         self.bytes.as_ptr().cast()
     }
 
+    pub fn push_number(&mut self, number: i32) -> Option<&mut Self> {
+        for place in (0..=number.checked_ilog10().unwrap_or(0)).rev() {
+            self.push(&[b'0' + (number.checked_div(10_i32.pow(place))? % 10) as u8])?;
+        }
+        Some(self)
+    }
+
     pub fn push(&mut self, more: &[u8]) -> Option<&mut Self> {
         self.push_with(|room| {
             room.get_mut(..more.len())?.copy_from_slice(more);

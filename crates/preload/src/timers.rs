@@ -9,7 +9,6 @@ use core::sync::atomic::Ordering::SeqCst;
 use core::sync::atomic::{AtomicBool, AtomicI32, AtomicPtr, AtomicUsize};
 
 use crate::clocks::{self, OF_THREAD, THREAD_CLOCK, Whose, counts_processor_time};
-use crate::coalesce;
 use crate::system::{EINTR, SECOND, Time};
 
 const ABSOLUTE: i32 = 1;
@@ -99,7 +98,6 @@ fn translate(id: usize, flags: i32, mut setting: Setting) -> Option<(i32, Settin
 
 interpose! {
     fn clock_nanosleep(clock: i32, flags: i32, time: *const Time, rest: *mut Time) -> i32 {
-        coalesce::flush();
         let is_absolute = flags & ABSOLUTE != 0;
         let asked = counts_processor_time(clock).then(|| time.as_ref().copied()).flatten();
         let left = asked.filter(is_valid).and_then(|it| if is_absolute { time_left(clock, it) } else { Some(it) });
@@ -116,8 +114,6 @@ interpose! {
     }
 
     fn timer_create(clock: i32, event: usize, id: *mut usize) -> i32 {
-        // The C library may start a thread for it.
-        coalesce::turn_off();
         let entry = match counts_processor_time(clock).then(Timer::take) {
             Some(None) => return -1,
             entry => entry.flatten(),

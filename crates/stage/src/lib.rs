@@ -34,6 +34,7 @@ pub use activity::{Activity, Change, Observe, OutputFile};
 pub use attributes::Attributes;
 use driftline_node::program::Programs;
 use driftline_node::service::WORKER_KIND;
+pub use driftline_twin::{check_call_tracing, check_page_tracking};
 use hosted::Stage;
 pub use kernel::check_kernel;
 pub use paths::Paths;
@@ -42,7 +43,7 @@ pub use plan::{
     Report, StdinFile, UnixPath, fatal_signal,
 };
 pub use tmpdir::{NameUse, TemporaryNames, Tmpdir};
-pub use warden::attend;
+pub use warden::{attend, check_criu_build, check_write_watch};
 
 /// The kind of program that a client launches, with a [`Plan`].
 pub const KIND: &str = "stage";

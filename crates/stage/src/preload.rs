@@ -15,7 +15,7 @@
 //! Its source is `crates/preload`.
 
 #[path = "../../preload/src/layout.rs"]
-mod layout;
+pub(crate) mod layout;
 
 use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};

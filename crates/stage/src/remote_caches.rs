@@ -31,7 +31,7 @@ use crate::site::Site;
 use crate::warden::{unescape, with_file_rights};
 use crate::{Paths, files_in_use};
 
-/// The kind of program that a client launches, with its pid as a `u32` in postcard, and a pipe. It writes
+/// The kind of program that a client launches, with its pid as an encoded `u32`, and a pipe. It writes
 /// one `Result<(), String>` to that.
 pub const KIND: &str = "refresh";
 const REMOTE_KINDS: [&[u8]; 4] = [b"nfs", b"nfs4", b"cifs", b"smb3"];
@@ -133,7 +133,7 @@ pub(crate) struct Refresh {
 
 impl Refresh {
     pub fn launch(arguments: &[u8], site: Rc<Site>) -> Result<Box<dyn Program>, String> {
-        let client = postcard::from_bytes(arguments).map_err(|it| it.to_string())?;
+        let client = driftline_codec::decode(arguments).map_err(|it| it.to_string())?;
         Ok(Box::new(Self { client, site, result: None }))
     }
 
@@ -190,7 +190,7 @@ impl Program for Refresh {
 
 fn encode(result: io::Result<()>) -> Bytes {
     let result = result.map_err(|error| error.to_string());
-    postcard::to_stdvec(&result).expect("a string can be encoded").into()
+    driftline_codec::encode(&result).expect("a string can be encoded").into()
 }
 
 #[cfg(test)]

@@ -84,6 +84,12 @@ impl TemporaryNames {
             || [("jest_", 36), ("v8-compile-cache-", 10)].into_iter().any(names_user)
     }
 
+    /// The names of the files that are to be put in the caller's directory.
+    pub(crate) fn owed(&self, uid: u32) -> impl Iterator<Item = &OsString> {
+        let left = self.names.iter().filter(|it| it.1 == NameUse::Left && !self.is_asked_for);
+        left.map(|it| &it.0).filter(move |name| !Self::is_a_cache(name, uid))
+    }
+
     pub(crate) fn merge(earlier: &mut Option<Self>, later: Option<Self>) {
         let Some(mut all) = later else { return };
         if let Some(mut earlier) = earlier.take() {

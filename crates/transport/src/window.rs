@@ -25,6 +25,8 @@ pub(crate) struct Window {
     /// Above this it grows slowly, since that much has overflowed a queue.
     threshold: u64,
     used: Time,
+    /// When half of it or more was last in flight.
+    tried: Time,
     paced_until: Time,
     round: Round,
     /// Losses up to this packet have been answered by a cut.
@@ -62,6 +64,7 @@ impl Window {
             bytes: CALM_BYTES,
             threshold: SPAN_BYTES_MAX,
             used: LONG_AGO,
+            tried: LONG_AGO,
             paced_until: LONG_AGO,
             round: Round::default(),
             cut: 0,
@@ -85,11 +88,18 @@ impl Window {
         } else if idle > WINDOW_MEMORY {
             self.bytes = self.bytes.min(first_bytes);
         }
+        // Small packets make no window grow, so with them one that began wary would stay so for good.
+        if !is_wary && self.bytes == WARY_BYTES && now.since(self.tried) > CONGESTION_MEMORY {
+            self.bytes = CALM_BYTES;
+        }
     }
 
     /// A packet of `bytes` has brought the flight to `flight_bytes`.
     pub fn on_sent(&mut self, now: Time, bytes: u64, flight_bytes: u64, round_trip: Duration) {
         self.round.flight_bytes[0] = self.round.flight_bytes[0].max(flight_bytes);
+        if 2 * flight_bytes >= self.bytes {
+            self.tried = now;
+        }
         // A long path holds far more than its queues do, so a large window is spread over time.
         if flight_bytes > CALM_BYTES && round_trip > PACING_GRAIN {
             let haste = if self.bytes < self.threshold { 2.0 } else { 1.25 };
@@ -158,5 +168,21 @@ impl Window {
 
     fn peak_bytes(&self) -> u64 {
         self.round.flight_bytes[0].max(self.round.flight_bytes[1])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_trickle_of_small_packets_keeps_a_window_wary_only_while_the_node_is() {
+        let mut window = Window::new();
+        for second in 0..20 {
+            let (now, is_wary) = (Time(0) + Duration::from_secs(second), second < 10);
+            window.refresh(now, is_wary);
+            window.on_sent(now, 100, 100, Duration::ZERO);
+            assert_eq!(window.opens_at(64 << 10).is_none(), is_wary);
+        }
     }
 }

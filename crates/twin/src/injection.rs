@@ -8,10 +8,12 @@
 //! seccomp sandbox, or begin a set-user-ID program that would then be given the thread's registers.
 //! And any other instruction traps at once, or it could keep the warden waiting for ever.
 
+use std::cell::Cell;
 use std::io;
 
 use rustix::io::Errno;
 
+use crate::huddle::Huddle;
 use crate::script::{self, Outcome, Script};
 use crate::trace::{CALL_STOP, Registers, SYS_PAUSE, Thread};
 
@@ -21,6 +23,7 @@ pub struct Injector {
     /// The address of an instruction that makes a system call.
     place: u64,
     is_sandboxed: bool,
+    huddle: Cell<Option<Huddle>>,
 }
 
 impl Injector {
@@ -37,8 +40,14 @@ impl Injector {
             ));
         }
         thread.set_mask(u64::MAX);
+        let huddle = Some(Huddle::with([thread])).into();
         // The kernel lets no thread change the signal stack that it is on.
-        Ok(Self { thread, registers: registers.without_stack(), place, is_sandboxed })
+        Ok(Self { thread, registers: registers.without_stack(), place, is_sandboxed, huddle })
+    }
+
+    /// Must come before any call that asks for the thread's processors, or chooses them.
+    pub fn give_processors_back(&self) {
+        self.huddle.take();
     }
 
     pub fn call(&self, number: i64, given: &[u64]) -> Result<u64, Errno> {

@@ -6,6 +6,7 @@
 //! Only what is known to be carried is admitted. Every error leaves the original unharmed, and its text
 //! says why the program must go another way.
 
+mod huddle;
 pub mod injection;
 mod memory;
 pub mod procfs;
@@ -15,10 +16,12 @@ mod source;
 pub mod state;
 mod target;
 pub mod trace;
+pub mod vdso;
 mod wire;
 mod witness;
 
 use std::io::{self, Read, Write};
+use std::path::Path;
 
 pub use self::injection::Injector;
 pub use self::script::{Outcome, Script};
@@ -26,6 +29,7 @@ pub use self::source::{Figures, Source, Stop};
 pub use self::state::Overruns;
 pub use self::target::Twin;
 pub use self::trace::Thread;
+pub use self::witness::Tracepoint;
 
 /// What `getrusage` can be asked about.
 pub const USERS: [i32; 3] = [libc::RUSAGE_THREAD, libc::RUSAGE_SELF, libc::RUSAGE_CHILDREN];
@@ -67,4 +71,18 @@ pub trait Original: Read + Write {
 pub trait Site: Read + Write {
     /// Answers any call of the twin's that a seccomp filter has reported. It must not wait, nor reap.
     fn answer_calls(&mut self);
+
+    /// Whether all nodes have one file at this path, whose inode number then tells it from any other.
+    fn is_shared(&self, path: &Path) -> bool;
+}
+
+/// Fails if pages cannot be copied while their program runs.
+pub fn check_page_tracking() -> io::Result<()> {
+    let lack = || io::Error::other("userfaultfd cannot note which pages a program writes");
+    memory::Tracker::is_available().then_some(()).ok_or_else(lack)
+}
+
+/// Fails if a program's other state must be read anew in its last stop.
+pub fn check_call_tracing() -> io::Result<()> {
+    Tracepoint::turn_on().map(drop)
 }

@@ -132,6 +132,10 @@ impl Puppets {
         Ok(parts.collect::<io::Result<Vec<_>>>()?.concat())
     }
 
+    pub(crate) fn threads(&self) -> impl Iterator<Item = Thread> {
+        self.threads.keys().copied()
+    }
+
     pub(crate) fn processes(&self) -> impl Iterator<Item = Thread> {
         self.threads.iter().filter(|(thread, first)| thread == first).map(|(&it, _)| it)
     }

@@ -12,7 +12,7 @@ use crate::memory::{self, PAGE, Ranges, Sender, Tracker};
 use crate::state::{Moment, State};
 use crate::trace::Thread;
 use crate::wire::{self, Answer, CHUNK_PAGES, Order, Outbox};
-use crate::witness::{Heard, Witness};
+use crate::witness::{Heard, Tracepoint, Witness};
 
 /// Sending so many in the last stop takes less time than the stop of another round.
 const FEW_PAGES: u64 = 96;
@@ -23,8 +23,11 @@ const WALKED_PER_SENT: u64 = 64;
 const ROUNDS_MAX: u32 = 12;
 /// After this many, a last stop takes as long as it must.
 const GIVEN_UP_MAX: u32 = 3;
-/// A throttled program is held for the first of these at a time, and runs for the second.
-const THROTTLE: [Duration; 2] = [Duration::from_millis(2), Duration::from_micros(250)];
+/// A throttled program runs for this long at a time.
+const TURN: Duration = Duration::from_micros(250);
+/// It is then held until so many pages have been sent for each that it has written. All its holds together so take
+/// a fifteenth longer than one plain copy, and leave a sixteenth for the next round.
+const SENT_PER_WRITTEN: u64 = 16;
 
 pub struct Source {
     root: i32,
@@ -43,6 +46,8 @@ pub struct Source {
     /// How many pages were due after the last round.
     expected_pages: u64,
     given_up: u32,
+    /// The program writes pages about as fast as they are sent.
+    throttles: bool,
     figures: Figures,
 }
 
@@ -76,12 +81,13 @@ impl std::fmt::Display for Figures {
 
 impl Source {
     /// `external` names the open files for which the target has others, such as `pipe:[7]` or `file[1a:2]`.
-    pub fn new(root: i32, external: Vec<String>) -> Self {
+    /// Without a `tracepoint`, all state is read again in each stop.
+    pub fn new(root: i32, external: Vec<String>, tracepoint: Option<Tracepoint>) -> Self {
         Self {
             root,
             external,
             can_track: Tracker::is_available(),
-            witness: Witness::new().ok(),
+            witness: tracepoint.map(Witness::new),
             threads: Vec::new(),
             memories: BTreeMap::new(),
             state: None,
@@ -90,6 +96,7 @@ impl Source {
             chunk: vec![0; (CHUNK_PAGES * PAGE) as usize],
             expected_pages: 0,
             given_up: 0,
+            throttles: false,
             figures: Figures::default(),
         }
     }
@@ -105,16 +112,20 @@ impl Source {
                 it.learn_changes(original).map(|()| it.watch())
             })?;
         }
-        let mut throttles = false;
         for _ in 0..ROUNDS_MAX {
-            let sent = self.round(original, throttles)?;
-            self.expected_pages = self.survey_running(false)?;
+            self.figures.rounds += 1;
+            let sent =
+                if self.throttles { self.throttled_round(original) } else { self.round(original) }?;
             let is_stuck = self.expected_pages * 2 > sent;
-            let is_hopeless = throttles || !self.can_track || self.expected_pages <= LAST_PAGES_MAX;
-            if self.expected_pages <= FEW_PAGES || is_stuck && is_hopeless {
+            let is_bearable = self.expected_pages <= LAST_PAGES_MAX;
+            let is_done = match self.throttles {
+                true => is_stuck || is_bearable,
+                false => is_stuck && (is_bearable || !self.can_track),
+            };
+            if is_done || self.expected_pages <= FEW_PAGES {
                 break;
             }
-            throttles |= is_stuck;
+            self.throttles |= is_stuck;
         }
         self.outbox.flush(original)
     }
@@ -133,9 +144,15 @@ impl Source {
             self.prepare_release(original)?;
             return Ok(Stop::TooLong);
         }
+        let segments = memory::survey_segments(&mut self.memories)?;
+        if !segments.is_empty() {
+            let owned: u64 = self.memories.values().map(Sender::owned_pages).sum();
+            self.outbox.post(&Order::Size(owned + self.due_pages() - cost))?;
+            self.outbox.post(&Order::Segments(segments))?;
+        }
         self.figures.last_pages = self.due_pages();
         let chunks = &mut self.take_chunks();
-        self.send_pages(original, chunks, Sender::read_held, Duration::MAX)?;
+        self.send_pages(original, chunks, Sender::read_held, u64::MAX)?;
         if self.due_pages() > 0 {
             return Err(io::Error::other("it has a page that cannot be read"));
         }
@@ -155,8 +172,10 @@ impl Source {
     }
 
     /// Returns how many pages it has sent, once the twin has them.
-    fn round(&mut self, original: &mut impl Original, throttles: bool) -> io::Result<u64> {
-        self.figures.rounds += 1;
+    fn round(&mut self, original: &mut impl Original) -> io::Result<u64> {
+        if self.memories.values().any(Sender::has_untracked_area) {
+            self.stop_briefly(original, |it, _| it.cover_again())?;
+        }
         let due = self.survey_running(true)?;
         self.outbox.flush(original)?;
         // A direct read pins its pages first and fills them later, unseen. No thread stops until its read
@@ -169,19 +188,57 @@ impl Source {
             original.look(false)?;
         }
         let chunks = &mut if self.can_track { self.take_chunks() } else { Chunks::default() };
-        while throttles && chunks.len() > 0 {
-            let send = |it: &mut Self, original: &mut _| {
-                it.send_pages(original, chunks, Sender::read, THROTTLE[0])
-            };
-            let stop = self.stop_briefly(original, send)?;
+        self.send_pages(original, chunks, Sender::read, u64::MAX)?;
+        self.end_round(original).map(|()| due)
+    }
+
+    /// The same, with the program held for all but its turns.
+    fn throttled_round(&mut self, original: &mut impl Original) -> io::Result<u64> {
+        let (mut due, mut chunks, mut faults) = (0, None, 0);
+        loop {
+            let stop = self.stop_briefly(original, |it, original| {
+                if chunks.is_none() {
+                    it.learn_changes(original)?;
+                    it.cover_again()?;
+                    due = it.survey_running(true)?;
+                    it.prepare_release(original)?;
+                    faults = it.faults();
+                }
+                let chunks = chunks.get_or_insert_with(|| it.take_chunks());
+                let before = std::mem::replace(&mut faults, it.faults());
+                let owed = SENT_PER_WRITTEN * faults.saturating_sub(before);
+                it.send_pages(original, chunks, Sender::read, owed.max(CHUNK_PAGES))?;
+                if chunks.len() == 0 { it.end_round(original) } else { Ok(()) }
+            })?;
             self.figures.throttled += stop;
-            // Nothing is sent meanwhile, as on a slow link that would let it run for far longer.
-            std::thread::sleep(THROTTLE[1]);
+            if std::mem::take(&mut self.is_look_due) {
+                original.look(false)?;
+            }
+            if chunks.as_ref().is_some_and(|it| it.len() == 0) {
+                return Ok(due);
+            }
+            std::thread::sleep(TURN);
         }
-        self.send_pages(original, chunks, Sender::read, Duration::MAX)?;
+    }
+
+    fn cover_again(&self) -> io::Result<()> {
+        self.memories.values().try_for_each(Sender::cover_again)
+    }
+
+    /// The first write to each protected page is one of these.
+    fn faults(&self) -> u64 {
+        let of = |&pid: &i32| {
+            let stat = Thread(pid).text("../../stat");
+            stat.rsplit(')').next()?.split_whitespace().nth(7)?.parse::<u64>().ok()
+        };
+        self.memories.keys().filter_map(of).sum()
+    }
+
+    fn end_round(&mut self, original: &mut impl Original) -> io::Result<()> {
         self.outbox.post(&Order::Confirm)?;
         self.outbox.flush(original)?;
-        wire::receive::<Answer>(original)?.map(|()| due).map_err(io::Error::other)
+        wire::receive::<Answer>(original)?.map_err(io::Error::other)?;
+        self.survey_running(false).map(|due| self.expected_pages = due)
     }
 
     /// Returns how long the stop was.
@@ -239,7 +296,7 @@ impl Source {
             }
         }
         if self.state.is_none() {
-            self.outbox.post(&Order::Vdso(memory::vdso_digest()?))?;
+            self.outbox.post(&Order::Vdso(crate::vdso::digest()))?;
         }
         if has_new_state || self.state.is_none() {
             let state = State::read(original, self.root, &threads, &self.external)?;
@@ -286,16 +343,16 @@ impl Source {
         Vec::from_iter(self.memories.iter_mut().flat_map(of)).into_iter()
     }
 
-    /// Until none is left, or the time is up.
+    /// Until none is left, or `enough` have gone.
     fn send_pages(
         &mut self,
         original: &mut impl Original,
         chunks: &mut Chunks,
         read: fn(&mut Sender, &Ranges, &mut [u8]) -> Ranges,
-        time: Duration,
+        enough: u64,
     ) -> io::Result<()> {
-        let began = Instant::now();
-        while began.elapsed() < time
+        let before = self.figures.pages;
+        while self.figures.pages - before < enough
             && let Some((pid, wanted)) = chunks.next()
         {
             let memory = self.memories.get_mut(&pid).expect("no change was learnt since");

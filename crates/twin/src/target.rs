@@ -6,7 +6,8 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::process::Command;
 
-use crate::memory::{self, Layout, PAGE, Receiver};
+use crate::huddle::Huddle;
+use crate::memory::{Layout, PAGE, Receiver, Segments};
 use crate::puppets::Puppets;
 use crate::state::{Builder, Moment};
 use crate::trace::Thread;
@@ -18,6 +19,7 @@ pub struct Twin {
     puppets: Puppets,
     builder: Builder,
     memories: BTreeMap<Thread, Receiver>,
+    segments: Segments,
     moment: Option<Moment>,
 }
 
@@ -27,7 +29,13 @@ impl Twin {
     /// for each of the source's `external` names. The caller must have one thread.
     pub fn spawn(command: Command, pid: i32, given: Vec<(String, OwnedFd)>) -> io::Result<Self> {
         let (puppets, builder) = (Puppets::spawn(command, pid)?, Builder::new(given));
-        Ok(Self { puppets, builder, memories: BTreeMap::new(), moment: None })
+        Ok(Self {
+            puppets,
+            builder,
+            memories: BTreeMap::new(),
+            segments: Segments::default(),
+            moment: None,
+        })
     }
 
     /// Returns once the source has sent everything. It fails if the pages come to over `bytes_max`.
@@ -44,6 +52,7 @@ impl Twin {
     ) -> io::Result<BTreeMap<Thread, Usages>> {
         let is_filled = self.puppets.processes().eq(self.memories.keys().copied());
         let moment = self.moment.filter(|_| is_filled).ok_or(io::ErrorKind::InvalidData)?;
+        let _huddle = Huddle::with(self.puppets.threads());
         let threads = self.builder.finish(moment, more, &mut self.puppets, site)?;
         self.puppets.cut_strings().map(|()| threads)
     }
@@ -52,7 +61,7 @@ impl Twin {
         let mut chunk = vec![0; (CHUNK_PAGES * PAGE) as usize];
         while self.moment.is_none() {
             match wire::receive(site)? {
-                Order::Vdso(digest) if digest != memory::vdso_digest()? => {
+                Order::Vdso(digest) if digest != crate::vdso::digest() => {
                     return Err(io::Error::other("the target has another build of the kernel"));
                 }
                 Order::Size(pages) if pages > bytes_max / PAGE => {
@@ -73,6 +82,7 @@ impl Twin {
                     site.read_exact(bytes)?;
                     memory.write(&pages, bytes)?;
                 }
+                Order::Segments(sizes) => self.segments.resize(&sizes)?,
                 Order::Confirm => answer(site, &Ok(()))?,
                 Order::Finish => self.moment = Some(wire::receive(site)?),
             }
@@ -89,7 +99,7 @@ impl Twin {
             }
             Entry::Vacant(_) => return Err(io::ErrorKind::InvalidData.into()),
         };
-        memory.apply(layout, &self.puppets, site)
+        memory.apply(layout, &mut self.segments, &self.puppets, site)
     }
 }
 

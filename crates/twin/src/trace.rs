@@ -321,10 +321,14 @@ impl Thread {
 
     pub fn read(self, address: u64, count: usize) -> Option<Vec<u8>> {
         let mut bytes = vec![0; count];
-        File::open(format!("/proc/{}/mem", self.0))
-            .ok()?
-            .read_exact_at(&mut bytes, address)
-            .ok()?;
+        let place = std::iter::once(address..address.saturating_add(count as u64));
+        // The file takes three calls, but also reaches pages that the program may not read.
+        if self.gather(place, &mut bytes).is_err() {
+            File::open(format!("/proc/{}/mem", self.0))
+                .ok()?
+                .read_exact_at(&mut bytes, address)
+                .ok()?;
+        }
         Some(bytes)
     }
 

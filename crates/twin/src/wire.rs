@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::memory::{Layout, Ranges};
+use crate::memory::{Layout, Ranges, SegmentSizes};
 
 /// The most pages behind one order. Both ends' buffers then stay in a processor's cache.
 pub(crate) const CHUNK_PAGES: u64 = 64;
@@ -26,6 +26,8 @@ pub(crate) enum Order {
     Confirm,
     /// The last. A message with a `Moment` follows.
     Finish,
+    /// It comes in the last stop, before their pages.
+    Segments(SegmentSizes),
 }
 
 /// An error may come unasked.
@@ -37,7 +39,7 @@ pub(crate) struct Outbox(Vec<u8>);
 
 impl Outbox {
     pub fn post(&mut self, message: &impl Serialize) -> io::Result<()> {
-        let encoded = postcard::to_stdvec(message).map_err(io::Error::other)?;
+        let encoded = driftline_codec::encode(message).map_err(io::Error::other)?;
         self.0.extend((encoded.len() as u32).to_le_bytes());
         self.append(&encoded);
         Ok(())
@@ -60,5 +62,5 @@ pub(crate) fn receive<T: DeserializeOwned>(tunnel: &mut impl Read) -> io::Result
     }
     let mut encoded = vec![0; u32::from_le_bytes(length) as usize];
     tunnel.read_exact(&mut encoded)?;
-    postcard::from_bytes(&encoded).map_err(io::Error::other)
+    driftline_codec::decode(&encoded).map_err(io::Error::other)
 }

@@ -47,12 +47,14 @@ const RING_BYTES: u64 = 16 * PAGE;
 /// A sample has a header, the size of its data, and the fields that all tracepoints have. Then comes this.
 const CALL_AT: u64 = 20;
 
+/// The kernel's number for the entry of system calls.
+#[derive(Clone, Copy)]
+pub struct Tracepoint(pub u64);
+
 pub(crate) struct Witness {
-    tracepoint: u64,
+    tracepoint: Tracepoint,
     filter: CString,
     events: BTreeMap<Thread, Event>,
-    /// Opening the machine's first event waits for every processor, which must not happen in a stop.
-    _first: File,
 }
 
 /// What the threads of a process may have done between two stops.
@@ -76,14 +78,22 @@ struct Event {
     count: u64,
 }
 
-impl Witness {
-    pub fn new() -> io::Result<Self> {
+impl Tracepoint {
+    /// Opening the machine's first event waits for every processor, and so does closing its last, which can take
+    /// hundreds of milliseconds. No witness waits so while this file is open.
+    pub fn turn_on() -> io::Result<(Self, File)> {
         let (tracing, path) = (mount_detached("tracefs", &[])?, "events/raw_syscalls/sys_enter/id");
         let id = File::from(rustix::fs::openat(tracing, path, OFlags::CLOEXEC, Mode::empty())?);
-        let tracepoint = io::read_to_string(id)?.trim().parse().map_err(io::Error::other)?;
+        let id = io::read_to_string(id)?.trim().parse().map_err(io::Error::other)?;
+        Ok((Self(id), open_event(id, 0)?))
+    }
+}
+
+impl Witness {
+    pub fn new(tracepoint: Tracepoint) -> Self {
         let tests = HARMLESS.iter().map(|it| format!("id != {it}"));
-        let filter = CString::new(Vec::from_iter(tests).join(" && "))?;
-        Ok(Self { tracepoint, filter, events: BTreeMap::new(), _first: open_event(tracepoint, 0)? })
+        let filter = CString::new(Vec::from_iter(tests).join(" && ")).expect("it has no zero");
+        Self { tracepoint, filter, events: BTreeMap::new() }
     }
 
     /// The thread must be held, so each call that was recorded has also ended.
@@ -107,7 +117,7 @@ impl Witness {
     }
 
     fn open(&self, thread: Thread) -> io::Result<Event> {
-        let file = open_event(self.tracepoint, thread.0)?;
+        let file = open_event(self.tracepoint.0, thread.0)?;
         let ring = MmapOptions::new().len((PAGE + RING_BYTES) as usize).map_raw(&file)?;
         // SAFETY: the kernel only reads the filter.
         let has_failed = unsafe {

@@ -20,6 +20,8 @@ _LINE = """(i=0; until [ -e stop -o $i = {steps} ]; do seq $((i*{lines}+1)) $((+
 echo $i >> {name}.steps; sleep 0.05; done; exit {status}) | tee --output-error=exit {name}.saved"""
 #: The commands give a job up after a minute.
 _PATIENCE = 70
+#: Two such jobs on one node are near the 32 MiB at which their writes wait. Only a round of minutes gets there.
+_UNREAD_BYTES_MAX = 14 << 20
 
 
 class Cast:
@@ -82,8 +84,8 @@ class Cast:
 
     def _read(self, job: str, name: str, is_late: bool) -> None:
         waiter = _start(self._wait, job)
-        if is_late:
-            waiter.join()
+        while is_late and waiter.is_alive() and not self._needs_a_reader_to_end(name):
+            waiter.join(0.2)
         done, ended = self._command("attach", job), now()
         waiter.join()
         steps, saved = (_contents(f"{self._record.directory}/{name}.{it}") for it in ("steps", "saved"))
@@ -101,6 +103,10 @@ class Cast:
             saved=len(saved),
             read=len(done.stdout),
         )
+
+    def _needs_a_reader_to_end(self, name: str) -> bool:
+        saved = Path(f"{self._record.directory}/{name}.saved")
+        return bool(self._record.flag("stop")) and saved.exists() and saved.stat().st_size > _UNREAD_BYTES_MAX
 
     def _wait(self, job: str) -> None:
         done = self._command("wait", job)

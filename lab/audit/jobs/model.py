@@ -7,6 +7,8 @@ from typing import Any
 
 #: A process may have come to a node this long before that was seen.
 _LAG = 0.5
+#: No shorter fault excuses an error, so neither does the target of a move that was refused sooner.
+_DOUBT_MIN = 1.5
 
 
 @dataclass
@@ -73,7 +75,8 @@ class Jobs:
                 self.moves.append(event)
                 stay = Stay(event["part"], event["target"], event["began"], event["t"])
                 stay.ended += _LAG * (event["outcome"] != "Refused")
-                self._job(event["id"]).stays.append(stay)
+                if event["outcome"] != "Refused" or stay.ended - stay.began >= _DOUBT_MIN:
+                    self._job(event["id"]).stays.append(stay)
             case "job-parts":
                 self._see(event["node"], {(job, part) for job, part in event["parts"]}, event["t"])
 

@@ -27,6 +27,9 @@ def _broken(changes: dict[str, Any], faults: Sequence[dict[str, list[str]]] = ()
         it.add("job-parts", node=node, parts=[["a", part]])
     for fault in faults:
         it.suffer(11, **fault)
+    if move := changes.get("move"):
+        it.add("job-move", id="a", part="stage", source="n3", began=it.t - 5, **move)
+        it.events[-1]["t"] = it.t - 4.9
     it.add("job", id="a", ended=it.t, **sound | changes)
     it.add("job", id="b", ended=it.t, **sound)
     for node in _PLACES.keys() - {changes.get("lingers_on")}:
@@ -58,6 +61,11 @@ class Jobs(unittest.TestCase):
         self.assertEqual(_broken(_FAILED, [{"dead": ["n3"]}]), set())
         for node in "n0", "n1":
             self.assertEqual(_broken(_FAILED, [{"dead": [node]}]), {"needless-error"})
+
+    def test_a_job_fails_with_a_node_to_which_a_move_was_refused(self) -> None:
+        for outcome, broken in ("Completed", set()), ("Refused", {"needless-error"}):
+            move = {"target": "n4", "outcome": outcome}
+            self.assertEqual(_broken(_FAILED | {"move": move}, [{"dead": ["n4"]}]), broken)
 
     def test_saved_output_goes_with_a_stage(self) -> None:
         self.assertEqual(_broken(_FAILED | {"read": 8}, [{"dead": ["n3"]}]), {"lost"})

@@ -11,7 +11,7 @@ _SETTLING = 1.0
 #: What a sharer's read gets if a fault has parted it from the queue.
 _PARTED = ("LOST", "CUT_OFF")
 #: A read that has ended so has left no claim behind.
-_ANSWERED = ("OK", "END", "WRITER_LOST", "SKIPPED")
+_ANSWERED = ("OK", "END", "WRITER_LOST")
 
 Write = collections.namedtuple("Write", "hold call cells fate")
 
@@ -258,8 +258,7 @@ class Stream:
         every_read = [call for reads in self.reads.values() for call in reads] if self.shared else []
         for reads in self.reads.values():
             for call, after in zip(reads, reads[1:]):
-                successors = {"OK": after.outcome, "WRITER_LOST": "END", "SKIPPED": "END"}
-                follows = successors.get(call.outcome, call.outcome)
+                follows = {"OK": after.outcome, "WRITER_LOST": "END"}.get(call.outcome, call.outcome)
                 # A sharer that was refused for being cut off may yet get the bytes that were saved before.
                 if self.shared and call.outcome == "CUT_OFF" and after.outcome == "OK":
                     continue

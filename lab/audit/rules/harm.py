@@ -86,8 +86,6 @@ class Harm:
         if not opposite:
             return own or self._blow_to_a_stranger(hold, call.ended)
         blows = {it: self.blow_to(it, call.ended) for it in opposite}
-        if call.outcome == "SKIPPED":
-            return _best([own, *self._blows_to_grants(hold, call.ended)])
         if call.outcome == "WRITER_LOST":
             return _best([own, *blows.values(), *self._blows_to_grants(hold, call.ended)])
         needed = [blow for it, blow in blows.items() if blow or not self._has_left(it)]

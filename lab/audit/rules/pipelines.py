@@ -3,6 +3,7 @@
 import math
 import re
 
+from ..bursts import BEGUN, JOINED
 from ..model import DEADLINE, PROMPTLY, Finding
 
 _PLACED = re.compile(r"(?:stage|worker) (\d+) .* (?:started on|is on|moved from \w+ to) (\w+)")
@@ -16,6 +17,9 @@ def check(played, harm):
         else:
             yield from _output(played, run)
             yield from _failure(played, run)
+    said = {line for run in played.pipelines.values() for _, line in run.said}
+    if BEGUN in said and JOINED not in said:
+        yield Finding("idle-plot", played.over, "no burst of output was joined")
 
 
 def _counts(text):

@@ -262,8 +262,7 @@ impl Script {
             }
             (Task::Read { count, .. }, ending) => {
                 self.port.failed |= ending.is_err();
-                self.port.endings +=
-                    u32::from(!matches!(ending, Err(Cause::WriterLost | Cause::Skipped)));
+                self.port.endings += u32::from(!matches!(ending, Err(Cause::WriterLost)));
                 let has_tries = (2..2 + CUT_OFF_TRIES).contains(&self.port.endings);
                 if matches!(ending, Err(Cause::CutOff)) && count.is_none() && has_tries {
                     return vec![CUT_OFF_PAUSE, task];

@@ -212,9 +212,12 @@ fn request(choices: &mut Choices) -> Request {
         6..=8 => Request::Write { to: one, data, pass: Vec::new(), chained: kind == 8 },
         9 => Request::Write { to: one, data, pass: vec![other], chained: false },
         11 if detail & 32 != 0 => Request::Borrow { from: one, max: [0, 1, 16, u32::MAX][variant] },
-        10 if detail & 32 != 0 => {
-            Request::ReadAt { from: one, offset: [0, 1, 16, u64::MAX][variant], max: 16 }
-        }
+        10 if detail & 32 != 0 => Request::ReadAt {
+            from: one,
+            offset: [0, 1, 16, u64::MAX][variant],
+            max: 16,
+            is_patient: variant == 1,
+        },
         10 | 11 => Request::Read { from: one, max: [0, 1, 16, u32::MAX][variant] },
         12 if detail & 32 != 0 => Request::GiveBack { to: one, bytes: [0, 1, 16, 20][variant] },
         12 => Request::Recover(one),

@@ -130,7 +130,9 @@ impl Finale {
                 }
                 continue;
             }
-            if progress == world.now() && self.stuck(world, phase).is_none() {
+            // A grant on its way may hold the FIFO's own reader, which would keep that alive if it came back.
+            let is_granting = || phase == Phase::Ending && world.has_grant_of(&self.named);
+            if progress == world.now() && self.stuck(world, phase).is_none() && !is_granting() {
                 return Ok(());
             }
             if !world.step(progress + SETTLING_MAX)? {

@@ -7,7 +7,10 @@
 use crate::failure::Failure;
 
 /// Each with the words that its failure must have.
-pub const PINNED: &[(u64, &str)] = &[(3621, "got CutOff, and nobody got")];
+pub const PINNED: &[(u64, &str)] = &[
+    // A filter strikes while a node is starved: journal/bug-a-starved-node-reports-a-loss-late.md.
+    (3_000_000_609, "promise 13, at 5.955255: a loss was reported late"),
+];
 
 pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {
     PINNED.iter().any(|&(pinned, words)| pinned == seed && failure.to_string().contains(words))

@@ -31,8 +31,10 @@ enum Command {
     Transport(transport::Shapes),
     /// Plants bugs in a copy of the core, one at a time, and requires the tests to catch each.
     Planted(planted::Planted),
-    /// Records the formats that travel between nodes, and raises the version if they have changed.
-    Protocol,
+    /// Records the formats that travel between nodes, and checks that the last release's can be written.
+    Protocol(protocol::Protocol),
+    /// Makes up the source of a release with the next protocol, for `scripts/test-upgrade`.
+    NextRelease(protocol::NextRelease),
 }
 
 #[derive(Args)]
@@ -85,7 +87,8 @@ fn main() -> ExitCode {
             ExitCode::SUCCESS
         }
         Command::Planted(planted) => exit_code(planted.run()),
-        Command::Protocol => exit_code(protocol::update()),
+        Command::Protocol(protocol) => exit_code(protocol.run()),
+        Command::NextRelease(next) => exit_code(next.run()),
     }
 }
 

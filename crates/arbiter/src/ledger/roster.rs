@@ -6,6 +6,7 @@ use driftline_core::{Duty, NodeId};
 use driftline_pki::Certificate;
 use serde::{Deserialize, Serialize};
 
+use crate::protocol::reads;
 use crate::wire::{Change, Entry, Serial};
 
 /// A node that has missed more changes than this is sent the whole roster.
@@ -26,6 +27,7 @@ struct Lease {
     since: u64,
     last_tick: u64,
     serial: Serial,
+    newest_protocol: u8,
 }
 
 impl Roster {
@@ -45,6 +47,10 @@ impl Roster {
         self.by_name.get(name).copied()
     }
 
+    pub fn all_read(&self, protocol: u8) -> bool {
+        self.leases.values().all(|lease| reads(lease.newest_protocol, protocol))
+    }
+
     pub fn changes(&self) -> u64 {
         self.changes
     }
@@ -60,10 +66,11 @@ impl Roster {
     }
 
     /// Neither the node nor its name may be listed yet. It stays only if it is renewed.
-    pub fn insert(&mut self, entry: Entry) {
+    pub fn insert(&mut self, entry: Entry, newest_protocol: u8) {
         self.record(Change::Joined(entry.clone()));
         self.by_name.insert(entry.name.clone(), entry.id);
-        let lease = Lease { entry, since: self.changes, last_tick: 0, serial: Serial(0) };
+        let lease =
+            Lease { entry, since: self.changes, last_tick: 0, serial: Serial(0), newest_protocol };
         self.leases.insert(lease.entry.id, lease);
     }
 

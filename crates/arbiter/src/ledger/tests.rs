@@ -26,7 +26,12 @@ fn register(ledger: &mut Ledger, node: u64, serial: u64, returning: bool) {
         certificate: Default::default(),
         duty: Default::default(),
     };
-    ledger.obey(Command::Register { entry, serial: Serial(serial), returning });
+    ledger.obey(Command::Register {
+        entry,
+        serial: Serial(serial),
+        returning,
+        offer: Offer::ours(returning),
+    });
 }
 
 fn pass(ledger: &mut Ledger, ticks: u64) {
@@ -61,7 +66,7 @@ fn a_verdict_stands_until_its_question_is_refused() {
         pass(&mut ledger, 1);
     }
     assert_eq!(ask(&mut ledger, 2, 0, propose), Answer::Refused);
-    assert_eq!(ledger.survey().verdicts, 0);
+    assert_eq!(ledger.survey(MemberRun::default()).verdicts, 0);
 }
 
 #[test]
@@ -141,7 +146,7 @@ fn a_keeper_that_returns_within_its_lease_finds_its_name_free() {
 fn a_node_outside_the_roster_keeps_nothing() {
     let mut ledger = first();
     assert_eq!(ask(&mut ledger, 1, 1, keep()), Answer::Unavailable);
-    assert_eq!(ledger.survey().names, 0);
+    assert_eq!(ledger.survey(MemberRun::default()).names, 0);
 }
 
 #[test]

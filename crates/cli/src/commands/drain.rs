@@ -97,13 +97,7 @@ impl Plan {
     ) -> Result<()> {
         let began = Instant::now();
         check_room(subjects)?;
-        // First for all of them, or each would send processes to the others.
-        for subject in subjects.iter_mut().filter(|it| it.report.duty == Duty::Open) {
-            subject.ask(Request::Cordon)?;
-        }
-        for subject in subjects.iter_mut() {
-            subject.ask(Request::Drain { close_doors: self.close_doors })?;
-        }
+        Subject::drain_all(subjects, self.close_doors)?;
         let failure = self.follow(subjects, began)?;
         if failure.is_none() {
             subjects.iter_mut().try_for_each(afterwards)?;
@@ -134,7 +128,8 @@ impl Plan {
             }
             if Instant::now() >= next_word {
                 next_word = Instant::now() + PROGRESS_GAP;
-                for subject in subjects.iter().filter(|subject| !subject.report.is_done()) {
+                for subject in subjects.iter_mut().filter(|subject| !subject.report.is_done()) {
+                    subject.ask_whom_it_misses()?;
                     let stays = subject.report.stragglers.iter();
                     let stays =
                         stays.map(|it| format!("{}: waits for {}", subject.name, Stays(it)));

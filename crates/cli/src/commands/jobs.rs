@@ -8,7 +8,7 @@ use driftline_node::control::JobId;
 use driftline_stage::jobs::{Answer, Query};
 use serde::Serialize;
 
-use crate::jobs::{self, Jobs, Outcome};
+use crate::jobs::{self, Jobs, Outcome, Sighting};
 use crate::options::Listing;
 use crate::output::{self, Row};
 use crate::survey;
@@ -72,11 +72,12 @@ impl Args {
                 if !force {
                     check_is_spent(&mut jobs, id)?;
                 }
-                jobs::remove(&mut jobs, id)
+                jobs.remove(id, force)
             }),
             None => {
-                let show = |id| Shown::new(id, jobs.ask_once(id, Query::Status).ok());
-                let mut all = Vec::from_iter(jobs::ids(dir)?.into_iter().map(show));
+                let show = |id| jobs.look(id).map(|it| Shown::new(id, it)).transpose();
+                let mut all: Vec<_> =
+                    jobs::ids(dir)?.into_iter().filter_map(show).collect::<Result<_>>()?;
                 all.sort_by(|one, other| one.started.cmp(&other.started));
                 self.listing.print(&all)
             }
@@ -90,7 +91,10 @@ fn cancel(jobs: &mut Jobs, id: JobId, grace: Duration) -> Result<()> {
     jobs.ask_until(id, Query::Terminate, |job| has_ended(job) || began.elapsed() >= grace)?;
     let is_late = || began.elapsed() >= grace.saturating_add(survey::TIMEOUT);
     ensure!(
-        has_ended(&jobs.ask_until(id, Query::Kill, |job| has_ended(job) || is_late())?),
+        has_ended(
+            &jobs.ask_until(id, Query::Kill, |job| has_ended(job)
+                || is_late() && !job.is_in_doubt)?
+        ),
         "job {id} has had SIGKILL, but its last writes wait for a reader; `driftline attach {id}` \
          takes its output, and `driftline jobs remove --force {id}` discards that"
     );
@@ -102,7 +106,7 @@ fn check_is_spent(jobs: &mut Jobs, id: JobId) -> Result<()> {
     let began = Instant::now();
     let job = jobs.ask_until(id, Query::Status, |job| {
         let is_settled = job.outputs.iter().all(|it| it.has_ended || it.unread > 0);
-        !job.has_exited() || is_settled || began.elapsed() > survey::TIMEOUT
+        !job.is_in_doubt && (!job.has_exited() || is_settled || began.elapsed() > survey::TIMEOUT)
     })?;
     ensure!(
         job.has_exited(),
@@ -116,13 +120,19 @@ fn check_is_spent(jobs: &mut Jobs, id: JobId) -> Result<()> {
 }
 
 impl Shown {
-    fn new(id: JobId, answer: Option<Answer>) -> Self {
+    fn new(id: JobId, sighting: Sighting) -> Option<Self> {
         let id = id.to_string();
-        let Some(job) = answer else { return Self { id, state: "unreachable", ..Self::default() } };
+        let job = match sighting {
+            Sighting::Answered(job) => *job,
+            Sighting::Silent => return Some(Self { id, state: "unreachable", ..Self::default() }),
+            Sighting::Gone => return None,
+        };
         let outcome = Outcome::of(&job);
-        Self {
+        Some(Self {
             id,
             state: match &outcome {
+                None if job.is_in_doubt => "unreachable",
+                None if job.is_stalled => "stalled",
                 None if job.is_full => "blocked",
                 None => "running",
                 Some(outcome) if outcome.errors.is_empty() => "exited",
@@ -134,7 +144,7 @@ impl Shown {
             copies: job.copies,
             command: job.description.stages.join(" | "),
             errors: outcome.iter().flat_map(|it| &it.errors).map(ToString::to_string).collect(),
-        }
+        })
     }
 }
 

@@ -8,6 +8,7 @@ mod config;
 mod cordon;
 mod declare_dead;
 mod demo;
+mod doctor;
 mod door;
 mod down;
 mod drain;
@@ -30,6 +31,7 @@ mod status;
 mod streams;
 mod top;
 mod up;
+mod upgrade;
 
 use anyhow::Result;
 use clap::Subcommand;
@@ -68,6 +70,7 @@ pub enum Command {
     DeclareDead(declare_dead::DeclareDead),
     Join(join::Args),
     Leave(drain::Leave),
+    Upgrade(upgrade::Args),
     Door(door::Args),
     /// Run a workload on a cluster of its own, check every byte, and report
     Bench(Unparsed),
@@ -81,6 +84,7 @@ pub enum Command {
     Arbiter(arbiter::Args),
     Certs(certs::Args),
     Config(config::Args),
+    Doctor(doctor::Args),
     Completions(manual::Completions),
     Manual(manual::Pages),
     /// What a node starts as the parent of each unmodified program
@@ -126,12 +130,14 @@ impl Command {
             Self::Uncordon(args) => args.run(&dir()?),
             Self::Join(args) => args.run(&dir()?),
             Self::Leave(args) => args.run(&dir()?),
+            Self::Upgrade(args) => args.run(&dir()?),
             Self::Door(args) => args.run(&dir()?),
             Self::Bench(_) | Self::Machine(_) | Self::Plot(_) | Self::Check(_) => (lab.run)(),
             Self::Node(args) => args.run(own, lab),
             Self::Arbiter(args) => args.run(),
             Self::Certs(args) => args.run(),
             Self::Config(args) => args.run(),
+            Self::Doctor(args) => args.run(),
             Self::Completions(args) => args.run(),
             Self::Manual(args) => args.run(),
             Self::SocketHolder => Ok(driftline_node::door::hold()?),

@@ -70,7 +70,7 @@ pub struct Args {
     #[arg(long, env = "DRIFTLINE_DRAIN_TIMEOUT", default_value = "60s", value_name = "TIME", value_parser = humantime::parse_duration)]
     drain_timeout: Duration,
     /// How long it may stay awake for a busy program's next call, on a core that is otherwise idle.
-    /// It shortens each write, and shows as CPU time; 0s turns it off
+    /// A move's next step gets twice as long. It shortens each write, and shows as CPU time; 0s turns it off
     #[arg(long, env = "DRIFTLINE_SPIN", default_value = "250us", value_name = "TIME", value_parser = humantime::parse_duration)]
     spin: Duration,
     /// Let programs run as root. Any node of the cluster can then run anything here

@@ -66,7 +66,7 @@ pub struct Options {
     pub churn: Option<NonZeroU32>,
     /// Use plain kernel pipes: faster and needing no root, but a write returns before it is saved
     // It spares each write its round trip: 25,000 writes of 4 KiB took 0.29 s instead of 5.15 s,
-    // but a pipeline of `gzip` 3.45 s instead of 3.52 s (`docs/performance.md`, at `f4da910`). Off,
+    // but a pipeline of `gzip` 3.45 s instead of 3.52 s (`journal/earlier-figures.md`). Off,
     // since a crash then loses writes that have returned. Turn it on for many small writes in a job
     // that can be run again, or on nodes without root. See `journal/unmodified-programs.md`.
     #[arg(long)]
@@ -280,7 +280,7 @@ impl Crew {
         thread::spawn(move || {
             loop {
                 let report =
-                    line.receive(usize::MAX).map(|it| postcard::from_bytes(&it?.data).ok());
+                    line.receive(usize::MAX).map(|it| driftline_codec::decode(&it?.data).ok());
                 let is_last = !matches!(report, Ok(Some(_)));
                 if post.send(Event::Report(index, report)).is_err() || is_last {
                     break;
@@ -452,7 +452,7 @@ pub fn launch_stage(
     give: Vec<Endpoint>,
     on: NodeId,
 ) -> Result<()> {
-    node.launch(driftline_stage::KIND, title, &postcard::to_stdvec(plan)?, give, on.0)?;
+    node.launch(driftline_stage::KIND, title, &driftline_codec::encode(plan)?, give, on.0)?;
     Ok(())
 }
 
@@ -465,7 +465,7 @@ impl Member {
 
     /// If this fails, so does the reading of its reports.
     fn order(&self, order: Order) {
-        let data = postcard::to_stdvec(&order).expect("orders can be encoded");
+        let data = driftline_codec::encode(&order).expect("orders can be encoded");
         self.line.iter().for_each(|line| line.post(data.clone()));
     }
 }

@@ -1,24 +1,24 @@
 //! Jobs as commands see them: finding a job's keepers, and asking them through drains and failures.
 
+mod census;
 mod outcome;
 
-use std::collections::BTreeSet;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use driftline_client::{Cause, Node, Stream};
 use driftline_cluster::ClusterDir;
-use driftline_core::ProcessId;
-use driftline_node::control::{JobId, ProcessInfo, Request};
-use driftline_stage::jobs::{Answer, Query, name_of};
+use driftline_node::control::{JobId, Request};
+use driftline_stage::jobs::{Answer, Handover, Query, name_of};
 use rand::seq::SliceRandom;
 
+use self::census::Census;
+pub use self::census::ids;
 pub use self::outcome::Outcome;
 use crate::crew::{self, LOOK_EVERY, Sockets, control_beside};
 use crate::output;
-use crate::services::listed_nodes;
-use crate::survey::{self, TIMEOUT};
+use crate::survey::{Located, TIMEOUT};
 
 const POLL_MIN: Duration = Duration::from_millis(5);
 const POLL_MAX: Duration = Duration::from_millis(250);
@@ -33,6 +33,19 @@ const PATIENCE: Duration = Duration::from_secs(60);
      with both nodes that kept it, and must be run again"
 )]
 struct NoSuchJob(JobId);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "job {0} is out of reach; `driftline status` shows what is down, and the job goes on when that \
+     is back"
+)]
+struct OutOfReach(JobId);
+
+pub enum Sighting {
+    Answered(Box<Answer>),
+    Silent,
+    Gone,
+}
 
 /// This command's process on a node of its machine, with a connection to one job at a time.
 pub struct Jobs<'a> {
@@ -52,6 +65,11 @@ impl<'a> Jobs<'a> {
         Self { named_within, ..Self::new(dir) }
     }
 
+    /// For a command that cannot leave `node`. If it waited for that node's drain, neither would end.
+    pub fn through(self, node: Node) -> Self {
+        Self { node: Some(node), ..self }
+    }
+
     /// Asks, ever more seldom, until an answer is the one awaited.
     pub fn ask_until(
         &mut self,
@@ -59,11 +77,30 @@ impl<'a> Jobs<'a> {
         query: Query,
         mut is_awaited: impl FnMut(&Answer) -> bool,
     ) -> Result<Answer> {
-        let mut pause = POLL_MIN;
+        let (mut pause, mut in_doubt_since, mut was_stalled) = (POLL_MIN, None, false);
         loop {
-            let answer = self.ask(id, query)?;
+            let answer = self.ask(id, query.clone())?;
             if is_awaited(&answer) {
                 return Ok(answer);
+            }
+            if !std::mem::replace(&mut was_stalled, answer.is_stalled) && answer.is_stalled {
+                output::warning(format_args!(
+                    "job {id} waits for the arbiter or a node; `driftline status` shows what is down"
+                ));
+            }
+            if answer.is_in_doubt {
+                let nodes = self.forget_vanished_keepers(id, &answer, &Census::of(self.dir, id)?);
+                let (since, has_warned) = in_doubt_since.get_or_insert((Instant::now(), false));
+                let doubt = format!(
+                    "job {id} may still be running: its former keeper on {nodes} is out of reach. It \
+                     goes on or fails when that node is back, or after `driftline declare-dead`"
+                );
+                ensure!(since.elapsed() < PATIENCE, doubt);
+                if since.elapsed() > TIMEOUT / 2 && !std::mem::replace(has_warned, true) {
+                    output::warning(doubt);
+                }
+            } else {
+                in_doubt_since = None;
             }
             thread::sleep(pause);
             pause = POLL_MAX.min(2 * pause);
@@ -72,28 +109,23 @@ impl<'a> Jobs<'a> {
 
     /// Waits while a lost keeper is being replaced.
     pub fn ask(&mut self, id: JobId, query: Query) -> Result<Answer> {
-        let (mut waited, mut has_warned, mut was_missing) = (Duration::ZERO, false, false);
+        let (mut waited, mut has_warned) = (Duration::ZERO, false);
         loop {
             self.join()?;
             let began = Instant::now();
-            let error = match self.ask_once(id, query) {
+            let error = match self.ask_once(id, &query) {
+                Ok(answer) if answer.tombstones > 0 => return Err(NoSuchJob(id).into()),
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
-            // One look can miss a keeper that is moving.
-            let is_missing = cause_of(&error) == Some(Cause::NoSuchName)
-                && waited > self.named_within
-                && processes_of(self.dir, id)?.is_empty();
-            if std::mem::replace(&mut was_missing, is_missing) && is_missing {
-                return Err(NoSuchJob(id).into());
+            if cause_of(&error) == Some(Cause::NoSuchName) && waited > self.named_within {
+                self.check_exists(id)?;
             }
             if waited > PATIENCE {
-                return Err(error.context(format!(
-                    "job {id} is out of reach; `driftline status` shows what is down, and the job \
-                     goes on when that is back"
-                )));
+                return Err(error.context(OutOfReach(id)));
             }
-            if waited > TIMEOUT / 2 && !std::mem::replace(&mut has_warned, true) {
+            let is_overdue = waited > self.named_within.max(TIMEOUT / 2);
+            if is_overdue && !std::mem::replace(&mut has_warned, true) {
                 output::warning(format_args!("job {id} does not answer; waiting for it"));
             }
             thread::sleep(waited.clamp(POLL_MIN, POLL_MAX));
@@ -101,7 +133,85 @@ impl<'a> Jobs<'a> {
         }
     }
 
-    pub fn ask_once(&mut self, id: JobId, query: Query) -> Result<Answer> {
+    /// For a listing, which does not wait.
+    pub fn look(&mut self, id: JobId) -> Result<Sighting> {
+        let mut answer = self.ask_once(id, &Query::Status);
+        if let Ok(job @ Answer { is_in_doubt: true, .. }) = &answer {
+            self.forget_vanished_keepers(id, job, &Census::of(self.dir, id)?);
+            answer = self.ask_once(id, &Query::Status);
+        }
+        Ok(match answer {
+            Ok(job) if job.tombstones == 0 => Sighting::Answered(job.into()),
+            Err(_) if self.check_exists(id).is_ok() => Sighting::Silent,
+            _ => Sighting::Gone,
+        })
+    }
+
+    /// Returns once no keeper can revive the job. With `force`, one that gives no answer is killed, if
+    /// every node can be searched for it.
+    pub fn remove(&mut self, id: JobId, force: bool) -> Result<()> {
+        let (began, dir) = (Instant::now(), self.dir);
+        // This comes first, since the keepers can exit before their answer to the removal has gone out.
+        if self.ask_once(id, &Query::Status).is_err() {
+            self.check_exists(id)?;
+        }
+        let mut answer = self.ask_once(id, &Query::Remove);
+        let mut is_accepted = answer.is_ok();
+        let (mut census, mut empty_rounds) = (Census::of(dir, id)?, 0);
+        while empty_rounds < 2 {
+            ensure!(began.elapsed() < PATIENCE, OutOfReach(id));
+            let is_keeper = |it: &&Located| it.process.command == format!("job {id}");
+            let (keepers, mut doomed): (Vec<_>, Vec<_>) =
+                census.processes.iter().partition(is_keeper);
+            let stays = answer.as_ref().is_ok_and(|job| {
+                job.tombstones == 2 && !self.forget_vanished_keepers(id, job, &census).is_empty()
+            });
+            if force && !is_accepted && census.silent.is_empty() && began.elapsed() > TIMEOUT {
+                doomed.extend(&keepers);
+            } else if !is_accepted && !keepers.is_empty() {
+                doomed.clear();
+            }
+            for it in &doomed {
+                dir.client(&it.node)?.call(Request::Kill(it.process.id), TIMEOUT).ok();
+            }
+            empty_rounds = if doomed.is_empty() { empty_rounds + 1 } else { 0 };
+            if !stays && !keepers.is_empty() {
+                thread::sleep((began.elapsed() / 4).clamp(POLL_MIN, POLL_MAX));
+                (answer, empty_rounds) = (self.ask_once(id, &Query::Remove), 0);
+                is_accepted |= answer.is_ok();
+            }
+            census = census.again(dir, id);
+        }
+        Ok(())
+    }
+
+    fn check_exists(&self, id: JobId) -> Result<()> {
+        let census = Census::of(self.dir, id)?;
+        if !census.processes.is_empty() || !census.again(self.dir, id).processes.is_empty() {
+            return Ok(());
+        }
+        ensure!(!census.silent.is_empty(), NoSuchJob(id));
+        let silent = output::some_of(&Vec::from_iter(census.silent.iter().map(String::as_str)));
+        bail!(
+            "{}, unless it is on a node that is only paused or cut off: no answer came from {silent}",
+            NoSuchJob(id)
+        )
+    }
+
+    /// A replaced keeper that was killed cannot say so itself. Returns the nodes of the others, as text.
+    fn forget_vanished_keepers(&mut self, id: JobId, job: &Answer, census: &Census) -> String {
+        let mut nodes = Vec::new();
+        for keeper in &job.replaced {
+            if census.lacks(keeper) && census.again(self.dir, id).lacks(keeper) {
+                self.ask_once(id, &Query::HandOver(Handover::empty(keeper.process))).ok();
+            } else {
+                nodes.push(&*keeper.node.name);
+            }
+        }
+        nodes.join(", ")
+    }
+
+    fn ask_once(&mut self, id: JobId, query: &Query) -> Result<Answer> {
         let (node, kept) = (self.join()?, self.keeper.take().filter(|it| it.0 == id));
         let receive =
             |keeper: &Stream| keeper.receive(usize::MAX)?.context("its keeper has hung up");
@@ -111,8 +221,8 @@ impl<'a> Jobs<'a> {
             receive(&keeper).map(|_term| (id, keeper))
         };
         let answer = kept.map_or_else(connect, Ok).and_then(|(_, keeper)| {
-            keeper.send(&postcard::to_stdvec(&query)?)?;
-            let answer = postcard::from_bytes(&receive(&keeper)?.data)?;
+            keeper.send(&driftline_codec::encode(query)?)?;
+            let answer = driftline_codec::decode(&receive(&keeper)?.data)?;
             self.keeper = Some((id, keeper));
             Ok(answer)
         });
@@ -127,6 +237,11 @@ impl<'a> Jobs<'a> {
         }
         let mut names = self.dir.names();
         names.shuffle(&mut rand::rng());
+        // A paused node takes a connection, and never welcomes it.
+        let answers =
+            |name: &String| self.dir.client(name).is_ok_and(|mut it| it.info(TIMEOUT).is_ok());
+        let first = names.iter().position(answers).unwrap_or(0);
+        names.rotate_left(first);
         let (node, socket) = crew::join_open_node(&Sockets::new(self.dir, &names))?;
         let joined = self.node.insert(node.clone()).clone();
         // It leaves a node that is drained or silent, even while it is blocked on its own output.
@@ -140,49 +255,6 @@ impl<'a> Jobs<'a> {
         });
         Ok(joined)
     }
-}
-
-/// Kills its keepers and stages. A keeper replaces its peer faster than they can be found, so both are first told not to.
-pub fn remove(jobs: &mut Jobs, id: JobId) -> Result<()> {
-    let (dir, began, mut has_found, mut empty_rounds) = (jobs.dir, Instant::now(), false, 0);
-    while began.elapsed() < PATIENCE
-        && jobs.ask_once(id, Query::Condemn).is_ok_and(|it| !it.is_condemned)
-    {
-        thread::sleep(POLL_MIN);
-    }
-    // One round can miss a process that is moving.
-    while empty_rounds < 2 {
-        ensure!(
-            began.elapsed() < PATIENCE,
-            "job {id} has processes left; `driftline ps` shows them"
-        );
-        empty_rounds += 1;
-        for (node, process) in processes_of(dir, id)? {
-            (has_found, empty_rounds) = (true, 0);
-            dir.client(&node)?.call(Request::Kill(process), TIMEOUT).ok();
-        }
-    }
-    ensure!(has_found, NoSuchJob(id));
-    Ok(())
-}
-
-/// Of the caller's own jobs.
-pub fn ids(dir: &ClusterDir) -> Result<BTreeSet<JobId>> {
-    Ok(survey::processes(dir)?.iter().filter_map(|it| own_job(&it.process)).collect())
-}
-
-/// Its keepers and stages on the nodes that answer, each after the name of its node.
-fn processes_of(dir: &ClusterDir, id: JobId) -> Result<Vec<(String, ProcessId)>> {
-    let mut all = Vec::new();
-    for asked in dir.visit(listed_nodes(dir)?, |client| client.processes(TIMEOUT)) {
-        let its = asked.answer.into_iter().flatten().filter(|it| own_job(it) == Some(id));
-        all.extend(its.map(|it| (asked.name.clone(), it.id)));
-    }
-    Ok(all)
-}
-
-fn own_job(process: &ProcessInfo) -> Option<JobId> {
-    process.job.filter(|_| process.owner == Some(rustix::process::geteuid().as_raw()))
 }
 
 fn cause_of(error: &anyhow::Error) -> Option<Cause> {

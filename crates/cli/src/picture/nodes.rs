@@ -36,6 +36,9 @@ pub struct Node {
     pub address: Option<SocketAddr>,
     pub pid: Option<u32>,
     pub uptime_s: Option<u64>,
+    /// The version that it speaks, and that of its release.
+    pub protocol: Option<u8>,
+    pub newest_protocol: Option<u8>,
     /// Until its certificate expires.
     pub certificate_left_s: Option<u64>,
     pub processes: Option<u64>,
@@ -115,6 +118,8 @@ impl Node {
         Self {
             state: if member.departed { State::Adrift } else { State::Up },
             pid: Some(info.pid),
+            protocol: Some(info.protocol),
+            newest_protocol: Some(info.newest_protocol),
             uptime_s: Some(usage.uptime.as_secs()),
             certificate_left_s: Some(usage.certificate_left.as_secs()),
             processes: Some(usage.core.processes),

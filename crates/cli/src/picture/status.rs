@@ -25,6 +25,8 @@ pub struct Status {
     nodes: usize,
     nodes_by_state: BTreeMap<&'static str, usize>,
     cordoned: usize,
+    /// Those whose release has a newer protocol than they speak.
+    upgraded: usize,
     /// The nodes that some other node suspects.
     suspected: BTreeSet<String>,
     detours: BTreeSet<Detour>,
@@ -58,17 +60,21 @@ struct Detour {
 /// With the nodes that it sums up.
 pub fn take(dir: &ClusterDir) -> Result<(Status, Vec<Node>)> {
     let nodes = nodes::take(dir, &[])?;
+    Ok((Status::new(&nodes, roll(dir, &nodes)), nodes))
+}
+
+/// The arbiter's members, unless no node of this machine can say.
+pub fn roll(dir: &ClusterDir, nodes: &[Node]) -> Vec<MemberHealth> {
     let here = dir.names();
     let asker = nodes.iter().find(|node| node.pid.is_some() && here.contains(&node.name));
     let roll =
         asker.and_then(|node| dir.client(&node.name).ok()?.call(Request::Arbiter, TIMEOUT).ok());
-    let arbiter = if let Some(Response::Arbiter(roll)) = roll { roll } else { Vec::new() };
-    Ok((Status::new(&nodes, arbiter), nodes))
+    if let Some(Response::Arbiter(roll)) = roll { roll } else { Vec::new() }
 }
 
 impl Status {
     fn new(nodes: &[Node], roll: Vec<MemberHealth>) -> Self {
-        let member = |MemberHealth { address, trouble }| Member {
+        let member = |MemberHealth { address, trouble, .. }| Member {
             address,
             serving: trouble.is_none(),
             trouble,
@@ -88,6 +94,7 @@ impl Status {
             nodes: nodes.len(),
             nodes_by_state,
             cordoned: nodes.iter().filter(|node| node.duty == Some(Duty::Cordoned)).count(),
+            upgraded: nodes.iter().filter(|node| node.newest_protocol > node.protocol).count(),
             suspected,
             detours,
             arbiter,
@@ -175,6 +182,13 @@ impl fmt::Display for Status {
         writeln!(f, "cluster    {}", if self.healthy { "healthy" } else { "NEEDS ATTENTION" })?;
         writeln!(f, "nodes      {}", states.collect::<Vec<_>>().join(", "))?;
         writeln!(f, "arbiter    {serving} of {} serving", self.arbiter.len())?;
+        if self.upgraded > 0 {
+            writeln!(
+                f,
+                "upgrade    unfinished; {} of {} nodes run the new release",
+                self.upgraded, self.nodes
+            )?;
+        }
         writeln!(f, "processes  {}", self.processes)?;
         write!(f, "streams    {}, holding {}", self.streams, size(self.buffered_bytes))?;
         match self.streams_with_one_copy {

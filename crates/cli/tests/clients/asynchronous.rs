@@ -180,7 +180,9 @@ fn a_lost_sharer_leaves_bytes_to_recover() {
         assert_eq!(from.status().await.unwrap().set_aside, 1);
         assert_eq!(from.receive(3).await.unwrap().unwrap().data, "end");
         to.close().await.unwrap();
-        assert_eq!(cause(from.receive(3).await), Cause::Skipped);
+        let gap = from.receive(3).await.unwrap_err();
+        assert_eq!(gap.cause(), Cause::WriterLost);
+        assert!(gap.to_string().contains("another reader"), "{gap}");
         assert!(from.receive(3).await.unwrap().is_none());
         let set_aside = from.recover().await.unwrap().unwrap();
         assert_eq!((&set_aside.data[..], set_aside.maybe_delivered), (&b"two"[..], true));

@@ -36,6 +36,7 @@ crate::tests! {
     a_spawn_that_was_sent_gives_its_child_the_stream_though_it_is_dropped,
     a_send_that_was_refused_can_be_made_again,
     a_send_that_was_saved_does_not_fail_with_a_later_write,
+    a_write_ahead_that_was_refused_says_only_once_to_try_again,
     bytes_that_a_dropped_read_took_are_not_hidden_behind_a_clean_end,
     a_write_ahead_that_was_refused_makes_every_end_a_loss,
     what_a_forked_child_drops_stays_open_in_its_parent,
@@ -374,6 +375,17 @@ fn a_send_that_was_refused_can_be_made_again() {
     let mut read = [0; 18];
     fifo.readers[fifo.standby].read_exact(&mut read).unwrap();
     assert_eq!(&read, b"saved, early, late");
+}
+
+fn a_write_ahead_that_was_refused_says_only_once_to_try_again() {
+    let rig = Rig::on_etcd("");
+    let fifo = rig.shared_fifo("kept");
+    let to = rig.node(fifo.standby).open_fifo("kept", Direction::Write).unwrap();
+    rig.stall(&fifo);
+    to.write_ahead(", refused").unwrap();
+    assert_eq!(cause(to.saved()), Cause::ArbiterUnavailable);
+    assert_eq!(cause(to.write_ahead(", later")), Cause::Lost);
+    assert_eq!(cause(to.close()), Cause::Lost);
 }
 
 fn a_send_that_was_saved_does_not_fail_with_a_later_write() {

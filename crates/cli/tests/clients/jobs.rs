@@ -1,10 +1,11 @@
 //! A job outlives a cut of either keeper's node, with the arbiter on etcd.
 
 use std::path::Path;
-use std::thread::sleep;
+use std::thread::{self, sleep};
 use std::time::Duration;
 
 use driftline_cluster::{ArbiterKind, Cluster, Cut, Network, Plan, Traffic};
+use driftline_core::ProcessId;
 use driftline_node::control::{Client, ProcessInfo};
 
 use crate::rig::{PATIENCE, Rig, eventually};
@@ -12,16 +13,19 @@ use crate::services::{driftline, ok, start};
 
 crate::tests! {
     a_keeper_that_is_cut_off_is_replaced_and_goes_when_the_cut_heals,
-    a_keeper_that_was_given_up_does_not_replace_one_that_lacks_only_the_arbiter,
-    a_keeper_that_was_given_up_gives_way_even_after_it_has_won,
+    a_job_outlives_a_keeper_that_is_given_up_while_the_other_lacks_the_arbiter,
+    a_keeper_that_wins_after_it_was_given_up_gets_the_others_streams,
     output_that_is_read_from_a_keeper_that_gives_way_goes_on_at_the_other,
+    a_job_is_called_lost_only_once_its_missing_keeper_is_known_to_be_dead,
     a_job_waits_while_a_keeper_is_cut_off_and_the_arbiter_is_down,
     saved_output_outlives_a_cut_of_its_holder_while_the_arbiter_is_down,
     saved_output_outlives_a_cut_of_the_other_keeper_while_the_arbiter_is_down,
+    saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets,
 }
 
 /// Longer than it takes to give a node up.
 const LONG: Duration = Duration::from_secs(7);
+const STREAM_LOST: &str = "the job's keepers lost their stream from it";
 /// It ends by saying how many numbers it has written.
 const COUNTING: &str =
     "trap 'stop=1' TERM; until [ $stop ]; do echo $((++n)); sleep 0.02; done; echo $n";
@@ -40,6 +44,14 @@ fn located(rig: &Rig, start: &str) -> Vec<(usize, ProcessInfo)> {
 
 fn keepers(rig: &Rig) -> Vec<usize> {
     Vec::from_iter(located(rig, "job ").iter().map(|it| it.0))
+}
+
+fn keeper_ids(rig: &Rig) -> Vec<ProcessId> {
+    Vec::from_iter(located(rig, "job ").iter().map(|it| it.1.id))
+}
+
+fn await_new_keeper(rig: &Rig, pair: &[ProcessId]) {
+    eventually("a new keeper", || keeper_ids(rig).into_iter().find(|it| !pair.contains(it)));
 }
 
 /// Starts a job whose stage has a node to itself, and returns its id.
@@ -121,16 +133,17 @@ fn a_keeper_that_is_cut_off_is_replaced_and_goes_when_the_cut_heals() {
     stop_counting(&rig, &id).unwrap();
 }
 
-fn a_keeper_that_was_given_up_does_not_replace_one_that_lacks_only_the_arbiter() {
+fn a_job_outlives_a_keeper_that_is_given_up_while_the_other_lacks_the_arbiter() {
     let (rig, id, nodes) = start_apart_from_the_arbiter();
     give_up_a_keeper_while_the_other_lacks_the_arbiter(&rig, nodes, || sleep(LONG));
     stop_counting(&rig, &id).unwrap();
 }
 
-fn a_keeper_that_was_given_up_gives_way_even_after_it_has_won() {
+fn a_keeper_that_wins_after_it_was_given_up_gets_the_others_streams() {
     let (rig, id, nodes) = start_apart_from_the_arbiter();
+    let pair = keeper_ids(&rig);
     give_up_a_keeper_while_the_other_lacks_the_arbiter(&rig, nodes, || {
-        eventually("its new peer", || (keepers(&rig).len() == 3).then_some(()));
+        await_new_keeper(&rig, &pair);
     });
     stop_counting(&rig, &id).unwrap();
 }
@@ -139,26 +152,27 @@ fn output_that_is_read_from_a_keeper_that_gives_way_goes_on_at_the_other() {
     let dir = tempfile::tempdir().unwrap();
     let (rig, id, nodes) = start_and_fill_the_quota(dir.path());
     let attach = || driftline(&rig, &format!("attach {id}")).output().unwrap();
-    let first = give_up_a_keeper_while_the_other_lacks_the_arbiter(&rig, nodes, || {
-        eventually("its new peer", || (keepers(&rig).len() == 3).then_some(()));
-        attach()
+    let pair = keeper_ids(&rig);
+    let first = thread::scope(|scope| {
+        let first = give_up_a_keeper_while_the_other_lacks_the_arbiter(&rig, nodes, || {
+            await_new_keeper(&rig, &pair);
+            let first = scope.spawn(attach);
+            sleep(LONG);
+            first
+        });
+        first.join().unwrap()
     });
     let rest = attach();
     assert!(rest.status.success(), "{}", String::from_utf8_lossy(&rest.stderr));
     assert!(
         [first.stdout, rest.stdout].concat() == std::fs::read(dir.path().join("copy")).unwrap()
     );
-    // It is a known issue that the job is called lost meanwhile, so that is expected to fail.
-    assert_eq!(first.status.code(), Some(125), "it is fixed");
+    assert!(first.status.success(), "{}", String::from_utf8_lossy(&first.stderr));
 }
 
-fn give_up_a_keeper_while_the_other_lacks_the_arbiter<T>(
-    rig: &Rig,
-    [sound, victim]: [usize; 2],
-    after_its_return: impl FnOnce() -> T,
-) -> T {
+/// Returns the cuts that still keep the sound one from the arbiter.
+fn cut_off_and_let_back_a_keeper(rig: &Rig, [sound, victim]: [usize; 2]) -> [Cut; 3] {
     let victim = move_off_the_standbys(rig, sound, victim);
-    let kept = located(rig, "job ").into_iter().find(|it| it.0 == sound).unwrap().1.id;
     let from_the_arbiter =
         [0, 1, 2].map(|other| Cut::Between { victim: sound, other, one_way: false });
     from_the_arbiter.iter().for_each(|it| rig.0.cut(it, Traffic::All).unwrap());
@@ -166,15 +180,51 @@ fn give_up_a_keeper_while_the_other_lacks_the_arbiter<T>(
     rig.0.cut(&cut, Traffic::All).unwrap();
     sleep(LONG);
     rig.0.heal(&cut, Traffic::All).unwrap();
+    from_the_arbiter
+}
+
+fn give_up_a_keeper_while_the_other_lacks_the_arbiter<T>(
+    rig: &Rig,
+    nodes: [usize; 2],
+    after_its_return: impl FnOnce() -> T,
+) -> T {
+    let pair = keeper_ids(rig);
+    let from_the_arbiter = cut_off_and_let_back_a_keeper(rig, nodes);
     let result = after_its_return();
-    let earlier = Vec::from_iter(located(rig, "job ").into_iter().map(|it| it.1.id));
     from_the_arbiter.iter().for_each(|it| rig.0.heal(it, Traffic::All).unwrap());
     let has_gone = || {
-        let now = located(rig, "job ");
-        now.len() == 2 && now.iter().all(|it| it.1.id == kept || !earlier.contains(&it.1.id))
+        let now = keeper_ids(rig);
+        now.len() == 2 && !pair.iter().all(|it| now.contains(it))
     };
     eventually("its end", || has_gone().then_some(()));
     result
+}
+
+fn a_job_is_called_lost_only_once_its_missing_keeper_is_known_to_be_dead() {
+    let (rig, id, [sound, victim]) = start_apart_from_the_arbiter();
+    let pair = keeper_ids(&rig);
+    cut_off_and_let_back_a_keeper(&rig, [sound, victim]);
+    await_new_keeper(&rig, &pair);
+    eventually("an answer", || ok(&rig, "jobs").contains("trap").then_some(()));
+    rig.0.kill(sound);
+    let declare = || driftline(&rig, &format!("declare-dead n{sound}")).output().unwrap();
+    eventually("the end of its lease", || {
+        let listing = ok(&rig, "jobs");
+        assert!(
+            ["unreachable", "stalled", "running"].iter().any(|it| listing.contains(it)),
+            "{listing}"
+        );
+        declare().status.success().then_some(())
+    });
+    // Now and then the keeper finds its successors without the arbiter, and hands over before it dies.
+    let has_failed = eventually("the end of the doubt", || {
+        let listing = ok(&rig, "jobs");
+        listing.contains("running").then_some(false).or(listing.contains("failed").then_some(true))
+    });
+    match stop_counting(&rig, &id) {
+        Ok(()) => assert!(!has_failed),
+        Err(said) => assert!(has_failed && said.contains(STREAM_LOST), "{said}"),
+    }
 }
 
 fn cut_off_while_the_arbiter_is_down(rig: &Rig, victim: usize) {
@@ -186,12 +236,10 @@ fn cut_off_while_the_arbiter_is_down(rig: &Rig, victim: usize) {
     rig.0.restart_arbiter().unwrap();
 }
 
-/// Known issue, so it is expected to fail.
 fn a_job_waits_while_a_keeper_is_cut_off_and_the_arbiter_is_down() {
     let (rig, id, [victim, _]) = start_apart_from_the_arbiter();
     cut_off_while_the_arbiter_is_down(&rig, victim);
-    let said = stop_counting(&rig, &id).expect_err("it is fixed");
-    assert!(said.contains("stage 1"), "{said}");
+    stop_counting(&rig, &id).unwrap();
 }
 
 fn saved_output_outlives_a_cut_of_its_holder_while_the_arbiter_is_down() {
@@ -210,6 +258,29 @@ fn read_all_that_was_saved_after_a_cut_of(keeper: usize) {
     let (read, saved) = (output.stdout, std::fs::read(dir.path().join("copy")).unwrap());
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(read.starts_with(&saved), "{} of {} bytes: {said}", read.len(), saved.len());
+    assert!(output.status.success(), "{said}");
+}
+
+fn saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets() {
+    let dir = tempfile::tempdir().unwrap();
+    let (rig, id, _) = start_and_fill_the_quota(dir.path());
+    let inboxes = (0..rig.0.size()).flat_map(|it| client(&rig, it).inboxes(PATIENCE).unwrap());
+    let stdout = inboxes.filter(|it| it.shared).max_by_key(|it| it.queued_bytes).unwrap();
+    let id_of = |node| client(&rig, node).info(PATIENCE).unwrap().identity.id;
+    let standby = (0..rig.0.size()).find(|&it| stdout.mirrors.contains(&id_of(it))).unwrap();
+    rig.0.kill_arbiter();
+    rig.0.kill(standby);
+    rig.0.restart_arbiter().unwrap();
+    sleep(LONG);
+    rig.0.restart(standby).unwrap();
+    let output = driftline(&rig, &format!("attach {id}")).output().unwrap();
+    let (read, saved) = (output.stdout, std::fs::read(dir.path().join("copy")).unwrap());
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(read.starts_with(&saved), "{} of {} bytes: {said}", read.len(), saved.len());
+    let written = (1..).flat_map(|it: u32| format!("{it}\n").into_bytes());
+    assert!(written.take(read.len()).eq(read), "a byte is repeated or out of order");
+    assert_eq!(output.status.code(), Some(125), "{said}");
+    assert!(said.contains(STREAM_LOST) && !said.contains("was lost on node"), "{said}");
 }
 
 /// The job's last saved bytes are then only in its stream. The file `copy` gets each once it is saved.

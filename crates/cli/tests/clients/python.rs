@@ -28,6 +28,7 @@ crate::tests! {
     what_steps_wrote_to_a_file_outlives_a_move,
     a_fileno_gives_the_saved_bytes_after_a_wait_for_a_verdict,
     a_stream_with_a_fileno_gets_its_saved_bytes_after_it_was_cut_off,
+    a_write_ahead_that_was_refused_says_only_once_to_try_again,
 }
 
 static INSTALLED: LazyLock<PathBuf> = LazyLock::new(|| {
@@ -135,6 +136,14 @@ fn a_fileno_gives_the_saved_bytes_after_a_wait_for_a_verdict() {
     between_steps(&mut reader, || rig.stall(&fifo));
     between_steps(&mut reader, || rig.0.resume(fifo.holder));
     assert_eq!(reader.finish(), "saved\n");
+}
+
+fn a_write_ahead_that_was_refused_says_only_once_to_try_again() {
+    let rig = Rig::on_etcd("");
+    let fifo = rig.shared_fifo("kept");
+    let mut writer = rig.run(fifo.standby, python("tests/stalled_writer.py").stdin(Stdio::piped()));
+    between_steps(&mut writer, || rig.stall(&fifo));
+    assert_eq!(writer.finish(), "ARBITER_UNAVAILABLE\nLOST\nLOST\n");
 }
 
 fn a_stream_with_a_fileno_gets_its_saved_bytes_after_it_was_cut_off() {

@@ -8,3 +8,4 @@ mod operating;
 mod sandbox;
 mod seeing;
 mod serving;
+mod upgrading;

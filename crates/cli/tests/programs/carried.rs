@@ -80,6 +80,7 @@ was = look(); pause(); assert look() == was, (was, look())
 for at, (whole, call, back) in enumerate(splits):
     call(word(whole + 4096), 4096, back); assert libc.mremap(word(whole), 3 << 12, 6 << 12, 1) != -1, at";
     moves(&open_to_all(), code);
+    moves(&Rig::by_criu(), code);
 }
 
 #[test]

@@ -388,6 +388,37 @@ fn so_is_one_that_the_recipe_itself_rewrites_meanwhile() {
     assert_eq!(bash(&rig, "[ source -nt Makefile ]").finish().status, 0, "the source is backdated");
 }
 
+/// Expected to fail: the recipe is that of `new_files_stay_in_place_if_an_old_one_may_refer_to_them`.
+#[test]
+#[should_panic(expected = "is up to date")]
+fn a_new_file_that_stays_in_place_is_no_target_without_prerequisites() {
+    let rig = Rig::new();
+    rig.write("index", "");
+    let commit = "p=$$(echo trap | rev); echo new >$$p; echo $$p >>index";
+    interrupt_before_first_write(&rig, &after_deletion(&format!("{commit}; touch out")));
+    assert_ne!(
+        bash(&rig, "make -q --eval 'part: ; true' part").finish().status,
+        0,
+        "it is up to date"
+    );
+}
+
+/// Expected to fail: nothing tells who has written a file there.
+#[test]
+#[should_panic(expected = "is up to date")]
+fn an_unheard_fragment_is_found_outside_the_working_directory() {
+    let (rig, elsewhere) = (Rig::new(), tempfile::tempdir().unwrap());
+    rig.write("place", &elsewhere.path().display().to_string());
+    let step =
+        "mkdir view; unshare --mount sh -c 'mount --bind $$(cat place) view; echo half >view/far'";
+    interrupt_before_first_write(&rig, &after_deletion(&format!("{step}; touch out")));
+    assert_ne!(
+        bash(&rig, "[ $(cat place)/far -nt source ]").finish().status,
+        0,
+        "it is up to date"
+    );
+}
+
 #[test]
 fn what_a_recipe_writes_as_it_handles_the_interrupt_is_kept() {
     let rig = Rig::new();

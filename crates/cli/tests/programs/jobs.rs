@@ -53,6 +53,14 @@ impl Rig {
         node
     }
 
+    /// One that has succeeded, and a node that keeps it.
+    fn spent_job(&self) -> (String, String) {
+        let id = self.detach("true");
+        self.follow("attach", &id).finish().expect(0, &[]);
+        let [_, node] = self.copies(&id, "");
+        (id, node)
+    }
+
     fn follow(&self, command: &str, id: &str) -> Job {
         Job::start(self.command(command).arg(id))
     }
@@ -220,8 +228,121 @@ fn a_job_fails_if_its_own_tmpdir_has_made_a_difference() {
         ("touch /tmp/$NAME", "test -e $D/$NAME", 125, "has missed /tmp/name."),
         (":", "echo >$D/$NAME", 125, "meant to leave"),
         (":", "echo >$D/$NAME; rm $D/$NAME", 0, ""),
+        (":", "echo >$D/job.out; rm $D/job.out", 125, "may have missed /tmp/job.out"),
+        (":", "! test -e $D/sortAb12Cd", 125, "may have missed /tmp/sort"),
+        (":", "echo $D/*", 125, "may have missed a file"),
+        (
+            ":",
+            "seq 99999 | sort -S 99K | tac >/dev/null; cat <$(mktemp | tee name); rm $(cat name)",
+            0,
+            "",
+        ),
     ] {
         let script = format!("{before}; FLAGS=--detach; driftline wait $(hidden '{stage}')");
         super::temporary::ends(&rig, &script, status, &[phrase]);
     }
+}
+
+#[test]
+fn a_job_fails_for_a_name_or_a_lock_that_its_caller_makes_later() {
+    let rig = Rig::new();
+    for stage in ["cat go; ! test -e $D/$NAME", "cat go; mkdir -m 700 $D/$NAME; rmdir $D/$NAME"] {
+        let script = format!(
+            r#"NAME=$(echo $NAME | tr A-Z0-9 a-za-j).lock; trap "rmdir /tmp/$NAME" EXIT
+            FLAGS=--detach; job=$(hidden '{stage}'); mkdir /tmp/$NAME; : >go; driftline wait $job"#
+        );
+        super::temporary::ends(&rig, &script, 125, &["may have missed /tmp/name."]);
+    }
+}
+
+#[test]
+fn a_job_may_use_the_temporary_files_of_any_library() {
+    let rig = Rig::new();
+    let python = r#"python3 -c "import sqlite3, tempfile as t
+with t.TemporaryFile(), t.TemporaryDirectory(prefix=\"my-\"), t.NamedTemporaryFile() as it:
+    sqlite3.connect(it.name).execute(\"create table t(x)\")""#;
+    let perl = r#"perl -MFile::Temp -e "File::Temp->new; File::Temp->newdir""#;
+    let templates =
+        "for it in XXXXXX blockXXXXXX.c .tmpXXXXXX; do rmdir $(mktemp -dp $D $it); done";
+    // As Go and Java name theirs.
+    let numbered =
+        "for it in go3141592653 app2718281828459045235.tmp; do : >$D/$it; rm $D/$it; done";
+    for stage in [python, perl, templates, numbered] {
+        let script = format!("FLAGS=--detach; driftline attach $(hidden '{stage}')");
+        super::temporary::ends(&rig, &script, 0, &[]);
+    }
+}
+
+#[test]
+fn a_job_that_asks_for_a_private_tmpdir_may_use_any_name() {
+    let script = r#"export CODE='mkdir $D/lock; ls $D'
+        driftline wait $(driftline run --detach 'TMPDIR=$TMPDIR sh -c "$START $CODE"')"#;
+    super::temporary::ends(&Rig::new(), script, 0, &[]);
+}
+
+#[test]
+fn a_job_that_is_removed_while_a_keeper_is_paused_stays_removed() {
+    let rig = Rig::new();
+    let (id, node) = rig.spent_job();
+    let pid = rig.list("nodes").iter().find(|it| it["name"] == *node).unwrap()["pid"].as_i64();
+    rig.signal_node(&node, Signal::STOP);
+    rig.ok(&format!("jobs remove {id}"));
+    let pid = rustix::process::Pid::from_raw(pid.unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, Signal::CONT).unwrap();
+    eventually("its keepers have gone", || {
+        assert_eq!(rig.list("jobs"), [] as [Value; 0]);
+        rig.list("ps").is_empty()
+    });
+    rig.fails(&format!("wait {id}"), 125, &["there is no job"]);
+}
+
+/// Each command picks a node of its machine at random.
+#[test]
+fn commands_pass_over_a_paused_node_of_their_machine() {
+    let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 3"));
+    let (id, _) = rig.spent_job();
+    rig.copies(&id, "n0");
+    let pid = rig.list("nodes").iter().find(|it| it["name"] == "n0").unwrap()["pid"].as_i64();
+    rig.signal_node("n0", Signal::STOP);
+    let waiters = [(); 16].map(|()| rig.follow("wait", &id));
+    waiters.into_iter().for_each(|it| _ = it.finish().expect(0, &[]));
+    let pid = rustix::process::Pid::from_raw(pid.unwrap() as i32).unwrap();
+    rustix::process::kill_process(pid, Signal::CONT).unwrap();
+}
+
+#[test]
+fn the_tombstone_of_a_job_goes_when_its_missing_keepers_node_is_declared_dead() {
+    let rig = Rig::new();
+    let (id, node) = rig.spent_job();
+    rig.signal_node(&node, Signal::KILL);
+    rig.ok(&format!("jobs remove {id}"));
+    assert_eq!(rig.list("jobs"), [] as [Value; 0]);
+    rig.fails(&format!("wait {id}"), 125, &["there is no job"]);
+    assert_eq!(rig.list("ps").iter().filter(|it| it["job"] == *id).count(), 2);
+    let declare = || rig.command(&format!("declare-dead {node}")).output().unwrap();
+    eventually("its lease has ended", || declare().status.success());
+    eventually("its keepers have gone", || rig.list("ps").is_empty());
+}
+
+#[test]
+fn a_drain_that_begins_while_a_job_is_being_started_on_that_machine_ends() {
+    let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 3"));
+    let machine = rig.path().join("machine/sockets");
+    std::fs::create_dir_all(&machine).unwrap();
+    for name in ["n0", "n0.clients"] {
+        let socket = rig.path().join("cluster/sockets").join(name);
+        std::os::unix::fs::symlink(socket, machine.join(name)).unwrap();
+    }
+    // The start waits for a second keeper, which no node takes yet.
+    rig.ok("cordon n0 n2");
+    let start = Job::start(rig.command("run --detach --dir machine").arg("echo done"));
+    let is_keeper = |it: &Value| it["command"].as_str().unwrap().starts_with("job ");
+    eventually("it has a keeper", || rig.list("ps").iter().any(is_keeper));
+    assert!(!rig.run("drain n0 --timeout 2s").status.success());
+
+    rig.ok("uncordon n2");
+    rig.ok("drain n0 --timeout 30s");
+    rig.ok("uncordon n0");
+    let id = start.finish().expect(0, &["is being drained"]);
+    assert_eq!(rig.follow("attach", id.trim()).finish().expect(0, &[]), "done\n");
 }

@@ -12,11 +12,11 @@ use super::state::{COMMAND, start, stays};
 use super::{Job, MODES, Rig, as_nobody};
 use crate::sandbox::eventually;
 
-const BY_TWIN: &str = "by a twin";
+pub const BY_TWIN: &str = "by a twin";
 
 /// The code asserts what must hold after its pause, and each move must say these words.
 #[track_caller]
-fn moves_saying(rig: &Rig, code: &str, words: &str) {
+pub fn moves_saying(rig: &Rig, code: &str, words: &str) {
     let job = start(rig, &format!("import signal, threading\n{code}"));
     for _ in 0..if words == BY_TWIN { 2 } else { 1 } {
         let said = rig.ok(&rig.move_command(COMMAND));
@@ -53,6 +53,12 @@ fn programs_that_change_their_state_at_random_see_no_move() {
 fn a_twin_has_the_rarer_state_too() {
     let rig = open_to_all();
     for code in [
+        // Locked pages of both kinds, between others.
+        "import ctypes, mmap; pages = mmap.mmap(-1, 5 << 12, mmap.MAP_PRIVATE); pages[4096] = 7
+page = lambda it: ctypes.byref(ctypes.c_char.from_buffer(pages, it << 12))
+assert libc.mlock(page(1), 4096) == libc.mlock2(page(3), 4096, 1) == 0
+look = lambda: [' lf' in it for it in open('/proc/self/smaps') if it.startswith('VmFlags') and ' lo' in it]
+pause(); assert look() == [False, True] and pages[4096] == 7",
         // Locks of all three kinds.
         "files = [open(f'{tmp}/{it}', 'w+') for it in range(3)]; fcntl.flock(files[0], fcntl.LOCK_SH)
 fcntl.lockf(files[1], fcntl.LOCK_EX, 5, 3); fcntl.fcntl(files[2], 37, struct.pack('4q', 0, 9, 0, 0))

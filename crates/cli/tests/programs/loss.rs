@@ -176,3 +176,20 @@ fn a_node_that_dies_amid_moves_never_makes_a_stage_act_twice() {
     };
     std::thread::scope(|scope| (0..6).for_each(|index| _ = scope.spawn(move || round(index))));
 }
+
+/// Expected to fail: nothing bounds a client's wait for its node's welcome.
+#[test]
+#[should_panic(expected = "it waits in silence")]
+fn run_says_that_the_node_which_it_joins_is_paused() {
+    let rig = Rig::new();
+    let nodes: Vec<_> = rig.list("nodes").iter().map(|it| it["pid"].to_string()).collect();
+    let nodes = nodes.join(" ");
+    let script = format!(
+        "kill -STOP {nodes} || exit 2
+        timeout -s KILL 6 {} run true 2>said; kill -CONT {nodes}; test -s said",
+        env!("CARGO_BIN_EXE_driftline")
+    );
+    let status = super::builds::bash(&rig, &script).finish().status;
+    assert_ne!(status, 1, "it waits in silence");
+    assert_eq!(status, 0);
+}

@@ -9,10 +9,12 @@ mod carried;
 mod coalescing;
 mod confinement;
 mod descriptors;
+mod doctor;
 mod drains;
 mod fifos;
 mod files;
 mod habits;
+mod interrupted_calls;
 mod interrupted_writes;
 mod interrupts;
 mod jobs;
@@ -20,8 +22,12 @@ mod large;
 mod likeness;
 mod loss;
 mod moves;
+mod needless_failures;
 mod pipelines;
+mod prefork;
 mod preload;
+mod raw_clock;
+mod repeated_waits;
 #[allow(dead_code, reason = "it is shared with the other tests of the binary")]
 #[path = "../end_to_end/sandbox.rs"]
 mod sandbox;
@@ -129,10 +135,23 @@ impl Rig {
             .collect()
     }
 
-    /// Until the one process with this command line sleeps in this system call.
+    /// Until the one process with this command line sleeps in this system call. For a write, it may also wait
+    /// for the preloaded library's thread, which sleeps in that.
     fn await_blocked(&self, command: &str, call: i64) {
-        let is_blocked =
-            || matches!(&self.calls(command)[..], [it] if it.starts_with(&format!("{call} ")));
+        let is_in = |text: &str, call: i64| text.starts_with(&format!("{call} "));
+        let has_writing_thread = || {
+            let processes = self.processes().into_iter().filter(|it| it.command.trim() == command);
+            let threads = processes.flat_map(|it| fs::read_dir(format!("/proc/{}/task", it.pid)));
+            let mut calls = threads
+                .flatten()
+                .flatten()
+                .flat_map(|it| fs::read_to_string(it.path().join("syscall")));
+            call == libc::SYS_write && calls.any(|it| is_in(&it, call))
+        };
+        let is_blocked = || match &self.calls(command)[..] {
+            [it] => is_in(it, call) || is_in(it, libc::SYS_futex) && has_writing_thread(),
+            _ => false,
+        };
         eventually(&format!("`{command}` blocks in call {call}"), || {
             (0..3).all(|_| {
                 thread::sleep(Duration::from_millis(30));

@@ -57,6 +57,26 @@ fn what_a_stage_leaves_reaches_its_callers_directory() {
     ends(&Rig::new(), script, 125, &["has missed /tmp/name."]);
 }
 
+/// Code whose first process exits while a file that is too large to hand over is in use by a child.
+fn outlived(then: &str) -> String {
+    let wait = "while kill -0 $$; do sleep 0.05; done; sleep 0.3";
+    format!("hidden 'seq 999999 >$D/$NAME; ({wait}; {then}) >/dev/null 2>&1 &'")
+}
+
+#[test]
+fn a_large_file_that_a_child_removes_after_the_first_process_has_exited_does_no_harm() {
+    let script = outlived("rm $D/$NAME; echo small >$D/$NAME") + " && grep -qx small /tmp/$NAME";
+    ends(&Rig::new(), &script, 0, &[]);
+}
+
+#[test]
+fn one_that_the_child_leaves_or_keeps_fails_the_line() {
+    let rig = Rig::new();
+    for script in [outlived(":"), outlived("cat go") + "; status=$?; : >go; exit $status"] {
+        ends(&rig, &script, 125, &["meant to leave in /tmp/name."]);
+    }
+}
+
 #[test]
 fn a_listing_that_lacks_the_callers_files_fails_the_line() {
     ends(&Rig::new(), "touch /tmp/$NAME; hidden 'echo $D/name.*'", 125, &["has listed"]);

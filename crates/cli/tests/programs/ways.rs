@@ -1,6 +1,8 @@
 //! The two ways in which a stage moves: by a twin, and by CRIU when that fails.
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpListener;
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -56,10 +58,12 @@ fn a_program_runs_while_its_twin_is_built_and_moves_by_criu_if_that_dies() {
     let mut job = large::start(&rig);
     let (command, original) = (rig.move_command(large::COMMAND), pid_of(&rig, large::COMMAND));
     let mut mover = rig.0.start(&command);
+    // Other tests' processes can have the same number, but not the same network.
     let name = |pid: Pid| {
         let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
         let line = status.lines().find(|it| it.starts_with("NSpid:"))?;
-        line.split_whitespace().next_back().map(String::from)
+        let number = line.split_whitespace().next_back().map(String::from);
+        number.zip(fs::read_link(format!("/proc/{pid}/ns/net")).ok())
     };
     let (wanted, mut twin) = (name(original), None);
     while twin.is_none() {
@@ -110,5 +114,51 @@ assert sorted(os.listdir()) == sorted(model)
     let mut job = Job::start(run.arg("/usr/bin/python3 -u files.py $TMPDIR").env_remove("TMPDIR"));
     assert_eq!(job.read_line(), "ready");
     job.await_said(&["by a twin"], 10);
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn a_stage_moves_by_a_twin_while_another_process_appends_to_its_log() {
+    let rig = Rig::new();
+    let mut log = fs::File::create(rig.path().join("log")).unwrap();
+    let mut job =
+        rig.start("", "/usr/bin/python3 -uc 'log = open(\"log\", \"a\"); print(); input()'");
+    job.read_line();
+    let command = rig.move_command("/usr/bin");
+    for _ in 0..3 {
+        let mut mover = rig.0.start(&command);
+        while mover.try_wait().unwrap().is_none() {
+            log.write_all(b".").unwrap();
+        }
+    }
+    job.await_moves(3);
+    assert_eq!(job.said(&["by a twin"]).len(), 3, "{}", job.last_words());
+    job.feed(b"\n");
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn a_program_with_a_connection_runs_while_its_twin_is_built() {
+    let rig = Rig::new();
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = server.local_addr().unwrap().port();
+    let program = format!(
+        "import socket; heap = b'.' * 50_000_000; it = socket.create_connection(('127.0.0.1', {port})); print(); it.send(input().encode())"
+    );
+    rig.write("it.py", &program);
+    let mut job = rig.start("", "/usr/bin/python3 -u it.py");
+    job.read_line();
+    let carried = || {
+        let devices = fs::read_to_string("/proc/thread-self/net/dev").unwrap();
+        let counts = devices.split_once("lo:").unwrap().1;
+        counts.split_whitespace().next().unwrap().parse::<u64>().unwrap()
+    };
+    let before = carried();
+    assert_eq!(rig.json(&rig.move_command("/usr/bin"))["way"], "twin");
+    // A move that is postponed sends the heap a second time, while the program is held.
+    let sent = carried() - before;
+    assert!((50_000_000..100_000_000).contains(&sent), "{sent}");
+    job.feed(b"whole\n");
+    assert_eq!(std::io::read_to_string(server.accept().unwrap().0).unwrap(), "whole");
     job.finish().expect(0, &[]);
 }

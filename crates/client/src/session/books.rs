@@ -5,6 +5,7 @@
 //! So a caller can go away at any moment, and the next one finds what it would have had.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::replace;
 use std::task::{Poll, Waker, ready};
 
 use bytes::Bytes;
@@ -136,6 +137,8 @@ struct Lane {
     unsent: usize,
     retrying: bool,
     failure: Option<Error>,
+    /// A caller has been given `failure`.
+    is_reported: bool,
     /// How many writes ahead there have been, and how many of those have been saved.
     written: u64,
     saved: u64,
@@ -331,11 +334,11 @@ impl Books {
         if !lane.ahead.is_empty() {
             return lane.wait(waker);
         }
-        let refusal = lane.check();
         if lane.is_cut_short() && (lane.written, lane.saved + 1) == (write, write) {
-            (lane.failure, lane.written) = (None, lane.saved);
+            (lane.is_reported, lane.written) = (false, lane.saved);
+            return Poll::Ready(lane.failure.take().map_or(Ok(()), Err));
         }
-        Poll::Ready(refusal)
+        Poll::Ready(lane.check())
     }
 
     pub fn poll_flush(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<Result<()>> {
@@ -675,9 +678,15 @@ impl Lane {
         self.failure.as_ref().is_some_and(Error::leaves_the_stream_open)
     }
 
-    /// A failure is final, for a later write would leave a gap.
-    fn check(&self) -> Result<()> {
-        self.failure.clone().map_or(Ok(()), Err)
+    /// A failure is final, for a later write would leave a gap. So a cause that says to try again is
+    /// given only once.
+    fn check(&mut self) -> Result<()> {
+        let Some(failure) = self.failure.clone() else { return Ok(()) };
+        if replace(&mut self.is_reported, true) && failure.cause() == Cause::ArbiterUnavailable {
+            let message = "an earlier write was refused, so the stream cannot go on without a gap";
+            return Err(Error::new(Cause::Lost, message));
+        }
+        Err(failure)
     }
 
     fn wait<T>(&mut self, waker: Option<&Waker>) -> Poll<T> {

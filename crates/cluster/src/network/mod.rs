@@ -59,12 +59,17 @@ impl Network {
         Self { impairable: true, ..self }
     }
 
+    /// For clusters that other processes start here.
+    pub fn delay_every_cluster(self) -> Result<(), ClusterError> {
+        tap::start("127.0.0.0/8", tap::MTU_MAX, &Arc::new(Mutex::new(Shaper::new(self.delay))))
+    }
+
     pub(crate) fn furnish(&self, block: &Block) -> Result<Wiring, ClusterError> {
         let shaper = Arc::new(Mutex::new(Shaper::new(self.delay)));
         if self.impairable {
-            tap::start(block, ETHERNET_MTU, &shaper)?;
+            tap::start(&block.cidr(), ETHERNET_MTU, &shaper)?;
         } else if !self.delay.is_zero() {
-            tap::start(block, tap::MTU_MAX, &shaper)?;
+            tap::start(&block.cidr(), tap::MTU_MAX, &shaper)?;
         }
         let filter = Mutex::new(Filter::install(block)?);
         Ok(Wiring { filter, shaper: self.impairable.then_some(shaper) })

@@ -16,7 +16,6 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 
 use super::shaping::{Packet, Shaper};
 use super::{ip, nft};
-use crate::block::Block;
 use crate::cluster::lock;
 use crate::error::{ClusterError, Doing};
 
@@ -33,8 +32,9 @@ const IP_HEADER_AT: usize = OFFLOAD_HEADER_BYTES + 14;
 /// Past this a queue stops reading, and the kernel drops what overflows, as a router would.
 const HELD_BYTES_MAX: usize = 256 << 20;
 
+/// `cluster` is a range of addresses, as `nft` takes it.
 pub(super) fn start(
-    block: &Block,
+    cluster: &str,
     mtu: usize,
     shaper: &Arc<Mutex<Shaper>>,
 ) -> Result<(), ClusterError> {
@@ -53,7 +53,7 @@ pub(super) fn start(
         fs::write(format!("/proc/sys/net/ipv4/conf/{DEVICE}/{option}"), "1")
             .doing(format!("set {option}"))?;
     }
-    let (mac, cluster) = (MAC.map(|byte| format!("{byte:02x}")).join(":"), block.cidr());
+    let mac = MAC.map(|byte| format!("{byte:02x}")).join(":");
     ip(&format!(
         "link set lo mtu {mtu}
          link set {DEVICE} address {mac} mtu {MTU_MAX} txqueuelen 10000 up"
@@ -169,6 +169,7 @@ mod tests {
     use rustix::net::{AddressFamily, SocketType};
 
     use super::*;
+    use crate::block::Block;
     use crate::network::{Impairment, Network};
 
     #[test]

@@ -56,8 +56,8 @@ pub(super) struct Parked {
     pub node: NodeId,
     pub from: Party,
     pub body: ToInbox,
-    /// Its sender has been told that the inbox waits for a verdict.
-    pub is_told: bool,
+    /// Its sender has been told that the inbox waits for a verdict, having last been held at this address.
+    pub stalled_at: Option<Box<Address>>,
     /// A serial number from when it first waited for a word of the holder's.
     pub serial: Option<u64>,
     /// The throttle had no room for this much of a write. Unless that is 0, the write must be declined.

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
+use super::health::Health;
 use super::heirs::Will;
 use super::holder::Holder;
-use super::replication::Health;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::stream::Address;

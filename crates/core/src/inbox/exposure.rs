@@ -4,8 +4,8 @@
 //! node, so it cannot lose its last copy while one of them lives. The bounds are therefore hard only for
 //! exposed inboxes, and whatever would expose one has to find room first.
 
-use super::Inboxes;
 use super::holder::Holder;
+use super::inboxes::Inboxes;
 use super::replication::{Member, Replication};
 use crate::budget::Account;
 use crate::context::Context;

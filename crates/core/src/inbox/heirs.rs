@@ -3,8 +3,9 @@
 //! A holder's win, or the yield of the holder that it has outbid, lets every other copy go. So it seeks
 //! neither before a new standby has the saved bytes, and knows that it is to stay as an *heir*.
 
+use super::health::Health;
 use super::holder::Holder;
-use super::replication::{Health, Member};
+use super::replication::Member;
 use crate::arbiter::Question;
 use crate::context::Context;
 use crate::id::NodeId;
@@ -68,13 +69,15 @@ impl Holder {
     /// Whether a win with no heir could cost no saved byte, or the cluster has no node to be one.
     fn may_go_alone(&self, cx: &Context) -> bool {
         let standbys = || self.replication.standbys();
-        let mut known = cx.buddies.ranked().iter().chain(cx.buddies.former());
+        // A drained node takes no copy, but while it is listed this is no cluster of two.
+        let listed = cx.roster.nodes().filter(|&node| node != cx.id);
+        let mut known = listed.chain(cx.buddies.former().iter().copied());
         let mut readers = self.ledger.seats.values().filter(|seat| seat.reading().is_some());
         !self.has_saved_bytes()
             // They would die with this copy, and none can leave before there is another.
             || readers.all(|seat| seat.is_at_rest_on(cx.id))
             || standbys().all(|it| it.is_dead || it.health == Health::Gone && !it.is_outbid_holder())
-            || known.all(|&node| cx.peers.is_dead(node) || standbys().any(|it| it.node == node))
+            || known.all(|node| cx.peers.is_dead(node) || standbys().any(|it| it.node == node))
                 && standbys().filter(|it| !it.is_dead).count() == 1
     }
 

@@ -1,22 +1,13 @@
 //! The holder's part in a loan: it asks for the bytes when another reader waits, and goes on without
 //! them if the borrower has stalled.
 
-use super::holder::Holder;
+use super::holder::{Holder, Recall};
 use crate::context::Context;
 use crate::id::ReferenceId;
 use crate::ledger::{Command, Seat};
 use crate::stream::{Grant, Want};
-use crate::time::Time;
 use crate::timing::RECALL_PATIENCE;
 use crate::wire::ToReference;
-
-/// A loan that has been asked for. A new holder asks anew.
-pub(super) struct Recall {
-    borrower: ReferenceId,
-    /// Of the borrower's latest grant.
-    number: u64,
-    since: Time,
-}
 
 impl Holder {
     /// Recalls the loan that holds the readers up, if any wait. Returns whether there is such a loan.

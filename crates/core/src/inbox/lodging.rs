@@ -10,8 +10,8 @@
 
 use std::collections::BTreeMap;
 
-use super::Inboxes;
 use super::holder::Holder;
+use super::inboxes::Inboxes;
 use crate::context::Context;
 use crate::id::{InboxId, ReferenceId};
 use crate::ledger::Command;
@@ -27,7 +27,7 @@ impl Inboxes {
         if seat.is_none_or(|lodger| Some(lodger.epoch.keeper) != keeper) {
             return;
         }
-        self.update(cx, passed.inbox, |holder, cx| {
+        self.holders.update(cx, passed.inbox, |holder, cx| {
             holder.renumber(cx, |holder, cx, permit| {
                 let epoch = Epoch::with_permit(Keeper::Owner, permit);
                 let party = Party { reference: passed.reference, epoch };
@@ -59,12 +59,13 @@ impl Inboxes {
             let lodgers = holder.and_then(|it| it.lodgers().map(find).collect::<Option<Vec<_>>>());
             let Some(lodgers) = lodgers else { continue };
             let mut number = 0;
-            self.update(cx, inbox, |holder, cx| {
+            self.holders.update(cx, inbox, |holder, cx| {
                 holder.renumber(cx, |_, _, permit| number = permit);
                 holder.drop_pinned_standbys(cx);
             });
             for (carrier, reference) in lodgers {
-                self.update(cx, carrier, |it, cx| it.renumber_parcel(cx, reference, number));
+                self.holders
+                    .update(cx, carrier, |it, cx| it.renumber_parcel(cx, reference, number));
             }
             cx.tick_next();
         }

@@ -1,12 +1,12 @@
 //! How a holder stops holding, and what its node tells the other copies of the inbox from then on.
 
-use super::Inboxes;
 use super::absent::Tombstone;
 use super::estates::Consent;
 use super::footprint::hand_name_to;
+use super::health::Health;
 use super::holder::Holder;
+use super::inboxes::Inboxes;
 use super::keeping::Fate;
-use super::replication::Health;
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::ledger::Seat;
@@ -24,7 +24,7 @@ impl Inboxes {
         {
             hand_name_to(cx, &holder.ledger, *address);
         }
-        let Some(mut holder) = self.remove(cx, id) else { return };
+        let Some(mut holder) = self.holders.remove(cx, id) else { return };
         self.note_standbys(&holder);
         match fate {
             Fate::Stays => {}
@@ -43,6 +43,7 @@ impl Inboxes {
                 }
                 holder.tell_custody(cx, Custody::Ends);
                 holder.replication.dismiss(cx, id, |_| true);
+                self.mirrors.drop_outbid_before(cx, id, holder.address);
             }
             Fate::Deposed(winner) => _ = self.depose(cx, &mut holder, winner, false),
             Fate::GivesWay(successor) => {
@@ -82,7 +83,7 @@ impl Inboxes {
     fn give_up_holding(&mut self, cx: &mut Context, mut holder: Holder) {
         cx.mark(Mark::HolderGaveUp);
         // A standby may inherit the bytes, and with them the ends in their messages.
-        let heir = holder.likely_heir().filter(|_| holder.ledger.bytes() > 0);
+        let heir = holder.likely_heir().filter(|_| holder.ledger.is_worth_keeping());
         holder
             .tell_custody(cx, heir.map_or(Custody::Lost, |it| Custody::Lapses(Some(it.carrier()))));
         let Holder { id, ledger, replication, .. } = &holder;
@@ -90,7 +91,7 @@ impl Inboxes {
         let salvage = holder.is_awaited().then(|| Holder::of_salvage(cx, id, ledger, unagreed));
         let missed = replication.standbys().find(|it| it.overdue.is_some()).map(|it| it.node);
         // An empty inbox has not ended for that: the standby may have won, and saved later writes.
-        let is_empty = ledger.bytes() == 0;
+        let is_empty = !ledger.is_worth_keeping();
         let trail = if is_empty { missed.map(|node| holder.address.next_term(node)) } else { heir };
         trail.inspect(|&address| self.absent.leave_trail(id, address));
         let sought = replication.standbys().find(|it| it.is_sought && salvage.is_none());

@@ -14,39 +14,16 @@
 
 use std::collections::BTreeMap;
 
-use super::Inboxes;
+use super::inboxes::Inboxes;
+use super::poll::{Poll, Reply};
 use crate::arbiter::{Answer, Candidate, Question, Win};
-use crate::context::{Context, Event};
+use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::ledger::Ledger;
 use crate::marks::Mark;
 use crate::stream::Address;
-use crate::time::Time;
 use crate::timing::{POLL_LIFE, POLL_PATIENCE};
 use crate::wire::{Message, Testimony};
-
-pub(super) struct Poll {
-    inbox: InboxId,
-    /// What is to stand if nobody has heard a verdict. An inspection has none.
-    bid: Option<(Candidate, Win)>,
-    /// Only the answers that quote it count.
-    serial: u64,
-    nodes: BTreeMap<NodeId, Reply>,
-    /// A node that serves the inbox, and has none of the forgotten questions left.
-    successor: Option<NodeId>,
-    /// When the election last asked, and whether it has had no answer since.
-    asked: (Time, bool),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Reply {
-    Awaited,
-    Unheard,
-    /// The node's own poll goes first, so it is to be asked again.
-    Deferred,
-    /// The node is dead, or has forgotten.
-    Missing,
-}
 
 impl Inboxes {
     /// The arbiter has answered the `bid`, or an inspection.
@@ -137,13 +114,19 @@ impl Inboxes {
     }
 
     /// An election is told that its poll is held up as it would be of an arbiter that is away, and
-    /// asks again.
+    /// asks again. Nodes that are only slow do not count, since a wait for a verdict fails writes.
     pub(super) fn tick_polls(&mut self, cx: &mut Context) {
         self.polls.retain(|_, it| it.asked.1 || cx.now.since(it.asked.0) < POLL_LIFE);
         let is_late = |it: &Poll| it.asked.1 && cx.now.since(it.asked.0) >= POLL_PATIENCE;
         let late = self.polls.iter().filter(|(_, it)| is_late(it)).map(|(&question, _)| question);
         for question in Vec::from_iter(late) {
             let poll = self.polls.get_mut(&question).expect("it has just been found");
+            if poll.is_only_slow(cx) {
+                poll.asked.0 = cx.now;
+                let awaited = Vec::from_iter(poll.with(Reply::Awaited));
+                awaited.into_iter().for_each(|node| poll.ask(cx, question, node));
+                continue;
+            }
             poll.asked.1 = false;
             if poll.is_hopeless()
                 && reaches_the_directory(cx)
@@ -199,63 +182,13 @@ impl Inboxes {
             self.note_neighbours(inbox);
             self.verdicts.insert(question, winner, win);
         }
-        self.update(cx, inbox, |it, cx| {
+        self.holders.update(cx, inbox, |it, cx| {
             it.replication.election.on_answer(cx.now, question, &answer)
         });
         self.mirrors.on_answer(cx.now, inbox, question, &answer);
         if answer.is_verdict() || answer == Answer::Refused {
             self.step(cx, inbox);
         }
-    }
-}
-
-impl Poll {
-    fn new(cx: &mut Context, inbox: InboxId) -> Self {
-        let nodes = BTreeMap::from([(cx.id, Reply::Awaited)]);
-        Self {
-            inbox,
-            bid: None,
-            serial: cx.mint.serial(),
-            nodes,
-            successor: None,
-            asked: (cx.now, false),
-        }
-    }
-
-    fn extend_to(&mut self, cx: &mut Context, question: Question, node: NodeId) {
-        if !self.nodes.contains_key(&node) {
-            self.ask(cx, question, node);
-        }
-    }
-
-    fn ask(&mut self, cx: &mut Context, question: Question, node: NodeId) {
-        if cx.peers.is_dead(node) {
-            return self.miss(cx, node);
-        }
-        self.nodes.insert(node, Reply::Awaited);
-        cx.send(node, Message::Poll { inbox: self.inbox, question, serial: self.serial });
-    }
-
-    /// The directory is given all of the poll's patience.
-    fn miss(&mut self, cx: &mut Context, node: NodeId) {
-        self.nodes.insert(node, Reply::Missing);
-        self.asked.0 = cx.now;
-        self.look_up(cx);
-    }
-
-    /// A shard that knows nothing does not answer, so the pings are to show that any is in reach.
-    fn look_up(&self, cx: &mut Context) {
-        cx.raise(Event::Lookup(self.inbox));
-        cx.buddies.ranked().to_vec().into_iter().for_each(|node| cx.ping(node));
-    }
-
-    fn with(&self, reply: Reply) -> impl Iterator<Item = NodeId> {
-        self.nodes.iter().filter(move |(_, it)| **it == reply).map(|(&node, _)| node)
-    }
-
-    /// It can no longer show that nobody has heard a verdict.
-    fn is_hopeless(&self) -> bool {
-        self.nodes.values().any(|&reply| reply == Reply::Missing)
     }
 }
 

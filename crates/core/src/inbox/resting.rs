@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::election;
+use super::{election, placement};
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::time::Time;
@@ -94,4 +94,11 @@ impl Pace {
 
 pub(super) fn is_missed(cx: &mut Context, partner: NodeId) -> bool {
     election::silence(cx, partner).length > TICK || cx.suspects(partner)
+}
+
+/// Whether a holder has work though its standby's node answers: frames are stuck, or a copy is to move.
+pub(super) fn is_unfit(cx: &Context, partner: NodeId) -> bool {
+    !cx.peers.blocked().is_empty()
+        || cx.duty.is_leaving()
+        || placement::has_better_than(cx, partner)
 }

@@ -1,12 +1,12 @@
 //! Which holders a tick looks at. `resting` has the rules for those of shared inboxes.
 
-use std::mem::take;
-
+use super::health::Health;
 use super::holder::Holder;
+use super::inboxes::Inboxes;
 use super::keeping::Fate;
-use super::replication::{Health, Member};
+use super::replication::Member;
+use super::resting;
 use super::throttle::Turn;
-use super::{Inboxes, placement, resting};
 use crate::context::Context;
 use crate::id::{InboxId, NodeId};
 use crate::marks::Mark;
@@ -16,7 +16,7 @@ impl Inboxes {
     /// `slow` is false for the extra ticks between the regular ones.
     pub fn tick(&mut self, cx: &mut Context, slow: bool) {
         self.tick_polls(cx);
-        self.pace.release(cx.now, |id| self.ticking.contains(&id) || self.mirrors.is_awake(id));
+        self.pace.release(cx.now, |id| self.holders.is_awake(id) || self.mirrors.is_awake(id));
         for legacy in self.mirrors.tick(cx, &mut self.pace) {
             self.inherit(cx, legacy);
         }
@@ -30,24 +30,19 @@ impl Inboxes {
                 Turn::Message(message) => self.serve(cx, inbox, message),
                 Turn::Gap(node) => {
                     cx.send(node, Message::Dropped(inbox));
-                    self.update(cx, inbox, |holder, cx| holder.ask_again(cx, node));
+                    self.holders.update(cx, inbox, |holder, cx| holder.ask_again(cx, node));
                 }
             }
-        }
-        let is_exposed = |id: &InboxId| !self.holders[id].ledger.is_pinned();
-        for id in self.resting.watch(cx, self.pace.room(cx), is_unfit, is_exposed) {
-            self.pace.admit(cx, id);
-            self.wake(id);
         }
         self.tick_holders(cx, slow);
     }
 
     fn tick_holders(&mut self, cx: &mut Context, slow: bool) {
         let mut held_up = Vec::new();
-        for id in take(&mut self.ticking) {
+        for id in self.holders.take_awake(cx, &mut self.pace) {
             cx.mark(Mark::InboxTicked);
             let (mut fate, mut poll, mut partner) = (Fate::Stays, false, None);
-            self.update(cx, id, |holder, cx| {
+            self.holders.update(cx, id, |holder, cx| {
                 fate = holder.tick_standbys(cx);
                 if let Fate::Stays = fate {
                     holder.tick_seats(cx);
@@ -60,8 +55,8 @@ impl Inboxes {
                     poll = holder.replication.is_tight();
                 }
             });
-            partner.inspect(|&partner| self.resting.insert(partner, id));
-            *self.changed.entry(id).or_default() |= poll;
+            partner.inspect(|&partner| self.holders.note_rest(id, partner));
+            self.holders.mark_changed(id, poll);
             self.meet(cx, id, fate);
         }
         self.renumber_lodgers(cx, held_up);
@@ -72,15 +67,8 @@ impl Inboxes {
         self.mirrors.step(cx, id).into_iter().for_each(|legacy| self.inherit(cx, legacy));
         self.unpark(cx, id);
         let mut fate = Fate::Stays;
-        self.update(cx, id, |holder, cx| fate = holder.tick_standbys(cx));
+        self.holders.update(cx, id, |holder, cx| fate = holder.tick_standbys(cx));
         self.meet(cx, id, fate);
-    }
-
-    pub(super) fn wake(&mut self, id: InboxId) {
-        if let Some(partner) = self.holders.get_mut(&id).and_then(|it| it.rests_with.take()) {
-            self.resting.remove(partner, id);
-        }
-        self.ticking.insert(id);
     }
 }
 
@@ -105,7 +93,7 @@ impl Holder {
         let is_well = standby.health == Health::Present
             && !self.has_outdated_question(cx)
             && !resting::is_missed(cx, standby.node)
-            && !is_unfit(cx, standby.node);
+            && !resting::is_unfit(cx, standby.node);
         is_well.then_some(standby.node)
     }
 
@@ -143,11 +131,4 @@ impl Holder {
     fn has_waiting_call(&self) -> bool {
         self.replication.held_parties().next().is_some() || self.replication.owes()
     }
-}
-
-/// Whether a holder has work though its standby's node answers: frames are stuck, or a copy is to move.
-fn is_unfit(cx: &Context, partner: NodeId) -> bool {
-    !cx.peers.blocked().is_empty()
-        || cx.duty.is_leaving()
-        || placement::has_better_than(cx, partner)
 }

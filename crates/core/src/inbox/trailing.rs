@@ -1,6 +1,8 @@
 //! The inboxes' part in the review of trails.
 
-use super::Inboxes;
+use std::collections::BTreeSet;
+
+use super::inboxes::Inboxes;
 use crate::id::{InboxId, NodeId};
 use crate::stream::Address;
 use crate::wire::{Lead, Review};
@@ -27,8 +29,19 @@ impl Inboxes {
         self.absent.trails.forget(place);
     }
 
+    /// Those of which this node has no copy and no salvage, and expects none.
+    pub fn without_a_copy(&self, inboxes: Vec<InboxId>) -> impl Iterator<Item = InboxId> {
+        let salvaged = BTreeSet::from_iter(self.ledgers().filter_map(|(_, it, _)| it.salvages()));
+        inboxes.into_iter().filter(move |&inbox| {
+            !(self.holders.contains_key(&inbox)
+                || self.mirrors.has_or_awaits(inbox)
+                || self.absent.is_expected(inbox)
+                || salvaged.contains(&inbox))
+        })
+    }
+
     pub fn has_salvaged(&self, inbox: InboxId) -> bool {
-        self.salvages.contains_key(&inbox)
+        self.holders.salvage_of(inbox).is_some()
     }
 
     /// It is held here for good, at `least` or later, and every copy knows that each reader has this address.

@@ -11,8 +11,9 @@ use std::collections::BTreeMap;
 
 use super::deaths::has_died_with;
 use super::election;
+use super::health::Health;
 use super::holder::Holder;
-use super::replication::{Health, Member, Sequel};
+use super::replication::{Member, Sequel};
 use crate::context::{Context, Event, Reach};
 use crate::id::{NodeId, ReferenceId};
 use crate::ledger::{Command, Presence, Seat};
@@ -166,6 +167,11 @@ impl Holder {
 
     pub(super) fn evict_spared_if_due(&mut self, cx: &mut Context) {
         let mut due = self.spared();
+        // The standby's node can be back before the standby has spoken. A patient stream has no error
+        // that asking once more would put off.
+        if !due.is_empty() && self.ledger.is_patient() && !self.is_parted_from_standby(cx) {
+            return self.ask_spared(cx);
+        }
         due.retain(|&id| !(self.is_parted_from_standby(cx) && self.may_be_spared(id)));
         self.evict(cx, due, false);
     }

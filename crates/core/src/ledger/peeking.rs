@@ -5,12 +5,26 @@
 
 use super::{Aftermath, Ledger};
 use crate::call::Framing;
-use crate::stream::Grant;
+use crate::stream::{Grant, Stall};
 
 /// The place of a grant whose bytes are still in the queue.
 pub(super) const PEEKED: u64 = u64::MAX;
 
 impl Ledger {
+    pub fn is_patient(&self) -> bool {
+        self.rare.as_ref().is_some_and(|rare| rare.is_patient)
+    }
+
+    /// Whether a copy of it is to outlast an outage of the arbiter.
+    pub fn is_worth_keeping(&self) -> bool {
+        self.bytes > 0 || self.is_patient() && self.ending.is_none()
+    }
+
+    /// What its references are told while it waits for a verdict.
+    pub fn stall(&self) -> Stall {
+        if self.is_patient() { Stall::Patient } else { Stall::Plain }
+    }
+
     /// Drops the bytes before `offset`, and copies what follows. The copy is empty unless it begins at
     /// `offset`. The last `withheld` bytes of the queue are neither dropped nor copied.
     pub(super) fn peek(

@@ -18,7 +18,8 @@ use crate::stream::{Custody, Gap, Grant, Keeper, Parcel, Successor};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct SetAside {
     pub grant: Grant,
-    /// Its position among the inbox's grants, if it came from the queue.
+    /// Its position among the inbox's grants, if it came from the queue. In a salvage it is `PEEKED` for a
+    /// write that can be read by its offset.
     pub place: Option<u64>,
     /// See `Unconfirmed::offset`.
     pub offset: u64,

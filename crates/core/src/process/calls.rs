@@ -348,8 +348,8 @@ impl Calls<'_> {
             Request::Borrow { from, max } => {
                 self.read(call, from, Want::Read { max, on_loan: true })
             }
-            Request::ReadAt { from, offset, max } => {
-                self.read(call, from, Want::Peek { offset, max })
+            Request::ReadAt { from, offset, max, is_patient } => {
+                self.read(call, from, Want::Peek { offset, max, is_patient })
             }
             Request::GiveBack { to, bytes } => {
                 self.read(call, to, Want::GiveBack { bytes, is_abandoned: false })

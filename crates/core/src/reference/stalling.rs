@@ -2,14 +2,17 @@
 //!
 //! Reads are refused, and so are the writes that no copy can have. A write that has been sent cannot be
 //! taken back, so its outcome is unknown, and that loses the writer. A close returns, and takes effect
-//! when the stream goes on.
+//! when the stream goes on. Only on a patient stream do those two wait.
 
 use super::hold::{Reference, Side};
 use crate::context::Context;
+use crate::stream::Stall;
 use crate::timing::LAST_TRY;
 
 impl Reference {
-    pub(super) fn on_stalled(&mut self, cx: &mut Context, is_stalled: bool) {
+    pub(super) fn on_stalled(&mut self, cx: &mut Context, stall: Stall) {
+        let is_stalled = stall != Stall::None;
+        self.tether.is_patient = stall == Stall::Patient;
         self.tether.set_stalled(is_stalled);
         if is_stalled && self.tether.is_joining() {
             self.abandon(cx);
@@ -35,7 +38,7 @@ impl Reference {
                 let is_early =
                     line.tether.route.silent_copies(line.cx).any(|it| line.cx.peers.is_dead(it))
                         && outbox.wait(line.cx.now) < LAST_TRY;
-                if !is_early && outbox.stop_waiting(&mut line) {
+                if !is_early && !line.tether.is_patient && outbox.stop_waiting(&mut line) {
                     self.abandon(cx);
                 }
             }

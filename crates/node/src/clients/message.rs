@@ -129,7 +129,7 @@ fn call(kind: Kind, numbers: &[u64], data: Bytes) -> Option<(Request, u64)> {
         (Kind::Duplicate, &[on]) => Request::Duplicate(Descriptor(on)),
         (Kind::ReadAt, &[from, offset, max]) => {
             let max = narrow(max, driftline_local::DATA_BYTES_MAX);
-            Request::ReadAt { from: Descriptor(from), offset, max }
+            Request::ReadAt { from: Descriptor(from), offset, max, is_patient: false }
         }
         (Kind::Recover, &[on]) => Request::Recover(Descriptor(on)),
         (Kind::Shutdown, &[on, number]) => Request::Shutdown(Descriptor(on), direction(number)?),

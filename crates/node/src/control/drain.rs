@@ -1,5 +1,7 @@
 //! What a node says of its drain, or of the drain that it would have.
 
+use std::collections::BTreeSet;
+
 use driftline_core::{Duty, Holdings, ProcessId};
 use serde::{Deserialize, Serialize};
 
@@ -8,7 +10,7 @@ use crate::program::Anchor;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DrainReport {
     pub duty: Duty,
-    /// The roster shows this duty, so every node has heard of it or soon will.
+    /// Every node has heard of this duty, or soon will.
     pub announced: bool,
     /// How many other nodes take processes.
     pub targets: u32,
@@ -19,6 +21,11 @@ pub struct DrainReport {
     pub straggling: u64,
     /// The first of those, doors first.
     pub stragglers: Vec<Straggler>,
+    /// No process is left but doors, their connections and services' controllers.
+    pub has_only_doors: bool,
+    /// The services that have a door here, whose port a restart keeps open.
+    pub service_doors: BTreeSet<String>,
+    pub other_doors: u64,
 }
 
 /// A process that a drain has not been able to move.
@@ -35,5 +42,16 @@ impl DrainReport {
     /// The node can be switched off.
     pub fn is_done(&self) -> bool {
         self.duty == Duty::Drained && self.announced
+    }
+
+    /// All that is left, if anything, is what SIGTERM hands over to the next daemon.
+    pub fn may_restart(&self) -> bool {
+        let Holdings { moves, mirrors, relaying, .. } = self.left;
+        let is_at_a_door =
+            |it: &Straggler| matches!(it.anchor, Some(Anchor::Door | Anchor::Connection));
+        let waits_for_doors = self.has_only_doors && self.stragglers.iter().any(is_at_a_door);
+        let is_spared =
+            self.duty.is_leaving() && self.announced && [moves, mirrors, relaying.links] == [0; 3];
+        self.is_done() || (waits_for_doors && is_spared)
     }
 }

@@ -40,7 +40,7 @@ pub const DOORS_SOCKET_SUFFIX: &str = ".doors";
 
 /// The words of an encoded reply that refuses a request.
 pub fn refusal_in(reply: &[u8]) -> String {
-    match postcard::from_bytes(reply) {
+    match driftline_codec::decode(reply) {
         Ok(Incoming::Reply(_, Err(refusal))) => refusal.to_string(),
         _ => "the node's answer makes no sense".to_owned(),
     }
@@ -121,6 +121,9 @@ pub enum Request {
     DeclareDead(Vec<NodeId>),
     /// Replies `Load`, from what was last measured.
     Load { with_candidates: bool },
+    /// Asks the arbiter to have the cluster speak this node's newest protocol, which it does only if every
+    /// node reads that. Replies `Done` at once; `Info` shows the outcome.
+    RaiseProtocol,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -218,6 +221,9 @@ pub struct Info {
     pub pid: u32,
     /// How many nodes this one knows to be in the cluster, itself included.
     pub roster_size: u32,
+    /// The version of the protocol that it speaks, and the newest that it could.
+    pub protocol: u8,
+    pub newest_protocol: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -133,8 +133,11 @@ impl Daemon {
             Straggler { process, command: command.to_owned(), anchor, reason }
         };
         DrainReport {
+            has_only_doors: self.host.has_only_doors(),
+            service_doors: self.host.services_of_doors().flatten().map(String::from).collect(),
+            other_doors: self.host.services_of_doors().filter(Option::is_none).count() as u64,
             duty,
-            announced: self.peers.duty(me) == Some(duty),
+            announced: self.core.is_announced(),
             targets: self.peers.names.open().iter().filter(|&&node| node != me).count() as u32,
             moved: self.evacuation.as_ref().map_or(0, |it| it.moved),
             left: self.core.holdings(),
@@ -168,7 +171,7 @@ impl Daemon {
         let report = self.drain_report();
         let relaying = Relaying { heartbeats: false, ..report.left.relaying };
         let left = Holdings { unannounced: false, forwards: 0, relaying, ..report.left };
-        // Without the arbiter a drain cannot end, though there may be nothing to hand over.
+        // Without the arbiter one silent node holds a drain up, though there may be nothing to hand over.
         let idle = !report.announced && left == Holdings::default() && waited > DEADLINE;
         if report.is_done() || idle {
             info!("stopping, with {} processes moved and nothing left", report.moved);

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Instant;
 
+use driftline_codec::Version;
 use driftline_core::{Duty, Input, Mark, ProcessId, Shares, Time};
 use driftline_pki::AdminProof;
 use tracing::debug;
@@ -100,6 +101,10 @@ impl Daemon {
                 return Err(Refusal::Denied("a tunnel leads to one node only".to_owned()));
             }
             Request::Prove(proof) => return self.on_proof(asker, &caller, &proof).map(|()| None),
+            Request::RaiseProtocol => {
+                self.arbiter.raise_protocol();
+                Response::Done
+            }
             Request::Pass(holder) => self.issue_pass(&caller, holder)?,
             Request::KillFrom(node) => {
                 self.services.forget_from(&node);
@@ -176,6 +181,7 @@ impl Daemon {
                 for node in nodes {
                     tracing::warn!(%node, name = self.peers.last_name(node), "a node is declared dead");
                     self.give(Input::DeclaredDead(node));
+                    self.services.on_declared_dead(node);
                 }
                 Response::Done
             }
@@ -216,6 +222,8 @@ impl Daemon {
             identity: Identity { duty: self.core.duty(), ..self.host.identity().clone() },
             pid: std::process::id(),
             roster_size: self.peers.listed().len() as u32,
+            protocol: Version::spoken().number(),
+            newest_protocol: Version::NEWEST.number(),
         }
     }
 

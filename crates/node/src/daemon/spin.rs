@@ -2,7 +2,8 @@
 //!
 //! A program that writes and waits costs four wake-ups a write, and they are most of its wait. Two
 //! are its daemons'. So a daemon stays awake, but only while a program keeps it that busy anyway,
-//! and only on a core that nobody else wants.
+//! and only on a core that nobody else wants. The two nodes of a move stay awake too, since a frozen
+//! process waits for three of their wake-ups.
 
 use std::io;
 use std::time::{Duration, Instant};
@@ -15,22 +16,39 @@ const EXCHANGE: Duration = Duration::from_millis(2);
 const YIELD_TAKEN: Duration = Duration::from_micros(500);
 /// A daemon that sleeps would have got that core back sooner, so it sleeps for this long.
 const RESPITE: Duration = Duration::from_millis(50);
+/// The next step of a move is awaited so many times as long as a program's next call.
+const SPINS_FOR_A_STEP: u32 = 2;
 
 pub(super) struct Spin {
     pub most: Duration,
     /// A moving average of how long events have taken to come.
     usual_wait: Duration,
     exchange_until: Option<Instant>,
+    step_until: Option<Instant>,
     respite_until: Instant,
 }
 
 impl Spin {
     pub fn new(most: Duration) -> Self {
-        Self { most, usual_wait: most, exchange_until: None, respite_until: Instant::now() }
+        Self {
+            most,
+            usual_wait: most,
+            exchange_until: None,
+            step_until: None,
+            respite_until: Instant::now(),
+        }
     }
 
     pub fn on_program_heard(&mut self) {
         self.exchange_until = Some(Instant::now() + EXCHANGE);
+    }
+
+    pub fn on_step_awaited(&mut self) {
+        self.step_until = Some(Instant::now() + SPINS_FOR_A_STEP * self.most);
+    }
+
+    pub fn on_move_decided(&mut self) {
+        self.step_until = None;
     }
 
     /// As `Poll::poll`.
@@ -40,6 +58,14 @@ impl Spin {
         events: &mut Events,
         timeout: Option<Duration>,
     ) -> io::Result<()> {
+        while let Some(until) = self.step_until {
+            let now = Instant::now();
+            if now >= until || now < self.respite_until {
+                self.step_until = None;
+            } else if self.spin(poll, events, now)? {
+                return Ok(());
+            }
+        }
         let Some(exchange_until) = self.exchange_until else { return poll.poll(events, timeout) };
         let began = Instant::now();
         if began > exchange_until {

@@ -21,7 +21,7 @@ const PACKETS_OF_A_TCP_DIAL: u64 = 10;
 /// AES-GCM's margin of safety shrinks as one key seals more, so a link starts afresh after this much.
 const SEALED_BYTES_MAX: u64 = 1 << 38;
 
-struct Queues<'a>(&'a mut FxHashMap<NodeId, Link>);
+struct Queues<'a>(&'a mut FxHashMap<NodeId, Box<Link>>);
 
 impl Source for Queues<'_> {
     fn pull(&mut self, peer: mesh::NodeId, wanted: usize, into: &mut Vec<u8>) -> Option<Backlog> {
@@ -100,13 +100,12 @@ impl Links {
         }
     }
 
-    /// Checks one hello, and says whether any waited.
+    /// Takes one hello, and says whether another is due.
     pub(super) fn greet_caller(&mut self, peers: &mut Peers) -> bool {
-        let has_caller = self.channels.greeting_since().is_some();
         if let Some(greeted) = self.channels.greet(&self.pending.us) {
             self.on_channel_greeted(greeted, peers);
         }
-        has_caller
+        self.channels.is_greeting_due()
     }
 
     pub fn retire_worn_keys(&mut self) {
@@ -136,7 +135,9 @@ impl Links {
             Event::Stalled { peer, since } => (peer, Some(since)),
             Event::Flowing(peer) => (peer, None),
         };
-        let Some(Link { open: Some(open), .. }) = self.links.get_mut(&from_mesh(peer)) else {
+        let Some(Link { open: Some(open), .. }) =
+            self.links.get_mut(&from_mesh(peer)).map(Box::as_mut)
+        else {
             return;
         };
         open.stalled_since = stalled_since.map(|since| self.liveness.instant(since));

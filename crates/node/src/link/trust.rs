@@ -82,6 +82,7 @@ impl Links {
             }
         }
         self.liveness.update_addresses(peers);
+        self.channels.on_trust_changed();
         distrusted.into_iter().for_each(|peer| self.on_broken(peer, &Fault::Revoked));
     }
 }

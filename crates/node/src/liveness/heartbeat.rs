@@ -136,6 +136,7 @@ impl Heartbeat {
             self.shared.main_loop.wake();
         }
         addresses.into_iter().for_each(|(node, entry)| self.keys.update(node, entry));
+        self.streams.limit.members = self.keys.node_count();
         callers.into_iter().for_each(|socket| self.streams.adopt(now, socket));
         Some(deadline)
     }

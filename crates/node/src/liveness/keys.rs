@@ -91,6 +91,10 @@ impl Keys {
         PublicKey::from(&self.secret).to_bytes()
     }
 
+    pub(super) fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
     /// Learns of a node, or forgets it.
     pub fn update(&mut self, node: NodeId, entry: Option<Arc<Entry>>) {
         if let Some(entry) = entry {

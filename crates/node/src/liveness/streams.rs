@@ -7,7 +7,7 @@
 
 use std::io::{self, Read};
 use std::net::{IpAddr, SocketAddr};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use driftline_core::NodeId;
 use driftline_mesh::{Carriage, LIFELINE_IDLE, Time};
@@ -17,6 +17,7 @@ use socket2::SockRef;
 
 use super::datagrams::DATAGRAM_BYTES_MAX;
 use super::keys::Keys;
+use crate::dial_limit::{DialLimit, round_trip};
 use crate::{sys, tcp};
 
 pub(crate) const MARK: u8 = 0xD7;
@@ -44,6 +45,7 @@ pub(super) struct Streams {
     own_address: IpAddr,
     /// Oldest first.
     all: Vec<Stream>,
+    pub limit: DialLimit,
 }
 
 pub(super) struct Knock<'a> {
@@ -55,6 +57,8 @@ pub(super) struct Knock<'a> {
 struct Stream {
     socket: TcpStream,
     role: Role,
+    /// The machine that was dialled, until it has answered.
+    awaited: Option<IpAddr>,
     /// When a genuine datagram last came, or else when it began.
     used: Time,
     /// Whether one has.
@@ -85,12 +89,12 @@ enum Role {
 
 impl Streams {
     pub fn new(own_address: IpAddr) -> Self {
-        Self { own_address, all: Vec::new() }
+        Self { own_address, all: Vec::new(), limit: DialLimit::default() }
     }
 
     /// Takes a connection that the main loop has accepted.
     pub fn adopt(&mut self, now: Time, socket: TcpStream) {
-        self.all.push(Stream::new(now, socket, Role::Caller, Vec::new()));
+        self.all.push(Stream::new(now, socket, None, Role::Caller, Vec::new()));
     }
 
     pub fn knock(&mut self, now: Time, address: SocketAddr, is_kept: bool, knock: Knock) {
@@ -100,7 +104,7 @@ impl Streams {
         }
         let Ok(socket) = self.connect(address, None) else { return };
         let head = vec![MARK, if is_kept { KEPT_KNOCK } else { KNOCK }];
-        let mut stream = Stream::new(now, socket, role, head);
+        let mut stream = Stream::new(now, socket, Some(address.ip()), role, head);
         stream.put_knock(knock);
         self.all.push(stream);
     }
@@ -120,7 +124,8 @@ impl Streams {
 
     pub fn dial_lifeline(&mut self, now: Time, to: NodeId, address: SocketAddr) {
         if let Ok(socket) = self.connect(address, Some(LIFELINE_SEGMENT_BYTES)) {
-            self.all.push(Stream::new(now, socket, Role::OwnLifeline(to), vec![MARK, LIFELINE]));
+            let (role, head) = (Role::OwnLifeline(to), vec![MARK, LIFELINE]);
+            self.all.push(Stream::new(now, socket, Some(address.ip()), role, head));
         }
     }
 
@@ -159,6 +164,9 @@ impl Streams {
         let (mut are_ready, mut callers, mut strangers) = (are_ready.into_iter(), Vec::new(), 0);
         self.all.retain_mut(|stream| {
             let (is_ready, before) = (are_ready.next() == Some(true), stream.role);
+            if let Some(machine) = stream.awaited.take_if(|_| is_ready) {
+                self.limit.on_answer(machine, round_trip(&stream.socket));
+            }
             let goes_on = !is_ready || stream.serve(now, keys, &mut deliver).unwrap_or(false);
             if goes_on && stream.role != before && stream.is_proven {
                 callers.push(stream.role);
@@ -184,7 +192,10 @@ impl Streams {
         }
     }
 
-    fn connect(&self, to: SocketAddr, segment_bytes: Option<u32>) -> io::Result<TcpStream> {
+    fn connect(&mut self, to: SocketAddr, segment_bytes: Option<u32>) -> io::Result<TcpStream> {
+        if !self.limit.allows(Instant::now(), to.ip()) {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
         let socket = tcp::socket(to)?;
         segment_bytes.map_or(Ok(()), |bytes| socket.set_tcp_mss(bytes))?;
         tcp::connect(socket, self.own_address, to)
@@ -192,13 +203,19 @@ impl Streams {
 }
 
 impl Stream {
-    fn new(now: Time, socket: TcpStream, role: Role, unsent: Vec<u8>) -> Self {
+    fn new(
+        now: Time,
+        socket: TcpStream,
+        awaited: Option<IpAddr>,
+        role: Role,
+        unsent: Vec<u8>,
+    ) -> Self {
         // Each of these only saves time or packets.
         socket.set_nodelay(true).ok();
         sys::limit_backoff(&socket, BACKOFF_MAX).ok();
         tcp::set_reset_on_close(&socket, true).ok();
         let (unread, credit_bytes) = (Vec::new(), CREDIT_BYTES);
-        Self { socket, role, used: now, is_proven: false, unsent, unread, credit_bytes }
+        Self { socket, role, awaited, used: now, is_proven: false, unsent, unread, credit_bytes }
     }
 
     fn put_knock(&mut self, knock: Knock) {

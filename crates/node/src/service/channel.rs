@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use driftline_codec::Version;
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,9 @@ pub struct Channel {
     /// The call that writes the first message.
     writing: Option<CallId>,
     unsent: VecDeque<Bytes>,
+    /// That of the last message heard.
+    #[serde(skip)]
+    version: Option<Version>,
 }
 
 pub enum Heard<T> {
@@ -32,11 +36,17 @@ pub enum Heard<T> {
 
 impl Channel {
     pub fn new(socket: Descriptor) -> Self {
-        Self { socket, reading: None, writing: None, unsent: VecDeque::new() }
+        Self { socket, reading: None, writing: None, unsent: VecDeque::new(), version: None }
     }
 
     pub fn send(&mut self, message: &impl Serialize) {
         self.unsent.push_back(encode(message));
+    }
+
+    /// As `send`, in the version of the message just heard. A command may be of the release before.
+    pub fn answer(&mut self, message: &impl Serialize) {
+        let encoded = driftline_codec::encode_in(self.version, message);
+        self.unsent.push_back(encoded.expect("plain data can be encoded").into());
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -73,7 +83,9 @@ impl Channel {
         self.reading.take_if(|it| *it == call);
         match result {
             Ok(Reply::Data { chunks, .. }) => {
-                postcard::from_bytes(&chunks.concat()).map_or(Heard::Ended, Heard::Message)
+                let message = chunks.concat();
+                self.version = driftline_codec::version_of(&message);
+                driftline_codec::decode(&message).map_or(Heard::Ended, Heard::Message)
             }
             Err(CallError::Overloaded | CallError::ArbiterUnavailable | CallError::CutOff) => {
                 Heard::Later

@@ -118,6 +118,10 @@ impl Services {
         self.roster.refresh(roster);
     }
 
+    pub fn on_declared_dead(&self, node: driftline_core::NodeId) {
+        self.roster.on_declared_dead(node);
+    }
+
     pub fn on_roster(&self) {
         self.roster.invalidate();
     }
@@ -195,5 +199,5 @@ pub fn creation(definition: &Definition) -> bytes::Bytes {
 }
 
 fn encode(value: &impl serde::Serialize) -> bytes::Bytes {
-    postcard::to_stdvec(value).expect("plain data can be encoded").into()
+    driftline_codec::encode(value).expect("plain data can be encoded").into()
 }

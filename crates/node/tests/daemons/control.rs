@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 
-use driftline_core::{MoveOutcome, MoveRefusal, NodeId, PROTOCOL_VERSION, Request as Call};
+use driftline_core::{MoveOutcome, MoveRefusal, NodeId, Request as Call};
 use driftline_node::control::{ClientError, Refusal, Request};
 use driftline_node::program::Launch;
 use driftline_node::{Config, Error};
@@ -54,7 +54,7 @@ fn a_node_does_not_join_an_arbiter_of_another_release() {
     });
     let config = Config { arbiter, ..cluster.config(1) };
     let error = driftline_node::run(config, programs::all()).unwrap_err().to_string();
-    let versions = format!("protocol 9999 and this program {PROTOCOL_VERSION}");
+    let versions = format!("protocol 9999 and this program {}", driftline_codec::Version::NEWEST);
     assert!(error.contains("arbiter") && error.contains(&versions), "{error}");
 }
 

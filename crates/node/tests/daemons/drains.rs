@@ -22,7 +22,7 @@ fn a_target_is_drained_though_its_source_died_in_the_move_and_is_back_at_another
     cluster.stop(0);
     IS_ARRIVING.store(false, Ordering::SeqCst);
 
-    let old = cluster.nodes[0].identity.address;
+    let old = cluster.nodes[0].identity.id;
     cluster.nodes[0] =
         Node::start(Config { listen: cluster.config(9).listen, ..cluster.config(0) });
     cluster.await_roster();
@@ -34,8 +34,10 @@ fn a_target_is_drained_though_its_source_died_in_the_move_and_is_back_at_another
         (is_drained || Instant::now() > limit).then_some(is_drained)
     });
 
-    // Nothing else holds the drain up.
-    cluster.nodes.push(Node::start(Config { listen: old, ..cluster.config(3) }));
+    // It says whom it waits for, and an operator's word frees it.
+    let Response::Missed(missed) = cluster.ask(1, Request::Missed) else { panic!() };
+    assert!(was_drained || missed == [(old, Some("n0".into()))], "{missed:?}");
+    cluster.ask(1, Request::DeclareDead(vec![old]));
     eventually("the drain", || is_drained(&mut cluster, 1).then_some(()));
     assert!(was_drained, "the drain waited for a node that is back");
 }

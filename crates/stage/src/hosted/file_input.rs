@@ -143,7 +143,7 @@ impl FileInput {
     fn take_in(&mut self, chunks: &[Bytes]) -> Result<(), CallError> {
         let Some((offset, answer)) = &mut self.asked else { return Ok(()) };
         chunks.iter().for_each(|chunk| answer.extend_from_slice(chunk));
-        match postcard::from_bytes(answer) {
+        match driftline_codec::decode(answer) {
             Ok(FileRange { state, bytes }) => {
                 self.kept = Kept { offset: *offset, bytes, is_fresh: true };
                 (self.state, self.asked) = (state, None);

@@ -22,12 +22,16 @@ impl Separation {
 }
 
 /// One of the open nodes that are furthest from `peer`, if they are further than `here` is.
+/// Among those it shuns the `avoided`, and the last of them most.
 pub(super) fn further_from(
     roster: &[Identity],
     peer: &Identity,
     here: &Identity,
+    avoided: &[NodeId],
 ) -> Option<NodeId> {
     let is_further = |it: &&Identity| Separation::of(it, peer) > Separation::of(here, peer);
     let fit = roster.iter().filter(|it| it.duty == Duty::Open).filter(is_further);
-    fit.max_by_key(|it| (Separation::of(it, peer), fastrand::u64(..))).map(|it| it.id)
+    let liking = |node| (!avoided.contains(&node), avoided.last() != Some(&node));
+    fit.max_by_key(|it| (Separation::of(it, peer), liking(it.id), fastrand::u64(..)))
+        .map(|it| it.id)
 }

@@ -1,4 +1,4 @@
-//! What commands and a job's keepers say to each other, encoded with postcard.
+//! What commands and a job's keepers say to each other.
 //!
 //! A keeper begins each connection with a `Greeting`, and then gives an [`Answer`] to each [`Query`].
 
@@ -7,9 +7,12 @@ use std::ffi::OsString;
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use driftline_core::{NodeId, ProcessId};
+use driftline_node::Identity;
 use driftline_node::control::JobId;
 use serde::{Deserialize, Serialize};
 
+use super::source::Remainder;
 use crate::{Activity, Exit};
 
 /// Under which the job's keepers listen, among the names of its owner.
@@ -24,6 +27,8 @@ pub struct Description {
     pub stages: Vec<String>,
     pub started: SystemTime,
     pub feeds_a_fifo: bool,
+    /// The nodes of the caller's machine, with the caller's own last.
+    pub callers_nodes: Vec<NodeId>,
     /// It may be large, so an answer has it only if the job has exited and the answer brings no bytes.
     pub callers_tmpdir: TmpdirSnapshot,
 }
@@ -33,35 +38,50 @@ pub struct TmpdirSnapshot {
     pub path: OsString,
     /// A hash of each entry's path.
     pub names: BTreeSet<u64>,
-    pub has_users_files: bool,
 }
 
 /// Each may be repeated, to either keeper, with no further effect.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Query {
     Status,
     /// Frees standard output and error up to these offsets, and asks for the first bytes that are left.
     Read([u64; 2]),
     Terminate,
     Kill,
-    /// From now on a keeper that loses its peer exits, and starts no other.
-    Condemn,
-    /// From a keeper to one whose loss is worse. That answers with only its outputs.
-    GiveWay,
+    /// Discards the job. Its keepers exit once none that they have replaced can come back.
+    Remove,
+    HandOver(Handover),
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(super) struct Greeting {
     pub term: u64,
-    pub loss: Option<Loss>,
+    /// The replaced keepers from which either of the pair has yet to hear.
+    pub awaited: Vec<ProcessId>,
+    /// For each source that those are to hand over, the offset from which it is needed.
+    pub wants: Vec<Option<u64>>,
+    pub is_removed: bool,
 }
 
-/// The most valuable stream that a keeper has lost.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Loss {
-    Reports,
-    Stderr,
-    Stdout,
+/// The last words of a replaced keeper. Its descriptors of those sources that have not ended go along.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Handover {
+    pub(super) from: ProcessId,
+    pub(super) sources: Vec<Option<Remainder>>,
+}
+
+impl Handover {
+    /// A command sends this for a keeper that no longer exists.
+    pub fn empty(from: ProcessId) -> Self {
+        Self { from, sources: Vec::new() }
+    }
+}
+
+/// A keeper, and where it was last heard of.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub process: ProcessId,
+    pub node: Identity,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,14 +94,20 @@ pub struct Answer {
     pub copies: Vec<String>,
     /// No more output is taken until some has been read.
     pub is_full: bool,
-    /// Both keepers know of a `Condemn`.
-    pub is_condemned: bool,
+    /// One of its streams waits for the arbiter, or for a node.
+    pub is_stalled: bool,
+    /// The keepers that were replaced, and may still exist.
+    pub replaced: Vec<Whereabouts>,
+    /// Both keepers have lost a stream, which one of those may still have.
+    pub is_in_doubt: bool,
+    /// How many of the two keepers know of a [`Query::Remove`].
+    pub tombstones: u8,
 }
 
 impl Answer {
     /// Whether each stage's first process has exited, or been lost.
     pub fn has_exited(&self) -> bool {
-        self.stages.iter().all(|it| it.exit.is_some() || it.has_ended)
+        !self.is_in_doubt && self.stages.iter().all(|it| it.exit.is_some() || it.has_ended)
     }
 }
 

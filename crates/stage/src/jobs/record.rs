@@ -44,7 +44,7 @@ impl Record {
             return self.spools[source].push(bytes);
         };
         let stage = &mut self.stages[stage];
-        match postcard::from_bytes(&bytes) {
+        match driftline_codec::decode(&bytes) {
             Ok(Report::Here { name, .. }) => stage.node = Some(name),
             Ok(Report::Outlived(exit) | Report::Exited(exit)) => stage.exit = Some(exit),
             Ok(Report::Loss(why) | Report::Failed(why)) => _ = stage.failure.get_or_insert(why),
@@ -86,16 +86,6 @@ impl Spool {
         }
     }
 
-    /// Skips what commands have had from a rival, and adds its first unread bytes. Returns where to read on.
-    pub fn catch_up(&mut self, rivals: Chunk) -> u64 {
-        self.free_before(rivals.offset);
-        self.end = self.end.max(rivals.offset);
-        self.push(
-            rivals.bytes.slice(rivals.bytes.len().min((self.end - rivals.offset) as usize)..),
-        );
-        self.end
-    }
-
     fn push(&mut self, bytes: Bytes) {
         let new = bytes.slice(bytes.len().min(self.read.saturating_sub(self.end) as usize)..);
         self.end = self.end.saturating_add(bytes.len() as u64);
@@ -112,22 +102,6 @@ impl Spool {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn catching_up_with_a_rival_neither_repeats_nor_skips_an_unread_byte() {
-        let cases =
-            [(0, "a", 3, "abc"), (1, "bcde", 5, "bcde"), (5, "fg", 7, "fg"), (5, "", 5, "")];
-        for (offset, bytes, end, unread) in cases {
-            let mut spool = Spool::default();
-            spool.push("abc".into());
-            let rivals =
-                Chunk { offset, bytes: bytes.into(), ..spool.first(Position::default(), false) };
-            assert_eq!(spool.catch_up(rivals), end);
-            let first = spool.first(Position::default(), true);
-            assert_eq!((first.offset, first.bytes), (offset, unread.into()));
-            assert!(spool.is_sound());
-        }
-    }
 
     #[test]
     fn bytes_that_were_read_through_the_peer_are_not_given_again() {

@@ -4,7 +4,7 @@
 //! has itself, and each byte is always either in both keepers or in the stream, which has two copies too.
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
+use driftline_core::{CallError, CallId, Descriptor, Interest, Reply, Request};
 use driftline_node::program::Context;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +14,22 @@ pub(super) struct Position {
     pub has_ended: bool,
     /// It has ended for this keeper, but there may have been more.
     pub is_lost: bool,
+    /// Its status shows a loss. A keeper that was given up sees that at once, but reads the saved bytes first.
+    pub is_suspect: bool,
+}
+
+impl Position {
+    pub fn is_impaired(&self) -> bool {
+        self.is_lost || self.is_suspect
+    }
+}
+
+/// What one keeper has of a source beyond what another has.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Remainder {
+    pub position: Position,
+    /// They end at that position.
+    bytes: Bytes,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -22,6 +38,12 @@ pub(super) struct Source {
     pub descriptor: Option<Descriptor>,
     pub position: Position,
     pub reading: Option<CallId>,
+    /// Waits until the source is suspect.
+    pub watching: Option<CallId>,
+    /// What the last read brought, until the peer has that too.
+    unconfirmed: Bytes,
+    /// Where another keeper has met its end.
+    end_at: Option<u64>,
     was_empty: bool,
 }
 
@@ -30,21 +52,64 @@ pub(super) struct Refused;
 
 impl Source {
     pub fn new(descriptor: Option<Descriptor>, position: Position) -> Self {
-        Self { descriptor, position, reading: None, was_empty: false }
+        let (reading, watching, unconfirmed, end_at, was_empty) = Default::default();
+        Self { descriptor, position, reading, watching, unconfirmed, end_at, was_empty }
     }
 
     pub fn pump(&mut self, cx: &mut Context, peer: Position, max: u32) {
         let offset = self.position.offset;
-        if let (Some(from), None, true) = (self.descriptor, self.reading, offset <= peer.offset) {
-            self.reading = Some(cx.call(Request::ReadAt { from, offset, max }));
+        if offset <= peer.offset {
+            self.unconfirmed = Bytes::new();
+            if let (Some(from), None) = (self.descriptor, self.reading) {
+                self.reading =
+                    Some(cx.call(Request::ReadAt { from, offset, max, is_patient: true }));
+            }
         }
     }
 
-    pub fn skip_to(&mut self, cx: &mut Context, offset: u64) {
-        if offset > self.position.offset {
-            self.reading.take().into_iter().for_each(|it| cx.cancel(it));
-            (self.position.offset, self.was_empty) = (offset, false);
+    pub fn watch(&mut self, cx: &mut Context) {
+        if let (Some(it), None, false) = (self.descriptor, self.watching, self.position.is_suspect)
+        {
+            self.watching = Some(cx.call(Request::Wait(vec![(it, Interest::ConfirmedLoss)])));
         }
+    }
+
+    pub fn on_watched(&mut self, result: Result<Reply, CallError>) -> Result<(), Refused> {
+        (self.watching, self.position.is_suspect) = (None, result.is_ok());
+        result.map(drop).or(Err(Refused))
+    }
+
+    pub fn remainder_from(&self, offset: u64) -> Remainder {
+        let bytes = Some(&self.unconfirmed).filter(|_| offset < self.position.offset);
+        Remainder { position: self.position, bytes: bytes.cloned().unwrap_or_default() }
+    }
+
+    /// If it is impaired, it goes on where another keeper stood, and swaps its descriptor for that one's.
+    /// Returns the new bytes, if any.
+    pub fn take_over(
+        &mut self,
+        theirs: Remainder,
+        descriptor: Option<&mut Option<Descriptor>>,
+    ) -> Bytes {
+        if !self.position.is_impaired() {
+            return Bytes::new();
+        }
+        let Remainder { position, bytes } = theirs;
+        let lead = position.offset.saturating_sub(self.position.offset) as usize;
+        let new = bytes.len().checked_sub(lead).map_or(Bytes::new(), |it| bytes.slice(it..));
+        if !new.is_empty() {
+            (self.position.offset, self.unconfirmed) = (position.offset, new.clone());
+            (self.reading, self.was_empty) = (None, false);
+        }
+        if let Some(descriptor) = descriptor {
+            std::mem::swap(&mut self.descriptor, descriptor);
+            self.position = Position { offset: self.position.offset, ..Position::default() };
+            (self.reading, self.watching, self.was_empty) = Default::default();
+        } else if position.has_ended && position.offset == self.position.offset {
+            self.end_at = Some(position.offset).filter(|_| !position.is_lost).or(self.end_at);
+            self.position.is_lost &= position.is_lost;
+        }
+        new
     }
 
     /// Returns the new bytes, if any.
@@ -81,8 +146,56 @@ impl Source {
 
     pub fn end(&mut self, cx: &mut Context, is_lost: bool) {
         if let Some(descriptor) = self.descriptor.take() {
-            self.position = Position { has_ended: true, is_lost, ..self.position };
+            let offset = self.position.offset;
+            let is_lost = is_lost && self.end_at != Some(offset);
+            self.position = Position { offset, has_ended: true, is_lost, is_suspect: false };
+            (self.reading, self.watching) = (None, None);
             cx.call(Request::Close(descriptor));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lost_at(offset: u64) -> Source {
+        Source::new(None, Position { offset, has_ended: true, is_lost: true, is_suspect: false })
+    }
+
+    fn open_at(offset: u64, descriptor: u64) -> Source {
+        Source::new(Some(Descriptor(descriptor)), Position { offset, ..Position::default() })
+    }
+
+    fn hand_over(from: &Source, to: &mut Source) -> Bytes {
+        let mut passed = from.descriptor.map(Some);
+        to.take_over(from.remainder_from(to.position.offset), passed.as_mut())
+    }
+
+    #[test]
+    fn of_two_keepers_that_have_lost_different_streams_the_winner_gets_both() {
+        let loser = [Source { unconfirmed: "abcde".into(), ..open_at(5, 7) }, lost_at(2)];
+        let mut winner = [lost_at(3), open_at(4, 8)];
+        assert_eq!([0, 1].map(|it| hand_over(&loser[it], &mut winner[it])), ["de", ""]);
+        for (source, due) in winner.iter().zip([open_at(5, 7), open_at(4, 8)]) {
+            assert!((source.descriptor, source.position) == (due.descriptor, due.position));
+        }
+    }
+
+    #[test]
+    fn the_last_bytes_of_a_stream_that_both_have_lost_are_handed_over_once() {
+        let (loser, mut winner) = (Source { unconfirmed: "cde".into(), ..lost_at(5) }, lost_at(3));
+        assert_eq!([(); 2].map(|()| hand_over(&loser, &mut winner)), ["de", ""]);
+        assert!(winner.position == loser.position);
+    }
+
+    #[test]
+    fn an_end_that_another_keeper_has_met_counts_only_if_no_byte_is_missing() {
+        let loser = Source::new(None, Position { is_lost: false, ..lost_at(5).position });
+        for (offset, is_lost) in [(5, false), (3, true)] {
+            let mut winner = lost_at(offset);
+            assert_eq!(hand_over(&loser, &mut winner), "");
+            assert_eq!((winner.position.offset, winner.position.is_lost), (offset, is_lost));
         }
     }
 }

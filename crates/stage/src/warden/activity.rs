@@ -6,7 +6,7 @@ use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, io, mem};
 
 use super::Warden;
@@ -18,10 +18,12 @@ use super::reads::Reads;
 use super::scratch::Scratch;
 use super::stdin_file::Stdin;
 use crate::leash::FromWarden;
-use crate::{Activity, Change, OutputFile, Plan};
+use crate::{Activity, Change, NameUse, OutputFile, Plan};
 
 /// A process that waits for a disk stops only afterwards.
 const STOP_PATIENCE: Duration = Duration::from_millis(200);
+/// How long what a program has left running may take to end, if its temporary files would fail the line.
+const CLEANUP_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Observer {
@@ -42,6 +44,8 @@ pub(super) struct Observer {
     reported_offset: Option<u64>,
     /// What the next report is to have besides.
     pending: Activity,
+    /// The first process has succeeded, and the node is to hear of that by this time.
+    pub exit_due_at: Option<Instant>,
 }
 
 impl Observer {
@@ -76,6 +80,7 @@ impl Warden {
             unfinished: Vec::new(),
             reported_offset: None,
             pending: Activity::default(),
+            exit_due_at: None,
         };
         Ok(())
     }
@@ -112,16 +117,37 @@ impl Warden {
     }
 
     /// The first process has ended with this status. One that was killed had no time to clean up.
+    /// Files that cannot be handed over may be those of a process that still runs, so that is waited for, once.
     pub(super) fn report_exit(&mut self, status: u8) -> io::Result<()> {
+        // The node must know of a failure before it ends the program's outputs.
+        let may_wait = self.observer.exit_due_at.take().is_none() && status == 0;
         if let Some((lookups, scratch)) = self.lookups.as_mut().zip(self.scratch.as_ref()) {
             let mut report = lookups.take_at_exit(&scratch.tmpdir(), status > 128)?;
-            report.iter_mut().for_each(|it| it.leftovers = scratch.pack_leftovers(it, &self.user));
+            if let Some(report) = &mut report {
+                report.leftovers = scratch.pack_leftovers(report, &self.user);
+                let is_owed = report.owed(self.user.warrant.owner.uid).next().is_some();
+                if may_wait && is_owed && report.leftovers.is_none() {
+                    report.names.retain(|it| it.1 != NameUse::Left);
+                    self.observer.exit_due_at = Some(Instant::now() + CLEANUP_PATIENCE);
+                }
+            }
             self.observer.pending.temporary_names = report;
         }
         self.report_activity()?;
+        if self.observer.exit_due_at.is_some() {
+            return Ok(());
+        }
         self.observer.file_calls = None;
         let holds_stdin_file = matches!(self.stdin, Stdin::Open(_));
         self.tell(&FromWarden::Exited { status, holds_stdin_file })
+    }
+
+    /// Ends the wait that `report_exit` has begun, if its time is up or no process is left.
+    pub(super) fn report_exit_if_due(&mut self) -> io::Result<()> {
+        match self.observer.exit_due_at {
+            Some(at) if self.is_empty || at <= Instant::now() => self.report_exit(0),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn report_activity(&mut self) -> io::Result<()> {

@@ -65,12 +65,10 @@ impl Warden {
             return Err(io::Error::other("one of its processes died while it was restored"));
         }
         self.discard_traps_from(restorer)?;
-        if tree.has_shared_memory {
-            self.shared_memory = holdings::shared_memory(self.cell.processes()?);
-        }
         tree.splits.restore(&mut self.threads)?;
         tree.fork_wiped.restore(&mut self.threads)?;
         tree.guards.clone().remove(&mut self.threads)?;
+        tree.inventory.check_kept_in(&self.take_inventory()?)?;
         self.settle(tree, &inodes, library).map(|()| self.adopt_root(tree.root, group))
     }
 
@@ -133,12 +131,15 @@ impl Warden {
         inodes: &Inodes,
         library: Option<Installed>,
     ) -> io::Result<()> {
-        tree.readings.inventory.check_kept_in(&self.take_inventory()?)?;
+        if tree.has_shared_memory {
+            self.shared_memory = holdings::shared_memory(self.cell.processes()?);
+        }
         self.user.with_file_rights(|| inodes.attributes.give_to_nameless())?;
         if let Some((scratch, library)) = self.scratch.as_ref().zip(library) {
             self.past = Past::resume(tree, &inodes.times, &mut self.threads, scratch, &self.user)?;
             library.write_notes(&self.past.notes())?;
         }
+        self.restore_raw_leads(&tree.readings.raw_leads)?;
         tree.sigio.restore(&mut self.threads)?;
         tree.overruns.restore(&mut |it, script| self.threads.ask(it, script))?;
         tree.readings.job_control.restore(&mut self.threads)?;

@@ -50,6 +50,8 @@ pub(super) struct Cell {
     keeper: Option<Pid>,
     /// The children of `fork_helper` that have yet to be reaped.
     pub helpers: Vec<Pid>,
+    /// See `fix_roll`.
+    roll: Option<Vec<(i32, i32)>>,
     factory: Option<Factory>,
     to_lower_layer: Option<Leash>,
 }
@@ -70,6 +72,7 @@ impl Cell {
                     to_keeper: Leash::new(socket),
                     keeper,
                     helpers: Vec::new(),
+                    roll: None,
                     factory: None,
                     to_lower_layer: None,
                 }
@@ -86,6 +89,7 @@ impl Cell {
                         to_keeper: Leash::new(init.socket),
                         keeper: None,
                         helpers: Vec::new(),
+                        roll: None,
                         factory: Some(Factory(wardens)),
                         to_lower_layer: Some(to_layer),
                     },
@@ -230,17 +234,36 @@ impl Cell {
 
     /// Each process of the namespace but the init, the warden and its helpers.
     pub fn processes(&self) -> io::Result<impl Iterator<Item = i32> + use<>> {
+        if let Some(roll) = &self.roll {
+            return Ok(Vec::from_iter(
+                roll.chunk_by(|one, next| one.0 == next.0).map(|it| it[0].0),
+            )
+            .into_iter());
+        }
         let ours = [&[Pid::INIT, getpid()], &self.helpers[..]].concat();
-        Ok(numbers(fs::read_dir("/proc")?)
-            .filter(move |&pid| ours.iter().all(|it| it.as_raw_pid() != pid)))
+        let is_programs = |pid: &i32| ours.iter().all(|it| it.as_raw_pid() != *pid);
+        Ok(Vec::from_iter(numbers(fs::read_dir("/proc")?).filter(is_programs)).into_iter())
     }
 
     /// Each thread of those, after its process.
     pub fn threads(&self) -> io::Result<impl Iterator<Item = (i32, i32)> + use<>> {
-        Ok(self.processes()?.flat_map(move |pid| {
+        if let Some(roll) = &self.roll {
+            return Ok(roll.clone().into_iter());
+        }
+        let threads_of = |pid| {
             let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flat_map(numbers);
             threads.map(move |thread| (pid, thread))
-        }))
+        };
+        Ok(Vec::from_iter(self.processes()?.flat_map(threads_of)).into_iter())
+    }
+
+    /// These are all the threads, and none of them runs. So `/proc` need not be listed until `forget_roll`.
+    pub fn fix_roll(&mut self, threads: Vec<(i32, i32)>) {
+        self.roll = Some(threads);
+    }
+
+    pub fn forget_roll(&mut self) {
+        self.roll = None;
     }
 
     /// Each thread that is not known to be dead. One that has just gone may have left a child that the
@@ -480,6 +503,7 @@ mod tests {
             to_keeper,
             keeper: None,
             helpers: Vec::new(),
+            roll: None,
             factory: None,
             to_lower_layer: None,
         };

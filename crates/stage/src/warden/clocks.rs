@@ -33,6 +33,11 @@ impl Clocks {
         Ok(Self(ahead))
     }
 
+    /// In nanoseconds. The kernel gives it the offset of the monotonic clock.
+    pub fn read_raw(&self) -> i64 {
+        (now(ClockId::MonotonicRaw) + self.0[0]) as i64
+    }
+
     pub fn read(&self) -> [Duration; 2] {
         [0, 1].map(|it| Duration::from_nanos((now(CLOCKS[it].0) + self.0[it]) as u64))
     }

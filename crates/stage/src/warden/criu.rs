@@ -25,7 +25,9 @@ use crate::leash::Tree;
 const VARIABLE: &str = "DRIFTLINE_CRIU";
 /// Has a dump leave out every seccomp filter, for a program that has only the node's.
 pub(super) const OWN_FILTER: &str = "DRIFTLINE_OWN_FILTER";
-const PLACES: [&str; 3] = ["/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
+/// The first is that of Driftline's Debian package.
+const PLACES: [&str; 4] =
+    ["/usr/lib/driftline/criu", "/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
 /// Where CRIU keeps what it has found out about the kernel, which takes longer than a whole move.
 const FINDINGS: &str = "criu.kdat";
 const FINDINGS_BYTES_MAX: u64 = 64 << 10;
@@ -41,19 +43,26 @@ fn places() -> Vec<PathBuf> {
     std::env::var_os(VARIABLE).map_or(PLACES.map(PathBuf::from).into(), |path| vec![path.into()])
 }
 
-/// Whether this node's CRIU can move a program that has the node's seccomp filter.
+/// False only if this node has a CRIU that cannot move a program with the node's seccomp filter.
 pub(super) fn overlooks_filter() -> bool {
     let program = places().into_iter().find_map(|path| File::open(path).ok());
     // SAFETY: a program is replaced, and not changed in place. To read it would cost every start some milliseconds.
     let code = program.and_then(|it| unsafe { memmap2::Mmap::map(&it) }.ok());
-    code.is_some_and(|it| memchr::memmem::find(&it, OWN_FILTER.as_bytes()).is_some())
+    code.is_none_or(|it| memchr::memmem::find(&it, OWN_FILTER.as_bytes()).is_some())
+}
+
+/// Fails unless a node would find a CRIU that has Driftline's additions.
+pub fn check_criu_build() -> io::Result<()> {
+    let program = Criu::find()?;
+    let lack = || io::Error::other(format!("{} lacks Driftline's additions", program.display()));
+    overlooks_filter().then_some(()).ok_or_else(lack)
 }
 
 impl Criu {
     pub fn find() -> io::Result<PathBuf> {
         let places = places();
         places.iter().find(|path| path.exists()).cloned().ok_or_else(|| {
-            let place = places[0].display();
+            let place = Vec::from_iter(places.iter().map(|it| it.to_string_lossy())).join(" or ");
             io::Error::other(format!(
                 "there is no CRIU at {place}; scripts/install-criu builds one"
             ))

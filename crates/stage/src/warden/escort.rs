@@ -94,7 +94,10 @@ impl HandedOver {
     pub fn take_back(&mut self, thread: Thread, registers: &mut Registers) -> Option<Duration> {
         let wait = self.0.remove(&thread)?;
         let has_slept = calls::is_resuming(registers, &wait.registers)?;
-        *registers = wait.registers;
+        // It may be a later wait that looks alike, so the program's own registers must stay as they are.
+        registers.set_call(wait.registers.call());
+        registers.set_result(wait.registers.result());
+        registers.set_instruction(wait.registers.instruction());
         // This stop is one more. Any other may have come between two waits that look alike.
         (switches(thread)? <= wait.switches + 1 + u64::from(has_slept)).then_some(wait.deadline)
     }

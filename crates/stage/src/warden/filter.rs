@@ -62,6 +62,8 @@ pub(super) struct Call {
     pub is_32_bit: bool,
     pub number: i64,
     pub arguments: [u64; 6],
+    /// The address of the instruction after the one that made it.
+    pub place: u64,
 }
 
 /// Whether the stage's program has this filter.
@@ -187,6 +189,7 @@ impl Warden {
     fn rules(&self) -> (Vec<Rule>, bool) {
         let (mut rules, is_needed) = self.sockets.rules();
         rules.extend(self.observer.file_calls.iter().flat_map(|_| file_calls::rules()));
+        rules.extend(self.raw_clock_rule());
         (rules, is_needed)
     }
 
@@ -217,6 +220,9 @@ impl Warden {
                 self.calls = Some(calls);
                 return self.announce(call, changes);
             }
+            Some(call) if call.number == libc::SYS_clock_gettime => {
+                calls.answer(&call, self.tell_raw_time(&call, &calls));
+            }
             Some(call) => calls.answer(&call, self.answer_for_sockets(&call, &calls)),
             None => {}
         }
@@ -243,7 +249,18 @@ impl Listener {
         self.request(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut heard).ok()?;
         let (thread, number) = (Thread(heard.pid.cast_signed()), heard.data.nr.into());
         let is_32_bit = heard.data.arch != ARCHITECTURE;
-        Some(Call { id: heard.id, thread, is_32_bit, number, arguments: heard.data.args })
+        Some(Call {
+            id: heard.id,
+            thread,
+            is_32_bit,
+            number,
+            arguments: heard.data.args,
+            place: heard.data.instruction_pointer,
+        })
+    }
+
+    pub fn is_waiting(&self, call: &Call) -> bool {
+        self.request(libc::SECCOMP_IOCTL_NOTIF_ID_VALID, &mut { call.id }).is_ok()
     }
 
     /// With `None` the kernel makes the call as usual.

@@ -22,17 +22,39 @@ const STOP_TRIES: u32 = 8;
 const PARKED_PATIENCE: Duration = Duration::from_secs(60);
 /// So does a thread that has a signal to take, unless more keep coming.
 const SIGNAL_PATIENCE: Duration = Duration::from_secs(1);
+/// A thread that does nothing but read a clock is caught outside the vDSO about once in twenty tries.
+const CLOCK_PATIENCE: Duration = Duration::from_millis(100);
+const CLOCK_TURN: Duration = Duration::from_micros(20);
 
 impl Warden {
     pub(super) fn hold(&mut self) -> io::Result<()> {
         for patience in (0..STOP_TRIES).map(|tries| STOP_PATIENCE * (1 << tries)) {
             if self.await_held(patience)? && !self.threads.has_unknown_wait() {
-                return self.reap();
+                self.lift_traps()?;
+                self.reap()?;
+                self.cell.fix_roll(Vec::from_iter(self.cell.threads()?));
+                return Ok(());
             }
             self.release()?;
             self.wait_until(patience / 8, |_| Ok(false))?;
         }
         Err(io::Error::other("it would not stop; it may be waiting for a disk"))
+    }
+
+    /// The hold after which the program may go on elsewhere. Another machine refuses a thread that is reading a
+    /// clock, so each such thread runs on until it is caught outside the vDSO.
+    pub(super) fn hold_to_leave(&mut self) -> io::Result<()> {
+        if self.threads.is_holding() {
+            return self.hold();
+        }
+        self.hold()?;
+        let began = Instant::now();
+        while began.elapsed() < CLOCK_PATIENCE && self.threads.release_clock_readers() {
+            self.cell.forget_roll();
+            self.watch(&[], Some(CLOCK_TURN.max(began.elapsed() / 64)))?;
+            self.hold()?;
+        }
+        Ok(())
     }
 
     /// Holds the threads that are parked, once CRIU has ended. Says whether none has died. After a
@@ -60,10 +82,13 @@ impl Warden {
     /// acts on signals only there. So such a thread takes what has come meanwhile before the others go on.
     pub(super) fn release(&mut self) -> io::Result<()> {
         self.guards.remove(&mut self.threads)?;
+        self.reset_traps()?;
         self.writes.iter_mut().try_for_each(|writes| writes.fence(false))?;
         let firsts = self.cell.processes()?.map(Thread);
         let takers: Vec<_> =
             firsts.map(|it| (it, self.threads.takes(it))).filter(|(_, it)| *it != 0).collect();
+        let all = self.cell.threads()?;
+        self.cell.forget_roll();
         self.threads.release(takers.iter().map(|&(thread, _)| thread));
         let mut left = takers;
         self.wait_until(SIGNAL_PATIENCE, |_| {
@@ -74,12 +99,13 @@ impl Warden {
             Ok(left.is_empty())
         })?;
         // A parent comes before its children, whose end would otherwise find it still stopped.
-        self.threads.release(self.cell.threads()?.map(|(_, thread)| Thread(thread)));
+        self.threads.release(all.map(|(_, thread)| Thread(thread)));
         Ok(())
     }
 
     /// A thread may have started another since the list was made, so it is made once more at the end.
     fn await_held(&mut self, patience: Duration) -> io::Result<bool> {
+        self.cell.forget_roll();
         let (mut all, mut listed_at) = (self.cell.living_threads()?, Instant::now());
         self.wait_until(patience, |warden| {
             let are_stopped = warden.threads.hold(&all);

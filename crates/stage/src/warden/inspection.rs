@@ -27,8 +27,7 @@ pub(super) struct Inspection {
 impl Warden {
     /// The first part, for which the program must be held.
     pub(super) fn inspect_held(&mut self) -> io::Result<(Holdings, Settings)> {
-        let holdings =
-            self.holding_rules(&self.plumbing.names(), true).check(self.cell.processes()?)?;
+        let holdings = self.list_holdings(true)?;
         self.threads.check_steerable()?;
         landlock::check(&mut self.threads, &self.user)?;
         Ok((holdings, Settings::of(&mut self.threads)?))
@@ -64,9 +63,12 @@ impl Warden {
 
     /// Finds most of what a move would harm, in a program that runs.
     pub(super) fn glance(&mut self) -> io::Result<Holdings> {
-        let holdings =
-            self.holding_rules(&self.plumbing.names(), false).check(self.cell.processes()?)?;
+        let holdings = self.list_holdings(false)?;
         self.check_files(holdings)
+    }
+
+    pub(super) fn list_holdings(&self, is_held: bool) -> io::Result<Holdings> {
+        self.holding_rules(&self.plumbing.names(), is_held).check(self.cell.processes()?)
     }
 
     fn holding_rules<'a>(&'a self, streams: &'a [String], is_held: bool) -> Rules<'a> {

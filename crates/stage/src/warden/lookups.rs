@@ -98,7 +98,7 @@ impl Lookups {
         self.log.read_exact_at(&mut bytes, self.read_bytes)?;
         let (mut report, mut unread) = (self.blank.clone(), &bytes[..]);
         // The last entry may be half written.
-        while let Ok((entry, rest)) = postcard::take_from_bytes(unread) {
+        while let Ok((entry, rest)) = driftline_codec::take(unread) {
             unread = rest;
             match entry {
                 Entry::Absent(name) => {
@@ -203,6 +203,8 @@ impl LowerLayer {
 
     /// This fails only once the log is closed.
     fn record(&self, entry: &Entry) {
-        (&self.log).write_all(&postcard::to_stdvec(entry).expect("entries can be encoded")).ok();
+        (&self.log)
+            .write_all(&driftline_codec::encode(entry).expect("entries can be encoded"))
+            .ok();
     }
 }

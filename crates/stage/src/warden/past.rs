@@ -34,9 +34,9 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use super::attributes::following;
-use super::clocks;
 use super::holdings::field;
 use super::injection::Injector;
+use super::raw_clock;
 use super::scratch::Scratch;
 use super::threads::Threads;
 use super::trace::Thread;
@@ -111,9 +111,7 @@ impl Past {
     /// How far the program's raw clock is ahead of its monotonic one. A time namespace has one offset for
     /// both, while NTP draws them apart differently on each machine.
     pub fn raw_lead(&self) -> i64 {
-        // A delay between these readings, or between those in `raw_ahead`, can only set the clock forward.
-        let [monotonic, raw] = [ClockId::Monotonic, ClockId::MonotonicRaw].map(clocks::now);
-        self.raw_ahead.saturating_add((raw - monotonic) as i64)
+        raw_clock::lead_with(self.raw_ahead)
     }
 
     /// The processes must be held.
@@ -176,7 +174,7 @@ impl Past {
         let past = Self {
             pipes: pipes.filter_map(|&(it, shown)| Some((look_at_pipe(it)?, shown))).collect(),
             ahead: ProcessorTime::measure(threads)?.lag_behind(&tree.readings.processor_time),
-            raw_ahead: raw_ahead(tree.raw_lead),
+            raw_ahead: raw_clock::shift_for(tree.raw_lead),
             files,
             renumbered,
         };
@@ -319,12 +317,6 @@ pub(super) fn nameless_files(
     let links = processes.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten();
     let links = links.flatten().map(|it| it.path());
     Ok(links.filter(|it| look(it, device).is_some_and(|it| it.stx_nlink == 0)).collect())
-}
-
-/// What gives the raw clock this lead on this machine.
-fn raw_ahead(lead: i64) -> i64 {
-    let [raw, monotonic] = [ClockId::MonotonicRaw, ClockId::Monotonic].map(clocks::now);
-    lead.saturating_sub((raw - monotonic) as i64)
 }
 
 /// Since Linux 6.13, a file whose times have been read gets new ones from any change, however soon.

@@ -5,12 +5,12 @@
 
 use std::ffi::OsString;
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use driftline_twin::{Injector, Original, Source, Stop};
+use driftline_twin::{Injector, Original, Source, Stop, Tracepoint};
 use rustix::event::PollFlags;
 use serde::{Deserialize, Serialize};
 
@@ -22,9 +22,9 @@ use super::scratch::Scratch;
 use super::scratch_copy::Packer;
 use super::trace::Thread;
 use super::transfer::{Part, Tunnel, Wait};
-use super::{Devices, Settings, Warden};
+use super::{Devices, Home, Settings, Warden};
 use crate::Paths;
-use crate::leash::{FromWarden, ToWarden};
+use crate::leash::{FromWarden, SocketNews, ToWarden};
 use crate::socket_calls::readiness;
 
 const FILE_ROUNDS_MAX: usize = 4;
@@ -40,8 +40,10 @@ pub(super) struct Outline {
     pub scratch: Option<PathBuf>,
     pub memory_bytes: u64,
     pub devices: Devices,
+    pub home: Home,
     /// The files whose digests will be compared.
     pub compared: Vec<OsString>,
+    pub has_tcp: bool,
 }
 
 #[derive(Default)]
@@ -55,12 +57,15 @@ pub(super) struct Precopy {
     packer: Packer,
     /// See `NodesProc::keep_locks_at_hand`.
     lock_reader: Option<UnixStream>,
+    /// See `Warden::turn_tracepoint_on`. It is dropped after the source.
+    tracepoint_holder: Option<UnixStream>,
 }
 
 #[derive(Default)]
 struct Findings {
     first_part: Option<(Holdings, Settings)>,
     inspection: Option<Inspection>,
+    has_sockets: bool,
 }
 
 /// The program, as the twin's source sees it.
@@ -91,8 +96,28 @@ impl Warden {
         if self.threads.is_holding() && !was_held {
             self.release()?;
         }
+        let has_sockets = precopy.findings.has_sockets && precopy.source.is_some() && !was_held;
         self.precopy = Some(precopy);
-        self.tell(&FromWarden::CopiedAhead { attempt })
+        self.tell(&FromWarden::CopiedAhead { attempt, has_sockets })
+    }
+
+    /// A frozen stage can make no anchor, so its move would be postponed, and the twin lost. Whatever fails here is
+    /// met again in the last stop.
+    pub(super) fn offer_sockets(&mut self, attempt: u64) -> io::Result<()> {
+        let loan = self.sockets.take_loan(attempt);
+        let (has_borrowed, was_held) = (loan.is_some(), self.threads.is_holding());
+        let offered = self.lease.check_movable().and_then(|()| {
+            self.hold_to_leave()?;
+            let listing = self.list_holdings(true)?.sockets;
+            self.offer_early(attempt, &listing, loan.unwrap_or_default())
+        });
+        if !offered.unwrap_or(false) && !was_held {
+            self.release()?;
+        }
+        if has_borrowed {
+            self.tell(&FromWarden::Sockets(SocketNews::Returned))?;
+        }
+        self.tell(&FromWarden::CopiedAhead { attempt, has_sockets: false })
     }
 
     pub(super) fn has_twin(&mut self) -> bool {
@@ -103,7 +128,7 @@ impl Warden {
     /// Begins the last stop. Returns the earlier inspection, if that is known to be true still.
     pub(super) fn hold_and_catch_up(&mut self) -> io::Result<Option<Inspection>> {
         let stays_held = self.threads.is_holding();
-        self.hold()?;
+        self.hold_to_leave()?;
         let inspection = self.with_twin(|source, sitter| {
             sitter.stays_held = stays_held;
             loop {
@@ -114,11 +139,11 @@ impl Warden {
                 }
                 sitter.release()?;
                 sitter.copy_ahead(source)?;
-                sitter.hold()?;
+                sitter.duty.attempt.0.hold_to_leave()?;
             }
         })?;
         if inspection.is_none() {
-            self.hold()?;
+            self.hold_to_leave()?;
         }
         Ok(inspection.flatten())
     }
@@ -169,6 +194,18 @@ impl Warden {
         result.or_else(|error| self.tell(&FromWarden::FellBack(error.to_string())).map(|()| None))
     }
 
+    /// Has a child keep the witness's tracepoint on, until the result is dropped. That gives its number, or
+    /// ends. A warden that waited for the kernel itself would hold its program's writes up.
+    fn turn_tracepoint_on(&mut self) -> io::Result<UnixStream> {
+        let (ours, mut its) = UnixStream::pair()?;
+        self.cell.fork_helper(vec![its.as_raw_fd()], || {
+            if let Ok((Tracepoint(id), _event)) = Tracepoint::turn_on() {
+                its.write_all(&id.to_ne_bytes()).and_then(|()| its.read_exact(&mut [0])).ok();
+            }
+        })?;
+        Ok(ours)
+    }
+
     fn living_root(&self) -> io::Result<i32> {
         let root = self.root.filter(|root| !root.exited).map(|root| root.pid.as_raw_pid());
         root.ok_or_else(|| io::Error::other("its first process has exited"))
@@ -186,12 +223,15 @@ impl Precopy {
             scratch: warden.scratch.as_ref().map(|it| it.path().into()),
             memory_bytes: holdings.memory_bytes,
             devices: warden.devices.clone(),
+            home: warden.home.clone(),
             compared: compared.iter().map(Into::into).collect(),
+            has_tcp: super::sockets::has_tcp(&holdings.sockets),
         };
         if holdings.needs_lock_table {
             self.lock_reader = Some(warden.nodes_proc.keep_locks_at_hand(&mut warden.cell)?);
         }
         drop(holdings);
+        let mut holder = &*self.tracepoint_holder.insert(warden.turn_tracepoint_on()?);
         let stays_held = warden.threads.is_holding();
         let mut duty = Duty { attempt: Attempt(warden, self.attempt), is_frozen: false };
         let tunnel = self.tunnel.insert(loop {
@@ -209,12 +249,15 @@ impl Precopy {
         // The twin's clocks will lag by as long as this reading takes to be used.
         tunnel.receive_value::<()>(&mut duty)?;
         tunnel.send_value(&duty.attempt.0.threads.clocks.read(), &mut duty)?;
-        while let Some(reader) =
-            self.lock_reader.as_ref().filter(|it| !readiness(it).contains(PollFlags::IN))
-        {
-            duty.until(reader.as_fd(), PollFlags::IN)?;
+        for helper in self.lock_reader.iter().chain([holder]) {
+            while !readiness(helper).contains(PollFlags::IN) {
+                duty.until(helper.as_fd(), PollFlags::IN)?;
+            }
         }
-        let mut source = Source::new(outline.root, outline.stream_names);
+        let mut id = [0; 8];
+        let tracepoint =
+            holder.read_exact(&mut id).ok().map(|()| Tracepoint(u64::from_ne_bytes(id)));
+        let mut source = Source::new(outline.root, outline.stream_names, tracepoint);
         let Self { findings, packer, .. } = self;
         Sitter { duty, tunnel, findings, packer, stays_held }.copy_ahead(&mut source)?;
         self.source = Some(source);
@@ -356,8 +399,14 @@ impl Original for Sitter<'_> {
     fn look(&mut self, is_held: bool) -> io::Result<()> {
         let warden = &mut *self.duty.attempt.0;
         if is_held {
-            let first_part = Some(warden.inspect_held()?).filter(|it| !it.0.need_it_held());
-            *self.findings = Findings { first_part, inspection: None };
+            let first_part = warden.inspect_held()?;
+            // The flags of its new mappings would not follow from its calls.
+            if first_part.1.locks_new_memory() {
+                return Err(io::Error::other("it locks all its new memory"));
+            }
+            let has_sockets = !first_part.0.sockets.is_empty();
+            let first_part = Some(first_part).filter(|it| !it.0.need_it_held());
+            *self.findings = Findings { first_part, inspection: None, has_sockets };
         } else if let Some(first_part) = self.findings.first_part.take() {
             self.findings.inspection = warden.inspect_rest(first_part).ok();
         }

@@ -1,6 +1,5 @@
 //! A stage's own `TMPDIR`: a file system in memory that only the stage sees, and that moves with it.
 
-use std::ffi::OsString;
 use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
@@ -18,7 +17,7 @@ use super::lookups::Lookups;
 use super::user::User;
 use crate::host_name::HostName;
 use crate::tmpdir::{CAN_WATCH, LEFTOVER_BYTES_MAX};
-use crate::{NameUse, OWN_TMPDIR_PREFIX, Paths, Plan, TemporaryNames, Tmpdir};
+use crate::{OWN_TMPDIR_PREFIX, Paths, Plan, TemporaryNames, Tmpdir};
 
 /// A move reads every file, even if it is then refused, and that must not show in their times.
 const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV).union(MountFlags::NOATIME);
@@ -161,12 +160,9 @@ impl Scratch {
 
     /// See `TemporaryNames::leftovers`.
     pub fn pack_leftovers(&self, report: &TemporaryNames, user: &User) -> Option<Bytes> {
-        let is_wanted = |(name, how): &&(OsString, NameUse)| {
-            *how == NameUse::Left && !TemporaryNames::is_a_cache(name, user.warrant.owner.uid)
-        };
-        let left = report.names.iter().filter(is_wanted);
-        let mut paths = left.map(|it| Path::new(".").join(&it.0)).peekable();
-        paths.peek().filter(|_| !report.is_asked_for)?;
+        let owed = report.owed(user.warrant.owner.uid);
+        let mut paths = owed.map(|name| Path::new(".").join(name)).peekable();
+        paths.peek()?;
         let (mut tar, mut archive) = (user.tool("tar", CapabilitySet::empty()), Vec::new());
         tar.args(["--file=-", "--numeric-owner", "--xattrs", "--directory"]).arg(self.tmpdir());
         tar.args(["--create", "--format=posix", "--sparse", "--blocking-factor=1", "--no-unquote"]);

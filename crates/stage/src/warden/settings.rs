@@ -48,7 +48,7 @@ impl Settings {
     pub(super) fn of(threads: &mut Threads) -> io::Result<Self> {
         let mut script = Script::default();
         let (questions, has_keys) =
-            (Kind::ALL.map(|it| it.ask(&mut script)), ask_keys(&mut script));
+            (Kind::ALL.map(|it| it.ask(&mut script, Thread(0))), ask_keys(&mut script));
         // SAFETY: the questions write only into the script.
         let inherited = unsafe { script.run_here() }?;
         let mut settings = Self::default();
@@ -61,11 +61,27 @@ impl Settings {
                     thread.text("comm").trim_end()
                 )));
             }
-            let own = questions.iter().filter(|it| it.answer(&done) != it.answer(&inherited));
-            let own: Vec<_> = own.filter_map(|it| Some((it.0, it.answer(&done)?))).collect();
+            // It has answered on the warden's processor, so its own are asked for from outside.
+            let mut outer = Script::default();
+            let processors = Kind::Processors.ask(&mut outer, thread);
+            // SAFETY: as above.
+            let processors = processors.answer(&unsafe { outer.run_here() }?);
+            let difference = |it: &Question| {
+                let its = if matches!(it.0, Kind::Processors) {
+                    processors.clone()
+                } else {
+                    it.answer(&done)
+                };
+                (its != it.answer(&inherited)).then_some((it.0, its?))
+            };
+            let own: Vec<_> = questions.iter().filter_map(difference).collect();
             settings.0.extend((!own.is_empty()).then_some((thread, own)));
         }
         Ok(settings)
+    }
+
+    pub(super) fn locks_new_memory(&self) -> bool {
+        self.0.values().flatten().any(|it| matches!(it.0, Kind::LockedFuture))
     }
 
     /// The threads must be held.
@@ -73,8 +89,11 @@ impl Settings {
         for (&thread, own) in &self.0 {
             let mut script = Script::default();
             own.iter().for_each(|(kind, value)| kind.set(&mut script, value));
-            let questions: Vec<_> = own.iter().map(|it| it.0.ask(&mut script)).collect();
-            let done = threads.ask(thread, &script)?;
+            let questions: Vec<_> = own.iter().map(|it| it.0.ask(&mut script, thread)).collect();
+            let done = threads.inject(thread, |it| {
+                it.give_processors_back();
+                it.ask(&script)
+            })?;
             let mut wanted = own.iter().zip(questions);
             if let Some(((kind, _), _)) =
                 wanted.find(|(it, asked)| asked.answer(&done).as_ref() != Some(&it.1))
@@ -103,11 +122,12 @@ impl Kind {
         Self::Niceness,
     ];
 
-    fn ask(self, script: &mut Script) -> Question {
+    /// Only the processors can be those of another thread than the one that runs the script.
+    fn ask(self, script: &mut Script, whose: Thread) -> Question {
         let is_set = matches!(self, Self::Processors | Self::MemoryPolicy);
         let memory = script.room(if is_set { BYTES } else { 0 });
         let (number, arguments): (_, &[_]) = match self {
-            Self::Processors => (libc::SYS_sched_getaffinity, args![0, BYTES, memory]),
+            Self::Processors => (libc::SYS_sched_getaffinity, args![whose.0, BYTES, memory]),
             Self::MemoryPolicy => (libc::SYS_get_mempolicy, args![memory, memory.at(8), NODES_MAX]),
             Self::DiskPriority => (libc::SYS_ioprio_get, args![IOPRIO_WHO_PROCESS]),
             Self::Niceness => (libc::SYS_getpriority, args![libc::PRIO_PROCESS]),

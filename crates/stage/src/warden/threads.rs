@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::time::{Duration, Instant};
 
-use driftline_twin::{Outcome, Script, Usages};
+use driftline_twin::{Outcome, Script, Usages, vdso};
 use rustix::process::{Pid, WaitStatus};
 use serde::{Deserialize, Serialize};
 
@@ -214,6 +214,28 @@ impl Threads {
         self.held().map(|(thread, _)| thread).collect()
     }
 
+    pub fn contexts(&self) -> impl Iterator<Item = (Thread, &Context)> {
+        self.held().filter_map(|(it, held)| Some((it, held.context.as_ref()?)))
+    }
+
+    /// Lets those held threads run on that are in the middle of reading a clock. Says whether there were any.
+    pub fn release_clock_readers(&mut self) -> bool {
+        let is_reader = |&thread: &Thread, traced: &mut Traced| {
+            let Traced::Held(Held { context: Some(context), is_paused: false, .. }) = traced else {
+                return false;
+            };
+            let is_inside = |start| {
+                context.registers.instruction().wrapping_sub(start) < vdso::image().len() as u64
+            };
+            matches!(context.rest, Rest::Nothing)
+                && [-1, libc::SYS_clock_gettime].contains(&context.registers.call())
+                && thread.auxiliary(libc::AT_SYSINFO_EHDR).is_some_and(is_inside)
+                && thread.registers() == Some(context.registers)
+                && thread.detach(0)
+        };
+        self.traced.extract_if(.., is_reader).count() > 0
+    }
+
     /// Whether a signal has stopped the process of this held thread.
     pub fn is_paused(&self, thread: Thread) -> bool {
         matches!(self.traced.get(&thread), Some(Traced::Held(Held { is_paused: true, .. })))
@@ -396,6 +418,13 @@ impl Threads {
         let (traced, signal) = (self.traced.remove(&thread), status.stopping_signal()?);
         let (event, is_paused) = (status.as_raw() >> 16, signal != libc::SIGTRAP);
         match (traced, event) {
+            // It stops again as it takes the signal.
+            (Some(stopping @ Traced::Stopping(..)), libc::PTRACE_EVENT_STOP)
+                if super::traps::is_springing(thread) =>
+            {
+                thread.go_on(0);
+                self.traced.insert(thread, stopping);
+            }
             (Some(Traced::Stopping(sleep, failure)), libc::PTRACE_EVENT_STOP) => {
                 let (context, mend) = self.on_stop(thread, &sleep, failure).unzip();
                 let mend = mend.flatten();

@@ -5,13 +5,14 @@
 
 use std::io::{self, Read, Write};
 use std::mem::ManuallyDrop;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
 use driftline_twin::{Site, Twin};
+use rustix::fs::{Mode, OFlags, open};
 use rustix::process::Pid;
 use rustix::thread::CapabilitySet;
 
@@ -37,14 +38,20 @@ impl Warden {
     /// The program is left held.
     pub(super) fn build_twin(&mut self, plan: &Plan, tunnel: OwnedFd) -> io::Result<()> {
         // The source is to hear of a failure from the node, with its reason, and not from the tunnel's end.
-        self.twins_tunnel = Some(tunnel.try_clone()?);
+        self.scaffolding.push(tunnel.try_clone()?);
         let (streams, mut tunnel) = (self.plumb(plan)?, Tunnel::new(tunnel)?);
+        // A stream that the program has closed would otherwise be unmounted in the freeze.
+        for stream in &streams {
+            let link = format!("/proc/self/fd/{}", stream.as_raw_fd());
+            self.scaffolding.extend(open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()));
+        }
         let outline: Outline = tunnel.receive_value(self)?;
         let room =
             self.check_welcome(&outline.paths, outline.scratch.as_deref(), outline.memory_bytes)?;
         // Unmounting would wait for every processor, just as the program needs its warden. It ends up empty.
         let images = ManuallyDrop::new(Images::new(self.user.ids(), room)?);
         self.devices = outline.devices;
+        self.home.take_in(&outline.home);
         let library = self.install_preload(plan, true)?;
         self.digests.of(outline.compared.iter().map(Path::new), &self.user);
         self.writes.iter_mut().try_for_each(|writes| writes.fence(true))?;
@@ -52,6 +59,9 @@ impl Warden {
         self.threads.clocks = Clocks::resume(tunnel.receive_value(self)?)?;
         let given = outline.stream_names.into_iter().zip(streams).collect();
         let (mut twin, group) = self.spawn_twin(outline.root, given)?;
+        if outline.has_tcp {
+            self.prepare_for_tcp()?;
+        }
         twin.follow(&mut Workshop { warden: self, tunnel: &mut tunnel, bytes_left: 0 }, room)?;
 
         let (mut tree, piped): (Tree, Vec<Piped>) = tunnel.receive_value(self)?;
@@ -71,7 +81,9 @@ impl Warden {
             names.zip(more).collect(),
         )?;
         self.threads.take_twins(&threads, tree.parked.clone())?;
-        tree.readings = tunnel.receive_value(self)?;
+        self.cell.fix_roll(Vec::from_iter(self.cell.threads()?));
+        tree.readings =
+            tunnel.receive_value::<Result<_, String>>(self)?.map_err(io::Error::other)?;
         self.settle(&tree, &inodes, library)?;
         self.await_state()?;
         self.adopt_root(tree.root, group);
@@ -136,5 +148,10 @@ impl Site for Workshop<'_> {
     /// Only the calls of a program that runs are told to the node, so this cannot fail.
     fn answer_calls(&mut self) {
         self.warden.answer_call().ok();
+    }
+
+    fn is_shared(&self, path: &Path) -> bool {
+        let is_own = self.warden.scratch.as_ref().is_some_and(|it| path.starts_with(it.path()));
+        self.warden.paths.is_shared(path) && !is_own
     }
 }

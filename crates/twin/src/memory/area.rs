@@ -11,12 +11,14 @@ use super::Ranges;
 use crate::trace::Thread;
 
 /// The `VmFlags` that are carried, and how a twin comes by each.
-const FLAGS: [(&str, Origin); 12] = [
+const FLAGS: [(&str, Origin); 14] = [
     ("ac", Origin::Other),
     ("mw", Origin::Other),
     ("gd", Origin::Mmap(libc::MAP_GROWSDOWN)),
     ("nr", Origin::Mmap(libc::MAP_NORESERVE)),
     ("dp", Origin::Other),
+    ("lo", Origin::Other),
+    ("lf", Origin::Other),
     ("nh", Origin::Advice(libc::MADV_NOHUGEPAGE)),
     ("hg", Origin::Advice(libc::MADV_HUGEPAGE)),
     ("dd", Origin::Advice(libc::MADV_DONTDUMP)),
@@ -31,7 +33,9 @@ const IMPLIED: [&str; 9] = ["rd", "wr", "ex", "sh", "mr", "me", "ms", "sd", "uw"
 /// It has been writable, and so counts as committed memory.
 pub(super) const ACCOUNTED: u16 = flag(b"ac");
 pub(super) const MAY_WRITE: u16 = flag(b"mw");
-pub(super) const DROPPABLE: u16 = flag(b"dp");
+const DROPPABLE: u16 = flag(b"dp");
+pub(super) const LOCKED: u16 = flag(b"lo");
+pub(super) const LOCKED_ON_FAULT: u16 = flag(b"lf");
 const NO_RESERVE: u16 = flag(b"nr");
 /// Those that no call takes away.
 pub(super) const LASTING: u16 =
@@ -62,8 +66,9 @@ pub(super) struct Area {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct MappedFile {
+    /// Empty for one of the `segments`.
     pub path: OsString,
-    inode: u64,
+    pub inode: u64,
     /// Where its first byte would be.
     pub base: u64,
     pub is_shared: bool,
@@ -125,6 +130,16 @@ impl Map {
         let (start, end) = (number(start, 16)?, number(end, 16)?);
         // The kernel writes a newline in a path as an escape, and leaves a true backslash as it is.
         let is_path = || !name.ends_with(b" (deleted)") && !name.contains(&b'\\');
+        let is_shared = letters.ends_with('s');
+        let mapped = |path| {
+            let (inode, base) = (number(inode, 10)?, start.wrapping_sub(number(offset, 16)?));
+            io::Result::Ok(MappedFile {
+                path: OsStr::from_bytes(path).into(),
+                inode,
+                base,
+                is_shared,
+            })
+        };
         let file = match name {
             b"" | b"[heap]" | b"[stack]" => None,
             b"[vsyscall]" => return Ok(false),
@@ -132,12 +147,8 @@ impl Map {
                 self.vdso.push(start..end);
                 return Ok(false);
             }
-            [b'/', ..] if is_path() && name != b"/dev/zero" => Some(MappedFile {
-                path: OsStr::from_bytes(name).into(),
-                inode: number(inode, 10)?,
-                base: start.wrapping_sub(number(offset, 16)?),
-                is_shared: letters.ends_with('s'),
-            }),
+            b"/dev/zero (deleted)" | b"/memfd: (deleted)" if is_shared => Some(mapped(b"")?),
+            [b'/', ..] if is_path() && name != b"/dev/zero" => Some(mapped(name)?),
             _ => return Err(io::Error::other(format!("it has {} mapped", name.escape_ascii()))),
         };
         let bits = letters.bytes().zip([libc::PROT_READ, libc::PROT_WRITE, libc::PROT_EXEC]);
@@ -157,6 +168,15 @@ impl Map {
 impl Area {
     pub fn is_shared(&self) -> bool {
         self.file.as_ref().is_some_and(|it| it.is_shared)
+    }
+
+    /// The inode of the shared memory without a file that it maps, if any.
+    pub fn segment(&self) -> Option<u64> {
+        self.file.as_ref().filter(|it| it.path.is_empty()).map(|it| it.inode)
+    }
+
+    pub fn can_be_tracked(&self) -> bool {
+        !self.is_shared() && self.flags & DROPPABLE == 0
     }
 
     pub fn is_writable(&self) -> bool {

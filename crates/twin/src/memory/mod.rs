@@ -10,6 +10,7 @@ mod pagemap;
 mod ranges;
 mod receiver;
 mod runs;
+mod segments;
 mod sender;
 mod tracker;
 
@@ -21,6 +22,7 @@ use self::area::Map;
 use self::landmarks::Landmarks;
 pub(crate) use self::ranges::Ranges;
 pub(crate) use self::receiver::Receiver;
+pub(crate) use self::segments::{SegmentSizes, Segments, survey_segments};
 pub(crate) use self::sender::Sender;
 pub(crate) use self::tracker::Tracker;
 
@@ -37,16 +39,6 @@ pub(crate) struct Layout {
     dropped: Ranges,
     /// The pages of files that the original has used, and for which the twin should not have to wait.
     warm: Ranges,
-}
-
-/// That of the code which this kernel maps into every process.
-pub(crate) fn vdso_digest() -> std::io::Result<u64> {
-    let maps = std::fs::read("/proc/self/maps")?;
-    let line = maps.split(|&byte| byte == b'\n').find(|it| it.ends_with(b" [vdso]"));
-    let code = Map::parse(line.unwrap_or_default())?.vdso.pop();
-    let ours = crate::Thread(std::process::id() as i32);
-    let code = code.and_then(|it| ours.read(it.start, size(&it) as usize));
-    Ok(xxhash_rust::xxh3::xxh3_64(&code.ok_or(std::io::ErrorKind::Unsupported)?))
 }
 
 fn size(range: &Range<u64>) -> u64 {

@@ -77,6 +77,30 @@ impl Pagemap {
         self.ask(pm_scan_arg { category_mask, ..about(range) }, |it| used.push(it.start..it.end))
     }
 
+    /// Whether all that is mapped there is registered with a `Tracker`.
+    pub fn is_tracked(&self, range: &Range<u64>) -> bool {
+        let (category_mask, mut is_tracked) = (PAGE_IS_WPALLOWED.into(), true);
+        let question = pm_scan_arg {
+            category_mask,
+            category_inverted: category_mask,
+            max_pages: 1,
+            ..about(range)
+        };
+        self.ask(question, |_| is_tracked = false).is_ok() && is_tracked
+    }
+
+    /// The pages that are marked as write-protected.
+    pub fn marked(&self, range: &Range<u64>) -> io::Result<Ranges> {
+        let (category_mask, mut marked) = (PAGE_IS_WRITTEN.into(), Ranges::default());
+        let question = pm_scan_arg {
+            category_mask,
+            category_inverted: category_mask,
+            category_anyof_mask: (PAGE_IS_PRESENT | PAGE_IS_SWAPPED).into(),
+            ..about(range)
+        };
+        self.ask(question, |it| marked.push(it.start..it.end)).map(|()| marked)
+    }
+
     fn visit_entries(
         &self,
         range: &Range<u64>,

@@ -5,11 +5,11 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
-use super::area::{ACCOUNTED, Area, MAY_WRITE, Map};
+use super::area::{ACCOUNTED, Area, LOCKED, LOCKED_ON_FAULT, MAY_WRITE, Map, MappedFile};
 use super::landmarks::Landmarks;
-use super::{Layout, PAGE, Ranges, overlap, runs, size};
+use super::{Layout, PAGE, Ranges, Segments, overlap, runs, size};
 use crate::puppets::{Puppets, ROOM};
-use crate::script::Script;
+use crate::script::{Argument, Script};
 use crate::trace::Thread;
 use crate::{Site, args};
 
@@ -38,6 +38,7 @@ impl Receiver {
     pub fn apply(
         &mut self,
         layout: Layout,
+        segments: &mut Segments,
         puppets: &Puppets,
         site: &mut dyn Site,
     ) -> io::Result<()> {
@@ -45,8 +46,9 @@ impl Receiver {
         if !map.within(&ROOM).is_empty() {
             return Err(io::Error::other("it has memory at the address that its twin needs"));
         }
-        let mut run =
-            |script: &mut Script| puppets.run(self.process, &std::mem::take(script), site);
+        let run = |script: &mut Script, site: &mut dyn Site| {
+            puppets.run(self.process, &std::mem::take(script), site)
+        };
         let script = &mut Script::default();
         for gone in self.map.ranges(is_programs).without(&kept).iter() {
             script.call(libc::SYS_munmap, args![gone.start, size(&gone)]);
@@ -57,7 +59,7 @@ impl Receiver {
         if landmarks.executable != self.landmarks.executable {
             let path = script.text(&landmarks.executable);
             let file = script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, libc::O_NONBLOCK]);
-            let file = run(script)?.result(file) as u32;
+            let file = run(script, site)?.result(file) as u32;
             landmarks.set(script, Some(file));
             script.call(libc::SYS_close, args![file]);
         } else if landmarks != self.landmarks {
@@ -69,9 +71,14 @@ impl Receiver {
                 adapt(script, &self.map, areas, &part);
                 continue;
             }
-            map_anew(script, &areas[0], &whole);
+            if let Some(inode) = areas[0].segment() {
+                let file = segments.open(inode, self.process, puppets, site)?;
+                map_and_close(script, &areas[0], &whole, file.into());
+            } else {
+                map_anew(script, &areas[0], &whole);
+            }
             if let Some(root) = runs::root(areas) {
-                run(script)?;
+                run(script, site)?;
                 self.memory.write_all_at(&[0], root)?;
                 script.call(libc::SYS_madvise, args![root, PAGE, libc::MADV_DONTNEED]);
             }
@@ -84,8 +91,8 @@ impl Receiver {
             let advice = libc::MADV_POPULATE_READ;
             script.try_call(libc::SYS_madvise, args![pages.start, size(&pages), advice]);
         }
-        run(script)?;
-        if !has_all(&Map::read(self.process, false)?, &map) {
+        run(script, site)?;
+        if !has_all(&Map::read(self.process, false)?, &map, site) {
             return Err(io::Error::other("its mappings came out differently in its twin"));
         }
         (self.map, self.landmarks) = (map, landmarks);
@@ -144,8 +151,14 @@ fn map_anew(script: &mut Script, like: &Area, range: &Range<u64>) {
     };
     let writes = file.is_shared && like.flags & MAY_WRITE != 0;
     let mode = libc::O_NONBLOCK | if writes { libc::O_RDWR } else { libc::O_RDONLY };
-    let (path, offset) = (script.text(&file.path), start.wrapping_sub(file.base));
+    let path = script.text(&file.path);
     let file = script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, mode]);
+    map_and_close(script, like, range, file.into());
+}
+
+fn map_and_close(script: &mut Script, like: &Area, range: &Range<u64>, file: Argument) {
+    let (start, flags) = (range.start, like.mmap_flags() | libc::MAP_FIXED_NOREPLACE);
+    let offset = like.file.as_ref().map_or(0, |it| start.wrapping_sub(it.base));
     script.call(libc::SYS_mmap, args![start, size(range), libc::PROT_NONE, flags, file, offset]);
     script.call(libc::SYS_close, args![file]);
 }
@@ -159,11 +172,17 @@ fn furnish(script: &mut Script, area: &Area, part: &Range<u64>) {
     for advice in area.advice() {
         script.call(libc::SYS_madvise, args![part.start, size(part), advice]);
     }
+    if area.flags & LOCKED != 0 {
+        let how = if area.flags & LOCKED_ON_FAULT != 0 { libc::MLOCK_ONFAULT } else { 0 };
+        script.call(libc::SYS_mlock2, args![part.start, size(part), how]);
+    }
 }
 
 /// Whether the twin has each area in one piece, and nothing else but its room.
-fn has_all(twin: &Map, wanted: &Map) -> bool {
-    let file = |it: &Area| it.file.as_ref().map(|it| (it.path.clone(), it.base, it.is_shared));
+fn has_all(twin: &Map, wanted: &Map, site: &dyn Site) -> bool {
+    let inode = |it: &MappedFile| site.is_shared(it.path.as_ref()).then_some(it.inode);
+    let file =
+        |it: &Area| it.file.as_ref().map(|it| (it.path.clone(), inode(it), it.base, it.is_shared));
     let is_whole = |area: &Area| matches!(twin.within(&area.range), [it] if (it.access, file(it)) == (area.access, file(area)));
     twin.vdso == wanted.vdso
         && twin.ranges(is_programs) == wanted.ranges(|_| true)

@@ -20,6 +20,7 @@ pub(crate) struct Sender {
     memory: File,
     pagemap: Pagemap,
     tracker: Option<Tracker>,
+    has_protected: bool,
     landmarks: Landmarks,
     flags: Flags,
     /// Since the last survey, nothing was heard that could reach the pages of files that it may not write. Those
@@ -58,6 +59,7 @@ impl Sender {
                 pagemap: Pagemap::open(process)?,
                 tracker: tracks.then(|| Tracker::attach(injector)).transpose()?,
                 landmarks: Landmarks::read(injector)?,
+                has_protected: false,
                 flags: Flags::Unknown,
                 has_same_code: false,
                 twin: Copy::default(),
@@ -114,6 +116,22 @@ impl Sender {
         self.twin.due.pages()
     }
 
+    /// Whether `cover_again` has anything to do.
+    pub fn has_untracked_area(&self) -> bool {
+        self.has_protected
+            && self.tracker.is_some()
+            && self.present_map().is_ok_and(|map| !self.untracked(&map).is_empty())
+    }
+
+    /// Tracks the areas that have come since the first round. The process must be held.
+    pub fn cover_again(&self) -> io::Result<()> {
+        if self.has_protected && !self.is_ending() {
+            self.cover(&self.present_map()?)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Works out which pages are due, and returns what the twin must do before it gets them, if anything.
     /// An error may only mean that the process has just ended, if it is not held.
     pub fn survey(&mut self, protects: bool) -> io::Result<Option<Layout>> {
@@ -149,6 +167,17 @@ impl Sender {
         Ok(Some(Layout { map, landmarks: self.landmarks.clone(), kept, dropped, warm }))
     }
 
+    /// Those of the last survey, each with its inode.
+    pub(super) fn segments(&self) -> impl Iterator<Item = (u64, &Area)> {
+        self.twin.map.areas.iter().filter_map(|it| Some((it.segment()?, it)))
+    }
+
+    pub(super) fn add_due(&mut self, pages: &Ranges) {
+        let mut all = Vec::from_iter(self.twin.due.iter().chain(pages.iter()));
+        all.sort_by_key(|it| it.start);
+        self.twin.due = all.into_iter().collect();
+    }
+
     /// Each of them must then be `read`, in order.
     pub fn take_due(&mut self) -> Ranges {
         std::mem::take(&mut self.twin.due)
@@ -177,6 +206,26 @@ impl Sender {
         }
     }
 
+    fn present_map(&self) -> io::Result<Map> {
+        Map::read(self.process, false).map(|it| it.with_flags_from(&self.twin.map))
+    }
+
+    fn untracked(&self, map: &Map) -> Ranges {
+        map.ranges(|it| it.can_be_tracked() && !self.pagemap.is_tracked(&it.range))
+    }
+
+    /// When `mremap` joins an area to a tracked one, the kernel stops tracking both, but leaves the marks on the
+    /// pages of the latter. No write removes those, so they must go as it is registered again.
+    fn cover(&self, map: &Map) -> io::Result<()> {
+        let Some(tracker) = &self.tracker else { return Ok(()) };
+        let untracked = self.untracked(map);
+        tracker.cover(map);
+        for range in untracked.iter() {
+            self.pagemap.marked(&range)?.iter().for_each(|it| tracker.unmark(&it));
+        }
+        Ok(())
+    }
+
     fn look(&mut self, protects: bool) -> io::Result<(Map, Pages)> {
         let has_same_code =
             std::mem::take(&mut self.has_same_code) && self.knows_flags() && !protects;
@@ -184,9 +233,10 @@ impl Sender {
         flagged.iter().for_each(|it| self.flags = Flags::JustRead(it.ranges(Area::is_unusual)));
         let earlier = flagged.as_ref().unwrap_or(&self.twin.map);
         let list = || Map::read(self.process, false).map(|it| it.with_flags_from(earlier));
-        if let Some(tracker) = self.tracker.as_ref().filter(|_| protects) {
+        if protects && !self.has_protected {
             // New areas may join old ones as they are registered, so the list is read again.
-            tracker.cover(&list()?);
+            self.cover(&list()?)?;
+            self.has_protected = true;
         }
         let map = list()?;
         if map.vdso.is_empty() {

@@ -6,12 +6,12 @@ use std::os::fd::{AsRawFd, OwnedFd};
 
 use linux_raw_sys::general::{
     UFFD_API, UFFD_FEATURE_WP_ASYNC, UFFD_FEATURE_WP_UNPOPULATED, UFFD_USER_MODE_ONLY,
-    UFFDIO_REGISTER_MODE_WP, uffdio_api, uffdio_range, uffdio_register,
+    UFFDIO_REGISTER_MODE_WP, uffdio_api, uffdio_range, uffdio_register, uffdio_writeprotect,
 };
 use linux_raw_sys::ioctl::{UFFDIO_API, UFFDIO_REGISTER};
 use rustix::mm::{self, MapFlags, MremapFlags, ProtFlags, UserfaultfdFlags};
 
-use super::area::{DROPPABLE, Map};
+use super::area::Map;
 use super::pagemap::{Pagemap, Pages};
 use super::{PAGE, Ranges, size};
 use crate::Injector;
@@ -20,6 +20,7 @@ use crate::trace::Thread;
 
 /// Any user may have one of this kind, and it hears of the kernel's writes all the same.
 const FLAGS: u32 = libc::O_CLOEXEC as u32 | UFFD_USER_MODE_ONLY;
+const UFFDIO_WRITEPROTECT: u32 = libc::_IOWR::<uffdio_writeprotect>(UFFD_API, 6) as u32;
 const ALL_ADDRESSES: Range<u64> = 1 << 16..(1 << 47) - PAGE;
 
 pub(crate) struct Tracker(OwnedFd);
@@ -61,11 +62,17 @@ impl Tracker {
     /// Registering an area by its bounds would split it if it had just grown. So this takes all that lies
     /// between those that cannot be registered. Whatever it misses counts as written.
     pub(super) fn cover(&self, map: &Map) {
-        let obstacles = map.ranges(|it| it.is_shared() || it.flags & DROPPABLE != 0);
+        let obstacles = map.ranges(|it| !it.can_be_tracked());
         let stretches = Ranges::from_iter([ALL_ADDRESSES]).without(&obstacles);
         for stretch in stretches.without(&map.vdso.iter().cloned().collect()).iter() {
             self.register(&stretch).ok();
         }
+    }
+
+    /// Makes these pages count as written. It fails where they are not registered, and so count as that anyway.
+    pub(super) fn unmark(&self, range: &Range<u64>) {
+        let range = uffdio_range { start: range.start, len: size(range) };
+        self.request(UFFDIO_WRITEPROTECT, uffdio_writeprotect { range, mode: 0 }).ok();
     }
 
     fn new(file: OwnedFd) -> io::Result<Self> {

@@ -11,7 +11,7 @@ use crate::args;
 use crate::script::{Outcome, Script};
 use crate::trace::Thread;
 
-const F_GETSIG: i32 = 11;
+pub(super) const F_GETSIG: i32 = 11;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Tables {
@@ -64,13 +64,18 @@ impl Tables {
         Ok(all)
     }
 
-    /// Refuses a file that is to signal somebody, as after `F_SETOWN` or `F_NOTIFY`.
+    /// Refuses a file that is to signal somebody, as after `F_SETOWN` or `F_NOTIFY`. Sockets are left to
+    /// `pairs` and to the warden.
     pub fn ask_owners(
         &self,
         script: &mut Script,
         process: Thread,
     ) -> impl FnOnce(&Outcome) -> io::Result<()> + use<> {
-        let held = self.holders.iter().filter(|it| it.0 == process);
+        let is_socket = |number| {
+            let name = fs::read_link(format!("/proc/{}/fd/{number}", process.0));
+            name.is_ok_and(|it| it.as_os_str().as_encoded_bytes().starts_with(b"socket:"))
+        };
+        let held = self.holders.iter().filter(|it| it.0 == process && !is_socket(it.1));
         let questions = held.flat_map(|it| [(it.1, libc::F_GETOWN), (it.1, F_GETSIG)]);
         let calls: Vec<_> = questions
             .map(|(number, what)| script.try_call(libc::SYS_fcntl, args![number, what]))

@@ -8,6 +8,7 @@ mod builder;
 mod descriptors;
 mod events;
 mod family;
+mod looks;
 mod openings;
 mod overruns;
 mod pairs;

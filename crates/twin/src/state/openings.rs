@@ -8,11 +8,12 @@ use std::ffi::OsString;
 use std::os::fd::OwnedFd;
 use std::{fs, io};
 
-use rustix::fs::{AtFlags, CWD, FileType, Statx, StatxFlags, fcntl_getfl, statx};
+use rustix::fs::{FileType, fcntl_getfl};
 use serde::{Deserialize, Serialize};
 
 use super::descriptors::Tables;
 use super::events::EventFile;
+use super::looks::{Looks, look_at};
 use super::pairs::{Found, Pair};
 use super::pipes::{self, End, Pipe};
 use super::{is_deleted, malformed, number, refusal, require};
@@ -68,10 +69,6 @@ enum Kind {
     Event(EventFile),
 }
 
-/// A file's type, and its size or its device.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct Looks(u32, u64);
-
 struct Reader<'a> {
     tables: &'a Tables,
     /// The names of all that the warden provides, once those are known.
@@ -122,13 +119,8 @@ impl Openings {
         let done = twin.run(maker, &script, site)?;
         let numbers: Vec<_> = calls.into_iter().map(|it| done.result(it) as i32).collect();
         for (opening, &number) in self.all.iter().zip(&numbers) {
-            if let Kind::Named { path, looks } = &opening.kind
-                && Looks::of(&look_at((maker, number))?) != *looks
-            {
-                return Err(io::Error::other(format!(
-                    "{} is not the same on the target",
-                    path.display()
-                )));
+            if let Kind::Named { path, looks } = &opening.kind {
+                looks.check(path.as_ref(), &look_at(link((maker, number)))?, site)?;
             }
         }
         Ok(numbers)
@@ -193,23 +185,17 @@ impl Supply {
     }
 }
 
-impl Looks {
-    fn of(file: &Statx) -> Self {
-        let kind = u32::from(file.stx_mode) & libc::S_IFMT;
-        let device = libc::makedev(file.stx_rdev_major, file.stx_rdev_minor);
-        Self(kind, if kind == libc::S_IFREG { file.stx_size } else { device })
-    }
-}
-
 impl Reader<'_> {
     fn read(&mut self, original: &mut impl Original, index: usize) -> io::Result<Opening> {
         let holder @ (process, file) = self.tables.holders[index];
         let info = process.text(&format!("fdinfo/{file}"));
         let flags = number(&info, "flags:", 8)? as i32 & !libc::O_CLOEXEC;
-        let are_known = flags & !(SETTABLE | FIXED | libc::O_TMPFILE) == 0;
-        require(are_known, process, "has a file open with O_ASYNC, or with an unknown flag")?;
         let (path, inode) = (fs::read_link(link(holder))?, number(&info, "ino:", 10)?);
         let (shown, name) = (path.to_string_lossy().into_owned(), known_as(&info, inode));
+        // The warden sets this flag again.
+        let signals = if shown.starts_with("socket:") { libc::O_ASYNC } else { 0 };
+        let are_known = flags & !(SETTABLE | FIXED | libc::O_TMPFILE | signals) == 0;
+        require(are_known, process, "has a file open with O_ASYNC, or with an unknown flag")?;
         let is_provided = self.external.map(|it| it.contains(&name));
         let kind = if let Some(stream) =
             self.tables.streams.iter().find(|&it| *it == shown || *it == name)
@@ -236,7 +222,7 @@ impl Reader<'_> {
                 self.tables.is_shared(index),
             )?)
         } else {
-            let found = look_at(holder)?;
+            let found = look_at(link(holder))?;
             let is_plain = match FileType::from_raw_mode(found.stx_mode.into()) {
                 FileType::RegularFile | FileType::Directory => {
                     path.is_absolute() && !path.starts_with("/proc") && !path.starts_with("/sys")
@@ -277,9 +263,4 @@ fn open(script: &mut Script, path: &OsString, flags: i32) -> Call {
 
 fn link((process, number): (Thread, i32)) -> String {
     format!("/proc/{}/fd/{number}", process.0)
-}
-
-/// From the cache, since asking a FUSE file would wait for its server.
-fn look_at(holder: (Thread, i32)) -> io::Result<Statx> {
-    Ok(statx(CWD, link(holder), AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS)?)
 }

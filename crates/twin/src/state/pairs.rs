@@ -14,6 +14,7 @@ use rustix::net::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::descriptors::F_GETSIG;
 use super::{number, readiness, refusal, require};
 use crate::procfs::duplicate;
 use crate::puppets::Puppets;
@@ -35,6 +36,9 @@ const UNCOMPARED: [i32; 9] = [
 ];
 /// Well above the highest that Linux has.
 const OPTIONS_MAX: i32 = 127;
+const F_SETSIG: i32 = 10;
+const F_SETOWN_EX: i32 = 15;
+const F_GETOWN_EX: i32 = 16;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Pair {
@@ -52,6 +56,9 @@ struct End {
     gets_no_more: bool,
     /// For sending and for receiving.
     buffer_bytes: [usize; 2],
+    /// Whom it signals, as a `struct f_owner_ex`, and with what.
+    owner: [i32; 2],
+    signal: i32,
 }
 
 /// A socket that the warden does not provide.
@@ -88,6 +95,13 @@ impl Pair {
         let mut script = Script::default();
         let numbers = script.room(8);
         script.call(libc::SYS_socketpair, args![libc::AF_UNIX, self.kind, 0, numbers]);
+        // The kernel sends each signal with the rights of whoever has set the owner.
+        for (end, at) in self.ends.iter().zip([0, 4]) {
+            let socket = numbers.at(at).load();
+            let owner = script.bytes(end.owner.map(i32::to_ne_bytes).as_flattened());
+            script.call(libc::SYS_fcntl, args![socket, F_SETOWN_EX, owner]);
+            script.call(libc::SYS_fcntl, args![socket, F_SETSIG, end.signal]);
+        }
         let [both] = twin.run(self.maker, &script, site)?.words(numbers);
         let [one, other] = [both, both >> 32].map(|it| duplicate(self.maker.0, it as i32));
         let sockets = [one?, other?];
@@ -140,7 +154,19 @@ impl End {
             };
         require(has_only_bytes, process, "has more than bytes waiting in a pair of sockets")?;
         let (name, buffer_bytes) = (found.name.clone(), buffer_bytes(&socket)?);
-        Ok((Self { name, unread, gets_no_more, buffer_bytes }, socket))
+        let (owner, signal) = owner_and_signal(&socket)?;
+        Ok((Self { name, unread, gets_no_more, buffer_bytes, owner, signal }, socket))
+    }
+}
+
+fn owner_and_signal(socket: &OwnedFd) -> io::Result<([i32; 2], i32)> {
+    let (socket, mut owner) = (socket.as_raw_fd(), [0; 2]);
+    // SAFETY: the first call writes two integers, and the second takes only numbers.
+    match unsafe {
+        [libc::fcntl(socket, F_GETOWN_EX, &raw mut owner), libc::fcntl(socket, F_GETSIG)]
+    } {
+        [0, signal @ (0..)] => Ok((owner, signal)),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

@@ -11,7 +11,7 @@ use super::family::Member;
 use super::signals::{self, Handlers, Queue};
 use super::task::{Task, TaskMoment};
 use super::timers::{READINGS_MAX, Readings, Timers};
-use super::{is_deleted, malformed, number, refusal, require};
+use super::{is_deleted, looks, malformed, number, refusal, require};
 use crate::args;
 use crate::puppets::Puppets;
 use crate::script::{Outcome, Script};
@@ -50,6 +50,7 @@ pub(super) struct ProcessMoment {
     readings: Option<Readings>,
     pending: Queue,
     directory: OsString,
+    directory_inode: u64,
     /// The soft and the hard one of each resource.
     limits: Vec<[u64; 2]>,
     oom_score: String,
@@ -127,6 +128,8 @@ impl Process {
             now.give_registers(task.thread)?;
             threads.push((task.thread, usages.map(|it| done.words(it))));
         }
+        let found = look_at_directory(self.first)?;
+        looks::check_inode(moment.directory.as_ref(), moment.directory_inode, &found, site)?;
         Ok(threads)
     }
 
@@ -192,7 +195,17 @@ impl ProcessMoment {
         let directory = fs::read_link(format!("/proc/{}/cwd", first.0))?;
         require(!is_deleted(&directory), first, "works in a directory that has been removed")?;
         let (directory, limits, oom_score) = (directory.into(), limits(first)?, oom_score(first)?);
-        Ok(Self { tasks, handlers, readings, pending, directory, limits, oom_score })
+        let directory_inode = look_at_directory(first)?.stx_ino;
+        Ok(Self {
+            tasks,
+            handlers,
+            readings,
+            pending,
+            directory,
+            directory_inode,
+            limits,
+            oom_score,
+        })
     }
 }
 
@@ -205,6 +218,10 @@ pub(super) fn limits(process: Thread) -> io::Result<Vec<[u64; 2]>> {
     };
     let limits: Option<Vec<_>> = process.text("limits").lines().skip(1).map(limit).collect();
     limits.filter(|it| it.len() > libc::RLIMIT_RTTIME as usize).ok_or_else(malformed)
+}
+
+fn look_at_directory(process: Thread) -> io::Result<rustix::fs::Statx> {
+    looks::look_at(format!("/proc/{}/cwd", process.0))
 }
 
 fn oom_score(process: Thread) -> io::Result<String> {

@@ -9,7 +9,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use driftline_twin::trace::Registers;
-use driftline_twin::{Injector, Original, Site, Source, Stop, Thread, Twin};
+use driftline_twin::{Injector, Original, Site, Source, Stop, Thread, Tracepoint, Twin};
 use rustix::process::{Pid, WaitOptions, waitpid};
 
 const PROGRAM: Thread = Thread(2);
@@ -43,7 +43,8 @@ pub fn run(is_first: bool, program: &str, moves: u32) {
 impl Node {
     fn send(&mut self) -> io::Result<()> {
         std::thread::sleep(Duration::from_millis(5));
-        let mut source = Source::new(PROGRAM.0, vec![errors_name()]);
+        let (tracepoint, _event) = Tracepoint::turn_on().ok().unzip();
+        let mut source = Source::new(PROGRAM.0, vec![errors_name()], tracepoint);
         loop {
             source.copy_ahead(self)?;
             self.hold()?;
@@ -56,7 +57,7 @@ impl Node {
         if std::env::var_os("DRIFTLINE_TWIN_MOVES").is_some() {
             println!("{figures:?}");
         }
-        let rest = postcard::to_stdvec(&(self.registers, describe_pages()?)).unwrap();
+        let rest = driftline_codec::encode(&(self.registers, describe_pages()?)).unwrap();
         self.write_all(&[&rest.len().to_ne_bytes(), &rest[..]].concat())?;
         PROGRAM.send(libc::SIGKILL);
         Ok(waitpid(Pid::from_raw(PROGRAM.0), WaitOptions::empty()).map(drop)?)
@@ -70,7 +71,7 @@ impl Node {
         self.read_exact(&mut length)?;
         let mut rest = vec![0; usize::from_ne_bytes(length)];
         self.read_exact(&mut rest)?;
-        let (registers, expected): (_, Vec<Page>) = postcard::from_bytes(&rest).unwrap();
+        let (registers, expected): (_, Vec<Page>) = driftline_codec::decode(&rest).unwrap();
         assert_eq!(Vec::from_iter(twin.finish(self, Vec::new())?.into_keys()), [PROGRAM]);
         let found = describe_pages()?;
         let difference = found.iter().zip(&expected).find(|(found, expected)| found != expected);
@@ -153,6 +154,10 @@ impl Original for Node {
 
 impl Site for Node {
     fn answer_calls(&mut self) {}
+
+    fn is_shared(&self, _: &std::path::Path) -> bool {
+        true
+    }
 }
 
 impl Read for Node {

@@ -13,9 +13,10 @@ use std::time::Duration;
 use libc::*;
 
 /// The name of each test, its program, and how often that is moved.
-pub const ALL: [(&str, fn(), u32); 7] = [
+pub const ALL: [(&str, fn(), u32); 8] = [
     ("mappings_that_change_at_random_are_carried", churn, 40),
     ("the_parts_of_a_split_mapping_join_again", rejoin, 20),
+    ("writes_are_carried_after_mremap_has_joined_a_neighbour", adjoin, 20),
     ("pages_that_a_direct_read_fills_are_carried", read_directly, 24),
     ("a_program_that_writes_faster_than_the_copy_moves", scribble, 3),
     ("a_stack_and_a_heap_grow_across_moves", grow, 20),
@@ -146,6 +147,25 @@ fn rejoin() {
         (0..20).for_each(|_| std::thread::sleep(Duration::from_millis(1)));
         block.check();
         assert!(block.resize(6), "it is still in pieces");
+    }
+}
+
+/// It keeps writing a tenth of its pages, so that a move takes a second round.
+fn adjoin() {
+    const PAGES: usize = 2048;
+    let mut block = Block::new(PAGES + 1, 0);
+    (0..PAGES).for_each(|page| block.write(page, 1));
+    for step in 1.. {
+        // Far from the others, and never written, so that it can join any area.
+        let fresh = Block::new(1, MAP_32BIT);
+        std::thread::sleep(Duration::from_millis(1));
+        let (flags, place) = (MREMAP_MAYMOVE | MREMAP_FIXED, block.page(PAGES));
+        // Joining after the last round too would have every page sent again.
+        if step % 2 == 0 {
+            assert_eq!(unsafe { mremap(fresh.start, PAGE, PAGE, flags, place) }, place);
+        }
+        block.write(PAGES - 1 - step as usize % PAGES, step);
+        (0..PAGES / 10).for_each(|page| block.write(page, step));
     }
 }
 

@@ -183,8 +183,7 @@ impl Movable for Stage {
             Outcome::Nothing => {}
             Outcome::Read(result) => {
                 // End-of-stream must follow a lost writer, and the history should show that it does.
-                self.over =
-                    !matches!(result, Ok(Some(_)) | Err(Cause::WriterLost | Cause::Skipped));
+                self.over = !matches!(result, Ok(Some(_)) | Err(Cause::WriterLost));
                 let reply = result.map(|data| data.map_or(Reply::End, |data| self.parse(&data)));
                 self.returned(reply);
             }
@@ -273,7 +272,7 @@ impl Stage {
             Cause::Lost | Cause::Disconnected => Failure::Lost,
             Cause::Unknown => Failure::Unknown,
             Cause::CutOff => Failure::CutOff,
-            Cause::WriterLost | Cause::Skipped => Failure::WriterLost,
+            Cause::WriterLost => Failure::WriterLost,
             Cause::Overloaded => Failure::Overloaded,
             // Nothing that this process does can rightly fail in another way.
             _ => Failure::Invalid,

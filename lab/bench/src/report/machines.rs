@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use super::Run;
 use super::spread::{Samples, Spread, time};
 use crate::clock::{Nanos, Timeline};
 use crate::machines::{Log, Survey, Used};
 use crate::meter::Usage;
+use crate::workload::{GroupKind, Slot};
 
 /// Times are in microseconds.
 #[derive(Clone, Debug, Serialize)]
@@ -23,6 +25,7 @@ pub struct Machines {
     pub least_transit: f64,
     /// Of probes between machines, in the measured time.
     pub round_trip: Spread,
+    pub by_load: [WaitsUpToLoad; 3],
     /// The longest that a fault's start is in doubt. `error_delay` counts from the end of that.
     pub fault_onset_doubt: u64,
     /// How long a stretch of a machine's records was lost with its power, at most.
@@ -30,6 +33,15 @@ pub struct Machines {
     /// Silences of half a second between two machines, with no fault announced.
     pub unexplained_silences: usize,
     pub each: Vec<Machine>,
+}
+
+/// A writer has one write in flight, so it falls ever further behind if it is offered more than one for each
+/// round trip. These are the waits of the instances whose sources are each offered at most so many.
+#[derive(Clone, Debug, Serialize)]
+pub struct WaitsUpToLoad {
+    pub writes_per_round_trip: f64,
+    pub wait: Spread,
+    pub wait_meeting_move: Spread,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -42,7 +54,8 @@ pub struct Machine {
     pub agent_cores: f64,
 }
 
-pub(super) fn figures(survey: &Survey, timeline: Timeline) -> Machines {
+pub(super) fn figures(run: &Run, survey: &Survey) -> Machines {
+    let timeline = run.timeline;
     let notes = || survey.logs.iter().map(|log| &log.notes);
     let [mut errors, mut round_trips]: [Samples; 2] = Default::default();
     notes().flat_map(|it| &it.errors).for_each(|&error| errors.add(0, Some(error)));
@@ -63,10 +76,35 @@ pub(super) fn figures(survey: &Survey, timeline: Timeline) -> Machines {
         clock_error: errors.spread(),
         least_transit: survey.least_transit() as f64 / 1e3,
         round_trip: round_trips.spread(),
+        by_load: [1.0, 0.5, 0.1].map(|load| waits_up_to(run, load, round_trips.mean_s())),
         fault_onset_doubt: survey.seen.onset_doubt.div_ceil(1_000),
         unrecorded: survey.seen.unrecorded.div_ceil(1_000),
         unexplained_silences: survey.seen.unexplained,
         each: survey.addresses.iter().zip(&survey.logs).map(machine).collect(),
+    }
+}
+
+fn waits_up_to(run: &Run, writes_per_round_trip: f64, round_trip_s: f64) -> WaitsUpToLoad {
+    let is_included = Vec::from_iter(run.workload.groups.iter().map(|group| {
+        let per_arrival = f64::from(group.burst) / f64::from(group.shape().sources());
+        // A listener's clients wait for each answer, and so cannot fall behind.
+        let is_light = |rate: f64| rate * per_arrival * round_trip_s <= writes_per_round_trip;
+        let rates = group.instance_rates().into_iter();
+        Vec::from_iter(rates.map(|rate| group.kind == GroupKind::Listener || is_light(rate)))
+    }));
+    let counts = |slot: Slot| is_included[slot.group][slot.rank];
+    let [mut all, mut meeting_move]: [Samples; 2] = Default::default();
+    for (_, write) in run.top_level_writes().filter(|it| counts(it.0)) {
+        all.add(write.due, write.delivered());
+        if write.meets_move {
+            meeting_move.add(write.due, write.delivered());
+        }
+    }
+    run.top_level_abandoned().filter(|it| counts(it.0)).for_each(|(_, due)| all.add(due, None));
+    WaitsUpToLoad {
+        writes_per_round_trip,
+        wait: all.spread(),
+        wait_meeting_move: meeting_move.spread(),
     }
 }
 

@@ -228,7 +228,7 @@ impl Report {
                 peers: ledger.counts.iter().map(|it| it.peers as f64).sum::<f64>()
                     / f64::from(workload.nodes),
             },
-            machines: run.survey.as_ref().map(|it| machines::figures(it, run.timeline)),
+            machines: run.survey.as_ref().map(|it| machines::figures(run, it)),
             groups,
             trend: run.readings.trend.clone(),
             curves,

@@ -35,6 +35,10 @@ impl Samples {
         self.0.extend(&other.0);
     }
 
+    pub fn mean_s(&self) -> f64 {
+        self.0.iter().copied().map(f64::from).sum::<f64>() / self.0.len().max(1) as f64 / 1e6
+    }
+
     /// Up to the maximum, in even steps on a scale of nines.
     pub fn tail(&mut self) -> Tail {
         self.0.sort_unstable();

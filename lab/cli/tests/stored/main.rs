@@ -72,3 +72,27 @@ fn a_history_has_the_same_events_and_the_same_verdict() {
     let report = sandbox.json("check run.history");
     assert_eq!([&report["writes"], &report["moves"], &report["violations"]], [170, 24, 0]);
 }
+
+#[test]
+fn its_certificates_form_a_cluster_with_one_that_is_issued_now() {
+    let sandbox = stored();
+    sandbox.ok("certs --out pki delta");
+    let arbiter = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let keys = |name| format!("--cacert pki/ca.pem --cert pki/{name}.pem --key pki/{name}.key");
+    let member = format!(
+        "arbiter --listen {arbiter} --members {arbiter} --data-dir data {}",
+        keys("arbiter")
+    );
+    let node = |name| {
+        format!(
+            "node --name {name} --listen 127.0.0.1:0 --arbiter {arbiter} --dir {name} {}",
+            keys(name)
+        )
+    };
+    let _daemons = [member, node("alpha"), node("delta")].map(|it| sandbox.start(&it));
+    // This passes through a tunnel between the two, with the stored administrator's key.
+    sandbox::eventually("one node can cordon the other", || {
+        let mut cordon = sandbox.command("cordon delta --dir alpha");
+        cordon.env("DRIFTLINE_ADMIN_DIR", "pki").output().unwrap().status.success()
+    });
+}

@@ -220,6 +220,9 @@ impl World {
                 self.arbiter.ask(&mut self.env, host, id, query);
             }
             Effect::Announce(duty) => self.announce(host, duty)?,
+            Effect::Roster(roster) => {
+                self.network.set_roster(&mut self.env, host, meshing::members(&roster))
+            }
             Effect::Complete { process, call, result } => {
                 let call = self.processes.complete(host, process, call, &result)?;
                 let read = self.recording.complete(&self.env, host, process, &call, &result);

@@ -351,6 +351,12 @@ impl World {
         held.any(|it| it.id == inbox && it.queued_bytes > 0)
     }
 
+    pub(crate) fn has_grant_of(&self, inboxes: &std::collections::BTreeSet<InboxId>) -> bool {
+        let living = (0..self.machines()).filter(|&machine| self.is_alive(machine));
+        let mut copies = living.flat_map(|machine| self.node(machine).copies());
+        copies.any(|it| it.place == driftline_core::Place::Grant && inboxes.contains(&it.inbox))
+    }
+
     pub(crate) fn has_had_faults(&self) -> bool {
         !self.faults.is_empty()
     }

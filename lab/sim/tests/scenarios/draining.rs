@@ -179,6 +179,7 @@ fn a_connector_still_asks_a_draining_desk_of_which_the_station_has_not_heard() {
 fn a_drain_waits_for_the_arbiter_and_then_ends() {
     let mut s = lossless(3);
     let (writer, _) = s.pipe(0, 1);
+    s.lose(frames("duty").to(2));
     let outage = s.strike(Fault::ArbiterDown);
     assert!(!s.drains_within(2 * DRAINED_WITHIN, &[0]));
     assert!(s.machine_of(writer.process) != 0 && s.node(0).holdings().unannounced);
@@ -319,14 +320,64 @@ fn a_draining_standby_in_another_zone_stays_until_its_successor_there_is_seeded(
     s.finish();
 }
 
-/// An open defect, asserted to fail: the other nodes hear of a drain only through the roster.
 #[test]
-#[should_panic(expected = "the drain waits for the arbiter")]
 fn a_node_without_names_is_drained_while_the_arbiter_is_down() {
     let mut s = lossless(3);
-    s.pipe(0, 1);
+    let (writer, reader) = s.pipe(0, 1);
+    s.write(writer, 24).unwrap();
     s.strike(Fault::ArbiterDown);
     assert!(s.drains_within(2 * DRAINED_WITHIN, &[0]), "the drain waits for the arbiter");
+    s.strike(Fault::PowerLoss(0));
+    assert_eq!(keepers(&s), [1, 2]);
+    s.run(LONG);
+    s.write(writer, 8).unwrap();
+    assert_eq!(s.read(reader, 64), Ok(32));
+    s.finish();
+}
+
+#[test]
+fn both_copies_of_a_shared_pipe_are_drained_in_turn_while_the_arbiter_is_down() {
+    let mut s = lossless(6);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    s.strike(Fault::ArbiterDown);
+    for machine in [pipe.standby, 0] {
+        assert!(s.drains_within(2 * DRAINED_WITHIN, &[machine]));
+        s.run(2 * SECOND);
+        assert!(s.node(machine).is_announced());
+        s.strike(Fault::PowerLoss(machine));
+    }
+    s.run(LONG);
+    s.write(pipe.writer, 8).unwrap();
+    assert_eq!(s.read(pipe.at_standby, 64), Ok(32));
+    s.finish();
+}
+
+#[test]
+fn a_node_that_keeps_a_name_is_not_drained_until_the_arbiter_is_back() {
+    let mut s = lossless(4);
+    s.listen(0, 8);
+    let outage = s.strike(Fault::ArbiterDown);
+    assert!(!s.drains_within(2 * DRAINED_WITHIN, &[0]));
+    assert_eq!(s.node(0).holdings().names, 1);
+    s.heal(outage);
+    retire(&mut s, &[0]);
+    s.finish();
+}
+
+/// The roster never showed that drain, so it cannot show its end either.
+#[test]
+fn a_node_that_was_drained_and_uncordoned_without_the_arbiter_takes_mirrors_again() {
+    let mut s = lossless(2);
+    s.strike(Fault::ArbiterDown);
+    assert!(s.drains_within(2 * DRAINED_WITHIN, &[0]));
+    s.run(2 * SECOND);
+    s.set_duty(0, Duty::Open);
+    s.run(2 * SECOND);
+    let (writer, _) = s.pipe(1, 1);
+    let write = s.start_write(writer, 24);
+    s.within(PROMPT, write).unwrap();
+    s.finish();
 }
 
 /// An open defect, asserted to fail: nothing but a restart tells a dead node from a paused one.
@@ -339,4 +390,37 @@ fn a_source_is_drained_though_its_target_died_in_the_move_and_stays_off() {
     s.stop_at(MoveStep::Committed);
     s.strike(Fault::PowerLoss(2));
     assert!(s.drains_within(60 * SECOND, &[1]), "the drain waits for a dead node");
+}
+
+#[test]
+fn either_node_of_a_move_is_drained_once_the_other_is_declared_dead() {
+    for kind in ["state", "seal", "prepared", "commit", "settled"] {
+        for (dead, survivor) in [(1, 2), (2, 1)] {
+            let mut s = Scenario::new(4);
+            let process = s.spawn(1);
+            s.start_move(process, 2);
+            s.stop_before(frames(kind));
+            let run = s.node(dead).id();
+            s.strike(Fault::PowerLoss(dead));
+            s.release_all();
+            if !s.drains_within(30 * SECOND, &[survivor]) {
+                assert_eq!(Vec::from_iter(s.node(survivor).missed_nodes()), [run]);
+                s.declare_the_dead();
+            }
+            retire(&mut s, &[survivor]);
+        }
+    }
+}
+
+#[test]
+fn an_exiting_process_holds_up_a_drain_only_until_its_reader_reads() {
+    let mut s = lossless(3);
+    let (writer, reader) = s.pipe(0, 1);
+    s.write(writer, 300_000).unwrap();
+    s.start_write(writer, 24);
+    s.start(writer.process, Request::Exit);
+    assert!(!s.drains_within(DRAINED_WITHIN, &[0]));
+    assert_eq!(s.drain(reader), "300024 bytes, end");
+    retire(&mut s, &[0]);
+    s.finish();
 }

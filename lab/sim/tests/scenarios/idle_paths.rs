@@ -83,6 +83,25 @@ fn a_silence_just_after_a_filter_does_not_put_the_loss_off() {
     }
 }
 
+/// The small frame that has waited crosses when the filter goes, though no large one ever could.
+#[test]
+fn a_filter_that_gives_way_to_a_wrong_mtu_does_not_put_the_loss_off() {
+    for (phase, lasting) in
+        (0..4).flat_map(|it| (2_000..4_400).step_by(100).map(move |lasting| (it * 200, lasting)))
+    {
+        let mut m = linked(2, 1);
+        run(&mut m, phase * MS);
+        let filter = m.strike(confine(&m, 0, &[], Traffic::Links));
+        m.strike(confine(&m, 0, &[], Traffic::Large));
+        m.send(0, 1, 8).unwrap();
+        m.send(1, 0, 8).unwrap();
+        run(&mut m, lasting * MS);
+        m.heal(filter);
+        run(&mut m, PROMISED - lasting * MS);
+        assert_eq!(losses(&m), [(0, 1), (1, 0)], "after a filter of {lasting} ms, phase {phase}");
+    }
+}
+
 /// The two have lost each other, and one watches the other anew. Its link's padding crosses.
 #[test]
 fn a_new_watch_across_a_one_way_wrong_mtu_ends_in_time() {

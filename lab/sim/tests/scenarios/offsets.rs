@@ -5,7 +5,10 @@
 use crate::support::*;
 
 fn start_read_at(s: &mut Scenario, end: End, offset: usize, max: u32) -> CallId {
-    s.start(end.process, Request::ReadAt { from: end.descriptor, offset: offset as u64, max })
+    s.start(
+        end.process,
+        Request::ReadAt { from: end.descriptor, offset: offset as u64, max, is_patient: false },
+    )
 }
 
 /// Appends what comes after `had`, and says whether the stream goes on.

@@ -62,3 +62,14 @@ fn a_frame_that_a_broken_link_has_lost_is_sent_again() {
         s.finish();
     }
 }
+
+#[test]
+fn an_undisturbed_move_sends_each_of_its_frames_once() {
+    for overlaps in [&[Overlap::None], &[Overlap::Start], &[Overlap::Seal]] {
+        let (mut s, _, reader) = reader_with_bytes(overlaps);
+        assert_eq!(s.move_to(reader.process, 2), MoveOutcome::Completed);
+        for kind in ["reserve", "state", "seal", "commit"] {
+            assert_eq!(s.delivered(frames(kind).to(2)), 1, "{kind} with {overlaps:?}");
+        }
+    }
+}

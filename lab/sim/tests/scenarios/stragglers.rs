@@ -427,10 +427,7 @@ fn a_drained_standby_and_a_waking_holder_deliver_each_byte_once() {
     });
 }
 
-/// The dormant copy may be the last, and without a verdict it can neither be served nor be handed on.
-#[test]
-#[should_panic(expected = "the drain waits for a dead node")]
-fn a_dormant_standby_is_drained_though_its_verdict_is_forgotten() {
+fn dormant_standby_without_a_verdict() -> (Scenario, Machine) {
     let (mut s, _, away) = two_sharers(0);
     let standby = s.mirrors()[0];
     s.strike(Fault::PowerLoss(away));
@@ -438,13 +435,18 @@ fn a_dormant_standby_is_drained_though_its_verdict_is_forgotten() {
     s.run(LONG);
     s.endure(Fault::ArbiterForgets, 0);
     s.run(LONG);
+    (s, standby)
+}
+
+/// The dormant copy may be the last, and without a verdict it can neither be served nor be handed on.
+#[test]
+#[should_panic(expected = "the drain waits for a dead node")]
+fn a_dormant_standby_is_drained_though_its_verdict_is_forgotten() {
+    let (mut s, standby) = dormant_standby_without_a_verdict();
     assert!(s.drains_within(60 * SECOND, &[standby]), "the drain waits for a dead node");
 }
 
-/// A restart does not prove to the copy that a reader in a message had not left that node.
-#[test]
-#[should_panic(expected = "the drain waits for a dead reader")]
-fn a_standby_is_drained_though_its_reader_died_in_a_message_on_a_node_that_is_back() {
+fn standby_of_a_reader_that_died_in_a_message() -> (Scenario, Machine) {
     let mut s = with_seed(0, MACHINES);
     let (sender, _) = s.socket_pair(Framing::Messages, 0, 4);
     let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else {
@@ -459,7 +461,26 @@ fn a_standby_is_drained_though_its_reader_died_in_a_message_on_a_node_that_is_ba
     s.run(3 * SECOND);
     s.endure(Fault::Crash(4), 7 * SECOND);
     s.run(25 * SECOND);
-    assert!(s.drains_within(60 * SECOND, &[0]), "the drain waits for a dead reader");
+    (s, 0)
+}
+
+/// A restart does not prove to the copy that a reader in a message had not left that node.
+#[test]
+#[should_panic(expected = "the drain waits for a dead reader")]
+fn a_standby_is_drained_though_its_reader_died_in_a_message_on_a_node_that_is_back() {
+    let (mut s, standby) = standby_of_a_reader_that_died_in_a_message();
+    assert!(s.drains_within(60 * SECOND, &[standby]), "the drain waits for a dead reader");
+}
+
+#[test]
+fn the_node_of_a_last_copy_is_drained_once_the_nodes_that_it_misses_are_declared_dead() {
+    for stage in [dormant_standby_without_a_verdict, standby_of_a_reader_that_died_in_a_message] {
+        let (mut s, standby) = stage();
+        assert!(!s.drains_within(15 * SECOND, &[standby]));
+        s.declare_the_dead();
+        assert!(s.drains_within(10 * SECOND, &[standby]), "{:?}", s.node(standby).holdings());
+        s.finish();
+    }
 }
 
 /// Everybody else has closed in good order. Both copies are handed on, and the bytes are kept.

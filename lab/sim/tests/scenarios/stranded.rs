@@ -105,7 +105,7 @@ pub fn handed_on_in(mut s: Scenario) -> (Scenario, End, FaultId, [Machine; 2]) {
     (s, pipe.elsewhere, cut, [0, pipe.standby])
 }
 
-fn restart(s: &mut Scenario, machines: &[Machine]) {
+pub fn restart(s: &mut Scenario, machines: &[Machine]) {
     machines.iter().for_each(|&machine| s.endure(Fault::PowerLoss(machine), LONG));
     s.run(LONG);
 }
@@ -148,11 +148,12 @@ fn a_former_copy_sends_a_straggler_on_however_long_ago_the_stream_left() {
     drains(s, reader, "24 bytes, Lost").unwrap();
 }
 
-/// Limit J. It cannot know that neither had handed the stream on. Its second move is from a node that
-/// has started since they died.
+/// Limit J. It cannot know that neither had handed the stream to a third node, which stays silent.
+/// Its second move is from a node that has started since they died.
 #[test]
 fn a_sharer_whose_copies_have_restarted_may_move_and_is_cut_off_until_they_are_declared_dead() {
     let (mut s, pipe, away) = two_sharers(0);
+    s.strike(Fault::PowerLoss(s.other_than(&[0, 1, away, s.mirrors()[0]])));
     let deaths = [0, s.mirrors()[0]].map(|it| s.strike(Fault::PowerLoss(it)));
     let read = s.start_read(pipe.elsewhere, 64);
     assert_eq!(s.within(PROMISED, read), Err(CallError::CutOff));
@@ -284,7 +285,8 @@ fn a_straggler_finds_out_that_its_stream_has_gone_on_beyond_a_dead_node() {
     }
 }
 
-/// Limit J. The holder has left a write to its standby, which may have saved it and handed it on.
+/// Limit J. The holder has left a write to its standby, which may have saved it and handed it to a
+/// node that stays silent.
 #[test]
 fn sharers_are_cut_off_until_the_standby_that_their_holder_gave_way_to_is_declared_dead() {
     let mut s = Scenario::new(MACHINES);
@@ -292,6 +294,8 @@ fn sharers_are_cut_off_until_the_standby_that_their_holder_gave_way_to_is_declar
     let cuts = mute(&mut s, 0);
     s.start_write(pipe.writer, 8);
     s.run(500 * MS);
+    let away = s.machine_of(pipe.elsewhere.process);
+    s.strike(Fault::PowerLoss(s.other_than(&[0, 1, away, pipe.standby])));
     s.endure(Fault::PowerLoss(pipe.standby), LONG);
     cuts.into_iter().for_each(|cut| s.heal(cut));
     s.run(PROMISED);

@@ -35,6 +35,24 @@ fn a_failover_with_no_fault_loses_no_end() {
     play(|seed| varied::story(Kind::Faultless, seed));
 }
 
+/// journal/bug-some-varied-stories-lose-their-bytes.md has their causes.
+#[test]
+fn stories_that_have_failed_pass() {
+    varied::story(Kind::Harsh, 930_013_915).unwrap();
+    varied::story(Kind::Harsh, 931_017_090).unwrap();
+    varied::story(Kind::Varied, 931_014_687).unwrap();
+    for seed in [930_004_516, 930_012_661, 930_013_041, 930_015_367, 930_016_475] {
+        varied::story(Kind::Faultless, seed).unwrap();
+    }
+}
+
+/// An open defect, asserted to fail: each copy counts terms from the verdicts that it happens to hear.
+#[test]
+#[should_panic(expected = "one owner")]
+fn no_two_nominees_take_the_same_term() {
+    varied::story(Kind::Harsh, 931_004_065).unwrap();
+}
+
 fn play(story: fn(u64) -> Result<(), String>) {
     let setting = |name, default| {
         std::env::var(name).map_or(default, |it| it.parse().expect("STORIES and FROM are numbers"))

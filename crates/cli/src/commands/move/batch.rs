@@ -2,7 +2,7 @@
 //!
 //! All are asked for at the start. Each node paces those that leave it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Instant;
 use std::{fmt, fs, io};
@@ -13,7 +13,7 @@ use driftline_core::{MoveOutcome, ProcessId};
 use driftline_node::control::{Incoming, Refusal, Request, RequestId, Response};
 use serde::{Deserialize, Serialize};
 
-use super::TIMEOUT;
+use super::{TIMEOUT, note_slow_moves};
 use crate::options::Format;
 use crate::shown_id::ShownId;
 use crate::switchboard::Switchboard;
@@ -118,8 +118,19 @@ fn follow(
     mut open: BTreeMap<String, BTreeMap<RequestId, (ProcessId, Wish)>>,
     tally: &mut Tally,
 ) -> Result<()> {
+    let mut silent = BTreeSet::new();
     while !open.is_empty() {
-        let Some((node, heard)) = board.next(Instant::now() + TIMEOUT)? else { break };
+        let Some((node, heard)) = board.next(Instant::now() + TIMEOUT / 2)? else {
+            let lost = open.extract_if(.., |node, _| {
+                !silent.insert(node.clone()) || board.send(node, Request::Info).is_err()
+            });
+            tally.give_up(lost.flat_map(|it| it.1.into_values()), "its node did not answer")?;
+            if !open.is_empty() {
+                note_slow_moves(open.values().map(BTreeMap::len).sum());
+            }
+            continue;
+        };
+        silent.remove(&node);
         let Some(asked) = open.get_mut(&node) else { continue };
         match heard {
             Ok(Incoming::Reply(request, result)) => {
@@ -133,7 +144,7 @@ fn follow(
             open.remove(&node);
         }
     }
-    tally.give_up(open.into_values().flat_map(BTreeMap::into_values), "its node did not answer")
+    Ok(())
 }
 
 impl Tally<'_> {

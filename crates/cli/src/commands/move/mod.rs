@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use driftline_cluster::ClusterDir;
 use driftline_core::{Duty, Id, MoveOutcome, ProcessId};
-use driftline_node::control::{Request, Response};
+use driftline_node::control::{Client, Incoming, Request, Response};
 use driftline_node::program::Way;
 use rand::seq::IndexedRandom;
 use serde::Serialize;
@@ -18,7 +18,7 @@ use crate::options::Format;
 use crate::shown_id::ShownId;
 use crate::survey::{self, Located};
 
-/// A move that meets a fault is settled by the arbiter, which may itself be recovering.
+/// How long a node may be silent. A move itself takes as long as its copy does, and is awaited while its source answers.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -53,7 +53,7 @@ pub struct Moved {
     way: Option<&'static str>,
     /// Why it needed CRIU.
     #[serde(skip_serializing_if = "Option::is_none")]
-    fallback: Option<String>,
+    pub fallback: Option<String>,
 }
 
 impl Args {
@@ -82,7 +82,7 @@ pub fn relocate(
         None => "the cluster has no other open node to move to".into(),
     })?;
     let (id, to, began) = (ShownId(process.0), target.name.clone(), Instant::now());
-    match dir.client(from)?.call(Request::Move { process, target: target.id }, TIMEOUT)? {
+    match await_move(dir.client(from)?, Request::Move { process, target: target.id })? {
         Response::Moved(MoveOutcome::Completed) => {
             let took_us = began.elapsed().as_micros() as u64;
             let (way, fallback) = match way_of(dir, process, &to) {
@@ -100,6 +100,21 @@ pub fn relocate(
         }
         other => bail!("{from} answered the move with {other:?}; do versions match?"),
     }
+}
+
+fn await_move(mut source: Client, request: Request) -> Result<Response> {
+    let asked = source.send(request);
+    loop {
+        match source.wait(TIMEOUT / 2)? {
+            Some(Incoming::Reply(id, result)) if id == asked => return Ok(result?),
+            Some(_) => {}
+            None => source.info(TIMEOUT / 2).map(|_| note_slow_moves(1))?,
+        }
+    }
+}
+
+fn note_slow_moves(count: usize) {
+    eprintln!("still waiting for {count} {}", if count == 1 { "move" } else { "moves" });
 }
 
 impl fmt::Display for Moved {

@@ -22,6 +22,7 @@ pub struct NewJob<'a> {
     dir: &'a ClusterDir,
     node: Node,
     id: JobId,
+    callers_nodes: Vec<NodeId>,
     /// What its keepers are to be given.
     ends: Vec<Endpoint>,
     pub stdout: Stream,
@@ -34,10 +35,13 @@ impl<'a> NewJob<'a> {
         let (node, local) = (crew.node().clone(), dir.names());
         let roster = survey::roster(dir, node.name())?;
         ensure!(roster.len() > 1, "a job is kept on two nodes, but this cluster has only one");
-        crew.avoid(roster.iter().filter(|it| local.contains(&it.name)).map(|it| it.id).collect());
+        let mut own = Vec::from_iter(roster.iter().filter(|it| local.contains(&it.name)));
+        own.sort_by_key(|it| it.name == node.name());
+        let callers_nodes = Vec::from_iter(own.iter().map(|it| it.id));
+        crew.avoid(callers_nodes.clone());
         let ((output, stdout), (errors, stderr)) = (node.pipe()?, node.pipe()?);
         let (id, ends) = (JobId::from_random(rand::random()), vec![output.into(), errors.into()]);
-        Ok(Self { dir, node, id, ends, stdout, stderr, stages: Vec::new() })
+        Ok(Self { dir, node, id, callers_nodes, ends, stdout, stderr, stages: Vec::new() })
     }
 
     /// Nobody will be there to feed it. A stage that asks for the bytes of a pipe fails its job.
@@ -68,7 +72,7 @@ impl<'a> NewJob<'a> {
 
     /// Prints its id once it needs nothing more of this command's node.
     pub fn start(self, feeds_a_fifo: bool) -> Result<()> {
-        let Self { dir, node, id, ends, stdout, stderr, stages } = self;
+        let Self { dir, node, id, callers_nodes, ends, stdout, stderr, stages } = self;
         stdout.close().and(stderr.close())?;
         let titles = stages.iter().map(|it| it.0.clone()).collect();
         let description = Description {
@@ -76,6 +80,7 @@ impl<'a> NewJob<'a> {
             stages: titles,
             started: SystemTime::now(),
             feeds_a_fifo,
+            callers_nodes,
             callers_tmpdir: super::temporary_names::snapshot(),
         };
         let (mut jobs, place) =
@@ -83,7 +88,8 @@ impl<'a> NewJob<'a> {
         node.launch(jobs::KIND, &format!("job {id}"), &jobs::creation(description), ends, place.0)?;
         let launch = || {
             let (began, is_safe) = (Instant::now(), |job: &Answer| job.copies.len() > 1);
-            let job = jobs.ask_until(id, Query::Status, |it| {
+            let mut from_home = Jobs::expecting(dir, PLACED_WITHIN).through(node.clone());
+            let job = from_home.ask_until(id, Query::Status, |it| {
                 is_safe(it) || began.elapsed() > PLACED_WITHIN
             })?;
             ensure!(
@@ -93,6 +99,7 @@ impl<'a> NewJob<'a> {
             for (title, plan, streams, place) in stages {
                 crew::launch_stage(&node, &title, &plan, streams, place)?;
             }
+            drop(from_home);
             node.exit()?;
             let have_started =
                 |job: &Answer| job.stages.iter().all(|it| it.node.is_some() || it.has_ended);
@@ -103,7 +110,10 @@ impl<'a> NewJob<'a> {
             }
             output::line(id)
         };
-        launch().inspect_err(|_| _ = crate::jobs::remove(&mut crate::jobs::Jobs::new(dir), id))
+        launch().inspect_err(|_| {
+            node.disconnect();
+            Jobs::new(dir).remove(id, true).ok();
+        })
     }
 }
 

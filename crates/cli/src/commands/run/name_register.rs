@@ -70,8 +70,9 @@ impl Register {
     }
 
     pub fn add(&mut self, mut records: impl Iterator<Item = Record>) -> io::Result<()> {
-        let bytes = records.try_fold(Vec::new(), |bytes, it| postcard::to_extend(&it, bytes));
-        self.ours.write_all(&bytes.map_err(io::Error::other)?)
+        let mut bytes = Vec::new();
+        records.try_for_each(|it| driftline_codec::append(&it, &mut bytes))?;
+        self.ours.write_all(&bytes)
     }
 
     /// The names that one stage has made and another has used, since this was opened.
@@ -86,7 +87,7 @@ impl Register {
                 allowance -= log.take(allowance).read_to_end(&mut bytes)? as u64;
             }
             let mut unread = &bytes[..];
-            while let Ok((record, rest)) = postcard::take_from_bytes(unread) {
+            while let Ok((record, rest)) = driftline_codec::take(unread) {
                 records.push(record);
                 unread = rest;
             }

@@ -261,7 +261,7 @@ impl Pipes {
             loop {
                 match returned.receive(stdio::CHUNK_BYTES) {
                     Ok(Some(it)) => it.data.iter().for_each(|&it| _ = jobserver.give_back(it)),
-                    Err(error) if matches!(error.cause(), Cause::WriterLost | Cause::Skipped) => {}
+                    Err(error) if error.cause() == Cause::WriterLost => {}
                     Ok(None) | Err(_) => break,
                 }
             }

@@ -136,5 +136,5 @@ fn read_range(file: &File, offset: u64, wanted: u32) -> Result<Vec<u8>> {
         _ => state.size.max(end),
     };
     bytes.truncate(count);
-    Ok(postcard::to_stdvec(&FileRange { state, bytes: bytes.into() })?)
+    Ok(driftline_codec::encode(&FileRange { state, bytes: bytes.into() })?)
 }

@@ -17,7 +17,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::SystemTime;
 use std::{env, fs, io, thread};
 
-use anyhow::{Context, Error, Result, anyhow, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use driftline_stage::jobs::TmpdirSnapshot;
 use driftline_stage::{NameUse, TemporaryNames};
@@ -165,15 +165,16 @@ fn fault(what: &str, path: &Path) -> Error {
     )
 }
 
-/// A job has no caller to watch the directory, so it is judged by what that held at its start.
+/// What the caller's directory holds at the start of a job.
 pub fn snapshot() -> TmpdirSnapshot {
     let path = env::temp_dir();
-    let entries = Vec::from_iter(fs::read_dir(&path).into_iter().flatten().flatten());
-    let names = entries.iter().map(|it| hash_of_path(&it.path())).collect();
-    TmpdirSnapshot { path: path.into(), names, has_users_files: entries.iter().any(is_ours) }
+    let entries = fs::read_dir(&path).into_iter().flatten().flatten();
+    let names = entries.map(|it| hash_of_path(&it.path())).collect();
+    TmpdirSnapshot { path: path.into(), names }
 }
 
-/// As [`Names::check`], given all that each stage of a job has used.
+/// As [`Names::check`], given all that each stage of a job has used. Nobody watches the caller's directory
+/// meanwhile, so that counts as having every name that anybody could know.
 pub fn check_job<'a>(
     callers: &TmpdirSnapshot,
     stages: impl Iterator<Item = &'a TemporaryNames>,
@@ -181,15 +182,32 @@ pub fn check_job<'a>(
     let (directory, mut records, mut paths) =
         (Path::new(&callers.path), Vec::new(), HashMap::new());
     for stage in stages.filter(|it| !it.is_asked_for) {
-        if stage.is_partial || stage.is_listed && callers.has_users_files {
+        if stage.is_partial || stage.is_listed {
             return Err(fault("may have missed a file in", directory));
         }
+        let is_made =
+            |name: &[u8]| stage.names.contains(&(OsStr::from_bytes(name).into(), NameUse::Made));
+        // A program may look for companions of its own file, as SQLite does for its journal.
+        let is_private = |name: &OsStr| {
+            (1..=name.len())
+                .map(|end| &name.as_bytes()[..end])
+                .any(|it| is_made(it) && may_be_random(it))
+        };
         for (name, how) in stage.names.iter().filter(|it| !is_a_cache(&it.0)) {
             let path = directory.join(name);
+            let was = |how| stage.names.contains(&(name.clone(), how));
             if callers.names.contains(&hash_of_path(&path)) {
                 return Err(fault("has missed", &path));
-            } else if *how == NameUse::Left {
+            } else if was(NameUse::Left) {
                 return Err(fault("has lost what it meant to leave in", &path));
+            } else if !is_private(name) {
+                bail!(
+                    "a stage may have missed {}, since it had a $TMPDIR of its own, and nobody \
+                     watches the caller's for a job; set TMPDIR to a directory under the nodes' \
+                     --shared-paths, or, if the stage's files are private, unset it and put \
+                     `TMPDIR=$TMPDIR` before its command",
+                    path.display()
+                );
             }
             records.push(Record {
                 name: hash_of_path(&path),
@@ -201,6 +219,17 @@ pub fn check_job<'a>(
     }
     let contested = contested_among(records).into_iter().min();
     contested.map_or(Ok(()), |it| Err(fault("has missed another stage's", &paths[&it])))
+}
+
+/// `mkstemp` and its like put at least six random characters in a row. If the name says that it is a
+/// lock, those must not look like a word.
+fn may_be_random(name: &[u8]) -> bool {
+    const LOCKS: [&str; 7] = ["lock", "lockfile", "lockdir", "lck", "mutex", "pid", "pidfile"];
+    let mut words = name.split(|it| !it.is_ascii_alphanumeric());
+    let is_lock = words.any(|word| LOCKS.iter().any(|it| word.eq_ignore_ascii_case(it.as_bytes())));
+    let is_word = |run: &[u8]| run[1..].iter().all(|&it| it.is_ascii_lowercase() || it == b'_');
+    let mut runs = name.split(|&it| !it.is_ascii_alphanumeric() && it != b'_');
+    runs.any(|run| run.len() >= 6 && !(is_lock && is_word(run)))
 }
 
 /// It replaces no file, and enters no directory that somebody else has made meanwhile.

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 
-use driftline_core::PROTOCOL_VERSION;
+use driftline_codec::Version;
 use driftline_local::Kind;
 
 use super::*;
@@ -19,11 +19,11 @@ crate::tests! {
 const THREADS: usize = 3;
 
 fn version() -> [u8; 4] {
-    (0xd71f << 16 | PROTOCOL_VERSION).to_le_bytes()
+    (0xd71f << 16 | u32::from(Version::NEWEST.number())).to_le_bytes()
 }
 
 fn request(number: u64, request: Request) -> Vec<u8> {
-    let body = postcard::to_stdvec(&(number, request)).unwrap();
+    let body = driftline_codec::encode(&(number, request)).unwrap();
     [&(body.len() as u32).to_le_bytes(), &body[..]].concat()
 }
 

@@ -138,7 +138,7 @@ fn a_made_up_worker_cannot_report_to_another_users_service() {
     let his_own = bob.listen("service/who", Framing::Messages, 1).unwrap();
     let plan = Plan { input: Input::Listener, ..Plan::default() }.to_stored();
     // Her leader would take this identifier for that of a later service, and end hers.
-    let spec = postcard::to_stdvec(&(plan, "who", u64::MAX, 1_u64, false)).unwrap();
+    let spec = driftline_codec::encode(&(plan, "who", u64::MAX, 1_u64, false)).unwrap();
     let ((line, leader), (errors, writer)) =
         (bob.socket_pair(Framing::Messages).unwrap(), bob.pipe().unwrap());
     let listener = bob.listen("any", Framing::Bytes, 1).unwrap();

@@ -11,6 +11,8 @@
 
 pub(super) mod fuzzing;
 
+use std::cell::RefCell;
+
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
 use driftline_mesh::Epoch;
@@ -21,6 +23,7 @@ use rustls::pki_types::CertificateDer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
+use subtle::ConstantTimeEq;
 
 use super::header::{ChannelId, Header, Kind, Preface};
 use crate::link::fault::Fault;
@@ -63,12 +66,16 @@ pub(super) struct Keys {
     pub chain: Vec<CertificateDer<'static>>,
     /// The largest packet that the peer's route to this node carries.
     pub packet_bytes: usize,
-    serial: u64,
-    sealing: LessSafeKey,
-    opening: LessSafeKey,
+    pub serial: u64,
+    sealing: Key,
+    opening: Key,
     /// It only rises, so it also serves as the nonce.
     pub sealed_bytes: u64,
 }
+
+/// It is expanded when it is used. That takes less time than to fetch an expanded one from memory, and a
+/// seventeenth of the room.
+struct Key([u8; 32]);
 
 /// A genuine hello.
 pub(super) struct Answered {
@@ -124,7 +131,7 @@ impl Keyring {
         if caller.id != preface.from || caller.id == us.me.id {
             return Err(Fault::Impostor(caller.name));
         }
-        if self.spent.get(&caller.id).is_some_and(|&spent| terms.serial <= spent) {
+        if self.is_spent(caller.id, terms.serial) {
             return Err(Fault::Stale);
         }
         let chain = check(&terms, &noise, us, caller.id, &caller.name)?;
@@ -138,6 +145,16 @@ impl Keyring {
     pub fn spend(&mut self, peer: NodeId, keys: &Keys) {
         let spent = self.spent.entry(peer).or_default();
         *spent = keys.serial.max(*spent);
+    }
+
+    pub fn is_spent(&self, peer: NodeId, serial: u64) -> bool {
+        self.spent.get(&peer).is_some_and(|&spent| serial <= spent)
+    }
+
+    /// A copy that answers these callers as this one would now.
+    pub fn for_answering(&self, callers: impl Iterator<Item = NodeId>) -> Self {
+        let spent = callers.filter_map(|caller| Some((caller, *self.spent.get(&caller)?)));
+        Self { spent: spent.collect(), ..*self }
     }
 
     fn builder<'a>(&'a self, prologue: &'a [u8]) -> Result<Builder<'a>, snow::Error> {
@@ -181,13 +198,10 @@ impl Keys {
         if !noise.is_handshake_finished() {
             return Err(Fault::Malformed("an unfinished handshake"));
         }
-        let key = |bytes: [u8; 32]| {
-            LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &bytes).expect("it has 256 bits"))
-        };
         let (diallers, answerers) = noise.dangerously_get_raw_split();
         let [sealing, opening] =
             if noise.is_initiator() { [diallers, answerers] } else { [answerers, diallers] }
-                .map(key);
+                .map(Key);
         Ok(Self { channel, chain, packet_bytes, serial, sealing, opening, sealed_bytes: 0 })
     }
 
@@ -205,14 +219,38 @@ impl Keys {
         let number = self.sealed_bytes;
         self.sealed_bytes += (packet.len() + TAG_BYTES) as u64;
         Header { kind: Kind::Packet, channel: self.channel, number }.write(header);
-        let tag = self.sealing.seal_in_place_separate_tag(nonce(number), Aad::empty(), packet);
+        let tag = self
+            .sealing
+            .with(|it| it.seal_in_place_separate_tag(nonce(number), Aad::empty(), packet));
         bytes.extend(tag.expect("no packet is too long for AES-GCM").as_ref());
     }
 
     /// Turns the body of a datagram into its packet.
     pub fn open<'a>(&self, header: Header, body: &'a mut [u8]) -> Result<&'a [u8], Fault> {
-        let packet = self.opening.open_in_place(nonce(header.number), Aad::empty(), body);
+        let packet =
+            self.opening.with(|it| it.open_in_place(nonce(header.number), Aad::empty(), body));
         Ok(packet.map_err(|_| snow::Error::Decrypt)?)
+    }
+}
+
+impl Key {
+    fn with<T>(&self, work: impl FnOnce(&LessSafeKey) -> T) -> T {
+        thread_local! {
+            /// The packets of a run share one expansion.
+            static LAST: RefCell<Option<(Key, LessSafeKey)>> = const { RefCell::new(None) };
+        }
+        LAST.with_borrow_mut(|last| match last {
+            Some((key, expanded)) if key.halves().ct_eq(&self.halves()).into() => work(expanded),
+            _ => {
+                let key = UnboundKey::new(&AES_256_GCM, &self.0).expect("it has 256 bits");
+                work(&last.insert((Self(self.0), LessSafeKey::new(key))).1)
+            }
+        })
+    }
+
+    /// A comparison in constant time is far quicker by these than by bytes.
+    fn halves(&self) -> [u128; 2] {
+        [0, 1].map(|half| u128::from_ne_bytes(self.0.as_chunks().0[half]))
     }
 }
 
@@ -227,7 +265,7 @@ fn prologue(channel: ChannelId, preface: Preface) -> Vec<u8> {
 }
 
 fn write(noise: &mut HandshakeState, payload: &impl Serialize) -> Result<Vec<u8>, Fault> {
-    let payload = postcard::to_stdvec(payload).expect("a handshake's payload can be encoded");
+    let payload = driftline_codec::encode(payload).expect("a handshake's payload can be encoded");
     write_bytes(noise, &payload)
 }
 
@@ -241,7 +279,8 @@ fn write_bytes(noise: &mut HandshakeState, payload: &[u8]) -> Result<Vec<u8>, Fa
 fn read<T: DeserializeOwned>(noise: &mut HandshakeState, message: &[u8]) -> Result<T, Fault> {
     let mut payload = vec![0; message.len()];
     let length = noise.read_message(message, &mut payload)?;
-    postcard::from_bytes(&payload[..length]).map_err(|_| Fault::Malformed("a malformed handshake"))
+    driftline_codec::decode(&payload[..length])
+        .map_err(|_| Fault::Malformed("a malformed handshake"))
 }
 
 /// Returns the peer's certificates, if they vouch for the static key that the handshake has used.

@@ -6,12 +6,13 @@
 mod callers;
 mod dials;
 mod goodbyes;
+mod greeter;
 mod header;
 mod keys;
 mod port;
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use driftline_arbiter::{Entry, complain};
@@ -28,11 +29,13 @@ use tracing::debug;
 use self::callers::Callers;
 use self::dials::Dials;
 use self::goodbyes::{Goodbyes, WILL};
+use self::greeter::Batch;
 use self::header::{ChannelId, Header, Kind};
 pub(super) use self::keys::Call;
 pub use self::keys::fuzzing::handshake;
 use self::keys::{Keyring, Keys, SEAL_BYTES};
 pub(crate) use self::port::Port;
+pub use self::port::check_socket_buffers;
 use self::port::{Arrival, Intake};
 use super::fault::Fault;
 use super::handshake::Introduction;
@@ -44,6 +47,12 @@ use crate::peers::Peers;
 const TURN_BYTES: usize = 256 << 10;
 /// A small packet costs about as much time as this many bytes.
 const PACKET_COST_BYTES: usize = 1 << 10;
+/// A round of sends stops for the socket after so many runs, and after one more each time that some are left.
+/// What has come meanwhile may matter more than the rest, as a move's commit does.
+const FIRST_TURN_RUNS: usize = 6;
+/// A round that has lasted this long stops for it no more. A starved loop's turns are far apart, and the
+/// acknowledgements for hundreds of peers would wait for seconds, which its lag does not show.
+const ROUND_YIELDS_FOR: Duration = Duration::from_millis(20);
 
 pub(super) struct Channels {
     /// `None` only while its datagrams are being taken in.
@@ -55,12 +64,15 @@ pub(super) struct Channels {
     keyring: Keyring,
     dials: Dials,
     callers: Callers,
+    batch: Option<Box<Batch>>,
     open: FxHashMap<NodeId, Box<Channel>>,
     owners: FxHashMap<ChannelId, NodeId>,
     goodbyes: Goodbyes,
     /// The channels whose goodbyes wait for the budget.
     leaving: FxHashMap<NodeId, ChannelId>,
-    has_more_to_send: bool,
+    /// When the round of sends began, if its last turn has left some.
+    sending_since: Option<Time>,
+    turn_runs: usize,
     bad_datagrams: u64,
     stale_datagrams: u64,
 }
@@ -120,11 +132,13 @@ impl Channels {
             keyring: Keyring::new(secret),
             dials: Dials::default(),
             callers: Callers::default(),
+            batch: None,
             open: FxHashMap::default(),
             owners: FxHashMap::default(),
             goodbyes,
             leaving: FxHashMap::default(),
-            has_more_to_send: false,
+            sending_since: None,
+            turn_runs: FIRST_TURN_RUNS,
             bad_datagrams: 0,
             stale_datagrams: 0,
         })
@@ -233,18 +247,14 @@ impl Channels {
         self.intake.as_ref()?.waiting_since()
     }
 
-    /// Since when a hello has waited for `greet`.
-    pub fn greeting_since(&self) -> Option<Instant> {
-        self.callers.waiting_since()
-    }
-
     pub fn has_work(&self) -> bool {
-        self.has_more_to_send || self.waiting_since().or(self.greeting_since()).is_some()
+        self.sending_since.is_some() || self.waiting_since().is_some() || self.is_greeting_due()
     }
 
-    /// When to call `transmit` again.
+    /// When to call `transmit` or `greet` again.
     pub fn next_deadline(&self) -> Option<Instant> {
-        self.transport.next_deadline().map(|time| self.origin + time.since(Time(0)))
+        let sending = self.transport.next_deadline().map(|time| self.origin + time.since(Time(0)));
+        sending.into_iter().chain(self.next_greeting()).min()
     }
 
     /// Takes in one run of datagrams, and says whether there was one.
@@ -267,28 +277,20 @@ impl Channels {
         has_run
     }
 
-    /// Checks the hello that has waited longest. It costs as much as a hundred packets.
-    pub fn greet(&mut self, us: &Introduction) -> Option<Greeted> {
-        let (hello, body, arrival) = self.callers.pop()?;
-        let packet_bytes = |caller: &Entry| packet_bytes(&self.port, caller);
-        let answered = self.keyring.answer(us, hello.channel, &body, packet_bytes);
-        let it = answered.inspect_err(|fault| self.on_dropped(arrival, fault)).ok()?;
-        let channel =
-            Channel { keys: it.keys, address: it.caller.address, welcome: Some(it.welcome) };
-        let side = Side::Answerer { hello, arrived: arrival.at };
-        let candidate = Box::new(Candidate { call: it.call, channel, side });
-        Some(Greeted { peer: it.caller.id, caller: Some(it.caller), candidate })
-    }
-
     /// Sends what the budget allows. Call it last in a turn, so that answers ride on acknowledgements.
     pub fn transmit(&mut self, us: &Introduction, peers: &Peers, source: &mut impl Source) {
         let (mut now, mut cost) = (self.now(), 0);
+        let (mut runs, mut receiver) = (0, None);
+        let began = self.sending_since.unwrap_or(now);
+        let runs_max =
+            if now.since(began) < ROUND_YIELDS_FOR { self.turn_runs } else { usize::MAX };
         while cost < TURN_BYTES
+            && runs < runs_max
             && let Some((transmit, bytes)) = self.poll_transmit(now, source)
         {
             cost += bytes.max(PACKET_COST_BYTES);
             match transmit {
-                Transmit::Packet(_) => {}
+                Transmit::Packet(peer) => runs += usize::from(receiver.replace(peer) != Some(peer)),
                 Transmit::Hello(peer) => {
                     cost += TURN_BYTES / 8;
                     self.call(from_mesh(peer), us, peers);
@@ -302,7 +304,9 @@ impl Channels {
             now = self.now();
         }
         self.port.flush();
-        self.has_more_to_send = cost >= TURN_BYTES;
+        let has_more = cost >= TURN_BYTES || runs >= runs_max;
+        self.sending_since = has_more.then_some(began);
+        self.turn_runs = if has_more { self.turn_runs + 1 } else { FIRST_TURN_RUNS };
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -435,7 +439,7 @@ impl Channels {
     /// Sends the next test or hello of a dial.
     fn call(&mut self, peer: NodeId, us: &Introduction, peers: &Peers) {
         let Some(entry) = peers.find(peer) else { return };
-        let packet_bytes = || packet_bytes(&self.port, entry);
+        let packet_bytes = || packet_bytes(self.port.ip(), entry);
         match self.dials.next_datagram(&mut self.keyring, us, entry, packet_bytes) {
             Ok(datagram) => self.port.send(entry.address, &datagram),
             Err(fault) => debug!("cannot dial node {peer}: {fault}"),
@@ -479,8 +483,8 @@ impl Channels {
 }
 
 /// The largest packet that this node's route to the peer carries, as far as the kernel knows.
-fn packet_bytes(port: &Port, peer: &Entry) -> usize {
-    port.datagram_bytes(peer.address).unwrap_or(0).saturating_sub(SEAL_BYTES)
+fn packet_bytes(own: IpAddr, peer: &Entry) -> usize {
+    Port::datagram_bytes(own, peer.address).unwrap_or(0).saturating_sub(SEAL_BYTES)
 }
 
 #[cfg(test)]

@@ -24,8 +24,8 @@ use crate::token::Source;
 /// The most that the kernel passes as one piece.
 const RUN_BYTES_MAX: usize = 65_487;
 const BUFFER_BYTES: usize = 1 << 16;
-/// So many runs are read in one call. Only a busy node ever touches the later buffers.
-const BUFFERS: usize = 8;
+/// So many runs are read in one call. After any burst they all take memory.
+const BUFFERS: usize = 4;
 /// The transport lets peers send only what this holds, so it bounds a long link's rate.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 /// In a large cluster it holds this much for each member, half of which that one may send unasked. So a
@@ -88,17 +88,12 @@ impl Port {
     /// Sizes the socket for so many members, as far as the kernel allows, and returns how many bytes of
     /// datagrams can wait in it. The kernel keeps as much for their overhead.
     pub(super) fn make_room(&self, members: usize) -> io::Result<usize> {
-        let socket = SockRef::from(&self.socket);
-        let wanted =
-            (members * MEMBER_BUFFER_BYTES).clamp(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES_MAX);
-        socket.set_recv_buffer_size(wanted)?;
-        sockopt::set_socket_recv_buffer_size_force(&self.socket, wanted).ok();
-        Ok(socket.recv_buffer_size()? / 2)
+        set_receive_buffer(&SockRef::from(&self.socket), receive_buffer_bytes(members))
     }
 
     /// The largest datagram that the kernel believes the route to carry.
-    pub(super) fn datagram_bytes(&self, to: SocketAddr) -> io::Result<usize> {
-        let socket = UdpSocket::bind((self.address.ip(), 0))?;
+    pub(super) fn datagram_bytes(from: IpAddr, to: SocketAddr) -> io::Result<usize> {
+        let socket = UdpSocket::bind((from, 0))?;
         socket.connect(to)?;
         let (mtu, header_bytes) = match to {
             SocketAddr::V4(_) => (sockopt::ip_mtu(&socket)?, 28),
@@ -191,6 +186,32 @@ impl Intake {
         }
         self.ready_since = self.runs.get(BUFFERS - 1).map(|run| run.arrival.at);
     }
+}
+
+/// Fails if the kernel would give a node less buffer than it asks for in a cluster of so many members.
+pub fn check_socket_buffers(members: usize) -> io::Result<()> {
+    let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+    enlarge_buffers(&socket)?;
+    let wanted = receive_buffer_bytes(members);
+    let (receive, send) = (set_receive_buffer(&socket, wanted)?, socket.send_buffer_size()? / 2);
+    if receive >= wanted && send >= SOCKET_BUFFER_BYTES {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "a socket gets {receive} bytes to receive and {send} to send, and a node wants \
+         net.core.rmem_max={wanted} and net.core.wmem_max={SOCKET_BUFFER_BYTES}"
+    )))
+}
+
+fn receive_buffer_bytes(members: usize) -> usize {
+    (members * MEMBER_BUFFER_BYTES).clamp(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES_MAX)
+}
+
+/// Returns what the kernel has granted.
+fn set_receive_buffer(socket: &Socket, bytes: usize) -> io::Result<usize> {
+    socket.set_recv_buffer_size(bytes)?;
+    sockopt::set_socket_recv_buffer_size_force(socket, bytes).ok();
+    Ok(socket.recv_buffer_size()? / 2)
 }
 
 fn enlarge_buffers(socket: &Socket) -> io::Result<()> {

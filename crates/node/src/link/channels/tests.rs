@@ -215,3 +215,38 @@ fn only_the_goodbye_of_a_daemon_that_has_ended_tells_of_a_death() {
         assert_eq!(staying.deaths, usize::from(has_ended));
     }
 }
+
+/// The thread accepts a hello that was good when it got it.
+#[test]
+fn a_hello_that_becomes_void_while_a_thread_checks_it_opens_no_channel() {
+    for is_distrusted in [false, true] {
+        let authority = Authority::generate().unwrap();
+        let [mut receiver, mut caller] = [1, 2].map(|id| Member::new(&authority, id));
+        let Member { us, peers, channels, .. } = &mut receiver;
+        // Each is older than the one before, which therefore voids it.
+        let mut hellos = [1, 2, 3].map(ChannelId).map(|channel| {
+            let hello = caller.channels.keyring.say_hello(&caller.us, &us.me, channel, CALL, 0);
+            (Header { kind: Kind::Hello, channel, number: 0 }, hello.ok().unwrap().body)
+        });
+        hellos.reverse();
+        // However busy the machine is, they are not overdue.
+        let at = Instant::now() + Duration::from_secs(600);
+        for (header, body) in hellos {
+            let arrival = Arrival { from: caller.us.me.address, at };
+            assert!(channels.callers.push(us.me.id, header, &body, arrival, peers).is_ok());
+        }
+        assert!(channels.greet(us).is_none() && channels.batch.is_some());
+        if is_distrusted {
+            channels.on_trust_changed();
+        }
+        let mut opened = 0;
+        until(|| {
+            if let Some(Greeted { peer, candidate, .. }) = channels.greet(us) {
+                channels.open(peer, *candidate, false);
+                opened += 1;
+            }
+            channels.greeting_since().is_none()
+        });
+        assert_eq!(opened, usize::from(!is_distrusted));
+    }
+}

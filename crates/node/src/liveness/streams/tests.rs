@@ -174,3 +174,20 @@ fn a_crowd_of_callers_is_bounded_and_pushes_no_knock_out_unread() {
     b.serve(NOW);
     assert_eq!((b.heard.len(), b.streams.all.len()), (1, UNPROVEN_MAX));
 }
+
+#[test]
+fn in_a_large_cluster_dials_wait_for_a_machine_to_answer_the_earlier_ones() {
+    let [mut a, b, _] = Side::all();
+    a.streams.limit.members = 2_000;
+    let dial_ten = |a: &mut Side| {
+        (0..10).for_each(|_| a.streams.dial_lifeline(NOW, b.keys.me, b.address()));
+        a.streams.all.len()
+    };
+    assert_eq!(dial_ten(&mut a), 10);
+    // No answer is seen until the streams are served.
+    std::thread::sleep(crate::dial_limit::PATIENCE);
+    assert_eq!(dial_ten(&mut a), 12);
+    let _accepted = b.listener.accept().unwrap();
+    a.serve(NOW);
+    assert_eq!(dial_ten(&mut a), 22);
+}

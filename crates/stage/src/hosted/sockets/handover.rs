@@ -1,7 +1,8 @@
 //! Getting an anchor ready for the connections that a program has made on this node.
 //!
-//! They are known only once the program is held, and a frozen process can make no streams. So that move
-//! is postponed: the stage thaws while its program stays held, does this, and is frozen again.
+//! They are known only once the program is held, and a frozen process can make no streams. So a program that has
+//! a twin is held for this just before its freeze. Any other's move is postponed: the stage thaws while its
+//! program stays held, does this, and is frozen again.
 
 use std::os::fd::OwnedFd;
 

@@ -123,9 +123,16 @@ impl Sockets {
         self.handover.is_some()
     }
 
+    pub fn awaits_anchor(&self) -> bool {
+        self.handover.as_ref().is_some_and(|it| it.outcome().is_none())
+    }
+
+    pub fn on_frozen(&mut self) {
+        self.server.iter_mut().for_each(Server::on_frozen);
+    }
+
     /// Lends the warden what it needs for the dump that follows. A failure refuses that move.
     pub fn lend(&mut self, leash: &Leash, attempt: u64) -> Result<(), String> {
-        self.server.iter_mut().for_each(Server::on_frozen);
         let outcome = self.handover.as_ref().map_or(Some(Ok(Vec::new())), Handover::outcome);
         let anchored = outcome.filter(|_| self.undoing.is_empty()).ok_or(POSTPONED)??;
         if self.table.relays.is_empty() {

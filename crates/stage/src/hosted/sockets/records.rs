@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::allowance::CHUNK_BYTES_MAX;
 
-const HEADER_BYTES: usize = 4;
+pub(super) const HEADER_BYTES: usize = 4;
 
 /// What one call reads from a socket, or writes to it.
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

@@ -434,7 +434,9 @@ impl Relay {
     /// Says whether it has read anything.
     fn receive(&mut self, socket: &Socket, ready: PollFlags, buffer: &mut [u8]) -> bool {
         let is_whole = socket.has_messages || self.to_stream.is_refused;
-        let buffer = &mut buffer[..if is_whole { CHUNK_BYTES_MAX } else { self.room() }];
+        // A write fills the stream's window until its last byte is read, so it must fit in one of the peer's reads.
+        let room = self.room() - self.decoder.as_ref().map_or(0, |_| records::HEADER_BYTES);
+        let buffer = &mut buffer[..if is_whole { CHUNK_BYTES_MAX } else { room }];
         let to_stream = &mut self.to_stream;
         if to_stream.ending.is_some() {
             return false;
@@ -517,6 +519,16 @@ mod tests {
             assert!(!relay.is_lost && !relay.to_socket.has_ended);
             assert_eq!(relay.to_stream.writes, ["unsaved"]);
         }
+    }
+
+    #[test]
+    fn a_full_chunk_and_its_header_fit_in_one_read_of_the_peers() {
+        let (mut program, ours) = std::os::unix::net::UnixStream::pair().unwrap();
+        let mut relay = Relay::to_anchor(Descriptor(0));
+        relay.socket = Some(Socket::new(ours.into(), None).unwrap());
+        std::io::Write::write_all(&mut program, &vec![0; 2 * relay.room()]).unwrap();
+        relay.exchange(&mut vec![0; CHUNK_BYTES_MAX]);
+        assert_eq!(relay.to_stream.writes[0].len(), relay.room());
     }
 
     #[test]

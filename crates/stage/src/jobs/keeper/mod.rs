@@ -1,5 +1,6 @@
 //! One of the two equal processes that keep a job. Each moves like any other process.
 
+mod handover;
 mod serving;
 mod succession;
 
@@ -7,7 +8,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, MoveRefusal, Reply};
+use driftline_core::{CallError, CallId, Descriptor, MoveRefusal, ProcessId, Reply, Request};
 use driftline_node::control::JobId;
 use driftline_node::program::{Context, Pace, Program};
 use driftline_node::service::{Channel, Heard};
@@ -18,12 +19,14 @@ use self::serving::Reception;
 use self::succession::Succession;
 use super::Description;
 use super::placement::{Separation, further_from};
-use super::protocol::Loss;
+use super::protocol::{Handover, Whereabouts};
 use super::record::{OUTPUTS, Record};
 use super::source::{Position, Refused, Source};
 use super::usage::{Charge, Usage};
 
 const RETRY: Duration = Duration::from_millis(200);
+/// While a stream is stalled, its reads are refused more often than this.
+const REFUSED_WITHIN: Duration = Duration::from_secs(2);
 const CHUNK_BYTES: u32 = 256 << 10;
 /// An output of which nothing is kept may take this much past the quota, so that it can always be read.
 const RESERVE_BYTES: u32 = 32 << 10;
@@ -44,9 +47,9 @@ pub(super) struct Keeper {
     /// The listeners that hold the names of the latest terms.
     terms: Vec<Descriptor>,
     role: Role,
-    is_condemned: bool,
-    /// Its first client is a rival that takes over. It lets no read begin, and exits when that one has closed.
-    is_giving_way: bool,
+    /// The keepers of earlier terms that may still exist.
+    replaced: Vec<Whereabouts>,
+    is_removed: bool,
     reception: Option<Reception>,
     #[serde(skip)]
     site: Rc<Site>,
@@ -57,6 +60,9 @@ pub(super) struct Keeper {
     is_resting: bool,
     #[serde(skip)]
     has_asked_to_move: bool,
+    /// When a read was last refused for want of a verdict, or of a copy in reach.
+    #[serde(skip)]
+    stalled_at: Option<Instant>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,9 +74,19 @@ enum Role {
 
 #[derive(Serialize, Deserialize)]
 struct Peer {
+    whereabouts: Whereabouts,
+    socket: Descriptor,
     channel: Channel,
+    /// How many commands this keeper has accepted since the two met.
+    accepted: u64,
     told: Option<Progress>,
     heard: Option<Progress>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum ToPeer {
+    Progress(Box<Progress>),
+    Handover(Handover),
 }
 
 /// What each keeper tells the other, whenever it changes.
@@ -80,12 +96,19 @@ struct Progress {
     positions: Vec<Position>,
     read: [u64; OUTPUTS],
     is_full: bool,
-    is_condemned: bool,
+    replaced: Vec<ProcessId>,
+    is_removed: bool,
+    /// See `Peer::accepted`.
+    accepted: u64,
+    /// The last such count that it has heard.
+    acknowledged: u64,
 }
 
 impl Role {
-    fn paired(socket: Descriptor) -> Self {
-        Self::Paired(Peer { channel: Channel::new(socket), told: None, heard: None }.into())
+    fn paired(whereabouts: Whereabouts, socket: Descriptor) -> Self {
+        let channel = Channel::new(socket);
+        let peer = Peer { whereabouts, socket, channel, accepted: 0, told: None, heard: None };
+        Self::Paired(peer.into())
     }
 }
 
@@ -97,7 +120,7 @@ impl Keeper {
     }
 
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("plain data can be encoded").into()
+        driftline_codec::encode(self).expect("plain data can be encoded").into()
     }
 
     pub fn decode(state: &[u8], site: Rc<Site>) -> Result<Box<dyn Program>, String> {
@@ -105,7 +128,7 @@ impl Keeper {
             it.sources.len() == OUTPUTS + it.record.stages.len()
                 && it.record.spools.iter().all(|it| it.is_sound())
         };
-        let keeper = postcard::from_bytes(state).ok().filter(is_sound);
+        let keeper = driftline_codec::decode(state).ok().filter(is_sound);
         Ok(Box::new(Self { site, ..keeper.ok_or("its state is malformed")? }))
     }
 
@@ -116,42 +139,43 @@ impl Keeper {
             term: 0,
             terms: Vec::new(),
             role: Role::Alone(Succession::new(true)),
-            is_condemned: false,
-            is_giving_way: false,
+            replaced: Vec::new(),
+            is_removed: false,
             reception: None,
             site: Rc::default(),
             charge: None,
             is_resting: false,
             has_asked_to_move: false,
+            stalled_at: None,
         }
     }
 
     /// Does whatever is due.
     fn step(&mut self, cx: &mut Context) {
         let is_full = self.is_at_quota(cx);
+        if self.is_left_behind() {
+            self.part_from_peer(cx);
+        }
+        self.forget_the_dead();
         match self.role {
             Role::Exiting => {}
-            Role::Alone(_) if self.is_condemned || self.is_giving_way => self.exit(cx),
+            Role::Alone(_) if self.is_removed && self.replaced.is_empty() => self.exit(cx),
             _ if self.is_resting => {}
             Role::Alone(_) => self.seek_peer(cx),
             Role::Paired(_) => {
-                if !self.is_giving_way {
-                    self.tell_peer(cx, is_full);
-                    self.read_sources(cx, is_full);
-                    self.keep_apart(cx);
+                self.tell_peer(cx, is_full);
+                self.read_sources(cx, is_full);
+                self.keep_apart(cx);
+                self.serve(cx);
+                if self.is_removed {
+                    self.exit_if_tombstone_is_needless(cx);
                 }
-                self.reception.iter_mut().for_each(|it| it.pump(cx));
             }
         }
     }
 
     fn heard(&self) -> Option<&Progress> {
         if let Role::Paired(peer) = &self.role { peer.heard.as_ref() } else { None }
-    }
-
-    fn loss(&self) -> Option<Loss> {
-        let first = self.sources.iter().position(|it| it.position.is_lost)?;
-        Some(*[Loss::Stdout, Loss::Stderr].get(first).unwrap_or(&Loss::Reports))
     }
 
     /// Jobs get half of the user's quota of memory, since a keeper that moves must fit into the target's.
@@ -168,23 +192,21 @@ impl Keeper {
             positions: self.sources.iter().map(|it| it.position).collect(),
             read: self.record.spools.each_ref().map(|it| it.read),
             is_full,
-            is_condemned: self.is_condemned,
+            replaced: self.replaced.iter().map(|it| it.process).collect(),
+            is_removed: self.is_removed,
+            accepted: peer.accepted,
+            acknowledged: peer.heard.as_ref().map_or(0, |it| it.accepted),
         };
         if peer.channel.is_flushed() && peer.told.as_ref() != Some(&progress) {
-            peer.channel.send(peer.told.insert(progress));
+            peer.channel.send(&ToPeer::Progress(peer.told.insert(progress).clone().into()));
         }
         peer.channel.pump(cx);
     }
 
     fn read_sources(&mut self, cx: &mut Context, is_full: bool) {
         let Some(theirs) = self.heard().map(|it| it.positions.clone()) else { return };
-        // A rival may still have every stream. So a read may free only bytes that a command has had.
-        let is_salvaging =
-            self.loss().is_some() && self.sources[OUTPUTS..].iter().all(|it| it.position.has_ended);
         for (index, (source, peer)) in self.sources.iter_mut().zip(theirs).enumerate() {
-            if is_salvaging && self.record.spools.get(index).is_some_and(|it| it.unread() > 0) {
-                continue;
-            }
+            source.watch(cx);
             match self.record.spools.get(index).filter(|_| is_full && !source.position.has_ended) {
                 None => source.pump(cx, peer, CHUNK_BYTES),
                 Some(spool) if spool.unread() == 0 => source.pump(cx, peer, RESERVE_BYTES),
@@ -203,7 +225,8 @@ impl Keeper {
         let Some(roster) = self.site.roster.get() else { return wake_later(cx) };
         // If both left for another zone at once, they could meet there.
         let is_its_turn = peer.id <= cx.node().id;
-        match further_from(&roster, peer, cx.node()).filter(|_| is_its_turn) {
+        let avoided = &self.record.description.callers_nodes;
+        match further_from(&roster, peer, cx.node(), avoided).filter(|_| is_its_turn) {
             Some(target) => {
                 self.has_asked_to_move = true;
                 cx.move_to(target);
@@ -218,44 +241,63 @@ impl Keeper {
         cx: &mut Context,
         call: CallId,
         result: Result<Reply, CallError>,
+        passed: &mut [Option<Descriptor>],
     ) -> Result<(), Refused> {
         if let Some(index) = self.sources.iter().position(|it| it.reading == Some(call)) {
+            if let Err(CallError::ArbiterUnavailable | CallError::CutOff) = result {
+                self.stalled_at = Some(Instant::now());
+            }
             self.record.add(index, self.sources[index].completed(cx, result)?);
             return Ok(());
         }
+        if let Some(source) = self.sources.iter_mut().find(|it| it.watching == Some(call)) {
+            return source.on_watched(result);
+        }
         match &mut self.role {
             Role::Paired(peer) if peer.channel.awaits(call) => {
-                match peer.channel.completed::<Progress>(call, result) {
-                    Heard::Message(progress) => {
-                        let spools = self.record.spools.iter_mut().zip(progress.read);
-                        spools.for_each(|(spool, read)| spool.free_before(read));
-                        let is_left_behind =
-                            self.sources.iter().zip(&progress.positions).any(|(own, theirs)| {
-                                own.position.has_ended && own.position.offset < theirs.offset
-                            });
-                        self.is_condemned |= progress.is_condemned;
-                        peer.heard = Some(progress);
-                        if is_left_behind {
-                            self.exit(cx);
-                        }
-                    }
+                match peer.channel.completed(call, result) {
+                    Heard::Message(ToPeer::Progress(progress)) => self.on_progress(cx, *progress),
+                    Heard::Message(ToPeer::Handover(handover)) => self.take_over(handover, passed),
                     Heard::Sent => {}
                     Heard::Later => return Err(Refused),
-                    Heard::Ended => self.on_peer_lost(cx),
+                    Heard::Ended => self.part_from_peer(cx),
                 }
                 Ok(())
             }
             Role::Alone(succession) if succession.awaits(call) => self.on_succession(cx, result),
-            _ => self.on_reception(cx, call, result),
+            _ => self.on_reception(cx, call, result, passed),
         }
     }
 
-    fn on_peer_lost(&mut self, cx: &mut Context) {
+    fn on_progress(&mut self, cx: &mut Context, progress: Progress) {
+        let spools = self.record.spools.iter_mut().zip(progress.read);
+        spools.for_each(|(spool, read)| spool.free_before(read));
+        if progress.is_removed {
+            self.become_tombstone(cx);
+        }
+        if let Role::Paired(peer) = &mut self.role {
+            peer.whereabouts.node.clone_from(&progress.node);
+            peer.heard = Some(progress);
+        }
+    }
+
+    /// Its peer would wait for it for ever. In a new term the winner gets the streams of both.
+    fn is_left_behind(&self) -> bool {
+        let theirs =
+            self.heard().filter(|_| !self.is_removed).into_iter().flat_map(|it| &it.positions);
+        let mut both = self.sources.iter().map(|it| it.position).zip(theirs);
+        both.any(|(own, theirs)| own.has_ended && own.offset < theirs.offset)
+    }
+
+    fn part_from_peer(&mut self, cx: &mut Context) {
         self.reception.iter_mut().for_each(|it| it.turn_all_away(cx));
         if let Role::Paired(peer) =
             std::mem::replace(&mut self.role, Role::Alone(Succession::new(false)))
         {
             peer.channel.close(cx);
+            if !peer.heard.is_some_and(|it| it.is_removed) {
+                self.replaced.push(peer.whereabouts);
+            }
         }
     }
 
@@ -269,6 +311,11 @@ impl Keeper {
         self.is_resting = true;
         wake_later(cx);
     }
+}
+
+fn write(to: Descriptor, message: &impl Serialize, pass: Vec<Descriptor>) -> Request {
+    let data = driftline_codec::encode(message).expect("plain data can be encoded").into();
+    Request::Write { to, data, pass, chained: false }
 }
 
 fn wake_later(cx: &mut Context) {
@@ -289,7 +336,13 @@ impl Program for Keeper {
     }
 
     fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
-        match self.on_completed(cx, call, result) {
+        let mut passed = match &result {
+            Ok(Reply::Data { passed, .. }) => passed.iter().map(|it| Some(it.descriptor)).collect(),
+            _ => Vec::new(),
+        };
+        let outcome = self.on_completed(cx, call, result, &mut passed);
+        passed.into_iter().flatten().for_each(|unused| _ = cx.call(Request::Close(unused)));
+        match outcome {
             Ok(()) => self.step(cx),
             Err(Refused) => self.rest(cx),
         }
@@ -308,7 +361,7 @@ impl Program for Keeper {
     fn prepare(&mut self, cx: &mut Context) -> Pace {
         let here = cx.node();
         let has_choice =
-            || self.site.roster.get().is_none_or(|it| further_from(&it, here, here).is_some());
+            || self.site.roster.get().is_none_or(|it| further_from(&it, here, here, &[]).is_some());
         if self.heard().is_some_and(|it| it.node.id == here.id) && has_choice() {
             cx.restored(Err("the job's other copy is on that node".to_owned()));
             return Pace::Later;
@@ -317,6 +370,6 @@ impl Program for Keeper {
     }
 
     fn save(&self, into: &mut Vec<u8>) -> Result<(), String> {
-        postcard::to_io(self, into).map(drop).map_err(|error| error.to_string())
+        driftline_codec::append(self, into).map_err(|error| error.to_string())
     }
 }

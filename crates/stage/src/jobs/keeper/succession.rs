@@ -3,24 +3,21 @@
 //! Its peer may only be cut off, and be trying the same. A term is a name, which the arbiter gives to one
 //! of them. The other exits once it meets a later term. Until then neither begins a read, nor answers a command.
 //! A keeper bids only when it has duplicated its streams, which one that is cut off from them cannot do.
-//! It also tries each, since one that was given up learns of that only by reading. A keeper never exits
-//! for one whose loss is worse: it ends that one, goes on where its output stands, and bids for the term after.
+//! It also tries each, since one that was given up learns of its loss only by reading. Whichever wins gets
+//! what it lacks from the other: see `handover`.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use driftline_core::{CallError, CallId, Descriptor, Framing, Reply, Request};
+use driftline_node::Identity;
 use driftline_node::program::{Context, Launch};
-use driftline_node::service::Channel;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Keeper, OUTPUTS, Reception, Refused, Role, Source, further_from};
+use super::{Keeper, Reception, Refused, Role, Source, further_from, write};
 use crate::jobs::protocol::Greeting;
-use crate::jobs::{Chunk, KIND, Query, name_of};
+use crate::jobs::{KIND, Query, Whereabouts, name_of};
 
-/// A keeper that has lost a stream leaves the term for this long to a peer that may still have it.
-const HEAD_START: Duration = Duration::from_secs(15);
-const PER_WORSE_LOSS: Duration = Duration::from_secs(2);
 const ANSWER_WITHIN: Option<Duration> = Some(Duration::from_secs(2));
 /// A keeper that has slept through more terms than this can win an old one again. It then finds the gaps in its streams.
 const TERMS_HELD: usize = 8;
@@ -28,7 +25,6 @@ const BACKLOG: u32 = 64;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Succession {
-    since: SystemTime,
     pending: Option<(CallId, Purpose)>,
     has_won: bool,
     /// For the new keeper, each after its original.
@@ -39,37 +35,40 @@ pub(super) struct Succession {
     sockets: Option<(Descriptor, Descriptor)>,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 enum Purpose {
     Listener,
     Duplicate(Descriptor),
     Probe,
     Bid,
     Sockets,
-    Child,
+    /// It is meant for this node.
+    Child(Box<Identity>),
     Rival,
     RivalsTerm(Descriptor),
-    RivalsOutputs { socket: Descriptor, term: u64 },
+    Handover {
+        socket: Descriptor,
+        is_last: bool,
+    },
 }
 
 impl Succession {
     pub fn new(has_won: bool) -> Self {
         let (pending, duplicates, sockets) = Default::default();
-        Self { since: SystemTime::now(), pending, has_won, duplicates, probed: 0, sockets }
+        Self { pending, has_won, duplicates, probed: 0, sockets }
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
-        self.pending.is_some_and(|it| it.0 == call)
+        self.pending.as_ref().is_some_and(|it| it.0 == call)
     }
 }
 
 impl Keeper {
     pub(super) fn seek_peer(&mut self, cx: &mut Context) {
-        let head_start = self.loss().map(|it| HEAD_START + PER_WORSE_LOSS * it as u32);
         let Role::Alone(succession @ Succession { pending: None, .. }) = &mut self.role else {
             return;
         };
-        let Succession { since, pending, has_won, duplicates, probed, sockets } = succession;
+        let Succession { pending, has_won, duplicates, probed, sockets } = succession;
         let (id, roster) = (self.record.description.id, self.site.roster.get());
         let open = self.sources.iter().filter_map(|it| it.descriptor);
         let listeners =
@@ -78,7 +77,6 @@ impl Keeper {
         for (_, ended) in duplicates.extract_if(.., |it| !originals.contains(&it.0)) {
             cx.call(Request::Close(ended));
         }
-        let yields = head_start.is_some_and(|due| since.elapsed().is_ok_and(|it| it < due));
         let untried = self.sources.iter().skip(*probed);
         *probed += untried.take_while(|it| it.descriptor.is_none()).count();
         let untried = self.sources.get(*probed).and_then(|it| it.descriptor).filter(|_| !*has_won);
@@ -89,10 +87,9 @@ impl Keeper {
             (Some(&next), _) => (cx.call(Request::Duplicate(next)), Purpose::Duplicate(next)),
             // At offset 0 it frees nothing.
             _ if let Some(from) = untried => {
-                let probe = Request::ReadAt { from, offset: 0, max: 1 };
+                let probe = Request::ReadAt { from, offset: 0, max: 1, is_patient: true };
                 (cx.call_within(probe, Some(Duration::ZERO)), Purpose::Probe)
             }
-            _ if !*has_won && yields => look_for_rival(cx, name),
             _ if !*has_won => {
                 (cx.call(listen(format!("{name}/after-{}", self.term))), Purpose::Bid)
             }
@@ -107,13 +104,23 @@ impl Keeper {
                     term: self.term,
                     reception: Some(Reception::new(next())),
                     terms: self.terms.iter().map(|_| next()).collect(),
-                    role: Role::paired(next()),
+                    role: Role::paired(Whereabouts::own(cx), next()),
+                    replaced: self.replaced.clone(),
+                    is_removed: self.is_removed,
                     ..Self::new(self.record.clone(), sources)
                 };
                 let give = duplicates.iter().map(|it| it.1).chain([theirs]).collect();
-                let place = roster.and_then(|it| further_from(&it, cx.node(), cx.node()));
+                let roster = roster.unwrap_or_default();
+                let place = further_from(
+                    &roster,
+                    cx.node(),
+                    cx.node(),
+                    &self.record.description.callers_nodes,
+                );
+                let node =
+                    roster.iter().find(|it| Some(it.id) == place).unwrap_or(cx.node()).clone();
                 let launch = Launch::offered(KIND, format!("job {id}"), copy.encode());
-                (cx.spawn(give, launch, place), Purpose::Child)
+                (cx.spawn(give, launch, place), Purpose::Child(node.into()))
             }
         });
     }
@@ -123,7 +130,6 @@ impl Keeper {
         cx: &mut Context,
         result: Result<Reply, CallError>,
     ) -> Result<(), Refused> {
-        let loss = self.loss();
         let Role::Alone(succession) = &mut self.role else { return Ok(()) };
         let Succession { pending, has_won, duplicates, probed, sockets, .. } = succession;
         let name = full_name(cx, self.record.description.id);
@@ -154,10 +160,6 @@ impl Keeper {
             (Purpose::Bid, Ok(Reply::Opened(it))) => {
                 (self.term, *has_won) = (self.term.saturating_add(1), true);
                 self.terms.push(it.descriptor);
-                // To read on would free reports that its old peer, which may have every stream, still needs.
-                if self.sources.iter().any(|it| it.position.is_lost) {
-                    self.sources[OUTPUTS..].iter_mut().for_each(|it| it.end(cx, true));
-                }
                 let old = self.terms.drain(..self.terms.len().saturating_sub(TERMS_HELD));
                 old.for_each(|it| _ = cx.call(Request::Close(it)));
             }
@@ -165,35 +167,27 @@ impl Keeper {
             (Purpose::Sockets, Ok(Reply::Pair(ours, theirs))) => {
                 *sockets = Some((ours.descriptor, theirs.descriptor))
             }
-            (Purpose::Child, Ok(_)) => self.role = Role::paired(sockets.ok_or(Refused)?.0),
+            (Purpose::Child(node), Ok(Reply::Spawned(process))) => {
+                self.role =
+                    Role::paired(Whereabouts { process, node: *node }, sockets.ok_or(Refused)?.0);
+            }
             (Purpose::Rival, Ok(Reply::Opened(it))) => {
                 *pending = Some((listen_to(cx, it.descriptor), Purpose::RivalsTerm(it.descriptor)));
             }
             (Purpose::RivalsTerm(socket), result) => {
-                let rival = message::<Greeting>(result).filter(|it| it.term > self.term);
-                let has_tried_all = *probed >= self.sources.len();
                 *probed = 0;
-                if let Some(Greeting { term, .. }) =
-                    rival.filter(|it| has_tried_all && loss < it.loss)
-                {
-                    let mut channel = Channel::new(socket);
-                    channel.send(&Query::GiveWay);
-                    channel.flush(cx);
-                    *pending =
-                        Some((listen_to(cx, socket), Purpose::RivalsOutputs { socket, term }));
-                    return Ok(());
-                }
-                cx.call(Request::Close(socket));
-                rival.ok_or(Refused)?;
-                self.exit(cx);
+                let rival = message::<Greeting>(result);
+                let Some(rival) = rival.filter(|it| it.term > self.term || it.is_removed) else {
+                    cx.call(Request::Close(socket));
+                    return Err(Refused);
+                };
+                self.give_way(cx, socket, &rival);
             }
-            (Purpose::RivalsOutputs { socket, term }, result) => {
+            (Purpose::Handover { is_last: true, .. }, _) => self.exit(cx),
+            // The next greeting shows whether both have heard.
+            (Purpose::Handover { socket, .. }, _) => {
                 cx.call(Request::Close(socket));
-                let outputs: [Chunk; OUTPUTS] = message(result).ok_or(Refused)?;
-                for (index, chunk) in outputs.into_iter().enumerate() {
-                    self.sources[index].skip_to(cx, self.record.spools[index].catch_up(chunk));
-                }
-                self.term = term;
+                return Err(Refused);
             }
             _ => {
                 *probed = 0;
@@ -201,6 +195,20 @@ impl Keeper {
             }
         }
         Ok(())
+    }
+
+    fn give_way(&mut self, cx: &mut Context, socket: Descriptor, rival: &Greeting) {
+        let (handover, pass) = self.handover(cx, &rival.wants);
+        match &mut self.role {
+            Role::Alone(succession) if rival.awaited.contains(&cx.process()) => {
+                let call =
+                    cx.call_within(write(socket, &Query::HandOver(handover), pass), ANSWER_WITHIN);
+                // A tombstone goes as soon as it has heard, and could not be asked again.
+                succession.pending =
+                    Some((call, Purpose::Handover { socket, is_last: rival.is_removed }));
+            }
+            _ => self.exit(cx),
+        }
     }
 }
 
@@ -214,7 +222,7 @@ fn listen_to(cx: &mut Context, rival: Descriptor) -> CallId {
 
 fn message<T: DeserializeOwned>(result: Result<Reply, CallError>) -> Option<T> {
     let Ok(Reply::Data { chunks, .. }) = result else { return None };
-    postcard::from_bytes(&chunks.concat()).ok()
+    driftline_codec::decode(&chunks.concat()).ok()
 }
 
 fn look_for_rival(cx: &mut Context, name: String) -> (CallId, Purpose) {

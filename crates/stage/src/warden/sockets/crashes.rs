@@ -59,14 +59,16 @@ pub(super) struct Crashes {
 }
 
 impl Crashes {
-    pub fn new(cell: &Cell) -> io::Result<Self> {
+    /// It knows of no earlier exit. It goes on with the accounts of an `old` one, since ending those waits for the kernel.
+    pub fn new(cell: &Cell, mut old: Option<Self>) -> io::Result<Self> {
+        old.iter_mut().try_for_each(Self::skip_accounts)?;
         // Without namespaces this would take over the machine's own accounts.
         cell.factory()?;
         let exits = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         Ok(Self {
             processes: BTreeMap::new(),
             last_pid: 0,
-            accounts: keep_accounts().ok().map(|it| (it, 0)),
+            accounts: old.map_or_else(|| keep_accounts().ok().map(|it| (it, 0)), |it| it.accounts),
             exits,
         })
     }

@@ -5,9 +5,9 @@
 //! machine's. This runs in the process that waits outside the stage, since the warden could not come back
 //! from such a network, and since a server outside the stage has no process id that the program can see.
 
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
-use std::{fs, io};
 
 use driftline_node::users::Warrant;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -18,11 +18,11 @@ use rustix::net::{
     AddressFamily, SocketFlags, SocketType, accept_with, bind, connect, listen, socket_with,
 };
 use rustix::process::{getegid, geteuid};
-use rustix::thread::{UnshareFlags, set_thread_res_gid, unshare_unsafe};
+use rustix::thread::set_thread_res_gid;
 use serde::{Deserialize, Serialize};
 
 use super::description::{Description, Name};
-use super::netlink::Routing;
+use super::networks::Networks;
 use super::private_root::{PrivateRoot, unix_socket};
 use crate::leash::Leash;
 use crate::parcel;
@@ -30,19 +30,8 @@ use crate::socket_calls::set_number;
 use crate::warden::maker::Account;
 
 const FLAGS: SocketFlags = SocketFlags::NONBLOCK.union(SocketFlags::CLOEXEC);
-/// With larger packets, a program that has chosen a small buffer would wait for timers.
-const PACKET_BYTES: u32 = 4096;
 /// For what takes the kernel microseconds, unless it has to repeat a packet.
 const PATIENCE: Timespec = Timespec { tv_sec: 2, tv_nsec: 0 };
-const SETTINGS: [(&str, &str); 5] = [
-    // No packet is ever late, so no port need rest.
-    ("ipv4/tcp_max_tw_buckets", "0"),
-    ("ipv4/tcp_slow_start_after_idle", "0"),
-    ("ipv4/tcp_no_metrics_save", "1"),
-    // What is in these buffers is copied at each move.
-    ("ipv4/tcp_rmem", "4096 262144 262144"),
-    ("ipv4/tcp_wmem", "4096 131072 131072"),
-];
 
 /// The warden's way to that process.
 pub(in crate::warden) struct Factory(pub Leash);
@@ -56,6 +45,8 @@ pub(super) enum Order {
     /// New TCP sockets, all in one network. They are reset when they are closed. Only `StandIns` with
     /// paths may follow.
     Blanks { is_v6: bool, count: usize },
+    /// Makes so many networks for the orders that follow.
+    Networks(usize),
 }
 
 impl Factory {
@@ -76,14 +67,16 @@ impl Factory {
         mut await_order: impl FnMut() -> io::Result<()>,
     ) -> io::Result<()> {
         let (mut has_joined, mut has_network) = (false, false);
+        let mut networks = Networks::default();
         loop {
             await_order()?;
             let ((warrant, order), files) = warden.await_message::<(Warrant, Order)>()?;
             // The sockets' buffers then count as the program's memory.
             let made = once(&mut has_joined, || warrant.join_cgroup()).and_then(|()| match order {
-                Order::StandIns(wanted) => stand_ins(&wanted),
+                Order::StandIns(wanted) => stand_ins(&wanted, &mut networks),
+                Order::Networks(count) => networks.make_ahead(count).map(|()| Vec::new()),
                 Order::Dial { name, credentials } => dial_within(files, &name, credentials),
-                Order::Blanks { is_v6, count } => once(&mut has_network, enter_new_network)
+                Order::Blanks { is_v6, count } => once(&mut has_network, || networks.enter_new())
                     .and_then(|()| (0..count).map(|_| blank(is_v6)).collect()),
             });
             let parcel = made.and_then(|sockets| parcel::pack(&sockets));
@@ -105,10 +98,10 @@ fn blank(is_v6: bool) -> io::Result<OwnedFd> {
     Ok(socket)
 }
 
-fn stand_ins(wanted: &[Description]) -> io::Result<Vec<OwnedFd>> {
+fn stand_ins(wanted: &[Description], networks: &mut Networks) -> io::Result<Vec<OwnedFd>> {
     let mut names = wanted.iter().flat_map(|it| [&it.local, &it.peer]);
     if names.any(|it| matches!(it, Name::Ip(_) | Name::Abstract(_))) {
-        enter_new_network()?;
+        networks.enter_new()?;
     }
     let mut sockets = Vec::new();
     for like in wanted {
@@ -124,7 +117,7 @@ fn stand_ins(wanted: &[Description]) -> io::Result<Vec<OwnedFd>> {
                     io::ErrorKind::AddrInUse | io::ErrorKind::AddrNotAvailable
                 ) =>
             {
-                enter_new_network().and_then(|()| pair())?
+                networks.enter_new().and_then(|()| pair())?
             }
             made => made?,
         });
@@ -138,22 +131,6 @@ fn dial_within(files: Vec<OwnedFd>, name: &Name, caller: [u32; 3]) -> io::Result
         Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
         _ => Ok(Vec::new()),
     }
-}
-
-fn enter_new_network() -> io::Result<()> {
-    let set = |name, value| fs::write(format!("/proc/sys/net/{name}"), value);
-    let enter = || {
-        // SAFETY: this flag leaves the table of descriptors alone.
-        unsafe { unshare_unsafe(UnshareFlags::NEWNET) }?;
-        SETTINGS.into_iter().try_for_each(|(name, value)| set(name, value))?;
-        let routing = Routing::open()?;
-        routing.bring_up_loopback(PACKET_BYTES)?;
-        if set("ipv6/ip_nonlocal_bind", "1").is_ok() {
-            routing.own_all(libc::AF_INET6).ok();
-        }
-        routing.own_all(libc::AF_INET)
-    };
-    enter().map_err(|it| io::Error::other(format!("cannot make a network namespace: {it}")))
 }
 
 fn tcp_pair(like: &Description) -> io::Result<[OwnedFd; 2]> {

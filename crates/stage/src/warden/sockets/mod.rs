@@ -12,6 +12,7 @@ mod factory;
 mod far_unix;
 mod inside;
 mod netlink;
+mod networks;
 mod options;
 mod passed;
 mod port;
@@ -44,6 +45,7 @@ use self::port::{Port, SavedPort};
 use self::queue::Queue;
 pub(super) use self::survey::Listing;
 use self::survey::{Ends, Found, Survey};
+use super::holdings::duplicate;
 use super::{Warden, cell, filter};
 use crate::leash::{FromWarden, RelayId, SocketNews, SocketOrder, Unanchored};
 use crate::socket_calls::{readiness, state, tcp_info};
@@ -126,6 +128,12 @@ impl SavedSockets {
     }
 }
 
+/// The program may be running, and the answer so be out of date.
+pub(super) fn has_tcp(listing: &Listing) -> bool {
+    let mut sockets = listing.values().flat_map(|&(pid, number)| duplicate(pid, number));
+    sockets.any(|it| matches!(Name::of(&it), Name::Ip(_)))
+}
+
 /// By the inodes of Unix sockets.
 pub(super) fn peer_of(socket: u64) -> io::Result<Option<u64>> {
     netlink::Diagnostics::open()?.peer(socket)
@@ -145,6 +153,17 @@ impl Connection {
         }
         Self::new(relay, near, [Queue::between(far, near)?, Queue::between(near, far)?])
     }
+}
+
+/// A survey whose outward connections have been matched with the node's ends.
+struct Sorted {
+    found: Survey,
+    relayed: Vec<(Found, RelayId, OwnedFd)>,
+    /// Those that the program has made on this node.
+    own: Vec<Found>,
+    /// The node's other ends.
+    far_ends: BTreeMap<RelayId, OwnedFd>,
+    by_ends: BTreeMap<Ends, RelayId>,
 }
 
 impl Sockets {
@@ -169,7 +188,7 @@ impl Sockets {
     pub fn on_filter(&mut self, is_installed: bool, cell: &cell::Cell) -> io::Result<()> {
         if self.port.is_some() || !self.declared.is_empty() {
             is_installed.then_some(()).ok_or(Errno::MFILE)?;
-            self.crashes = Some(Crashes::new(cell)?);
+            self.crashes = Some(Crashes::new(cell, None)?);
         } else if !is_installed {
             self.contacts = Contacts::new(false);
         }
@@ -208,40 +227,23 @@ impl Warden {
         &mut self,
         attempt: u64,
         listing: &Listing,
-        loan: Loan,
+        mut loan: Loan,
     ) -> io::Result<SavedSockets> {
         let mut saved = SavedSockets { has_sandbox: self.has_sandbox()?, ..Default::default() };
         if listing.is_empty() && loan.parcel.is_none() && self.sockets.unix.is_empty() {
             return Ok(saved);
         }
-        self.reset_lost_unix()?;
-        let scratch = self.scratch.as_ref().ok_or(Errno::INVAL)?.path();
-        let found = Survey::of(listing, &self.sockets, scratch)?;
-        let ends = loan.parcel.map_or(Ok(Vec::new()), parcel::unpack)?;
-        let mut far_ends: BTreeMap<_, _> = loan.relays.into_iter().zip(ends).collect();
-        let by_ends: BTreeMap<_, _> =
-            far_ends.iter().filter_map(|(&id, far)| Some((Ends::of_peer(far)?, id))).collect();
-        let mut by_inode = BTreeMap::new();
-        // The node may not have had them all when it made the loan.
-        for (&id, far) in &self.sockets.unix {
-            far_ends.insert(id, far.end.try_clone()?);
-            by_inode.extend(far.near().map(|inode| (inode, id)));
+        let anchored = std::mem::take(&mut loan.anchored);
+        let Sorted { found, relayed, own, mut far_ends, by_ends } =
+            self.sort_sockets(listing, loan)?;
+        for (it, id, far) in relayed {
+            saved.connections.push((it.name, Connection::between(id, &it.socket, &far)?));
         }
-        let mut own = Vec::new();
-        for it in found.outward {
-            let relay = Ends::of(&it.socket).and_then(|ends| by_ends.get(&ends));
-            match relay.or(by_inode.get(&it.inode)).and_then(|id| far_ends.remove_entry(id)) {
-                Some((id, far)) => {
-                    saved.connections.push((it.name, Connection::between(id, &it.socket, &far)?));
-                }
-                None => own.push(it),
-            }
-        }
-        if !own.iter().map(|it| it.inode).eq(loan.anchored.iter().map(|it| it.0)) {
+        if !own.iter().map(|it| it.inode).eq(anchored.iter().map(|it| it.0)) {
             return Err(self.offer(attempt, &own).err().unwrap_or(io::Error::other(POSTPONED)));
         }
         let mut copied = Vec::new();
-        for (it, (_, relay)) in own.into_iter().zip(loan.anchored) {
+        for (it, (_, relay)) in own.into_iter().zip(anchored) {
             let connection = Connection::new(relay, &it.socket, Queue::around(&it.socket)?)?;
             copied.push(connection.unread.bytes.len());
             saved.connections.push((it.name, connection));
@@ -258,6 +260,55 @@ impl Warden {
         let closed = far_ends.into_keys().collect();
         self.tell(&FromWarden::Sockets(SocketNews::Saved { attempt, closed, copied }))?;
         Ok(saved)
+    }
+
+    /// Asks for an anchor ahead of the freeze, and says whether any is needed. The program must be held, and
+    /// must then stay so.
+    pub(super) fn offer_early(
+        &mut self,
+        attempt: u64,
+        listing: &Listing,
+        loan: Loan,
+    ) -> io::Result<bool> {
+        let own = self.sort_sockets(listing, loan)?.own;
+        if own.is_empty() { Ok(false) } else { self.offer(attempt, &own).map(|()| true) }
+    }
+
+    fn sort_sockets(&mut self, listing: &Listing, loan: Loan) -> io::Result<Sorted> {
+        self.reset_lost_unix()?;
+        let scratch = self.scratch.as_ref().ok_or(Errno::INVAL)?.path();
+        let mut found = Survey::of(listing, &self.sockets, scratch)?;
+        let ends = loan.parcel.map_or(Ok(Vec::new()), parcel::unpack)?;
+        let mut far_ends: BTreeMap<_, _> = loan.relays.into_iter().zip(ends).collect();
+        let by_ends: BTreeMap<_, _> =
+            far_ends.iter().filter_map(|(&id, far)| Some((Ends::of_peer(far)?, id))).collect();
+        let mut by_inode = BTreeMap::new();
+        // The node may not have had them all when it made the loan.
+        for (&id, far) in &self.sockets.unix {
+            far_ends.insert(id, far.end.try_clone()?);
+            by_inode.extend(far.near().map(|inode| (inode, id)));
+        }
+        let (mut relayed, mut own) = (Vec::new(), Vec::new());
+        for it in found.outward.drain(..) {
+            let relay = Ends::of(&it.socket).and_then(|ends| by_ends.get(&ends));
+            match relay.or(by_inode.get(&it.inode)).and_then(|id| far_ends.remove_entry(id)) {
+                Some((id, far)) => relayed.push((it, id, far)),
+                None => own.push(it),
+            }
+        }
+        Ok(Sorted { found, relayed, own, far_ends, by_ends })
+    }
+
+    /// Does the slowest parts of `restore_sockets` for a program with TCP sockets, while that still runs elsewhere.
+    pub(super) fn prepare_for_tcp(&mut self) -> io::Result<()> {
+        let count = 1 + usize::from(self.sockets.port.is_some());
+        self.make_sockets(&factory::Order::Networks(count))?;
+        self.watch_crashes_anew()
+    }
+
+    fn watch_crashes_anew(&mut self) -> io::Result<()> {
+        self.sockets.crashes = Some(Crashes::new(&self.cell, self.sockets.crashes.take())?);
+        Ok(())
     }
 
     /// Gives the node its ends, and returns the program's.
@@ -370,7 +421,7 @@ impl Warden {
         if all.is_empty() {
             return Ok(Vec::new());
         }
-        self.sockets.crashes = Some(Crashes::new(&self.cell)?);
+        self.watch_crashes_anew()?;
         let wanted = all.iter().map(|(_, it)| it.description.clone()).collect();
         let mut made = self.make_sockets(&factory::Order::StandIns(wanted))?.into_iter();
         let (mut nears, mut fars) = (Vec::new(), Vec::new());

@@ -69,6 +69,7 @@ fn clocks_that_are_hours_apart_are_corrected_within_the_reported_error() {
             assert_eq!(number(&report, zero), 0.0, "{zero}");
         }
         let figures = "writes/wait_meeting_move/max machines/round_trip/p50 cost/cores \
+            machines/by_load/0/wait_meeting_move/count \
             cost/memory_bytes_peak connections/served moves/completed";
         for key in figures.split_whitespace() {
             assert!(number(&report, &format!("/{key}")) > 0.0, "{key}");

@@ -1,0 +1,107 @@
+//! A sharer whose known copies are dead ends once every node has said that it has no copy, and no sooner.
+
+use driftline_sim::FaultId;
+
+use crate::stragglers::{MACHINES, drains, two_sharers};
+use crate::stranded::{handed_on_in, mute, restart};
+use crate::support::*;
+
+fn assert_lost(mut s: Scenario, sharers: &[End]) {
+    s.run(PROMISED);
+    for &sharer in sharers {
+        assert_eq!(s.read(sharer, 64), Err(CallError::Lost));
+    }
+    s.finish();
+}
+
+#[test]
+fn an_empty_stream_that_lost_a_copy_and_got_no_verdict_ends_once_that_node_is_back() {
+    for arbiter in [Fault::ArbiterDown, Fault::ArbiterForgets] {
+        for (holder_dies, off) in [(false, 2 * SECOND), (false, LONG), (true, LONG)] {
+            let mut s = Scenario::new(8);
+            let pipe = s.shared_pipe();
+            let outage = s.strike(arbiter.clone());
+            s.endure(Fault::PowerLoss(if holder_dies { 0 } else { pipe.standby }), off);
+            if matches!(arbiter, Fault::ArbiterDown) {
+                s.run(LONG);
+                s.heal(outage);
+            }
+            let beside_copy = if holder_dies { pipe.at_standby } else { pipe.at_holder };
+            assert_lost(s, &[pipe.elsewhere, beside_copy]);
+        }
+    }
+}
+
+#[test]
+fn so_does_one_whose_holder_gave_way_to_a_standby_that_died() {
+    let mut s = Scenario::new(MACHINES);
+    let pipe = s.shared_pipe();
+    let cuts = mute(&mut s, 0);
+    s.start_write(pipe.writer, 8);
+    s.run(500 * MS);
+    s.endure(Fault::PowerLoss(pipe.standby), LONG);
+    cuts.into_iter().for_each(|cut| s.heal(cut));
+    assert_lost(s, &[pipe.at_holder, pipe.elsewhere]);
+}
+
+#[test]
+fn so_does_one_whose_copies_have_both_died() {
+    let (mut s, pipe, _) = two_sharers(0);
+    let deaths = [0, s.mirrors()[0]].map(|it| s.strike(Fault::PowerLoss(it)));
+    s.run(LONG);
+    deaths.into_iter().for_each(|death| s.heal(death));
+    assert_lost(s, &[pipe.elsewhere]);
+}
+
+#[test]
+fn a_large_cluster_is_asked_a_few_nodes_at_a_time() {
+    let mut s = Scenario::new(40);
+    let pipe = s.shared_pipe();
+    let deaths = [0, pipe.standby].map(|it| s.strike(Fault::PowerLoss(it)));
+    s.run(LONG);
+    deaths.into_iter().for_each(|death| s.heal(death));
+    s.run(PROMISED);
+    assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::CutOff));
+    assert!(s.delivered(frames("census")) < 30);
+    s.run(PROMISED);
+    assert_lost(s, &[pipe.elsewhere]);
+}
+
+/// The reader's known copies have handed its bytes on and restarted. Their successors are paused, and
+/// have left the roster. Returns the pauses and their machines too.
+fn handed_to_paused_nodes() -> (Scenario, End, [FaultId; 2], [Machine; 2]) {
+    let (mut s, reader, cut, copies) = handed_on_in(Scenario::new(7));
+    restart(&mut s, &copies);
+    let paused = [s.holder().0, s.mirrors()[0]];
+    let pauses = paused.map(|it| s.strike(Fault::Pause(it)));
+    s.run(LONG);
+    s.heal(cut);
+    for _ in 0..4 {
+        assert_eq!(s.read(reader, 64), Err(CallError::CutOff));
+        s.run(LONG);
+    }
+    (s, reader, pauses, paused)
+}
+
+#[test]
+fn nodes_that_have_left_the_roster_may_still_have_the_stream() {
+    let (mut s, reader, pauses, _) = handed_to_paused_nodes();
+    pauses.into_iter().for_each(|pause| s.heal(pause));
+    s.run(LONG);
+    drains(s, reader, "24 bytes, Lost").unwrap();
+}
+
+#[test]
+fn so_they_may_when_every_node_that_knew_them_has_restarted() {
+    let (mut s, reader, pauses, paused) = handed_to_paused_nodes();
+    let source = s.machine_of(reader.process);
+    let others = Vec::from_iter((0..7).filter(|it| *it != source && !paused.contains(it)));
+    restart(&mut s, &others);
+    assert_eq!(s.move_to(reader.process, others[0]), MoveOutcome::Completed);
+    restart(&mut s, &[source]);
+    assert_eq!(s.read(reader, 64), Err(CallError::CutOff));
+    s.run(LONG);
+    pauses.into_iter().for_each(|pause| s.heal(pause));
+    s.run(LONG);
+    drains(s, reader, "24 bytes, Lost").unwrap();
+}
