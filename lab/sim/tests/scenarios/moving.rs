@@ -279,3 +279,23 @@ fn a_move_settles_at_once_though_a_writer_left_as_it_was_sealed() {
     assert_eq!(s.drain(reader), "0 bytes, end");
     s.finish();
 }
+
+/// An open defect, asserted to fail: each move has the write sent again from its start.
+#[test]
+#[should_panic(expected = "the write gets nowhere")]
+fn a_large_write_crosses_a_slow_link_to_a_reader_that_keeps_moving() {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(0, 1);
+    let slow = driftline_sim::Impairment { delay: 0, loss_percent: 0, bytes_per_second: 100_000 };
+    s.strike(Fault::Slow(0, slow));
+    s.start_read(reader, 1 << 20);
+    let (write, due) = (s.start_write(writer, 200_000), s.now() + 60 * SECOND);
+    for target in [2, 3, 1].into_iter().cycle() {
+        s.run(PROMPT);
+        if s.poll(write).is_some() {
+            return;
+        }
+        assert!(s.now() < due, "the write gets nowhere");
+        s.move_to(reader.process, target);
+    }
+}

@@ -166,3 +166,16 @@ fn a_borrower_that_is_cut_off_as_it_returns_a_loan_reads_on_and_leaves_that_for_
     let recovered = s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor));
     assert!(matches!(recovered, Ok(Reply::SetAside { .. })), "{recovered:?}");
 }
+
+/// An open defect, asserted to fail: an open claim is retracted only once the stream is known to wait.
+#[test]
+#[should_panic(expected = "it outlasts its timeout")]
+fn a_read_of_a_silent_holder_ends_at_a_short_timeout() {
+    let mut s = Scenario::new(5);
+    let End { process, descriptor: from } = s.shared_pipe().elsewhere;
+    s.strike(Fault::ArbiterDown);
+    s.strike(Fault::Pause(0));
+    let read = s.start_timed(process, Request::Read { from, max: 64 }, Some(100 * MS));
+    s.run(SECOND);
+    assert!(s.poll(read).is_some(), "it outlasts its timeout");
+}

@@ -39,6 +39,17 @@ fn a_standby_that_takes_over_sends_its_queue_only_to_a_reader() {
 /// The writers offer three times what the slow link could copy in time.
 #[test]
 fn a_full_backlog_outlives_a_second_death_five_seconds_after_the_first() {
+    outlive_two_deaths(SLOW);
+}
+
+/// An open defect, asserted to fail: nothing fits the budget to the link's real speed.
+#[test]
+#[should_panic(expected = "some have one copy")]
+fn so_it_does_on_a_link_of_half_the_speed() {
+    outlive_two_deaths(Impairment { bytes_per_second: SLOW.bytes_per_second / 2, ..SLOW });
+}
+
+fn outlive_two_deaths(link: Impairment) {
     let mut s = scaled();
     (0..120).for_each(|number| _ = fifo(&mut s, 0, number, Direction::Read));
     s.run(SECOND);
@@ -55,13 +66,13 @@ fn a_full_backlog_outlives_a_second_death_five_seconds_after_the_first() {
         "only {} were saved",
         saved.len()
     );
-    s.strike(Fault::Slow(standby, SLOW));
+    s.strike(Fault::Slow(standby, link));
     s.strike(Fault::PowerLoss(0));
     let due = s.now() + PROMISED;
     s.stop_on(Mark::StandbyWon);
     assert!(s.node(standby).single_copies() > 0);
     s.run(due - s.now());
-    assert_eq!(s.node(standby).single_copies(), 0);
+    assert_eq!(s.node(standby).single_copies(), 0, "some have one copy");
     s.strike(Fault::PowerLoss(standby));
     s.run(LONG);
     saved.iter().for_each(|&&(_, reader)| assert_eq!(s.read(reader, 1 << 20), Ok(WRITE)));
@@ -457,4 +468,15 @@ fn empty_streams_outlive_a_second_death_five_seconds_after_the_first() {
         assert_eq!(s.read(reader, 64), Ok(24));
     }
     s.finish();
+}
+
+/// An open defect, asserted to fail: all of a process's streams are exposed at once in its move.
+#[test]
+#[should_panic(expected = "TooMuchShared")]
+fn the_only_reader_of_more_fifos_than_there_are_places_moves() {
+    let mut s = cramped(few_places());
+    let process = s.spawn(0);
+    (0..2 * PLACES).for_each(|it| _ = try_fifo(&mut s, process, it, Direction::Read).unwrap());
+    s.run(SECOND);
+    assert_eq!(s.move_to(process, 1), MoveOutcome::Completed);
 }

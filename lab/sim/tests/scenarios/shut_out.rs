@@ -114,3 +114,12 @@ fn nor_does_a_merge_that_has_another_call_or_reads_on_slowly() {
         assert_eq!(insist(&mut s, writer, 2 * SECOND), None);
     }
 }
+
+/// An open defect, asserted to fail: threads that sleep make no call, so their process looks like a merge.
+#[test]
+#[should_panic(expected = "QuotaDeadlock")]
+fn nor_does_a_reader_whose_other_threads_pause() {
+    let (mut s, (writer, _, readers)) = merge(0, 1);
+    assert_eq!(insist(&mut s, writer, 2 * PROMISED), None);
+    readers.into_iter().for_each(|it| assert_eq!(s.read(it, LARGE as u32), Ok(LARGE - 8)));
+}
