@@ -62,3 +62,6 @@ The narrower rules fail no seed that passed before, in 110,000 plain runs and 9,
 **No known issue excuses a loss.** The audit passed the last saved bytes of a reader that had just moved, as a known issue. That matcher is gone, and the round that was its sound example is now
 a broken one: `test_the_last_bytes_are_lost_to_a_fault_that_struck_just_after_a_move`. A `recover` that fails is excused only by the crash of a node that had one of the last copies,
 and no longer by that of a writer's or a sharer's: `a_recovery_fails_after_the_crash_of_a_node_that_had_no_copy`.
+
+**`Skipped` and a lost writer were one word** in a history, so a sharer's death excused calling a living writer lost, and the other way round. The core's calls are now recorded with the exact error, and each needs its own cause:
+`an_end_blames_a_writer_for_a_sharers_death_or_a_sharer_for_a_writers`. Older histories, and those of real client programs, keep the common word.

@@ -22,5 +22,6 @@ That breaks the promise that a live, stalled reader causes no error. The cost ha
 
 **Still open.** A deadlock stays silent if it runs through a kernel pipe, a lock, a process with several calls, or the processes of a second node. Its two expected failures remain, in `quotas::` and `recopying::`.
 The other way round, a program whose one waiting thread is kept out by the bytes of its own sleeping threads looks like a merge. So does a merge whose idle sharers would have read on later.
+`shut_out::nor_does_a_reader_whose_other_threads_pause` is expected to fail.
 
 **Tests.** `shut_out::`.

@@ -67,7 +67,7 @@ fn a_dead_writers_reader_gets_every_saved_byte_then_the_loss_then_the_end() {
     assert!(read_by_then < saved, "the kill must find saved bytes unread");
     // The write in flight may have been delivered too.
     assert!(read == saved || read == saved + 4096, "{saved} were saved, and {read} read");
-    assert_eq!(endings, [Err(Failure::WriterLost), Ok(Reply::End)]);
+    assert_eq!(endings, [Err(Failure::LostWriter), Ok(Reply::End)]);
 }
 
 /// A run in which the faults never came, or broke nothing, would prove nothing.
