@@ -264,3 +264,24 @@ fn a_stage_moves_with_an_orphan_in_a_session_of_its_own() {
     rig.ok(&rig.move_command("setsid"));
     job.finish();
 }
+
+/// Expected to fail: `run` gives the output up, and the program gets `SIGPIPE`.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn a_program_gets_the_error_of_a_full_disk() {
+    assert_as_with_bash(&Rig::new(), &STRICT, &["$R 'echo one >&2; echo $?' 2>/dev/full; echo $?"]);
+}
+
+#[test]
+fn its_write_there_does_not_succeed() {
+    let script = "touch kept; $R '/bin/echo one && rm kept' >/dev/full || ls kept";
+    assert_as_with_bash(&Rig::new(), &STRICT, &[script]);
+}
+
+/// Expected to fail: the preloaded library needs room too.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn a_program_loads_under_the_least_address_space_that_bash_needs() {
+    let least = "for it in {1000..9000..16}; do (ulimit -v $it; exec /bin/echo ok) 2>&1 | xargs | grep -qx ok && break; done; echo $it";
+    assert_as_with_bash(&Rig::new(), &STRICT, &[&format!("$R '{least}'")]);
+}
