@@ -12,6 +12,6 @@ To keep departures at the arbiter would serve all commands, but it forgets with 
 
 **What is left.** The restarted node has no way to such a node. So one that is only adrift is `down` there, `events` says that it has left, and `ps` and `jobs` leave it out with no warning.
 
-**Test.** `operators::a_restarted_node_shows_those_that_left_before_it_started`. The change to `events` was checked only by the finder's script.
+**Tests.** In `operators::`: `a_restarted_node_shows_those_that_left_before_it_started`, `nor_has_it_when_the_tunnel_to_it_ends`, and `known_issue_its_listings_say_that_they_lack_those`, which is expected to fail.
 
 **Cost.** One more round trip to each node in those commands.

@@ -17,10 +17,12 @@ crate::tests! {
     sigterm_waits_for_a_reader_that_cannot_leave,
     sigterm_waits_for_a_stage_whose_input_is_in_its_pipe,
     a_restarted_node_shows_those_that_left_before_it_started,
+    known_issue_its_listings_say_that_they_lack_those,
     a_daemon_that_stops_with_saved_bytes_fails_and_says_so,
     a_name_that_two_daemons_have_is_a_problem_and_is_not_drained,
     commands_reach_a_node_round_a_cut,
     a_node_that_lacks_only_the_arbiter_has_not_left,
+    nor_has_it_when_the_tunnel_to_it_ends,
     a_drain_leaves_no_job_on_one_node,
     no_node_starts_where_its_reserved_ids_are_somebodys,
 }
@@ -85,7 +87,7 @@ fn sigterm_waits_for_a_stage_whose_input_is_in_its_pipe() {
     assert_eq!(ok(&rig, &format!("attach {id}")), "up\n3893\n");
 }
 
-fn a_restarted_node_shows_those_that_left_before_it_started() {
+fn restart_n0_after_n2_has_left() -> Rig {
     let rig = Rig::start();
     rig.0.kill(2);
     let has_left =
@@ -93,6 +95,11 @@ fn a_restarted_node_shows_those_that_left_before_it_started() {
     eventually("its lease ends", || has_left().then_some(()));
     rig.0.kill(0);
     rig.0.restart(0).unwrap();
+    rig
+}
+
+fn a_restarted_node_shows_those_that_left_before_it_started() {
+    let rig = restart_n0_after_n2_has_left();
     let machine = rig.machine_with_only(0);
     for (command, words) in [
         ("status", "down: n2"),
@@ -104,6 +111,15 @@ fn a_restarted_node_shows_those_that_left_before_it_started() {
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(said.contains(words), "{said}");
     }
+}
+
+fn known_issue_its_listings_say_that_they_lack_those() {
+    crate::rig::should_panic("it gave no warning", || {
+        let rig = restart_n0_after_n2_has_left();
+        let machine = rig.machine_with_only(0);
+        let ps = driftline(&rig, "ps").env("DRIFTLINE_DIR", machine.path()).output().unwrap();
+        assert!(String::from_utf8_lossy(&ps.stderr).contains("n2"), "it gave no warning");
+    });
 }
 
 fn a_daemon_that_stops_with_saved_bytes_fails_and_says_so() {
@@ -164,6 +180,25 @@ fn a_node_that_lacks_only_the_arbiter_has_not_left() {
     rig.0.kill(3);
     expect("lost_touch");
     expect("left");
+}
+
+fn nor_has_it_when_the_tunnel_to_it_ends() {
+    let rig = start(5, ArbiterKind::Etcd);
+    let machine = rig.machine_with_only(4);
+    let events = format!("--dir {} events n3 --json", machine.path().display());
+    let mut feed = rig.run(0, &mut driftline(&rig, &events));
+    let mut expect = expecting(&mut feed);
+    expect("watching");
+    let cuts = [0, 1, 2].map(|other| Cut::Between { victim: 3, other, one_way: false });
+    cuts.iter().for_each(|it| rig.0.cut(it, Traffic::All).unwrap());
+    expect("adrift");
+    // A tunnel ends with the certificate under which it was made.
+    for flags in ["", "--revoke-old"] {
+        ok(&rig, &format!("certs --out {}/pki {flags} n4", rig.0.dir().display()));
+    }
+    rig.0.reload().unwrap();
+    expect("lost_touch");
+    expect("watching");
 }
 
 fn a_drain_leaves_no_job_on_one_node() {

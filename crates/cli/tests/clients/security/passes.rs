@@ -11,6 +11,7 @@ crate::tests! {
     a_pass_carries_a_users_rights_and_no_more,
     a_pass_and_its_connections_end_with_its_issuers_certificate,
     known_issue_idle_connections_from_its_machine_keep_no_pass_out,
+    known_issue_a_command_whose_node_has_stopped_calls_no_revoked_node,
 }
 
 fn pass_from_n0(rig: &Rig, user: User) -> std::io::Result<Dialler> {
@@ -73,5 +74,22 @@ fn known_issue_idle_connections_from_its_machine_keep_no_pass_out() {
             idle.push(socket);
             assert!(pass.control(&n1).is_ok(), "it is kept out");
         }
+    });
+}
+
+/// Only its own node tells a command of revocations.
+fn known_issue_a_command_whose_node_has_stopped_calls_no_revoked_node() {
+    crate::rig::should_panic("it has called one", || {
+        let rig = Rig::with(USERS);
+        let (n1, pass) = (n1(&rig), pass_from_n0(&rig, ANN).unwrap());
+        rig.0.kill(0);
+        let pki = ClusterDir::new(rig.0.dir()).pki();
+        ROOT.runs(&rig, &["certs", "--out", pki.to_str().unwrap(), "--revoke", "n1"]).unwrap();
+        rig.0.reload_arbiter().unwrap();
+        eventually("its expulsion", || {
+            let Response::Roster(nodes) = rig.ask(2, Request::Roster) else { panic!() };
+            nodes.iter().all(|it| it.id != n1.id).then_some(())
+        });
+        assert!(pass.client_socket(&n1).is_err(), "it has called one");
     });
 }
