@@ -29,6 +29,7 @@ crate::tests! {
     two_pairs_of_keepers_become_one_that_knows_what_was_read,
     a_pair_that_gives_way_hands_over_the_output_that_only_it_has,
     known_issue_a_revived_keeper_does_not_repeat_what_its_successors_have_given,
+    known_issue_a_job_is_read_after_a_keepers_death_while_the_arbiter_is_down,
 }
 
 /// Longer than it takes to give a node up.
@@ -259,6 +260,17 @@ fn a_job_waits_while_a_keeper_is_cut_off_and_the_arbiter_is_down() {
     let (rig, id, [victim, _]) = start_apart_from_the_arbiter();
     cut_off_while_the_arbiter_is_down(&rig, victim);
     stop_counting(&rig, &id).unwrap();
+}
+
+/// A lone keeper answers nobody, and needs the arbiter to get a peer.
+fn known_issue_a_job_is_read_after_a_keepers_death_while_the_arbiter_is_down() {
+    crate::rig::should_panic("it is out of reach", || {
+        let (rig, _, [_, victim]) = start_apart_from_the_arbiter();
+        rig.0.kill_arbiter();
+        rig.0.kill(victim);
+        sleep(LONG);
+        assert!(!ok(&rig, "jobs").contains("unreachable"), "it is out of reach");
+    });
 }
 
 fn saved_output_outlives_a_cut_of_its_holder_while_the_arbiter_is_down() {
