@@ -20,3 +20,7 @@ No stage that goes to another machine waits.
 
 At first the freeze that `run --verbose` reports ended with the commit, and left that wait out. The stage now reports its arrival once its warden has done waiting.
 Test: `ways::rounds::the_wait_for_the_old_copy_is_reported_as_part_of_the_freeze`. `move` reports no freeze, only the time until the commit.
+
+That showed a small shell with one open file frozen for 80 to 195 ms, and `cargo` moved too seldom for `scripts/real-programs`. Samples of the kernel's stacks found the old warden closing the machine's last event on the witness's tracepoint,
+which waits for a grace period. The process outside the stage now keeps that event until the old copy has ended (`ways::rounds::the_closing_of_the_witness_is_no_part_of_that_wait`). The shell was then frozen for 17 to 38 ms, in a debug build.
+To wait only for the program's own processes would not do, as traced threads outlast their death until the warden has gone.

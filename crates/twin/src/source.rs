@@ -94,6 +94,11 @@ impl Source {
         }
     }
 
+    /// Whoever closes this last may wait for every processor, which takes about 0.1 s.
+    pub fn slow_to_close(&self) -> Option<&std::fs::File> {
+        self.witness.as_ref().map(|it| &it.first)
+    }
+
     /// Copies in rounds, until little is left or no more is gained. The program runs before and after.
     pub fn copy_ahead(&mut self, original: &mut impl Original) -> io::Result<()> {
         if self.state.is_none() {

@@ -55,7 +55,7 @@ pub(crate) struct Witness {
     filter: CString,
     events: BTreeMap<Thread, Event>,
     /// Opening the machine's first event waits for every processor, which must not happen in a stop.
-    _first: File,
+    pub first: File,
 }
 
 /// What the threads of a process may have done between two stops.
@@ -85,7 +85,7 @@ impl Witness {
         let tracepoint = io::read_to_string(id)?.trim().parse().map_err(io::Error::other)?;
         let tests = HARMLESS.iter().map(|it| format!("id != {it}"));
         let filter = CString::new(Vec::from_iter(tests).join(" && "))?;
-        Ok(Self { tracepoint, filter, events: BTreeMap::new(), _first: open_event(tracepoint, 0)? })
+        Ok(Self { tracepoint, filter, events: BTreeMap::new(), first: open_event(tracepoint, 0)? })
     }
 
     /// The thread must be held, so each call that was recorded has also ended.

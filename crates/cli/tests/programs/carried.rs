@@ -193,6 +193,30 @@ was = libc.syscall(225, 0); assert was > 0; pause(); assert libc.syscall(225, 0)
     moves(&open_to_all(), code);
 }
 
+/// Expected to fail: the periods are counted by taking the signal, and that could take the other timer's.
+#[test]
+#[should_panic(expected = "missed periods cannot be counted")]
+fn a_program_moves_while_a_signal_that_two_timers_share_waits() {
+    let code = "
+import signal
+signal.pthread_sigmask(0, [40])
+for _ in 0, 1: libc.syscall(222, 1, struct.pack('qii48x', 0, 40, 0), bytes(bytearray(8)))
+libc.syscall(223, 0, 0, struct.pack('4q', 1000, 0, 0, 1), None)
+while not signal.sigpending(): pass
+pause()";
+    moves(&open_to_all(), code);
+}
+
+/// Expected to fail: CRIU saves a pipe's bytes only through its reading end.
+#[test]
+#[should_panic(expected = "a pipe without a reader")]
+fn a_pipe_without_a_reader_moves_by_criu() {
+    moves(
+        &Rig::by_criu(),
+        "reader, writer = os.pipe(); os.write(writer, b'x'); os.close(reader); pause()",
+    );
+}
+
 /// Expected to fail: the kernel lets such a node map no id but its own into the stage's user namespace.
 #[test]
 #[should_panic(expected = "the owner is hidden")]

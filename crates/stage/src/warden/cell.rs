@@ -91,8 +91,9 @@ impl Cell {
                     },
                     warden => {
                         drop(wardens);
-                        let mut layer = None;
-                        Factory::serve(&ours, || {
+                        // What is kept is closed only once the init has ended.
+                        let (mut layer, mut kept) = (None, Vec::new());
+                        Factory::serve(&ours, &mut kept, || {
                             LowerLayer::serve_until(&mut layer, &layers, &ours)
                         })
                         .ok();

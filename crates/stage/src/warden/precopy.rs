@@ -92,12 +92,26 @@ impl Warden {
             self.release()?;
         }
         self.precopy = Some(precopy);
+        self.prepare_quick_end();
         self.tell(&FromWarden::CopiedAhead { attempt })
     }
 
     pub(super) fn has_twin(&mut self) -> bool {
-        self.precopy.take_if(|it| it.attempt <= self.called_off);
+        if self.precopy.take_if(|it| it.attempt <= self.called_off).is_some() {
+            self.prepare_quick_end();
+        }
         self.precopy.as_ref().is_some_and(|it| it.source.is_some())
+    }
+
+    /// The new copy may wait for the end of this cell, so what is slow to close is left to the process outside it.
+    /// Once the move is off, another call lets go of that.
+    pub(super) fn prepare_quick_end(&self) {
+        let slow = self
+            .precopy
+            .as_ref()
+            .and_then(|it| it.source.as_ref()?.slow_to_close())
+            .map(AsFd::as_fd);
+        self.cell.factory().and_then(|it| it.keep(&self.user.warrant, slow.as_slice())).ok();
     }
 
     /// Begins the last stop. Returns the earlier inspection, if that is known to be true still.

@@ -182,6 +182,36 @@ fn the_wait_for_the_old_copy_is_reported_as_part_of_the_freeze() {
     assert!(frozen.parse::<f64>().unwrap() >= 1000.0, "{said}");
 }
 
+/// To close the witness takes 0.1 s. The process outside the old stage does so once it has reaped the stage's init,
+/// which it cannot while this test traces that.
+#[test]
+fn the_closing_of_the_witness_is_no_part_of_that_wait() {
+    let rig = open_to_all();
+    let job = rig.start("", "sh -c 'exec 3>file; exec cat -u'");
+    rig.await_blocked("cat -u", libc::SYS_read);
+    let is_init = |pid: &i32| {
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        status.lines().any(|it| it.starts_with("NSpid:") && it.ends_with("\t1"))
+    };
+    let init =
+        rig.processes().iter().map(|it| it.pid.to_string().parse().unwrap()).find(is_init).unwrap();
+    // SAFETY: the call takes only numbers.
+    assert_eq!(unsafe { libc::ptrace(libc::PTRACE_SEIZE, init, 0_usize, 0_usize) }, 0);
+    let said = rig.ok(&rig.move_command("sh -c"));
+    let init = || WaitId::Pid(Pid::from_raw(init).unwrap());
+    waitid(init(), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
+    let tables = rig
+        .processes()
+        .into_iter()
+        .flat_map(|it| std::fs::read_dir(format!("/proc/{}/fd", it.pid)));
+    let mut files = tables.flatten().flatten().flat_map(|it| it.path().read_link());
+    let is_open = files.any(|it| it.ends_with("anon_inode:[perf_event]"));
+    waitid(init(), WaitIdOptions::EXITED).unwrap();
+    job.finish().expect(0, &[]);
+    let can_witness = std::fs::exists("/sys/bus/event_source/devices/tracepoint").unwrap();
+    assert!(is_open || !can_witness, "{said}");
+}
+
 /// Some moves find a thread between reading the machine's clock and adding its own offset.
 #[test]
 fn a_clock_that_is_being_read_as_the_program_stops_does_not_go_back() {

@@ -57,6 +57,8 @@ pub(super) enum Order {
     Answer { name: Name, credentials: [u32; 3] },
     /// New TCP sockets, all in one network. They are reset when they are closed. No `StandIns` may follow.
     Blanks { is_v6: bool, count: usize },
+    /// Brings files to be kept open, in place of the last ones. It gets no answer.
+    Keep,
 }
 
 impl Factory {
@@ -71,15 +73,24 @@ impl Factory {
         result.map_err(io::Error::other).and_then(|()| parcel::unpack_last(files))
     }
 
+    pub fn keep(&self, warrant: &Warrant, files: &[BorrowedFd]) -> io::Result<()> {
+        self.0.send_now(&(warrant, Order::Keep), files)
+    }
+
     /// Until the warden has ended. `await_order` may do other work meanwhile.
     pub fn serve(
         warden: &Leash,
+        kept: &mut Vec<OwnedFd>,
         mut await_order: impl FnMut() -> io::Result<()>,
     ) -> io::Result<()> {
         let (mut has_joined, mut has_network) = (false, false);
         loop {
             await_order()?;
             let ((warrant, order), files) = warden.await_message::<(Warrant, Order)>()?;
+            if let Order::Keep = order {
+                *kept = files;
+                continue;
+            }
             // The sockets' buffers then count as the program's memory.
             let made = once(&mut has_joined, || warrant.join_cgroup()).and_then(|()| match order {
                 Order::StandIns(wanted) => stand_ins(&wanted),
@@ -87,6 +98,7 @@ impl Factory {
                 Order::Answer { name, credentials } => answer(files, &name, credentials),
                 Order::Blanks { is_v6, count } => once(&mut has_network, enter_new_network)
                     .and_then(|()| (0..count).map(|_| blank(is_v6)).collect()),
+                Order::Keep => unreachable!("it makes nothing"),
             });
             let parcel = made.and_then(|sockets| parcel::pack(&sockets));
             let result = parcel.as_ref().map(drop).map_err(io::Error::to_string);
