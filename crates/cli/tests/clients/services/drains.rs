@@ -8,6 +8,7 @@ use super::*;
 crate::tests! {
     a_drain_closes_the_door_and_waits_and_the_door_comes_back,
     a_drain_waits_for_a_node_that_cannot_save_its_copy,
+    known_issue_one_ends_with_its_caller_on_a_drained_node,
 }
 
 fn a_drain_closes_the_door_and_waits_and_the_door_comes_back() {
@@ -61,4 +62,19 @@ fn a_drain_waits_for_a_node_that_cannot_save_its_copy() {
     set_mode(0o700);
     ok(&rig, "drain --close-doors n0 n1");
     assert!(places.iter().all(|it| it.join("0.echo.msgpack").exists()));
+}
+
+/// A drained node has no controller that could tell the leader.
+fn known_issue_one_ends_with_its_caller_on_a_drained_node() {
+    crate::rig::should_panic("its door closes", || {
+        let rig = start(5, ArbiterKind::Embedded);
+        let home = super::partitions::Machine::of(&rig, 0);
+        let mut serve = home.command("serve --listen n1=127.0.0.1:7001 -- cat");
+        let mut serve =
+            crate::rig::Running(serve.stdout(std::process::Stdio::piped()).spawn().unwrap());
+        serve.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        ok(&rig, "drain n0");
+        drop(serve);
+        soon("its door closes", || TcpStream::connect("127.0.0.1:7001").is_err());
+    });
 }

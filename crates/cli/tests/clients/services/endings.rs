@@ -15,6 +15,7 @@ crate::tests! {
     its_caller_shows_all_of_stderr_once_though_the_leader_dies,
     a_slow_one_shows_all_of_a_retired_workers_though_the_leader_is_drained,
     and_though_the_service_is_removed,
+    known_issue_and_though_it_is_removed_with_a_full_log,
     one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends,
     serve_dies_of_a_signal_unless_that_is_the_end_of_its_work,
 }
@@ -97,21 +98,27 @@ fn its_caller_shows_all_of_stderr_once_though_the_leader_dies() {
 }
 
 fn a_slow_one_shows_all_of_a_retired_workers_though_the_leader_is_drained() {
-    shows_all_late(|leader| format!("drain {leader} --close-doors"));
+    shows_all_late(30_000, |leader| format!("drain {leader} --close-doors"));
 }
 
 fn and_though_the_service_is_removed() {
-    shows_all_late(|_| "service remove echo".to_owned());
+    shows_all_late(30_000, |_| "service remove echo".to_owned());
+}
+
+/// The worker is killed with the lines for which the log had no room.
+fn known_issue_and_though_it_is_removed_with_a_full_log() {
+    crate::rig::should_panic("some lines are missing", || {
+        shows_all_late(72_000, |_| "service remove echo".to_owned());
+    });
 }
 
 /// Nobody reads the caller's stderr until its worker has been scaled away, and that command has run.
-fn shows_all_late(command: fn(&str) -> String) {
-    const LINES: usize = 30_000;
+fn shows_all_late(count: usize, command: fn(&str) -> String) {
     let rig = start(5, ArbiterKind::Embedded);
     let mut serve = driftline(&rig, "serve --name echo --listen 127.0.0.1:0 --workers 1 -- sh -c");
     let mut serve = rig.run(0, serve.arg("read n; seq $n $((n + 999)) >&2").stderr(Stdio::piped()));
     let door = BufReader::new(serve.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    for first in (0..LINES).step_by(1000) {
+    for first in (0..count).step_by(1000) {
         let mut socket = connect(door.parse().unwrap()).unwrap();
         socket.write_all(format!("{first}\n").as_bytes()).unwrap();
         io::read_to_string(socket).unwrap();
@@ -122,8 +129,8 @@ fn shows_all_late(command: fn(&str) -> String) {
     std::thread::sleep(Duration::from_secs(1));
     ok(&rig, &command(leader.as_str().unwrap()));
     let lines = BufReader::new(serve.0.stderr.take().unwrap()).lines();
-    let numbers = lines.filter_map(|it| it.unwrap().parse::<usize>().ok()).take(LINES);
-    let reading = std::thread::spawn(move || numbers.eq(0..LINES));
+    let numbers = lines.filter_map(|it| it.unwrap().parse::<usize>().ok()).take(count);
+    let reading = std::thread::spawn(move || numbers.eq(0..count));
     eventually("every line", || reading.is_finished().then_some(()));
     assert!(reading.join().unwrap(), "some lines are missing");
 }

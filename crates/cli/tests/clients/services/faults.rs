@@ -9,6 +9,7 @@ use super::*;
 
 crate::tests! {
     known_issue_an_unused_door_serves_while_the_arbiter_is_down,
+    known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made,
     it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk,
     a_leader_that_is_cut_off_starts_nothing_and_the_surplus_retires,
     it_survives_a_crash_of_every_node_and_of_the_arbiter,
@@ -157,5 +158,18 @@ fn known_issue_an_unused_door_serves_while_the_arbiter_is_down() {
         std::thread::sleep(Duration::from_secs(35));
         let answer = connect(doors[0]).and_then(|it| echo(&it, b"hello"));
         answer.map_err(|it| it.kind()).expect("it was turned away");
+    });
+}
+
+/// Only those are known to be on its machine.
+fn known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made() {
+    crate::rig::should_panic("another node opens it", || {
+        let rig = start(6, ArbiterKind::Etcd);
+        ok(&rig, "cordon n0 n1 n2");
+        ok(&rig, "serve --name echo --detach --listen 127.0.0.1:7000 --workers 1 -- cat");
+        ok(&rig, "uncordon n0 n1 n2");
+        ok(&rig, "drain --close-doors n3 n4 n5");
+        (3..6).for_each(|node| rig.0.kill(node));
+        soon("another node opens it", || TcpStream::connect("127.0.0.1:7000").is_ok());
     });
 }

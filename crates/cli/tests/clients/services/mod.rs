@@ -88,6 +88,20 @@ fn wipe_disk(rig: &Rig, node: usize) {
     std::fs::remove_dir_all(ClusterDir::new(rig.0.dir()).state(&format!("n{node}"))).unwrap();
 }
 
+fn copy_disk(rig: &Rig, node: usize, from: &str, to: &str) {
+    let place = |end| ClusterDir::new(rig.0.dir()).state(&format!("n{node}{end}")).join("services");
+    std::fs::remove_dir_all(place(to)).ok();
+    let mut private = std::fs::DirBuilder::new();
+    std::os::unix::fs::DirBuilderExt::mode(&mut private, 0o700)
+        .recursive(true)
+        .create(place(to))
+        .unwrap();
+    for file in std::fs::read_dir(place(from)).unwrap().flatten() {
+        // One that is being written may have gone.
+        std::fs::copy(file.path(), place(to).join(file.file_name())).ok();
+    }
+}
+
 fn connect(door: SocketAddr) -> io::Result<TcpStream> {
     let socket = TcpStream::connect(door)?;
     socket.set_read_timeout(Some(PATIENCE / 2)).map(|()| socket)
@@ -110,5 +124,15 @@ fn move_all(rig: &Rig, command: &str, from: usize, to: usize) {
     let all = Client::connect(&rig.0.node(from).socket).unwrap().processes(PATIENCE).unwrap();
     for worker in all.iter().filter(|it| it.command.starts_with(command)) {
         ok(rig, &format!("move {} --to n{to}", worker.id));
+    }
+}
+
+/// For what is promised within five seconds.
+#[track_caller]
+fn soon(what: &str, mut holds: impl FnMut() -> bool) {
+    let began = std::time::Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(5), "never happened: {what}");
+        std::thread::sleep(Duration::from_millis(50));
     }
 }

@@ -9,6 +9,7 @@ use driftline_node::control::{self, service};
 use tempfile::TempDir;
 
 use super::*;
+use crate::rig::should_panic;
 
 crate::tests! {
     a_machine_that_is_cut_off_neither_makes_nor_changes_one,
@@ -20,6 +21,8 @@ crate::tests! {
     a_scaling_reaches_copies_that_were_all_down,
     copies_that_missed_a_removal_start_no_worker_beside_silent_nodes,
     a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name,
+    known_issue_a_tied_ones_name_stays_taken_while_its_copies_are_cut_off,
+    known_issue_a_removal_reaches_its_copies_from_nodes_that_were_cordoned_since,
 }
 
 /// These have no member of the arbiter.
@@ -41,7 +44,7 @@ impl<'a> Machine<'a> {
         Self(rig, dir)
     }
 
-    fn command(&self, arguments: &str) -> Command {
+    pub fn command(&self, arguments: &str) -> Command {
         let mut command = driftline(self.0, arguments);
         command.env("DRIFTLINE_DIR", self.1.path());
         command
@@ -200,10 +203,16 @@ fn copies_that_missed_a_removal_start_no_worker_beside_silent_nodes() {
     let rig = &start(9, ArbiterKind::Etcd);
     let (near, far) = (Machine::of(rig, 0), Machine::of(rig, 3));
     let doors = FAR.map(|node| format!("--listen n{node}=127.0.0.1:0")).join(" ");
-    (0..6).for_each(|it| far.does(&format!("serve --name s{it} -d {doors} --workers 1 -- cat")));
-    FAR.into_iter().for_each(|node| rig.0.kill(node));
+    (0..6).for_each(|it| far.does(&format!("serve --name s{it} -d {doors} --workers 7 -- cat")));
+    FAR.into_iter().for_each(|node| copy_disk(rig, node, "", ".old"));
     (0..6).for_each(|it| near.does(&format!("service remove s{it}")));
     eventually("their workers end", || (count_workers(rig) == 0).then_some(()));
+    // Of the nodes that a leader can ask, only n0 answers. The dead ones are still in the roster too.
+    near.does("cordon n1 n2");
+    for node in FAR {
+        rig.0.kill(node);
+        copy_disk(rig, node, ".old", "");
+    }
     (6..9).for_each(|node| rig.0.pause(node));
     std::thread::scope(|scope| {
         FAR.into_iter().for_each(|node| _ = scope.spawn(move || rig.0.restart(node).unwrap()));
@@ -240,4 +249,37 @@ fn a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name() {
     await_roster(&rig, 6);
     settled(&rig, 4, 1);
     serves(([127, 0, 0, 1], 7000).into());
+}
+
+/// Only its copies know of it.
+fn known_issue_a_tied_ones_name_stays_taken_while_its_copies_are_cut_off() {
+    should_panic("the name was given twice", || {
+        let rig = start(6, ArbiterKind::Etcd);
+        let (far, serve) = (Machine::of(&rig, 3), format!("serve --name echo {FAR_DOORS} -- cat"));
+        ok(&rig, "cordon n0 n1 n2");
+        let _tied = crate::rig::Running(far.command(&serve).spawn().unwrap());
+        await_only_far_copies(&rig);
+        let _heal = cut_off(&rig, &FAR);
+        await_roster(&rig, 3);
+        let near = Machine::of(&rig, 0);
+        near.does("uncordon n0 n1 n2");
+        assert!(!near.run(SERVE_NEAR).status.success(), "the name was given twice");
+    });
+}
+
+/// No envoy can move to those.
+fn known_issue_a_removal_reaches_its_copies_from_nodes_that_were_cordoned_since() {
+    should_panic("it ends in time", || {
+        let rig = start(6, ArbiterKind::Etcd);
+        serve_far(&rig, 1);
+        FAR.into_iter().for_each(|node| rig.0.kill(node));
+        ["service remove echo", "cordon n0 n1 n2"]
+            .map(|it| Machine::of(&rig, 0).run(it))
+            .iter()
+            .for_each(|it| assert!(it.status.success(), "{it:?}"));
+        FAR.into_iter().for_each(|node| rig.0.restart(node).unwrap());
+        let file = ClusterDir::new(rig.0.dir()).state("n3").join("services/0.echo.msgpack");
+        // Only a service that has not been removed has a command.
+        soon("it ends in time", || !fs::read(&file).unwrap().windows(3).any(|it| it == b"cat"));
+    });
 }

@@ -64,20 +64,6 @@ fn each(names: &mut [Name], work: impl Fn(&mut Name) + Sync) {
     thread::scope(|scope| names.iter_mut().for_each(|it| _ = scope.spawn(|| work(it))));
 }
 
-fn copy_disk(rig: &Rig, node: usize, from: &str, to: &str) {
-    let place = |end| ClusterDir::new(rig.0.dir()).state(&format!("n{node}{end}")).join("services");
-    std::fs::remove_dir_all(place(to)).ok();
-    let mut private = std::fs::DirBuilder::new();
-    std::os::unix::fs::DirBuilderExt::mode(&mut private, 0o700)
-        .recursive(true)
-        .create(place(to))
-        .unwrap();
-    for file in std::fs::read_dir(place(from)).unwrap().flatten() {
-        // One that is being written may have gone.
-        std::fs::copy(file.path(), place(to).join(file.file_name())).ok();
-    }
-}
-
 impl Fault {
     /// `work` is given the nodes on which commands can be run.
     fn during(self, rig: &Rig, victim: usize, work: impl FnOnce(&[usize])) {

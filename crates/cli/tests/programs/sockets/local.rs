@@ -26,6 +26,29 @@ const CLIENT: &str = "/usr/bin/python3 client.py";
 
 #[test]
 fn a_stage_that_has_called_its_machines_own_server_moves_only_where_that_is_the_same() {
+    let own = "with socket.create_server(('127.0.0.1', 7001)): socket.create_connection(('127.0.0.1', 7001)).close()";
+    moves_unless_refused(&[
+        ("socket.create_connection(('localhost', 7000)).close()", Some("127.0.0.1:7000")),
+        ("socket.socket(socket.AF_UNIX).connect('own/it.sock')", Some("own/it.sock")),
+        ("socket.socket(socket.AF_UNIX).connect('it.sock')", None),
+        ("socket.create_connection(('10.9.0.1', 7000)).close()", None),
+        ("socket.getaddrinfo('localhost', None)", None),
+        ("socket.getaddrinfo(None, 7000, flags=socket.AI_PASSIVE)", None),
+        ("socket.socket().connect_ex(('127.0.0.1', 7002))", None),
+        (own, None),
+    ]);
+}
+
+/// Expected to fail: the filter reports only `connect`.
+#[test]
+#[should_panic(expected = "it has left its server")]
+fn so_does_one_that_has_sent_it_a_datagram() {
+    let call = "socket.socket(type=socket.SOCK_DGRAM).sendto(b'x', ('127.0.0.1', 7003))";
+    moves_unless_refused(&[(call, Some("127.0.0.1:7003"))]);
+}
+
+/// Each case is a line of Python, and the address that is then to keep its stage on its machine.
+fn moves_unless_refused(cases: &[(&str, Option<&str>)]) {
     let rig = Rig::with(|sandbox| {
         let (model, mut bash) = (sandbox.command(""), Command::new("bash"));
         bash.args(["-c", CLUSTER]).arg(model.get_program()).current_dir(sandbox.path());
@@ -39,17 +62,9 @@ fn a_stage_that_has_called_its_machines_own_server_moves_only_where_that_is_the_
     });
     let _servers =
         (TcpListener::bind("0.0.0.0:7000"), ["own/it.sock", "it.sock"].map(|it| listen(&rig, it)));
-    let own = "with socket.create_server(('127.0.0.1', 7001)): socket.create_connection(('127.0.0.1', 7001)).close()";
-    for (call, refusal) in [
-        ("socket.create_connection(('localhost', 7000)).close()", Some("127.0.0.1:7000")),
-        ("socket.socket(socket.AF_UNIX).connect('own/it.sock')", Some("own/it.sock")),
-        ("socket.socket(socket.AF_UNIX).connect('it.sock')", None),
-        ("socket.create_connection(('10.9.0.1', 7000)).close()", None),
-        ("socket.getaddrinfo('localhost', None)", None),
-        ("socket.getaddrinfo(None, 7000, flags=socket.AI_PASSIVE)", None),
-        ("socket.socket().connect_ex(('127.0.0.1', 7002))", None),
-        (own, None),
-    ] {
+    let _datagrams = std::net::UdpSocket::bind("127.0.0.1:7003").unwrap();
+    let _cluster = Ender(&rig);
+    for &(call, refusal) in cases {
         rig.write(
             "client.py",
             &format!("import socket\nprint('begun', flush=True)\ninput()\n{call}\nprint('called', flush=True)\ninput()"),
@@ -63,14 +78,25 @@ fn a_stage_that_has_called_its_machines_own_server_moves_only_where_that_is_the_
         assert_eq!(job.read_line(), "called", "{}", job.last_words());
         let leave = format!("{} --to there", rig.move_command(CLIENT));
         match refusal {
-            Some(name) => rig.fails(&leave, 1, &["has called its machine's own server at", name]),
+            Some(name) => {
+                assert!(!rig.run(&leave).status.success(), "it has left its server");
+                rig.fails(&leave, 1, &["has called its machine's own server at", name])
+            }
             None => drop(rig.ok(&leave)),
         }
         job.feed(b"\n");
         job.finish().expect(0, &[]);
     }
-    for process in rig.processes() {
-        rustix::process::kill_process(process.pid, rustix::process::Signal::KILL).ok();
+}
+
+/// Ends a cluster that `down` does not know, also after a failure.
+struct Ender<'a>(&'a Rig);
+
+impl Drop for Ender<'_> {
+    fn drop(&mut self) {
+        for process in self.0.processes() {
+            rustix::process::kill_process(process.pid, rustix::process::Signal::KILL).ok();
+        }
     }
 }
 

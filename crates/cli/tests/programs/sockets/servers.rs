@@ -48,6 +48,16 @@ impl Service {
         socket
     }
 
+    /// An answer that the server has closed, and its client has yet to read, must end cleanly after `trouble`.
+    fn outlasts(self, rig: &Rig, trouble: impl FnOnce(&Self)) {
+        let mut slow = self.call("fill");
+        eventually("it has closed it", || rig.path().join("filled").exists());
+        trouble(&self);
+        let ending = io::copy(&mut slow, &mut io::sink());
+        self.stop();
+        ending.expect("a whole answer ends cleanly");
+    }
+
     pub fn stop(self) {
         self.0.signal(Signal::TERM);
         self.0.finish().expect(0, &[]);
@@ -291,22 +301,26 @@ fn a_server_moves_with_a_failed_child_and_one_that_cannot_start_says_so() {
 fn a_move_by_criu_takes_neither_a_zombie_nor_its_own_helpers_for_a_crash() {
     let rig = Rig::by_criu();
     let service = Service::of_one(&rig, "zombie");
-    let mut slow = service.call("fill");
-    eventually("it has closed it", || rig.path().join("filled").exists());
-    (0..2).for_each(|_| move_worker(&rig));
-    io::copy(&mut slow, &mut io::sink()).expect("a whole answer ends cleanly");
-    service.stop();
+    service.outlasts(&rig, |_| (0..2).for_each(|_| move_worker(&rig)));
 }
 
 #[test]
 fn a_helper_that_fails_or_is_terminated_resets_no_answer_that_is_still_on_its_way() {
     let rig = rig();
     let service = Service::of_one(&rig, "forks");
-    let mut slow = service.call("fill");
-    eventually("it has closed it", || rig.path().join("filled").exists());
-    assert_eq!(io::read_to_string(service.call("helpers")).unwrap(), "whole");
-    io::copy(&mut slow, &mut io::sink()).expect("a whole answer ends cleanly");
-    service.stop();
+    service.outlasts(&rig, |service| {
+        assert_eq!(io::read_to_string(service.call("helpers")).unwrap(), "whole")
+    });
+}
+
+/// Expected to fail: nothing says which of the connections that no process has were the crashed one's.
+#[test]
+#[should_panic(expected = "a whole answer ends cleanly")]
+fn nor_does_the_crash_of_another_connections_child() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "forks");
+    service
+        .outlasts(&rig, |service| assert!(io::read_to_string(service.call("crash 100")).is_err()));
 }
 
 /// A client that has gone and a later one have the same address and port, as behind a balancer.
