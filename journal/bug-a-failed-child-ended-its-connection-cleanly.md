@@ -24,6 +24,8 @@ To count every failure in the kernel's accounts would have been less code. But e
 
 **A parent that was slow to close.** On busy cores `each_crash_of_a_child_that_is_forked_for_one_connection_is_a_reset` failed once. A child can die while its parent still has its copy of the connection, which then counts as kept.
 The warden now lets the running threads of such processes go on until they sleep or have computed for 10 ms. `so_it_is_if_the_child_is_faster_than_its_parent` stages that order. A parent that sleeps before it closes its copy still ends the connection cleanly.
+At first a thread in an uninterruptible sleep counted as running. A third independent test found that each failed `exec` after `vfork` then stalled the server for 2 s, since that parent sleeps so until its child exits: `a_failed_exec_holds_no_server_up`.
+It also found that a background task which has only inherited a connection, and fails as its last holder, resets a whole answer. Nothing tells that from a handler's failure.
 
 **What remains.** These end cleanly, as under a shell: the connection of a child that a signal such as `SIGTERM` ends; that of a failing child which the library does not reach, or that returns from `main` under musl;
 and on a node that is not root and before Linux 6.15, that of a crashed child which is reaped before the warden looks. `sockets::servers::so_is_the_termination_of_such_a_child` shows the first, and is expected to fail.

@@ -1,6 +1,6 @@
 # Messages that asyncio sent arrived in parts
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the libraries.
 
@@ -8,9 +8,13 @@ Status: fixed
 
 **Cause.** A non-blocking `send` after `fileno()` took as much as the socket pair did, and made that a write.
 
-**Fix.** It takes all or nothing. What does not fit waits beside the socket pair, which is then full, and joins its start when that is saved. The library does not know whether a stream that it writes has messages, so this holds for all.
+**Fix.** It takes all or nothing. What does not fit waits beside the socket pair, which is then full, and joins its start when that is saved.
 A `send` is still cut if another thread or process writes to the descriptor at the same instant.
+
+**What failed.** The library does not know whether a stream that it writes has messages, so at first this held for all. A second independent test hung a server that wrote 16 MiB to each of 12 connections:
+eleven partly read writes of 4 MiB filled the reader's quota. Now it holds up to 256 KiB, and for any size once the stream has received a message.
+`test_a_large_message_that_asyncio_sends_first_stays_whole` is expected to fail. The node would have to tell a client each descriptor's framing.
 
 **Test.** `test_messages_that_asyncio_sends_stay_whole`.
 
-**Cost.** A stream can hold up to 4 MiB more of unsaved bytes.
+**Cost.** A stream of messages can hold up to 4 MiB more of unsaved bytes.

@@ -47,8 +47,10 @@ impl Line {
         }
     }
 
-    pub fn may_end(&self) -> bool {
-        self.has_told_all() && !matches!(self, Self::Service(it) if it.has_unshown_output())
+    /// Only a worker that has retired waits for its caller. Another's clients and successor wait for its end.
+    pub fn may_end(&self, has_retired: bool) -> bool {
+        self.has_told_all()
+            && !matches!(self, Self::Service(it) if has_retired && it.has_unshown_output())
     }
 
     pub fn is_telling(&self, is_it: impl Fn(&Report) -> bool) -> bool {

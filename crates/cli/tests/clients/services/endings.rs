@@ -16,6 +16,8 @@ crate::tests! {
     a_slow_one_shows_all_of_a_retired_workers_though_the_leader_is_drained,
     and_though_the_service_is_removed,
     known_issue_and_though_it_is_removed_with_a_full_log,
+    a_crashed_worker_is_replaced_while_the_caller_is_stopped,
+    known_issue_a_stopped_caller_shows_all_after_a_new_leader_and_a_removal,
     one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends,
     serve_dies_of_a_signal_unless_that_is_the_end_of_its_work,
 }
@@ -133,6 +135,47 @@ fn shows_all_late(count: usize, command: fn(&str) -> String) {
     let reading = std::thread::spawn(move || numbers.eq(0..count));
     eventually("every line", || reading.is_finished().then_some(()));
     assert!(reading.join().unwrap(), "some lines are missing");
+}
+
+/// Its worker logs and runs the line that `call` sends it.
+fn stopped_caller(rig: &Rig) -> crate::rig::Running {
+    let mut serve =
+        driftline(rig, "serve --name echo --listen 127.0.0.1:7000 --workers 1 -- sh -c");
+    let mut serve =
+        rig.run(0, serve.arg("read word; echo $word >&2; $word").stderr(Stdio::piped()));
+    serve.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    kill_process(Pid::from_child(&serve.0), Signal::STOP).unwrap();
+    serve
+}
+
+fn call(line: &str) -> Result<String, ErrorKind> {
+    let mut socket = connect(([127, 0, 0, 1], 7000).into()).unwrap();
+    socket.write_all(line.as_bytes()).map_err(|it| it.kind())?;
+    io::read_to_string(socket).map_err(|it| it.kind())
+}
+
+fn a_crashed_worker_is_replaced_while_the_caller_is_stopped() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let _serve = stopped_caller(&rig);
+    assert_eq!(call("eval kill -9 $$\n"), Err(ErrorKind::ConnectionReset));
+    assert_eq!(eventually("its successor", || call("echo on\n").ok()), "on\n");
+    // One that has retired waits for the caller, and no connection waits for it.
+    ok(&rig, "service scale echo 0");
+    assert_eq!(eventually("it retires", || call("true\n").err()), ErrorKind::ConnectionReset);
+}
+
+/// The caller asks only the last leader that it has seen.
+fn known_issue_a_stopped_caller_shows_all_after_a_new_leader_and_a_removal() {
+    crate::rig::should_panic("a line is missing", || {
+        let rig = start(5, ArbiterKind::Embedded);
+        let mut serve = stopped_caller(&rig);
+        call("true last\n").unwrap();
+        ok(&rig, &format!("drain --close-doors n{}", index(&list(&rig)[0]["leader"])));
+        ok(&rig, "service remove echo");
+        kill_process(Pid::from_child(&serve.0), Signal::CONT).unwrap();
+        let shown = io::read_to_string(serve.0.stderr.take().unwrap()).unwrap();
+        assert!(shown.contains("true last"), "a line is missing");
+    });
 }
 
 fn one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends() {

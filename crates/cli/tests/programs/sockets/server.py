@@ -39,8 +39,8 @@ def count_slowly(connection: socket.socket) -> None:
     os.symlink(f"{count} {ending}", "counted")
 
 
-def end(connection: socket.socket, how: str, number: int) -> None:
-    connection.sendall(b"half")
+def end(connection: socket.socket, how: str, number: int, last_words: bytes = b"half") -> None:
+    connection.sendall(last_words)
     until(lambda: not os.path.exists(f"/proc/{os.getppid()}/fd/{connection.fileno()}"))
     if how == "signal":
         signal.signal(number, signal.SIG_DFL)
@@ -109,6 +109,13 @@ def serve(connection: socket.socket, order: str) -> None:
             end(connection, order.split()[1], int(order.split()[2]))
         elif order == "helpers":
             run_helpers(connection)
+        elif order == "missing":
+            subprocess.call("/no/such/script 2>/dev/null; true", shell=True, stdout=connection)
+            connection.sendall(b"whole")
+        elif order == "background":
+            if os.fork() == 0:
+                end(connection, "exit", 1, b"")
+            connection.sendall(b"whole")
         elif order == "sink":
             sink(connection)
         elif order == "fill":

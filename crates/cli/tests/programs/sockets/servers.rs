@@ -323,6 +323,29 @@ fn nor_does_the_crash_of_another_connections_child() {
         .outlasts(&rig, |service| assert!(io::read_to_string(service.call("crash 100")).is_err()));
 }
 
+/// Expected to fail: nothing tells it from a child that was to write the answer.
+#[test]
+#[should_panic(expected = "a whole answer ends cleanly")]
+fn nor_does_the_failure_of_a_task_that_has_only_inherited_the_connection() {
+    let rig = rig();
+    let service = Service::of_one(&rig, "");
+    let answer = io::read_to_string(service.call("background"));
+    service.stop();
+    answer.expect("a whole answer ends cleanly");
+}
+
+/// The parent of a `vfork` cannot close its copy before the child has exited, so it must not be waited for.
+#[test]
+fn a_failed_exec_holds_no_server_up() {
+    let rig = rig();
+    let (service, began) = (Service::of_one(&rig, ""), std::time::Instant::now());
+    for _ in 0..10 {
+        assert_eq!(io::read_to_string(service.call("missing")).unwrap(), "whole");
+    }
+    assert!(began.elapsed() < Duration::from_secs(20), "each has waited for the warden's patience");
+    service.stop();
+}
+
 /// A client that has gone and a later one have the same address and port, as behind a balancer.
 #[test]
 fn a_move_gives_no_clients_bytes_to_an_earlier_connection() {

@@ -220,10 +220,9 @@ fn is_crash(status: i32) -> bool {
     libc::WIFSIGNALED(status) && SIGNALS.contains(&libc::WTERMSIG(status))
 }
 
-/// The thread's processor time, unless it waits for something else than a core or a page.
+/// The thread's processor time, unless it waits for something else than a core. After `vfork` that is its child's exit.
 fn time_if_running(thread: i32) -> Option<Duration> {
-    let times =
-        matches!(Thread(thread).state()?, 'R' | 'D').then(|| Thread(thread).text("schedstat"))?;
+    let times = (Thread(thread).state()? == 'R').then(|| Thread(thread).text("schedstat"))?;
     Some(Duration::from_nanos(times.split_whitespace().next()?.parse().ok()?))
 }
 
