@@ -10,7 +10,7 @@ Status: fixed, but for stderr
 
 **Fix.** The first lets go of them at once. A stage reports a descriptor that its program has closed, and the second process then closes the caller's. A line of several stages keeps them, as its shell would.
 
-That report comes about a second after the closing, and only if the program still lives. Most tools close stdout just before they exit. To pass that on at once would let `run mktemp | xargs cat` look for a file that has yet to be handed over.
+That report comes about a second after the closing, and only if the program still lives. Most tools close stdout just before they exit. To pass that on at once would let the reader look for a temporary file that has yet to be handed over.
 
 **Open.** `run` keeps stderr, or it could not say that a stage was lost after `exec 2>log`. So under `2>&1` that pipe does not end either. Expected to fail: `closings::so_does_standard_error`.
 

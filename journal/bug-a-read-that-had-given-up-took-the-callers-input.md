@@ -1,6 +1,6 @@
 # A read that had given up took the caller's input
 
-Status: fixed, but for a race
+Status: partly fixed
 
 **Found by** an independent test of `run` and make.
 
@@ -13,7 +13,8 @@ FUSE does not say when a `poll` has given up. So a `poll` asks only whether ther
 
 **What is left.** Bytes that come just as a read gives up are on their way to the stage, and are dropped if it never reads again. So are those that a `poll` has reported, and that nobody reads.
 To hold the interrupted read until `run` has answered would close the first. But then not even `SIGKILL` would end that read while `run` is stopped.
-Expected to fail: `demand::a_poll_that_finds_bytes_takes_none`.
+A `poll` fetches as many as the last read has asked for.
+Expected to fail: `demand::a_poll_that_finds_bytes_takes_none` and `nor_does_it_take_more_than_the_next_read`.
 
 **Test.** `demand::a_read_or_a_poll_that_has_timed_out_takes_no_later_bytes`, which fails without the fix, and `one_that_is_made_again_and_again_gets_each_byte_and_no_more`.
 

@@ -285,3 +285,14 @@ fn a_program_loads_under_the_least_address_space_that_bash_needs() {
     let least = "for it in {1000..9000..16}; do (ulimit -v $it; exec /bin/echo ok) 2>&1 | xargs | grep -qx ok && break; done; echo $it";
     assert_as_with_bash(&Rig::new(), &STRICT, &[&format!("$R '{least}'")]);
 }
+
+/// Expected to fail: the status of the child that checks the line's syntax is then lost.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn its_caller_may_ignore_sigchld() {
+    assert_as_with_bash(
+        &Rig::new(),
+        &STRICT,
+        &["env --ignore-signal=CHLD $R 'echo one | cat'; echo $?"],
+    );
+}

@@ -58,3 +58,15 @@ fn one_that_does_not_gets_the_status_while_the_writer_lives() {
     let scripts = scripts.map(|it| format!("rm -f go; mkfifo go; L='cat go & exit 3'; {it}"));
     assert_as_with_bash(&Rig::new(), &STRICT[..1], &scripts.each_ref().map(String::as_str));
 }
+
+/// Expected to fail: `run` takes a FIFO that has no reader for one that never will.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn a_fifo_whose_reader_has_come_back_takes_more() {
+    let rig = Rig::new();
+    rig.write("unread.py", "import select; it = select.poll(); it.register(1, 0); it.poll()");
+    let script = "rm -f log gone go; mkfifo log gone go
+        $R 'echo one; python3 unread.py; : >gone; cat go; echo two' >log &
+        head -n 1 log; cat gone; exec 3<>log; : >go; wait $!; echo $?";
+    assert_as_with_bash(&rig, &STRICT, &[script]);
+}

@@ -43,3 +43,11 @@ fn a_poll_that_finds_bytes_takes_none() {
     rig.write("look.py", "import select; select.select([0], [], [])");
     assert_as_with_bash(&rig, &STRICT[1..], &["echo precious | { $R 'python3 look.py'; cat; }"]);
 }
+
+/// Expected to fail: a `poll` fetches as many bytes as the last read has asked for.
+#[test]
+#[should_panic(expected = "driftline sh -c: ")]
+fn nor_does_it_take_more_than_the_next_read() {
+    let script = "seq 5 | { $R 'head -c 4; read -t 60 it; echo $it'; cat; }";
+    assert_as_with_bash(&Rig::new(), &STRICT[1..], &[script]);
+}

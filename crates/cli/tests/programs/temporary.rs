@@ -293,3 +293,47 @@ fn a_line_that_names_the_directory_itself_or_works_in_it_has_the_callers() {
 fn a_listing_that_would_match_none_of_the_callers_files_does_no_harm() {
     ends(&with_local_tmp(), "touch /tmp/$NAME; hidden 'echo $D/$NAME.*'", 0, &[]);
 }
+
+#[test]
+fn a_file_that_comes_again_stays_the_one_that_the_caller_has_open() {
+    let rig = with_local_tmp();
+    for (first, file) in [(":", "$NAME"), ("mkdir $D/$NAME $D/$NAME/lock", "$NAME/log")] {
+        let later = format!("echo two >>$D/{file}; rmdir $D/$NAME/lock");
+        let script = format!(
+            "{}; exec 3>>/tmp/{file}; : >go
+            timeout 60 sh -c 'until grep -q two /tmp/{file}; do sleep 0.05; done'; echo three >&3
+            [ \"$(xargs </tmp/{file})\" = 'one two three' ] && [ ! -e /tmp/$NAME/lock ]",
+            with_daemon(&format!("{first}; echo one >$D/{file}"), &later)
+        );
+        ends(&rig, &script, 0, &[]);
+    }
+}
+
+/// Expected to fail: only the names that exist are sent again.
+#[test]
+#[should_panic(expected = "left: 7")]
+fn a_name_that_the_daemon_has_removed_goes_too() {
+    let daemon = with_daemon("mkdir $D/$NAME.lock", "rmdir $D/$NAME.lock; : >$D/$NAME");
+    let script = format!(
+        "{daemon}; : >go; timeout 60 sh -c 'until [ -e /tmp/$NAME ]; do sleep 0.05; done'
+        ! rmdir /tmp/$NAME.lock || exit 7"
+    );
+    ends(&with_local_tmp(), &script, 0, &[]);
+}
+
+/// Expected to fail: `run` stores them all in one archive first.
+#[test]
+#[should_panic(expected = "left: 7")]
+fn files_arrive_if_each_of_them_fits() {
+    let script =
+        "ulimit -c 0 -f 1000; hidden 'mkdir $D/$NAME; cd $D/$NAME; seq 100000 | tee a b >c'
+        [ -s /tmp/$NAME/a ] || exit 7";
+    ends(&with_local_tmp(), script, 0, &[]);
+}
+
+/// Expected to fail: the stage's directory has a path of its own.
+#[test]
+#[should_panic(expected = "left: 7")]
+fn a_path_that_a_line_has_printed_leads_to_its_file() {
+    ends(&with_local_tmp(), "[ -e $(hidden ': >$D/$NAME; echo $D/$NAME') ] || exit 7", 0, &[]);
+}

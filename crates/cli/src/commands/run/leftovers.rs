@@ -4,8 +4,8 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::ffi::OsString;
 use std::fs::{self, File, Permissions};
-use std::io::{Seek, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::io::{self, Seek, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::process::Command;
 
@@ -85,14 +85,47 @@ impl Leftovers {
             .placed
             .get(&(stage, entry.file_name()))
             .is_some_and(|&it| it == fingerprint(&place));
-        let how = if is_ours { RenameFlags::EXCHANGE } else { RenameFlags::NOREPLACE };
-        renameat_with(CWD, entry.path(), CWD, &place, how)?;
+        if is_ours {
+            update(&entry.path(), &place)?;
+        } else {
+            renameat_with(CWD, entry.path(), CWD, &place, RenameFlags::NOREPLACE)?;
+        }
         if found.is_dir() {
             fs::set_permissions(&place, found.permissions())?;
         }
         self.placed.insert((stage, entry.file_name()), fingerprint(&place));
         Ok(())
     }
+}
+
+/// Makes `old` like `new`. Its files and directories stay the same ones, since the caller may have them open.
+fn update(new: &Path, old: &Path) -> io::Result<()> {
+    let wanted = new.symlink_metadata()?;
+    let Ok(found) = old.symlink_metadata() else { return fs::rename(new, old) };
+    if wanted.is_dir() && found.is_dir() {
+        for name in names_in(old)?.iter().filter(|it| new.join(it).symlink_metadata().is_err()) {
+            remove(&old.join(name))?;
+        }
+        names_in(new)?.iter().try_for_each(|name| update(&new.join(name), &old.join(name)))?;
+        return fs::set_permissions(old, wanted.permissions());
+    }
+    let are_plain = [&wanted, &found].iter().all(|it| it.is_file() && it.nlink() == 1);
+    let Some(Ok(mut file)) = are_plain.then(|| File::options().write(true).open(old)) else {
+        return remove(old).and_then(|()| fs::rename(new, old));
+    };
+    let mut source = File::open(new)?;
+    file.set_len(wanted.len().min(found.len()))?;
+    io::copy(&mut source, &mut file)?;
+    file.set_modified(wanted.modified()?)?;
+    file.set_permissions(wanted.permissions())
+}
+
+fn names_in(directory: &Path) -> io::Result<Vec<OsString>> {
+    fs::read_dir(directory)?.map(|it| Ok(it?.file_name())).collect()
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    if path.symlink_metadata()?.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
 }
 
 fn extract(mut archive: File, modes: &[(OsString, u32)], into: &Path) -> Result<()> {
