@@ -12,5 +12,5 @@ Status: partly fixed
 | A program under a tight `ulimit -v` does not load. | The preloaded library takes some of its address space. | Open. Expected to fail: `callers::a_program_loads_under_the_least_address_space_that_bash_needs`. |
 | A write to a full disk gives `SIGPIPE`, and status 125. | `run` gives up an output that it cannot write, and its answer has no error. | Open. Expected to fail: `callers::a_program_gets_the_error_of_a_full_disk`. |
 | The loader warns of the preloaded library in a process that another stage's server starts, as `sccache` does. | The library's path exists only in its own stage. | Open. |
-| `run` fails if its caller ignores `SIGCHLD`. | The status of the child that checks the syntax is lost. | Open. Expected to fail: `callers::its_caller_may_ignore_sigchld`. |
+| `run` failed if its caller ignored `SIGCHLD`. | The status of the child that checks the syntax was lost. | Fixed: `callers::its_caller_may_ignore_sigchld`. |
 | A line dies of `SIGPIPE` though its FIFO's reader has come back. | `run` takes the reader's leaving for final. | Open. Expected to fail: `closings::a_fifo_whose_reader_has_come_back_takes_more`. |

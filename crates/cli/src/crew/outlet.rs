@@ -14,6 +14,7 @@ use driftline_stage::copying::{Fate, Label};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat, open};
 use rustix::io::{Errno, retry_on_intr};
+use rustix::net::{SendFlags, send};
 use rustix::pipe::PIPE_BUF;
 
 use super::Portable;
@@ -22,7 +23,7 @@ use super::stdio::{CHUNK_BYTES, write_all};
 pub struct Outlet {
     file: OwnedFd,
     kind: FileType,
-    /// It is this command's own opening of a pipe. Any other file is asked for room before each write.
+    /// It is this command's own opening of a pipe.
     is_nonblocking: bool,
     recalls: Mutex<Recalls>,
     /// Readable once a write has been dropped.
@@ -152,9 +153,8 @@ impl Outlet {
         Ok(())
     }
 
-    /// Says no if it was dropped. It never waits inside a write, where no recall would be judged.
+    /// Says no if it was dropped.
     fn copy(self: &Arc<Self>, label: Label, mut data: &[u8]) -> io::Result<bool> {
-        let takes_all = self.is_nonblocking || self.kind == FileType::RegularFile;
         while !data.is_empty() {
             let mut recalls = self.recalls();
             recalls.is_full = false;
@@ -163,12 +163,7 @@ impl Outlet {
             }
             // No recall is judged meanwhile, as the file does not count as full.
             drop(recalls);
-            let written = match takes_all || self.has_room(Some(&Timespec::default())) {
-                true if takes_all => rustix::io::write(&self.file, data),
-                true => rustix::io::write(&self.file, &data[..data.len().min(PIPE_BUF)]),
-                false => Err(Errno::AGAIN),
-            };
-            match written {
+            match self.write_if_room(data) {
                 Err(Errno::AGAIN) => self.await_room()?,
                 Err(Errno::INTR) => {}
                 written => {
@@ -178,6 +173,19 @@ impl Outlet {
             }
         }
         Ok(true)
+    }
+
+    /// No recall is judged inside a write. But a terminal keeps one whole only if that waits there for the rest.
+    fn write_if_room(&self, data: &[u8]) -> rustix::io::Result<usize> {
+        let write = |data| rustix::io::write(&self.file, data);
+        match self.kind {
+            FileType::Socket => send(&self.file, data, SendFlags::DONTWAIT | SendFlags::NOSIGNAL),
+            FileType::RegularFile => write(data),
+            _ if self.is_nonblocking => write(data),
+            _ if !self.has_room(Some(&Timespec::default())) => Err(Errno::AGAIN),
+            FileType::Fifo => write(&data[..data.len().min(PIPE_BUF)]),
+            _ => write(data),
+        }
     }
 
     /// Or until a write has been dropped.

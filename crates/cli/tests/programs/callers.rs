@@ -286,13 +286,34 @@ fn a_program_loads_under_the_least_address_space_that_bash_needs() {
     assert_as_with_bash(&Rig::new(), &STRICT, &[&format!("$R '{least}'")]);
 }
 
-/// Expected to fail: the status of the child that checks the line's syntax is then lost.
 #[test]
-#[should_panic(expected = "driftline run: ")]
 fn its_caller_may_ignore_sigchld() {
     assert_as_with_bash(
         &Rig::new(),
         &STRICT,
         &["env --ignore-signal=CHLD $R 'echo one | cat'; echo $?"],
     );
+}
+
+/// Its arguments are the command that runs a line.
+const ODD_CALLER: &str = r#"
+import os, pty, socket, subprocess, sys, tty
+start = lambda line, to: subprocess.Popen([*sys.argv[1:], line], stdin=subprocess.DEVNULL, stdout=to)
+terminal = pty.openpty()
+tty.setraw(terminal[1])
+for ours, theirs in [terminal, [it.detach() for it in socket.socketpair()]]:
+    writers = [start(f"""perl -e 'syswrite STDOUT, "{it}" x 6000 . $/ for 1 .. 500'""", theirs) for it in "abc"]
+    lines = open(ours, "rb").read(3 * 500 * 6001).splitlines()
+    print(len(set(lines)), [it.wait() for it in writers])
+ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
+print(start("dd if=/dev/zero bs=9000 count=1", theirs).wait(), len(ours.recv(99999)))
+ours, theirs = socket.socketpair()
+print(start("for it in {1..100}; do echo $it; done", theirs).wait(60))
+"#;
+
+#[test]
+fn a_socket_or_a_terminal_gets_each_write_whole() {
+    let rig = Rig::new();
+    rig.write("caller.py", ODD_CALLER);
+    assert_as_with_bash(&rig, &STRICT, &["python3 caller.py $R"]);
 }

@@ -81,8 +81,7 @@ pub fn split(work: impl FnOnce(&Foreground) -> Option<u8>) -> Result<Option<u8>>
     let signals = SigSet::from_iter(heeded.chain([SIGCHLD]).flat_map(Signal::try_from));
     // The child keeps them blocked, since a terminal sends its signals to both.
     signals.thread_block()?;
-    // If the caller ignores this signal, the kernel would not say how the child has ended.
-    signal_hook::flag::register(SIGCHLD, Arc::default())?;
+    heed_children()?;
     let quiet_at = SystemTime::now();
     // SAFETY: the process has one thread.
     match unsafe { fork() }.context("cannot start a process")? {
@@ -104,6 +103,11 @@ pub fn split(work: impl FnOnce(&Foreground) -> Option<u8>) -> Result<Option<u8>>
             process::exit(0)
         }
     }
+}
+
+/// If the caller ignores `SIGCHLD`, the kernel would not say how a child has ended.
+pub fn heed_children() -> io::Result<()> {
+    signal_hook::flag::register(SIGCHLD, Arc::default()).map(drop)
 }
 
 /// Returns if the signal is one that kills nobody.

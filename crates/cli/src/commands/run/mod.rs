@@ -86,6 +86,7 @@ impl Args {
         let fifos = read_fifo.into_iter().map(|path| (path, Direction::Read));
         let fifos =
             fifos.chain(write_fifo.into_iter().map(|path| (path, Direction::Write))).collect();
+        foreground::heed_children()?;
         let shell = Shell::find();
         let stages = match shell
             .split(&pipeline)
