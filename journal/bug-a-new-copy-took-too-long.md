@@ -73,7 +73,7 @@ The simulator's first run failed `small_writes_for_waiting_readers_stay_within_t
 - After a death, a full node takes the copies for which no other has room, since they would otherwise stay single. It is then over its ceiling until they are read, so a further death can take longer.
 - Partly read writes of streams that are read on several nodes can use the reserve up. Larger writes to other such streams then wait, so a merge of those stands still.
   To take the write would risk its bytes, and the node cannot tell that merge from readers that are only slow. `recopying::nor_do_they_if_each_has_a_sharer_elsewhere` is expected to fail.
-  Where one process merges them, [the write is refused now](bug-writes-waited-in-silence-for-memory.md).
+  To refuse the write [was tried](bug-writes-waited-in-silence-for-memory.md).
 - A process whose FIFOs hold more than the reserve does not move until it has read them.
 - If every node with a reader of a stream is out of places, the queue cannot follow there, and writes wait.
 

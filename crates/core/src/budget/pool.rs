@@ -81,17 +81,7 @@ impl Pool {
     }
 
     pub fn has_reserve(&self, account: Account, coming: u64, bytes: u64) -> bool {
-        self.has_reserve_beside(self.counted_for(account).bytes.saturating_add(coming), bytes)
-    }
-
-    /// Whether so many `stuck` bytes of inboxes that are held here would keep a write out of the reserve, even if
-    /// the pool had no others. `own` are those of the writer's account.
-    pub fn is_kept_out_by(&self, account: Account, stuck: u64, own: u64, bytes: u64) -> bool {
-        let own = if account == Account::UNLIMITED { 0 } else { own };
-        !self.has_reserve_beside(stuck + own / 3, bytes)
-    }
-
-    fn has_reserve_beside(&self, counted: u64, bytes: u64) -> bool {
+        let counted = self.counted_for(account).bytes.saturating_add(coming);
         let left = self.ceiling(122).saturating_sub(counted);
         bytes <= left.min(SMALL_WRITE_BYTES + WRITE_OVERHEAD_BYTES)
             || counted <= self.ceiling(107)

@@ -185,11 +185,10 @@ impl Holder {
             && !self.turned_down.is_empty()
             && self.has_reader_here(cx)
             && !self.state.is_stalled();
-        let has_room = cx.budget.may_append(account, cost, true) && self.has_reserve_for(cx, cost);
+        let has_room = cx.budget.may_append(account, cost, true);
         if is_awaited && (allowance.is_some() || !has_room) {
-            let (inbox, is_exposed) = (self.id, self.is_exposed());
             let writer = Party { reference: writer, epoch };
-            let write = KeptOut { inbox, is_exposed, account, writer, node, bytes, allowance };
+            let write = KeptOut { inbox: self.id, account, writer, node, bytes, allowance };
             cx.raise(Event::KeptOut(Box::new(write)));
         }
     }

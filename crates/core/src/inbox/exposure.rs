@@ -14,11 +14,11 @@ use crate::ledger::Ledger;
 use crate::wire::Burden;
 
 impl Inboxes {
-    /// An inbox that is held here and has not been read for a whole sweep, and whether it is exposed.
-    pub fn unread(&self, inbox: InboxId) -> Option<(&Ledger, bool)> {
+    /// An inbox that is held here and has not been read for a whole sweep.
+    pub fn unread(&self, inbox: InboxId) -> Option<&Ledger> {
         let holder = self.holders.get(&inbox)?;
         let is_unread = holder.grants_at_sweeps[0] == holder.ledger.grants();
-        is_unread.then(|| (&holder.ledger, holder.is_exposed()))
+        is_unread.then_some(&holder.ledger)
     }
 
     /// Whether so many readers of each of these inboxes may leave this node. A duplicate counts as none.

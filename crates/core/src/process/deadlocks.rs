@@ -1,14 +1,14 @@
-//! Writes that a bound on memory keeps out, while those who would have to free it wait for those very writes.
+//! Writes that a quota keeps out, while those who would have to free it wait for those very writes.
 //!
 //! A process is *blocked* if all that it does is to repeat such a write, or to wait without a limit for a stream
 //! that only such writes, or blocked processes, can feed. What it has not read is *stuck*. Only if stuck bytes
 //! alone keep a write out is its writer told. A reader that is busy with anything else may yet read on, so it
-//! causes no error, however long it takes.
+//! causes no error, however long it takes. So may a sharer on another node, which is why `shared-budget` refuses none.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::budget::{Account, Held};
-use crate::call::{Direction, MemoryBound};
+use crate::call::Direction;
 use crate::context::{Context, KeptOut};
 use crate::endpoints::Endpoints;
 use crate::id::{InboxId, NodeId, ProcessId, ReferenceId, Table};
@@ -37,8 +37,6 @@ struct Stuck {
     /// Of the streams that only blocked processes read. For a writer's node it leaves out what has been read of a
     /// write, which is still held there.
     quotas: BTreeMap<(NodeId, Account), Held>,
-    /// Exposed streams have sharers elsewhere. Those could free them, but have not.
-    exposed: BTreeMap<Account, u64>,
 }
 
 impl Deadlocks {
@@ -141,10 +139,7 @@ impl Stuck {
         let is_blocked =
             |id| references.get(id).and_then(|it| it.owner).is_some_and(|it| blocked.contains(&it));
         let mut stuck = Self::default();
-        for (ledger, is_exposed) in inputs.into_iter().filter_map(|it| inboxes.unread(it)) {
-            if is_exposed {
-                *stuck.exposed.entry(ledger.account).or_default() += ledger.bytes();
-            }
+        for ledger in inputs.into_iter().filter_map(|it| inboxes.unread(it)) {
             if ledger.seats.iter().all(|(id, seat)| seat.reading().is_none() || is_blocked(id)) {
                 stuck.count(cx, endpoints, ledger);
             }
@@ -169,13 +164,8 @@ impl Stuck {
     fn answer(&self, cx: &Context, write: &KeptOut) -> Option<ToReference> {
         let (account, cost) = (write.account, write.bytes + WRITE_OVERHEAD_BYTES);
         let on = |node| self.quotas.get(&(node, account)).copied().unwrap_or_default();
-        let own = self.exposed.get(&account).copied().unwrap_or(0);
-        let exposed = self.exposed.values().sum();
         let bound = if !on(cx.id).has_room_to_append(cx.budget.allowance(account), cost) {
-            Some(MemoryBound::Quota(cx.budget.quota.bytes))
-        } else if write.is_exposed && cx.budget.exposed.is_kept_out_by(account, exposed, own, cost)
-        {
-            Some(MemoryBound::SharedBudget)
+            Some(cx.budget.quota.bytes)
         } else {
             write.allowance.filter(|&it| !on(write.node).has_room_to_queue(it, write.bytes))?;
             None

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::budget::Account;
-use crate::call::{CallError, Direction, MemoryBound};
+use crate::call::{CallError, Direction};
 use crate::context::Context;
 use crate::endpoints::Endpoints;
 use crate::id::ProcessId;
@@ -55,7 +55,7 @@ impl Standstills {
         if cx.budget.is_deadlocked(account, lasting, size) {
             // Its end may free the others.
             processes.values_mut().for_each(|it| it.since = cx.now);
-            return Err(CallError::QuotaDeadlock(MemoryBound::Quota(cx.budget.quota.bytes)));
+            return Err(CallError::QuotaDeadlock(cx.budget.quota.bytes));
         }
         Ok(cx.budget.is_kept_out_by(account, processes.values().map(|it| it.bytes).sum(), size))
     }

@@ -3,7 +3,6 @@
 //! Only its reader's node can tell whether that is a deadlock: see `process::deadlocks`. So the writer asks its
 //! inbox at each sweep, and a write is refused whole once enough answers in a row say so.
 
-use crate::call::MemoryBound;
 use crate::time::Time;
 use crate::timing::{SWEEP, TICK};
 
@@ -19,7 +18,7 @@ pub(super) struct ShutOut {
     pub noted: Time,
     asked: Time,
     is_asking: bool,
-    answers: Option<(u8, MemoryBound)>,
+    answers: Option<(u8, u64)>,
 }
 
 impl Default for ShutOut {
@@ -47,7 +46,7 @@ impl ShutOut {
         is_time
     }
 
-    pub fn on_answer(&mut self, bound: MemoryBound) {
+    pub fn on_answer(&mut self, bound: u64) {
         if std::mem::take(&mut self.is_asking) {
             self.answers = Some((self.answers.map_or(1, |it| it.0.saturating_add(1)), bound));
         }
@@ -58,7 +57,7 @@ impl ShutOut {
     }
 
     /// The bound for which a write is to be refused now. The next write waits anew.
-    pub fn take_due(&mut self) -> Option<MemoryBound> {
+    pub fn take_due(&mut self) -> Option<u64> {
         self.is_due().then(|| self.answers.take()).flatten().map(|it| it.1)
     }
 }

@@ -363,10 +363,7 @@ fn a_pipeline_that_cannot_fit_its_quota_is_told_so_and_one_that_waits_for_a_read
         None
     };
     assert_eq!(insist(&mut s, 4), None);
-    assert_eq!(
-        insist(&mut s, 8),
-        Some(Err(CallError::QuotaDeadlock(MemoryBound::Quota(SCALED.bytes))))
-    );
+    assert_eq!(insist(&mut s, 8), Some(Err(CallError::QuotaDeadlock(SCALED.bytes))));
 
     stages.iter().for_each(|it| assert_eq!(s.read(it.0, LARGE as u32), Ok(LARGE)));
     for (_, (output, reader)) in stages {

@@ -3,7 +3,7 @@
 use crate::quotas::{GREEDY, LARGE, SCALED, pipe_in, pipe_of};
 use crate::support::*;
 
-const OVER_QUOTA: CallError = CallError::QuotaDeadlock(MemoryBound::Quota(SCALED.bytes));
+const OVER_QUOTA: CallError = CallError::QuotaDeadlock(SCALED.bytes);
 const DUE: Micros = PROMISED + SECOND;
 
 /// A pipe whose reading end stays in `reader`.
@@ -64,17 +64,6 @@ fn the_write_that_a_merge_waits_for_is_refused_at_either_quota_and_can_be_made_l
     }
 }
 
-#[test]
-fn so_is_one_at_the_shared_budget() {
-    let mut s = limited(4, Limits { shared_bytes: 8 * LARGE as u64, ..Limits::default() });
-    let merger = s.spawn_of(GREEDY, 0);
-    let pipes = Vec::from_iter((0..12).map(|_| pipe_to(&mut s, merger, 2)));
-    pipes.iter().for_each(|it| _ = s.share(it.1, 1));
-    let (writer, ..) = fill(&mut s, &pipes);
-    let refusal = CallError::QuotaDeadlock(MemoryBound::SharedBudget);
-    assert_eq!(insist(&mut s, writer, DUE), Some(Err(refusal)));
-}
-
 /// The process with the unread bytes waits for a helper, which waits for the write.
 #[test]
 fn so_is_one_that_they_wait_for_through_another_process() {
@@ -122,4 +111,18 @@ fn nor_does_a_reader_whose_other_threads_pause() {
     let (mut s, (writer, _, readers)) = merge(0, 1);
     assert_eq!(insist(&mut s, writer, 2 * PROMISED), None);
     readers.into_iter().for_each(|it| assert_eq!(s.read(it, LARGE as u32), Ok(LARGE - 8)));
+}
+
+#[test]
+fn nor_do_sharers_elsewhere_that_pause_at_the_shared_budget() {
+    let mut s = limited(4, Limits { shared_bytes: 8 * LARGE as u64, ..Limits::default() });
+    let merger = s.spawn_of(GREEDY, 0);
+    let pipes = Vec::from_iter((0..12).map(|_| pipe_to(&mut s, merger, 2)));
+    let sharers = Vec::from_iter(pipes.iter().map(|it| s.share(it.1, 1)));
+    let (writer, read, begun) = fill(&mut s, &pipes);
+    assert_eq!(insist(&mut s, writer, 4 * PROMISED), None);
+    for &sharer in &sharers[..begun.len()] {
+        assert_eq!(s.read(sharer, LARGE as u32), Ok(LARGE - 8));
+    }
+    assert_eq!(bytes(s.within(PROMISED, read)), 8);
 }
