@@ -23,3 +23,4 @@ An administrator's is dropped at the budget plus one largest reply for each desc
 **Tests.** The first two of `security::fan_in`. With 9078b33a the writers got `Lost`. The third has the streams elsewhere.
 
 **Cost.** None measured. A stalled reader can now use up its user's quota, as its queues always could, and hold up that user's other reads of distant queues.
+So do 20 claims on a silent node, for 0.9 to 4 s in an independent test. `quotas::claims_on_a_silent_node_hold_up_no_read_of_another_stream` is expected to fail.

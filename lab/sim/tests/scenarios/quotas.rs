@@ -418,3 +418,23 @@ fn writes_that_wait_for_credit_leave_room_too() {
     s.start_read(reader, LARGE as u32);
     assert_eq!(s.write(writer, LARGE), Ok(()));
 }
+
+/// An open defect, asserted to fail: open claims keep their room until they are answered or retracted.
+#[test]
+#[should_panic(expected = "a healthy stream waits")]
+fn claims_on_a_silent_node_hold_up_no_read_of_another_stream() {
+    let mut s = Scenario::new(5);
+    s.set_quota(0, Quota { bytes: 16 << 20, ..SCALED });
+    let mut held_on = |holder| {
+        let (writer, reader) = pipe_of(&mut s, GREEDY, 2, holder);
+        (writer, s.share(reader, 0))
+    };
+    let ((writer, healthy), struck) = (held_on(2), [1; 6].map(held_on));
+    s.write(writer, 24).unwrap();
+    s.run(2 * SECOND);
+    s.hold(frames("claim").to(1));
+    struck.into_iter().for_each(|(_, reader)| _ = s.start_read(reader, 64));
+    let read = s.start_read(healthy, 64);
+    s.run(PROMPT);
+    assert!(s.poll(read).is_some(), "a healthy stream waits");
+}
