@@ -98,7 +98,7 @@ fn cancel(jobs: &mut Jobs, id: JobId, grace: Duration) -> Result<()> {
         "job {id} has had SIGKILL, but its last writes wait for a reader; `driftline attach {id}` \
          takes its output, and `driftline jobs remove --force {id}` discards that"
     );
-    Ok(())
+    jobs.kill_leftovers(id, || began.elapsed() >= grace)
 }
 
 fn check_is_spent(jobs: &mut Jobs, id: JobId) -> Result<()> {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use driftline_client::{Cause, Node, Stream};
 use driftline_cluster::ClusterDir;
-use driftline_node::control::{JobId, Request};
+use driftline_node::control::{ClientError, JobId, Refusal, Request};
 use driftline_stage::jobs::{Answer, Handover, Query, name_of};
 use rand::seq::SliceRandom;
 
@@ -166,9 +166,8 @@ impl<'a> Jobs<'a> {
                 (last_answer, is_accepted) = (Some(answer), true);
             }
             let seen = census.map_or_else(|| Census::of(dir, id), |it| Ok(it.again(dir, id)))?;
-            let is_keeper = |it: &&Located| it.process.command == format!("job {id}");
             let (keepers, mut doomed): (Vec<_>, Vec<_>) =
-                seen.processes.iter().partition(is_keeper);
+                seen.processes.iter().partition(|it| is_keeper(it, id));
             let stays = last_answer.as_ref().is_some_and(|job| {
                 job.tombstones == 2 && !self.forget_vanished_keepers(id, job, &seen).is_empty()
             });
@@ -187,6 +186,25 @@ impl<'a> Jobs<'a> {
             }
             // A node that was silent may be back, with a keeper.
             census = Some(seen).filter(|it| is_settled || !it.processes.is_empty());
+        }
+        Ok(())
+    }
+
+    /// Waits for stages that have ended for the keepers but still have processes, and kills them once that is due.
+    pub fn kill_leftovers(&self, id: JobId, is_due: impl Fn() -> bool) -> Result<()> {
+        let mut census = Census::of(self.dir, id)?;
+        let is_stage = |it: &&Located| !is_keeper(it, id);
+        while census.processes.iter().any(|it| is_stage(&it)) && !is_due() {
+            thread::sleep(POLL_MAX);
+            census = census.again(self.dir, id);
+        }
+        for it in census.processes.iter().filter(is_stage) {
+            match self.dir.client(&it.node)?.call(Request::Kill(it.process.id), TIMEOUT) {
+                Ok(_) | Err(ClientError::Refused(Refusal::NoSuchProcess { .. })) => {}
+                Err(error) => {
+                    return Err(error).context(format!("job {id} may still run on {}", it.node));
+                }
+            }
         }
         Ok(())
     }
@@ -261,6 +279,10 @@ impl<'a> Jobs<'a> {
         });
         Ok(joined)
     }
+}
+
+fn is_keeper(it: &Located, id: JobId) -> bool {
+    it.process.command == format!("job {id}")
 }
 
 fn cause_of(error: &anyhow::Error) -> Option<Cause> {

@@ -189,17 +189,15 @@ fn a_cancel_kills_what_has_left_the_stages_process_group() {
     }
 }
 
-/// The stage is over for its keepers once its shell has died of SIGTERM, so no SIGKILL follows.
+/// The stage is over for its keepers once its shell has died of SIGTERM.
 #[test]
-#[should_panic(expected = "its work runs on")]
-fn known_issue_a_cancel_kills_what_has_let_go_of_the_jobs_output_too() {
+fn a_cancel_kills_what_has_let_go_of_the_jobs_output_too() {
     let rig = Rig::new();
     let work = "trap '' TERM; : >up; sleep 600";
     let id = rig.detach(&format!("({work}) </dev/null >/dev/null 2>&1; echo done"));
     eventually("its trap", || rig.path().join("up").exists());
-    rig.ok(&format!("jobs cancel --grace 1m {id}"));
-    std::thread::sleep(std::time::Duration::from_secs(2));
-    assert!(!rig.ok("ps").contains("trap"), "its work runs on");
+    rig.ok(&format!("jobs cancel --grace 2s {id}"));
+    eventually("its work has ended", || !rig.ok("ps").contains("trap"));
 }
 
 #[test]
