@@ -10,8 +10,8 @@ Status: fixed while that node runs.
 stands still for 3 s before it ends. To keep a connection for as long as its issuer's *name* has a good certificate was rejected: a pass forged with the old key would outlast the revocation.
 The renewal also tells the command of later revocations, and its day now counts from its node's stop.
 
-**What is left.** A node that is stopped renews nothing. To revoke its certificate then ends the command, as it must if that node was stolen.
+**What is left.** A node that is off renews nothing, nor does a command that is stopped by Ctrl-Z. To revoke its certificate then ends the command, as it must if that node was stolen.
 
-**Test.** `routines::a_run_whose_node_is_drained_outlives_the_rotation_of_that_nodes_certificate`.
+**Test.** `routines::a_run_whose_node_is_drained_outlives_the_rotation_of_that_nodes_certificate`. `routines::known_issue_so_does_one_whose_node_is_off` is expected to fail.
 
 **Cost.** A signature a second on a drained node for each such command.

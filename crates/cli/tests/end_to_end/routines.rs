@@ -22,6 +22,17 @@ fn a_size_without_a_unit_is_refused_in_a_string_too() {
 
 #[test]
 fn a_run_whose_node_is_drained_outlives_the_rotation_of_that_nodes_certificate() {
+    drain_a_run_and_rotate(|_| {});
+}
+
+/// Only its own node can renew its pass.
+#[test]
+#[should_panic(expected = "the pipeline was lost")]
+fn known_issue_so_does_one_whose_node_is_off() {
+    drain_a_run_and_rotate(|sandbox| sandbox.signal_node("n0", Signal::KILL));
+}
+
+fn drain_a_run_and_rotate(meanwhile: impl FnOnce(&Sandbox)) {
     let sandbox = Sandbox::with_cluster(4);
     let socket = driftline_local::socket_beside(&sandbox.path().join("cluster/sockets/n0"));
     let mut run = sandbox.command("run cat");
@@ -32,6 +43,7 @@ fn a_run_whose_node_is_drained_outlives_the_rotation_of_that_nodes_certificate()
     let mut echoes = || writeln!(stdin, "a line").is_ok() && lines.next().is_some();
     assert!(echoes());
     sandbox.ok("drain n0 --timeout 60s");
+    meanwhile(&sandbox);
     let reload = |pid: Pid| kill_process(pid, Signal::HUP).unwrap();
     sandbox.ok("certs --out cluster/pki n0");
     sandbox.ok("certs --out cluster/pki --revoke-old n0");
