@@ -27,7 +27,8 @@ A write that was saved also succeeded if the caller's reader left without it, si
 Tests: `callers::a_signal_lets_no_write_overtake_another` and `a_write_fails_if_its_reader_leaves_without_it`.
 
 A socket or a terminal at first got 4 KiB at a time, and only while `poll` found room. An independent test found that this tore longer lines, split messages, and filled a Unix socket only to a quarter.
-Each now gets the whole write, so a signal's effect waits while a terminal stalls in the middle of one. Test: `callers::a_socket_or_a_terminal_gets_each_write_whole`.
+Each now gets the whole write. If a terminal stalls in the middle of one, a recall is answered as for a full pipe; at first no signal could end that program.
+Tests: `callers::a_socket_or_a_terminal_gets_each_write_whole` and `a_signal_ends_a_program_whose_terminal_has_stalled`.
 
 **What is left.** A recalled write that is partly in a full pipe returns before all of it is copied. So a signal or a move can let a lock's next holder into the end of a long write.
 Expected to fail: `callers::a_long_write_that_a_signal_ends_counts_only_what_is_in_the_callers_pipe`.

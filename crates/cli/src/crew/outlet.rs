@@ -107,6 +107,12 @@ impl Outlet {
         recalls.pending.insert(label, wants_room);
         if recalls.is_full {
             self.judge(&mut recalls);
+        } else if self.kind == FileType::CharacterDevice
+            && recalls.begun.get(&(label.member, label.number)) == Some(&label.ordinal)
+            && !self.has_room(Some(&Timespec::default()))
+        {
+            // A terminal has stalled in the middle of it.
+            (self.announce)(label, Fate::Copied);
         }
     }
 
@@ -161,7 +167,10 @@ impl Outlet {
             if recalls.dropped.remove(&label) {
                 return Ok(false);
             }
-            // No recall is judged meanwhile, as the file does not count as full.
+            if self.kind == FileType::CharacterDevice && self.has_room(Some(&Timespec::default())) {
+                recalls.begun.insert((label.member, label.number), label.ordinal);
+            }
+            // No write is dropped meanwhile, as the file does not count as full.
             drop(recalls);
             match self.write_if_room(data) {
                 Err(Errno::AGAIN) => self.await_room()?,
@@ -175,7 +184,7 @@ impl Outlet {
         Ok(true)
     }
 
-    /// No recall is judged inside a write. But a terminal keeps one whole only if that waits there for the rest.
+    /// A terminal keeps a write whole only if that waits there for the rest.
     fn write_if_room(&self, data: &[u8]) -> rustix::io::Result<usize> {
         let write = |data| rustix::io::write(&self.file, data);
         match self.kind {

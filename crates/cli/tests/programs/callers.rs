@@ -317,3 +317,16 @@ fn a_socket_or_a_terminal_gets_each_write_whole() {
     rig.write("caller.py", ODD_CALLER);
     assert_as_with_bash(&rig, &STRICT, &["python3 caller.py $R"]);
 }
+
+#[test]
+fn a_signal_ends_a_program_whose_terminal_has_stalled() {
+    let rig = Rig::new();
+    let caller = "import os, pty, subprocess, sys
+ours, theirs = pty.openpty()
+line = 'trap : TERM; dd if=/dev/zero bs=500000 count=1; echo ended >&2'
+run = subprocess.Popen([*sys.argv[1:], line], stdout=theirs, stderr=subprocess.PIPE, start_new_session=True)
+os.read(ours, 1); os.killpg(run.pid, 15)
+print(b'ended\\n' in run.stderr); run.kill()";
+    rig.write("caller.py", caller);
+    assert_as_with_bash(&rig, &STRICT[..1], &["timeout 60 python3 caller.py $R"]);
+}

@@ -522,3 +522,23 @@ fn a_ctrl_z_during_such_a_pause_lasts_until_the_user_ends_it() {
     job.feed(b"one\n");
     assert_eq!(job.finish().expect(0, &[]), "one\n");
 }
+
+/// As `timeout` sends them. The pause lets the recipe begin its target again.
+#[test]
+fn a_sigcont_after_the_interrupt_leaves_no_fragment() {
+    let rig = Rig::new();
+    let (node, out) = (daemon_of(&rig, "n0"), rig.path().join("out"));
+    // A recipe that runs on has only a moment in which to write.
+    for _ in 0..10 {
+        let job = start_make(&rig, "while :; do echo line >>out; done");
+        eventually("it has a target", || out.exists());
+        let (first, shell) = (fs::File::open(&out).unwrap(), shell_of(&job));
+        kill_process(node, Signal::STOP).unwrap();
+        kill_process_group(Pid::from_child(&job.child), Signal::TERM).unwrap();
+        kill_process(shell, Signal::CONT).unwrap();
+        eventually("it has another", || first.metadata().unwrap().nlink() == 0 && out.exists());
+        kill_process(node, Signal::CONT).unwrap();
+        let said = job.finish().stderr;
+        assert!(!is_up_to_date(&rig), "{said}");
+    }
+}

@@ -177,6 +177,8 @@ impl Supervision<'_> {
             // The kernel would drop SIGTSTP for a stage that has begun a session of its own.
             self.crew.signal(SIGSTOP);
             signal_hook::low_level::raise(SIGSTOP).ok();
+        } else if signal == SIGCONT && !progress.held_signals.is_empty() {
+            // `timeout` sends one after its signal. The recipe must stay stopped, and gets one after those anyway.
         } else if signal == SIGKILL && self.fragments.is_none() {
             die_of(SIGKILL);
         } else if !ENDING.contains(&signal) && signal != SIGKILL {
