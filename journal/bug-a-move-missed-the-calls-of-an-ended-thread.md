@@ -31,3 +31,8 @@ With all the fixes of this table, `scripts/bench-freeze` gave these medians in m
 | The inspection, if no call was heard | Kept for a twin, which reads in the last stop what changes without such a call. An `mprotect` beside a shared mapping that may be written now repeats it too. A move that fell to CRIU in the last stop used the old one, and now makes its own. Both were found by reading. |
 | Pieces of `$TMPDIR` with the same digest | Kept, [with a proof](bug-a-move-zeroed-part-of-a-file.md). |
 | Large files there that nobody could write | Kept. Any change takes an opening for writing, which is either seen in a stop or reported when it is closed, or a call that is reported. |
+
+## Checks of all these fixes
+
+At `3bc18809`, on four cores of a busy machine, both programs of the seeded comparison made 2,226 moves with the seeds 770100 to 770103 and 770200 to 770203, and no output differed.
+A longer run was stopped for lack of time, before it could compare. All 394 cases of `scripts/move-faults` held.

@@ -10,12 +10,12 @@ Giving the twin those only in the last stop was not enough, as the test showed. 
 
 **Fix.** A twin gets its executable and its writable shared mappings last. If the program runs or may write a shared file, two wardens on one machine also meet, as they do to hand over locks, and the copy that goes on waits for the other to end.
 
-At first every such program waited before it ran again. `scripts/bench-freeze`, whose Python was in a shared path, then saw a heap of 1 GiB stand still for 133 to 171 ms in place of 9 to 11: the kernel frees a program's memory before it lets go of its files.
+At first every such program waited before it ran again. `scripts/bench-freeze`, whose Python was in a shared path, then saw a heap of 1 GiB stand still for 133 to 171 ms, and 187 at worst, in place of 9 to 11: the kernel frees a program's memory before it lets go of its files.
 But nobody in a stage can expect to write the file that its first process runs. If that is all, only the news of the stage's end now waits.
 
 **Test.** `ways::rounds::no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of`, which failed in every run without the fix, and with only its first half. `nor_the_file_of_a_first_process_that_has_ended` is beside it.
 
-**Cost.** On one machine, a stage that has a shared file open for writing, or whose later processes run shared files, is held for about 10 ms longer, and for over 0.1 s more for each GiB.
+**Cost.** On one machine, a stage that has a shared file open for writing, or whose later processes run shared files, is held for tens of milliseconds longer, and for over 0.1 s more for each GiB.
 No stage that goes to another machine waits.
 
 At first the freeze that `run --verbose` reports ended with the commit, and left that wait out. The stage now reports its arrival once its warden has done waiting.
@@ -24,3 +24,9 @@ Test: `ways::rounds::the_wait_for_the_old_copy_is_reported_as_part_of_the_freeze
 That showed a small shell with one open file frozen for 80 to 195 ms, and `cargo` moved too seldom for `scripts/real-programs`. Samples of the kernel's stacks found the old warden closing the machine's last event on the witness's tracepoint,
 which waits for a grace period. The process outside the stage now keeps that event until the old copy has ended (`ways::rounds::the_closing_of_the_witness_is_no_part_of_that_wait`). The shell was then frozen for 17 to 38 ms, in a debug build.
 To wait only for the program's own processes would not do, as traced threads outlast their death until the warden has gone.
+
+[docs/performance.md](../docs/performance.md#unmodified-programs) has the freezes since: the gap that the heap of 1 GiB sees was 10.0 and 21.9 ms, and 10.2 and 22.3 were reported. A third run failed as it placed its stages, with "already on that node", which was not traced.
+
+## Open
+
+`cargo` is still frozen for about 90 ms, against 38 at `9078b33a`. In three runs on four busy cores it gave bash's output, but moved twice in its 3.5 to 4.8 s, where `scripts/real-programs` wants three times and `9078b33a` moved it four. The script's other 13 programs passed.
