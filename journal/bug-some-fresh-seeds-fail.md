@@ -231,3 +231,15 @@ Scripts did not reproduce 10000002595 (an election on a path that loses a tenth 
 The bytes were written at 22.99 s, for the only reader that was left, and that closed at 23.00 s without reading them, which waives guarantee 1. The duplicate came out of its message at 28.14 s, and got `Lost`.
 The checker knew that a sharer which was given up has no claim to later writes, but only of one in a process. With the same rule for one in a message, the seed passes at that commit.
 `passed_readers::an_end_that_was_given_up_in_its_message_gets_only_the_bytes_that_were_saved_before` plays it, and `strictness.rs` has both sides of the rule.
+
+## The sweep at `b3f84a04`
+
+44,000 fresh stories passed, from 950000000 and 951000000. Of 39,280 fresh seeds of all six kinds, at offsets from 760,000,000, twelve failed.
+
+| what showed | seeds | what is known |
+| --- | --- | --- |
+| An error in place of saved bytes | 2760000836 | No byte was owed. The sharer was given up in a series of cuts, and dismissed at 3.98 s with nothing queued. The write came at 12.68 s, for readers that closed without reading it. The sharer first read at 18.6 s, so the checker could not date its loss. |
+| A late error | 3760000074, 3760000219, 3760000930, 3760001208, 3760001250, 3760001792, 3760002172, 760014457 | The first seven are writes in sieges. None was traced. |
+| An error with no cause | 3760000417 | A writing end in a message was given up by its carrier. Why was not traced. |
+| A read that waits for 5.1 s | 5760001916 | Not traced. |
+| A refusal with no cause | 760023549 | Not traced. |
