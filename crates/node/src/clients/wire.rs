@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftline_core::Account;
 use driftline_local::{DATA_BYTES_MAX, Decoder, Encoder, Frame, Kind, Malformed};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 
 use super::Commons;
@@ -196,7 +197,9 @@ impl Wire {
                 _ => self.decoder.reserved_bytes(),
             };
             if wanted > self.admitted_bytes {
-                if !self.commons.accounts.borrow_mut().has_room(self.payer, wanted) {
+                if !self.commons.accounts.borrow_mut().has_room(self.payer, wanted)
+                    && !self.has_hung_up()
+                {
                     break Received::Later(ROOM_RETRY);
                 }
                 self.admitted_bytes = wanted;
@@ -217,6 +220,12 @@ impl Wire {
     /// More of a large state, which is none if the socket is drained. What is never asked for is skipped.
     pub fn receive_piece(&mut self, most: usize) -> Result<Bytes, Trouble> {
         self.decoder.read_discarded(&self.socket, most).map_err(|_| Trouble::Gone)
+    }
+
+    /// Such a client needs no room: all that it will ever send is in the socket, and its end is behind that.
+    fn has_hung_up(&self) -> bool {
+        poll(&mut [PollFd::new(&*self.socket, PollFlags::RDHUP)], Some(&Timespec::default()))
+            == Ok(1)
     }
 
     fn discard_unwanted_state(&mut self) {

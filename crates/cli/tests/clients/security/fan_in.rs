@@ -12,6 +12,7 @@ use crate::hostile::{frame, hello};
 crate::tests! {
     a_users_writers_that_pause_in_the_middle_of_large_calls_only_delay_each_other,
     known_issue_so_do_enough_of_an_administrators_to_fill_the_node,
+    the_death_of_one_that_waits_behind_them_is_noticed,
     a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte,
     so_does_an_administrators_whose_replies_pass_the_budget,
     so_does_one_whose_streams_are_kept_on_other_nodes,
@@ -25,6 +26,23 @@ fn a_users_writers_that_pause_in_the_middle_of_large_calls_only_delay_each_other
 
 fn known_issue_so_do_enough_of_an_administrators_to_fill_the_node() {
     crate::rig::should_panic("were dropped", || pause_in_large_calls(ROOT, 48));
+}
+
+fn the_death_of_one_that_waits_behind_them_is_noticed() {
+    let rig = Rig::with(USERS);
+    let write = frame(Kind::Write, &[1, u64::MAX, 0], &vec![1; DATA_BYTES_MAX]);
+    let begin = || {
+        let mut writer = BOB.does(|| UnixStream::connect(rig.socket(0))).unwrap();
+        writer.write_all(&[&hello(), &write[..1000]].concat()).unwrap();
+        assert!(writer.read(&mut [0; 4096]).unwrap() > 0);
+        writer
+    };
+    let paused = [(); 7].map(|()| begin());
+    let held = || ROOT.control(&rig, 0).usage(PATIENCE).unwrap().clients.frame_bytes as usize;
+    eventually("they have the room", || (held() >= paused.len() * DATA_BYTES_MAX).then_some(()));
+    drop(begin());
+    let listed = || ROOT.control(&rig, 0).processes(PATIENCE).unwrap().len();
+    eventually("its end", || (listed() == paused.len()).then_some(()));
 }
 
 fn pause_in_large_calls(user: User, writers: usize) {
