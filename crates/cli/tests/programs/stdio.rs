@@ -97,7 +97,7 @@ fn only_the_pieces_of_a_wide_stream_are_joined() {
     let [blocks, pieces] =
         ["./case 0; :", "./case 1; :"].map(|line| writes(under_bash(&rig, line)));
     assert_eq!(count("./case 0; :"), blocks);
-    assert!(count("./case 1; :") < pieces / 50);
+    assert!(count("./case 1; :") < pieces / 100);
     build(&rig, "musl-gcc", &["burst(), report()"]);
     assert_eq!(count("./case 0; :"), writes(under_bash(&rig, "./case 0; :")));
 }

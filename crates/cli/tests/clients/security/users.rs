@@ -279,9 +279,9 @@ fn a_stage_runs_as_its_user_and_its_streams_and_memory_are_private() {
         status.split("PPid:").nth(1).unwrap().split_whitespace().next().unwrap().to_owned()
     };
     let adopter = parent_of(&program);
-    let warden = parent_of(&Path::new("/proc").join(adopter));
+    let warden = parent_of(&Path::new("/proc").join(&adopter));
     // Images pass only through the memory and the descriptors of the warden and the node.
-    let holders = [warden, rig.0.node(1).pid.unwrap().to_string()];
+    let holders = [adopter, warden, rig.0.node(1).pid.unwrap().to_string()];
     for process in holders.map(|pid| Path::new("/proc").join(pid)).iter().chain([&program]) {
         for part in ["fd/0", "fd/1", "fd/2", "mem", "environ", "root/tmp"] {
             let opened = BOB.does(|| fs::File::open(process.join(part)));
