@@ -7,45 +7,57 @@ What is left of those that are open or partly fixed is in the [known issues](../
 ## Open
 
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
-- [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
 - [On a node that is not root, files of other owners look like nobody's](bug-a-node-that-is-not-root-hides-owners.md)
-- [A poll calls a pipe empty that has just been passed](bug-a-poll-calls-a-passed-pipe-empty.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
-- [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [Some fixed seeds fail on channels](bug-fixed-seeds-fail-on-channels.md)
 - [New names wait for a lease after the arbiter has forgotten](bug-new-names-wait-for-a-lease.md)
-- [`receive` returns more of a byte stream than was asked for](bug-receive-returns-more-than-was-asked.md)
+- [Open bugs of services and doors](bug-services-have-open-bugs.md)
 - [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
+- [The test of a program that holds its pipe's lock failed once](bug-the-test-of-a-pipes-lock-failed-once.md)
 
 ## Partly fixed
 
 - [A call waited for a verdict in silence](bug-a-call-waited-for-a-verdict-in-silence.md)
 - [One client's close killed a whole Unix server](bug-a-clients-close-killed-a-unix-server.md)
 - [The monotonic clock went back in a move](bug-a-clock-went-back-in-a-move.md)
+- [A pipe that a line had closed did not end](bug-a-closed-pipe-did-not-end.md)
 - [A drained `run` lost its pipeline for want of the arbiter](bug-a-drained-run-died-without-the-arbiter.md)
 - [A server's failed child ended its connection cleanly](bug-a-failed-child-ended-its-connection-cleanly.md)
 - [A failed dump killed the program on a processor without `XSAVE`](bug-a-failed-dump-killed-the-program-without-xsave.md)
 - [A `serve` that failed on a cut-off machine ended a running service](bug-a-failed-serve-ended-a-running-service.md)
 - [A reader of many streams was dropped, with its saved bytes](bug-a-fan-in-dropped-its-reader.md)
+- [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
 - [A few nodes flooded a narrow network with a deep queue](bug-a-few-nodes-flooded-a-narrow-network.md)
 - [A job had two pairs of keepers](bug-a-job-had-two-pairs-of-keepers.md)
 - [A job that lost a background writer succeeded](bug-a-job-that-lost-a-background-writer-succeeded.md)
 - [Under `ulimit -f` a stage's output was repeated](bug-a-limit-on-file-size-repeated-output.md)
+- [A line still differs from bash's in small ways](bug-a-line-still-differs-from-bash-in-small-ways.md)
 - [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
+- [A move parted a removed file from its writer](bug-a-move-split-a-removed-file.md)
 - [A new copy took far longer than five seconds](bug-a-new-copy-took-too-long.md)
 - [A program waited for processes that were not its own](bug-a-program-waited-for-processes-that-were-not-its-own.md)
+- [A read that had given up took the caller's input](bug-a-read-that-had-given-up-took-the-callers-input.md)
 - [Make took a stale or half-made target for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md)
+- [A service that was removed in a partition ran on, unlisted](bug-a-removed-service-ran-on.md)
+- [A restarted node hid those that were down](bug-a-restarted-node-hid-those-that-were-down.md)
+- [A restored disk brought back a service that `kill --from` had ended](bug-a-restored-disk-brought-a-planted-service-back.md)
+- [A retired worker's stderr was dropped](bug-a-retired-workers-stderr-was-dropped.md)
+- [A rotated certificate killed a `run` whose node was drained](bug-a-rotation-killed-a-drained-run.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
 - [A signal failed a write that had room](bug-a-signal-failed-a-write-that-had-room.md)
 - [A signal failed calls that the seccomp filter reports](bug-a-signal-failed-calls-that-the-filter-reports.md)
+- [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
 - [A starved heartbeat thread lost living peers](bug-a-starved-heartbeat-thread-lost-living-peers.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
+- [Another copy of a program kept its files busy](bug-a-twin-kept-files-busy.md)
 - [A Unix client's sends succeeded in vain](bug-a-unix-clients-sends-succeeded-in-vain.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
+- [An idle borrower keeps a message that passes an end](bug-an-idle-borrower-keeps-a-message-with-an-end.md)
 - [An output was no pipe to some programs](bug-an-output-was-no-pipe-to-some-programs.md)
+- [Messages that asyncio sent arrived in parts](bug-asyncio-tore-messages.md)
 - [The benches of the end-to-end tests starved each other](bug-benches-of-the-tests-starved-each-other.md)
 - [Calls wait on a node that is cut off](bug-calls-wait-on-a-node-that-is-cut-off.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
@@ -53,6 +65,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
 - [CRIU dropped what a twin had refused](bug-criu-dropped-what-a-twin-refused.md)
 - [Ctrl-C of `run` did not stop its script](bug-ctrl-c-did-not-stop-a-script.md)
+- [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [epoll never heard of a declared connection](bug-epoll-never-heard-of-a-declared-connection.md)
 - [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A path that passes only heartbeats went unnoticed while it was idle](bug-idle-path-goes-unnoticed.md)
@@ -64,6 +77,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
 - [Python hid bytes that it had read ahead](bug-python-hid-bytes-that-it-had-read-ahead.md)
+- [Sharers were cut off for ever from a stream that had ended](bug-sharers-were-cut-off-from-a-stream-that-had-ended.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
 - [Some varied stories ended with `Lost` in place of their saved bytes](bug-some-varied-stories-lose-their-bytes.md)
 - [Stages lost each other's temporary files](bug-stages-lost-each-others-temporary-files.md)
@@ -71,7 +85,10 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [TCP between nodes did not cross a wrong MTU](bug-tcp-did-not-cross-a-wrong-mtu.md)
 - [Open bugs of the operator's tools](bug-the-operators-tools-have-open-bugs.md)
 - [The preloaded library took other libraries' names](bug-the-preloaded-library-took-others-names.md)
+- [The rest of a call lost its error, its deadline or its count](bug-the-rest-of-a-call-lost-its-error-deadline-or-count.md)
 - [Timers rang early after a move by CRIU](bug-timers-rang-early-after-a-move.md)
+- [What a stage left in its temporary directory was destroyed](bug-what-a-stage-left-was-destroyed.md)
+- [Writers that paused in the middle of large calls were dropped](bug-writers-that-paused-in-large-calls-were-dropped.md)
 - [Writes waited in silence for memory that nobody would free](bug-writes-waited-in-silence-for-memory.md)
 
 ## Fixed
@@ -117,6 +134,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A duplicate or a passed end could not recover the bytes of a salvage](bug-a-duplicate-cannot-recover-a-salvage.md)
 - [A duplicate reads past the bytes that are kept for its original](bug-a-duplicate-reads-past-kept-bytes.md)
 - [An opening that failed counted as a lost writer](bug-a-failed-opening-counts-as-a-lost-writer.md)
+- [A failing sharer hid the bytes that it had read ahead](bug-a-failing-sharer-hid-its-unused-bytes.md)
 - [A failover undid an attach whose tombstone had gone](bug-a-failover-undoes-an-attach-whose-tombstone-has-gone.md)
 - [A FIFO ended cleanly after the loss of an earlier stage, or a killed program](bug-a-fifo-ended-cleanly-after-a-lost-stage.md)
 - [A Python stream with a `fileno()` never got its saved bytes after one refusal](bug-a-fileno-ended-at-a-refusal.md)
@@ -138,6 +156,9 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A holder waited for ever for a reader that had not been sent](bug-a-holder-waits-for-an-unsent-reader.md)
 - [A holder's question went unanswered, and its inbox was never freed](bug-a-holders-question-goes-unanswered.md)
 - [A holder's question went unanswered, and its reader waited for ever](bug-a-holders-question-went-unanswered.md)
+- [A job read the next job's input](bug-a-job-read-the-next-jobs-input.md)
+- [A killed shell left make a fragment](bug-a-killed-shell-left-make-a-fragment.md)
+- [A killed stage's connection ended cleanly before its adopter knew](bug-a-killed-stage-closed-its-connection-before-its-adopter-knew.md)
 - [A late feed took a waiting reader's saved bytes](bug-a-late-feed-evicts-a-waiting-reader.md)
 - [A local write found no mirror, or found one late, beside a healthy node](bug-a-local-write-found-no-mirror.md)
 - [A long chain of passed pipes was taken for a cycle](bug-a-long-chain-is-taken-for-a-cycle.md)
@@ -158,7 +179,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A move put off the refusal of a connection](bug-a-move-put-off-a-refusal.md)
 - [A move put off the error of a write that could not cross](bug-a-move-put-off-the-error-of-a-stuck-write.md)
 - [A move reset the clients that waited at a second listener](bug-a-move-reset-the-clients-of-a-second-listener.md)
-- [A move parted a removed file from its writer](bug-a-move-split-a-removed-file.md)
 - [A move took a stream to a node that was about to lose one of its ends](bug-a-move-takes-a-stream-out-of-reach.md)
 - [A move took inherited streams away, and a step with a child never moved](bug-a-move-took-inherited-streams-away.md)
 - [A move waited for as long as a stream of its process waited for a verdict](bug-a-move-waited-for-a-verdict.md)
@@ -172,14 +192,18 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A program that started as its node was paused stayed stopped](bug-a-new-program-stayed-stopped.md)
 - [A node could plant a key for heartbeats in another's name](bug-a-node-could-plant-a-heartbeat-key.md)
 - [A node did not know what its server had closed](bug-a-node-did-not-know-what-a-server-had-closed.md)
+- [A living node that was declared dead stayed so](bug-a-node-that-was-declared-dead-stayed-so.md)
 - [A node with two copies of a stream took it over twice](bug-a-node-with-two-copies-takes-over-twice.md)
 - [A node that was out of descriptors kept its callers waiting](bug-a-node-without-descriptors-kept-callers-waiting.md)
 - [A passed end was sought on the wrong node, and lost with no fault](bug-a-passed-end-is-sought-on-the-wrong-node.md)
 - [A passed end waited for a verdict beside its holder](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md)
+- [A poll calls a pipe empty that has just been passed](bug-a-poll-calls-a-passed-pipe-empty.md)
 - [A worker that polled `accept` starved, and a connection was never refused](bug-a-polling-worker-starved.md)
 - [A program that used up the memory had its node killed](bug-a-program-had-its-node-killed-for-memory.md)
+- [A Python duplicate ended its original](bug-a-python-duplicate-ended-its-original.md)
 - [A Python duplicate took a loss for a close](bug-a-python-duplicate-took-a-loss-for-a-close.md)
 - [A Python text file, and `readlines`, forgot what they had taken when a read failed](bug-a-python-file-forgot-what-it-had-read.md)
+- [A read by offset after a loan aborted the daemon](bug-a-read-by-offset-after-a-loan-aborted-the-daemon.md)
 - [A read that was closed during a long cut left its bytes to `recover`](bug-a-read-closed-during-a-cut-keeps-its-grant.md)
 - [A sharer lost its saved bytes with the node that it had just left](bug-a-reader-is-lost-with-the-node-that-it-has-left.md)
 - [A reader waited for ever at a deposed holder](bug-a-reader-waits-at-a-deposed-holder.md)
@@ -191,8 +215,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A refused write ahead said to try again for ever](bug-a-refused-write-ahead-said-to-try-again-for-ever.md)
 - [A refused write was read](bug-a-refused-write-was-read.md)
 - [A reload took an authority that `config check` refuses](bug-a-reload-took-a-foreign-authority.md)
+- [A removed directory got another parent in a move](bug-a-removed-directory-got-another-parent.md)
 - [A removed job came back, and a removal called its job lost](bug-a-removed-job-came-back.md)
-- [A service that was removed in a partition ran on, unlisted](bug-a-removed-service-ran-on.md)
 - [A write that was about to start again was taken for a short one](bug-a-restarted-write-was-taken-for-a-short-one.md)
 - [A process that resumed on its source waited anew for a lost peer](bug-a-resumed-process-waits-anew-for-a-lost-peer.md)
 - [A revocation was void if `ca.pem` lacked its last newline](bug-a-revocation-was-void-after-a-missing-newline.md)
@@ -216,7 +240,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A standby that had missed a swap made a salvage of a living stream](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md)
 - [A standby without readers outbids the one that has them all](bug-a-standby-without-readers-outbids-one-with-them.md)
 - [A starting job held up a drain](bug-a-starting-job-held-up-a-drain.md)
-- [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
 - [A starved node loses an end that has moved](bug-a-starved-node-loses-a-moved-end.md)
 - [A step of the clock ended a node's heartbeats for good](bug-a-step-of-the-clock-ended-heartbeats.md)
 - [A storm of probes fed itself](bug-a-storm-of-probes-feeds-itself.md)
@@ -232,7 +255,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The target of a move gave up a peer that only its source had lost](bug-a-target-inherits-its-sources-loss.md)
 - [A target that gave way never ran the process, and a drain said "safe"](bug-a-target-that-gave-way-never-ran.md)
 - [On tokio, a refused `send` could never be made again, and a saved one could fail](bug-a-tokio-send-shared-the-fate-of-other-writes.md)
-- [Another copy of a program kept its files busy](bug-a-twin-kept-files-busy.md)
 - [A twin lacked pages after an `execve`](bug-a-twin-lacked-pages-after-execve.md)
 - [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
 - [A wait got the registers of an earlier one](bug-a-wait-got-an-earlier-ones-registers.md)
@@ -266,6 +288,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [An inbox was never freed, and the arbiter was asked with no fault](bug-an-inbox-is-never-freed.md)
 - [An inbox swapped to a node that had just got a wrong MTU, and stayed there](bug-an-inbox-swaps-to-a-node-with-a-wrong-mtu.md)
 - [An interrupted read of a stage dropped bytes of a shared FIFO](bug-an-interrupted-read-drops-bytes.md)
+- [An interrupted read made an empty stream readable](bug-an-interrupted-read-made-a-stream-readable.md)
 - [An interrupted `serve` exited with 0](bug-an-interrupted-serve-succeeded.md)
 - [An io_uring escaped the guards against torn writes and lost input](bug-an-io-uring-escaped-the-guards-of-a-stage.md)
 - [An old etcd was started for ever](bug-an-old-etcd-was-started-for-ever.md)
@@ -273,6 +296,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [An old standby made a salvage beside the living inbox](bug-an-old-standby-salvaged-a-living-inbox.md)
 - [An opening went back to a keeper that had been lost, and held up a move](bug-an-opening-goes-back-to-a-lost-keeper.md)
 - [An opening that had moved left a lost writer behind](bug-an-opening-that-moved-left-a-lost-writer.md)
+- [An ordinary user's recipe never started](bug-an-ordinary-users-recipe-never-started.md)
 - [An opening that was never answered counted as a lost writer](bug-an-unanswered-opening-counts-as-a-lost-writer.md)
 - [A sharer's unconfirmed read looked like a lost writer to the others](bug-an-unconfirmed-read-looked-like-a-lost-writer.md)
 - [A FIFO without readers stayed on a node with a wrong MTU](bug-an-unread-fifo-stays-behind-a-wrong-mtu.md)
@@ -285,12 +309,14 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [`recover` gave bytes that had been read](bug-bytes-that-were-read-are-recovered-too.md)
 - [A connection waited without end on a node that was cut off](bug-callers-waited-for-ever-beside-a-listener.md)
 - [Calls waited in silence at a standby that had nothing to keep](bug-calls-wait-at-a-standby-that-nobody-needs.md)
+- [`jobs cancel` spared other process groups](bug-cancel-spared-other-process-groups.md)
 - [`certs` overwrote the authority's key](bug-certs-overwrote-the-authoritys-key.md)
 - [`check` passed a history that was empty or cut short](bug-check-passed-a-cut-history.md)
 - [The checker accused sound runs in which a machine lost its records](bug-checker-accused-runs-that-lost-records.md)
 - [The checker took any reader that had ever moved for one that was away](bug-checker-took-any-moved-reader-for-away.md)
 - [Commands and the guide said what was not so](bug-commands-say-what-is-not-so.md)
 - [`config check` passed a key that was not its certificate's](bug-config-check-passed-a-wrong-key.md)
+- [`connect` gave a socket that nobody had accepted](bug-connect-gave-a-socket-that-nobody-had-accepted.md)
 - [Copies were offered to earlier runs of nodes that had restarted](bug-copies-were-offered-to-dead-nodes.md)
 - [A library program's crash looked like a clean close](bug-crash-looks-like-a-clean-close.md)
 - [A deposed holder reported a living writer as lost](bug-deposed-holder-reports-a-living-writer.md)
@@ -330,6 +356,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A move cut sleeps short, lost signals, and let a shell run ahead](bug-move-cut-sleeps-and-lost-signals.md)
 - [A move dropped what a thread had set for itself](bug-move-dropped-a-threads-settings.md)
 - [A move dropped POSIX locks on mapped files](bug-move-dropped-posix-locks.md)
+- [`move` gave up on a long copy](bug-move-gave-up-on-a-long-copy.md)
 - [A move killed the program](bug-move-killed-the-program.md)
 - [A move lifted a Landlock sandbox](bug-move-lifted-landlock.md)
 - [A move that met an `execve` in a threaded program hung it or killed it](bug-move-met-an-exec.md)
@@ -343,6 +370,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [What a node remembered of an inbox misled references, or stayed for ever](bug-old-memories-mislead-and-leak.md)
 - [One death lost saved bytes in a cluster of two](bug-one-death-lost-bytes-in-a-cluster-of-two.md)
 - [One sharer's death reset a door's connection](bug-one-sharer-resets-a-doors-connection.md)
+- [One slow answer passed for a standing queue](bug-one-slow-answer-passed-for-a-queue.md)
 - [One user could use up root's fanotify groups](bug-one-user-used-up-roots-fanotify-groups.md)
 - [One user's stage could use up everybody's inotify instances](bug-one-user-used-up-roots-inotify-instances.md)
 - [Openings by name waited too long, or were refused for the wrong reason](bug-openings-waited-or-were-refused-wrongly.md)
@@ -358,6 +386,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Python dropped buffered output at an exit or a move](bug-python-drops-buffered-output.md)
 - [An exception in the Python library gave a reader another stream's bytes](bug-python-interrupted-call-misroutes-bytes.md)
 - [Bytes that one sharer took and never used did not reach the others](bug-read-ahead-bytes-miss-the-other-sharers.md)
+- [`receive` returns more of a byte stream than was asked for](bug-receive-returns-more-than-was-asked.md)
 - [`recover` gave bytes that their borrower had used](bug-recover-gave-bytes-that-had-been-used.md)
 - [Redirections went round in a circle](bug-redirections-go-round-in-a-circle.md)
 - [A refused move left a cut-off reader waiting for a verdict](bug-refused-move-leaves-a-reader-waiting.md)
@@ -370,10 +399,10 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [`run` waits in silence on a node that reaches no other](bug-run-waits-in-silence-on-an-isolated-node.md)
 - [`run` wrote through the wrong descriptor](bug-run-wrote-through-the-wrong-descriptor.md)
 - [All of `serve` died with its first node](bug-serve-dies-with-its-first-node.md)
-- [Sharers were cut off for ever from a stream that had ended](bug-sharers-were-cut-off-from-a-stream-that-had-ended.md)
 - [The side that could not serve won the election](bug-side-that-cannot-serve-wins.md)
 - [A `SIGCONT` made a moving program act twice, and gave its user root's file](bug-sigcont-woke-a-moving-program.md)
 - [A signal that comes as a Python read returns loses its bytes](bug-signal-as-a-read-returns-loses-its-bytes.md)
+- [SIGTERM dropped the bytes in a stage's pipe](bug-sigterm-dropped-what-a-stage-had-read-ahead.md)
 - [Six planted bugs escaped their scenarios](bug-six-planted-bugs-escaped.md)
 - [A stage's buffers took 16 MiB that no quota counted](bug-stage-buffers-passed-the-quota.md)
 - [A stage could trace a tool that had the node's terminal, and CRIU could trace root's init](bug-stage-could-trace-the-nodes-helpers.md)
@@ -388,10 +417,11 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The audit took a mailbox's slow poll for a late error](bug-the-audit-took-a-slow-poll-for-a-late-error.md)
 - [The keepers' tests failed by chance](bug-the-keepers-tests-failed-by-chance.md)
 - [The kernel could join heartbeats to data](bug-the-kernel-could-join-heartbeats-to-data.md)
-- [The rest of a call lost its error, its deadline or its count](bug-the-rest-of-a-call-lost-its-error-deadline-or-count.md)
+- [The operator's tools gave wrong reasons, or none](bug-the-operators-tools-gave-wrong-reasons.md)
 - [The stand-in of `run` was put beside a writer](bug-the-stand-in-was-put-beside-a-writer.md)
 - [The test of a hail of ignored signals failed by chance](bug-the-test-of-a-hail-of-signals-failed-by-chance.md)
 - [The operator's tools misjudged living nodes](bug-the-tools-misjudged-nodes.md)
+- [`timeout make` left a fragment](bug-timeout-left-make-a-fragment.md)
 - [Files in `$TMPDIR` lost their extended attributes](bug-tmpdir-lost-its-extended-attributes.md)
 - [A program on tokio that awaited a call outside its `select!` stood still for 10 s in a move](bug-tokio-call-deadlocks-with-a-move.md)
 - [Two tombstones led to each other, and stayed for ever](bug-tombstones-that-lead-to-each-other.md)
@@ -400,6 +430,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A writer's crash was reported late if the standby crashed too](bug-two-crashes-delayed-an-error.md)
 - [Two heirs and a renewed question could leave two holders](bug-two-heirs-could-leave-two-holders.md)
 - [The watchdog aborted a node that was only starved](bug-watchdog-aborted-a-starved-node.md)
+- [The watchdogs could end a daemon that was only slow](bug-watchdogs-ended-a-slow-daemon.md)
 - [What a stage left running was killed](bug-what-a-stage-left-running-was-killed.md)
 
 ## No defect

@@ -7,42 +7,233 @@ What is left of them, and every bug that there was no time to try, is in the [kn
 
 | bug | state | test | file |
 | --- | --- | --- | --- |
-| S1 | fixed | `fifos::a_sharer_that_is_cut_off_from_both_copies_is_told_so_and_gets_its_bytes_when_they_are_back` | [journal](bug-a-cut-freed-the-bytes-of-an-unmodified-sharer.md) |
-| S2 | fixed | `deliveries::` | [journal](bug-passed-ends-were-forgotten.md) |
-| S3, cluster of two | fixed | `census::in_a_cluster_of_two_the_loser_keeps_its_bytes_for_recovery` | [journal](bug-one-death-lost-bytes-in-a-cluster-of-two.md) |
-| S3, seed 3621 | fixed | `rival_standbys::` | [journal](bug-a-standby-without-readers-outbids-one-with-them.md) |
-| S3, stories | partly | `stories_that_have_failed_pass` | [journal](bug-some-varied-stories-lose-their-bytes.md) |
-| S3, slow new copy | open | | [journal](bug-a-new-copy-took-too-long.md) |
-| S4 | fixed (see sockets' notes) | | [journal](bug-a-python-duplicate-took-a-loss-for-a-close.md) |
-| S5, `recover` | fixed | `open_calls::only_the_unused_part_of_such_a_loan_is_left_for_recovery` | [journal](bug-recover-gave-bytes-that-had-been-used.md) |
-| S5, `connect` and the duplicate | open | `found::traced::` | [journal](bug-some-fresh-seeds-fail.md) |
-| S6 | open | `narrow_networks::`, `starved_nodes::` | [journal](bug-a-few-nodes-flooded-a-narrow-network.md) |
-| S7 | partly | `shut_out::` | [journal](bug-writes-waited-in-silence-for-memory.md) |
-| S8 | partly (`dup`) | `alone::` | [journal](bug-calls-wait-on-a-node-that-is-cut-off.md) |
-| S9, `CutOff` for ever | fixed | `census::` | [journal](bug-sharers-were-cut-off-from-a-stream-that-had-ended.md) |
-| S9, drained `run` | partly | `patient::` | [journal](bug-a-drained-run-died-without-the-arbiter.md) |
-| S10 | partly | `networks::nor_does_a_wrong_mtu_where_links_or_tunnels_use_tcp` | [journal](bug-tcp-did-not-cross-a-wrong-mtu.md) |
-| S11 | fixed | `datagrams_are_never_joined` | [journal](bug-the-kernel-could-join-heartbeats-to-data.md) |
-| S12 | open | `found::traced::` | [journal](bug-some-fresh-seeds-fail.md) |
-| Find: an end died with its sender | fixed | `deliveries::a_socket_works_though_the_process_that_passes_it_is_killed_before_the_receipt` | [journal](bug-an-end-died-with-its-sender.md) |
-| Find: an early poll | open | `passed_readers::a_poll_finds_the_bytes_of_an_end_that_has_only_just_been_passed` | [journal](bug-a-poll-calls-a-passed-pipe-empty.md) |
-| Regression: slow readers caused `EDQUOT` | fixed | `shut_out::readers_that_only_pause_cause_no_error` | [journal](bug-writes-waited-in-silence-for-memory.md) |
-| Regression: a write outlasted its timeout after `receive_at` | fixed | `patient::a_sent_write_does_not_outlast_its_timeout` | [journal](bug-a-drained-run-died-without-the-arbiter.md) |
+| A cut freed an unmodified sharer's saved bytes | fixed | `fifos::a_sharer_that_is_cut_off_from_both_copies_is_told_so_and_gets_its_bytes_when_they_are_back` | [journal](bug-a-cut-freed-the-bytes-of-an-unmodified-sharer.md) |
+| Passed ends were lost in a brief cut | fixed | `deliveries::` | [journal](bug-passed-ends-were-forgotten.md) |
+| One death lost saved bytes in a cluster of two | fixed | `census::in_a_cluster_of_two_the_loser_keeps_its_bytes_for_recovery` | [journal](bug-one-death-lost-bytes-in-a-cluster-of-two.md) |
+| A standby without readers outbid one with them | fixed | `rival_standbys::` | [journal](bug-a-standby-without-readers-outbids-one-with-them.md) |
+| Rare orders of faults lost a shared stream's bytes | partly | `stories_that_have_failed_pass` | [journal](bug-some-varied-stories-lose-their-bytes.md) |
+| A new copy can take over 5 s | open | | [journal](bug-a-new-copy-took-too-long.md) |
+| `connect` gave a socket that nobody had accepted | fixed | `late::a_caller_gets_no_socket_that_nobody_has_accepted` | [journal](bug-connect-gave-a-socket-that-nobody-had-accepted.md) |
+| A paused reader of streams that other nodes hold was dropped | partly | `security::fan_in::so_does_one_whose_streams_are_kept_on_other_nodes` | [journal](bug-a-fan-in-dropped-its-reader.md) |
+| A read by offset after a loan aborted the daemon | fixed | `loans::a_read_by_offset_ends_its_readers_loan` | [journal](bug-a-read-by-offset-after-a-loan-aborted-the-daemon.md) |
+| An idle borrower destroyed a datagram in silence | partly | `loans::a_datagram_that_its_borrower_forfeits_is_reported_and_can_be_recovered` | [journal](bug-an-idle-borrower-keeps-a-message-with-an-end.md) |
+| No drain ended while the arbiter was down | partly | `draining::a_node_without_names_is_drained_while_the_arbiter_is_down` | [journal](bug-drains-that-wait-for-others.md) |
+| A filter that gave way to a wrong MTU put an error off | fixed | `idle_paths::a_filter_that_gives_way_to_a_wrong_mtu_does_not_put_the_loss_off` | [journal](bug-a-fault-that-changes-puts-an-error-off.md) |
+| Four seeds were unpinned with no cure, and the test of the memory quota was narrowed | open | | [journal](bug-some-fresh-seeds-fail.md) |
+| The checker could not tell `Skipped` from a lost writer | partly | `sharing::an_end_blames_a_writer_for_a_sharers_death_or_a_sharer_for_a_writers` | [journal](bug-checkers-passed-lost-bytes.md) |
+| `recover` gave bytes that had been used | fixed | `open_calls::only_the_unused_part_of_such_a_loan_is_left_for_recovery` | [journal](bug-recover-gave-bytes-that-had-been-used.md) |
+| A duplicate that nobody had counts as a lost writer | open | `found::traced::` | [journal](bug-some-fresh-seeds-fail.md) |
+| Overload gives living nodes up | open | `narrow_networks::`, `starved_nodes::` | [journal](bug-a-few-nodes-flooded-a-narrow-network.md) |
+| Large writes deadlocked at the bounds on memory | partly | `shut_out::` | [journal](bug-writes-waited-in-silence-for-memory.md) |
+| Calls waited in silence on a node that was cut off | partly | `alone::` | [journal](bug-calls-wait-on-a-node-that-is-cut-off.md) |
+| Sharers got `CutOff` for ever in a healthy cluster | fixed | `census::` | [journal](bug-sharers-were-cut-off-from-a-stream-that-had-ended.md) |
+| A drained `run` died for want of the arbiter | partly | `patient::` | [journal](bug-a-drained-run-died-without-the-arbiter.md) |
+| A wrong MTU stopped moves and ended streams | partly | `networks::nor_does_a_wrong_mtu_where_links_or_tunnels_use_tcp` | [journal](bug-tcp-did-not-cross-a-wrong-mtu.md) |
+| GRO could join heartbeats to data | fixed | `datagrams_are_never_joined` | [journal](bug-the-kernel-could-join-heartbeats-to-data.md) |
+| Some fresh seeds of the simulator fail | open | `found::traced::` | [journal](bug-some-fresh-seeds-fail.md) |
+| A passed end died with its sender | fixed | `deliveries::a_socket_works_though_the_process_that_passes_it_is_killed_before_the_receipt` | [journal](bug-an-end-died-with-its-sender.md) |
+| A poll called a passed pipe empty | fixed | `passed_readers::a_poll_finds_the_bytes_of_an_end_that_has_only_just_been_passed` | [journal](bug-a-poll-calls-a-passed-pipe-empty.md) |
+| The first rule for deadlocks let slow readers cause `EDQUOT` | fixed | `shut_out::readers_that_only_pause_cause_no_error` | [journal](bug-writes-waited-in-silence-for-memory.md) |
+| The second rule for deadlocks let a slow sharer cause `EDQUOT` | fixed, by giving up the refusal at `shared-budget` | `shut_out::nor_do_sharers_elsewhere_that_pause_at_the_shared_budget` | [journal](bug-writes-waited-in-silence-for-memory.md) |
+| A write outlasted its timeout after `receive_at` | fixed | `patient::a_sent_write_does_not_outlast_its_timeout` | [journal](bug-a-drained-run-died-without-the-arbiter.md) |
+
+Older tests that were changed:
+
+- `fifos::`, the sharer that is cut off: it expected the program to get nothing, which was the bug.
+- Two tests of limit J in `stranded::` expected `CutOff` in a whole cluster, which was a bug. They keep a third machine off now.
+- `draining::a_drain_waits_for_the_arbiter_and_then_ends` loses the new direct word to one node, and asserts what it did.
+- `found::holders::`: a duplicate that waited for a paused node is refused now, so the test holds the offer of a copy back instead.
+- Seed 3621 is unpinned, with a cure.
+- The checker's rule for `NoSecondNode` (new since 9078b33a) also accepts a caller whose node is alone, as the rule for the wait that it replaces does. Planted: `excuses::a_duplicate_lacks_a_second_node_though_its_own_is_not_cut_off`.
+- `faults::a_dead_writers_reader_gets_every_saved_byte_then_the_loss_then_the_end` expects the history's new, exact word `LostWriter`, which is stricter.
+- `recopying::a_full_backlog_outlives_a_second_death_five_seconds_after_the_first` shares its unchanged body with an expected failure on a slower link.
+- Two expected failures became ordinary tests, with their bodies unchanged: the poll in `passed_readers::`, and the third of `security::fan_in::`.
+
+## Moves
+
+| bug | state | test | file |
+| --- | --- | --- | --- |
+| A thread got the registers of an earlier wait | fixed | `signals::repeated_waits::` | [journal](bug-a-wait-got-an-earlier-ones-registers.md) |
+| Pages went back to older values | fixed | twin: `writes_are_carried_after_mremap_has_joined_a_neighbour`, `so_they_are_if_that_was_in_a_move_that_was_called_off` | [journal](bug-pages-went-back-to-older-values.md) |
+| The calls of an ended thread were missed | fixed | `ways::rounds::the_calls_of_a_thread_that_has_ended_are_not_missed` | [journal](bug-a-move-missed-the-calls-of-an-ended-thread.md) |
+| A file in `$TMPDIR` came back partly zeroed | fixed | `scratch_copy::tests::a_file_that_is_cut_and_written_at_any_step_of_the_rounds_is_whole_after_the_last` | [journal](bug-a-move-zeroed-part-of-a-file.md) |
+| A crashed child reported success | fixed | `carried::by_criu::a_child_that_has_ended_keeps_its_status_through_many_moves` | [journal](bug-a-crashed-child-reported-success.md) |
+| A removed file was parted from its writer | fixed | `carried::by_criu::a_removed_file_moves_only_once_no_other_process_has_it_open` | [journal](bug-a-move-split-a-removed-file.md) |
+| CRIU dropped what a twin had refused | fixed, mostly by refusals | `carried::by_criu::` | [journal](bug-criu-dropped-what-a-twin-refused.md), [journal](bug-tmpdir-lost-its-extended-attributes.md) |
+| Timers, timeouts, short reads and the raw clock | partly: the raw clock and `timer_getoverrun` are open | `carried::by_criu::a_timerfd_keeps_its_deadline_and_its_ticks_by_either_way`, `signals::transfers::` | [journal](bug-timers-rang-early-after-a-move.md), [journal](bug-the-rest-of-a-call-lost-its-error-deadline-or-count.md) |
+| A twin lacked pages; two outputs were no prefix of bash's | partly: `execve` is fixed; the two outputs were never explained | `ways::rounds::a_program_that_begins_during_a_move_has_all_its_pages_though_the_old_ones_are_being_read` | [journal](bug-a-twin-lacked-pages-after-execve.md) |
+| `Text file busy`, and `EFAULT` from `mremap` | partly: busy files are fixed; `mremap` is open | `ways::rounds::no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of` | [journal](bug-a-twin-kept-files-busy.md) |
+| The monotonic clock went back | partly: open under a handler | `ways::rounds::a_clock_that_is_being_read_as_the_program_stops_does_not_go_back` | [journal](bug-a-clock-went-back-in-a-move.md) |
+| Files without a name lost attributes | fixed | `carried::so_do_files_without_a_name_anywhere` | [journal](bug-a-move-changed-files-without-a-name.md) |
+| A node that is not root hides owners | open | `carried::a_stage_of_a_node_that_is_not_root_sees_who_owns_a_file` | [journal](bug-a-node-that-is-not-root-hides-owners.md) |
+| The reported freeze left out the wait for the old copy | fixed | `ways::rounds::the_wait_for_the_old_copy_is_reported_as_part_of_the_freeze` | [journal](bug-a-twin-kept-files-busy.md) |
+| The monotonic clock fell behind the time of day | fixed | `ways::rounds::the_monotonic_clock_keeps_step_with_the_time_of_day` | [journal](bug-a-clock-went-back-in-a-move.md) |
+| `..` of a removed directory led elsewhere | fixed, by a refusal | `carried::by_criu::a_removed_directory_keeps_a_program_with_its_parent` | [journal](bug-a-removed-directory-got-another-parent.md) |
+| `move` gave up on a copy of over 60 s | fixed | `ways::move_waits_for_a_copy_that_takes_over_a_minute` | [journal](bug-move-gave-up-on-a-long-copy.md) |
+| The wait for the old copy took 0.1 s even for a small program | fixed | `ways::rounds::the_closing_of_the_witness_is_no_part_of_that_wait` | [journal](bug-a-twin-kept-files-busy.md) |
+
+Older tests that were changed:
+
+- `state::nor_that_of_a_signalfd_in_an_epoll_that_a_child_has_inherited` expected a move, and now expects a refusal and still that no event is lost: nothing shows whose signals the entry waits for, and CRIU guessed. Its old form is `state::such_a_program_moves`, expected to fail.
+- `likeness::programs_that_change_their_state_at_random_see_no_move`: its body became `compare_with_unmoved`, which a second program shares.
+- `ways.rs`: the helper that finds a program's twin also compares its network, since it could take another test's process. No assertion changed.
+- `likeness::what_a_twin_would_lack_goes_by_criu_with_the_reason` lost its thread with a directory of its own, which CRIU drops. `carried::by_criu::what_a_thread_has_apart_from_the_others_keeps_its_program_where_it_is` demands the refusal.
 
 ## `run` and make
 
 | bug | state | test | file |
 | --- | --- | --- | --- |
-| R1 | fixed | `stdio::a_kill_or_a_raw_call_finds_no_block_held_back` | [journal](bug-joined-stdio-lost-output.md) |
-| R2 | fixed | `interrupted_writes::` | [journal](bug-a-full-node-failed-writes-that-a-pipe-takes.md) |
-| R3 | fixed | `callers::run_dies_of_the_signal_that_has_ended_its_stages` | [journal](bug-ctrl-c-did-not-stop-a-script.md) |
-| R4 | fixed | `callers::each_opening_of_a_log_gets_its_own_bytes` | [journal](bug-run-wrote-through-the-wrong-descriptor.md) |
-| R5 | partly (a signal in a long write) | `callers::commands_that_share_a_pipe_do_not_tear_each_others_lines` | [journal](bug-commands-mixed-their-output-in-a-shared-pipe.md) |
-| R6 | partly (`ulimit -f`, `O_ASYNC`) | `callers::a_static_program_is_told_that_its_outputs_are_pipes` | [journal](bug-an-output-was-no-pipe-to-some-programs.md) |
-| R7 | partly | `temporary::`, `habits::crossed` | [journal](bug-ordinary-lines-failed-for-their-temporary-files.md) |
-| R8 | open | three expected failures in `interrupts::` | [journal](bug-a-recipe-outlives-the-deletion-of-its-target.md) |
-| R9 | open | | |
-| R10 | fixed under glibc | `preload::it_leaves_a_library_its_own_names` | [journal](bug-the-preloaded-library-took-others-names.md) |
-| R11 | fixed | `callers::a_program_has_only_its_own_children`, `a_descriptor_that_the_caller_has_closed_is_closed` | [journal](bug-a-program-waited-for-processes-that-were-not-its-own.md) |
-| R12 | partly (`EINTR` of dynamic programs) | `interrupted_calls::` | [journal](bug-a-signal-failed-calls-that-the-filter-reports.md) |
-| A file on stdin was stale, cut or another machine's | fixed | `files::stdin::` | [journal](bug-a-served-stdin-was-not-the-callers-file.md) |
+| Joined stdio lost output, hung and crashed programs; blocks of 8 KiB | fixed | `stdio::a_kill_or_a_raw_call_finds_no_block_held_back` | [journal](bug-joined-stdio-lost-output.md) |
+| A signal failed a write for which a pipe had room | fixed | `interrupted_writes::` | [journal](bug-a-full-node-failed-writes-that-a-pipe-takes.md) |
+| Ctrl-C of `run` did not stop its script | fixed | `callers::run_dies_of_the_signal_that_has_ended_its_stages` | [journal](bug-ctrl-c-did-not-stop-a-script.md) |
+| A log that was opened twice lost stdout | fixed | `callers::each_opening_of_a_log_gets_its_own_bytes` | [journal](bug-run-wrote-through-the-wrong-descriptor.md) |
+| Parallel commands tore and mixed their output | partly | `callers::commands_that_share_a_pipe_do_not_tear_each_others_lines` | [journal](bug-commands-mixed-their-output-in-a-shared-pipe.md) |
+| An output was no pipe to some programs | partly | `callers::a_static_program_is_told_that_its_outputs_are_pipes` | [journal](bug-an-output-was-no-pipe-to-some-programs.md) |
+| Ordinary lines failed for their temporary files, or lost them | partly | `temporary::`, `habits::crossed` | [journal](bug-ordinary-lines-failed-for-their-temporary-files.md) |
+| After Ctrl-C make can keep a fragment, or a source is dated 1970 | open | `interrupts::so_is_one_that_the_recipe_itself_rewrites_meanwhile` | [journal](bug-a-recipe-outlives-the-deletion-of-its-target.md) |
+| An ordinary user's make hung, on NFS and elsewhere | fixed | `builds::an_ordinary_users_recipe_runs_and_moves` | [journal](bug-an-ordinary-users-recipe-never-started.md) |
+| The preloaded library took other libraries' names | partly | `preload::it_leaves_a_library_its_own_names` | [journal](bug-the-preloaded-library-took-others-names.md) |
+| A program waited for orphans that were not its own | fixed | `callers::a_program_has_only_its_own_children` | [journal](bug-a-program-waited-for-processes-that-were-not-its-own.md) |
+| A closed stdout gave status 0 | fixed | `callers::a_descriptor_that_the_caller_has_closed_is_closed` | [journal](bug-run-wrote-through-the-wrong-descriptor.md) |
+| A signal failed calls that the seccomp filter reports | partly | `interrupted_calls::` | [journal](bug-a-signal-failed-calls-that-the-filter-reports.md) |
+| Without root, a static reader of its own output went unnoticed; two stages can have one `$$` | partly | `callers::a_node_that_is_not_root_ends_any_program_that_follows_its_own_output` | [journal](bug-a-line-still-differs-from-bash-in-small-ways.md) |
+| A file on stdin was stale, cut short or another machine's | fixed | `files::stdin::` | [journal](bug-a-served-stdin-was-not-the-callers-file.md) |
+| A write that `run` could not make succeeded | fixed | `callers::a_write_fails_if_its_reader_leaves_without_it` | [journal](bug-commands-mixed-their-output-in-a-shared-pipe.md) |
+| A plain `run` that lost a background writer gave 0 | partly | `closings::a_shell_that_waits_for_the_output_hears_that_a_background_writer_was_lost` | [journal](bug-a-job-that-lost-a-background-writer-succeeded.md) |
+| A read that had given up took the caller's input | partly | `demand::a_read_or_a_poll_that_has_timed_out_takes_no_later_bytes` | [journal](bug-a-read-that-had-given-up-took-the-callers-input.md) |
+| A pipe that a line had closed did not end | partly | `closings::a_pipe_that_a_living_line_has_closed_ends` | [journal](bug-a-closed-pipe-did-not-end.md) |
+| What a stage left in its `$TMPDIR` was destroyed | partly | `temporary::a_line_that_fails_for_a_name_loses_no_file` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| A file that was moved to `/tmp` landed on another machine | fixed | `temporary::a_line_that_names_the_directory_itself_or_works_in_it_has_the_callers` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| `run` failed if its caller ignored `SIGCHLD` | fixed | `callers::its_caller_may_ignore_sigchld` | [journal](bug-a-line-still-differs-from-bash-in-small-ways.md) |
+| A FIFO whose reader comes back breaks a line | open | `closings::a_fifo_whose_reader_has_come_back_takes_more` | [journal](bug-a-line-still-differs-from-bash-in-small-ways.md) |
+| `timeout make` left a fragment | fixed | `interrupts::a_sigcont_after_the_interrupt_leaves_no_fragment` | [journal](bug-timeout-left-make-a-fragment.md) |
+| A killed shell left make a fragment | partly | `interrupts::nor_is_one_from_a_recipe_whose_shell_is_killed` | [journal](bug-a-killed-shell-left-make-a-fragment.md) |
+
+Older tests that were changed:
+
+- `coalescing::` went with the joining of stdio; `stdio::` has what still applies.
+- `drains::saved_writes_outlive_a_writer_that_has_moved_beside_run` buffers its writes: it needs them to return while the caller's pipe is full.
+- `files::a_warden_that_is_far_behind_misses_no_write_of_its_stage` writes once before the warden is stopped, since a `stat` of an output now waits for the warden.
+- `temporary::` runs on nodes that do not share `/tmp`, since only there has a stage its own directory.
+- Tests that found a warden as a program's parent look one step further (`confinement`, `fifos`, `files`, `signals`, `ways`, `security::users`). `likeness`'s case of an adopted orphan makes itself a subreaper.
+
+## Sockets, services and the libraries
+
+| bug | state | test | file |
+| --- | --- | --- | --- |
+| One client's bytes go to another | fixed | `sockets::servers::a_move_gives_no_clients_bytes_to_an_earlier_connection` | [journal](bug-a-move-gave-a-clients-bytes-to-an-earlier-connection.md) |
+| A moved `recv` swallows a reset | fixed | `sockets::connections::a_reset_during_the_rest_of_such_a_call_is_left_for_the_next` | [journal](bug-the-rest-of-a-call-lost-its-error-deadline-or-count.md) |
+| A worker's failed child ends its connection cleanly | partly | `sockets::servers::so_is_its_failure_also_on_a_node_that_is_not_root` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
+| A Unix server reads a clean end when its client's anchor is lost | partly (the client now fails) | `sockets::endings::a_unix_server_is_reset_if_its_clients_anchor_is_lost` (expected to fail) | [journal](bug-a-unix-clients-sends-succeeded-in-vain.md) |
+| After a move `localhost` is another machine's server | partly | `sockets::local::` | [journal](bug-localhost-became-another-machines-server.md) |
+| Sends succeed in vain | fixed | `sockets::endings::a_send_that_a_unix_server_has_refused_never_ends_in_success` | [journal](bug-a-unix-clients-sends-succeeded-in-vain.md) |
+| Scaling down kills an upload, and a closed listener gets a connection | fixed | `sockets::servers::a_worker_that_is_no_longer_wanted_reads_an_upload_whose_answer_it_has_ended`, `a_worker_that_has_closed_its_listener_is_given_no_connection` | [journal](bug-a-node-did-not-know-what-a-server-had-closed.md) |
+| A failed `serve` ends a service | fixed (a remainder is in the known issues) | `services::partitions::a_machine_that_is_cut_off_neither_makes_nor_changes_one` | [journal](bug-a-failed-serve-ended-a-running-service.md) |
+| A removed service runs on | fixed | `services::partitions::a_removal_reaches_copies_that_were_all_cut_off` | [journal](bug-a-removed-service-ran-on.md) |
+| A service's log grows a daemon without bound | fixed | `security::services::made_up_messages_to_its_leader_do_not_grow_a_node` | [journal](bug-a-services-log-grew-a-daemon.md) |
+| A full quota resets every door | fixed | `security::services::a_full_quota_and_a_bystanders_death_reset_nobodys_connection` | [journal](bug-a-full-quota-reset-every-door.md) |
+| A client's close kills a server | fixed, but for `SOCK_SEQPACKET` | `sockets::endings::each_is_the_kernels_at_a_declared_path` | [journal](bug-a-clients-close-killed-a-unix-server.md) |
+| An epoll never hears of a declared connection | fixed, but for a child's copy under `--port` | `sockets::unix::an_epoll_and_a_child_that_had_a_socket_…` | [journal](bug-epoll-never-heard-of-a-declared-connection.md) |
+| A move resets the clients of a second listener | fixed | `sockets::servers::silent_connections_at_a_second_listener_move_too` | [journal](bug-a-move-reset-the-clients-of-a-second-listener.md) |
+| An anchor gets two endings wrong as it begins | fixed | `sockets::endings::a_unix_server_reads_a_clean_end_if_both_had_shut_down_before_the_move`, `a_tcp_server_is_reset_if_the_node_dies_before_its_anchor_has_the_connection` | [journal](bug-an-anchor-got-two-endings-wrong.md) |
+| Late reset at a declared path | fixed | `sockets::unix::a_new_connection_is_reset_in_time_while_the_arbiter_is_down` | [journal](bug-a-declared-connection-was-reset-late.md) |
+| Doors that stay down or reset late | open | see the known issues | [journal](services.md), [journal](restarting-doors.md) |
+| `the_death_of_the_terminating_node…` fails by chance | fixed | `sockets::connections::as_many_are_saved_if_a_large_write_follows_a_short_one` | [journal](bug-a-write-that-was-read-in-part-held-the-window.md) |
+| Regression: a signal interrupts a failing exit | fixed | `sockets::servers::no_signal_keeps_a_failing_child_from_exiting_or_its_connection_from_being_reset` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
+| Regression: a helper's SIGTERM resets a download | fixed, by undoing that part | `sockets::servers::a_helper_that_fails_or_is_terminated_resets_no_answer_that_is_still_on_its_way` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
+| Regression: a lookup pins a stage | fixed | `sockets::local::a_stage_that_has_called_its_machines_own_server_…` | [journal](bug-localhost-became-another-machines-server.md) |
+| Regression: a timer fails lookups | fixed where the preloaded library reaches | `sockets::local::no_signal_fails_a_lookup` | [journal](bug-localhost-became-another-machines-server.md) |
+| A move by CRIU passes for a crash | fixed | `sockets::servers::a_move_by_criu_takes_neither_a_zombie_nor_its_own_helpers_for_a_crash` | [journal](bug-a-move-by-criu-passed-for-a-crash.md) |
+| A drain leaves a service on no disk | fixed | `services::drains::a_drain_waits_for_a_node_that_cannot_save_its_copy` | [journal](bug-a-drain-left-a-service-on-no-disk.md) |
+| A recruit replaces a node's own copy | fixed | `security::services::a_drained_home_keeps_its_own_word_for_the_service` | [journal](bug-a-recruit-replaced-a-homes-own-copy.md) |
+| A worker's deadline is a time of day | fixed | `a_workers_state_has_the_time_that_is_left_and_no_reading_of_a_clock` | [journal](bug-a-workers-deadline-travelled-as-a-time-of-day.md) |
+| An interrupted `serve` succeeds | fixed | `services::endings::serve_dies_of_a_signal_unless_that_is_the_end_of_its_work` | [journal](bug-an-interrupted-serve-succeeded.md) |
+| A Python duplicate takes a loss for a close | fixed | `test_each_duplicate_after_fileno_hears_of_a_loss_once` | [journal](bug-a-python-duplicate-took-a-loss-for-a-close.md) |
+| Python hides bytes that it has read ahead | partly | `test_other_sharers_hear_of_lines_that_a_text_file_has_read_ahead` | [journal](bug-python-hid-bytes-that-it-had-read-ahead.md) |
+| A refused write ahead says to try again for ever | fixed | `endings::a_write_ahead_that_was_refused_says_only_once_to_try_again` | [journal](bug-a-refused-write-ahead-said-to-try-again-for-ever.md) |
+| A move takes inherited streams away | fixed | `moves::a_step_that_has_started_a_child_moves_and_still_gets_what_it_has_inherited` | [journal](bug-a-move-took-inherited-streams-away.md) |
+| A move kills a program that writes ahead | fixed | `security::fan_in::a_program_that_writes_ahead_to_many_streams_outlives_a_move` | [journal](bug-a-move-killed-a-program-that-wrote-ahead.md) |
+| A move cuts a compressed file short | fixed | `python::it_stays_while_it_writes_a_compressed_file` | [journal](bug-a-move-cut-a-compressed-file-short.md) |
+| An exit hides a failed write | fixed | `endings::an_exit_reports_a_write_ahead_that_has_failed_before_it` | [journal](bug-an-exit-hid-a-failed-write.md) |
+| A dropped opening ends a FIFO | fixed | `asynchronous::a_dropped_opening_of_a_fifo_goes_to_the_next_or_is_lost` | [journal](bug-a-dropped-opening-ended-a-fifo.md) |
+| A reader of many streams is dropped | partly | `security::fan_in::a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte` | [journal](bug-a-fan-in-dropped-its-reader.md) |
+| A failing sharer hides the lines that it had read ahead | fixed | `test_they_hear_of_lines_that_a_failing_sharer_has_read_ahead` | [journal](bug-a-failing-sharer-hid-its-unused-bytes.md) |
+| A Python duplicate's shutdown ends its original | fixed | `test_a_duplicates_shutdown_for_reading_leaves_its_original_every_byte` | [journal](bug-a-python-duplicate-ended-its-original.md) |
+| Messages that asyncio sends are torn | partly | `test_messages_that_asyncio_sends_stay_whole` | [journal](bug-asyncio-tore-messages.md) |
+| An interrupted read makes an empty stream readable | fixed | `test_an_interrupted_read_does_not_make_a_stream_readable` | [journal](bug-an-interrupted-read-made-a-stream-readable.md) |
+| An idle Python sharer closes passed streams cleanly | partly | `test_a_message_that_an_idle_sharer_cannot_give_back_ends_nothing_cleanly` | [journal](bug-python-hid-bytes-that-it-had-read-ahead.md) |
+| A move kills a tokio program that writes ahead | fixed | `security::fan_in::so_does_one_on_tokio` | [journal](bug-a-move-killed-a-program-that-wrote-ahead.md) |
+| A drain or a removal drops a retired worker's stderr | partly | `services::endings::and_though_the_service_is_removed` | [journal](bug-a-retired-workers-stderr-was-dropped.md) |
+| A failed `serve` on a node that joined later deletes a service | fixed | `services::partitions::and_on_nodes_that_no_command_has_told` | [journal](bug-a-failed-serve-ended-a-running-service.md) |
+| A removal that only cordoned nodes saved has no effect | fixed | `services::partitions::a_removal_that_only_cordoned_nodes_would_have_is_refused` | [journal](bug-a-removed-service-ran-on.md) |
+| A removed service answers again from old disks | fixed | `services::partitions::copies_that_missed_a_removal_start_no_worker_beside_silent_nodes` | [journal](bug-a-removed-service-ran-on.md) |
+| A killed stage's connection ends cleanly before its adopter exits | fixed | `sockets::connections::so_it_is_while_its_adopter_has_yet_to_pass_that_on` | [journal](bug-a-killed-stage-closed-its-connection-before-its-adopter-knew.md) |
+| A child dies before its parent has closed its connection | partly | `sockets::servers::so_it_is_if_the_child_is_faster_than_its_parent` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
+| An attached service outlives `serve` on a drained node | open | `services::drains::known_issue_one_ends_with_its_caller_on_a_drained_node` | [journal](bug-services-have-open-bugs.md) |
+| SIGTERM freezes a door for a minute | open | none | [journal](bug-services-have-open-bugs.md) |
+| Regression: an asyncio server of large replies hangs | fixed | `test_a_send_of_bytes_that_does_not_block_makes_no_write_of_several_mebibytes` | [journal](bug-asyncio-tore-messages.md) |
+| Regression: a crashed worker waits for a stopped `serve` | fixed | `services::endings::a_crashed_worker_is_replaced_while_the_caller_is_stopped` | [journal](bug-a-retired-workers-stderr-was-dropped.md) |
+| Regression: a failed `exec` stalls a server for 2 s | fixed | `sockets::servers::a_failed_exec_holds_no_server_up` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
+| Regression: a failed background task resets a whole answer | open | `sockets::servers::nor_does_the_failure_of_a_task_that_has_only_inherited_the_connection` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
+| A removal after a change of leader drops stderr | open | `services::endings::known_issue_a_stopped_caller_shows_all_after_a_new_leader_and_a_removal` | [journal](bug-a-retired-workers-stderr-was-dropped.md) |
+
+Older tests that were changed:
+
+- Removed `sockets::differences::a_child_that_fails_or_is_terminated_ends_its_connection_as_under_a_shell`: it demanded the false clean end. `so_is_its_failure_also_on_a_node_that_is_not_root` and the expected failure `so_is_the_termination_of_such_a_child` demand a reset.
+- `sockets::connections::a_program_that_could_only_read_a_lost_unix_peer_as_a_clean_end_is_killed` now uses `SOCK_SEQPACKET`: a stream gets its reset and is no longer killed, which `a_unix_socket_shows_…` tests.
+- `services::restarts::a_daemon_that_stays_away_is_a_reset_and_a_loss` is unchanged, but shares its body with the new `known_issue_that_reset_comes_within_five_seconds`.
+- `services::faults::an_unused_door_serves_while_the_arbiter_is_down` has the prefix `known_issue_`, and uses `should_panic` for the same failure.
+- `cases.py`: `crash`, `lost_unseen` and `lost_peer` were given parameters for new cases. `python/tests/copier.py` can also open a compressed file.
+
+## Jobs and the operator's tools
+
+| bug | state | test | file |
+| --- | --- | --- | --- |
+| An idle job stayed in one zone | fixed | `jobs::placing::the_keepers_of_an_idle_job_return_to_two_zones` | [journal](bug-an-idle-job-stayed-in-one-zone.md) |
+| Cuts lost a job's saved output | fixed for every known order of faults; the rules are in no model | `jobs::a_keeper_that_wins_after_it_was_given_up_gets_the_others_streams`, `jobs::saved_output_outlives_*`, `jobs::a_pair_that_gives_way_hands_over_the_output_that_only_it_has` | [journal](jobs.md), [journal](bug-a-job-had-two-pairs-of-keepers.md) |
+| A job that lost a background writer succeeded | fixed for jobs | `jobs::attaching::a_job_that_loses_what_a_stage_has_left_writing_fails` | [journal](bug-a-job-that-lost-a-background-writer-succeeded.md) |
+| Jobs came back, repeated output or were called lost | partly: a revived keeper | `jobs::a_job_that_is_removed_while_a_keeper_is_paused_stays_removed`, `jobs::attaching::*`, `jobs::two_pairs_of_keepers_*` | [journal](bug-a-removed-job-came-back.md), [journal](bug-a-second-attach-repeated-output.md), [journal](bug-a-job-had-two-pairs-of-keepers.md) |
+| Keepers passed the quota of memory | fixed | `jobs::placing::a_move_takes_no_node_past_the_quota_*` | [journal](bug-keepers-and-quotas.md) |
+| Jobs were stranded at a quota, and died without the arbiter | fixed | `security::jobs::jobs_at_the_quota_of_processes_*`, `jobs::jobs_that_are_removed_just_after_a_crash_*`, `jobs::a_job_waits_while_*` | [journal](bug-keepers-and-quotas.md), [journal](jobs.md) |
+| `declare-dead` and SIGTERM freed saved bytes | fixed | `declaring::`, `operators::sigterm_waits_*`, `operators::a_daemon_that_stops_*` | [journal](bug-operators-commands-freed-saved-bytes.md) |
+| The tools misjudged living nodes | fixed | `operators::a_name_that_two_daemons_have_*`, `operators::commands_reach_a_node_round_a_cut` | [journal](bug-the-tools-misjudged-nodes.md) |
+| Reserved ids, and ways for one user to harm others | partly: the reserved ids | `operators::no_node_starts_where_its_reserved_ids_are_somebodys` | [journal](bug-nothing-checked-the-reserved-ids.md), [journal](bug-the-operators-tools-have-open-bugs.md) |
+| A rotation killed a drained `run`, and a reload took a foreign authority | partly: not with that node off; streams with a detour were not tried again | `routines::a_run_whose_node_is_drained_outlives_the_rotation_of_that_nodes_certificate`, `security::certificates::a_reload_refuses_an_authority_that_has_not_issued_the_certificate` | [journal](bug-a-rotation-killed-a-drained-run.md), [journal](bug-a-reload-took-a-foreign-authority.md) |
+| Drains that never ended | partly: waits for dead nodes stay | `daemon::drain::tests::a_refused_process_is_offered_to_every_target`, `operators::a_drain_leaves_no_job_on_one_node` | [journal](bug-a-drain-offered-a-process-to-one-node-for-ever.md), [journal](bug-a-drain-left-a-job-on-one-node.md), [journal](bug-a-starting-job-held-up-a-drain.md), [journal](bug-drains-that-wait-for-others.md) |
+| Watchdogs could end a slow daemon; etcd's and FUSE's timeouts | partly: the watchdogs | `watchdog::tests::a_loop_that_waits_for_the_disk_has_hung_only_once_no_page_comes` | [journal](bug-watchdogs-ended-a-slow-daemon.md), [journal](bug-the-operators-tools-have-open-bugs.md) |
+| Sizes without a unit, another protocol, `/readyz`, a bad administrator's key, `balance`'s silent source | fixed | six, listed in the journal | [journal](bug-the-operators-tools-gave-wrong-reasons.md) |
+| The keepers' tests failed by chance | fixed | `jobs::a_signal_fails_no_write_that_waits_for_a_failover` | [journal](bug-the-keepers-tests-failed-by-chance.md) |
+| Revocations were undone in three ways | fixed | `pki/tests/saved_files.rs`, `security::certificates::a_member_with_an_old_list_*` | [journal](bug-a-revocation-was-void-after-a-missing-newline.md), [journal](bug-an-old-register-took-revocations-back.md), [journal](bug-a-member-on-an-old-disk-let-a-revoked-node-in.md) |
+| `balance` panicked | fixed | `balance::model::a_node_that_is_cordoned_during_a_sweep_is_not_asked` | [journal](bug-balance-panicked-at-a-cordon.md) |
+| A job read the next job's input | fixed | `jobs::a_job_has_its_stdin_by_the_time_that_its_id_is_printed` | [journal](bug-a-job-read-the-next-jobs-input.md) |
+| A living node that was declared dead stayed so | fixed | `declaring::a_node_that_was_wrongly_declared_dead_keeps_its_later_bytes` | [journal](bug-a-node-that-was-declared-dead-stayed-so.md) |
+| SIGTERM dropped the bytes in a stage's pipe | fixed | `operators::sigterm_waits_for_a_stage_whose_input_is_in_its_pipe` | [journal](bug-sigterm-dropped-what-a-stage-had-read-ahead.md) |
+| `jobs cancel` spared other process groups | fixed | `jobs::a_cancel_kills_what_has_left_the_stages_process_group` | [journal](bug-cancel-spared-other-process-groups.md) |
+| A restarted node hid those that were down, and `events` said that a living one had left | partly | `operators::a_restarted_node_shows_those_that_left_before_it_started` | [journal](bug-a-restarted-node-hid-those-that-were-down.md) |
+| A restored disk brought a planted service back | partly | `restoring::a_restored_disk_learns_what_kill_from_has_ended` | [journal](bug-a-restored-disk-brought-a-planted-service-back.md) |
+
+Older tests that were changed:
+
+- In crates/cli/tests/clients/jobs.rs, `a_keeper_that_was_given_up_does_not_replace_one_that_lacks_only_the_arbiter` and `..._gives_way_even_after_it_has_won` are now `a_job_outlives_a_keeper_that_is_given_up_while_the_other_lacks_the_arbiter` and `a_keeper_that_wins_after_it_was_given_up_gets_the_others_streams`. Either keeper may now win, so they no longer assert which stays. They still assert two keepers and exact output, and no longer move the keeper off the standbys.
+- `output_that_is_read_from_a_keeper_that_gives_way_goes_on_at_the_other` and `a_job_waits_while_a_keeper_is_cut_off_and_the_arbiter_is_down` were expected failures, and now demand success. `saved_output_outlives_a_cut_*` also demand status 0.
+- There too, the holder's node is found by all its inboxes, not only the shared ones.
+- `declaring::what_is_kept_for_a_dead_sharer_*` first expects the refusal, then gives `--discard`.
+- `maintaining::sigterm_drains_and_a_whole_cluster_*` no longer fails if a daemon's helper has ended before the test signals it.
+- lab/audit/jobs: a late `attach` starts early if its job is near the quota at the round's end; the target of a move that was refused within 1.5 s no longer excuses an error, which is stricter (`git diff 9078b33a -- lab/audit/jobs`; `strictness.py` has a case).
+- `security::services::one_that_a_stolen_node_planted_is_deleted` looks for the command in the files, not for the files, which now hold the removal.
+
+## Other
+
+| bug | state | test | file |
+| --- | --- | --- | --- |
+| Writers that paused in large calls were dropped | partly | `security::fan_in::a_users_writers_that_pause_in_the_middle_of_large_calls_only_delay_each_other` | [journal](bug-writers-that-paused-in-large-calls-were-dropped.md) |
+| One slow answer put an error off | fixed | `passage::tests::one_slow_answer_is_no_standing_queue` | [journal](bug-one-slow-answer-passed-for-a-queue.md) |
+| `receive` returned more than was asked for (fixed before 9078b33a) | fixed | `test_receive_keeps_to_its_size_after_a_line_was_read` | [journal](bug-receive-returns-more-than-was-asked.md) |
+| The audit struck a move too early | fixed | `scripts/audit --plots mid-move-crash` | [journal](bug-the-audit-struck-a-move-too-early.md) |
+| Seven planted bugs escaped | partly | `cargo xtask planted` | [journal](planted-bugs.md) |
+| The test of a pipe's lock failed once | open | | [journal](bug-the-test-of-a-pipes-lock-failed-once.md) |
+
+Older tests that were changed:
+
+- The audit's `mid-move-crash` (lab/audit/faults.py) takes a move for prepared only once the target's log says so.
+- Four planted bugs name other scenarios, and one has a wider edit (lab/xtask/planted.toml).

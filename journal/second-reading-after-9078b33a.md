@@ -46,3 +46,9 @@ Three independent readers, who wrote none of the changes, judged each at `e1e818
 | `likeness::programs_that_change_their_state_at_random_see_no_move` calls `compare_with_unmoved` | As strict: the same four seeds, users, modes, 25 moves and comparison. The old form was not wrong. `TMPDIR` is now unset, which that program does not use. |
 | `ways.rs` finds a twin by its pid and its network | Right. The old form could take another test's process of the same number for the twin, and kill it. No assertion changed. |
 | `likeness::what_a_twin_would_lack_goes_by_criu_with_the_reason` lost its thread with a directory of its own | Right. It demanded a move without checking that directory, which CRIU drops. `carried::by_criu::what_a_thread_has_apart_from_the_others_keeps_its_program_where_it_is` demands the refusal and checks the directory. |
+
+**Since then** the bound of a 100th is back, and `security::users` checks the adopter. The cautions about `mid-move-crash` and limit J stand.
+
+**Not read by anyone else:** what changed after `e1e818c8`. That includes `faults::a_dead_writers_reader_gets_every_saved_byte_then_the_loss_then_the_end`, which expects the history's narrower word, `LostWriter`.
+
+**Not traced:** `a_peek_that_waits_for_all_gets_all` failed once, when its lane ran on four overloaded cores. It is unchanged.
