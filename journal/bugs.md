@@ -230,6 +230,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A slow answer held a move up](bug-a-slow-answer-held-a-move-up.md)
 - [An arbiter that was slower than 300 ms was never heard](bug-a-slow-arbiter-was-never-heard.md)
 - [A slow connection trusted a closed listener](bug-a-slow-connection-trusted-a-closed-listener.md)
+- [A small heap only grew, in steps of 2 MiB](bug-a-small-heap-only-grew.md)
 - [A stage that had lost its `run` took its loan along](bug-a-stage-that-lost-its-run-took-its-loan-along.md)
 - [A stage was not like a child of its caller](bug-a-stage-was-no-child-of-its-caller.md)
 - [A stale address puts an error off](bug-a-stale-address-puts-an-error-off.md)

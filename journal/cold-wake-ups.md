@@ -20,7 +20,7 @@ Only waking and switching have more than about 3%.
 
 ## What was changed
 
-- **The heap is in huge pages,** for its first 12 MiB, so that a cold node walks fewer page tables. A heap under 16 MiB is no longer trimmed, since that would split them.
+- **The heap is in huge pages,** for its first 12 MiB, so that a cold node walks fewer page tables. A heap under 16 MiB is no longer trimmed, since that would split them. [That has been undone](bug-a-small-heap-only-grew.md).
 - **The socket's buffer grows with the roster,** so that each member may send 64 KiB unasked. Among 1,000 nodes a write of 8 KiB had needed a round trip for credit.
 - **Idle links live longer in a large cluster,** up to two minutes, and eight are released a second. All nodes used to release hundreds at once, every 30 s.
   A run of under two minutes now sees no release at all, so it leaves their cost out. No longer run was made.

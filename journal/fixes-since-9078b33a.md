@@ -227,6 +227,7 @@ Older tests that were changed:
 | bug | state | test | file |
 | --- | --- | --- | --- |
 | Writers that paused in large calls were dropped | partly | `security::fan_in::a_users_writers_that_pause_in_the_middle_of_large_calls_only_delay_each_other` | [journal](bug-writers-that-paused-in-large-calls-were-dropped.md) |
+| A small heap only grew | fixed | `campaigns::nothing_piles_up` | [journal](bug-a-small-heap-only-grew.md) |
 | One slow answer put an error off | fixed | `passage::tests::one_slow_answer_is_no_standing_queue` | [journal](bug-one-slow-answer-passed-for-a-queue.md) |
 | `receive` returned more than was asked for (fixed before 9078b33a) | fixed | `test_receive_keeps_to_its_size_after_a_line_was_read` | [journal](bug-receive-returns-more-than-was-asked.md) |
 | The audit struck a move too early | fixed | `scripts/audit --plots mid-move-crash` | [journal](bug-the-audit-struck-a-move-too-early.md) |

@@ -12,7 +12,7 @@ use std::time::Duration;
 use rustix::process::Pid;
 use socket2::SockAddr;
 
-pub(crate) use self::heap::Heap;
+pub(crate) use self::heap::{keep_freed_memory, return_freed_memory};
 pub(crate) use self::last_datagrams::LastDatagrams;
 
 /// Asks to run sooner on waking, and for less long at a time. It gains no share of the CPU, needs no
