@@ -9,6 +9,7 @@ That is inferred from the sizes: neither run was traced. In [the tree that was s
 
 **Fix.** The heap takes no huge pages, and is always trimmed when the node is calm. `9078b33a` has the old code.
 
-**Test.** That one, unchanged. It fails only by chance without the fix.
+**Test.** That one, unchanged. It fails only by chance without the fix. In three turns each of twelve runs at once, 6 of 36 failed at `14702576` and none at `23e238cc`.
+Memory grew by a factor of 1.08 to 1.29 before, and 0.92 to 1.06 after.
 
 **Cost.** [Huge pages had saved 5 to 12% of the CPU](cold-wake-ups.md) of many nodes on one machine, for 2.4 MiB a node. That was not measured again.

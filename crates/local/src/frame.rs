@@ -247,6 +247,25 @@ impl Decoder {
         data.into()
     }
 
+    /// Frees all of [`Self::reserved_bytes`], after a `take` that gave nothing, and passes over the rest
+    /// of that frame as it comes. Returns its kind and its first number.
+    pub fn discard_reserved(&mut self) -> Option<(Kind, Option<u64>)> {
+        if let Some((kind, numbers, _)) = self.begun() {
+            let first = numbers.first().copied();
+            self.discard_begun();
+            (self.buffer, self.start) = (Vec::new(), 0);
+            return Some((kind, first));
+        }
+        let mut rest = self.buffer.get(self.start..).filter(|it| it.len() >= BUFFER_BYTES)?;
+        let (size, kind, count) =
+            (rest.get_u32_le() as usize, rest.get_u16_le(), rest.get_u16_le());
+        let kind = Kind::from_number(kind.into())?;
+        self.unwanted_bytes = (8 * usize::from(count) + size).checked_sub(rest.len())?;
+        let first = rest.get_u64_le();
+        (self.buffer, self.start) = (Vec::new(), 0);
+        Some((kind, Some(first)))
+    }
+
     /// Reads on in a frame that was discarded, with no `fill` since. Gives none if the socket is drained.
     pub fn read_discarded(&mut self, socket: impl AsFd, most: usize) -> io::Result<Bytes> {
         let mut piece = Vec::with_capacity(most.min(self.unwanted_bytes));

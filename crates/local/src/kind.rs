@@ -133,3 +133,9 @@ numbered! {
         Message = 86,
     }
 }
+
+impl Kind {
+    pub fn is_call(self) -> bool {
+        (Self::Pipe as u16..Self::Welcome as u16).contains(&(self as u16))
+    }
+}

@@ -1,9 +1,10 @@
 //! The bounds on what clients can make a node hold.
 //!
 //! Calls over the bound are refused, and large frames wait for room. When others have taken all of
-//! that, a client that has stalled in the middle of sending one is dropped. Replies can neither wait nor be refused, so they
+//! that, a call whose client has stalled in the middle of sending it is refused. Replies can neither wait nor be refused, so they
 //! have `replies` to themselves. A user with a quota meets the same rules within it, and so never fills the node.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
@@ -16,6 +17,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::child::Permit;
+use super::intake::Intake;
 use super::pace::Pace;
 use super::replies::Replies;
 use super::reply::{Failure, Form};
@@ -68,6 +70,7 @@ struct Tab {
 
 struct Holder {
     socket: Rc<UnixStream>,
+    intake: Rc<RefCell<Intake>>,
     uid: u32,
     payer: Account,
     frame_bytes: usize,
@@ -134,11 +137,18 @@ impl Accounts {
         (self.bytes_max / 2).min(driftline_core::STATE_BYTES_MAX / 2).min(theirs)
     }
 
-    pub fn open(&mut self, socket: Rc<UnixStream>, uid: u32, payer: Account) -> u64 {
+    pub fn open(
+        &mut self,
+        socket: Rc<UnixStream>,
+        intake: Rc<RefCell<Intake>>,
+        uid: u32,
+        payer: Account,
+    ) -> u64 {
         self.opened += 1;
         let since = Instant::now();
         let (frame_bytes, reply_bytes, moved, evicted) = Default::default();
-        let holder = Holder { socket, uid, payer, frame_bytes, reply_bytes, since, moved, evicted };
+        let holder =
+            Holder { socket, intake, uid, payer, frame_bytes, reply_bytes, since, moved, evicted };
         self.holders.insert(self.opened, holder);
         self.opened
     }
@@ -188,21 +198,33 @@ impl Accounts {
         }
     }
 
-    /// Whether a large frame may be read now. Behind its own user's frames it only waits.
+    /// Whether a large frame may be read now. If not, a stalled one makes way for it: one of
+    /// its own user's, unless that user has none.
     pub fn has_room(&mut self, payer: Account, frame_bytes: usize) -> bool {
         let (tab, max) = self.tab(payer);
         let theirs = tab.frame_bytes + frame_bytes;
         let node_has_room = self.frame_bytes + frame_bytes <= self.bytes_max / 2
             && theirs <= self.share(payer, self.bytes_max / 2, |it| it.frame_bytes);
-        if !node_has_room && tab.frame_bytes == 0 {
-            self.evict_worst(|it| if it.since.elapsed() > STALL { it.frame_bytes } else { 0 });
+        let has_room = node_has_room && theirs <= max / 2;
+        let stalled_bytes = |it: &Holder| {
+            let is_in_the_way = it.frame_bytes > 0 && (tab.frame_bytes == 0 || it.payer == payer);
+            if is_in_the_way && it.since.elapsed() > STALL { it.frame_bytes } else { 0 }
+        };
+        if !has_room && let Some(stalled) = self.worst(stalled_bytes) {
+            let holder = &self.holders[&stalled];
+            holder.intake.borrow_mut().oust();
+            self.hold(stalled, 0, holder.reply_bytes, 0);
         }
-        node_has_room && theirs <= max / 2
+        has_room
+    }
+
+    fn worst(&self, bytes: impl Fn(&Holder) -> usize) -> Option<u64> {
+        let all = self.holders.iter().map(|(&account, holder)| (bytes(holder), account));
+        all.max().filter(|&(bytes, _)| bytes > 0).map(|(_, account)| account)
     }
 
     fn evict_worst(&mut self, bytes: impl Fn(&Holder) -> usize) {
-        let all = self.holders.iter().map(|(&account, holder)| (bytes(holder), account));
-        if let Some((1.., worst)) = all.max() {
+        if let Some(worst) = self.worst(bytes) {
             self.evict(worst);
         }
     }

@@ -6,6 +6,7 @@
 mod account;
 mod child;
 mod guest;
+mod intake;
 mod message;
 mod naming;
 mod pace;

@@ -1,5 +1,6 @@
 //! One client's socket, and the frames that are part of the way through it.
 
+use std::cell::{RefCell, RefMut};
 use std::io;
 use std::os::unix::net::UnixStream;
 use std::rc::Rc;
@@ -13,6 +14,7 @@ use rustix::net::sockopt::set_socket_send_buffer_size;
 
 use super::Commons;
 use super::account::Calls;
+use super::intake::{Intake, Ousted};
 use crate::program::Context;
 use crate::transfer::INLINE_BYTES_MAX;
 
@@ -25,7 +27,7 @@ pub(super) struct Wire {
     commons: Rc<Commons>,
     account: u64,
     payer: Account,
-    decoder: Decoder,
+    intake: Rc<RefCell<Intake>>,
     encoder: Encoder,
     /// The size of the large frame that is being read, once there is room for it.
     admitted_bytes: usize,
@@ -52,6 +54,7 @@ pub(super) enum Received {
         bytes: usize,
         first: Bytes,
     },
+    Ousted(Ousted),
     Drained,
     /// There is more, which is to wait this long.
     Later(Duration),
@@ -61,6 +64,12 @@ pub(super) enum Trouble {
     /// The client has closed the socket, or died.
     Gone,
     Misbehaved(String),
+}
+
+impl Trouble {
+    pub fn stalled() -> Self {
+        Self::Misbehaved("it stalled while the node was short of room".into())
+    }
 }
 
 impl From<Malformed> for Trouble {
@@ -80,15 +89,16 @@ impl Wire {
         // The kernel grants what it can. The more, the fewer turns a large read takes.
         set_socket_send_buffer_size(&socket, UNSENT_BYTES_PAUSE).ok();
         let socket = Rc::new(socket);
-        let account = commons.accounts.borrow_mut().open(socket.clone(), uid, payer);
-        let (decoder, encoder) = Default::default();
+        let intake = Rc::<RefCell<Intake>>::default();
+        let account =
+            commons.accounts.borrow_mut().open(socket.clone(), intake.clone(), uid, payer);
         Self {
             socket,
             commons,
             account,
             payer,
-            decoder,
-            encoder,
+            intake,
+            encoder: Encoder::default(),
             admitted_bytes: 0,
             flush_due: false,
             awaiting_room: false,
@@ -176,25 +186,28 @@ impl Wire {
     /// Takes what it reads off `allowed`.
     pub fn receive(&mut self, allowed: &mut usize) -> Result<Received, Trouble> {
         if self.commons.accounts.borrow().is_evicted(self.account) {
-            return Err(Trouble::Misbehaved("it stalled while the node was short of room".into()));
+            return Err(Trouble::stalled());
         }
         let max = DATA_BYTES_MAX.max(self.commons.accounts.borrow().state_bytes_max(self.payer));
         let before = *allowed;
         let received = loop {
-            if let Some(frame) = self.decoder.take(max)? {
-                self.admitted_bytes = 0;
+            if let Some(ousted) = self.intake.borrow_mut().ousted.take() {
+                break Received::Ousted(ousted);
+            }
+            if let Some(frame) = self.decoder().take(max)? {
                 break Received::Frame(frame);
             }
             self.discard_unwanted_state();
-            let wanted = match self.decoder.begun() {
-                Some((Kind::State, _, bytes)) if bytes > INLINE_BYTES_MAX => {
-                    break Received::LargeState { bytes, first: self.decoder.discard_begun() };
+            let begun = self.decoder().begun().map(|(kind, _, bytes)| (kind, bytes));
+            let wanted = match begun {
+                Some((Kind::State, bytes)) if bytes > INLINE_BYTES_MAX => {
+                    break Received::LargeState { bytes, first: self.decoder().discard_begun() };
                 }
                 Some((Kind::State, ..)) => 0,
                 Some((.., size)) if size > DATA_BYTES_MAX => {
                     return Err(Malformed::TooLarge { size, max: DATA_BYTES_MAX }.into());
                 }
-                _ => self.decoder.reserved_bytes(),
+                _ => self.decoder().reserved_bytes(),
             };
             if wanted > self.admitted_bytes {
                 if !self.commons.accounts.borrow_mut().has_room(self.payer, wanted)
@@ -207,19 +220,22 @@ impl Wire {
             if *allowed == 0 {
                 break Received::Later(Duration::ZERO);
             }
-            match self.decoder.fill(&self.socket) {
+            match self.decoder().fill(&self.socket) {
                 Ok(0) => break Received::Drained,
                 Ok(count) => *allowed = allowed.saturating_sub(count),
                 Err(_) => return Err(Trouble::Gone),
             }
         };
+        if matches!(received, Received::Frame(_) | Received::Ousted(_)) {
+            self.admitted_bytes = 0;
+        }
         self.settle(before - *allowed);
         Ok(received)
     }
 
     /// More of a large state, which is none if the socket is drained. What is never asked for is skipped.
     pub fn receive_piece(&mut self, most: usize) -> Result<Bytes, Trouble> {
-        self.decoder.read_discarded(&self.socket, most).map_err(|_| Trouble::Gone)
+        self.decoder().read_discarded(&self.socket, most).map_err(|_| Trouble::Gone)
     }
 
     /// Such a client needs no room: all that it will ever send is in the socket, and its end is behind that.
@@ -229,15 +245,24 @@ impl Wire {
     }
 
     fn discard_unwanted_state(&mut self) {
-        if let Some((Kind::State, numbers, _)) = self.decoder.begun()
-            && !matches!(*numbers, [freeze] if self.transfer == Transfer::In(freeze))
-        {
-            self.decoder.discard_begun();
+        let is_unwanted = self.decoder().begun().is_some_and(|(kind, numbers, _)| {
+            kind == Kind::State
+                && !matches!(*numbers, [freeze] if self.transfer == Transfer::In(freeze))
+        });
+        if is_unwanted {
+            self.decoder().discard_begun();
             self.admitted_bytes = 0;
         }
     }
 
+    fn decoder(&self) -> RefMut<'_, Decoder> {
+        RefMut::map(self.intake.borrow_mut(), |it| &mut it.decoder)
+    }
+
     fn settle(&mut self, moved: usize) {
+        if self.intake.borrow().ousted.is_some() {
+            self.admitted_bytes = 0;
+        }
         let state_bytes = if let Transfer::Out(bytes) = self.transfer { bytes } else { 0 };
         let replies = self.encoder.unsent_bytes().saturating_sub(state_bytes);
         self.commons.accounts.borrow_mut().hold(self.account, self.admitted_bytes, replies, moved);

@@ -4,14 +4,16 @@ use std::io::{Read, Write};
 use std::os::unix::net::UnixStream;
 
 use driftline_client::{DATA_BYTES_MAX, Direction};
-use driftline_local::Kind;
+use driftline_local::{Cause, Decoder, Frame, Kind};
 
 use super::*;
 use crate::hostile::{frame, hello};
 
 crate::tests! {
     a_users_writers_that_pause_in_the_middle_of_large_calls_only_delay_each_other,
-    known_issue_so_do_enough_of_an_administrators_to_fill_the_node,
+    so_do_enough_of_an_administrators_to_fill_the_node,
+    a_stalled_write_is_refused_whole_to_let_another_in,
+    so_is_a_call_that_has_stalled_among_its_numbers,
     the_death_of_one_that_waits_behind_them_is_noticed,
     a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte,
     so_does_an_administrators_whose_replies_pass_the_budget,
@@ -24,8 +26,67 @@ fn a_users_writers_that_pause_in_the_middle_of_large_calls_only_delay_each_other
     pause_in_large_calls(BOB, 12);
 }
 
-fn known_issue_so_do_enough_of_an_administrators_to_fill_the_node() {
-    crate::rig::should_panic("were dropped", || pause_in_large_calls(ROOT, 48));
+fn so_do_enough_of_an_administrators_to_fill_the_node() {
+    pause_in_large_calls(ROOT, 48);
+}
+
+fn a_stalled_write_is_refused_whole_to_let_another_in() {
+    let write = frame(Kind::Write, &[1, u64::MAX, 0], &vec![1; DATA_BYTES_MAX]);
+    stalled_calls_make_way(&write, 7, Kind::Failed);
+}
+
+fn so_is_a_call_that_has_stalled_among_its_numbers() {
+    let wait = frame(Kind::Wait, &[&[0], &[1, 1].repeat(30_000)[..]].concat(), b"");
+    stalled_calls_make_way(&wait, 70, Kind::Done);
+}
+
+/// So many clients stall in `call`, and fill their user's room. `chained` is the reply to a write that
+/// follows it once it is refused.
+fn stalled_calls_make_way(call: &[u8], clients: usize, chained: Kind) {
+    let rig = Rig::with(USERS);
+    let (most, last) = call.split_at(call.len() - 1);
+    let begin = |_| {
+        let mut it = BOB.does(|| UnixStream::connect(rig.socket(0))).unwrap();
+        it.write_all(&[&hello(), &frame(Kind::Pipe, &[], b""), most].concat()).unwrap();
+        it
+    };
+    let stalled = Vec::from_iter((0..clients).map(begin));
+    let held = || ROOT.control(&rig, 0).usage(PATIENCE).unwrap().clients.frame_bytes;
+    eventually("they have the room", || (held() >= 28 << 20).then_some(()));
+
+    let bob = BOB.node(&rig, 0);
+    let (from, to) = bob.pipe().unwrap();
+    let writing = thread::spawn(move || to.send(&vec![2; DATA_BYTES_MAX]).unwrap());
+    eventually("the write", || writing.is_finished().then_some(()));
+    assert_eq!(std::io::read_to_string(&from).unwrap().len(), DATA_BYTES_MAX);
+
+    let rest = [
+        last,
+        &frame(Kind::Write, &[1, u64::MAX, 1], b"chained"),
+        &frame(Kind::Write, &[1, u64::MAX, 0], b"anew   "),
+        &frame(Kind::Read, &[0, u64::MAX, 7], b""),
+    ];
+    let mut refused = 0;
+    for mut socket in stalled {
+        socket.write_all(&rest.concat()).unwrap();
+        let (mut decoder, mut replies) = (Decoder::default(), Vec::new());
+        let mut reply_to = |call: u64| {
+            eventually("a reply", || {
+                decoder.fill(&socket).unwrap();
+                replies.extend(std::iter::from_fn(|| decoder.take(DATA_BYTES_MAX).unwrap()));
+                let is_it = |it: &&Frame| it.kind != Kind::Welcome && it.numbers[0] == call;
+                replies.iter().find(is_it).cloned()
+            })
+        };
+        let first = reply_to(1);
+        if first.kind == Kind::Failed {
+            assert_eq!(first.numbers[1], Cause::Overloaded as u64);
+            assert_eq!(reply_to(2).kind, chained);
+            assert_eq!(reply_to(4).data, if chained == Kind::Done { "chained" } else { "anew   " });
+            refused += 1;
+        }
+    }
+    assert!(refused > 0);
 }
 
 fn the_death_of_one_that_waits_behind_them_is_noticed() {

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use self::moves::{NOT_MOVABLE, State};
 use super::account::{Calls, Charge};
 use super::child::Child;
+use super::intake::Ousted;
 use super::reply::{self, Failure, Form};
 use super::wire::{Received, Trouble, Wire};
 use super::{Commons, Message, message, naming};
@@ -192,6 +193,7 @@ impl Guest {
                     let outflow = Outflow::offer(cx, bytes);
                     self.finish_saving(cx, outflow.map(|it| State::Leaving(Box::new(it), first)));
                 }
+                Received::Ousted(it) => self.on_ousted(cx, it)?,
                 Received::Drained => return Ok(()),
                 Received::Later(delay) => {
                     cx.set_timer(RESUME, Instant::now() + delay);
@@ -251,6 +253,19 @@ impl Guest {
         Ok(())
     }
 
+    fn on_ousted(&mut self, cx: &mut Context, it: Ousted) -> Result<(), Trouble> {
+        let mut accounts = self.commons.accounts.borrow_mut();
+        let may_call =
+            self.greeted && !self.is_arriving() && !self.papers.calls.is_flooded(&accounts);
+        if !(it.kind.is_call() && may_call) {
+            return Err(Trouble::stalled());
+        }
+        let written = it.first_number.filter(|_| it.kind == Kind::Write).map(Descriptor);
+        let call = cx.call(doomed(written));
+        self.papers.calls.begin(&mut accounts, call, Charge::refused(CallError::Overloaded.into()));
+        Ok(())
+    }
+
     fn on_hello(&mut self, cx: &mut Context, movable: bool, command: Command) {
         self.greeted = true;
         if self.child.is_none() {
@@ -281,12 +296,8 @@ impl Guest {
         let exits = request == Request::Exit;
         let call = match (&charge.refusal, request) {
             (None, request) => cx.call_within(request, timeout),
-            // The core must see this write fail, to refuse those that are chained to it.
-            (Some(_), Request::Write { to, .. }) => {
-                let (data, pass) = (Bytes::new(), vec![NO_DESCRIPTOR]);
-                cx.call(Request::Write { to, data, pass, chained: false })
-            }
-            (Some(_), _) => cx.call(Request::Status(NO_DESCRIPTOR)),
+            (Some(_), Request::Write { to, .. }) => cx.call(doomed(Some(to))),
+            (Some(_), _) => cx.call(doomed(None)),
         };
         if exits {
             self.exit.get_or_insert(call);
@@ -323,7 +334,7 @@ impl Guest {
         };
         let call = match charge.refusal {
             None => cx.spawn(give, child, target),
-            Some(_) => cx.call(Request::Status(NO_DESCRIPTOR)),
+            Some(_) => cx.call(doomed(None)),
         };
         self.papers.calls.begin(&mut accounts, call, charge);
     }
@@ -355,6 +366,16 @@ impl Guest {
         }
         cx.abort();
     }
+}
+
+/// Stands in for a refused call. The core must see a write fail, to refuse those that are chained to it.
+fn doomed(written: Option<Descriptor>) -> Request {
+    written.map_or(Request::Status(NO_DESCRIPTOR), |to| Request::Write {
+        to,
+        data: Bytes::new(),
+        pass: vec![NO_DESCRIPTOR],
+        chained: false,
+    })
 }
 
 impl Program for Guest {
