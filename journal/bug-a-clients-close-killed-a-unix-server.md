@@ -7,7 +7,7 @@ Status: fixed. Tests: `sockets::endings::each_is_the_kernels_…`, which compare
 **Cause.** Such a close is a reset for the peer. The warden shows a reset by sending a byte from the program's end and closing the far end on it. After a half-close it cannot send, so it killed the program before that could read a clean end.
 
 **Fix.** The filter reports a half-close, and the warden sends its byte first: a *seal*, which the node leaves unread, and which is taken out for a clean end. It is urgent, so that it cannot be taken for a byte that another thread sends just then.
-A move makes it anew. So a lost peer kills no half-closed client either, and the test that expected that kill now has a `SOCK_SEQPACKET` socket.
+A move makes it anew. So a lost peer kills no half-closed client either.
 
 Two other ways were weighed. To pass the close on as a clean end would hide from a client that its upload was never read. To keep each connection's last byte unread would stall programs with small buffers, as it does [anchors' servers](unix-servers.md).
 
@@ -15,7 +15,11 @@ Two other ways were weighed. To pass the close on as a clean end would hide from
 And the kernel gives a Unix `recv(MSG_WAITALL)` that has a part of its bytes only their count, and drops the reset. The warden now interrupts such a call first, and its rest leaves the error.
 A call that began later would drop it too, so the reset of a lost anchor waits until the program has read all.
 
-**What remains.** A `SOCK_SEQPACKET` socket has no urgent bytes, so its program is still killed. At a declared path a `recv(MSG_WAITALL)` that begins after the loss, and finds only a part, still drops the reset:
-there a loss cannot be told from a close with bytes unread, whose reset must not wait. `sockets::unix::a_peers_crash_is_a_reset_also_after_a_receive_that_got_only_a_part` is expected to fail.
+**A socket for messages** has no urgent bytes, so at first its program was still killed. Its seal is now a message that names the far end's cookie. The kernel shows such a socket's reset before its unread messages,
+so that of a lost anchor now waits for them too. `a_socket_for_messages_shows_it_after_a_half_close_and_the_saved_messages` failed before, and replaces the test that expected the kill.
+
+**At a declared path** a `recv(MSG_WAITALL)` that began after the loss still dropped the reset. There a loss cannot be told from a close with bytes unread, whose reset must not wait.
+But a receive that has some bytes stops before an urgent byte without looking at the error, and the next one skips that byte. So the warden sends one just before each reset.
+`sockets::unix::a_peers_crash_is_a_reset_also_after_a_receive_that_got_only_a_part` failed before. A socket with `SO_OOBINLINE` would read the byte, so it gets none, and its receive drops the reset as under the plain kernel.
 
 **Cost.** Each half-close of any stage waits for the warden, which was not measured.

@@ -1,6 +1,6 @@
 # A server's failed child ended its connection cleanly
 
-Status: partly fixed. Tests: `sockets::servers::so_is_its_failure_also_on_a_node_that_is_not_root` and `sockets::connections::so_is_its_death_of_a_broken_pipe`. Both failed before the fix.
+Status: fixed on nodes that are root, and partly on others. Tests: `sockets::servers::so_is_its_failure_also_on_a_node_that_is_not_root` and `sockets::connections::so_is_its_death_of_a_broken_pipe`. Both failed before the fix.
 
 **How it showed.** A review of the journal against the promises found it. Under `serve --port`, the client of a child that exited with a failure or died of `SIGTERM` read half an answer and a clean end.
 On a node that is not root, so did that of a child which crashed in its first second. An independent test of the sockets added a first process that `SIGPIPE` kills.
@@ -27,9 +27,23 @@ The warden now lets the running threads of such processes go on until they sleep
 At first a thread in an uninterruptible sleep counted as running. A third independent test found that each failed `exec` after `vfork` then stalled the server for 2 s, since that parent sleeps so until its child exits: `a_failed_exec_holds_no_server_up`.
 It also found that a background task which has only inherited a connection, and fails as its last holder, resets a whole answer. Nothing tells that from a handler's failure.
 
-**What remains.** These end cleanly, as under a shell: the connection of a child that a signal such as `SIGTERM` ends; that of a failing child which the library does not reach, or that returns from `main` under musl;
-and on a node that is not root and before Linux 6.15, that of a crashed child which is reaped before the warden looks. `sockets::servers::so_is_the_termination_of_such_a_child` shows the first, and is expected to fail.
+**The exact answer, for root.** All of that guessed, because the warden heard of a death only afterwards. But the kernel has a dying process write its own record to the accounts, before it closes its files.
+The accounts are now a FUSE file, so that write waits while the process outside the stage lists the sockets that only the dying one has. That holds for any signal, any status and any program, static ones too.
+And a crash no longer resets a whole answer that another process had closed. A server at a declared path gets the same for signals.
+Tests: `so_is_the_termination_of_such_a_child`, `so_is_that_of_a_child_whose_first_thread_has_ended`, `nor_does_the_crash_of_another_connections_child`, `each_of_many_children_at_once_ends_only_its_own_connection`
+and `sockets::unix::the_termination_of_a_servers_child_resets_its_connection_and_no_other`. Each failed before.
+
+The warden cannot serve that file: it waits for tools of its own, whose exits write to it too. Other ways were weighed and not built. `ptrace` of every process would work without root, but keeps debuggers and
+sanitizers out, and makes ignored signals interrupt calls. `fanotify` names who closes a socket, but needs each accepted socket marked, and root. A handler from the preloaded library misses static programs.
+
+**What is no bug.** A child that dies while its parent keeps the connection ends nothing. The parent is told by `wait`, and its own close is clean, as under the plain kernel: `helpers` in `server.py` needs just that for a whole answer.
+
+**What remains.** Without root there are no accounts, so there the first fix and its gaps stand: `so_is_its_termination_on_a_node_that_is_not_root` and `nor_does_that_crash_on_a_node_that_is_not_root` are expected to fail.
+
+A background task that fails or is terminated as the last holder still resets a whole answer: `nor_does_the_failure_of_a_task_that_has_only_inherited_the_connection`. No rule can spare it.
+A server that sends a header, forks a child for the body and closes makes the same calls as one that sends a whole answer, forks a task and closes. If the child then fails without a write, the first needs the reset.
 
 The test that held a failed child's end to be the kernel's is replaced by the first one above, which also runs helpers that fail or are killed beside a whole answer.
 
-**Cost.** In a server the start of each program and each failing exit wait for the warden, and so does each new thread or process on a node that is not root. That was not measured.
+**Cost.** In a server the start of each program and each failing exit wait for the warden, and so does each new thread or process on a node that is not root.
+On one that is, each exit in a server or in a stage with carried connections waits for one FUSE request, and a failing one for a listing of sockets. That was not measured.

@@ -1,11 +1,14 @@
 //! What our FUSE servers share of `linux/fuse.h`.
 
-use std::io::IoSlice;
+use std::io::{self, IoSlice};
 use std::os::fd::OwnedFd;
 
-use bytes::BufMut;
+use bytes::{Buf, BufMut};
+use rustix::io::Errno;
 
 pub const REQUEST_HEAD_BYTES: usize = 40;
+/// The least room that the kernel accepts for a request.
+const REQUEST_BYTES: usize = 8192;
 
 pub const LOOKUP: u32 = 1;
 pub const FORGET: u32 = 2;
@@ -25,6 +28,34 @@ pub const POLL: u32 = 40;
 pub const BATCH_FORGET: u32 = 42;
 pub const FALLOCATE: u32 = 43;
 pub const NOTIFY_POLL: i32 = 1;
+
+pub struct Request<'a> {
+    pub opcode: u32,
+    pub node: u32,
+    pub thread: i32,
+    pub body: &'a [u8],
+}
+
+/// Answers one request, if there is any, for a file system that takes no large writes. Fails once that has ended.
+pub fn serve_one(
+    device: &OwnedFd,
+    answer: impl FnOnce(Request) -> Result<Vec<u8>, Errno>,
+) -> io::Result<()> {
+    let mut bytes = [0; REQUEST_BYTES];
+    let size = match rustix::io::read(device, &mut bytes) {
+        Err(Errno::AGAIN) => return Ok(()),
+        read => read?,
+    };
+    let (head, body) = bytes[..size].split_at(REQUEST_HEAD_BYTES);
+    let (opcode, request) = ((&head[4..]).get_u32_ne(), (&head[8..]).get_u64_ne());
+    let (node, thread) = ((&head[16..]).get_u64_ne() as u32, (&head[32..]).get_i32_ne());
+    if ![FORGET, BATCH_FORGET].contains(&opcode) {
+        let answer = answer(Request { opcode, node, thread, body });
+        let error = answer.as_ref().map_or_else(|it| -it.raw_os_error(), |_| 0);
+        send(device, request, error, &answer.unwrap_or_default());
+    }
+    Ok(())
+}
 
 /// A reply fails only if its request has gone.
 pub fn send(device: &OwnedFd, request: u64, error: i32, body: &[u8]) {

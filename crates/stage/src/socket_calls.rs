@@ -8,7 +8,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::{socket_domain, socket_type};
 use rustix::net::{
-    AddressFamily, SendFlags, SocketAddrAny, SocketType, getpeername, getsockname, send,
+    AddressFamily, RecvFlags, SendFlags, SocketAddrAny, SocketType, getpeername, getsockname, recv,
+    send,
 };
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +85,25 @@ pub(crate) fn expect_seal(far: impl AsFd) -> io::Result<()> {
 
 pub(crate) fn expects_seal(far: impl AsFd) -> bool {
     number(far, libc::SOL_SOCKET, libc::SO_PRIORITY).is_ok_and(|it| it == 1)
+}
+
+/// A socket for messages has no urgent bytes. Its seal is this message, which no program has a reason to send.
+pub(crate) fn seal_message(far: impl AsFd) -> Vec<u8> {
+    [b"\xd2\x1fsealed", &cookie(far).unwrap_or_default().to_ne_bytes()[..]].concat()
+}
+
+/// The size of the seal, if that is the next thing to be read from this far end.
+pub(crate) fn seal_ahead(far: impl AsFd) -> Option<u64> {
+    if !expects_seal(&far) {
+        return None;
+    } else if socket_type(&far) == Ok(SocketType::STREAM) {
+        return is_at_mark(far).then_some(1);
+    }
+    let (mut next, flags) = ([0; 32], RecvFlags::PEEK | RecvFlags::DONTWAIT);
+    // A peek would take the error.
+    let is_sound = !readiness(&far).contains(PollFlags::ERR);
+    let (size, _) = is_sound.then(|| recv(&far, &mut next, flags))?.ok()?;
+    (next[..size] == seal_message(far)).then_some(size as u64)
 }
 
 fn long_number(socket: impl AsFd, name: i32) -> io::Result<u64> {

@@ -1,5 +1,7 @@
 //! What a stage's two halves tell each other about its program's sockets.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::socket_calls::Ends;
@@ -66,6 +68,10 @@ pub(crate) enum SocketNews {
     Crashed(Connections),
     /// A process of a server is about to exit with a failure, and no other has these.
     Abandoned(Connections),
+    /// Processes have failed as the last to have the connections whose far ends have these cookies.
+    Failed {
+        far_ends: BTreeSet<u64>,
+    },
     Vouched,
     /// Where the program still listens. It `is_idle` if that was asked, and it has no connection at its port.
     Census {
@@ -79,7 +85,7 @@ pub(crate) enum SocketNews {
 }
 
 /// The program's ends of some TCP connections.
-pub(crate) type Connections = std::collections::BTreeSet<Ends>;
+pub(crate) type Connections = BTreeSet<Ends>;
 
 /// One of the sockets at a server's port.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! The namespaces that keep a program's processes together, and the view of those processes.
 //!
 //! Three processes of ours stand behind a stage. The one that the node starts stays outside,
-//! makes sockets for it, and serves its `lookups`.
+//! makes sockets for it, and serves its `lookups` and its `accounts`.
 //! The *init* is the first process of the stage's user, pid, mount, IPC and UTS namespaces. It
 //! only watches the node's socket, and its exit makes the kernel kill everything inside, so nothing
 //! that the warden may be waiting for can keep a stage alive. The warden joins those namespaces, but
@@ -93,8 +93,8 @@ impl Cell {
                         drop(wardens);
                         // What is kept is closed only once the init has ended.
                         let (mut layer, mut kept) = (None, Vec::new());
-                        Factory::serve(&ours, &mut kept, || {
-                            LowerLayer::serve_until(&mut layer, &layers, &ours)
+                        Factory::serve(&ours, &mut kept, |news| {
+                            LowerLayer::serve_until(&mut layer, &layers, news)
                         })
                         .ok();
                         // A process that waits for an answer could not be killed.

@@ -204,7 +204,7 @@ impl Warden {
     pub(super) fn hear_from(&mut self, promise: Option<Promise>) -> io::Result<()> {
         self.calls = promise.map_or(Ok(None), Promise::redeem)?;
         self.observer.file_calls.iter_mut().for_each(|it| it.is_partial = self.calls.is_none());
-        self.sockets.on_filter(self.calls.is_some(), &self.cell)
+        self.sockets.on_filter(self.calls.is_some(), &self.cell, &self.user.warrant)
     }
 
     pub(super) fn answer_call(&mut self) -> io::Result<()> {

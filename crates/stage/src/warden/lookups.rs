@@ -13,7 +13,6 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::Path;
 
-use bytes::Buf;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{
     AtFlags, CWD, FallocateFlags, MemfdFlags, Mode, OFlags, SealFlags, fallocate, fcntl_add_seals,
@@ -33,8 +32,6 @@ use crate::{NameUse, OWN_TMPDIR_PREFIX, TemporaryNames};
 /// The lower layer has only its root and this.
 const TMPDIR_NODE: u32 = 2;
 const FOREVER_SECONDS: u32 = i32::MAX as u32;
-/// The least room that the kernel accepts for a request.
-const REQUEST_BYTES: usize = 8192;
 
 /// The warden's end of the log.
 pub(super) struct Lookups {
@@ -130,7 +127,11 @@ impl Lookups {
 
 impl LowerLayer {
     /// Returns once `other` has news. The layer's files come from the `warden`, if it wants one.
-    pub fn serve_until(layer: &mut Option<Self>, warden: &Leash, other: &Leash) -> io::Result<()> {
+    pub fn serve_until(
+        layer: &mut Option<Self>,
+        warden: &Leash,
+        other: &OwnedFd,
+    ) -> io::Result<()> {
         loop {
             let ours = layer.as_ref().map_or(warden.as_fd(), |it| it.device.as_fd());
             let mut watched =
@@ -139,7 +140,9 @@ impl LowerLayer {
             if !watched[0].revents().is_empty() {
                 return Ok(());
             } else if layer.is_some() {
-                layer.take_if(|it| it.serve().is_err());
+                layer.take_if(|it| {
+                    fuse_wire::serve_one(&it.device, |asked| it.answer(asked)).is_err()
+                });
             } else {
                 let files = warden.await_message::<u8>()?.1.try_into();
                 let [device, upper, log]: [OwnedFd; 3] = files.map_err(|_| Errno::MFILE)?;
@@ -148,19 +151,10 @@ impl LowerLayer {
         }
     }
 
-    /// Answers one request, if there is any. Fails once the file system has ended.
-    fn serve(&self) -> io::Result<()> {
-        let mut bytes = [0; REQUEST_BYTES];
-        let size = match rustix::io::read(&self.device, &mut bytes) {
-            Err(Errno::AGAIN) => return Ok(()),
-            read => read?,
-        };
-        let (head, body) = bytes[..size].split_at(REQUEST_HEAD_BYTES);
-        let (opcode, request) = ((&head[4..]).get_u32_ne(), (&head[8..]).get_u64_ne());
-        let (node, thread) = ((&head[16..]).get_u64_ne() as u32, (&head[32..]).get_i32_ne());
+    fn answer(&self, Request { opcode, node, thread, body }: Request) -> Result<Vec<u8>, Errno> {
         let is_programs = node == TMPDIR_NODE && thread != cell::WARDEN;
         let mode = libc::S_IFDIR | 0o755;
-        let answer = match opcode {
+        match opcode {
             INIT => Ok(structure(64, &[(0, 7), (4, 31)])),
             LOOKUP if node != TMPDIR_NODE && body.starts_with(OWN_TMPDIR_PREFIX.as_bytes()) => {
                 let lasting = [(0, TMPDIR_NODE), (16, FOREVER_SECONDS), (24, FOREVER_SECONDS)];
@@ -184,12 +178,8 @@ impl LowerLayer {
             }
             READDIR | RELEASEDIR => Ok(Vec::new()),
             STATFS => Ok(structure(80, &[(44, libc::NAME_MAX as u32)])),
-            FORGET | BATCH_FORGET => return Ok(()),
             _ => Err(Errno::NOSYS),
-        };
-        let error = answer.as_ref().map_or_else(|it| -it.raw_os_error(), |_| 0);
-        fuse_wire::send(&self.device, request, error, &answer.unwrap_or_default());
-        Ok(())
+        }
     }
 
     /// This fails only once the log is closed.

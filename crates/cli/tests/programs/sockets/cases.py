@@ -350,22 +350,56 @@ def lost_before_call() -> None:
     assert read_to_end(connection) == (b"", "reset")
 
 
-def lost_unseen() -> None:
-    ask("isolate")
+def connect_for_messages() -> socket.socket:
     connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     until(lambda: connection.connect_ex("log.sock") == 0)
+    return connection
+
+
+def lost_messages() -> None:
+    ask("isolate")
+    connection = connect_for_messages()
     ask("leave")
+    connection.send(b"question")
     connection.shutdown(socket.SHUT_WR)
+    until(lambda: os.path.exists("asked"))
+    os.mkdir("answer")
+    select.select([connection], [], [])
     ask("kill")
-    read_to_end(connection)
-    os.mkdir("acted")
+    time.sleep(6)
+    assert connection.recv(9) == b"answer"
+    assert read_to_end(connection) == (b"", "reset")
 
 
-def lost_unseen_peer(_: socket.socket) -> None:
+def half_closed_messages() -> None:
+    connection = connect_for_messages()
+    ask("move 1")
+    connection.send(b"question")
+    connection.shutdown(socket.SHUT_WR)
+    until(lambda: os.path.exists("asked"))
+    ask("move 2")
+    os.mkdir("answer")
+    assert read_to_end(connection) == (b"answer", "clean")
+
+
+def answer_a_message() -> socket.socket:
     log = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     log.bind("log.sock")
     log.listen()
-    with log.accept()[0]:
+    connection = log.accept()[0]
+    assert read_to_end(connection) == (b"question", "clean")
+    os.mkdir("asked")
+    until(lambda: os.path.exists("answer"))
+    connection.send(b"answer")
+    return connection
+
+
+def half_closed_messages_peer(_: socket.socket) -> None:
+    answer_a_message().close()
+
+
+def lost_messages_peer(_: socket.socket) -> None:
+    with answer_a_message():
         sys.stdin.read()
 
 

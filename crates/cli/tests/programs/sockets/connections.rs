@@ -152,12 +152,13 @@ fn a_unix_socket_shows_it_after_a_later_receive_that_finds_only_a_part() {
 }
 
 #[test]
-fn a_program_that_could_only_read_a_lost_unix_peer_as_a_clean_end_is_killed() {
-    let rig = cluster("--nodes 5");
-    let mut case = Case::start(&rig, "", "lost_unseen unix");
-    case.attend();
-    case.finish(125).expect(125, &["its connection to log.sock was lost"]);
-    assert!(!rig.path().join("acted").exists());
+fn a_socket_for_messages_shows_it_after_a_half_close_and_the_saved_messages() {
+    holds(&cluster("--nodes 5"), "lost_messages", "unix");
+}
+
+#[test]
+fn its_half_close_is_a_clean_end_for_both_sides() {
+    holds(&rig(), "half_closed_messages", "unix");
 }
 
 #[test]

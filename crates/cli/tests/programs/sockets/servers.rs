@@ -16,6 +16,7 @@ use crate::shell::open_to_all as rig;
 use crate::{Job, Rig, as_nobody, eventually};
 
 const WORKER: &str = "/usr/bin/python3 server.py";
+const FOR_ANY_NODE: &str = "--listen 127.0.0.1:0 --port 80 --workers 1 --buffered-writes";
 
 pub(super) struct Service(pub Job, pub String);
 
@@ -35,6 +36,10 @@ impl Service {
             "--listen 127.0.0.1:0 --port 80 --workers 1",
             &format!("{WORKER} {manner}"),
         )
+    }
+
+    fn forking(rig: &Rig) -> Self {
+        Self::start(rig, FOR_ANY_NODE, &format!("{WORKER} forks"))
     }
 
     pub fn call(&self, order: &str) -> TcpStream {
@@ -62,6 +67,10 @@ impl Service {
         self.0.signal(Signal::TERM);
         self.0.finish().expect(0, &[]);
     }
+}
+
+fn without_root() -> Rig {
+    Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"))
 }
 
 fn call(door: &str, order: &str) -> TcpStream {
@@ -116,8 +125,7 @@ fn servers_answer_every_request_while_they_move() {
 
 #[test]
 fn they_also_do_on_nodes_that_are_not_root() {
-    let rig = Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
-    no_request_fails_through_twenty_moves(&rig, "--buffered-writes");
+    no_request_fails_through_twenty_moves(&without_root(), "--buffered-writes");
 }
 
 #[test]
@@ -196,12 +204,10 @@ fn so_is_that_of_a_child_which_has_lived_for_one_connection() {
 
 #[test]
 fn so_is_its_failure_also_on_a_node_that_is_not_root() {
-    let as_user = || Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
     let by_root: &[&str] = &["exit 1", "return 2", "signal 6"];
-    for (start, ends) in [(rig as fn() -> Rig, by_root), (as_user, &["exit 1", "signal 11"])] {
-        let (rig, flags) =
-            (start(), "--listen 127.0.0.1:0 --port 80 --workers 1 --buffered-writes");
-        let service = Service::start(&rig, flags, &format!("{WORKER} forks"));
+    for (start, ends) in [(rig as fn() -> Rig, by_root), (without_root, &["exit 1", "signal 11"])] {
+        let rig = start();
+        let service = Service::forking(&rig);
         for end in ends.iter().cycle().take(20) {
             let (mut socket, mut answer) = (service.call(&format!("end {end}")), Vec::new());
             let ending = socket.read_to_end(&mut answer).map_err(|it| it.kind());
@@ -237,13 +243,13 @@ int main(void) {
     }
 }
 "#;
-    resets_each_connection(SERVER, 300);
+    resets_each_connection(rig(), SERVER, &[], 300);
+    resets_each_connection(without_root(), SERVER, &[], 300);
 }
 
-fn resets_each_connection(server: &str, rounds: usize) {
-    let rig = rig();
-    crate::signals::compile(&rig, "failing", server);
-    let service = Service::start(&rig, "--listen 127.0.0.1:0 --port 80 --workers 1", "./failing");
+fn resets_each_connection(rig: Rig, server: &str, linking: &[&str], rounds: usize) {
+    crate::signals::compile_with(&rig, "failing", server, linking);
+    let service = Service::start(&rig, FOR_ANY_NODE, "./failing");
     for round in 0..rounds {
         let ending = TcpStream::connect(&service.1).and_then(io::read_to_string);
         assert_eq!(ending.map_err(|it| it.kind()), Err(ErrorKind::ConnectionReset), "{round}");
@@ -268,18 +274,97 @@ int main(void) {
     }
 }
 "#;
-    resets_each_connection(SERVER, 40);
+    resets_each_connection(rig(), SERVER, &[], 40);
+    resets_each_connection(rig(), SERVER, &["-static"], 40);
 }
 
-/// Expected to fail: nothing tells it from a helper that has none of the server's connections.
+fn resets_at_any_signal(rig: &Rig) {
+    let service = Service::forking(rig);
+    let answers = [libc::SIGTERM, libc::SIGHUP, libc::SIGALRM, libc::SIGPIPE]
+        .map(|signal| io::read_to_string(service.call(&format!("end signal {signal}"))));
+    service.stop();
+    assert!(answers.iter().all(Result::is_err), "it passed for a clean end: {answers:?}");
+}
+
+#[test]
+fn so_is_the_termination_of_such_a_child() {
+    resets_at_any_signal(&rig());
+}
+
+/// Expected to fail: nothing tells such a node the child from a helper that has none of the server's connections.
 #[test]
 #[should_panic(expected = "it passed for a clean end")]
-fn so_is_the_termination_of_such_a_child() {
+fn so_is_its_termination_on_a_node_that_is_not_root() {
+    resets_at_any_signal(&without_root());
+}
+
+#[test]
+fn so_is_that_of_a_child_whose_first_thread_has_ended() {
+    const SERVER: &str = r#"
+#include <netinet/in.h>
+#include <pthread.h>
+static pthread_t first;
+static int told[2];
+static void *fail(void *round) {
+    pthread_join(first, 0), read(told[0], &first, 1);
+    exit((long)round % 2 ? raise(SIGTERM) : 3);
+}
+int main(void) {
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
+    struct sockaddr_in address = {AF_INET, htons(80)};
+    if (bind(listener, (void *)&address, sizeof address) || listen(listener, 9) || pipe(told)) return 1;
+    for (long round = 0;; round++, wait(0)) {
+        int client = accept(listener, 0, 0);
+        pthread_t second;
+        if (!fork()) first = pthread_self(), pthread_create(&second, 0, fail, (void *)round), pthread_exit(0);
+        close(client), write(told[1], "x", 1);
+    }
+}
+"#;
+    resets_each_connection(rig(), SERVER, &["-static"], 40);
+}
+
+#[test]
+fn each_of_many_children_at_once_ends_only_its_own_connection() {
+    const SERVER: &str = r#"
+#include <netinet/in.h>
+int main(void) {
+    int listener = socket(AF_INET6, SOCK_STREAM, 0), gate[2];
+    struct sockaddr_in6 address = {AF_INET6, htons(80)};
+    if (bind(listener, (void *)&address, sizeof address) || listen(listener, 9)) return 1;
+    for (signal(SIGCHLD, SIG_IGN); !pipe(gate);) {
+        int client = accept(listener, 0, 0);
+        char end;
+        if (!fork()) {
+            close(gate[1]), read(gate[0], &end, 1), read(client, &end, 1), write(client, "answer", 6);
+            if (end < 0) close(client);
+            exit(end > 1 ? raise(end) : end);
+        }
+        close(client), close(gate[0]), close(gate[1]);
+    }
+}
+"#;
     let rig = rig();
-    let service = Service::of_one(&rig, "forks");
-    let answer = io::read_to_string(service.call("end signal 15"));
+    crate::signals::compile_with(&rig, "forking", SERVER, &["-fsigned-char"]);
+    let service = Service::start(&rig, FOR_ANY_NODE, "./forking");
+    thread::scope(|scope| {
+        for end in [0, 0, -1, 1, libc::SIGKILL, libc::SIGTERM] {
+            let door = &service.1;
+            scope.spawn(move || {
+                for round in 0..100 {
+                    let (mut socket, mut answer) = (TcpStream::connect(door).unwrap(), Vec::new());
+                    socket.write_all(&[end as u8]).unwrap();
+                    let is_clean = socket.read_to_end(&mut answer).is_ok();
+                    assert_eq!(
+                        (&answer[..], is_clean),
+                        (&b"answer"[..], end <= 0),
+                        "{end} {round}"
+                    );
+                }
+            });
+        }
+    });
     service.stop();
-    assert!(answer.is_err(), "it passed for a clean end");
 }
 
 #[test]
@@ -313,14 +398,21 @@ fn a_helper_that_fails_or_is_terminated_resets_no_answer_that_is_still_on_its_wa
     });
 }
 
-/// Expected to fail: nothing says which of the connections that no process has were the crashed one's.
+fn spares_an_answer_at_anothers_crash(rig: &Rig) {
+    Service::forking(rig)
+        .outlasts(rig, |service| assert!(io::read_to_string(service.call("crash 100")).is_err()));
+}
+
+#[test]
+fn nor_does_the_crash_of_another_connections_child() {
+    spares_an_answer_at_anothers_crash(&rig());
+}
+
+/// Expected to fail: nothing tells such a node which of the connections that no process has were the crashed one's.
 #[test]
 #[should_panic(expected = "a whole answer ends cleanly")]
-fn nor_does_the_crash_of_another_connections_child() {
-    let rig = rig();
-    let service = Service::of_one(&rig, "forks");
-    service
-        .outlasts(&rig, |service| assert!(io::read_to_string(service.call("crash 100")).is_err()));
+fn nor_does_that_crash_on_a_node_that_is_not_root() {
+    spares_an_answer_at_anothers_crash(&without_root());
 }
 
 /// Expected to fail: nothing tells it from a child that was to write the answer.

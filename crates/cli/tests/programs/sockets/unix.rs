@@ -153,9 +153,7 @@ print(it.recv(5)) if sys.argv[1] == 'connects' else it.accept()[0].sendall(b'hel
     server.finish().expect(0, &[]);
 }
 
-/// Expected to fail: the kernel drops the reset, as it does a Unix server's own.
 #[test]
-#[should_panic(expected = "the crash passed for an end")]
 fn a_peers_crash_is_a_reset_also_after_a_receive_that_got_only_a_part() {
     const PROGRAM: &str = "
 import select, socket
@@ -172,6 +170,30 @@ except ConnectionResetError: print('reset')
     let said = start(&rig, "--connect-unix shared.sock", "late.py").finish().expect(0, &[]);
     server.finish().expect(134, &[]);
     assert_eq!(said, "reset\n", "the crash passed for an end");
+}
+
+#[test]
+fn the_termination_of_a_servers_child_resets_its_connection_and_no_other() {
+    const PROGRAM: &str = "
+import os, signal, socket
+listener, (reader, writer) = socket.create_server('shared.sock', family=socket.AF_UNIX), os.pipe()
+print('ready', flush=True)
+for number in [signal.SIGTERM, 0, signal.SIGKILL, 0]:
+    with listener.accept()[0] as it:
+        if os.fork() == 0:
+            os.read(reader, 1); it.recv(9); it.send(b'half'); os.kill(os.getpid(), number); os._exit(0)
+    os.write(writer, b'x'); os.wait()
+";
+    let rig = rig();
+    rig.write("forking.py", PROGRAM);
+    let mut server = start(&rig, "--listen-unix shared.sock", "forking.py");
+    assert_eq!(server.read_line(), "ready", "{}", server.last_words());
+    for ending in ["half reset", "half clean"].repeat(2) {
+        let mut client = client(&rig, "");
+        assert_eq!(answer(&mut client, "old"), ending);
+        client.finish().expect(0, &[]);
+    }
+    server.finish().expect(0, &[]);
 }
 
 #[test]

@@ -214,6 +214,9 @@ impl Sockets {
             SocketNews::Abandoned(all) => {
                 self.table.wake_all().for_each(|it| it.on_abandoned(&all))
             }
+            SocketNews::Failed { far_ends } => {
+                self.table.wake_all().for_each(|it| it.on_failed(&far_ends))
+            }
             SocketNews::Census { open, is_idle } => {
                 self.is_idle |= is_idle;
                 self.server.iter_mut().for_each(|it| it.on_census(&open));

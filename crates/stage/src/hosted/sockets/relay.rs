@@ -8,7 +8,7 @@
 mod calls;
 mod unix;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
@@ -24,7 +24,7 @@ use super::records::{self, Decoder, Kind, Piece};
 use super::socket::Socket;
 use crate::hosted::deadline::Deadline;
 use crate::leash::Connections;
-use crate::socket_calls::{Ends, readiness, refuses_bytes};
+use crate::socket_calls::{Ends, cookie, readiness, refuses_bytes};
 
 /// A read that waits counts as full, so an idle connection asks for little.
 const READ_BYTES_MIN: usize = 8 << 10;
@@ -58,6 +58,9 @@ pub(super) struct Relay {
     /// Those that the peer of its TCP socket had when that was joined.
     #[serde(skip)]
     ends: Option<Ends>,
+    /// That of its socket, which it may have closed since.
+    #[serde(skip)]
+    cookie: Option<u64>,
     #[serde(skip)]
     pub charge: Option<Charge>,
 }
@@ -171,6 +174,7 @@ impl Relay {
             abandoning: None,
             socket: None,
             ends: None,
+            cookie: None,
             charge: None,
         };
         relay.take_in(early);
@@ -212,6 +216,12 @@ impl Relay {
         }
     }
 
+    pub fn on_failed(&mut self, cookies: &BTreeSet<u64>) {
+        if self.cookie.is_some_and(|it| cookies.contains(&it)) {
+            self.suspect();
+        }
+    }
+
     fn suspect(&mut self) {
         self.prove(Ending::Reset);
         self.to_stream.is_suspect = true;
@@ -219,6 +229,7 @@ impl Relay {
 
     pub fn join(&mut self, socket: Socket) {
         (self.is_unix, self.ends) = (socket.is_unix, Ends::of_peer(&socket));
+        self.cookie = cookie(&socket).ok();
         self.socket = Some(socket);
     }
 

@@ -19,8 +19,8 @@ use rustix::net::{
 use super::records::{Kind, Piece};
 use super::unread::Unread;
 use crate::socket_calls::{
-    expects_seal, is_at_mark, readiness, refuses_bytes, set_number, state, tcp_info,
-    unacknowledged_bytes,
+    expects_seal, is_at_mark, readiness, refuses_bytes, seal_ahead, seal_message, set_number,
+    state, tcp_info, unacknowledged_bytes,
 };
 use crate::warden::is_peer_blocked;
 
@@ -138,8 +138,18 @@ impl Socket {
 
     fn read(&self, ready: PollFlags, buffer: &mut [u8]) -> Result<Option<(Kind, usize)>> {
         let is_urgent = ready.contains(PollFlags::PRI) && is_at_mark(self);
-        if is_urgent && self.is_unix && self.unread.is_none() && expects_seal(self) {
-            return self.pass_seal(ready, buffer);
+        if (is_urgent || self.has_messages)
+            && self.is_unix
+            && self.unread.is_none()
+            && expects_seal(self)
+        {
+            if is_urgent {
+                return self.pass_seal(1, ready, buffer);
+            }
+            let (size, _) = recv(self, &mut *buffer, RecvFlags::PEEK | RecvFlags::DONTWAIT)?;
+            if buffer[..size] == seal_message(self) {
+                return self.pass_seal(size as u64, ready, buffer);
+            }
         }
         let buffer = IoSliceMut::new(if is_urgent { &mut buffer[..1] } else { buffer });
         let mut extras = RecvAncillaryBuffer::default();
@@ -157,8 +167,13 @@ impl Socket {
     }
 
     /// The warden's seal stays unread, unless another thread of the program has sent more behind it.
-    fn pass_seal(&self, ready: PollFlags, buffer: &mut [u8]) -> Result<Option<(Kind, usize)>> {
-        if rustix::io::ioctl_fionread(self)? > 1 {
+    fn pass_seal(
+        &self,
+        seal_bytes: u64,
+        ready: PollFlags,
+        buffer: &mut [u8],
+    ) -> Result<Option<(Kind, usize)>> {
+        if rustix::io::ioctl_fionread(self)? > seal_bytes {
             recv(self, &mut [0], RecvFlags::DONTWAIT)?;
             return self.read(readiness(self), buffer);
         }
@@ -176,7 +191,7 @@ impl Socket {
     pub fn refuse_rest(&self) -> bool {
         rustix::net::shutdown(self, rustix::net::Shutdown::Read).ok();
         let is_sealed = expects_seal(self) && readiness(self).contains(PollFlags::PRI);
-        rustix::io::ioctl_fionread(self).unwrap_or(0) > u64::from(is_sealed)
+        rustix::io::ioctl_fionread(self).unwrap_or(0) > seal_ahead(self).unwrap_or(is_sealed.into())
     }
 
     pub fn close(self, is_reset: bool) {

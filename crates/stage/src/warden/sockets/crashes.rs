@@ -1,23 +1,21 @@
 //! Noticing that one of a program's processes has crashed or failed, as a server's worker may while its master goes on.
 //!
-//! The kernel closes its connections as if it had finished, and only its parent is told otherwise. The preloaded
-//! library announces an exit with a failure, while the process still has them. Nothing announces a crash. But just
-//! before the closes the kernel adds to the accounts of the stage's pid namespace, if root has asked it to keep
-//! those. A node that is not root can only look at each process as it exits, or since Linux 6.15 afterwards.
+//! The kernel closes its connections as if it had finished, and only its parent is told otherwise. Root learns
+//! exactly which those are from the `accounts`. Any other node relies on the preloaded library, which announces an
+//! exit with a failure while the process still has them. Nothing announces a crash, so such a node can only look at
+//! each process as it exits, or since Linux 6.15 afterwards.
 
 use std::collections::BTreeMap;
-use std::ffi::CString;
-use std::fs::{self, File};
-use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
+use std::{fs, io};
 
-use bytes::Buf;
+use driftline_node::users::Warrant;
 use rustix::event::epoll;
-use rustix::fs::{FallocateFlags, fallocate};
 use rustix::process::{Pid, PidfdFlags, geteuid, pidfd_open};
+use serde::{Deserialize, Serialize};
 
+use super::accounts::Accounts;
 use super::queue::has_shut_writing;
 use crate::leash::{Connections, FromWarden, SocketNews};
 use crate::preload::layout::FAILURE_DESCRIPTOR;
@@ -26,7 +24,6 @@ use crate::warden::Warden;
 use crate::warden::cell::{self, Cell};
 use crate::warden::filter::{Call, Rule, When};
 use crate::warden::holdings::duplicate;
-use crate::warden::plumbing::mount_detached;
 use crate::warden::trace::Thread;
 
 const SIGNALS: [i32; 7] = [
@@ -41,15 +38,11 @@ const SIGNALS: [i32; 7] = [
 /// For the first version of `struct pidfd_info`, which has a mask first and the exit status last.
 const PIDFD_GET_INFO: libc::Ioctl = 0xc040_ff0b;
 const PIDFD_INFO_EXIT: i32 = 8;
-/// A record of the accounts, and where its exit status is in version 3 and before.
-const RECORD_BYTES: usize = 64;
-const STATUS_PLACE: usize = 4;
-const OLD_STATUS_PLACE: usize = 32;
 /// A process that exits frees its memory before it closes its files.
-const EXIT_PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const EXIT_PATIENCE: Duration = Duration::from_secs(2);
 /// A parent that has computed for this long without closing its copy of a child's connection means to keep it.
 const CLOSING_TIME: Duration = Duration::from_millis(10);
-/// A crash can be seen before it is in the accounts, and is to be reported once.
+/// Another process may crash while the first is waited for.
 const LOOKS_MAX: usize = 2;
 
 /// The calls that `note_process` is to hear. A child of the GNU C library's `fork` begins with the second, and so
@@ -60,34 +53,70 @@ pub(super) fn rules() -> impl Iterator<Item = Rule> {
     [failure].into_iter().chain((!geteuid().is_root()).then_some(birth))
 }
 
+/// The ends of a process that reset the connections which only it has. Each kind includes those before it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Failures {
+    Crashes,
+    Signals,
+    Statuses,
+}
+
+/// The running threads of some processes, each with its processor time at the first look. A child can die before its
+/// parent has had a core on which to close its copy of their connection, so they first get one.
+pub(super) struct Closers(Vec<(i32, Duration)>);
+
 pub(super) struct Crashes {
     /// `None` for one that has been seen to exit.
     processes: BTreeMap<i32, Option<OwnedFd>>,
     last_pid: i32,
-    /// With how much of it has been read.
-    accounts: Option<(File, u64)>,
+    /// With these, no process is followed.
+    accounts: Option<Accounts>,
     /// Readable once one of them has exited.
     exits: OwnedFd,
     /// The program is being restored. The accounts then have the tools' children, and its zombies are old news.
     pub is_arriving: bool,
 }
 
+impl Failures {
+    pub fn include(self, status: i32) -> bool {
+        match self {
+            Self::Crashes => libc::WIFSIGNALED(status) && SIGNALS.contains(&libc::WTERMSIG(status)),
+            Self::Signals => libc::WIFSIGNALED(status),
+            Self::Statuses => status != 0,
+        }
+    }
+}
+
+impl Closers {
+    pub fn among(processes: &[i32]) -> Self {
+        let lists = processes.iter().flat_map(|pid| fs::read_dir(format!("/proc/{pid}/task")));
+        let threads = lists.flat_map(cell::numbers);
+        Self(threads.filter_map(|it| Some((it, time_if_running(it)?))).collect())
+    }
+
+    pub fn are_done(&mut self) -> bool {
+        self.0
+            .retain(|&(it, then)| time_if_running(it).is_some_and(|now| now < then + CLOSING_TIME));
+        self.0.is_empty()
+    }
+}
+
 impl Crashes {
-    pub fn new(cell: &Cell) -> io::Result<Self> {
-        // Without namespaces this would take over the machine's own accounts.
-        cell.factory()?;
+    pub fn new(cell: &Cell, warrant: &Warrant, failures: Failures) -> io::Result<Self> {
         let exits = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         Ok(Self {
             processes: BTreeMap::new(),
             last_pid: 0,
-            accounts: keep_accounts().ok().map(|it| (it, 0)),
+            accounts: Accounts::keep(cell.factory()?, warrant, failures).ok(),
             exits,
             is_arriving: false,
         })
     }
 
     pub fn follow_new(&mut self, cell: &Cell) -> io::Result<()> {
-        if std::mem::replace(&mut self.last_pid, cell.last_pid()?) != self.last_pid {
+        if self.accounts.is_none()
+            && std::mem::replace(&mut self.last_pid, cell.last_pid()?) != self.last_pid
+        {
             let all = Vec::from_iter(cell.processes()?);
             self.processes.retain(|pid, file| file.is_some() || all.contains(pid));
             for pid in all {
@@ -101,47 +130,25 @@ impl Crashes {
         Ok(())
     }
 
-    /// For the time in which the program was held. The tools that move it kill children of their own.
-    fn skip_accounts(&mut self) -> io::Result<()> {
-        self.accounts
-            .iter_mut()
-            .try_for_each(|(file, offset)| file.metadata().map(|it| *offset = it.len()))
-    }
-
     /// The program is about to go on, after a dump or an arrival.
     pub fn resume(&mut self, cell: &Cell) -> io::Result<()> {
         self.follow_new(cell)?;
-        self.is_arriving = false;
-        self.skip_accounts()
+        if std::mem::take(&mut self.is_arriving) {
+            self.accounts.as_mut().map(Accounts::take).transpose()?;
+        }
+        Ok(())
     }
 
-    /// Says whether one has crashed since the last look.
-    pub fn look(&mut self, cell: &Cell) -> io::Result<bool> {
+    /// Says whether one has crashed since the last look. Other signals cannot count, since nothing says whose
+    /// connections have ended, and a healthy server ends its helpers by `SIGTERM` and `SIGPIPE` all the time.
+    fn look(&mut self, cell: &Cell) -> io::Result<bool> {
         self.follow_new(cell)?;
-        if self.is_arriving {
-            self.skip_accounts()?;
-        }
         let mut has_crashed = false;
         for (&pid, file) in &mut self.processes {
             if let Some(status) = file.as_ref().and_then(|file| exit_status(pid, file)) {
-                has_crashed |= is_crash(status);
+                has_crashed |= Failures::Crashes.include(status);
                 file.take().map(|file| epoll::delete(&self.exits, file));
             }
-        }
-        let Some((accounts, offset)) = &mut self.accounts else { return Ok(has_crashed) };
-        let (mut record, was) = ([0; RECORD_BYTES], *offset);
-        while accounts.read_exact_at(&mut record, *offset).is_ok() {
-            *offset += RECORD_BYTES as u64;
-            let place = if record[1] == 3 { STATUS_PLACE } else { OLD_STATUS_PLACE };
-            has_crashed |= is_crash((&record[place..]).get_i32_ne());
-        }
-        if *offset > was {
-            fallocate(
-                accounts,
-                FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
-                0,
-                *offset,
-            )?;
         }
         Ok(has_crashed)
     }
@@ -150,7 +157,9 @@ impl Crashes {
 impl Warden {
     /// The thread waits in one of the calls of the `rules`.
     pub(super) fn note_process(&mut self, call: &Call) -> io::Result<()> {
-        if call.number != libc::SYS_close || call.arguments[1] == 0 {
+        if self.sockets.crashes.as_ref().is_some_and(|it| it.accounts.is_some()) {
+            return Ok(());
+        } else if call.number != libc::SYS_close || call.arguments[1] == 0 {
             return self.sockets.crashes.iter_mut().try_for_each(|it| it.follow_new(&self.cell));
         }
         let Some(failing) = call.thread.first() else { return Ok(()) };
@@ -166,7 +175,19 @@ impl Warden {
         self.tell(&FromWarden::Sockets(SocketNews::Abandoned(abandoned)))
     }
 
+    /// This must come before the node takes any end for a clean one, or leaves that to another node.
+    pub(super) fn report_accounts(&mut self) -> io::Result<()> {
+        let crashes = self.sockets.crashes.as_mut().filter(|it| !it.is_arriving);
+        match crashes.and_then(|it| it.accounts.as_mut()).map(Accounts::take).transpose()? {
+            Some(far_ends) if !far_ends.is_empty() => {
+                self.tell(&FromWarden::Sockets(SocketNews::Failed { far_ends }))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub(in crate::warden) fn report_crashes(&mut self) -> io::Result<()> {
+        self.report_accounts()?;
         let is_closing = |(process, thread)| {
             Pid::from_raw(process).is_some_and(cell::is_exiting)
                 && Thread(thread).state() != Some('Z')
@@ -187,8 +208,7 @@ impl Warden {
         self.tell(&FromWarden::Sockets(SocketNews::Crashed(held)))
     }
 
-    /// The connections of those processes that have one that `matters`. A child can die before its parent has had a
-    /// core on which to close its copy, so the threads that are running first get one.
+    /// The connections of those processes that have one that `matters`.
     fn kept_by(
         &mut self,
         mut processes: Vec<i32>,
@@ -196,15 +216,8 @@ impl Warden {
     ) -> io::Result<Connections> {
         let connections = |&pid: &i32| sockets_of(pid).filter_map(Ends::of);
         processes.retain(|it| connections(it).any(|it| matters(&it)));
-        let threads = self.cell.threads()?.filter(|it| processes.contains(&it.0));
-        let mut running =
-            Vec::from_iter(threads.filter_map(|it| Some((it.1, time_if_running(it.1)?))));
-        self.wait_until(EXIT_PATIENCE, |_| {
-            running.retain(|&(it, then)| {
-                time_if_running(it).is_some_and(|now| now < then + CLOSING_TIME)
-            });
-            Ok(running.is_empty())
-        })?;
+        let mut closers = Closers::among(&processes);
+        self.wait_until(EXIT_PATIENCE, |_| Ok(closers.are_done()))?;
         Ok(processes.iter().flat_map(connections).collect())
     }
 }
@@ -215,27 +228,10 @@ impl AsFd for Crashes {
     }
 }
 
-/// A healthy server ends its helpers by such signals as `SIGTERM` and `SIGPIPE` all the time.
-fn is_crash(status: i32) -> bool {
-    libc::WIFSIGNALED(status) && SIGNALS.contains(&libc::WTERMSIG(status))
-}
-
 /// The thread's processor time, unless it waits for something else than a core. After `vfork` that is its child's exit.
 fn time_if_running(thread: i32) -> Option<Duration> {
     let times = (Thread(thread).state()? == 'R').then(|| Thread(thread).text("schedstat"))?;
     Some(Duration::from_nanos(times.split_whitespace().next()?.parse().ok()?))
-}
-
-/// The warden must be in a pid namespace of the stage's own.
-fn keep_accounts() -> io::Result<File> {
-    let root = mount_detached("tmpfs", &[("mode", "700"), ("size", "16m")])?;
-    let path = format!("/proc/self/fd/{}/accounts", root.as_raw_fd());
-    let file = File::create_new(&path)?;
-    // SAFETY: the path is a C string.
-    match unsafe { libc::acct(CString::new(path)?.as_ptr()) } {
-        0 => Ok(file),
-        _ => Err(io::Error::last_os_error()),
-    }
 }
 
 pub(super) fn sockets_of(pid: i32) -> impl Iterator<Item = OwnedFd> {
@@ -252,13 +248,18 @@ fn follow(pid: i32, exits: &OwnedFd) -> Option<OwnedFd> {
     Some(file)
 }
 
+/// `None` once the thread has gone, and `Some(None)` until it has begun to exit.
+pub(super) fn status_if_exiting(thread: i32) -> Option<Option<i32>> {
+    let stat = Thread(thread).text("stat");
+    let fields = Vec::from_iter(stat.rsplit(')').next()?.split_whitespace());
+    let is_exiting = fields.get(6)?.parse::<u32>().ok()? & libc::PF_EXITING as u32 != 0;
+    Some(is_exiting.then_some(fields.get(49)?.parse().unwrap_or(0)))
+}
+
 /// `None` until the process has begun to exit, and zero if it is too late to tell.
 fn exit_status(pid: i32, file: &OwnedFd) -> Option<i32> {
-    let stat = Thread(pid).text("stat");
-    let fields = Vec::from_iter(stat.rsplit(')').next()?.split_whitespace());
-    if let (Some(flags), Some(status)) = (fields.get(6), fields.get(49)) {
-        let is_exiting = flags.parse::<u32>().ok()? & libc::PF_EXITING as u32 != 0;
-        return is_exiting.then(|| status.parse().unwrap_or(0));
+    if let Some(status) = status_if_exiting(pid) {
+        return status;
     }
     let mut info = [0; 16];
     info[0] = PIDFD_INFO_EXIT;

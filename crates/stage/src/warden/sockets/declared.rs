@@ -51,6 +51,10 @@ impl Declared {
         Self { path, served: None }
     }
 
+    pub fn listens(&self) -> bool {
+        self.path.listens
+    }
+
     pub fn has(&self, socket: &OwnedFd) -> bool {
         self.served
             .as_ref()

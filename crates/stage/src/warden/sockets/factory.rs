@@ -10,7 +10,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use driftline_node::users::Warrant;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, epoll, poll};
 use rustix::fs::{Gid, Uid};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::sockopt::{set_socket_linger, set_socket_reuseaddr};
@@ -21,8 +21,10 @@ use rustix::process::{getegid, geteuid};
 use rustix::thread::{UnshareFlags, set_thread_res_gid, unshare_unsafe};
 use serde::{Deserialize, Serialize};
 
+use super::accounts::Accountant;
+use super::crashes::Failures;
 use super::description::{Description, Name};
-use super::netlink::Routing;
+use super::netlink::{Diagnostics, Routing};
 use super::private_root::{PrivateRoot, unix_socket};
 use crate::leash::Leash;
 use crate::parcel;
@@ -59,6 +61,8 @@ pub(super) enum Order {
     Blanks { is_v6: bool, count: usize },
     /// Brings files to be kept open, in place of the last ones. It gets no answer.
     Keep,
+    /// Brings the files of an `Accountant`. It gets no answer.
+    Account(Failures),
 }
 
 impl Factory {
@@ -68,37 +72,61 @@ impl Factory {
         order: &Order,
         files: &[BorrowedFd],
     ) -> io::Result<Vec<OwnedFd>> {
-        self.0.send_now(&(warrant, order), files)?;
+        self.give(warrant, order, files)?;
         let (result, files) = self.0.await_message::<Result<(), String>>()?;
         result.map_err(io::Error::other).and_then(|()| parcel::unpack_last(files))
     }
 
     pub fn keep(&self, warrant: &Warrant, files: &[BorrowedFd]) -> io::Result<()> {
-        self.0.send_now(&(warrant, Order::Keep), files)
+        self.give(warrant, &Order::Keep, files)
     }
 
-    /// Until the warden has ended. `await_order` may do other work meanwhile.
+    pub(super) fn give(
+        &self,
+        warrant: &Warrant,
+        order: &Order,
+        files: &[BorrowedFd],
+    ) -> io::Result<()> {
+        self.0.send_now(&(warrant, order), files)
+    }
+
+    /// Until the warden has ended. `await_news` returns once that file is readable, and may do other work meanwhile.
     pub fn serve(
         warden: &Leash,
         kept: &mut Vec<OwnedFd>,
-        mut await_order: impl FnMut() -> io::Result<()>,
+        mut await_news: impl FnMut(&OwnedFd) -> io::Result<()>,
     ) -> io::Result<()> {
         let (mut has_joined, mut has_network) = (false, false);
+        let mut networks = Vec::from_iter(Diagnostics::open());
+        let (news, mut accountant) =
+            (epoll::create(epoll::CreateFlags::CLOEXEC)?, None::<Accountant>);
+        let watch = |file: BorrowedFd| {
+            epoll::add(&news, file, epoll::EventData::new_u64(0), epoll::EventFlags::IN)
+        };
+        watch(warden.as_fd())?;
         loop {
-            await_order()?;
-            let ((warrant, order), files) = warden.await_message::<(Warrant, Order)>()?;
+            await_news(&news)?;
+            accountant.take_if(|it| it.serve(&networks).is_err());
+            let Some(((warrant, order), files)) = warden.receive::<(Warrant, Order)>()? else {
+                continue;
+            };
             if let Order::Keep = order {
                 *kept = files;
+                continue;
+            } else if let Order::Account(failures) = order {
+                watch(accountant.insert(Accountant::new(files, failures)?).device.as_fd())?;
                 continue;
             }
             // The sockets' buffers then count as the program's memory.
             let made = once(&mut has_joined, || warrant.join_cgroup()).and_then(|()| match order {
-                Order::StandIns(wanted) => stand_ins(&wanted),
+                Order::StandIns(wanted) => stand_ins(&wanted, &mut networks),
                 Order::Dial { name, credentials } => dial_within(files, &name, credentials),
                 Order::Answer { name, credentials } => answer(files, &name, credentials),
-                Order::Blanks { is_v6, count } => once(&mut has_network, enter_new_network)
-                    .and_then(|()| (0..count).map(|_| blank(is_v6)).collect()),
-                Order::Keep => unreachable!("it makes nothing"),
+                Order::Blanks { is_v6, count } => {
+                    once(&mut has_network, || enter_new_network(&mut networks))
+                        .and_then(|()| (0..count).map(|_| blank(is_v6)).collect())
+                }
+                Order::Keep | Order::Account(_) => unreachable!("it makes nothing"),
             });
             let parcel = made.and_then(|sockets| parcel::pack(&sockets));
             let result = parcel.as_ref().map(drop).map_err(io::Error::to_string);
@@ -119,10 +147,10 @@ fn blank(is_v6: bool) -> io::Result<OwnedFd> {
     Ok(socket)
 }
 
-fn stand_ins(wanted: &[Description]) -> io::Result<Vec<OwnedFd>> {
+fn stand_ins(wanted: &[Description], networks: &mut Vec<Diagnostics>) -> io::Result<Vec<OwnedFd>> {
     let mut names = wanted.iter().flat_map(|it| [&it.local, &it.peer]);
     if names.any(|it| matches!(it, Name::Ip(_) | Name::Abstract(_))) {
-        enter_new_network()?;
+        enter_new_network(networks)?;
     }
     let mut sockets = Vec::new();
     for like in wanted {
@@ -138,7 +166,7 @@ fn stand_ins(wanted: &[Description]) -> io::Result<Vec<OwnedFd>> {
                     io::ErrorKind::AddrInUse | io::ErrorKind::AddrNotAvailable
                 ) =>
             {
-                enter_new_network().and_then(|()| pair())?
+                enter_new_network(networks).and_then(|()| pair())?
             }
             made => made?,
         });
@@ -160,12 +188,13 @@ fn answer(files: Vec<OwnedFd>, name: &Name, server: [u32; 3]) -> io::Result<Vec<
     Ok(vec![PrivateRoot::new()?.enter(|| as_peer(server, accept))?])
 }
 
-fn enter_new_network() -> io::Result<()> {
+fn enter_new_network(networks: &mut Vec<Diagnostics>) -> io::Result<()> {
     let set = |name, value| fs::write(format!("/proc/sys/net/{name}"), value);
-    let enter = || {
+    let mut enter = || {
         // SAFETY: this flag leaves the table of descriptors alone.
         unsafe { unshare_unsafe(UnshareFlags::NEWNET) }?;
         SETTINGS.into_iter().try_for_each(|(name, value)| set(name, value))?;
+        networks.extend(Diagnostics::open());
         let routing = Routing::open()?;
         routing.bring_up_loopback(PACKET_BYTES)?;
         if set("ipv6/ip_nonlocal_bind", "1").is_ok() {

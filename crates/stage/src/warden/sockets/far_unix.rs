@@ -3,7 +3,7 @@
 //! A Unix socket is reset only if its peer is closed with bytes unread. So if only the node had a far end,
 //! the program could take the node's death for a clean end. And to show a loss, the warden first sends a
 //! byte from the program's own end. That cannot be done once that end is shut down for writing. So just before, the
-//! warden sends a *seal*: an urgent byte that the node leaves unread, and that is taken out for a clean end.
+//! warden sends a *seal*: an urgent byte or a message that the node leaves unread, and that is taken out for a clean end.
 
 use std::os::fd::OwnedFd;
 use std::{fs, io};
@@ -11,14 +11,14 @@ use std::{fs, io};
 use rustix::event::PollFlags;
 use rustix::fs::fstat;
 use rustix::io::{Errno, ioctl_fionread};
-use rustix::net::sockopt::socket_type;
+use rustix::net::sockopt::{socket_oobinline, socket_type};
 use rustix::net::{RecvFlags, SendFlags, Shutdown, SocketType, recv, send, shutdown};
 
 use super::description::Name;
 use super::netlink::Diagnostics;
 use super::options::{SO_PASSRIGHTS, with_room_for};
 use crate::leash::{FromWarden, RelayId, SocketNews};
-use crate::socket_calls::{expect_seal, expects_seal, is_at_mark, is_unix, readiness, set_number};
+use crate::socket_calls::{expect_seal, is_unix, readiness, seal_ahead, seal_message, set_number};
 use crate::warden::filter::Call;
 use crate::warden::holdings::duplicate;
 use crate::warden::trace::Thread;
@@ -49,16 +49,40 @@ impl FarUnix {
     }
 }
 
-/// Does nothing to a socket for messages, on a kernel without urgent bytes for Unix sockets, or while one of the
-/// program's own is unread.
+/// Does nothing to a stream on a kernel without urgent bytes for Unix sockets, or while one of the program's own is
+/// unread.
 pub(super) fn seal(near: &OwnedFd, far: &OwnedFd) {
-    let is_stream = socket_type(near) == Ok(SocketType::STREAM);
-    if is_stream && !readiness(far).contains(PollFlags::PRI) && expect_seal(far).is_ok() {
-        let flags = SendFlags::OOB | SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
-        let unread = ioctl_fionread(far).unwrap_or(0) as usize;
-        if send(near, &[0], flags) == Err(Errno::AGAIN) {
-            with_room_for(near, 2 * unread.max(ROOM_BYTES_MIN), || send(near, &[0], flags)).ok();
+    let (seal, kind, is_futile) = match socket_type(near) {
+        Ok(SocketType::STREAM) => {
+            (vec![0], SendFlags::OOB, readiness(far).contains(PollFlags::PRI))
         }
+        _ => (seal_message(far), SendFlags::empty(), false),
+    };
+    if !is_futile && expect_seal(far).is_ok() {
+        send_past_limit(near, far, &seal, kind).ok();
+    }
+}
+
+/// A receive that has a part of the bytes that it waits for would take the reset, and return only their count. But it
+/// stops before an urgent byte, which the next receive skips. Says whether one is now behind the last byte.
+fn shield_reset(near: &OwnedFd, far: &OwnedFd) -> bool {
+    // A second urgent byte would make an ordinary one of the first.
+    let is_skipped =
+        socket_oobinline(near) == Ok(false) && !readiness(near).contains(PollFlags::PRI);
+    is_skipped && send_past_limit(far, near, &[0], SendFlags::OOB).is_ok()
+}
+
+fn send_past_limit(
+    from: &OwnedFd,
+    to: &OwnedFd,
+    bytes: &[u8],
+    kind: SendFlags,
+) -> Result<usize, Errno> {
+    let send = || send(from, bytes, kind | SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+    let unread = ioctl_fionread(to).unwrap_or(0) as usize;
+    match send() {
+        Err(Errno::AGAIN) => with_room_for(from, 2 * unread.max(ROOM_BYTES_MIN), send),
+        sent => sent,
     }
 }
 
@@ -84,7 +108,7 @@ impl Warden {
     pub(super) fn close_unix(&mut self, relay: RelayId, is_reset: bool) -> io::Result<()> {
         match self.sockets.unix.remove(&relay) {
             Some(far) if is_reset => self.sockets.lost_unix.push(far),
-            Some(far) if expects_seal(&far.end) && is_at_mark(&far.end) => {
+            Some(far) if seal_ahead(&far.end).is_some() => {
                 recv(&far.end, &mut [0], RecvFlags::DONTWAIT).ok();
             }
             _ => {}
@@ -102,7 +126,9 @@ impl Warden {
                 continue;
             };
             let sent = send(&near, &[0], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-            self.interrupt_receivers(&near)?;
+            if !shield_reset(&near, &far.end) {
+                self.interrupt_receivers(&near)?;
+            }
             let is_unseen = sent == Err(Errno::PIPE) && ioctl_fionread(&far.end)? == 0;
             if is_unseen && !readiness(&near).contains(PollFlags::RDHUP) {
                 self.cell.kill_all();
@@ -113,8 +139,7 @@ impl Warden {
         Ok(())
     }
 
-    /// A receive that has a part of the bytes that it waits for would take the error, and return only their count.
-    /// Its rest does not (`calls`).
+    /// For a reset that `shield_reset` cannot protect. The rest of an interrupted receive leaves the error (`calls`).
     fn interrupt_receivers(&mut self, near: &OwnedFd) -> io::Result<()> {
         let name = format!("socket:[{}]", fstat(near)?.st_ino);
         let is_receiver = |thread: &Thread| {

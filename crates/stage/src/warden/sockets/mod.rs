@@ -3,6 +3,7 @@
 //! Nothing here knows how the program itself is moved. `save_sockets` gives plain data, and
 //! `restore_sockets` one descriptor for each of its `names`, which the program is to have in place of that.
 
+mod accounts;
 mod census;
 mod contacts;
 mod control;
@@ -29,6 +30,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use driftline_node::program::POSTPONED;
+use driftline_node::users::Warrant;
 use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::net::sockopt::{set_socket_linger, socket_linger};
@@ -38,7 +40,7 @@ use serde::{Deserialize, Serialize};
 use self::census::Listeners;
 use self::contacts::Contacts;
 use self::control::Control;
-use self::crashes::Crashes;
+use self::crashes::{Crashes, Failures};
 use self::declared::{Declared, SavedDeclared};
 use self::description::Description;
 pub(super) use self::description::Name;
@@ -183,10 +185,15 @@ impl Sockets {
         (needed.chain(of_exits).chain(self.contacts.rules(more)).collect(), count.is_some())
     }
 
-    pub fn on_filter(&mut self, is_installed: bool, cell: &cell::Cell) -> io::Result<()> {
+    pub fn on_filter(
+        &mut self,
+        is_installed: bool,
+        cell: &cell::Cell,
+        warrant: &Warrant,
+    ) -> io::Result<()> {
         if self.port.is_some() || !self.declared.is_empty() {
             is_installed.then_some(()).ok_or(Errno::MFILE)?;
-            self.watch_crashes(cell)?;
+            self.watch_crashes(cell, warrant)?;
         } else if !is_installed {
             self.contacts = Contacts::new(false);
         }
@@ -194,8 +201,17 @@ impl Sockets {
     }
 
     /// Before the program starts, or while it is restored.
-    fn watch_crashes(&mut self, cell: &cell::Cell) -> io::Result<()> {
-        self.crashes.insert(Crashes::new(cell)?).is_arriving = self.has_moved;
+    fn watch_crashes(&mut self, cell: &cell::Cell, warrant: &Warrant) -> io::Result<()> {
+        // A server's other processes count as its first does.
+        let failures = match self.port {
+            Some(_) => Failures::Statuses,
+            None if self.declared.iter().any(Declared::listens) => Failures::Signals,
+            None => Failures::Crashes,
+        };
+        if self.crashes.is_none() {
+            self.crashes.insert(Crashes::new(cell, warrant, failures)?).is_arriving =
+                self.has_moved;
+        }
         Ok(())
     }
 
@@ -249,6 +265,7 @@ impl Warden {
         loan: Loan,
     ) -> io::Result<SavedSockets> {
         self.sockets.restore_lingers()?;
+        self.report_accounts()?;
         let (has_sandbox, local) = (self.has_sandbox()?, self.save_local_servers()?);
         let mut saved = SavedSockets { has_sandbox, local, ..Default::default() };
         if listing.is_empty() && loan.parcel.is_none() && self.sockets.unix.is_empty() {
@@ -423,7 +440,7 @@ impl Warden {
         if all.is_empty() {
             return Ok(Vec::new());
         }
-        self.sockets.watch_crashes(&self.cell)?;
+        self.sockets.watch_crashes(&self.cell, &self.user.warrant)?;
         let wanted = all.iter().map(|(_, it)| it.description.clone()).collect();
         let mut made = self.make_sockets(&factory::Order::StandIns(wanted))?.into_iter();
         let (mut nears, mut fars) = (Vec::new(), Vec::new());

@@ -1,6 +1,7 @@
 //! The few requests to the kernel that saving and making sockets need.
 
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 
 use bytes::Buf;
@@ -21,12 +22,43 @@ const UNIX_DIAG_VFS: u16 = 1;
 const UNIX_DIAG_PEER: u16 = 2;
 const UNIX_DIAG_RQLEN: u16 = 4;
 const UNIX_DIAG_MEMINFO: u16 = 5;
+/// The most that the kernel sends of a listing at a time.
+const LISTING_BYTES: usize = 32 << 10;
+const TCP_STATES: u16 = 0xffe;
 
 /// Changes the network in which it was opened.
 pub(super) struct Routing(OwnedFd);
 
-/// Asks about the Unix sockets of the network in which it was opened.
+/// Asks about the sockets of the network in which it was opened.
 pub(super) struct Diagnostics(OwnedFd);
+
+pub(super) struct TcpSocket {
+    pub state: u8,
+    pub local: SocketAddr,
+    pub peer: SocketAddr,
+    pub cookie: u64,
+    pub inode: u64,
+}
+
+impl TcpSocket {
+    /// From a `struct inet_diag_msg`.
+    fn parse(bytes: &[u8]) -> Self {
+        let address = |side: usize| {
+            let mut ip = &bytes[8 + 16 * side..];
+            let ip = match i32::from(bytes[0]) {
+                libc::AF_INET => IpAddr::V4(ip.get_u32().into()),
+                _ => IpAddr::V6(ip.get_u128().into()),
+            };
+            SocketAddr::new(ip.to_canonical(), (&bytes[4 + 2 * side..]).get_u16())
+        };
+        let (cookie, inode) = (cookie_at(&bytes[44..]), (&bytes[68..]).get_u32_ne().into());
+        Self { state: bytes[1], local: address(0), peer: address(1), cookie, inode }
+    }
+}
+
+fn cookie_at(mut bytes: &[u8]) -> u64 {
+    u64::from(bytes.get_u32_ne()) | u64::from(bytes.get_u32_ne()) << 32
+}
 
 impl Diagnostics {
     pub fn open() -> io::Result<Self> {
@@ -52,6 +84,37 @@ impl Diagnostics {
         Ok(self.ask(inode, UDIAG_SHOW_RQLEN, UNIX_DIAG_RQLEN)?.map(|[_, backlog]| backlog))
     }
 
+    /// Of a Unix socket.
+    pub fn cookie(&self, inode: u64) -> io::Result<Option<u64>> {
+        Ok(self.describe(inode, 0)?.map(|answer| cookie_at(&answer[HEADER_BYTES + 8..])))
+    }
+
+    /// `states` has a bit for each state that is wanted.
+    pub fn tcp_sockets(&self, states: u16) -> io::Result<Vec<TcpSocket>> {
+        let (mut all, mut buffer) = (Vec::new(), vec![0; LISTING_BYTES]);
+        'families: for family in [libc::AF_INET, libc::AF_INET6] {
+            let kind = [family as u8, libc::IPPROTO_TCP as u8, 0, 0];
+            let body =
+                [&kind[..], &u32::from(states & TCP_STATES).to_ne_bytes(), &[0; 48]].concat();
+            let request = message(SOCK_DIAG_BY_FAMILY, libc::NLM_F_DUMP as u16, &body, &[]);
+            rustix::net::send(&self.0, &request, SendFlags::empty())?;
+            loop {
+                let (size, _) = rustix::net::recv(&self.0, &mut buffer[..], RecvFlags::empty())?;
+                let mut rest = &buffer[..size];
+                while !rest.is_empty() {
+                    let (size, kind) = ((&rest[..]).get_u32_ne(), (&rest[4..]).get_u16_ne());
+                    if kind != SOCK_DIAG_BY_FAMILY {
+                        check_status(rest)?;
+                        continue 'families;
+                    }
+                    all.push(TcpSocket::parse(&rest[HEADER_BYTES..]));
+                    rest.advance(size.next_multiple_of(4) as usize);
+                }
+            }
+        }
+        Ok(all)
+    }
+
     /// The start of one attribute. `None` too if the socket is in another network.
     fn ask<const N: usize>(
         &self,
@@ -59,12 +122,7 @@ impl Diagnostics {
         show: u32,
         wanted: u16,
     ) -> io::Result<Option<[u32; N]>> {
-        let (any, family) = (u32::MAX, u32::from_ne_bytes([libc::AF_UNIX as u8, 0, 0, 0]));
-        let body = [family, any, inode as u32, show, any, any].map(u32::to_ne_bytes).concat();
-        let answer = match exchange(&self.0, &message(SOCK_DIAG_BY_FAMILY, 0, &body, &[])) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            answer => answer?,
-        };
+        let Some(answer) = self.describe(inode, show)? else { return Ok(None) };
         let mut attributes = &answer[HEADER_BYTES + UNIX_DIAG_BYTES..];
         while let (size @ 4.., kind) = (attributes.get_u16_ne() as usize, attributes.get_u16_ne()) {
             if kind == wanted {
@@ -73,6 +131,15 @@ impl Diagnostics {
             attributes.advance(size.next_multiple_of(4) - 4);
         }
         Ok(None)
+    }
+
+    fn describe(&self, inode: u64, show: u32) -> io::Result<Option<[u8; 512]>> {
+        let (any, family) = (u32::MAX, u32::from_ne_bytes([libc::AF_UNIX as u8, 0, 0, 0]));
+        let body = [family, any, inode as u32, show, any, any].map(u32::to_ne_bytes).concat();
+        match exchange(&self.0, &message(SOCK_DIAG_BY_FAMILY, 0, &body, &[])) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            answer => answer.map(Some),
+        }
     }
 }
 
@@ -128,10 +195,16 @@ fn exchange(socket: &OwnedFd, request: &[u8]) -> io::Result<[u8; 512]> {
     rustix::net::send(socket, request, SendFlags::empty())?;
     let mut answer = [0; 512];
     rustix::net::recv(socket, &mut answer, RecvFlags::empty())?;
-    let is_status = i32::from((&answer[4..]).get_u16_ne()) == libc::NLMSG_ERROR;
+    check_status(&answer).map(|()| answer)
+}
+
+fn check_status(answer: &[u8]) -> io::Result<()> {
+    let kind = i32::from((&answer[4..]).get_u16_ne());
     match (&answer[HEADER_BYTES..]).get_i32_ne() {
-        code @ ..0 if is_status => Err(io::Error::from_raw_os_error(-code)),
-        _ => Ok(answer),
+        code @ ..0 if [libc::NLMSG_ERROR, libc::NLMSG_DONE].contains(&kind) => {
+            Err(io::Error::from_raw_os_error(-code))
+        }
+        _ => Ok(()),
     }
 }
 

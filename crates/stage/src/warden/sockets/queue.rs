@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::options::with_room_for;
 use crate::socket_calls::{
-    expects_seal, is_at_mark, number, readiness, refuses_bytes, set_number, state, tcp_info,
-    unacknowledged_bytes,
+    expects_seal, is_at_mark, number, readiness, refuses_bytes, seal_ahead, set_number, state,
+    tcp_info, unacknowledged_bytes,
 };
 
 const TCP_RECEIVE_QUEUE: i32 = 1;
@@ -139,6 +139,10 @@ fn unread(socket: &OwnedFd, most: usize) -> io::Result<Vec<u8>> {
 
 /// A peek ends at the seal, so it comes short if the program has sent more behind that.
 fn before_seal(far: &OwnedFd) -> io::Result<Vec<u8>> {
+    if socket_type(far)? != SocketType::STREAM {
+        let is_alone = seal_ahead(far) == Some(ioctl_fionread(far)?);
+        return if is_alone { Ok(Vec::new()) } else { unread(far, usize::MAX) };
+    }
     let has_seal = readiness(far).contains(PollFlags::PRI);
     let count = (ioctl_fionread(far)? as usize).saturating_sub(has_seal.into());
     let is_whole = |it: &Vec<u8>| it.len() == count && !(count > 0 && is_at_mark(far));

@@ -47,14 +47,14 @@ impl Relay {
         self.delivery.is_told |= self.is_lost && is_listening;
     }
 
-    /// The kernel drops a reset that a receive finds behind a part of the bytes that it waits for. So that of a lost
+    /// The kernel shows a reset before unread messages, and may drop one behind unread bytes. So that of a lost
     /// anchor waits until the program has read all. A server's own reset comes at once, as under a shell.
     pub(super) fn must_hold_reset_back(&self, socket: &Socket) -> bool {
         let has_lost_anchor = self.role == Role::Caller
             && self.decoder.is_some()
             && self.is_lost
             && !self.delivery.is_final;
-        let is_reading = socket.is_unix && !socket.has_messages && !self.to_socket.is_refused;
+        let is_reading = socket.is_unix && !self.to_socket.is_refused;
         has_lost_anchor && is_reading && !socket.has_peer_read_all()
     }
 
