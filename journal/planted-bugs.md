@@ -149,5 +149,8 @@ node redirected only attaches (`stale-write-not-redirected`). And a node that re
 | `sharer-takes-the-inbox` | An assertion of the core stopped the run before the scenario's could. | The edit takes that assertion out too. |
 | `doubt-frees-a-passed-end` | In its scenario the source is cut off from every node, so its word reaches nobody. A first guess, that the edit had become harmless, was wrong. | A new scenario cuts the target off instead. |
 
-**Two still escape** the 171 scenarios of the mesh and the transport that were tried: `greeting-ignored`, also with healings at every millisecond from 2 to 4.6 s and four delays,
-and `knocks-judge-a-tiny-queue`, also in 16,000 further seeds. Either other rules now cover those two, or a scenario is missing. They stay in the table, so `cargo xtask planted` fails.
+The last two escaped 171 scenarios of the mesh and the transport, and each has a new one.
+
+- `greeting-ignored` needs a slow path on which UDP heals too. Its old scenario left UDP blocked.
+- `knocks-judge-a-tiny-queue` needs the queue to be the receiver's. Appeals cover a sender that sees its own overrun, even if every knock is dropped, which was the first guess.
+  With two nodes and 70% of all packets dropped, the bug loses a peer in 1 run of 100, and the real code in none. At 80% it is 24 against 12, so there the real code gives living nodes up too.

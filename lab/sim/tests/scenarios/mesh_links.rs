@@ -544,6 +544,24 @@ fn frames_behind_a_tiny_queue(seed: u64) {
     assert_eq!(loss, None, "a node behind a tiny queue was lost, with seed {seed}");
 }
 
+/// The sender knows of that queue only from its peer's answers.
+#[test]
+fn a_tiny_queue_at_the_receiver_loses_nobody() {
+    for seed in 0..100 {
+        let mut m = Meshes::new(&Setup { seed, ..Setup::plain(2) }, Trace::default());
+        link(&mut m, 0, 1);
+        let queue = Impairment { delay: 50 * MS, loss_percent: 70, bytes_per_second: 0 };
+        m.strike(Fault::Slow(1, queue));
+        m.strike(confine(&m, 1, &[], Traffic::Large));
+        m.send(0, 1, LARGE).unwrap();
+        for _ in 0..5 {
+            m.report_overrun(1);
+            run(&mut m, 3 * SECOND);
+        }
+        assert_eq!(m.events.iter().find(|it| it.3 == Lost), None, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_filter_on_a_congested_path_is_reported_in_time() {
     let mut m = cluster(3);
@@ -642,6 +660,30 @@ fn a_node_that_only_a_new_link_reaches_is_not_lost_just_as_that_opens() {
         let is_lost = (3_000..4_400).step_by(10).any(|millis| lose(watcher, millis * MS, delay));
         assert!(!is_lost, "watcher {watcher}, delay {delay}");
     }
+}
+
+#[test]
+fn nor_is_one_whose_slow_link_opens_before_a_probe_can_be_answered() {
+    let mut saved = 0;
+    for millis in (3_800..4_400).step_by(5) {
+        let mut m = Meshes::new(&Setup { seed: millis, ..Setup::plain(2) }, Trace::default());
+        run(&mut m, 3 * SECOND);
+        m.strike(Fault::Slow(0, Impairment { delay: 50 * MS, ..Impairment::default() }));
+        m.watch(0, 1).unwrap();
+        let cut = m.strike(confine(&m, 0, &[], Traffic::All));
+        run(&mut m, millis * MS);
+        m.heal(cut);
+        m.send(0, 1, 8).unwrap();
+        while m.waited(0, 1).is_some() && !has_lost(&m, 0, 1) {
+            run(&mut m, MS);
+        }
+        if !has_lost(&m, 0, 1) {
+            run(&mut m, SECOND);
+            assert!(!has_lost(&m, 0, 1), "healed after {millis} ms");
+            saved += 1;
+        }
+    }
+    assert!(saved > 0);
 }
 
 /// Whether a note gets from 0 to 1, when the only way for that traffic is through `relay`.
