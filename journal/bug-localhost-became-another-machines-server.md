@@ -1,6 +1,6 @@
 # After a move, `localhost` was another machine's server
 
-Status: fixed. Test: `sockets::local::`, whose first refusal was a move before the fix.
+Status: partly fixed. Test: `sockets::local::`, whose first refusal was a move before the fix.
 
 **How it showed.** An independent test gave each node a network of its own, with a counter on 127.0.0.1. A program stored 10 records, was moved after five, and counted 5, with status 0.
 
@@ -22,6 +22,12 @@ A program with such a handler thus asks twice where its server refuses or fails 
 A filter sees no address, so it cannot spare the resolver. To report only the library's calls would bring the wrong answer back for every program that it does not reach.
 To block the signals for every lookup would keep an alarm from ending the wait for a dead server.
 
-**What remains.** A port that only the packet filter forwards does not count. A datagram that is sent without `connect` is not heard. Nor is any call where the filter could not be installed.
+**Datagrams and forwarded ports** were at first not heard. The preloaded library now announces the first datagram to each local port or Unix address, and the filter reports each `sendto` of other programs.
+Since later ones are not announced, a move also looks whether a server has appeared at such a port. Where no socket listens at a TCP port, the warden begins a handshake of its own, and counts an answer.
+Tests: `so_does_one_that_has_sent_it_a_datagram` and `so_does_one_whose_server_is_behind_the_packet_filter`. Both failed before.
 
-**Cost.** Such a stage holds up its machine's drain until it ends. Each `connect` of any stage waits for the warden, which was not measured.
+**What remains.** A `sendmsg` of a program that the library does not reach is not heard: `so_does_a_static_one_that_has_used_sendmsg` is expected to fail. A filter cannot see whether that call has an address,
+so every write of many programs to their connections would wait for the warden. A UDP port that only the packet filter forwards does not count, as a probe would be a datagram that its server reads.
+Nor is any call heard where the filter could not be installed.
+
+**Cost.** Such a stage holds up its machine's drain until it ends. Each `connect` of any stage waits for the warden, and so does each `sendto` of a static program. Neither was measured.

@@ -6,9 +6,7 @@ use core::sync::atomic::AtomicBool;
 use core::sync::atomic::Ordering::Relaxed;
 
 use crate::layout::FAILURE_DESCRIPTOR;
-use crate::system::{self, EINTR, keeping_errno};
-
-const CLOSE: usize = system::number(3, 57);
+use crate::system::{self, keeping_errno};
 
 static IS_SERVER: AtomicBool = AtomicBool::new(false);
 
@@ -31,15 +29,8 @@ fn announce(status: i32) {
     }
 }
 
-/// Says whether a warden has heard it.
 fn tell(status: u8) -> bool {
-    loop {
-        // SAFETY: no file has this number.
-        let result = unsafe { system::call(CLOSE, [FAILURE_DESCRIPTOR as usize, status.into()]) };
-        if result != -EINTR as isize {
-            return result == 0;
-        }
-    }
+    system::tell_warden(FAILURE_DESCRIPTOR, [status.into(), 0, 0])
 }
 
 interpose! {

@@ -5,6 +5,8 @@ pub const MARK_NANOSECONDS: u32 = 271_828_183;
 
 /// A `close` of this number, which no file can have, tells a server's warden the status in its second argument.
 pub const FAILURE_DESCRIPTOR: u32 = 0xd21f_71e0;
+/// One of this number tells the warden of a datagram: its address, the size of that, and its socket.
+pub const DATAGRAM_DESCRIPTOR: u32 = 0xd21f_71d6;
 
 /// A node finds each of the library's tables by the mark at its start.
 pub type Mark = [u8; 24];

@@ -14,6 +14,7 @@ mod next;
 
 mod adopter;
 mod clocks;
+mod datagrams;
 mod dlsym;
 mod exits;
 mod file_log;

@@ -47,6 +47,18 @@ pub unsafe fn text<'a>(start: *const c_char) -> Option<&'a [u8]> {
     (!start.is_null()).then(|| unsafe { CStr::from_ptr(start) }.to_bytes())
 }
 
+/// By a `close` that the filter reports, of a number which no file has. Says whether a warden has heard it.
+pub fn tell_warden(descriptor: u32, [one, two, three]: [usize; 3]) -> bool {
+    const CLOSE: usize = number(3, 57);
+    loop {
+        // SAFETY: the call takes only a number.
+        let result = unsafe { call(CLOSE, [descriptor as usize, one, two, three]) };
+        if result != -EINTR as isize {
+            return result == 0;
+        }
+    }
+}
+
 /// The number of a system call on this processor.
 pub const fn number(x86_64: usize, aarch64: usize) -> usize {
     if cfg!(target_arch = "x86_64") { x86_64 } else { aarch64 }

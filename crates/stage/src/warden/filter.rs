@@ -58,6 +58,7 @@ pub(super) struct Listener(OwnedFd);
 pub(super) struct Promise(Leash);
 
 /// A call, in which a thread waits for the answer.
+#[derive(Clone)]
 pub(super) struct Call {
     id: u64,
     pub thread: Thread,

@@ -13,6 +13,7 @@ mkdir own; "$0" certs --out pki arbiter here there
 keys() { echo --cacert pki/ca.pem --cert "pki/$1.pem" --key "pki/$1.key"; }
 node() { echo node --name "$1" --listen "$2:7400" --arbiter 10.9.0.1:7401 --allow-root --shared-paths "$PWD" "$(keys "$1")"; }
 ip link add near type veth peer name far; ip address add 10.9.0.1/24 dev near; ip link set near up
+nft 'add table ip own; add chain ip own out { type nat hook output priority 0; }; add rule ip own out tcp dport 7004 redirect to :7000'
 exec </dev/null >log 2>&1
 "$0" arbiter --listen 10.9.0.1:7401 --members 10.9.0.1:7401 --data-dir arbiter $(keys arbiter) &
 "$0" $(node here 10.9.0.1) &
@@ -23,6 +24,15 @@ until [ -e ready ]; do sleep 0.05; done
 ip link set far netns $!
 "#;
 const CLIENT: &str = "/usr/bin/python3 client.py";
+const SENDER: &str = r#"
+#include <netinet/in.h>
+int main(int count) {
+    struct sockaddr_in server = {AF_INET, htons(7003), {htonl(INADDR_LOOPBACK)}};
+    int it = socket(AF_INET, SOCK_DGRAM, 0);
+    if (count > 1) return sendto(it, 0, 0, 0, (void *)&server, sizeof server);
+    return sendmsg(it, &(struct msghdr){&server, sizeof server}, 0);
+}
+"#;
 
 #[test]
 fn a_stage_that_has_called_its_machines_own_server_moves_only_where_that_is_the_same() {
@@ -39,12 +49,38 @@ fn a_stage_that_has_called_its_machines_own_server_moves_only_where_that_is_the_
     ]);
 }
 
-/// Expected to fail: the filter reports only `connect`.
+#[test]
+fn so_does_one_that_has_sent_it_a_datagram() {
+    let late = "socket.socket(type=2).sendto(b'x', ('127.0.0.1', 7005)); open('late', 'w').close()";
+    moves_unless_refused(&[
+        ("socket.socket(type=2).sendto(b'x', ('127.0.0.1', 7003))", Some("127.0.0.1:7003")),
+        (
+            "socket.socket(10, 2).sendmsg([b'x'], [], 0, ('::ffff:127.0.0.1', 7003))",
+            Some("127.0.0.1:7003"),
+        ),
+        ("socket.socket(1, 2).sendto(b'x', 'own/log.sock')", Some("own/log.sock")),
+        ("assert os.system('./sender sendto') == 0", Some("127.0.0.1:7003")),
+        ("socket.socket(type=2).sendto(b'x', ('10.9.0.1', 7003))", None),
+        ("socket.socket(type=2).sendto(b'x', ('127.0.0.1', 7002))", None),
+        (
+            "it = socket.socket(type=2); it.bind(('', 0)); it.sendto(b'x', it.getsockname()); it.recv(1); it.close()",
+            None,
+        ),
+        (late, Some("127.0.0.1:7005")),
+    ]);
+}
+
+/// Expected to fail: a filter cannot tell such a call from one on a connection.
 #[test]
 #[should_panic(expected = "it has left its server")]
-fn so_does_one_that_has_sent_it_a_datagram() {
-    let call = "socket.socket(type=socket.SOCK_DGRAM).sendto(b'x', ('127.0.0.1', 7003))";
-    moves_unless_refused(&[(call, Some("127.0.0.1:7003"))]);
+fn so_does_a_static_one_that_has_used_sendmsg() {
+    moves_unless_refused(&[("assert os.system('./sender') == 0", Some("127.0.0.1:7003"))]);
+}
+
+#[test]
+fn so_does_one_whose_server_is_behind_the_packet_filter() {
+    let call = "socket.create_connection(('127.0.0.1', 7004)).close()";
+    moves_unless_refused(&[(call, Some("127.0.0.1:7004"))]);
 }
 
 /// Each case is a line of Python, and the address that is then to keep its stage on its machine.
@@ -63,11 +99,13 @@ fn moves_unless_refused(cases: &[(&str, Option<&str>)]) {
     let _servers =
         (TcpListener::bind("0.0.0.0:7000"), ["own/it.sock", "it.sock"].map(|it| listen(&rig, it)));
     let _datagrams = std::net::UdpSocket::bind("127.0.0.1:7003").unwrap();
+    let _log = std::os::unix::net::UnixDatagram::bind(rig.path().join("own/log.sock")).unwrap();
+    crate::signals::compile_with(&rig, "sender", SENDER, &["-static"]);
     let _cluster = Ender(&rig);
     for &(call, refusal) in cases {
         rig.write(
             "client.py",
-            &format!("import socket\nprint('begun', flush=True)\ninput()\n{call}\nprint('called', flush=True)\ninput()"),
+            &format!("import os, socket\nprint('begun', flush=True)\ninput()\n{call}\nprint('called', flush=True)\ninput()"),
         );
         let mut job = Job::start(rig.command("run").arg(CLIENT));
         assert_eq!(job.read_line(), "begun", "{}", job.last_words());
@@ -76,6 +114,8 @@ fn moves_unless_refused(cases: &[(&str, Option<&str>)]) {
         }
         job.feed(b"\n");
         assert_eq!(job.read_line(), "called", "{}", job.last_words());
+        let is_late = std::fs::remove_file(rig.path().join("late")).is_ok();
+        let _late = is_late.then(|| std::net::UdpSocket::bind("127.0.0.1:7005").unwrap());
         let leave = format!("{} --to there", rig.move_command(CLIENT));
         match refusal {
             Some(name) => {

@@ -11,20 +11,33 @@ use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixDatagram;
 use std::path::Path;
+use std::time::Duration;
 use std::{fs, io};
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::fstat;
-use rustix::net::SocketType;
-use rustix::net::sockopt::socket_type;
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::sockopt::{set_socket_linger, socket_type};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, connect, socket_with};
 use serde::{Deserialize, Serialize};
 
 use super::contacts::is_of_the_library;
 use super::crashes::sockets_of;
 use super::description::Name;
-use crate::socket_calls::network_of;
+use crate::preload::layout::DATAGRAM_DESCRIPTOR;
+use crate::socket_calls::{network_of, set_number};
 use crate::warden::Warden;
-use crate::warden::filter::Call;
+use crate::warden::filter::{Call, Rule, When};
 
+/// The preloaded library announces its program's datagrams, and keeps their `sendto` from being reported.
+pub(super) const RULES: [Rule; 4] = [
+    (libc::SYS_connect, When::Always),
+    (libc::SYS_close, When::Is(0, DATAGRAM_DESCRIPTOR)),
+    (libc::SYS_sendto, When::Is(5, size_of::<libc::sockaddr_in>() as u32)),
+    (libc::SYS_sendto, When::Is(5, size_of::<libc::sockaddr_in6>() as u32)),
+];
+/// The kernel refuses a call to a vacant port of its own at once.
+const REFUSAL_PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 /// The C library's, for any program.
 const NAME_SERVERS_PORT: u16 = 53;
 /// It asks this server, which gives it a file, and so is none of those that `contacts` overlooks.
@@ -37,6 +50,9 @@ pub(super) struct LocalServers {
     machine: String,
     /// A network, with the first address that was called in it.
     network: Option<(u64, String)>,
+    /// The local addresses to which it has sent datagrams that no other program took, by their ports. Later ones are
+    /// not announced, so each move looks for a server again.
+    unanswered: BTreeMap<u16, String>,
     /// The directories that have Unix sockets which were called, each with the first, and with its device and inode.
     /// A socket's own would change when its server restarts.
     directories: BTreeMap<OsString, (String, Option<(u64, u64)>)>,
@@ -55,7 +71,7 @@ impl Warden {
                 let directory = path.parent().filter(|_| !is_harmless)?.as_os_str();
                 Some((!known.directories.contains_key(directory)).then(|| directory.to_owned())?)
             }
-            Name::Ip(it) if !it.ip().is_loopback() && !it.ip().is_unspecified() => return None,
+            Name::Ip(it) if !is_local(*it) => return None,
             Name::None => return None,
             Name::Ip(_) | Name::Abstract(_) if known.network.is_some() => return None,
             Name::Ip(_) | Name::Abstract(_) => None,
@@ -65,8 +81,12 @@ impl Warden {
             let mut all = self.cell.processes().into_iter().flatten().flat_map(sockets_of);
             all.any(|it| serves(&it, &socket, &name))
         };
-        let is_vacant =
-            || matches!(name, Name::Ip(it) if !has_server(it.port(), &socket, self.own_sockets()));
+        let is_stream = socket_type(&socket) == Ok(SocketType::STREAM);
+        // Its own server may begin to listen just before the probe.
+        let is_forwarded = |it| {
+            is_stream && self.user.with_file_rights(|| is_answered(it)) == Ok(true) && !is_own()
+        };
+        let is_vacant = || matches!(name, Name::Ip(it) if servers_ports(is_stream, &self.own_sockets()).all(|port| port != it.port()) && !is_forwarded(it));
         if directory.is_none() && network_of(&socket) != network || is_own() || is_vacant() {
             return None;
         }
@@ -78,7 +98,25 @@ impl Warden {
         Some(())
     }
 
-    pub(super) fn save_local_servers(&self) -> io::Result<LocalServers> {
+    /// For the `as_connect` of a datagram.
+    pub(super) fn note_datagram(&mut self, call: &Call) -> Option<()> {
+        let name = call.address()?.canonical();
+        if let Name::Ip(address) = name {
+            let is_new = !self.sockets.local.unanswered.contains_key(&address.port());
+            (is_local(address) && is_new && network_of(call.socket()?) == own_network().ok()?)
+                .then_some(())?;
+            self.sockets.local.unanswered.insert(address.port(), name.to_string());
+        }
+        self.note_local_server(call)
+    }
+
+    pub(super) fn save_local_servers(&mut self) -> io::Result<LocalServers> {
+        if self.sockets.local.network.is_none() && !self.sockets.local.unanswered.is_empty() {
+            let (network, own, known) =
+                (own_network()?, self.own_sockets(), &mut self.sockets.local);
+            let name = servers_ports(false, &own).find_map(|port| known.unanswered.get(&port));
+            known.network = name.map(|name| (network, name.clone()));
+        }
         let mut saved = LocalServers { machine: machine()?, ..self.sockets.local.clone() };
         saved.directories.iter_mut().for_each(|(path, it)| it.1 = self.identify(path.as_ref()));
         Ok(saved)
@@ -111,24 +149,60 @@ impl Warden {
     }
 }
 
-/// Whether any socket but the program's `own` waits for such callers at this port. Clients try `::1` first, or wait
-/// for a server that they have started, and the C library connects to addresses only to sort them.
-fn has_server(port: u16, caller: &OwnedFd, own: BTreeSet<u64>) -> bool {
-    let is_stream = socket_type(caller) == Ok(SocketType::STREAM);
+/// The `connect` that would name the same server, if the call sends or announces a datagram.
+pub(super) fn as_connect(call: &Call) -> Option<Call> {
+    let [first, second, third, fourth, fifth, sixth] = call.arguments;
+    let mut connect = call.clone();
+    connect.arguments[..3].copy_from_slice(&match call.number {
+        libc::SYS_sendto => [first, fifth, sixth],
+        libc::SYS_close if first as u32 == DATAGRAM_DESCRIPTOR => [fourth, second, third],
+        _ => return None,
+    });
+    Some(connect)
+}
+
+fn is_local(address: SocketAddr) -> bool {
+    address.ip().is_loopback() || address.ip().is_unspecified()
+}
+
+/// Where any socket but the program's `own` waits for such callers. Clients try `::1` first, or wait for a server
+/// that they have started, and the C library connects to addresses only to sort them.
+fn servers_ports(is_stream: bool, own: &BTreeSet<u64>) -> impl Iterator<Item = u16> {
     let (tables, waits) = if is_stream { (["tcp", "tcp6"], "0A") } else { (["udp", "udp6"], "07") };
-    let port_as_shown = format!(":{port:04X}");
-    let has_one = |table: &str| {
+    let rows = move |table: &str| {
         let file = fs::File::open(format!("/proc/self/net/{table}"));
         let lines = file
             .into_iter()
             .flat_map(|it| BufReader::new(it).lines().skip(1).map_while(Result::ok));
         let rows = lines.map(|it| Vec::from_iter(it.split_whitespace().map(String::from)));
         // The listeners come first.
-        let mut rows = rows.take_while(|it| it.len() > 9 && (!is_stream || it[3] == waits));
-        let is_own = |inode: &str| inode.parse().is_ok_and(|it| own.contains(&it));
-        rows.any(|it| it[3] == waits && it[1].ends_with(&port_as_shown) && !is_own(&it[9]))
+        rows.take_while(move |it| it.len() > 9 && (!is_stream || it[3] == waits))
     };
-    (is_stream || port != NAME_SERVERS_PORT) && tables.into_iter().any(has_one)
+    let is_own = |inode: &str| inode.parse().is_ok_and(|it| own.contains(&it));
+    let others =
+        tables.into_iter().flat_map(rows).filter(move |it| it[3] == waits && !is_own(&it[9]));
+    let ports = others.filter_map(|it| u16::from_str_radix(it[1].rsplit(':').next()?, 16).ok());
+    ports.filter(move |&port| is_stream || port != NAME_SERVERS_PORT)
+}
+
+/// For a port at which no socket listens, and which the packet filter may lead elsewhere. The handshake is left
+/// unfinished, so that such a server accepts nothing.
+fn is_answered(address: SocketAddr) -> Result<bool, Errno> {
+    let family = if address.is_ipv6() { AddressFamily::INET6 } else { AddressFamily::INET };
+    let probe = socket_with(
+        family,
+        SocketType::STREAM,
+        SocketFlags::NONBLOCK | SocketFlags::CLOEXEC,
+        None,
+    )?;
+    set_socket_linger(&probe, Some(Duration::ZERO))?;
+    set_number(&probe, libc::SOL_TCP, libc::TCP_DEFER_ACCEPT, 1).ok();
+    connect(&probe, &address)
+        .or_else(|it| if it == Errno::INPROGRESS { Ok(()) } else { Err(it) })?;
+    let mut watched = [PollFd::new(&probe, PollFlags::OUT)];
+    retry_on_intr(|| poll(&mut watched, Some(&REFUSAL_PATIENCE)))?;
+    // A socket that is given the very port which it calls connects to itself.
+    Ok(!watched[0].revents().contains(PollFlags::ERR) && Name::of(&probe) != Name::of_peer(&probe))
 }
 
 /// Whether `own` is the socket that `caller` reaches at `name`.

@@ -181,7 +181,7 @@ impl Sockets {
         let needed = calls[..count.unwrap_or(0)].iter().map(|&call| (call, filter::When::Always));
         let of_exits = self.port.iter().flat_map(|_| crashes::rules());
         let mut more = vec![(libc::SYS_shutdown, filter::When::Is(1, libc::SHUT_WR as u32))];
-        more.extend(self.port.is_none().then_some((libc::SYS_connect, filter::When::Always)));
+        more.extend(local::RULES.into_iter().filter(|_| self.port.is_none()));
         (needed.chain(of_exits).chain(self.contacts.rules(more)).collect(), count.is_some())
     }
 
@@ -367,6 +367,9 @@ impl Warden {
         if call.number == libc::SYS_shutdown {
             self.seal_before_shutdown(call);
             return None;
+        } else if let Some(datagram) = local::as_connect(call) {
+            is_programs.then(|| self.note_datagram(&datagram));
+            return (call.number == libc::SYS_close).then_some(Ok(()));
         } else if crashes::rules().any(|it| it.0 == call.number) {
             is_programs.then(|| self.note_process(call));
             return (call.number == libc::SYS_close).then_some(Ok(()));
