@@ -21,8 +21,9 @@ To wait ten seconds for the other processes was tried first. A slower `sort` sti
 An independent test then found three faults in this fix. One archive for all early files held a small report back, for as long as a helper wrote its log beside it.
 A job waited for ever for a daemon that had a temporary file; it now ends, and excuses what the daemon has open. And to demand six random characters in a job's names failed `mktemp -t build-XXXXX`.
 
-**Open.** A process that outlives its line keeps the stage's directory. What it writes there, and any larger file, [comes only once it has ended](bug-what-a-stage-left-was-destroyed.md). Expected to fail: `temporary::it_does_while_the_daemon_lives`.
-A listing fails its line even if it would have matched none of the caller's files. Expected to fail: `temporary::a_listing_that_would_match_none_of_the_callers_files_does_no_harm`.
+That handover [was later rebuilt](bug-what-a-stage-left-was-destroyed.md).
+
+**Open.** A listing fails its line even if it would have matched none of the caller's files. Expected to fail: `temporary::a_listing_that_would_match_none_of_the_callers_files_does_no_harm`.
 Nothing tells a lock from a private file, so a job that makes and removes a lock called `backup` misses one that its caller makes later. Expected to fail: `temporary::so_it_does_if_that_name_could_be_random`.
 
 **Test.** `temporary::`, on nodes that share `/tmp` and on nodes that do not, and the 200 lines of `habits::crossed`.

@@ -16,10 +16,21 @@ A stage dies with its `run`, which a daemon must not. So one that only waits for
 At first the later copy was renamed over the earlier one. A second independent test found that a caller which had that open then wrote to a file without a name.
 Test: `a_file_that_comes_again_stays_the_one_that_the_caller_has_open`.
 
-**Open.** That test found these too. Each has a test that is expected to fail.
+That test found these too. The handover was rebuilt for them.
 
-- All the files are lost, and the line fails, if their archive does not fit in the caller's directory beside them, or under its `ulimit -f`, or if there are some 100,000 names: `files_arrive_if_each_of_them_fits`.
-- A name at the top that a daemon removes, such as its lock, stays in the caller's directory: `a_name_that_the_daemon_has_removed_goes_too`.
-- A path that the line has printed or linked to names the stage's directory, and leads nowhere: `a_path_that_a_line_has_printed_leads_to_its_file`.
+| how it showed | cause | fix | test in `temporary::` |
+| --- | --- | --- | --- |
+| All files were lost if the caller's directory lacked room for two copies, or their sum passed `ulimit -f`. | `run` stored the archive before it unpacked that. Its log of names also grew past any such limit. | It unpacks as the bytes come. Under a limit it has logs of its own. | `files_arrive_if_each_of_them_fits` |
+| So they were with some 100,000 names, or over 256 unreadable ones. | The names were arguments of `tar`, and the modes were in one message. | Both go in a manifest, in pieces. | `so_do_any_number_of_them` |
+| Any failure destroyed them, as did a job, or a `run` that was killed. | The stage's directory ended with it, whatever had become of its files. | `run` confirms each round. Without that, the process outside the stage copies them to its machine's `/var/tmp`, as their user. | `what_no_caller_takes_is_kept_on_the_stages_machine`, `nothing_is_kept_of_what_has_moved_on_or_been_handed_over` |
+| A daemon's files, and any of over 1 MiB, came only at its end. A lock that it removed stayed. | There were two handovers, of the names that existed. | Rounds of what has changed or gone, file by file, for as long as a process lives. | `it_does_while_the_daemon_lives`, `a_name_that_the_daemon_has_removed_goes_too`, `a_large_file_is_there_at_once_and_ends_as_the_last_process_leaves_it` |
+| By reading: a daemon's later writes through a mapping never came. | They change no time. | The last round compares contents. | `so_does_what_it_writes_through_a_mapping` |
+| `f=$(driftline run mktemp)` led nowhere. | The stage's directory has a path of its own. | Outside the stage that path leads to `/dev/shm`, where `run` links it to the caller's directory. | `a_path_that_a_line_has_printed_leads_to_its_file` |
+
+The warden cannot keep the files itself, since the kernel kills it when the node lets go. To let users make their links in `/run` would have let them fill that.
+
+**Open.** The caller's copy lags behind a living daemon's, by about a second for small files, and the daemon sees nothing that the caller does to that copy. Expected to fail: `it_does_at_once`.
+No copy can be exact. That takes one file system for both, which is what a shared `TMPDIR` is, and nothing shows before a line runs that it will leave a daemon.
 
 **Cost.** Where `/tmp` is not shared, a line that leaves a daemon takes a second longer, and leaves a process of `run` on the caller's machine. A line such as `sort -T /tmp` runs on that machine.
+A background process's temporary files are copied even if it removes them later. Each line that leaves files leaves a link in `/dev/shm`, and one that is killed with its `run` leaves its files on a node.

@@ -44,7 +44,7 @@ pub use plan::{
     Report, StdinFile, UnixPath, Want, fatal_signal,
 };
 pub use reserved_ids::check_reserved_ids;
-pub use tmpdir::{NameUse, Piece, TemporaryNames, Tmpdir, fingerprint};
+pub use tmpdir::{KEPT_PREFIX, LeftFile, Manifest, NameUse, Piece, TemporaryNames, Tmpdir};
 pub use warden::attend;
 
 /// The kind of program that a client launches, with a [`Plan`].
@@ -53,6 +53,9 @@ pub const KIND: &str = "stage";
 pub const WARDEN_ARGUMENT: &str = "warden";
 
 pub fn register(programs: &mut Programs, paths: Paths) {
+    if !paths.is_shared("/".as_ref()) {
+        warden::lay_way_back().ok();
+    }
     let site = Rc::new(site::Site { paths, ..Default::default() });
     let its_site = site.clone();
     programs.offer(

@@ -2,18 +2,22 @@
 
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
-use std::hash::{DefaultHasher, Hash, Hasher};
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 
 use bytes::Bytes;
 use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
-use walkdir::WalkDir;
 
 use crate::OWN_TMPDIR_PREFIX;
 
+/// Starts the name of a directory that has what a stage has left, and that could not be put in its place.
+pub const KEPT_PREFIX: &str = "left-by-a-stage.";
+/// A directory that is handed over is in one of this name. Everywhere else that is a link, by way of which its
+/// path leads to the caller's.
+pub(crate) const WAY_BACK: &str = "private-to-stage-for-now";
+/// Where callers make each [`Tmpdir::link_of`].
+pub(crate) const LINKS: &str = "/dev/shm";
 /// The node holds a report outside any quota.
 const NAME_BYTES_MAX: usize = 2 << 20;
 
@@ -41,7 +45,7 @@ pub struct TemporaryNames {
     /// See `Tmpdir::Own`.
     pub is_asked_for: bool,
     pub names: BTreeSet<(OsString, NameUse)>,
-    /// Goes on with an archive by `tar` of what is `Left`. A job has none.
+    /// Goes on with a round of what it has left. A job has none.
     pub leftovers: Vec<Piece>,
     /// It has read the directory itself.
     pub is_listed: bool,
@@ -60,10 +64,30 @@ pub enum NameUse {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Piece {
-    Bytes(Bytes),
-    /// With the true mode of each file that had to be made readable, and of a directory before those in it.
-    End(Vec<(OsString, u32)>),
-    Failed,
+    /// Part of a [`Manifest`], encoded with postcard.
+    Manifest(Bytes),
+    /// Part of an archive by `tar`, of what that calls changed.
+    Archive(Bytes),
+    /// Answered by [`crate::Order::Unpacked`].
+    End { is_whole: bool },
+}
+
+/// What has happened in a stage's own directory since the last round. A directory comes before what is in it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Manifest {
+    /// With the directories that lead to them.
+    pub changed: Vec<LeftFile>,
+    pub removed: Vec<OsString>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct LeftFile {
+    /// From the top of the directory.
+    pub path: OsString,
+    pub inode: u64,
+    /// The archive may have another, since the file had to be read.
+    pub mode: u32,
+    pub changed_at: (i64, i64),
 }
 
 impl Tmpdir {
@@ -73,6 +97,15 @@ impl Tmpdir {
             return None;
         };
         Some(Path::new(callers)).filter(|it| !*CAN_WATCH && !Self::is_a_stages(it))
+    }
+
+    /// To which the path of the stage's directory with this number leads outside the stage, if that is handed over.
+    pub fn link_of(directory: u32) -> PathBuf {
+        Path::new(LINKS).join(Self::name_of(directory))
+    }
+
+    pub(crate) fn name_of(directory: u32) -> String {
+        format!("{OWN_TMPDIR_PREFIX}{directory:08x}")
     }
 
     /// Whether the path is in a directory that only one stage can see.
@@ -110,14 +143,4 @@ impl TemporaryNames {
         all.is_partial |= bytes > NAME_BYTES_MAX;
         *earlier = Some(all);
     }
-}
-
-/// It changes whenever this file does, or anything in this directory.
-pub fn fingerprint(top: &Path) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    let entries = WalkDir::new(top).follow_root_links(false).sort_by_file_name();
-    for it in entries.into_iter().flatten().flat_map(|it| it.metadata()) {
-        (it.ino(), it.size(), it.ctime(), it.ctime_nsec()).hash(&mut hasher);
-    }
-    hasher.finish()
 }

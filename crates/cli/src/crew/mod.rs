@@ -164,7 +164,7 @@ pub enum News {
     /// All that the members' first processes wrote has been copied.
     CaughtUp,
     /// See [`Report::Activity`].
-    Activity(Activity),
+    Activity(usize, Activity),
     /// Bytes may be missing, and the user has been told.
     Loss,
     /// See [`Report::Wants`].
@@ -352,6 +352,10 @@ impl Crew {
         self.members.iter().take(1).for_each(|member| member.order(Order::Inspect));
     }
 
+    pub fn order(&self, member: usize, order: Order) {
+        self.members[member].order(order);
+    }
+
     pub fn signal(&self, signal: i32) {
         self.members.iter().for_each(|member| member.order(Order::Signal(signal)));
     }
@@ -466,7 +470,7 @@ impl Crew {
                 return Some(News::Recall { label, wants_room });
             }
             Ok(Some(Report::Alive | Report::Begun)) => return None,
-            Ok(Some(Report::Activity(activity))) => return Some(News::Activity(activity)),
+            Ok(Some(Report::Activity(activity))) => return Some(News::Activity(index, activity)),
             Ok(Some(Report::Outlived(it))) => return Some(News::Outlived(index, it)),
             Ok(Some(Report::Exited(it))) => exit = Some(it),
             Ok(Some(Report::Failed(why))) => complain(format!("{who} on {at}: {why}")),

@@ -122,24 +122,26 @@ fn what_it_leaves_elsewhere_is_handed_over_whatever_its_size_or_mode() {
     ends(&rig, &script, 0, &[]);
 }
 
-/// Code whose first process exits while a large file is in use by a child, which then waits for `go`.
-fn outlived(then: &str) -> String {
-    format!("hidden 'seq 999999 >$D/$NAME; (cat go; {then}) >/dev/null 2>&1 &' || exit; : >go")
+/// Code that waits until this holds, and fails if it never does.
+fn until(condition: &str) -> String {
+    format!("timeout 60 bash -c 'until {condition}; do sleep 0.05; done' || exit 7")
 }
 
 #[test]
-fn a_large_file_is_judged_only_when_the_last_process_has_ended() {
+fn a_large_file_is_there_at_once_and_ends_as_the_last_process_leaves_it() {
     let rig = with_local_tmp();
-    let arrives = "timeout 60 sh -c 'until [ -e /tmp/$NAME ]; do sleep 0.05; done'";
-    for (then, lines) in [("echo small >$D/$NAME", 1), ("echo more >>$D/$NAME", 1_000_000)] {
-        ends(
-            &rig,
-            &format!("{}; {arrives}; [ $(wc -l </tmp/$NAME) = {lines} ]", outlived(then)),
-            0,
-            &[],
+    for (later, end) in [
+        ("echo small >$D/$NAME", "echo small | cmp -s - /tmp/$NAME"),
+        ("echo 1000000 >>$D/$NAME", "seq 1000000 | cmp -s - /tmp/$NAME"),
+        ("rm $D/$NAME", "[ ! -e /tmp/$NAME ]"),
+    ] {
+        let daemon = with_daemon("seq 999999 >$D/$NAME", later);
+        let script = format!(
+            "{daemon}; seq 999999 | cmp - /tmp/$NAME; was=$?; : >go; {}; exit $was",
+            until(end)
         );
+        ends(&rig, &script, 0, &[]);
     }
-    ends(&rig, &outlived("rm $D/$NAME"), 0, &[]);
 }
 
 #[test]
@@ -238,17 +240,43 @@ fn what_a_daemon_writes_there_later_arrives_too() {
     }
 }
 
-/// Expected to fail: the directory is the stage's own.
+#[test]
+fn it_does_while_the_daemon_lives() {
+    let steps = [
+        ("mkdir -p a/b; echo one >a/b/f; ln -s a l", "grep -sqx one l/b/f"),
+        ("echo two >new; mv new a/b/f; chmod 500 a/b", "grep -sqx two a/b/f"),
+        ("mv a c; rm l", "grep -sqx two c/b/f && [ $(ls) = c ] 2>&-"),
+        ("rm -r c; echo three >c", "grep -sqx three c"),
+        ("rm c; mkdir c; echo four >c/f", "grep -sqx four c/f"),
+    ];
+    let deeds = steps.map(|it| format!("(cd $D/$NAME; {}); cat go", it.0)).join("; ");
+    let checks =
+        steps.map(|it| format!(": >go; (cd /tmp/$NAME; {}) || exit", until(it.1))).join("; ");
+    let script = format!("{}; {checks}; : >go", with_daemon("mkdir $D/$NAME", &deeds));
+    ends(&with_local_tmp(), &script, 0, &[]);
+}
+
+/// Expected to fail: the directory is the stage's own, and is compared twice a second.
 #[test]
 #[should_panic(expected = "left: 7")]
-fn it_does_while_the_daemon_lives() {
-    let daemon = with_daemon(":", "echo one >$D/$NAME; : >began; sleep 600");
-    ends(
-        &with_local_tmp(),
-        &format!("{daemon}; : >go; cat began; [ -e /tmp/$NAME ] || exit 7"),
-        0,
-        &[],
+fn it_does_at_once() {
+    let daemon =
+        with_daemon(":", "for it in $(seq 20); do echo $it >$D/$NAME; : >began; cat go; done");
+    let script = format!(
+        "{daemon}; for it in $(seq 20); do : >go; cat began; grep -sqx $it /tmp/$NAME || exit 7; done"
     );
+    ends(&with_local_tmp(), &script, 0, &[]);
+}
+
+#[test]
+fn so_does_what_it_writes_through_a_mapping() {
+    let rig = with_local_tmp();
+    let program = "import mmap, sys
+file = open(sys.argv[1], 'r+b'); it = mmap.mmap(file.fileno(), 3); it[:] = b'one'
+open('began', 'w').close(); open('go').read(); it[:] = b'two'";
+    rig.write("map.py", program);
+    let run = "hidden 'echo nil >$D/$NAME; python3 map.py $D/$NAME >/dev/null 2>&1 & cat began'";
+    ends(&rig, &format!("{run}; : >go; {}", until("grep -qx two /tmp/$NAME")), 0, &[]);
 }
 
 #[test]
@@ -301,39 +329,105 @@ fn a_file_that_comes_again_stays_the_one_that_the_caller_has_open() {
         let later = format!("echo two >>$D/{file}; rmdir $D/$NAME/lock");
         let script = format!(
             "{}; exec 3>>/tmp/{file}; : >go
-            timeout 60 sh -c 'until grep -q two /tmp/{file}; do sleep 0.05; done'; echo three >&3
-            [ \"$(xargs </tmp/{file})\" = 'one two three' ] && [ ! -e /tmp/$NAME/lock ]",
-            with_daemon(&format!("{first}; echo one >$D/{file}"), &later)
+            timeout 60 sh -c 'until grep -q two /tmp/{file}; do sleep 0.05; done'; echo three >&3; {}
+            [ \"$(xargs </tmp/{file})\" = 'one two three' ]",
+            with_daemon(&format!("{first}; echo one >$D/{file}"), &later),
+until("[ ! -e /tmp/$NAME/lock ]")
         );
         ends(&rig, &script, 0, &[]);
     }
 }
 
-/// Expected to fail: only the names that exist are sent again.
 #[test]
-#[should_panic(expected = "left: 7")]
 fn a_name_that_the_daemon_has_removed_goes_too() {
-    let daemon = with_daemon("mkdir $D/$NAME.lock", "rmdir $D/$NAME.lock; : >$D/$NAME");
+    let first = "mkdir $D/$NAME.lock; echo one >$D/$NAME";
+    let daemon = with_daemon(first, "rm $D/$NAME; rmdir $D/$NAME.lock");
     let script = format!(
-        "{daemon}; : >go; timeout 60 sh -c 'until [ -e /tmp/$NAME ]; do sleep 0.05; done'
-        ! rmdir /tmp/$NAME.lock || exit 7"
+        "{daemon}; echo ours >>/tmp/$NAME; : >go; {}; grep -qx ours /tmp/$NAME",
+        until("[ ! -e /tmp/$NAME.lock ] && ! driftline ps | grep -q START")
     );
     ends(&with_local_tmp(), &script, 0, &[]);
 }
 
-/// Expected to fail: `run` stores them all in one archive first.
 #[test]
-#[should_panic(expected = "left: 7")]
 fn files_arrive_if_each_of_them_fits() {
-    let script =
-        "ulimit -c 0 -f 1000; hidden 'mkdir $D/$NAME; cd $D/$NAME; seq 100000 | tee a b >c'
-        [ -s /tmp/$NAME/a ] || exit 7";
-    ends(&with_local_tmp(), script, 0, &[]);
+    let (rig, arrive) =
+        (with_local_tmp(), "for it in a b c; do seq 100000 | cmp - /tmp/$NAME/$it || exit; done");
+    let limited =
+        "ulimit -c 0 -f 1000; hidden 'mkdir $D/$NAME; cd $D/$NAME; seq 100000 | tee a b >c'";
+    ends(&rig, &format!("{limited} && {arrive}"), 0, &[]);
+    ends(
+        &rig,
+        &in_small_tmpdir(&format!("hidden 'cd $D; seq 100000 | tee a b >c' && {arrive}")),
+        0,
+        &[],
+    );
+    let names = "ulimit -c 0 -f 1; hidden 'for it in $(seq 500); do ! test -e $D/$NAME$it; done'";
+    ends(&rig, names, 0, &[]);
 }
 
-/// Expected to fail: the stage's directory has a path of its own.
+/// The caller's directory has room for 2 MiB.
+fn in_small_tmpdir(script: &str) -> String {
+    format!(
+        "inside() {{ mount -t tmpfs -o size=2m none /tmp/$NAME; export TMPDIR=/tmp/$NAME; {script}; }}
+        mkdir /tmp/$NAME; unshare -m bash -c \"$(declare -f); inside\""
+    )
+}
+
 #[test]
-#[should_panic(expected = "left: 7")]
+fn so_do_any_number_of_them() {
+    let rig = with_local_tmp();
+    rig.write(
+        "many.pl",
+        "umask 0777; open F, '>', sprintf '%s/%0200d', $ARGV[0], $_ or die for 1 .. 15000",
+    );
+    let script = "hidden 'perl many.pl $D' && [ $(find $TMPDIR -perm 0 | wc -l) = 15000 ]";
+    ends(&rig, &in_small_tmpdir(script), 0, &[]);
+}
+
+#[test]
+fn what_no_caller_takes_is_kept_on_the_stages_machine() {
+    let rig = with_local_tmp();
+    let stage = "echo ${D##*-} >open/tag; mv open/only $D/$NAME";
+    let kept = "/var/tmp/left-by-a-stage.$(cat open/tag).*";
+    for (script, phrase) in [
+        (
+            in_small_tmpdir(&format!("hidden '{stage}'; [ $?$(ls $TMPDIR) = 125 ]")),
+            "is kept in /var/tmp/",
+        ),
+        (format!("FLAGS=--detach; ! driftline wait $(hidden '{stage}')"), "is kept in /var/tmp/"),
+        (format!("set -m; hidden '{stage}; : >began; sleep 600' & cat began; kill -9 -$!"), ""),
+    ] {
+        let script = format!(
+            "driftline() {{ {} \"$@\"; }}; mkdir -pm 777 open; seq 999999 >open/only; {script} || exit
+            {}; [ $(stat -c %U%a {kept}) = nobody700 ] && rm -r {kept}",
+            driftline_as_nobody(&rig),
+            until(&format!("seq 999999 | cmp -s - {kept}/$NAME")),
+        );
+        ends(&rig, &script, 0, &[phrase]);
+    }
+}
+
+#[test]
+fn nothing_is_kept_of_what_has_moved_on_or_been_handed_over() {
+    let rig = with_local_tmp();
+    let script = r#"CODE='echo ${D##*-} | tee $D/$NAME; read _' driftline run --churn 20 -v 'sh -c "$START $CODE"'"#;
+    let mut job = bash(&rig, &format!("{PRELUDE}\n{script}"));
+    let tag = job.read_line();
+    job.await_moves(4);
+    job.feed(b"\n");
+    job.finish().expect(0, &[]);
+    rig.await_idle();
+    ends(&rig, &format!("! ls -d /var/tmp/left-by-a-stage.{tag}.*"), 0, &[]);
+}
+
+#[test]
 fn a_path_that_a_line_has_printed_leads_to_its_file() {
-    ends(&with_local_tmp(), "[ -e $(hidden ': >$D/$NAME; echo $D/$NAME') ] || exit 7", 0, &[]);
+    let rig = with_local_tmp();
+    let script = format!(
+        r#"driftline() {{ {} "$@"; }}; file=$(hidden 'echo one >$D/$NAME; realpath $D/$NAME')
+        echo two >>$file && driftline run "echo three >>$file" && [ "$(xargs </tmp/$NAME)" = 'one two three' ]"#,
+        driftline_as_nobody(&rig)
+    );
+    ends(&rig, &script, 0, &[]);
 }

@@ -2,6 +2,7 @@
 //! before the program leaves or its exit is told, and when the client asks.
 
 mod leftovers;
+mod sent_files;
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -167,7 +168,10 @@ impl Warden {
                 |pid| used.extend(open_files(pid, libc::S_IRUSR | libc::S_IWUSR).filter(is_output));
             self.user.with_file_rights(|| self.cell.visit_processes(look));
         }
-        activity.temporary_names = self.lookups.as_mut().map_or(Ok(None), Lookups::take)?;
+        // A program that is held may be about to leave.
+        let may_wait = !self.threads.is_holding() && !observer.leftovers.is_job;
+        let take = |it: &mut Lookups| it.take(may_wait && !it.blank().is_asked_for);
+        activity.temporary_names = self.lookups.as_mut().map_or(Ok(None), take)?;
         for path in used.into_iter().filter(|_| !observer.are_outputs_current) {
             let is_it = |it: &&OutputFile| self.user.with_file_rights(|| is_inode(&path, it.inode));
             activity.used_outputs.extend(observer.outputs.iter().filter(is_it).map(|it| it.number));

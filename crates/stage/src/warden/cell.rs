@@ -1,7 +1,7 @@
 //! The namespaces that keep a program's processes together, and the view of those processes.
 //!
 //! Three processes of ours stand behind a stage. The one that the node starts stays outside,
-//! makes sockets for it, and serves its `lookups` and its `accounts`.
+//! makes sockets for it, serves its `lookups` and its `accounts`, and sees to the `safekeeping` of its files.
 //! The *init* is the first process of the stage's user, pid, mount, IPC and UTS namespaces. It
 //! only watches the node's socket, and its exit makes the kernel kill everything inside, so nothing
 //! that the warden may be waiting for can keep a stage alive. The warden joins those namespaces, but
@@ -28,6 +28,7 @@ use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces}
 use super::holdings::field;
 use super::lookups::LowerLayer;
 use super::maker::Account;
+use super::safekeeping::Safekeeping;
 use super::sockets::Factory;
 use super::trace::Thread;
 use crate::leash::Leash;
@@ -92,15 +93,16 @@ impl Cell {
                     warden => {
                         drop(wardens);
                         // What is kept is closed only once the init has ended.
-                        let (mut layer, mut kept) = (None, Vec::new());
+                        let (mut layer, mut safekeeping, mut kept) = (None, None, Vec::new());
                         Factory::serve(&ours, &mut kept, |news| {
-                            LowerLayer::serve_until(&mut layer, &layers, news)
+                            LowerLayer::serve_until(&mut layer, &mut safekeeping, &layers, news)
                         })
                         .ok();
                         // A process that waits for an answer could not be killed.
                         drop(layer);
                         retry_on_intr(|| waitpid(Pid::from_raw(warden), WaitOptions::empty())).ok();
                         end(init.pid);
+                        safekeeping.into_iter().try_for_each(Safekeeping::carry_out)?;
                         std::process::exit(0);
                     }
                 }
@@ -128,7 +130,7 @@ impl Cell {
         if files.is_empty() { Ok(()) } else { self.to_keeper.send_now(&0_u8, files) }
     }
 
-    pub fn serve_lower_layer(&self, files: [BorrowedFd; 3]) -> io::Result<()> {
+    pub fn serve_lower_layer(&self, files: [BorrowedFd; 4]) -> io::Result<()> {
         self.to_lower_layer.as_ref().ok_or(Errno::NOTCONN)?.send_now(&0_u8, &files)
     }
 

@@ -25,20 +25,30 @@ use serde::{Deserialize, Serialize};
 
 use super::cell::{self, Cell};
 use super::plumbing::mount_fuse;
+use super::safekeeping::Safekeeping;
+use super::user::User;
 use crate::fuse_wire::{self, *};
-use crate::leash::Leash;
+use crate::leash::{KeepSwitch, Leash};
+use crate::tmpdir::WAY_BACK;
 use crate::{NameUse, OWN_TMPDIR_PREFIX, TemporaryNames};
 
-/// The lower layer has only its root and this.
+/// The lower layer has only its root and these.
 const TMPDIR_NODE: u32 = 2;
+const WAY_BACK_NODE: u32 = 3;
+/// Of the log, which counts against no quota.
+const REPORT_BYTES: u64 = 128 << 10;
+const BACKLOG_BYTES_MAX: u64 = 32 << 20;
 const FOREVER_SECONDS: u32 = i32::MAX as u32;
 
 /// The warden's end of the log.
 pub(super) struct Lookups {
     log: File,
     read_bytes: u64,
+    /// The last `take` has left some.
+    pub is_behind: bool,
     /// What every report starts from.
     blank: TemporaryNames,
+    pub keep_switch: KeepSwitch,
 }
 
 /// The server.
@@ -57,22 +67,31 @@ enum Entry<'a> {
 }
 
 impl Lookups {
-    /// Covers the tmpfs that holds only the empty `tmpdir` with an overlay that looks the same.
+    /// Covers the tmpfs at `top`, which holds only the empty `tmpdir`, with an overlay that looks the same.
     pub fn watch(
+        top: &Path,
         tmpdir: &Path,
         flags: MountFlags,
         cell: &Cell,
+        user: &User,
         blank: TemporaryNames,
     ) -> io::Result<Self> {
-        let (top, name) = tmpdir.parent().zip(tmpdir.file_name()).ok_or(Errno::INVAL)?;
+        let name =
+            tmpdir.strip_prefix(top).ok().and_then(|it| it.iter().next()).ok_or(Errno::INVAL)?;
         let [lower, upper, work] = ["lower", "upper", "work"].map(|it| top.join(it));
         [&lower, &upper, &work].into_iter().try_for_each(fs::create_dir)?;
         fs::set_permissions(&upper, fs::Permissions::from_mode(0o755))?;
         let directory = open(tmpdir, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        fs::rename(tmpdir, upper.join(name))?;
+        fs::rename(top.join(name), upper.join(name))?;
         let log = memfd_create("lookups", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         let (device, root) = mount_fuse(libc::S_IFDIR)?;
-        cell.serve_lower_layer([device.as_fd(), directory.as_fd(), log.as_fd()])?;
+        let keep_switch = KeepSwitch::new(&(&user.warrant, blank.directory))?;
+        cell.serve_lower_layer([
+            device.as_fd(),
+            directory.as_fd(),
+            log.as_fd(),
+            keep_switch.0.as_fd(),
+        ])?;
         // What follows waits for the server, and must fail if that dies.
         drop(device);
         move_mount(&root, "", CWD, &lower, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
@@ -82,13 +101,14 @@ impl Lookups {
         let options =
             format!("lowerdir={lower},upperdir={upper},workdir={work},xino=on,index=off{rights}");
         mount("overlay", top, "overlay", flags, &*std::ffi::CString::new(options)?)?;
-        Ok(Self { log: log.into(), read_bytes: 0, blank })
+        Ok(Self { log: log.into(), read_bytes: 0, is_behind: false, blank, keep_switch })
     }
 
-    /// What has happened since the last call.
-    pub fn take(&mut self) -> io::Result<Option<TemporaryNames>> {
-        let mut bytes =
-            vec![0; self.log.metadata()?.len().saturating_sub(self.read_bytes) as usize];
+    /// What has happened since the last call. If the rest `may_wait`, that is only what a report has room for.
+    pub fn take(&mut self, may_wait: bool) -> io::Result<Option<TemporaryNames>> {
+        let unread = self.log.metadata()?.len().saturating_sub(self.read_bytes);
+        self.is_behind = may_wait && (REPORT_BYTES + 1..BACKLOG_BYTES_MAX).contains(&unread);
+        let mut bytes = vec![0; if self.is_behind { REPORT_BYTES } else { unread } as usize];
         if bytes.is_empty() {
             return Ok(None);
         }
@@ -129,6 +149,7 @@ impl LowerLayer {
     /// Returns once `other` has news. The layer's files come from the `warden`, if it wants one.
     pub fn serve_until(
         layer: &mut Option<Self>,
+        safekeeping: &mut Option<Safekeeping>,
         warden: &Leash,
         other: &OwnedFd,
     ) -> io::Result<()> {
@@ -145,7 +166,9 @@ impl LowerLayer {
                 });
             } else {
                 let files = warden.await_message::<u8>()?.1.try_into();
-                let [device, upper, log]: [OwnedFd; 3] = files.map_err(|_| Errno::MFILE)?;
+                let [device, upper, log, switch]: [OwnedFd; 4] = files.map_err(|_| Errno::MFILE)?;
+                *safekeeping =
+                    Some(Safekeeping { tmpdir: upper.try_clone()?, switch: switch.into() });
                 *layer = Some(Self { device, upper, log: log.into() });
             }
         }
@@ -157,8 +180,10 @@ impl LowerLayer {
         match opcode {
             INIT => Ok(structure(64, &[(0, 7), (4, 31)])),
             LOOKUP if node != TMPDIR_NODE && body.starts_with(OWN_TMPDIR_PREFIX.as_bytes()) => {
-                let lasting = [(0, TMPDIR_NODE), (16, FOREVER_SECONDS), (24, FOREVER_SECONDS)];
-                Ok(structure(128, &[lasting, [(40, TMPDIR_NODE), (100, mode), (104, 2)]].concat()))
+                let found =
+                    if body.starts_with(WAY_BACK.as_bytes()) { WAY_BACK_NODE } else { TMPDIR_NODE };
+                let lasting = [(0, found), (16, FOREVER_SECONDS), (24, FOREVER_SECONDS)];
+                Ok(structure(128, &[lasting, [(40, found), (100, mode), (104, 2)]].concat()))
             }
             LOOKUP => {
                 if let (true, [name @ .., 0]) = (is_programs, body) {

@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{chown, statvfs, unlink};
@@ -13,17 +13,16 @@ use super::cell::Cell;
 use super::lookups::Lookups;
 use super::user::User;
 use crate::host_name::HostName;
-use crate::tmpdir::CAN_WATCH;
+use crate::tmpdir::{CAN_WATCH, LINKS, WAY_BACK};
 use crate::{OWN_TMPDIR_PREFIX, Paths, Plan, TemporaryNames, Tmpdir};
 
 /// A move reads every file, even if it is then refused, and that must not show in their times.
 const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV).union(MountFlags::NOATIME);
 
 pub(super) struct Scratch {
-    /// The path is the same on every node. Outside a stage it is an empty directory.
+    /// The path is the same on every node. Outside a stage it has only the `WAY_BACK`.
     path: PathBuf,
-    /// That of its host name.
-    tag: u32,
+    tmpdir: PathBuf,
     tmpfs: fs::File,
 }
 
@@ -40,22 +39,24 @@ impl Scratch {
         let is_watched = plan.observe.temporary_names
             && plan.callers_tmpdir(paths).is_none()
             && (*CAN_WATCH || !is_asked_for);
-        let path = PathBuf::from(match geteuid().as_raw() {
-            0 => "/run/driftline-stage".to_owned(),
-            // A move needs the same path, and so cannot take a stage to a node that would not watch it.
-            uid if is_watched => format!("/tmp/driftline-stage-{uid}-watched"),
-            uid => format!("/tmp/driftline-stage-{uid}"),
-        });
+        let path = mount_point(is_watched);
         let mount = || {
-            let scratch = Self::mount_at(path.clone(), name.tag, user)?;
+            let parent =
+                if is_watched && !is_asked_for { path.join(WAY_BACK) } else { path.clone() };
+            let scratch =
+                Self::mount_at(path.clone(), parent.join(Tmpdir::name_of(name.tag)), user)?;
             let blank = TemporaryNames { directory: name.tag, is_asked_for, ..Default::default() };
-            let lookups = is_watched.then(|| Lookups::watch(&scratch.tmpdir(), FLAGS, cell, blank));
+            let lookups = is_watched
+                .then(|| Lookups::watch(&path, &scratch.tmpdir(), FLAGS, cell, user, blank));
             let lookups = lookups.transpose().map_err(|error| {
                 io::Error::other(format!(
                     "that takes /dev/fuse and overlayfs ({error}); a TMPDIR under the node's \
                      --shared-paths needs neither"
                 ))
             })?;
+            if !is_watched {
+                symlink(LINKS, path.join(WAY_BACK))?;
+            }
             scratch.furnish(user).map(|()| (scratch, lookups))
         };
         mount().map_err(|error| {
@@ -63,21 +64,15 @@ impl Scratch {
         })
     }
 
-    fn mount_at(path: PathBuf, tag: u32, user: &User) -> io::Result<Self> {
-        match DirBuilder::new().mode(0o755).create(&path) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
-            _ => {}
-        }
-        let found = fs::symlink_metadata(&path)?;
-        if !found.is_dir() || found.uid() != geteuid().as_raw() {
-            return Err(io::Error::other("that is another user's"));
-        }
+    fn mount_at(path: PathBuf, tmpdir: PathBuf, user: &User) -> io::Result<Self> {
+        make_mount_point(&path)?;
         let half_of_all = || driftline_node::memory::total_bytes().map(|it| it / 2);
         let size = user.warrant.memory_bytes_max().map_or_else(half_of_all, Ok)?;
         let options = std::ffi::CString::new(format!("mode=755,size={size}"))?;
         mount("tmpfs", &path, "tmpfs", FLAGS, &*options)?;
-        DirBuilder::new().mode(0o700).create(tmpdir_in(&path, tag))?;
-        Ok(Self { tmpfs: fs::File::open(tmpdir_in(&path, tag))?, path, tag })
+        DirBuilder::new().mode(0o700).recursive(true).create(&tmpdir)?;
+        fs::set_permissions(tmpdir.join(".."), Permissions::from_mode(0o755))?;
+        Ok(Self { tmpfs: fs::File::open(&tmpdir)?, path, tmpdir })
     }
 
     fn furnish(&self, user: &User) -> io::Result<()> {
@@ -116,7 +111,7 @@ impl Scratch {
     }
 
     pub fn tmpdir(&self) -> PathBuf {
-        tmpdir_in(&self.path, self.tag)
+        self.tmpdir.clone()
     }
 
     /// The same below any overlay, which has no `O_TMPFILE` before Linux 6.10.
@@ -164,8 +159,33 @@ impl Scratch {
     }
 }
 
-fn tmpdir_in(scratch: &Path, tag: u32) -> PathBuf {
-    scratch.join(format!("{OWN_TMPDIR_PREFIX}{tag:08x}"))
+/// For the callers on this machine, though no stage may ever run here.
+pub(crate) fn lay_way_back() -> io::Result<()> {
+    let path = mount_point(true);
+    make_mount_point(&path)?;
+    fs::set_permissions(&path, Permissions::from_mode(0o755))?;
+    symlink(LINKS, path.join(WAY_BACK))
+}
+
+fn mount_point(is_watched: bool) -> PathBuf {
+    PathBuf::from(match geteuid().as_raw() {
+        0 => "/run/driftline-stage".to_owned(),
+        // A move needs the same path, and so cannot take a stage to a node that would not watch it.
+        uid if is_watched => format!("/tmp/driftline-stage-{uid}-watched"),
+        uid => format!("/tmp/driftline-stage-{uid}"),
+    })
+}
+
+fn make_mount_point(path: &Path) -> io::Result<()> {
+    match DirBuilder::new().mode(0o755).create(path) {
+        Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+        _ => {}
+    }
+    let found = fs::symlink_metadata(path)?;
+    if !found.is_dir() || found.uid() != geteuid().as_raw() {
+        return Err(io::Error::other("that is another user's"));
+    }
+    Ok(())
 }
 
 /// `scratch` is where the stage's file system is mounted.

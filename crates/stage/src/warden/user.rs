@@ -20,7 +20,7 @@ use rustix::thread::{
 
 use super::maker::{self, Account};
 
-const TOOLS: &str = "/usr/local/bin:/usr/bin:/bin";
+pub(super) const TOOLS: &str = "/usr/local/bin:/usr/bin:/bin";
 
 #[derive(Clone)]
 pub(super) struct User {

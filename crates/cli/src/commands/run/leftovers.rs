@@ -1,141 +1,215 @@
-//! Putting what stages have left in their own temporary directories into the caller's.
+//! Putting what a stage has left in its own temporary directory into the caller's.
+//!
+//! Each round is unpacked in a directory there as it comes, and then moved into place. What cannot be put in its place
+//! may be the only copy, and stays in that directory.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
-use std::ffi::OsString;
-use std::fs::{self, File, Permissions};
-use std::io::{self, Seek, Write};
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File, Metadata, Permissions};
+use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
-use std::process::Command;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail, ensure};
-use driftline_stage::{Piece, fingerprint};
+use anyhow::{Context, Result, ensure};
+use driftline_stage::{KEPT_PREFIX, LeftFile, Manifest};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
+use rustix::io::Errno;
 
-use crate::output;
-
-/// See [`Piece::End`].
-type Modes = Vec<(OsString, u32)>;
-
-#[derive(Default)]
+/// Those of one stage.
 pub struct Leftovers {
-    /// The archive that each stage is sending.
-    coming: HashMap<u32, File>,
-    /// Each after its stage.
-    whole: Vec<(u32, File, Modes)>,
-    /// The fingerprint of each stage's name as it was put in place. A stage sends it again if it has changed there.
-    placed: HashMap<(u32, OsString), u64>,
+    callers: PathBuf,
+    aside: Option<PathBuf>,
+    tar: Option<Result<Child>>,
+    /// For each path that was put in place, its inode in the stage and its inode here.
+    placed: HashMap<PathBuf, (u64, u64)>,
+    /// By the latter, as it was put there.
+    contents: HashMap<u64, (u64, Option<SystemTime>)>,
 }
 
 impl Leftovers {
-    pub fn add(&mut self, stage: u32, piece: &Piece, directory: &Path) -> Result<()> {
-        match (piece, self.coming.entry(stage)) {
-            (Piece::Bytes(bytes), Entry::Occupied(it)) => it.into_mut().write_all(bytes)?,
-            (Piece::Bytes(bytes), Entry::Vacant(it)) => {
-                it.insert(tempfile::tempfile_in(directory)?).write_all(bytes)?
-            }
-            (Piece::End(modes), Entry::Occupied(it)) => {
-                self.whole.push((stage, it.remove(), modes.clone()))
-            }
-            _ => bail!("its node cannot read them"),
+    pub fn new(callers: PathBuf) -> Self {
+        Self { callers, aside: None, tar: None, placed: HashMap::new(), contents: HashMap::new() }
+    }
+
+    /// It is `end_archive` that reports a failure.
+    pub fn unpack(&mut self, bytes: &[u8]) {
+        let tar = self.tar.take().unwrap_or_else(|| self.start_tar());
+        if let Ok(Child { stdin: Some(input), .. }) = self.tar.insert(tar) {
+            input.write_all(bytes).ok();
         }
-        Ok(())
     }
 
-    /// Those that have come whole.
-    pub fn unpack(&mut self, directory: &Path) -> Result<()> {
-        let all = std::mem::take(&mut self.whole).into_iter();
-        let outcomes =
-            all.map(|(stage, archive, modes)| self.unpack_one(stage, archive, &modes, directory));
-        // One that fails must not keep the others back.
-        Vec::from_iter(outcomes).into_iter().collect()
+    /// After a failure nothing of the round is left here, since any of its files may be cut short.
+    pub fn end_archive(&mut self, manifest: &Manifest) -> Result<()> {
+        let finish = |mut tar: Child| {
+            ensure!(tar.wait()?.success(), "tar has failed");
+            Ok(())
+        };
+        let outcome = self.tar.take().context("it has sent no archive")?.and_then(finish);
+        let Some(aside) = self.aside.clone() else { return outcome };
+        for file in manifest.changed.iter().filter(|it| is_directory(it)) {
+            open_up(&aside.join(&file.path));
+        }
+        if outcome.is_err() {
+            manifest.changed.iter().rev().for_each(|it| _ = remove(&aside.join(&it.path)));
+            self.aside.take_if(|it| fs::remove_dir(it).is_ok());
+        }
+        outcome
     }
 
-    /// What cannot be put in its place may be the only copy, and is kept beside that.
-    fn unpack_one(
+    /// It replaces or removes no file that anybody else has made or changed, and enters no such directory.
+    pub fn place(&mut self, manifest: &Manifest) -> io::Result<()> {
+        let Some(aside) = self.aside.clone() else { return Ok(()) };
+        // The directories that are in place already, and what is to go into them.
+        let (mut entered, mut steps) = (HashSet::from([Path::new("")]), Vec::new());
+        // A socket is in no archive, and nor is a file that was removed meanwhile.
+        let unpacked = manifest.changed.iter().filter_map(|file| {
+            Some((file, Path::new(&file.path), aside.join(&file.path).symlink_metadata().ok()?))
+        });
+        let unpacked = Vec::from_iter(unpacked);
+        for (file, path, found) in &unpacked {
+            if !path.parent().is_some_and(|it| entered.contains(it)) {
+                continue;
+            } else if found.is_dir() && self.untouched(path).is_some_and(|it| it.is_dir()) {
+                open_up(&self.callers.join(path));
+                entered.insert(path);
+            } else {
+                steps.push(*file);
+            }
+        }
+        // A caller may take one file, or the end of a lock, for the sign that another is whole.
+        steps.sort_by_key(|it| it.changed_at);
+        let (mut moved, mut outcome) = (HashSet::new(), Ok(()));
+        for file in steps {
+            match self.place_one(file, &aside, manifest) {
+                Ok(is_moved) => moved.extend(is_moved.then_some(Path::new(&file.path))),
+                Err(error) => outcome = Err(error),
+            }
+        }
+        self.remove_gone(manifest, "".as_ref());
+        for (file, path, found) in unpacked.iter().rev() {
+            let is_moved = path.ancestors().any(|it| moved.contains(it));
+            if is_moved {
+                self.note(file, found);
+            } else if entered.contains(path) {
+                fs::remove_dir(aside.join(path)).ok();
+            }
+            let place = if is_moved || entered.contains(path) { &self.callers } else { &aside };
+            if !found.is_symlink() && (found.mode() ^ file.mode) & libc::S_IFMT == 0 {
+                fs::set_permissions(place.join(path), Permissions::from_mode(file.mode)).ok();
+            }
+        }
+        self.aside.take_if(|it| fs::remove_dir(it).is_ok());
+        outcome
+    }
+
+    /// Where the files are that are not in their places, if there are any.
+    pub fn aside(&self) -> &Path {
+        self.aside.as_deref().unwrap_or("".as_ref())
+    }
+
+    pub fn has_placed(&self, path: &Path) -> bool {
+        self.placed.contains_key(path)
+    }
+
+    fn start_tar(&mut self) -> Result<Child> {
+        let aside = match self.aside.take().filter(|it| it.exists()) {
+            Some(aside) => aside,
+            None => {
+                let mut new = tempfile::Builder::new();
+                new.prefix(KEPT_PREFIX).permissions(Permissions::from_mode(0o700));
+                new.tempdir_in(&self.callers)?.keep()
+            }
+        };
+        let mut tar = Command::new("tar");
+        tar.args(["--extract", "--file=-", "--same-permissions", "--xattrs", "--warning=none"]);
+        tar.env_remove("TAR_OPTIONS").current_dir(self.aside.insert(aside));
+        tar.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().context("cannot run tar")
+    }
+
+    /// Says no if it has written the file that was there, which the caller may have open.
+    fn place_one(
         &mut self,
-        stage: u32,
-        archive: File,
-        modes: &[(OsString, u32)],
-        directory: &Path,
-    ) -> Result<()> {
-        let aside = tempfile::Builder::new().prefix("left-by-a-stage.").tempdir_in(directory)?;
-        extract(archive, modes, aside.path())?;
-        let mut outcome = Ok(());
-        for entry in fs::read_dir(&aside)?.collect::<Result<Vec<_>, _>>()? {
-            outcome = outcome.and(self.place(stage, &entry, directory));
+        file: &LeftFile,
+        aside: &Path,
+        manifest: &Manifest,
+    ) -> io::Result<bool> {
+        let path = Path::new(&file.path);
+        let (new, place) = (aside.join(path), self.callers.join(path));
+        let Some(old) = self.untouched(path) else { return add(&new, &place).map(|()| true) };
+        let wanted = new.symlink_metadata()?;
+        if old.is_file()
+            && wanted.is_file()
+            && self.placed[path].0 == file.inode
+            && let Ok(mut ours) = File::options().write(true).open(&place)
+        {
+            io::copy(&mut File::open(&new)?, &mut ours)?;
+            if wanted.len() < old.len() {
+                ours.set_len(wanted.len())?;
+            }
+            ours.set_modified(wanted.modified()?)?;
+            ours.set_permissions(Permissions::from_mode(file.mode))?;
+            self.contents.insert(old.ino(), contents_of(&wanted));
+            return fs::remove_file(new).map(|()| false);
         }
-        outcome.inspect_err(|_| {
-            output::warning(format_args!(
-                "what a stage has left is kept in {}",
-                aside.keep().display()
-            ))
-        })
+        if old.is_dir() || wanted.is_dir() {
+            self.remove_gone(manifest, path);
+            remove(&place)?;
+        }
+        fs::rename(new, place).map(|()| true)
     }
 
-    /// It replaces no file that anybody else has made or changed, and enters no such directory.
-    fn place(&mut self, stage: u32, entry: &fs::DirEntry, directory: &Path) -> Result<()> {
-        let (found, place) = (entry.metadata()?, directory.join(entry.file_name()));
-        // Only a directory that can be written can be given another parent.
-        if found.is_dir() {
-            fs::set_permissions(entry.path(), Permissions::from_mode(0o700))?;
+    fn remove_gone(&mut self, manifest: &Manifest, below: &Path) {
+        for path in manifest.removed.iter().rev().map(Path::new).filter(|it| it.starts_with(below))
+        {
+            if self.untouched(path).is_some() && remove(&self.callers.join(path)).is_ok() {
+                self.placed.remove(path);
+            }
         }
-        let is_ours = self
-            .placed
-            .get(&(stage, entry.file_name()))
-            .is_some_and(|&it| it == fingerprint(&place));
-        if is_ours {
-            update(&entry.path(), &place)?;
-        } else {
-            renameat_with(CWD, entry.path(), CWD, &place, RenameFlags::NOREPLACE)?;
-        }
-        if found.is_dir() {
-            fs::set_permissions(&place, found.permissions())?;
-        }
-        self.placed.insert((stage, entry.file_name()), fingerprint(&place));
-        Ok(())
+    }
+
+    /// What is at this path, if that is as this stage has put it there. A directory may have other entries.
+    fn untouched(&self, path: &Path) -> Option<Metadata> {
+        let inode = self.placed.get(path)?.1;
+        let found = self.callers.join(path).symlink_metadata().ok().filter(|it| it.ino() == inode);
+        found.filter(|it| self.contents.get(&inode) == Some(&contents_of(it)))
+    }
+
+    fn note(&mut self, file: &LeftFile, found: &Metadata) {
+        self.placed.insert(file.path.clone().into(), (file.inode, found.ino()));
+        self.contents.insert(found.ino(), contents_of(found));
     }
 }
 
-/// Makes `old` like `new`. Its files and directories stay the same ones, since the caller may have them open.
-fn update(new: &Path, old: &Path) -> io::Result<()> {
-    let wanted = new.symlink_metadata()?;
-    let Ok(found) = old.symlink_metadata() else { return fs::rename(new, old) };
-    if wanted.is_dir() && found.is_dir() {
-        for name in names_in(old)?.iter().filter(|it| new.join(it).symlink_metadata().is_err()) {
-            remove(&old.join(name))?;
-        }
-        names_in(new)?.iter().try_for_each(|name| update(&new.join(name), &old.join(name)))?;
-        return fs::set_permissions(old, wanted.permissions());
+/// For a directory, what tells it from a later one with its inode's number.
+fn contents_of(found: &Metadata) -> (u64, Option<SystemTime>) {
+    if found.is_dir() {
+        (found.uid().into(), found.created().ok())
+    } else {
+        (found.len(), found.modified().ok())
     }
-    let are_plain = [&wanted, &found].iter().all(|it| it.is_file() && it.nlink() == 1);
-    let Some(Ok(mut file)) = are_plain.then(|| File::options().write(true).open(old)) else {
-        return remove(old).and_then(|()| fs::rename(new, old));
-    };
-    let mut source = File::open(new)?;
-    file.set_len(wanted.len().min(found.len()))?;
-    io::copy(&mut source, &mut file)?;
-    file.set_modified(wanted.modified()?)?;
-    file.set_permissions(wanted.permissions())
 }
 
-fn names_in(directory: &Path) -> io::Result<Vec<OsString>> {
-    fs::read_dir(directory)?.map(|it| Ok(it?.file_name())).collect()
+fn is_directory(file: &LeftFile) -> bool {
+    file.mode & libc::S_IFMT == libc::S_IFDIR
+}
+
+/// Only a directory that can be written can be given another parent, or other entries.
+fn open_up(directory: &Path) {
+    if let Some(found) = directory.symlink_metadata().ok().filter(Metadata::is_dir) {
+        fs::set_permissions(directory, Permissions::from_mode(found.mode() | 0o700)).ok();
+    }
+}
+
+fn add(new: &Path, place: &Path) -> io::Result<()> {
+    match renameat_with(CWD, new, CWD, place, RenameFlags::NOREPLACE) {
+        // NFS knows no such flag.
+        Err(Errno::INVAL) if place.symlink_metadata().is_err() => fs::rename(new, place),
+        renamed => Ok(renamed?),
+    }
 }
 
 fn remove(path: &Path) -> io::Result<()> {
-    if path.symlink_metadata()?.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }
-}
-
-fn extract(mut archive: File, modes: &[(OsString, u32)], into: &Path) -> Result<()> {
-    let mut tar = Command::new("tar");
-    archive.rewind()?;
-    tar.args(["--extract", "--file=-", "--same-permissions", "--xattrs", "--warning=none"]);
-    tar.env_remove("TAR_OPTIONS").current_dir(into).stdin(archive);
-    ensure!(tar.status().context("cannot run tar")?.success(), "tar has failed");
-    for (path, mode) in modes.iter().rev() {
-        fs::set_permissions(into.join(path), Permissions::from_mode(*mode))?;
-    }
-    Ok(())
+    fs::remove_file(path).or_else(|_| fs::remove_dir(path))
 }

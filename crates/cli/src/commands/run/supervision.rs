@@ -7,7 +7,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Error, Result};
-use driftline_stage::{Activity, Exit, OutputFile, remote_caches};
+use driftline_stage::{Activity, Exit, Order, OutputFile, remote_caches};
 use signal_hook::consts::{SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTSTP};
 
 use super::foreground::{Foreground, OUR_FAILURE, die_of};
@@ -137,7 +137,7 @@ impl Supervision<'_> {
             News::Loss => progress.has_loss = true,
             News::TaskDone => self.pipes.tasks -= 1,
             News::Signal(signal) => self.on_signal(signal, progress),
-            News::Activity(activity) => self.on_activity(&activity, progress),
+            News::Activity(member, activity) => self.on_activity(member, &activity, progress),
         }
         Ok(())
     }
@@ -195,12 +195,15 @@ impl Supervision<'_> {
         }
     }
 
-    fn on_activity(&mut self, activity: &Activity, progress: &mut Progress) {
+    fn on_activity(&mut self, member: usize, activity: &Activity, progress: &mut Progress) {
         if let Some((file, offset)) = self.pipes.stdin_file.as_mut().zip(activity.stdin_offset) {
             file.follow(offset).unwrap_or_else(|error| progress.diverge(&error));
         }
-        let checked =
-            activity.temporary_names.iter().try_for_each(|it| self.temporary_names.check(it));
+        let answer = |is_stored| self.crew.order(member, Order::Unpacked { is_stored });
+        let checked = activity
+            .temporary_names
+            .iter()
+            .try_for_each(|it| self.temporary_names.check(it, answer));
         checked.unwrap_or_else(|error| progress.diverge(&error));
         progress.used_outputs.extend(&activity.used_outputs);
         self.fragments.iter_mut().for_each(|fragments| fragments.note(activity));

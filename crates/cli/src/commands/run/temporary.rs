@@ -43,7 +43,7 @@ enum Usage {
 /// The lines of a makefile pass files to each other as a matter of course, so more is assumed of those.
 pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bool) -> Result<()> {
     let (line, tmpdir) = (line.as_bytes(), env::temp_dir());
-    let (is_set, mut files) = (env::var_os("TMPDIR").is_some(), named_files(line, &tmpdir)?);
+    let (is_set, mut files) = (env::var_os("TMPDIR").is_some(), named_files(line, &tmpdir));
     let uses = Vec::from_iter(words::variables_in(line).filter(|it| it.name == "TMPDIR"));
     let has_default =
         uses.iter().any(|it| it.default.is_some_and(|it| Path::new(it).is_absolute()));
@@ -55,7 +55,8 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
     // Such a line means nothing to a shell, so it is not held to what it would do there.
     let asks_for_own = wants_own && says_own && !usages.contains(&Usage::FixedNames);
     let passes_names_on = usages.contains(&Usage::FixedNames) || (is_recipe && has_mktemp);
-    if has_default || (!wants_own && passes_names_on) {
+    files.iter().try_for_each(|it| check_reachable(it, wants_own))?;
+    if (has_default || (!wants_own && passes_names_on)) && !Tmpdir::is_a_stages(&tmpdir) {
         files.push(tmpdir.clone());
     }
     // Every machine has such a directory, so a stage would start in another one without a word.
@@ -69,13 +70,12 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
         _ if wants_own || Tmpdir::is_a_stages(&tmpdir) => Tmpdir::OwnIfWatched(tmpdir.into()),
         _ => Tmpdir::CallersIfHere(tmpdir.into()),
     };
-    plan.callers_files
-        .extend(files.into_iter().filter(|it| !Tmpdir::is_a_stages(it)).map(Into::into));
+    plan.callers_files.extend(files.into_iter().map(Into::into));
     Ok(())
 }
 
 /// The caller's temporary files that the line names outright.
-fn named_files(line: &[u8], tmpdir: &Path) -> Result<Vec<PathBuf>> {
+fn named_files(line: &[u8], tmpdir: &Path) -> Vec<PathBuf> {
     let is_temporary = |path: &PathBuf| {
         let mut places = PLACES.iter().map(Path::new).chain([tmpdir]);
         Tmpdir::is_a_stages(path) || places.any(|place| path.starts_with(place))
@@ -84,17 +84,26 @@ fn named_files(line: &[u8], tmpdir: &Path) -> Result<Vec<PathBuf>> {
     let existing = words::paths_in(line)
         .into_iter()
         .filter(|it| is_temporary(it) && it != tmpdir && it.exists());
-    let files = Vec::from_iter(
+    Vec::from_iter(
         words::paths_with(line, but_tmpdir).into_iter().filter(is_temporary).chain(existing),
-    );
-    if let Some(path) = files.iter().find(|path| Tmpdir::is_a_stages(path)) {
+    )
+}
+
+/// A stage has a path into another's own directory only as its caller has it, once that has been handed over.
+fn check_reachable(path: &Path, has_own: bool) -> Result<()> {
+    let is_handed_over = || {
+        let mut stages =
+            path.ancestors().take_while(|it| it.parent().is_some_and(Tmpdir::is_a_stages));
+        stages.any(|it| it.canonicalize().is_ok_and(|it| !Tmpdir::is_a_stages(&it)))
+    };
+    if Tmpdir::is_a_stages(path) && (has_own || !is_handed_over()) {
         bail!(
             "{} is in the $TMPDIR of another stage, which only that stage can see; set TMPDIR to a \
              directory under the nodes' --shared-paths",
             path.display()
         );
     }
-    Ok(files)
+    Ok(())
 }
 
 fn usage_in(text: &[u8]) -> Option<Usage> {

@@ -9,7 +9,7 @@ use std::ffi::{OsStr, OsString};
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::SystemTime;
@@ -17,29 +17,33 @@ use std::{env, fs, io, thread};
 
 use anyhow::{Context, Error, Result, anyhow, bail};
 use driftline_stage::jobs::TmpdirSnapshot;
-use driftline_stage::{NameUse, TemporaryNames};
+use driftline_stage::{KEPT_PREFIX, Manifest, NameUse, Piece, TemporaryNames, Tmpdir};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::process::geteuid;
 
 use super::leftovers::Leftovers;
 use super::name_register::{Record, Register, contested_among, hash, hash_of_path};
+use crate::output;
 
 pub struct Names {
     callers: PathBuf,
-    /// When that had last changed, before any stage began.
+    /// When that had last changed, before any stage began. The arrival of leftovers does not count.
     modified: Option<SystemTime>,
     watch: io::Result<Arc<Watch>>,
     register: io::Result<Register>,
     /// What our stages have used, by its hash.
     used: HashMap<u64, OsString>,
-    leftovers: Leftovers,
+    /// By their `directory`, each with what has come of its round's manifest.
+    leftovers: HashMap<u32, (Leftovers, Vec<u8>)>,
     /// The names in those. A process that a stage has left running may go on using its own.
     left: HashSet<OsString>,
     /// What stages that asked for their directories have looked for, and have not made.
     unanswered: HashSet<(u32, OsString)>,
-    is_listed: bool,
-    is_finished: bool,
+    /// The stages that have listed their directories.
+    listers: HashSet<u32>,
+    /// Where files are kept that could not be put in place.
+    told_of: HashSet<String>,
 }
 
 struct Watch {
@@ -53,28 +57,81 @@ impl Names {
     pub fn watch() -> Self {
         let callers = env::temp_dir();
         Self {
-            modified: callers.metadata().and_then(|it| it.modified()).ok(),
+            modified: modified(&callers),
             watch: Watch::start(),
             register: Register::open(),
             callers,
             used: HashMap::new(),
-            leftovers: Leftovers::default(),
+            leftovers: HashMap::new(),
             left: HashSet::new(),
             unanswered: HashSet::new(),
-            is_listed: false,
-            is_finished: false,
+            listers: HashSet::new(),
+            told_of: HashSet::new(),
         }
     }
 
     /// Fails if it has mattered that these names are not in the caller's directory. What the stage has left
-    /// is taken all the same.
-    pub fn check(&mut self, report: &TemporaryNames) -> Result<()> {
-        let judged = self.judge(report);
-        let mut pieces = report.leftovers.iter();
-        let added =
-            pieces.try_for_each(|it| self.leftovers.add(report.directory, it, &self.callers));
-        added.with_context(|| self.loss())?;
-        if self.is_finished { judged.and(self.unpack()) } else { judged }
+    /// is taken all the same, and `answer` is told at the end of each round whether that is on this machine.
+    pub fn check(&mut self, report: &TemporaryNames, answer: impl Fn(bool)) -> Result<()> {
+        let mut outcome = self.judge(report);
+        for piece in &report.leftovers {
+            let was_unchanged = self.modified == modified(&self.callers);
+            let new = || (Leftovers::new(self.callers.clone()), Vec::new());
+            let (mut leftovers, mut manifest) =
+                self.leftovers.remove(&report.directory).unwrap_or_else(new);
+            match *piece {
+                Piece::Manifest(ref bytes) => manifest.extend_from_slice(bytes),
+                Piece::Archive(ref bytes) => leftovers.unpack(bytes),
+                Piece::End { is_whole } => {
+                    let manifest = postcard::from_bytes(&std::mem::take(&mut manifest));
+                    let (is_whole, manifest) =
+                        (is_whole && manifest.is_ok(), manifest.unwrap_or_default());
+                    let ended =
+                        self.end_round(report.directory, &mut leftovers, &manifest, is_whole);
+                    answer(ended.is_ok());
+                    outcome = ended.flatten().and(outcome);
+                }
+            }
+            self.leftovers.insert(report.directory, (leftovers, manifest));
+            if was_unchanged {
+                self.modified = modified(&self.callers);
+            }
+        }
+        outcome
+    }
+
+    /// The outer error is for files that have not reached this machine.
+    fn end_round(
+        &mut self,
+        directory: u32,
+        leftovers: &mut Leftovers,
+        manifest: &Manifest,
+        is_whole: bool,
+    ) -> Result<Result<()>> {
+        let paths = manifest.changed.iter().map(|it| &it.path);
+        let new = paths.filter(|it| !it.as_bytes().contains(&b'/') && !self.left.contains(*it));
+        let new = Vec::from_iter(new.cloned());
+        let names = new.iter().map(|it| (it.clone(), NameUse::Left)).collect();
+        let judged = self.judge(&TemporaryNames { directory, names, ..Default::default() });
+        let judged = judged.and_then(|()| self.check_unmet(new.iter()));
+        self.left.extend(new);
+        // For the paths that the stage has printed or stored. A later round finds the link made.
+        std::path::absolute(&self.callers)
+            .and_then(|it| symlink(it, Tmpdir::link_of(directory)))
+            .ok();
+        let placed = leftovers.end_archive(manifest).map(|()| leftovers.place(manifest));
+        let placed =
+            placed.and_then(|it| is_whole.then_some(it).context("its node cannot read it"));
+        let kept = match &placed {
+            Ok(Ok(())) => return Ok(judged),
+            Ok(Err(_)) => leftovers.aside().display().to_string(),
+            Err(_) => where_kept(directory),
+        };
+        if self.told_of.insert(kept.clone()) {
+            output::warning(format_args!("what a stage has left is kept in {kept}"));
+        }
+        let failure = || self.fault("could not put all that it has left in", "".as_ref());
+        placed.with_context(failure).map(|it| judged.and(it.with_context(failure)))
     }
 
     fn judge(&mut self, report: &TemporaryNames) -> Result<()> {
@@ -94,12 +151,11 @@ impl Names {
         let records =
             names.iter().map(|(name, how)| Record { name: hash(name), directory, how: *how });
         self.register()?.add(records).context("cannot record a stage's temporary names")?;
-        self.is_listed |= is_listed;
-        for (name, how) in names {
+        self.listers.extend(is_listed.then_some(directory));
+        for (name, _) in names {
             if self.callers_has(name) {
                 return Err(self.fault("has missed", name));
             }
-            self.left.extend((*how == NameUse::Left).then(|| name.clone()));
             self.used.insert(hash(name), name.clone());
         }
         if is_partial {
@@ -108,42 +164,31 @@ impl Names {
         Ok(())
     }
 
-    /// The stages' first processes have exited.
+    /// As `check`, for what others have done since the stages used their names. Their first processes have exited.
     pub fn finish(&mut self) -> Result<()> {
-        self.is_finished = true;
-        self.check_others().and(self.unpack())
-    }
-
-    fn unpack(&mut self) -> Result<()> {
-        self.leftovers.unpack(&self.callers).with_context(|| self.loss())
-    }
-
-    fn loss(&self) -> Error {
-        self.fault("has lost what it meant to leave in", "".as_ref())
-    }
-
-    /// As `check`, for what others have done since the stages used their names.
-    fn check_others(&mut self) -> Result<()> {
         if !self.used.is_empty() {
             let contested = self.register()?.contested()?;
             if let Some((_, name)) = self.used.iter().find(|it| contested.contains(it.0)) {
                 return Err(self.fault("has missed another stage's", name));
             }
         }
-        let changed = self.watch.as_ref().ok().map(|it| it.catch_up());
-        let changed = changed.as_ref().and_then(|it| it.as_ref());
-        let mut names = self.used.values().chain(self.unanswered.iter().map(|it| &it.1));
-        let has_changed = |name: &OsStr| changed.is_some_and(|it| it.contains(&hash(name)));
-        if let Some(name) = names.find(|it| has_changed(it) || self.callers_has(it)) {
-            return Err(self.fault("has missed", name));
+        let names = self.used.values().filter(|it| !self.left.contains(*it));
+        self.check_unmet(names.chain(self.unanswered.iter().map(|it| &it.1)))?;
+        let entries =
+            (!self.listers.is_empty()).then(|| fs::read_dir(&self.callers)).into_iter().flatten();
+        let mut names = entries.flatten().flatten().filter(is_ours).map(|it| it.file_name());
+        let is_the_stages = |name: &OsString| {
+            self.leftovers.values().any(|it| it.0.aside().file_name() == Some(name))
+                || self.listers.iter().all(|it| {
+                    self.leftovers.get(it).is_some_and(|it| it.0.has_placed(name.as_ref()))
+                })
+        };
+        if let Some(name) = names.find(|it| !is_the_stages(it)) {
+            return Err(self.fault("has listed its directory and missed", &name));
         }
-        let entries = self.is_listed.then(|| fs::read_dir(&self.callers)).into_iter().flatten();
-        if let Some(entry) = entries.flatten().flatten().find(is_ours) {
-            return Err(self.fault("has listed its directory and missed", &entry.file_name()));
-        }
-        let is_in_doubt = self.is_listed || (changed.is_none() && !self.used.is_empty());
-        if is_in_doubt && self.callers.metadata().and_then(|it| it.modified()).ok() != self.modified
-        {
+        let is_watched = self.watch.as_ref().is_ok_and(|it| it.catch_up().is_some());
+        let is_in_doubt = !self.listers.is_empty() || (!is_watched && !self.used.is_empty());
+        if is_in_doubt && modified(&self.callers) != self.modified {
             let fault = self.fault("may have missed a file that was for a while in", "".as_ref());
             return Err(match &self.watch {
                 Ok(_) => fault,
@@ -153,6 +198,15 @@ impl Names {
             });
         }
         Ok(())
+    }
+
+    /// Fails if the caller's directory has had one of these at any time.
+    fn check_unmet<'a>(&self, mut names: impl Iterator<Item = &'a OsString>) -> Result<()> {
+        let changed = self.watch.as_ref().ok().map(|it| it.catch_up());
+        let changed = changed.as_ref().and_then(|it| it.as_ref());
+        let has_changed = |name: &OsStr| changed.is_some_and(|it| it.contains(&hash(name)));
+        let met = names.find(|it| has_changed(it) || self.callers_has(it));
+        met.map_or(Ok(()), |name| Err(self.fault("has missed", name)))
     }
 
     fn register(&mut self) -> Result<&mut Register> {
@@ -167,6 +221,15 @@ impl Names {
     fn fault(&self, what: &str, name: &OsStr) -> Error {
         fault(what, &self.callers.join(name))
     }
+}
+
+fn modified(directory: &Path) -> Option<SystemTime> {
+    directory.metadata().and_then(|it| it.modified()).ok()
+}
+
+/// For the files of a stage that no caller has taken.
+fn where_kept(directory: u32) -> String {
+    format!("/var/tmp/{KEPT_PREFIX}{directory:08x}.* on the stage's last machine")
 }
 
 fn fault(what: &str, path: &Path) -> Error {
@@ -211,7 +274,8 @@ pub fn check_job<'a>(
             if callers.names.contains(&hash_of_path(&path)) {
                 return Err(fault("has missed", &path));
             } else if was(NameUse::Left) {
-                return Err(fault("has lost what it meant to leave in", &path));
+                let kept = format!("what it has left is kept in {}", where_kept(stage.directory));
+                bail!("{}; {kept}", fault("could not hand over what it meant to leave in", &path));
             } else if !is_private(name) {
                 bail!(
                     "a stage may have missed {}, since it had a $TMPDIR of its own, and nobody \
