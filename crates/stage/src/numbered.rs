@@ -12,12 +12,15 @@ const TRAILER_BYTES: usize = 9;
 const DATA: u8 = 0;
 const END: u8 = 1;
 const CUT_SHORT: u8 = 2;
+const DRY: u8 = 3;
 
 #[derive(Clone, Copy)]
 pub enum Message<'a> {
     Data(&'a [u8]),
     End,
     CutShort,
+    /// See [`crate::Want::AtOnce`].
+    Dry,
 }
 
 /// The lowest number that is still to be sent, or to come.
@@ -34,6 +37,7 @@ impl Sequence {
             Message::Data(data) => (data, DATA),
             Message::End => (&[][..], END),
             Message::CutShort => (&[][..], CUT_SHORT),
+            Message::Dry => (&[][..], DRY),
         };
         self.0 += 1;
         [data, &(self.0 - 1).to_le_bytes(), &[kind]].concat()
@@ -60,6 +64,7 @@ impl Sequence {
         self.0 = number.saturating_add(1);
         Some(match kind {
             DATA => Ok(Reply::Data { chunks, passed, is_message: true }),
+            DRY => Err(CallError::WouldBlock),
             END => Ok(Reply::End),
             _ => Err(CallError::WriterLost),
         })

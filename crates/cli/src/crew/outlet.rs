@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
@@ -12,13 +12,13 @@ use anyhow::{Context, Result};
 use driftline_client::Cause;
 use driftline_stage::copying::{Fate, Label};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
-use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat, open};
+use rustix::fs::{FileType, fstat};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{SendFlags, send};
 use rustix::pipe::PIPE_BUF;
 
 use super::Portable;
-use super::stdio::{CHUNK_BYTES, write_all};
+use super::stdio::{CHUNK_BYTES, nonblocking_pipe, write_all};
 
 pub struct Outlet {
     file: OwnedFd,
@@ -46,14 +46,9 @@ impl Outlet {
         file: OwnedFd,
         announce: impl Fn(Label, Fate) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        let (flags, kind) = (fcntl_getfl(&file)?, FileType::from_raw_mode(fstat(&file)?.st_mode));
-        let is_pipe = kind == FileType::Fifo;
+        let kind = FileType::from_raw_mode(fstat(&file)?.st_mode);
         // `poll` calls a pipe full while its last page still takes short writes.
-        let (path, flags) = (
-            format!("/proc/self/fd/{}", file.as_raw_fd()),
-            flags | OFlags::NONBLOCK | OFlags::CLOEXEC,
-        );
-        let own = is_pipe.then(|| open(path, flags, Mode::empty()).ok()).flatten();
+        let own = nonblocking_pipe(&file);
         let bell = eventfd(0, EventfdFlags::CLOEXEC)?;
         Ok(Self {
             kind,

@@ -1,10 +1,11 @@
 //! Copying between this command's own descriptors and streams.
 
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
 use driftline_stage::numbered::Message;
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{FileType, Mode, OFlags, fcntl_getfl, fstat, open};
 use rustix::io::Errno;
 
 use super::Portable;
@@ -22,6 +23,11 @@ pub fn feed(
             Ok(None) => break,
             Ok(Some(count)) if to.send(Message::Data(&buffer[..count])).is_ok() => {}
             Ok(_) => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                if to.send(Message::Dry).is_err() {
+                    return Ok(());
+                }
+            }
             // As `nohup` leaves standard input, when it was a terminal.
             Err(error) if error.raw_os_error() == Some(Errno::BADF.raw_os_error()) => break,
             Err(error) => {
@@ -32,6 +38,13 @@ pub fn feed(
     }
     to.send(Message::End).ok();
     Ok(())
+}
+
+/// Opened anew, a pipe can be non-blocking without being so for the others who have it.
+pub fn nonblocking_pipe(file: impl AsFd) -> Option<OwnedFd> {
+    (FileType::from_raw_mode(fstat(&file).ok()?.st_mode) == FileType::Fifo).then_some(())?;
+    let flags = fcntl_getfl(&file).ok()? | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    open(format!("/proc/self/fd/{}", file.as_fd().as_raw_fd()), flags, Mode::empty()).ok()
 }
 
 pub fn read(file: impl AsFd, buffer: &mut [u8]) -> io::Result<usize> {

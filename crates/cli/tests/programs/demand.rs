@@ -35,19 +35,56 @@ fn one_that_is_made_again_and_again_gets_each_byte_and_no_more() {
     assert_as_with_bash(&rig, &[STRICT[0], "driftline sh --churn 10 -c"], &[script]);
 }
 
-/// Expected to fail: they are fetched, so that a read which does not wait finds them.
 #[test]
-#[should_panic(expected = "driftline sh -c: ")]
 fn a_poll_that_finds_bytes_takes_none() {
     let rig = Rig::new();
     rig.write("look.py", "import select; select.select([0], [], [])");
     assert_as_with_bash(&rig, &STRICT[1..], &["echo precious | { $R 'python3 look.py'; cat; }"]);
 }
 
-/// Expected to fail: a `poll` fetches as many bytes as the last read has asked for.
 #[test]
-#[should_panic(expected = "driftline sh -c: ")]
 fn nor_does_it_take_more_than_the_next_read() {
     let script = "seq 5 | { $R 'head -c 4; read -t 60 it; echo $it'; cat; }";
     assert_as_with_bash(&Rig::new(), &STRICT[1..], &[script]);
+}
+
+/// It writes the pipe itself, by its name, so each look has one right answer.
+const LOOKER: &str = r#"
+import os, select
+ours, edges = os.open("pipe", os.O_WRONLY), select.epoll()
+open("go", "w").close(); os.set_blocking(3, False); edges.register(3, select.EPOLLIN | select.EPOLLET)
+def sip():
+    try: return os.read(3, 2)
+    except BlockingIOError: return None
+look = lambda: select.select([3], [], [], 0)[0]
+for _ in range(50):
+    print(look(), sip(), os.write(ours, b"abc"), look(), edges.poll(), sip(), look(), sip(), look(), sip())
+os.write(ours, b"rest"); print(edges.poll(), sip())
+"#;
+
+#[test]
+fn a_call_that_does_not_wait_finds_what_the_pipe_has() {
+    let rig = Rig::new();
+    rig.write("look.py", LOOKER);
+    let scripts = [
+        "rm -f pipe go; mkfifo pipe go; cat go >pipe & { $R 'python3 look.py'; cat <&3; } 3<pipe",
+        r#"$R "python3 -c 'import select; it = select.poll(); it.register(3, 1); print(it.poll())'" 3< <(:)"#,
+    ];
+    assert_as_with_bash(&rig, &STRICT, &scripts);
+}
+
+/// Each stage ends with one read, which a timer interrupts at about the time that it is answered.
+#[test]
+fn bytes_that_come_as_a_read_gives_up_go_to_that_or_stay() {
+    let rig = Rig::new();
+    let main = r#"static void tick(int _) {}
+        int main(int _, char **words) {
+            char line[3];
+            sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, 0), ualarm(atoi(words[1]), 0);
+            return read(3, line, 3) == 3 && !fwrite(line, 3, 1, stdout);
+        }"#;
+    crate::signals::compile(&rig, "once", main);
+    let script =
+        "seq 10 99 | { for it in {10..400..10}; do $R \"./once $it\" 3<&0 </dev/null; done; cat; }";
+    assert_as_with_bash(&rig, &STRICT[..1], &[script]);
 }

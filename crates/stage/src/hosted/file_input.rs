@@ -114,7 +114,7 @@ impl FileInput {
                     self.fuse = None;
                     break;
                 }
-                Event::Polled | Event::Answered => {}
+                Event::Answered => {}
             }
         }
         Ok(())

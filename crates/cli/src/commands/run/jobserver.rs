@@ -3,21 +3,14 @@
 //! The jobserver is a pipe with a byte in it for each job that may start. A token is taken from it only
 //! when a stage asks for one. Whatever becomes of the stages, exactly those that were taken go back.
 
-use std::fs::File;
-use std::io::{self, ErrorKind};
-use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
+use std::os::fd::OwnedFd;
 use std::sync::{Mutex, MutexGuard, PoisonError};
-
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::OFlags;
 
 use crate::crew::stdio;
 
 pub const VARIABLE: &str = "MAKEFLAGS";
 const OPTIONS: [&str; 2] = ["--jobserver-auth=", "--jobserver-fds="];
-/// A stage that waits for the pipe looks this often for a spare token of another stage's.
-const LOOK_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 
 /// Where make's flags say that it is.
 #[derive(Debug, PartialEq, Eq)]
@@ -31,7 +24,7 @@ pub enum Address<'a> {
 }
 
 pub struct Jobserver {
-    reader: File,
+    pub reader: OwnedFd,
     writer: OwnedFd,
     tokens: Mutex<Tokens>,
 }
@@ -69,38 +62,26 @@ fn value_of(word: &str) -> Option<&str> {
 
 impl Jobserver {
     pub fn new(reader: OwnedFd, writer: OwnedFd) -> Self {
-        // Opened anew, it can be non-blocking without being so for make's other jobs. If that is not
-        // allowed, a read that loses the race for a token waits for the next, and so does `settle`.
-        let mut options = File::options();
-        options.read(true).custom_flags(OFlags::NONBLOCK.bits().cast_signed());
-        let reopened = options.open(format!("/proc/self/fd/{}", reader.as_raw_fd()));
-        Self {
-            reader: reopened.unwrap_or_else(|_| reader.into()),
-            writer,
-            tokens: Mutex::default(),
-        }
+        // If that is not allowed, a read that loses the race for a token waits for the next, and so does `settle`.
+        let reader = stdio::nonblocking_pipe(&reader).unwrap_or(reader);
+        Self { reader, writer, tokens: Mutex::default() }
     }
 
-    /// Waits for one token. There is none once all is settled.
+    /// Whether `take` has an answer even if the pipe is empty.
+    pub fn has_answer(&self) -> bool {
+        let tokens = self.lock();
+        tokens.is_settled || !tokens.spare.is_empty()
+    }
+
+    /// There is no token once all is settled.
     pub fn take(&self) -> io::Result<Option<u8>> {
-        let mut is_readable = false;
-        loop {
-            let (mut tokens, mut token) = (self.lock(), [0]);
-            if tokens.is_settled || !tokens.spare.is_empty() {
-                return Ok(tokens.spare.pop());
-            }
-            match is_readable.then(|| io::Read::read(&mut &self.reader, &mut token)) {
-                Some(Ok(0)) => return Ok(None),
-                Some(Ok(_)) => {
-                    tokens.borrowed.extend(token);
-                    return Ok(Some(token[0]));
-                }
-                Some(Err(error)) if error.kind() != ErrorKind::WouldBlock => return Err(error),
-                Some(Err(_)) | None => drop(tokens),
-            }
-            let mut pipe = [PollFd::new(&self.reader, PollFlags::IN)];
-            is_readable = poll(&mut pipe, Some(&LOOK_EVERY)).is_ok_and(|ready| ready > 0);
+        let (mut tokens, mut token) = (self.lock(), [0]);
+        if tokens.is_settled || !tokens.spare.is_empty() {
+            return Ok(tokens.spare.pop());
         }
+        let token = (rustix::io::read(&self.reader, &mut token)? > 0).then_some(token[0]);
+        tokens.borrowed.extend(token);
+        Ok(token)
     }
 
     pub fn give_back(&self, token: u8) -> io::Result<()> {

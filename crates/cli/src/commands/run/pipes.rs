@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::IsTerminal;
 use std::os::fd::{AsFd, BorrowedFd, FromRawFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 use std::{env, io, thread};
 
@@ -34,6 +34,8 @@ pub struct Pipes {
     pub stdin_file: Option<LentFile>,
     /// By stage and descriptor, where to say what is wanted.
     feeders: BTreeMap<(usize, i32), Demand>,
+    /// By the same, how many bytes have been taken.
+    taken: BTreeMap<(usize, i32), Arc<AtomicU64>>,
     /// How many of the crew's tasks are copying output.
     pub tasks: usize,
     /// For each of those, the stages' descriptors that lead to it.
@@ -116,6 +118,7 @@ impl Pipes {
             };
             plan.inherited.push(Inherited { number, direction: Direction::Read });
             streams.push(stream);
+            self.taken.insert((stage, number), feeder.taken());
             self.feeders.insert((stage, number), feeder);
         }
         Ok(streams)
@@ -137,6 +140,7 @@ impl Pipes {
             });
         }
         let (stream, feeder) = on_demand(crew, 0, Source::File(file.into()))?;
+        self.taken.insert((0, 0), feeder.taken());
         self.feeders.insert((0, 0), feeder);
         Ok(stream)
     }
@@ -225,6 +229,19 @@ impl Pipes {
 
     pub fn on_wanted(&self, stage: usize, number: i32, answers: u64, want: Want) {
         self.feeders.get(&(stage, number)).inspect(|it| it.set(answers, want));
+    }
+
+    /// A read that a move has cut off is made again, unless its process is killed first.
+    pub fn check_all_read(&self, stage: usize, exit: &Exit) -> Result<()> {
+        for (&number, &read) in &exit.read_bytes {
+            let taken = self.taken.get(&(stage, number)).map_or(0, |it| it.load(Ordering::SeqCst));
+            let unread = taken.saturating_sub(read);
+            anyhow::ensure!(
+                unread == 0,
+                "{unread} bytes were taken from descriptor {number} for a stage that never read them"
+            );
+        }
+        Ok(())
     }
 
     /// The only stage has closed this descriptor. Standard error stays, for this command's own complaints.

@@ -113,6 +113,8 @@ impl Supervision<'_> {
             News::Tokens(tokens) => self.pipes.on_tokens(&tokens),
             News::Outlived(index, exit) => drop(progress.exits.insert(index, Some(exit))),
             News::Ended(index, exit) => {
+                let checked = exit.iter().try_for_each(|it| self.pipes.check_all_read(index, it));
+                checked.unwrap_or_else(|error| progress.diverge(&error));
                 progress.exits.insert(index, exit);
                 progress.ended += 1;
                 self.pipes.stdin_file.take_if(|_| index == 0);
