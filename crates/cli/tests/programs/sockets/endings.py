@@ -13,11 +13,12 @@ import sys
 import time
 from collections.abc import Callable
 
-SIDE, FAMILY, ADDRESS = sys.argv[1:]
+SIDE, FAMILY, ADDRESS = sys.argv[1:4]
 IS_UNIX = FAMILY == "unix"
 WAYS = ["close", "close_unread", "shut_writing", "shut_reading", "shut_both", "abort", "exit"]
 # Who ends it, in which way, and whether the other has shut its own side down before.
 CELLS = list(itertools.product(["client", "server"], WAYS, [False, True]))
+KEPT: list[socket.socket] = []
 
 
 def until(holds: Callable[[], object]) -> None:
@@ -32,11 +33,11 @@ def step(done: str, following: str) -> None:
     until(lambda: os.path.exists(following))
 
 
-def open_all() -> list[socket.socket]:
+def open_all(count: int) -> list[socket.socket]:
     host, _, port = ADDRESS.rpartition(":")
     family, address = (socket.AF_UNIX, ADDRESS) if IS_UNIX else (socket.AF_INET, (host, int(port)))
     if SIDE == "client":
-        connections = [socket.socket(family) for _ in CELLS]
+        connections = [socket.socket(family) for _ in range(count)]
         for connection in connections:
             connection.connect(address)
             assert connection.recv(1) == b"."
@@ -45,7 +46,7 @@ def open_all() -> list[socket.socket]:
     listener = socket.create_server(address, family=family)
     open("server.listening", "w").close()
     connections = []
-    for _ in CELLS:
+    for _ in range(count):
         connections.append(listener.accept()[0])
         connections[-1].sendall(b".")
     KEPT.append(listener)
@@ -98,22 +99,26 @@ def observe(connection: socket.socket, way: str, is_half_closed: bool) -> str:
     return seen
 
 
-KEPT: list[socket.socket] = []
-cells = list(zip(open_all(), CELLS, strict=True))
-ours = [(connection, *cell[1:]) for connection, cell in cells if cell[0] == SIDE]
-theirs = [(connection, *cell[1:]) for connection, cell in cells if cell[0] != SIDE]
-step("connected", "act")
-for connection, _, is_half_closed in theirs:
-    connection.sendall(b"first")
-    if is_half_closed:
-        connection.shutdown(socket.SHUT_WR)
-for cell in ours:
-    end(*cell)
-step("acted", "observe")
-lines = [f"{way} {is_half_closed}: {observe(it, way, is_half_closed)}\n" for it, way, is_half_closed in theirs]
-for connection, way, is_half_closed in ours:
-    if way == "shut_writing":
-        lines.append(f"after its own {way} {is_half_closed}: {connection.recv(4)!r}\n")
-with open(f"{SIDE}.seen", "w") as file:
-    file.writelines(lines)
-step("observed", "leave")
+def main() -> None:
+    cells = list(zip(open_all(len(CELLS)), CELLS, strict=True))
+    ours = [(connection, *cell[1:]) for connection, cell in cells if cell[0] == SIDE]
+    theirs = [(connection, *cell[1:]) for connection, cell in cells if cell[0] != SIDE]
+    step("connected", "act")
+    for connection, _, is_half_closed in theirs:
+        connection.sendall(b"first")
+        if is_half_closed:
+            connection.shutdown(socket.SHUT_WR)
+    for cell in ours:
+        end(*cell)
+    step("acted", "observe")
+    lines = [f"{way} {is_half_closed}: {observe(it, way, is_half_closed)}\n" for it, way, is_half_closed in theirs]
+    for connection, way, is_half_closed in ours:
+        if way == "shut_writing":
+            lines.append(f"after its own {way} {is_half_closed}: {connection.recv(4)!r}\n")
+    with open(f"{SIDE}.seen", "w") as file:
+        file.writelines(lines)
+    step("observed", "leave")
+
+
+if __name__ == "__main__":
+    main()

@@ -14,7 +14,10 @@ use crate::signals::around_criu;
 use crate::{Job, Rig, as_nobody, eventually, text};
 
 const SCRIPT: &str = "/usr/bin/python3 endings.py";
-const SIDES: [&str; 2] = ["server", "client"];
+pub(super) const SIDES: [&str; 2] = ["server", "client"];
+pub(super) const DECLARED: [&str; 2] =
+    ["run --listen-unix end.sock", "run --connect-unix end.sock"];
+pub(super) const DOOR: [&str; 2] = ["serve --listen 127.0.0.1:0 --port 7000 --workers 1 --", ""];
 /// A move of a socket that has an error waiting is refused.
 const REFUSALS: [&str; 2] = ["has an error waiting", "has just failed"];
 
@@ -26,23 +29,46 @@ enum Moves {
     After,
 }
 
-/// `hosts` has the command of `driftline` for each side, or nothing for one outside the cluster.
-fn seen(rig: &Rig, family: &str, hosts: [&str; 2], moves: Moves) -> [String; 2] {
-    let exists = |name: &str| eventually(name, || rig.path().join(name).exists());
+pub(super) fn await_file(rig: &Rig, name: &str) {
+    eventually(name, || rig.path().join(name).exists());
+}
+
+pub(super) fn stages(rig: &Rig, script: &str) -> Vec<serde_json::Value> {
+    let is_side = |it: &serde_json::Value| {
+        let command = it["command"].as_str().unwrap();
+        let is_caller = ["run ", "serve "].iter().any(|it| command.contains(it));
+        command.contains(script) && !is_caller && it["pid"].is_u64()
+    };
+    rig.list("ps").into_iter().filter(is_side).collect()
+}
+
+/// `hosts` has the command of `driftline` for each side, or nothing for one outside the cluster. `line` makes a side's
+/// command of its first three arguments.
+pub(super) fn start_both(
+    rig: &Rig,
+    hosts: [&str; 2],
+    family: &str,
+    line: impl Fn(String) -> String,
+) -> [Job; 2] {
     let start = |side: usize, address: &str| {
-        let line = format!("{SCRIPT} {} {family} {address}", SIDES[side]);
+        let line = line(format!("{} {family} {address}", SIDES[side]));
         match hosts[side] {
             "" => Job::start(Command::new("env").args(line.split(' ')).current_dir(rig.path())),
             host if host.starts_with("run") => Job::start(as_nobody(rig, host).arg(line)),
             host => Job::start(as_nobody(rig, host).args(line.split(' '))),
         }
     };
+    let address = if family == "unix" { "end.sock" } else { "127.0.0.1:7000" };
+    let mut server = start(0, address);
+    let door = if hosts == DOOR { server.read_line() } else { address.to_owned() };
+    await_file(rig, "server.listening");
+    [server, start(1, &door)]
+}
+
+fn seen(rig: &Rig, family: &str, hosts: [&str; 2], moves: Moves) -> [String; 2] {
+    let exists = |name: &str| await_file(rig, name);
     let move_all = || {
-        let is_side = |it: &serde_json::Value| {
-            let command = it["command"].as_str().unwrap();
-            command.contains(SCRIPT) && !command.contains("run ") && it["pid"].is_u64()
-        };
-        let all = Vec::from_iter(rig.list("ps").into_iter().filter(is_side));
+        let all = stages(rig, SCRIPT);
         assert!(!all.is_empty());
         for stage in all {
             let output = rig.run(&format!("move {}", stage["id"].as_str().unwrap()));
@@ -51,14 +77,8 @@ fn seen(rig: &Rig, family: &str, hosts: [&str; 2], moves: Moves) -> [String; 2] 
             assert!(output.status.success() || is_excused, "{why}");
         }
     };
-    let (is_served, address) = (
-        hosts[0].starts_with("serve"),
-        if family == "unix" { "end.sock" } else { "127.0.0.1:7000" },
-    );
-    let mut server = start(0, address);
-    let door = if is_served { server.read_line() } else { address.to_owned() };
-    exists("server.listening");
-    let client = start(1, &door);
+    let is_served = hosts == DOOR;
+    let [server, client] = start_both(rig, hosts, family, |words| format!("{SCRIPT} {words}"));
     let reach = |step: &str| SIDES.iter().for_each(|side| exists(&format!("{side}.{step}")));
     reach("connected");
     [Moves::Before, Moves::During].contains(&moves).then(move_all);
@@ -108,12 +128,12 @@ fn each_is_the_kernels_through_an_anchor_for_a_unix_server() {
 
 #[test]
 fn each_is_the_kernels_at_a_declared_path() {
-    are_the_kernels("unix", ["run --listen-unix end.sock", "run --connect-unix end.sock"]);
+    are_the_kernels("unix", DECLARED);
 }
 
 #[test]
 fn each_is_the_kernels_through_a_door() {
-    are_the_kernels("tcp", ["serve --listen 127.0.0.1:0 --port 7000 --workers 1 --", ""]);
+    are_the_kernels("tcp", DOOR);
 }
 
 const IN_VAIN: &str = "has not got all the bytes";
@@ -192,18 +212,4 @@ fn a_tcp_server_is_reset_if_the_node_dies_before_its_anchor_has_the_connection()
     let ending = io::read_to_string(listener.accept().unwrap().0).map_err(|it| it.kind());
     assert_eq!(ending, Err(io::ErrorKind::ConnectionReset));
     [mover, job].into_iter().for_each(|it| drop(it.finish()));
-}
-
-/// Expected to fail: only bytes of the server's own that lie unread can reset it.
-#[test]
-#[should_panic(expected = "it passed for a clean end")]
-fn a_unix_server_is_reset_if_its_clients_anchor_is_lost() {
-    let rig = cluster("--nodes 3");
-    let (job, server) = start_with(&rig, "", "pause()");
-    let left = rig.stage(CLIENT)["node"].as_str().unwrap().to_owned();
-    rig.ok(&rig.move_command(CLIENT));
-    rig.signal_node(&left, Signal::KILL);
-    let ending = io::read_to_string(server);
-    job.finish();
-    assert!(ending.is_err(), "it passed for a clean end");
 }

@@ -5,6 +5,7 @@ mod differences;
 mod endings;
 mod fifos;
 mod local;
+mod losses;
 mod passing;
 mod servers;
 mod unix;
