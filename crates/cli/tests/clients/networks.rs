@@ -186,7 +186,7 @@ fn a_first_link_is_made_round_a_cut() {
     }
 }
 
-fn drop_all(packets: &str) {
+pub fn drop_all(packets: &str) {
     let rule = format!(
         "table ip firewall {{ chain in {{ type filter hook input priority 0; {packets} drop; }}; }}"
     );

@@ -225,7 +225,11 @@ impl Daemon {
     fn hand_doors_over_if_due(&mut self, waited: Duration, timeout: Duration) {
         let is_owing = self.doors.inbound.is_owing() || self.doors.outbound.is_owing();
         let is_late = waited >= timeout - HANDOVER_TIME.min(timeout / 2);
-        let is_due = is_late || (self.host.has_only_doors() && !is_owing);
+        // Only other nodes can take these away, and the stop waits for that unless none is open.
+        let DrainReport { left, targets, .. } = self.drain_report();
+        let is_needed =
+            targets > 0 && left.mirrors + left.directory_entries + left.relaying.links > 0;
+        let is_due = is_late || (self.host.has_only_doors() && !is_owing && !is_needed);
         if is_due && !self.doors.is_handing_over.replace(true) {
             self.host.wake_all(Anchor::Door);
         }

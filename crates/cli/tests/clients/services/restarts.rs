@@ -14,6 +14,7 @@ use crate::rig::{cause, pattern};
 crate::tests! {
     every_daemon_is_restarted_in_turn_and_no_connection_fails,
     connections_in_every_state_outlast_a_restart,
+    a_door_serves_while_its_daemon_waits_for_a_node_without_the_arbiter,
     a_daemon_that_stays_away_is_a_reset_and_a_loss,
     known_issue_that_reset_comes_within_five_seconds,
 }
@@ -114,6 +115,31 @@ fn connections_in_every_state_outlast_a_restart() {
         inside.send(&saved[..9]).and_then(|()| inside.close()).unwrap();
         assert_eq!(read_all(outside), (9, None));
     }
+}
+
+fn a_door_serves_while_its_daemon_waits_for_a_node_without_the_arbiter() {
+    let rig = start(4, ArbiterKind::Embedded);
+    ok(&rig, "cordon n3");
+    let (bystander, control) = (rig.node(3), |it| Client::connect(&rig.0.node(it).socket).unwrap());
+    let pipe = bystander.pipe().unwrap();
+    pipe.1.send(b"unread").unwrap();
+    let mirror = control(3).inboxes(PATIENCE).unwrap()[0].mirrors[0];
+    let identity = |it| control(it).info(PATIENCE).unwrap().identity;
+    let node = (0..3).find(|&it| identity(it).id == mirror).unwrap();
+    let (door, pid) = (serve(&rig, &[node], 2)[0], rig.0.node(node).pid.unwrap());
+    let lasting = connect(door).unwrap();
+    let words = std::fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+    let arbiter = words.split(['\0', '=']).skip_while(|&it| it != "--arbiter").nth(1).unwrap();
+    let (arbiter, cut_off) = (arbiter.parse::<SocketAddr>().unwrap(), rig.0.node(3).ip);
+    crate::networks::drop_all(&format!("ip daddr {cut_off} tcp sport {}", arbiter.port()));
+
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::TERM).unwrap();
+    eventually("it drains", || identity(node).duty.is_leaving().then_some(()));
+    for _ in 0..50 {
+        echo(&lasting, b"still here").expect("the door stands still");
+        thread::sleep(Duration::from_millis(100));
+    }
+    serves(door);
 }
 
 fn a_daemon_that_stays_away_is_a_reset_and_a_loss() {
