@@ -7,12 +7,7 @@ Only the controller on the caller's node tells the leader of its caller, and a d
 To keep the controller would make the drain wait for `serve`. The caller's polls cannot stand in for it, since they stop while its stderr is not read.
 `services::drains::known_issue_one_ends_with_its_caller_on_a_drained_node` is expected to fail.
 
-**SIGTERM can freeze a door for a minute.** The same test gave a door's node the mirrors of another node that had lost the arbiter. On SIGTERM the daemon parked its connections at once, and then waited 60 s for those mirrors.
-It parks them once it has no other processes, but stops only once it has nothing at all. Its doors' own streams count among that, and it cannot tell them from the others. No fix was tried.
-
 **A door stays down with its first nodes.** A door given as `IP:PORT` fails over only among the nodes on which its service was made, since no others are known to share their machine.
 `services::faults::known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made` is expected to fail.
-
-**A paused node gives no welcome.** Nothing bounds the wait of `run` or a library for the node that it joins. `endings::known_issue_joining_a_paused_node_fails_in_time` is expected to fail.
 
 **One late return.** On three busy cores a service was once back 5.9 s after its nodes had restarted. That has not been traced.

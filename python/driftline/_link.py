@@ -32,6 +32,7 @@ class Link:
         self._awaits_room = True
         #: The jobs that wait for a frame of each kind that is no reply, and such frames that came early.
         self._expected, self._notices = {}, {}
+        self._give_up_joining = None
         #: What waits until all has been sent.
         self._draining = []
         #: The endpoints that the program has dropped and that are still open, each with its `Drop`.
@@ -76,7 +77,14 @@ class Link:
         self._pump.soon(self._close_dropped)
         self._pump.soon(self._flush)
 
-    def do_greet(self, job, numbers, command):
+    def do_greet(self, job, numbers, command, patience):
+        def give_up() -> None:
+            # The welcome may have come while this process was stopped.
+            self._on_ready()
+            job.finish(_wire.failed(Cause.TIMED_OUT, _wire.SILENT))
+
+        self._give_up_joining = give_up
+        self._pump.set_timer(give_up, patience and time.monotonic() + patience)
         self._pump.links.add(self)
         self._pump.watch(self._socket, self._on_ready)
         self.books.tell(Kind.HELLO, numbers, command)
@@ -305,6 +313,7 @@ class Link:
         elif kind == Kind.GOODBYE:
             self.hang_up(f"the node dropped this process: {data.decode(errors='replace')}")
         elif kind in self._expected:
+            self._pump.set_timer(self._give_up_joining, None)
             self._expected.pop(kind).finish(Reply(kind, numbers, data))
         else:
             self._notices[kind] = Reply(kind, numbers, data)

@@ -29,7 +29,7 @@ class Session:
     def __init__(self, path, name=None):
         _endings.watch_main()
         self._pump = _pump.current()
-        connection = _wire.dial(path, name)
+        connection, patience = _wire.dial(path, name)
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 2 << 20)
         self._link = self._link_class(self._pump, connection)
         #: Whether a dropped endpoint may be on its way to the link.
@@ -40,7 +40,7 @@ class Session:
         argv = [sys.executable, *sys.orig_argv[1:]]
         arguments, command = _wire.command(argv, ".", os.environ if self.movable else {})
         try:
-            _, numbers, name = self._run_aside("greet", (_wire.VERSION, self.movable, arguments), command)
+            _, numbers, name = self._run_aside("greet", (_wire.VERSION, self.movable, arguments), command, patience)
             if numbers[0] != _wire.VERSION:
                 raise failure(Cause.DISCONNECTED, f"the node does not speak version {_wire.VERSION}")
         except BaseException:

@@ -14,6 +14,9 @@ VERSION = 1
 DATA_BYTES_MAX = 4 << 20
 NUMBERS_MAX = 0xFFFF
 NO_TIMEOUT = (1 << 64) - 1
+#: For a node that was dialled to take the program, within the five seconds that an error may take.
+_JOIN_SECONDS = 4.5
+SILENT = f"the node did not answer within {_JOIN_SECONDS}s; it is paused or overloaded, so try again"
 
 _HEADER = struct.Struct("<IHH")
 _SUFFIX = ".clients"
@@ -117,25 +120,30 @@ def _umask():
 
 
 def dial(path, name):
-    """Without a path or a name, goes by the environment."""
+    """Without a path or a name, goes by the environment. Also returns how long to wait for a welcome, if not for ever."""
     if path is None and name is None and (handed_over := _handed_over()):
-        return handed_over
+        return handed_over, None
     path = path or (name is None and os.environ.get("DRIFTLINE_SOCKET"))
     guessed = not path and "DRIFTLINE_DIR" not in os.environ
     path = os.fspath(path or _in_cluster_directory(name))
     connection = socket.socket(socket.AF_UNIX)
     connection.settimeout(None)
+    # This bounds the wait for room in the node's backlog.
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, pack("ll", *divmod(timeout(_JOIN_SECONDS), 10**6)))
     try:
         connection.connect(path)
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, pack("ll", 0, 0))
         # Under a shared /tmp, someone else may have made the directory first.
         if guessed and _peer(connection)[1] not in (0, os.geteuid()):
             raise OSError("it is another user's")
     except OSError as error:
         connection.close()
+        if isinstance(error, BlockingIOError):
+            raise failure(Cause.TIMED_OUT, SILENT) from None
         advice = "start one with `driftline up`, or set DRIFTLINE_SOCKET"
         problem = f"cannot reach a node at {path} ({error}); {advice}"
         raise failure(Cause.DISCONNECTED, problem) from None
-    return connection
+    return connection, _JOIN_SECONDS
 
 
 def _in_cluster_directory(name):

@@ -7,20 +7,24 @@ use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::{env, fs, process};
 
 use bytes::Bytes;
 use driftline_local::{
     Cause, Command, Decoder, Frame, Kind, SOCKET_SUFFIX, SOCKET_VARIABLE, STARTED_VARIABLE, VERSION,
 };
-use rustix::event::{PollFd, PollFlags, poll};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::net::sockopt::{set_socket_send_buffer_size, socket_peercred};
+use rustix::net::{AddressFamily, SocketAddrUnix, SocketFlags, SocketType, connect, socket_with};
 use rustix::process::geteuid;
 
 use crate::{Error, ProcessId, Result};
 
 /// The kernel grants what it can. The more, the fewer turns a large write takes.
 const SEND_BUFFER_BYTES: usize = 2 << 20;
+/// For a node that was dialled to take the program, within the five seconds that an error may take.
+const PATIENCE: Duration = Duration::from_millis(4_500);
 
 /// Which node of this machine to join.
 pub(crate) enum Which {
@@ -46,18 +50,19 @@ impl Greeting {
         let socket = match which {
             Which::At(path) => dial(path)?,
             Which::Named(name) => dial_in_directory(Some(name))?,
-            Which::Default => handed_over().map_or_else(dial_default, Ok)?,
+            Which::Default => match handed_over() {
+                Some(socket) => return Self::exchange_over(socket, movable),
+                None => dial_default()?,
+            },
         };
-        Self::exchange_over(socket, movable)
+        Self::over(socket, movable, Some(Instant::now() + PATIENCE)).map_err(not_taken)
     }
 
     pub fn exchange_over(socket: UnixStream, movable: bool) -> Result<Self> {
-        Self::over(socket, movable).map_err(|error| {
-            Error::new(Cause::Disconnected, format!("the node did not take this program: {error}"))
-        })
+        Self::over(socket, movable, None).map_err(not_taken)
     }
 
-    fn over(mut socket: UnixStream, movable: bool) -> io::Result<Self> {
+    fn over(mut socket: UnixStream, movable: bool, until: Option<Instant>) -> io::Result<Self> {
         set_socket_send_buffer_size(&socket, SEND_BUFFER_BYTES)?;
         let mut this = process::Command::new(env::current_exe()?);
         let mut command = describe(this.args(env::args_os().skip(1)));
@@ -73,13 +78,14 @@ impl Greeting {
         driftline_local::head(Kind::Hello, &numbers, data.len(), &mut hello);
         // A node that has hung up has left its reason to be read.
         socket.write_all(&[hello, data].concat()).ok();
+        socket.set_write_timeout(None)?;
 
         let mut decoder = Decoder::default();
-        let welcome = expect(&socket, &mut decoder, Kind::Welcome)?;
+        let welcome = expect(&socket, &mut decoder, Kind::Welcome, until)?;
         let [VERSION, birth, serial, inherited, arriving] = welcome.numbers[..] else {
             return Err(io::Error::other(format!("it does not speak version {VERSION}")));
         };
-        let state = (arriving != 0).then(|| expect(&socket, &mut decoder, Kind::Restore));
+        let state = (arriving != 0).then(|| expect(&socket, &mut decoder, Kind::Restore, None));
         // The move is off and the original goes on, so this copy must not act, not even on the error.
         let state = state.map(|frame| frame.unwrap_or_else(|_| process::exit(0)).data);
         let node = String::from_utf8_lossy(&welcome.data).into();
@@ -165,22 +171,52 @@ fn dial_in_directory(name: Option<&str>) -> Result<UnixStream> {
 }
 
 fn dial(path: &Path) -> Result<UnixStream> {
-    UnixStream::connect(path).map_err(|error| {
+    let call = || {
+        let socket =
+            socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+        let (socket, address) = (UnixStream::from(socket), SocketAddrUnix::new(path)?);
+        // This also bounds the wait for room in the node's backlog.
+        socket.set_write_timeout(Some(PATIENCE))?;
+        rustix::io::retry_on_intr(|| connect(&socket, &address))?;
+        io::Result::Ok(socket)
+    };
+    call().map_err(|error| {
+        if error.kind() == io::ErrorKind::WouldBlock {
+            return not_taken(io::ErrorKind::TimedOut.into());
+        }
         let advice = format!("start one with `driftline up`, or set {SOCKET_VARIABLE}");
         let problem = format!("cannot reach a node at {} ({error}); {advice}", path.display());
         Error::new(Cause::Disconnected, problem)
     })
 }
 
-fn expect(socket: &UnixStream, decoder: &mut Decoder, kind: Kind) -> io::Result<Frame> {
+fn not_taken(error: io::Error) -> Error {
+    if error.kind() == io::ErrorKind::TimedOut {
+        let problem = format!(
+            "the node did not answer within {PATIENCE:?}; it is paused or overloaded, so try again"
+        );
+        return Error::new(Cause::TimedOut, problem);
+    }
+    Error::new(Cause::Disconnected, format!("the node did not take this program: {error}"))
+}
+
+fn expect(
+    socket: &UnixStream,
+    decoder: &mut Decoder,
+    kind: Kind,
+    until: Option<Instant>,
+) -> io::Result<Frame> {
     loop {
         match decoder.take(usize::MAX).map_err(io::Error::other)? {
             Some(frame) if frame.kind == kind => return Ok(frame),
             Some(frame) => return Err(io::Error::other(String::from_utf8_lossy(&frame.data))),
             None => {
-                rustix::io::retry_on_intr(|| {
-                    poll(&mut [PollFd::new(socket, PollFlags::IN)], None)
+                let ready = rustix::io::retry_on_intr(|| {
+                    let left = until.map(|it| it.saturating_duration_since(Instant::now()));
+                    let left = left.and_then(|it| Timespec::try_from(it).ok());
+                    poll(&mut [PollFd::new(socket, PollFlags::IN)], left.as_ref())
                 })?;
+                (ready > 0).then_some(()).ok_or(io::ErrorKind::TimedOut)?;
                 decoder.fill(socket)?;
             }
         }

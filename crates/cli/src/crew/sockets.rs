@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use driftline_client::Node;
+use driftline_client::{Cause, Node};
 use driftline_cluster::{ClusterDir, ClusterError};
 use driftline_local::{SOCKET_SUFFIX, SOCKET_VARIABLE, socket_beside};
 use driftline_node::control::Client;
@@ -49,7 +49,9 @@ impl Sockets {
                 }
                 Err(error) => error,
             };
-            if let Some(name) = name_if_leaving(socket) {
+            if error.cause() == Cause::TimedOut {
+                found = Err(error.into());
+            } else if let Some(name) = name_if_leaving(socket) {
                 found = Ok(Found::Leaving(name));
             } else if self.is_named() || UnixStream::connect(socket).is_ok() {
                 found = Err(error.into());

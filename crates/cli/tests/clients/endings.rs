@@ -24,7 +24,7 @@ use tokio::time::timeout;
 use crate::rig::{PATIENCE, Rig, cause, eventually, role};
 
 crate::tests! {
-    known_issue_joining_a_paused_node_fails_in_time,
+    joining_a_paused_node_fails_in_time,
     a_panic_in_main_loses_the_streams_of_other_tasks,
     a_task_that_the_end_of_main_cuts_short_is_lost,
     a_stream_that_was_dropped_in_a_panic_is_lost_though_the_program_then_exits,
@@ -449,15 +449,17 @@ fn a_send_that_was_saved_does_not_fail_with_a_later_write() {
     });
 }
 
-/// Nothing bounds a client's wait for its node's welcome.
-fn known_issue_joining_a_paused_node_fails_in_time() {
-    crate::rig::should_panic("it waits in silence", || {
-        let rig = Rig::start();
-        let socket = rig.socket(1);
-        rig.0.pause(1);
-        let joining =
-            std::thread::spawn(move || driftline_client::Node::connect_at(socket).is_err());
-        std::thread::sleep(std::time::Duration::from_secs(6));
-        assert!(joining.is_finished() && joining.join().unwrap(), "it waits in silence");
-    });
+fn joining_a_paused_node_fails_in_time() {
+    let rig = Rig::start();
+    let socket = rig.socket(1);
+    rig.0.pause(1);
+    let joining = std::thread::spawn(move || driftline_client::Node::connect_at(socket).is_err());
+    std::thread::sleep(std::time::Duration::from_secs(6));
+    assert!(joining.is_finished() && joining.join().unwrap(), "it waits in silence");
+    let mut run = crate::services::driftline(&rig, "run true");
+    let ended = run.env(driftline_local::SOCKET_VARIABLE, rig.socket(1)).output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(ended.status.code() == Some(125) && said.contains("is paused or overloaded"), "{said}");
+    rig.0.resume(1);
+    rig.node(1).exit().unwrap();
 }

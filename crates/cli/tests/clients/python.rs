@@ -14,6 +14,7 @@ use crate::{examples, moves};
 
 crate::tests! {
     its_own_tests,
+    it_does_not_wait_for_ever_to_join_a_paused_node,
     select_asyncio_ssl_and_subprocess_take_its_streams,
     cpythons_tests_of_sockets,
     it_survives_exceptions_handlers_and_finalizers,
@@ -50,6 +51,18 @@ fn python(script: &str) -> Command {
     let mut command = Command::new("python3");
     command.arg(package().join(script)).env("PYTHONPATH", &*INSTALLED);
     command
+}
+
+fn it_does_not_wait_for_ever_to_join_a_paused_node() {
+    const PROGRAM: &str = "
+import driftline, signal
+signal.alarm(30)
+try: driftline.connect()
+except TimeoutError as error: print(error.cause.name)";
+    let (rig, mut python) = (Rig::start(), Command::new("python3"));
+    python.args(["-c", PROGRAM]).env("PYTHONPATH", &*INSTALLED);
+    rig.0.pause(1);
+    assert_eq!(rig.run(1, &mut python).finish(), "TIMED_OUT\n");
 }
 
 fn its_own_tests() {
