@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, bail};
 use driftline_cluster::ClusterDir;
+use driftline_node::control::service::Purge;
 use driftline_node::control::{Client, Request, Response};
 
 use super::r#move::TIMEOUT;
@@ -42,9 +43,9 @@ fn kill_from(dir: &ClusterDir, suspect: &str) -> Result<()> {
     let mut members = survey::members(dir, &[])?;
     let known = [survey::names(&members), vec![suspect.to_owned()]].concat();
     members.retain(|member| !member.name.eq_ignore_ascii_case(suspect));
+    let request = Request::KillFrom(Purge { node: suspect.to_owned(), nonce: rand::random() });
     loop {
         let (mut found, mut missed) = (0, Vec::new());
-        let request = Request::KillFrom(suspect.to_owned());
         let departures = Departures::default();
         let ask = |it: &mut Client| {
             let killed = it.call(request.clone(), survey::TIMEOUT)?;

@@ -113,14 +113,17 @@ impl Args {
             creation::create(dir, home, &definition)
                 .or_else(|error| if index == 0 { Err(error) } else { Ok(()) })?;
             if !self.detach {
-                creation::tie(dir, home, &key, id);
+                creation::tie(dir, Some(home), &key, desired);
             }
+        }
+        if !self.detach && dir.names().len() > homes.len() {
+            creation::tie(dir, None, &key, desired);
         }
         drop(held);
         let mut log = Log::new(dir, key.clone(), self.options.verbose, homes.clone());
-        log.is_caller = !self.detach;
+        log.caller_of = (!self.detach).then_some(id);
         let mut service = Started { key, desired, log, signal: came, is_announced: false };
-        let goes_on = service.attend(dir, self.detach);
+        let goes_on = service.attend(dir, self.detach, self.name.is_some());
         if !matches!(goes_on, Ok(true)) {
             // SIGTERM and SIGHUP are how one that serves is asked to end. Ctrl-C must also stop its script.
             let fatal = service.signal().filter(|&it| it == SIGINT || !service.is_announced);
@@ -161,9 +164,9 @@ impl Args {
 
 impl Started<'_> {
     /// Says whether the service is to go on without this command.
-    fn attend(&mut self, dir: &ClusterDir, detaches: bool) -> Result<bool> {
+    fn attend(&mut self, dir: &ClusterDir, detaches: bool, is_named: bool) -> Result<bool> {
         let Some(status) = self.await_ready()? else { return Ok(false) };
-        if detaches {
+        if detaches || is_named {
             creation::publish(dir, &self.key, self.desired)?;
         }
         status.doors.iter().try_for_each(|door| output::line(door.address))?;
@@ -187,6 +190,7 @@ impl Started<'_> {
         while self.signal().is_none() {
             match self.log.poll(&mut io::stderr())? {
                 Some((desired, _)) if self.is_ended_by(desired) => {
+                    self.log.finish(&mut io::stderr());
                     bail!("the service `{}` was removed or replaced as it started", self.key.name)
                 }
                 Some((desired, Some(new))) if desired.id == self.desired.id => {

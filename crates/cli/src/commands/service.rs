@@ -138,7 +138,7 @@ impl From<&Service> for Shown {
             .filter_map(|(node, it)| Some(format!("{node}: {}", it.problem.as_ref()?)))
             .collect();
         if service.desired.is_removed {
-            problems.push("it has been removed, and its leader has yet to hear of that".into());
+            problems.push("it has been removed, and some nodes have yet to hear of that".into());
         } else if service.current().next().is_none() {
             problems.push("no node with a copy of it answers".into());
         }

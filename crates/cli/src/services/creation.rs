@@ -8,7 +8,7 @@ use driftline_client::Node;
 use driftline_cluster::ClusterDir;
 use driftline_local::socket_beside;
 use driftline_node::control::service::{Definition, Desired, Key, Replica, Request};
-use driftline_node::control::{self, Client, ClientError, Incoming};
+use driftline_node::control::{self, Client, Incoming};
 use driftline_node::service::{CONTROLLER_KIND, creation};
 
 use super::standing::{Held, establish, exclude_others};
@@ -59,20 +59,23 @@ pub fn create(dir: &ClusterDir, home: &str, definition: &Definition) -> Result<(
 }
 
 /// From now on `home` removes the service when this command ends, also after a restart of that node.
-pub fn tie(dir: &ClusterDir, home: &str, key: &Key, id: u64) {
-    let (dir, home, request) = (dir.clone(), home.to_owned(), Request::Tie(key.clone(), id));
+/// With no home it is any node of this machine, which speaks for this command while the homes are off.
+pub fn tie(dir: &ClusterDir, home: Option<&String>, key: &Key, desired: Desired) {
+    let (dir, home) = (dir.clone(), home.cloned());
+    let requests = [Request::Change(key.clone(), desired), Request::Tie(key.clone(), desired.id)];
     // Never through a tunnel, whose end would not mean that this command has gone.
-    let connect = move || -> Result<_, ClientError> {
-        let mut client = Client::connect(&dir.socket(&home))?;
-        client.send(control::Request::Service(request.clone()));
-        client.flush().map(|()| client)
+    let connect = move || {
+        let nodes = home.clone().map_or_else(|| dir.names(), |home| vec![home]);
+        let mut client = nodes.iter().find_map(|it| Client::connect(&dir.socket(it)).ok())?;
+        requests.iter().for_each(|it| _ = client.send(control::Request::Service(it.clone())));
+        client.flush().ok().map(|()| client)
     };
     let mut client = connect();
     thread::spawn(move || {
         loop {
             // It waits however long the node is silent, since to hang up would end the service.
             match client.as_mut().map(|client| client.wait(TIMEOUT)) {
-                Ok(Ok(None | Some(Incoming::Reply(_, Ok(_))))) => {}
+                Some(Ok(None | Some(Incoming::Reply(_, Ok(_))))) => {}
                 _ => {
                     thread::sleep(TIE_RETRY);
                     client = connect();

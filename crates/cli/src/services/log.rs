@@ -2,9 +2,10 @@
 //!
 //! This holds nothing in the cluster, so it keeps no node from being drained.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::Write;
 use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use driftline_cluster::ClusterDir;
@@ -16,6 +17,8 @@ use super::{COPIES_MIN, POLL, ask, listed_nodes, survey};
 use crate::output;
 
 const MISSING: &str = "part of the log is missing, as it was written faster than it was read";
+/// Longer than a worker goes on that has missed its service's removal.
+const WORKERS_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Log<'a> {
     dir: &'a ClusterDir,
@@ -33,8 +36,11 @@ pub struct Log<'a> {
     awaited: BTreeMap<u64, String>,
     /// How much of each worker's output has been shown.
     shown: HashMap<ProcessId, u64>,
-    /// The service is tied to this command, and keeps each line until that has asked for the next.
-    pub is_caller: bool,
+    /// The identifier of the service, if it is tied to this command. It then keeps each line until that has asked for
+    /// the next.
+    pub caller_of: Option<u64>,
+    /// The last term in which every node was asked for what workers have left there.
+    gathered_in: u64,
     /// The last poll brought lines, so more may be waiting.
     pub is_busy: bool,
 }
@@ -53,7 +59,8 @@ impl<'a> Log<'a> {
             workers: BTreeMap::new(),
             awaited: BTreeMap::new(),
             shown: HashMap::new(),
-            is_caller: false,
+            caller_of: None,
+            gathered_in: 0,
             is_busy: false,
         }
     }
@@ -90,8 +97,63 @@ impl<'a> Log<'a> {
         Ok(Some((service.desired, heard)))
     }
 
-    /// Copies what the leader of a service that has been removed still has for its caller.
-    pub fn finish(&mut self, sink: &mut impl Write) -> Option<()> {
+    /// Copies what a service that has been removed still has for its caller.
+    pub fn finish(&mut self, sink: &mut impl Write) {
+        self.finish_leaders(sink);
+        let (began, mut nodes) = (Instant::now(), listed_nodes(self.dir).unwrap_or_default());
+        // One round can miss a worker that is moving.
+        let mut quiet_rounds = 0;
+        while quiet_rounds < 2 {
+            let is_late = began.elapsed() > WORKERS_PATIENCE;
+            match self.gather(&mut nodes, sink) {
+                false => quiet_rounds += 1,
+                true if is_late => {
+                    return output::warning(
+                        "some workers have yet to end; the rest of their stderr is lost",
+                    );
+                }
+                true => thread::sleep(POLL),
+            }
+        }
+        for (number, node) in self.workers.iter().chain(&self.awaited) {
+            if !nodes.contains(node) {
+                output::warning(format_args!(
+                    "the end of worker {number}'s stderr may be missing, as {node} does not answer"
+                ));
+            }
+        }
+    }
+
+    /// Copies what workers have left on these nodes, and keeps those that answer. Says whether any has workers still.
+    fn gather(&mut self, nodes: &mut Vec<String>, sink: &mut impl Write) -> bool {
+        let (Some(id), key) = (self.caller_of, self.key.clone()) else { return false };
+        let fetch = |client: &mut Client, shown| match ask(
+            client,
+            Request::Unshown { key: key.clone(), id, shown },
+        )? {
+            Response::Unshown { next, has_workers } => Ok((next, has_workers)),
+            _ => Err(client.unexpected()),
+        };
+        let mut has_workers = false;
+        let look = |it: &mut Client| fetch(it, None).map(|it| (it.0.is_some(), it.1));
+        for asked in self.dir.visit(std::mem::take(nodes), look) {
+            let Ok((has_output, is_working)) = asked.answer else { continue };
+            let mut copy_all = || -> Result<(), ClientError> {
+                let (mut client, mut shown) = (self.dir.client(&asked.name)?, None);
+                while let Some(line @ LogLine::Output { worker, .. }) = fetch(&mut client, shown)?.0
+                {
+                    self.show(line, sink);
+                    shown = Some(worker);
+                }
+                Ok(())
+            };
+            has_workers |= (has_output && copy_all().is_err()) || is_working;
+            nodes.push(asked.name);
+        }
+        has_workers
+    }
+
+    fn finish_leaders(&mut self, sink: &mut impl Write) -> Option<()> {
         let mut leader = self.dir.client(self.leaders_node.as_ref()?).ok()?;
         while let Some((desired, _)) = self.hear(&mut leader, sink).ok()? {
             desired.is_removed.then(|| thread::sleep(POLL))?;
@@ -119,12 +181,19 @@ impl<'a> Log<'a> {
         let Some(Replica { desired, status: Some(status), command, .. }) = replicas.pop() else {
             return Ok(None);
         };
+        if self.term == 0 {
+            self.gathered_in = status.term;
+        }
         let is_first = std::mem::replace(&mut self.term, status.term) != status.term;
         self.report_missing(&status, is_first, &command);
         if status.copies.len() >= COPIES_MIN {
             self.copies.clone_from(&status.copies);
         }
         self.copy_lines(leader, is_first, sink)?;
+        // Workers that ended under earlier leaders, or under none, send nothing to this one.
+        if status.is_settled && std::mem::replace(&mut self.gathered_in, self.term) != self.term {
+            self.gather(&mut listed_nodes(self.dir).unwrap_or_default(), sink);
+        }
         Ok(Some((desired, status)))
     }
 
@@ -136,8 +205,11 @@ impl<'a> Log<'a> {
     ) -> Result<(), ClientError> {
         let wanted = if is_first { 0 } else { self.next_line };
         self.next_line = wanted;
-        let request =
-            Request::Log { key: self.key.clone(), from: wanted, is_caller: self.is_caller };
+        let request = Request::Log {
+            key: self.key.clone(),
+            from: wanted,
+            is_caller: self.caller_of.is_some(),
+        };
         let Response::Log(first, lines) = ask(leader, request)? else {
             return Err(leader.unexpected());
         };
@@ -145,25 +217,34 @@ impl<'a> Log<'a> {
             output::warning(MISSING);
         }
         (self.next_line, self.is_busy) = (first + lines.len() as u64, !lines.is_empty());
+        let mut left_on = BTreeSet::new();
         for line in lines {
-            match line {
-                LogLine::Output { worker, offset, bytes } => {
-                    let shown = self.shown.entry(worker).or_insert(offset);
-                    if offset > *shown {
-                        output::warning(MISSING);
-                    }
-                    let new =
-                        bytes.get(shown.saturating_sub(offset) as usize..).unwrap_or_default();
-                    *shown = offset.saturating_add(bytes.len() as u64).max(*shown);
-                    sink.write_all(new).and_then(|()| sink.flush()).ok();
-                }
-                LogLine::Info(text) if self.is_verbose => output::note(text),
-                LogLine::Info(_) => {}
-                LogLine::Warning(text) => output::warning(text),
-                LogLine::Error(text) => output::error(&anyhow!(text)),
+            if let LogLine::LeftOn(node) = &line {
+                left_on.insert(node.clone());
             }
+            self.show(line, sink);
         }
+        self.gather(&mut Vec::from_iter(left_on), sink);
         Ok(())
+    }
+
+    fn show(&mut self, line: LogLine, sink: &mut impl Write) {
+        match line {
+            LogLine::Output { worker, offset, bytes } => {
+                let first = if self.caller_of.is_some() { 0 } else { offset };
+                let shown = self.shown.entry(worker).or_insert(first);
+                if offset > *shown {
+                    output::warning(MISSING);
+                }
+                let new = bytes.get(shown.saturating_sub(offset) as usize..).unwrap_or_default();
+                *shown = offset.saturating_add(bytes.len() as u64).max(*shown);
+                sink.write_all(new).and_then(|()| sink.flush()).ok();
+            }
+            LogLine::Info(text) if self.is_verbose => output::note(text),
+            LogLine::Info(_) | LogLine::LeftOn(_) => {}
+            LogLine::Warning(text) => output::warning(text),
+            LogLine::Error(text) => output::error(&anyhow!(text)),
+        }
     }
 
     /// No leader tells of a worker that was lost together with the last one.

@@ -14,7 +14,7 @@ use driftline_node::control::service::{Desired, Key, Replica, Request, Response,
 use driftline_node::control::{self, Client, ClientError};
 
 pub use self::log::Log;
-use self::standing::{check_witnesses, establish};
+use self::standing::establish;
 use crate::survey;
 
 pub const POLL: Duration = Duration::from_millis(50);
@@ -51,9 +51,12 @@ impl Service {
         !self.desired.is_removed
     }
 
-    /// Also one that has been removed, while its leader has yet to hear of that.
+    /// Also one that has been removed, while its leader has yet to hear of that, or a node that is being told.
     pub fn is_shown(&self) -> bool {
-        self.is_live() || self.replicas.iter().any(|(_, it)| it.has_copy && it.status.is_some())
+        let any = |holds: fn(&Replica) -> bool| self.replicas.iter().any(|it| holds(&it.1));
+        self.is_live()
+            || any(|it| it.has_copy && it.status.is_some())
+            || (any(|it| it.is_telling) && any(|it| !it.desired.is_removed))
     }
 }
 
@@ -160,7 +163,6 @@ fn tell(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) -> Re
 
 /// Every node is told, so that those which were down or cut off can learn of it from any other.
 fn change(dir: &ClusterDir, service: &Service, desired: Desired) -> Result<()> {
-    check_witnesses(dir, service).context(UNCHANGED)?;
     let key = &service.key;
     let desired = Desired { version: next_stamp(desired.version), ..desired };
     await_disks(dir, tell(dir, listed_nodes(dir)?, key, desired)?, key, desired)?;

@@ -10,12 +10,11 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use driftline_client::{Cause, Error, Framing, Listener, Node};
 use driftline_cluster::ClusterDir;
-use driftline_core::Duty;
 use driftline_local::socket_beside;
 use driftline_node::control::service::{Desired, Key};
 use driftline_node::service::leader_name_of;
 
-use super::{ANSWER_WITHIN, COPIES_MIN, POLL, Service, listed_nodes, survey_all};
+use super::{ANSWER_WITHIN, POLL, Service, survey_all};
 
 /// Longer than the names of a dead node last, and than a new arbiter holds free ones back.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -54,25 +53,6 @@ pub fn establish(
         }
         thread::sleep(POLL);
     }
-}
-
-/// Fails unless a leader is sure to hear of a change. One that does not answer now will ask only open nodes.
-pub fn check_witnesses(dir: &ClusterDir, service: &Service) -> Result<()> {
-    if service.leader().is_some() {
-        return Ok(());
-    }
-    let asked = dir.visit(listed_nodes(dir)?, |client| client.info(ANSWER_WITHIN));
-    let has_copy = |node: &str| service.current().any(|it| it.0 == node && it.1.is_running);
-    let nodes = asked.into_iter().filter_map(|it| Some(it.answer.ok()?.identity));
-    let witnesses = nodes.filter(|it| it.duty == Duty::Open || has_copy(&it.name)).count();
-    if witnesses < COPIES_MIN {
-        bail!(
-            "the service `{}` has no leader in reach, and too few open nodes answer that could tell \
-             the next; `driftline uncordon` two",
-            service.key.name
-        );
-    }
-    Ok(())
 }
 
 /// Keeps other commands from making a service of this name meanwhile.

@@ -76,6 +76,12 @@ impl Client {
         Self { node, pipe, requests_made: 0, set_aside: VecDeque::new() }
     }
 
+    /// For a daemon, which must not hold as much for another node as a command may.
+    pub(crate) fn with_replies_of(mut self, bytes_max: usize) -> Self {
+        self.pipe.message_bytes_max = bytes_max;
+        self
+    }
+
     /// To the node `name`, through the one at `gateway`. If that fails, so does the first wait.
     pub fn connect_through(gateway: &Path, name: &str) -> Result<Self, ClientError> {
         let mut client = Self { node: format!("node {name}"), ..Self::connect(gateway)? };

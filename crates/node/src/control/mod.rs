@@ -112,7 +112,7 @@ pub enum Request {
     /// Makes this client, which has come through a tunnel, an administrator. The only reply is a refusal.
     Prove(AdminProof),
     /// Kills all that has come through the node with this name. Replies `Killed`.
-    KillFrom(String),
+    KillFrom(service::Purge),
     /// Replies `Pass`, with which the holder of this key can call other nodes as the client's user.
     Pass(PublicKey),
     /// Replies `Missed`.

@@ -102,9 +102,9 @@ impl Daemon {
             }
             Request::Prove(proof) => return self.on_proof(asker, &caller, &proof).map(|()| None),
             Request::Pass(holder) => self.issue_pass(&caller, holder)?,
-            Request::KillFrom(node) => {
-                self.services.forget_from(&node);
-                Response::Killed(self.host.kill_from(&node))
+            Request::KillFrom(purge) => {
+                self.services.purge(&purge);
+                Response::Killed(self.host.kill_from(&purge.node))
             }
             Request::Reach(name) => {
                 self.reach(asker, &caller, &name);

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use super::Daemon;
-use crate::control::service::{Key, Request, Response};
+use crate::control::service::{Key, LogLine, Request, Response};
 use crate::control::{self, Asker, Refusal};
 use crate::program::Anchor;
 use crate::service::Dormant;
@@ -13,6 +13,12 @@ impl Daemon {
     pub(super) fn attend_services(&mut self) {
         let is_isolated = self.links.liveness.is_isolated();
         self.services.attend(self.links.losses, is_isolated, || self.peers.listed().collect());
+        for (node, user, client) in self.services.tunnels_due(self.host.identity().id) {
+            if let Some(entry) = self.peers.find(node) {
+                let is_admin = self.host.users().is_admin(&user);
+                self.links.open_tunnel(entry, client, &user, is_admin, &self.peers);
+            }
+        }
         for door in self.services.unwanted_doors.take() {
             self.host.abort(door);
         }
@@ -61,20 +67,47 @@ impl Daemon {
                     |key: &Key| may_reach(key) && only.as_ref().is_none_or(|it| it == key);
                 Response::Replicas(self.services.list(is_wanted))
             }
-            Request::Change(key, _) | Request::Tie(key, _) | Request::Log { key, .. }
+            Request::Change(key, _)
+            | Request::Update(key, _)
+            | Request::Untie(key, _)
+            | Request::Unshown { key, .. }
+            | Request::Tie(key, _)
+            | Request::Log { key, .. }
                 if !may_reach(&key) =>
             {
                 return Err(Refusal::Denied("that is another user's service".to_owned()));
             }
-            Request::Change(key, desired) => {
+            Request::Update(key, _) | Request::Untie(key, _)
+                if self.services.known(&key).is_none() =>
+            {
+                Response::Known(None)
+            }
+            Request::Change(key, desired) | Request::Update(key, desired) => {
+                let before = self.services.known(&key);
                 self.services.check_room(&key, false)?;
                 self.services.change(&key, desired).map_err(Refusal::Failed)?;
-                Response::Done
+                Response::Known(before.and(self.services.known(&key)))
+            }
+            Request::Untie(key, desired) => {
+                self.services.remove_everywhere(&caller, &key, desired);
+                Response::Known(self.services.known(&key))
+            }
+            Request::Unshown { key, id, shown } => {
+                let (unshown, service) = (&self.host.tenants().unshown, (key.owner, id));
+                let next = unshown.next(service, shown);
+                Response::Unshown {
+                    next: next.map(|(worker, offset, bytes)| LogLine::Output {
+                        worker,
+                        offset,
+                        bytes,
+                    }),
+                    has_workers: unshown.has_workers(service),
+                }
             }
             Request::Tie(key, id) => {
-                let unknown = || Refusal::Failed("this node has no copy of the service".to_owned());
+                let unknown = || Refusal::Failed("this node does not know the service".to_owned());
                 let desired = self.services.on_tied(&key, id).ok_or_else(unknown)?;
-                let removal = Request::Change(key, desired.removed());
+                let removal = Request::Untie(key, desired);
                 self.control.tie(asker, caller, control::Request::Service(removal));
                 Response::Done
             }

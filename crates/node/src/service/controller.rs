@@ -16,7 +16,7 @@ use super::leader::{CHURN_TIMER, Leader, ServiceInfo};
 use super::ports::Ports;
 use super::protocol::{ControllerReport, Start, ToFollower, ToLeader, leader_name};
 use super::store::Live;
-use super::{Definition, Desired, Key, Services};
+use super::{Definition, Desired, Key, Purge, Services};
 use crate::program::{Anchor, Context, Program};
 use crate::users::{REASON_CHARS_MAX, visible};
 
@@ -26,7 +26,7 @@ const TICK_TIMER: u64 = 0;
 /// A socket to the leader that has started it, or a pipe to the client that has.
 const STARTER: Descriptor = Descriptor(0);
 
-pub(super) struct Unstarted(Rc<Services>, Definition, Start);
+pub(super) struct Unstarted(Rc<Services>, Definition, Start, Vec<Purge>);
 
 pub(super) enum Controller {
     Unstarted(Box<Unstarted>),
@@ -59,15 +59,16 @@ struct Follower {
 
 impl Controller {
     pub fn launch(services: Rc<Services>, arguments: &Bytes) -> Result<Box<dyn Program>, String> {
-        let (mut definition, start): (Definition, _) = postcard::from_bytes(arguments)
-            .map_err(|error| format!("its definition is malformed: {error}"))?;
+        let (mut definition, start, purges): (Definition, _, _) =
+            postcard::from_bytes(arguments)
+                .map_err(|error| format!("its definition is malformed: {error}"))?;
         definition.check()?;
         // Administrators see these on their terminals.
         let spec = &mut definition.spec;
         for text in spec.doors.iter_mut().map(|it| &mut it.node).chain([&mut spec.title]) {
             *text = visible(text, REASON_CHARS_MAX);
         }
-        Ok(Box::new(Self::Unstarted(Box::new(Unstarted(services, definition, start)))))
+        Ok(Box::new(Self::Unstarted(Box::new(Unstarted(services, definition, start, purges)))))
     }
 
     fn step(&mut self, cx: &mut Context) {
@@ -133,7 +134,7 @@ impl Running {
     /// If it must not run, says what this node knows of the name, and why.
     fn start(
         cx: &mut Context,
-        Unstarted(services, definition, start): Unstarted,
+        Unstarted(services, definition, start, purges): Unstarted,
     ) -> Result<Self, (Desired, String)> {
         let key = Key { owner: cx.owner.uid, name: definition.name.clone() };
         let desired = definition.desired;
@@ -161,7 +162,7 @@ impl Running {
         {
             return Err(taken(own.desired()));
         }
-        replicas.admit(&key, desired, live).map_err(taken)?;
+        replicas.admit(&key, desired, live, &purges).map_err(taken)?;
         let given = replicas.get(&key).and_then(|it| Some(it.live()?.ports.clone()));
         drop(replicas);
         let (here, given) = (&cx.node().name, given.unwrap_or_default());
@@ -216,6 +217,7 @@ impl Running {
                             (Some(news.leader), news.last_number.min(u64::MAX / 2));
                         self.info.hear(news.desired);
                         if news.desired.id == self.info.definition.desired.id {
+                            self.info.hear_of_purges(&news.purges);
                             self.info.merge_ports(&mut news.doors);
                             self.ports.hear(&news.doors);
                         }

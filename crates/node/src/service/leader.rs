@@ -9,6 +9,7 @@ use driftline_arbiter::complain;
 use driftline_core::{CallError, CallId, Descriptor, Framing, NodeId, Reply, Request};
 use serde::Serialize;
 
+use super::abandonment::Abandonment;
 use super::channel::{Channel, Heard};
 use super::election::BACKLOG;
 use super::encode;
@@ -22,7 +23,7 @@ use super::replicas::Lead;
 use super::worker::RECONNECT_GAP;
 use super::worker_pool::WorkerPool;
 use super::{
-    Definition, Desired, DoorStatus, Key, LogLine, Services, Status, WORKER_KIND, WorkerSpec,
+    Definition, Desired, DoorStatus, Key, LogLine, Purge, Services, Status, WORKER_KIND, WorkerSpec,
 };
 use crate::Identity;
 use crate::program::{Context, Launch};
@@ -35,10 +36,6 @@ const SETTLING: Duration = RECONNECT_GAP.saturating_mul(6);
 /// How long the creator of a service has to start it on all its homes. A node takes its own kernel's
 /// word for more than the leader's, as for a port below 1024, so the leader must not come first.
 const CREATION: Duration = Duration::from_secs(3);
-/// A tied service is removed if its caller does not turn up at a home that runs for this long...
-const CALLER_PATIENCE: Duration = Duration::from_secs(15);
-/// ...or if no home is heard of for this long.
-const HOME_PATIENCE: Duration = Duration::from_secs(600);
 const CHURN_MAX: u32 = 10_000;
 
 /// What a controller knows of its service, in any role.
@@ -72,8 +69,7 @@ pub(super) struct Leader {
     /// Workers are not read from until the caller has caught up.
     is_log_full: bool,
     elected_at: Instant,
-    /// Since when no caller has been known, and whether a home has run in all that time.
-    abandoned: Option<(Instant, bool)>,
+    abandoned: Option<Abandonment>,
     /// No worker exists but those that this leader has started, so it need not wait for any.
     is_first: bool,
     settled_at: Instant,
@@ -106,8 +102,21 @@ impl ServiceInfo {
         self.services.replicas.borrow_mut().get(&self.key).map(|entry| entry.desired())
     }
 
+    fn has_copy(&self) -> bool {
+        self.services.replicas.borrow_mut().get(&self.key).is_some_and(|it| it.live().is_some())
+    }
+
     pub fn hear(&self, desired: Desired) {
         self.services.change(&self.key, desired).ok();
+    }
+
+    pub fn purges(&self) -> Vec<Purge> {
+        let mut replicas = self.services.replicas.borrow_mut();
+        replicas.get(&self.key).map(|entry| entry.known().purges).unwrap_or_default()
+    }
+
+    pub fn hear_of_purges(&self, purges: &[Purge]) {
+        self.services.replicas.borrow_mut().purge(&self.key, purges);
     }
 
     /// Saves the ports that doors on port 0 have been given, and fills in those that are known here.
@@ -181,7 +190,7 @@ impl Leader {
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
-        self.calls.contains_key(&call) || self.envoys.as_ref().is_some_and(|it| it.awaits(call))
+        self.calls.contains_key(&call)
     }
 
     /// Says whether to `step` now. Most of what workers say can wait for the next tick.
@@ -192,11 +201,6 @@ impl Leader {
         call: CallId,
         result: Result<Reply, CallError>,
     ) -> bool {
-        if let Some(envoys) = self.envoys.as_mut().filter(|it| it.awaits(call)) {
-            let ours = info.desired().unwrap_or(info.definition.desired);
-            let news = envoys.completed(cx, (&info.key.name, ours), call, result);
-            return news.inspect(|&desired| info.hear(desired)).is_some();
-        }
         let opened = match &result {
             Ok(Reply::Opened(one)) => vec![one.descriptor],
             Ok(Reply::Pair(one, other)) => vec![one.descriptor, other.descriptor],
@@ -247,7 +251,12 @@ impl Leader {
                 }
                 self.followers.on_recruited(ours, node);
                 self.open(cx, ours);
-                self.spawn(cx, vec![theirs], Start::Recruited.launch(&definition), node);
+                self.spawn(
+                    cx,
+                    vec![theirs],
+                    Start::Recruited.launch(&definition, &info.purges()),
+                    node,
+                );
                 return true;
             }
             (Some(Purpose::Hire(so_far)), [_, ..]) => {
@@ -269,7 +278,11 @@ impl Leader {
         }
         let doors = self.announce(cx, info, own);
         self.acknowledge_output(cx, info);
-        self.end_if_abandoned(info, own);
+        self.hear_envoys(info);
+        if !info.has_copy() {
+            return false;
+        }
+        self.end_if_abandoned(cx, info, own);
         let status = Status {
             term: self.term,
             copies: self.followers.copies(own),
@@ -277,6 +290,7 @@ impl Leader {
             workers: self.worker_pool.statuses(),
             is_settled: self.settled_at <= Instant::now() && self.followers.has_second(),
             failures: self.worker_pool.failures(),
+            caller_missed_for: self.abandoned.as_ref().map(Abandonment::age).unwrap_or_default(),
         };
         info.with_lead(|lead| lead.status = status);
         let sockets: Vec<_> = self.channels.keys().copied().collect();
@@ -284,7 +298,7 @@ impl Leader {
         let Some(roster) = info.services.roster() else { return false };
         // Copies that know of no worker have come from disks, which may all have missed a removal.
         if self.catch_up(cx, info, own, &roster) || !self.worker_pool.is_untouched() {
-            self.keep_workers(cx, info, own.desired.workers);
+            self.keep_workers(cx, info, info.desired().unwrap_or(own.desired).workers);
         } else if !self.followers.has_second() {
             self.unsettle();
         }
@@ -310,7 +324,6 @@ impl Leader {
     /// Unless the service has been removed, its workers go on, and look for the next leader.
     pub fn resign(mut self, cx: &mut Context, info: &ServiceInfo, removal: Option<Desired>) {
         cx.call(Request::Close(self.reception));
-        self.envoys.iter_mut().for_each(|envoys| envoys.recall(cx));
         let followers = self.followers.sockets();
         for (socket, mut channel) in std::mem::take(&mut self.channels) {
             match removal {
@@ -321,9 +334,14 @@ impl Leader {
                         desired,
                         doors,
                         last_number: 0,
+                        purges: Vec::new(),
                     }))
                 }
                 Some(_) if self.worker_pool.has(socket) => channel.send(&ToWorker::Abort),
+                // Its copy has been purged, so a stolen node may have chosen what these run.
+                None if !info.has_copy() && self.worker_pool.has_hired(socket) => {
+                    channel.send(&ToWorker::Abort)
+                }
                 _ => {}
             }
             channel.close(cx);
@@ -352,7 +370,13 @@ impl Leader {
         let mut doors = self.followers.doors(&info.definition.spec, own);
         info.merge_ports(&mut doors);
         let (leader, desired, last_number) = (own.node, own.desired, self.last_number());
-        let news = Announcement { leader, desired, doors: doors.clone(), last_number };
+        let news = Announcement {
+            leader,
+            desired,
+            doors: doors.clone(),
+            last_number,
+            purges: info.purges(),
+        };
         if self.announced.replace(news.clone()).as_ref() != Some(&news) {
             for socket in self.followers.sockets() {
                 self.send(cx, socket, &ToFollower::Leading(news.clone()));
@@ -361,7 +385,17 @@ impl Leader {
         doors
     }
 
-    /// Says whether it has. A tied service needs no envoys: it ends when its caller hears of a removal, or is gone.
+    fn hear_envoys(&mut self, info: &ServiceInfo) {
+        for known in self.envoys.iter_mut().flat_map(Envoys::answers) {
+            info.hear(known.desired);
+            if known.desired.id == info.definition.desired.id {
+                info.hear_of_purges(&known.purges);
+                self.abandoned.take_if(|_| known.has_caller);
+            }
+        }
+    }
+
+    /// Says whether it has.
     fn catch_up(
         &mut self,
         cx: &mut Context,
@@ -376,9 +410,15 @@ impl Leader {
             envoys.start_over(here);
         }
         let copies = BTreeSet::from_iter(self.followers.reports().chain([own]).map(|it| &it.name));
-        info.definition.spec.is_tied
-            || info.services.is_leaving.get()
-            || envoys.pump(cx, roster, |it| !copies.contains(&it.name))
+        let send = |to| {
+            let request = super::Request::Change(info.key.clone(), own.desired);
+            info.services.errands.borrow_mut().send(to, cx.owner, request)
+        };
+        let has_caught_up = envoys.pump(roster, |it| !copies.contains(&it.name), send);
+        if envoys.is_idle() && self.abandoned.as_mut().is_some_and(Abandonment::begin_search) {
+            envoys.start_over(here);
+        }
+        has_caught_up
     }
 
     fn acknowledge_output(&mut self, cx: &mut Context, info: &ServiceInfo) {
@@ -391,17 +431,15 @@ impl Leader {
         }
     }
 
-    /// A home removes a tied service when its caller goes. This is for when the homes went with it.
-    fn end_if_abandoned(&mut self, info: &ServiceInfo, own: &ControllerReport) {
+    fn end_if_abandoned(&mut self, cx: &Context, info: &ServiceInfo, own: &ControllerReport) {
         let (spec, reports) = (&info.definition.spec, || self.followers.reports().chain([own]));
         if !spec.is_tied || !self.followers.has_second() || reports().any(|it| it.has_caller) {
             return self.abandoned = None;
         }
         let has_home = reports().any(|it| spec.is_home(&it.name));
-        self.abandoned.take_if(|it| it.1 != has_home);
-        let (since, _) = self.abandoned.get_or_insert((Instant::now(), has_home));
-        if since.elapsed() > if has_home { CALLER_PATIENCE } else { HOME_PATIENCE } {
-            info.hear(own.desired.removed());
+        self.abandoned.take_if(|it| it.has_home != has_home);
+        if self.abandoned.get_or_insert_with(|| Abandonment::new(has_home)).is_final() {
+            info.services.remove_everywhere(cx.owner, &info.key, own.desired);
         }
     }
 
@@ -504,6 +542,9 @@ impl Leader {
             Heard::Ended => {
                 self.channels.remove(&socket).into_iter().for_each(|it| it.close(cx));
                 self.followers.on_ended(socket).inspect(|&node| self.placement.avoid(node));
+                let left =
+                    self.worker_pool.node_of(socket).filter(|_| info.definition.spec.is_tied);
+                info.log(left.map(LogLine::LeftOn));
                 info.log(self.worker_pool.on_ended(socket, &mut self.placement));
                 false
             }

@@ -8,8 +8,6 @@ use super::{Key, LogLine};
 const BYTES_MAX: usize = 256 << 10;
 /// For each user, since a caller that has gone never fetches its own.
 const LAST_LOGS_MAX: usize = 8;
-const CUT_SHORT: &str =
-    "the service was removed while its workers' stderr was held up; the rest of that is lost";
 
 pub(super) struct Log {
     lines: VecDeque<LogLine>,
@@ -25,10 +23,7 @@ pub(super) struct Log {
 pub(super) struct LastLogs(Vec<(Key, Log)>);
 
 impl LastLogs {
-    pub fn keep(&mut self, key: &Key, mut log: Log) {
-        if log.has_caller && log.is_full() {
-            log.note(LogLine::Error(CUT_SHORT.to_owned()));
-        }
+    pub fn keep(&mut self, key: &Key, log: Log) {
         let mut count = 0;
         self.0.retain(|(other, _)| {
             count += usize::from(other.owner == key.owner);

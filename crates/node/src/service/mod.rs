@@ -10,14 +10,17 @@
 //!
 //! The arbiter stores nothing of a service, since it keeps nothing on disk.
 
+mod abandonment;
 mod channel;
 mod controller;
 mod election;
 mod envoy;
+mod errands;
 mod followers;
 mod isolation;
 mod leader;
 mod log;
+mod obituaries;
 mod output;
 mod placement;
 mod ports;
@@ -32,7 +35,7 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use driftline_core::ProcessId;
+use driftline_core::{NodeId, ProcessId};
 use mio::Waker;
 
 pub use self::channel::{Channel, Heard};
@@ -42,8 +45,8 @@ pub use self::protocol::{ToWorker, leader_name_of};
 use self::replicas::Replicas;
 use self::store::Store;
 pub use self::worker::{Membership, WORKER_KIND, WorkerSpec};
-use crate::control::Refusal;
 use crate::control::service::*;
+use crate::control::{Departing, Refusal};
 use crate::door::Doors;
 use crate::program::{Launch, Programs};
 use crate::users::Owner;
@@ -58,6 +61,8 @@ pub(crate) struct Services {
     doors: Rc<Doors>,
     replicas: RefCell<Replicas>,
     last_logs: RefCell<log::LastLogs>,
+    errands: RefCell<errands::Errands>,
+    obituaries: RefCell<obituaries::Obituaries>,
     /// The node is being drained, so the controllers leave once other nodes have their copies.
     pub is_leaving: Cell<bool>,
     /// It is so on SIGTERM, which unlike `drain` does not ask that its ports stay closed.
@@ -84,12 +89,13 @@ pub(crate) struct Dormant {
     pub came_through: Vec<String>,
     desired: Desired,
     spec: Arc<Spec>,
+    purges: Vec<Purge>,
 }
 
 impl Dormant {
     pub fn launch(&self) -> Launch {
         let (name, spec) = (self.key.name.clone(), Spec::clone(&self.spec));
-        Start::FromDisk.launch(&Definition { name, desired: self.desired, spec })
+        Start::FromDisk.launch(&Definition { name, desired: self.desired, spec }, &self.purges)
     }
 }
 
@@ -106,6 +112,8 @@ impl Services {
             doors,
             replicas,
             last_logs: RefCell::default(),
+            errands: RefCell::default(),
+            obituaries: RefCell::default(),
             is_leaving,
             is_restarting,
             unwanted_doors,
@@ -121,7 +129,6 @@ impl Services {
         let services = self.clone();
         let launch = move |arguments| Controller::launch(services.clone(), &arguments);
         programs.offer(CONTROLLER_KIND, launch, |_| Err("a controller never moves".to_owned()));
-        envoy::register(self, programs);
     }
 
     /// For each turn of the daemon's loop.
@@ -132,6 +139,18 @@ impl Services {
         self.roster.refresh(roster);
     }
 
+    /// The tunnels that the daemon is to open now: to which node, for whom, and their near ends.
+    pub fn tunnels_due(&self, here: NodeId) -> Vec<(NodeId, Owner, Departing)> {
+        let (mut errands, mut obituaries) =
+            (self.errands.borrow_mut(), self.obituaries.borrow_mut());
+        if !obituaries.is_empty()
+            && let Some(roster) = self.roster()
+        {
+            obituaries.pump(&mut errands, here, &roster);
+        }
+        std::mem::take(&mut errands.undialled)
+    }
+
     pub fn on_roster(&self) {
         self.roster.invalidate();
     }
@@ -140,7 +159,7 @@ impl Services {
         self.returns.update(|returns| returns + 1);
     }
 
-    /// Says what is desired of the service, if this node has a copy.
+    /// Says what is desired of the service, if this node knows of it.
     pub fn on_tied(&self, key: &Key, id: u64) -> Option<Desired> {
         let mut replicas = self.replicas.borrow_mut();
         let entry = replicas.get(key).filter(|entry| entry.desired().id == id)?;
@@ -160,6 +179,7 @@ impl Services {
                 came_through: live.came_through.clone(),
                 desired: entry.desired(),
                 spec: live.spec.clone(),
+                purges: entry.known().purges,
             })
         })
         .collect()
@@ -178,7 +198,19 @@ impl Services {
     }
 
     pub fn list(&self, mut is_wanted: impl FnMut(&Key) -> bool) -> Vec<Replica> {
-        self.replicas.borrow().iter().filter(|it| is_wanted(it.0)).map(|it| it.1.view()).collect()
+        let (replicas, obituaries) = (self.replicas.borrow(), self.obituaries.borrow());
+        let wanted = replicas.iter().filter(|it| is_wanted(it.0));
+        wanted.map(|(key, entry)| entry.view(obituaries.has(key))).collect()
+    }
+
+    pub fn known(&self, key: &Key) -> Option<Known> {
+        self.replicas.borrow_mut().get(key).map(|entry| entry.known())
+    }
+
+    /// For a removal that no command will take to the other nodes.
+    pub fn remove_everywhere(&self, user: &Owner, key: &Key, service: Desired) {
+        self.replicas.borrow_mut().change(key, service.removed());
+        self.obituaries.borrow_mut().add(user, key.clone(), service.removed());
     }
 
     pub fn change(&self, key: &Key, desired: Desired) -> Result<(), String> {
@@ -195,20 +227,18 @@ impl Services {
     }
 
     /// Deletes the copies that a stolen node could have planted. Their controllers are killed as any process is.
-    /// A service that began on that node has no honest copy, so it is removed, and no old disk brings it back.
-    pub fn forget_from(&self, node: &str) {
-        let mut replicas = self.replicas.borrow_mut();
-        let is_its =
-            |live: &store::Live| live.came_through.iter().any(|it| it.eq_ignore_ascii_case(node));
-        let planted = replicas.iter().filter(|(_, entry)| entry.live().is_some_and(is_its));
-        let planted: Vec<_> = planted.map(|(key, _)| key.clone()).collect();
-        for key in &planted {
-            let origin = replicas
-                .get(key)
-                .and_then(|it| Some((it.live()?.came_through.first()?, it.desired())));
-            match origin.filter(|it| it.0.eq_ignore_ascii_case(node)) {
-                Some((_, desired)) => replicas.change(key, desired.removed()),
-                None => replicas.forget(key),
+    /// A service that began on that node has no honest copy, so it is removed.
+    pub fn purge(&self, purge: &Purge) {
+        let entry =
+            |(key, it): (&Key, &replicas::Entry)| (key.clone(), it.desired(), it.live().cloned());
+        let all = Vec::from_iter(self.replicas.borrow().iter().map(entry));
+        let began_there = |live: &store::Live| {
+            live.came_through.first().is_some_and(|it| it.eq_ignore_ascii_case(&purge.node))
+        };
+        for (key, desired, live) in all {
+            match live.filter(began_there) {
+                Some(live) => self.remove_everywhere(&live.owner, &key, desired),
+                None => self.replicas.borrow_mut().purge(&key, std::slice::from_ref(purge)),
             }
         }
     }
@@ -221,7 +251,7 @@ impl Services {
 
 /// The arguments of a controller that creates a service.
 pub fn creation(definition: &Definition) -> bytes::Bytes {
-    Start::New.launch(definition).arguments
+    Start::New.launch(definition, &[]).arguments
 }
 
 fn encode(value: &impl serde::Serialize) -> bytes::Bytes {

@@ -28,20 +28,27 @@ impl Placement {
         self.avoided.insert(node, now + AVOIDED_FOR);
     }
 
-    pub fn is_fit(&self, node: &Identity) -> bool {
-        node.duty == Duty::Open
-            && self.avoided.get(&node.id).is_none_or(|until| *until <= Instant::now())
+    pub fn avoids(&self, node: NodeId) -> bool {
+        self.avoided.get(&node).is_some_and(|until| Instant::now() < *until)
     }
 
-    /// The fit node of the lowest rank. Ties are broken differently each time.
+    /// The open node of the lowest rank that is not avoided. Ties are broken differently each time.
     pub fn choose<'a, Rank: Ord>(
+        &mut self,
+        nodes: impl Iterator<Item = &'a Identity>,
+        rank: impl Fn(&Identity) -> Rank,
+    ) -> Option<NodeId> {
+        self.choose_of_any_duty(nodes.filter(|it| it.duty == Duty::Open), rank)
+    }
+
+    pub fn choose_of_any_duty<'a, Rank: Ord>(
         &mut self,
         nodes: impl Iterator<Item = &'a Identity>,
         rank: impl Fn(&Identity) -> Rank,
     ) -> Option<NodeId> {
         let seed = self.draw();
         let lot = |node: &Identity| xxh3_64_with_seed(&node.id.0.to_le_bytes(), seed);
-        nodes.filter(|it| self.is_fit(it)).min_by_key(|it| (rank(it), lot(it))).map(|it| it.id)
+        nodes.filter(|it| !self.avoids(it.id)).min_by_key(|it| (rank(it), lot(it))).map(|it| it.id)
     }
 
     pub fn draw(&mut self) -> u64 {

@@ -8,7 +8,7 @@ use driftline_core::{NodeId, ProcessId};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CONTROLLER_KIND, Definition, Desired, DoorState, DoorStatus, Key, WorkerStatus, encode,
+    CONTROLLER_KIND, Definition, Desired, DoorState, DoorStatus, Key, Purge, WorkerStatus, encode,
 };
 use crate::program::{Context, Launch};
 use crate::users::Use;
@@ -73,6 +73,7 @@ pub(super) struct Announcement {
     pub doors: Vec<DoorStatus>,
     /// The highest that a worker has had, so that the next leader gives none twice.
     pub last_number: u64,
+    pub purges: Vec<Purge>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -95,10 +96,10 @@ pub(super) enum Start {
 }
 
 impl Start {
-    /// The launch of a controller that starts in this way.
-    pub fn launch(self, definition: &Definition) -> Launch {
+    /// The launch of a controller that starts in this way, from a copy that has outlasted these purges.
+    pub fn launch(self, definition: &Definition, purges: &[Purge]) -> Launch {
         let title = format!("service {}", definition.name);
-        Launch::offered(CONTROLLER_KIND, title, encode(&(definition, self)))
+        Launch::offered(CONTROLLER_KIND, title, encode(&(definition, self, purges)))
     }
 }
 

@@ -8,15 +8,18 @@ use tracing::error;
 
 use super::log::Log;
 use super::store::{Live, Record, Store};
-use super::{Desired, Key, Replica, Status};
+use super::{Desired, Key, Known, Purge, Replica, Status};
 use crate::control::Refusal;
 
-/// The names without a copy here, for each user. Past it those that were changed longest ago are forgotten.
+/// The names without a copy here, for each user: so many of living services, and so many of removed ones.
+/// Past it those that were changed longest ago are forgotten.
 const NAMES_KEPT: usize = 1024;
 /// For each user. One stays on the disk while its controller cannot run, so no other quota bounds them.
 const SERVICES_MAX: usize = 128;
 /// For each user, so that none can make others wait long for the disk.
 const UNSAVED_MAX: usize = 16;
+const PURGES_KEPT: usize = 32;
+const NODE_NAME_BYTES_MAX: usize = 255;
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
 pub(super) struct Replicas {
@@ -89,19 +92,22 @@ impl Replicas {
         key: &Key,
         mut desired: Desired,
         mut live: Live,
+        outlasted: &[Purge],
     ) -> Result<(), Desired> {
-        if self.entries.contains_key(key) {
-            self.change(key, desired);
-        }
+        self.change(key, desired);
         if let Some(Entry { record: ours, running, .. }) = self.entries.get(key) {
             let is_over = ours.desired.is_removed && ours.desired.id == desired.id;
-            if running.is_some() || is_over || ours.desired.id > desired.id {
+            let is_purged = ours.desired.id == desired.id
+                && ours.purges.iter().any(|it| live.is_hit_by(it) && !outlasted.contains(it));
+            if running.is_some() || is_over || is_purged || ours.desired.id > desired.id {
                 return Err(ours.desired);
             }
             desired = desired.max(ours.desired);
             live.ports = ours.live.iter().flat_map(|it| it.ports.clone()).collect();
         }
-        let entry = self.set(Record { key: key.clone(), desired, live: Some(live) });
+        let mut purges = self.purges(key, desired);
+        outlasted.iter().for_each(|it| _ = note_purge(&mut purges, it));
+        let entry = self.set(Record { key: key.clone(), desired, live: Some(live), purges });
         (entry.running, entry.cannot_run) = (Some(desired.id), None);
         Ok(())
     }
@@ -117,9 +123,22 @@ impl Replicas {
             Some(ours) if ours.live.is_some() => (ours.desired.removed(), None),
             _ => (news, None),
         };
-        if self.set(Record { key: key.clone(), desired, live }).live().is_none() {
-            self.trim_names(key.owner);
+        let purges = self.purges(key, desired);
+        if self.set(Record { key: key.clone(), desired, live, purges }).live().is_none() {
+            self.trim_names(key.owner, desired.is_removed);
         }
+    }
+
+    /// Carries out those that this node has missed. The service can come back here, from a copy that has outlasted them.
+    pub fn purge(&mut self, key: &Key, purges: &[Purge]) {
+        let living = self.entries.get(key).filter(|it| !it.desired().is_removed);
+        let Some(mut record) = living.map(|entry| entry.record.clone()) else { return };
+        for purge in purges {
+            if note_purge(&mut record.purges, purge) {
+                record.live.take_if(|live| live.is_hit_by(purge));
+            }
+        }
+        self.set(record);
     }
 
     pub fn set_ports(&mut self, key: &Key, ports: Vec<(usize, u16)>) {
@@ -129,18 +148,14 @@ impl Replicas {
         }
     }
 
-    /// Gives up the copy. Of a service that outlives its caller, what is desired stays.
+    /// Gives up the copy. What is desired stays.
     pub fn release(&mut self, key: &Key) {
-        match self.entries.get(key).map(|entry| &entry.record) {
-            Some(record) if record.live.as_ref().is_some_and(|live| !live.spec.is_tied) => {
-                self.set(Record { live: None, ..record.clone() });
-            }
-            _ => self.forget(key),
+        if let Some(Entry { record, .. }) = self.entries.get(key) {
+            self.set(Record { live: None, ..record.clone() });
         }
     }
 
-    /// Leaves no trace, so the service can come back here.
-    pub fn forget(&mut self, key: &Key) {
+    fn forget(&mut self, key: &Key) {
         if self.entries.remove(key).is_some()
             && let Err(error) = self.store.change((key.clone(), None))
         {
@@ -191,17 +206,22 @@ impl Replicas {
         entry
     }
 
+    fn purges(&self, key: &Key, of: Desired) -> Vec<Purge> {
+        let same = self.entries.get(key).filter(|it| it.desired().id == of.id && !of.is_removed);
+        same.map(|entry| entry.record.purges.clone()).unwrap_or_default()
+    }
+
     fn of_user(&self, owner: u32) -> impl Iterator<Item = (&Key, &Entry)> + Clone {
         let from_theirs = self.entries.range(Key { owner, name: String::new() }..);
         from_theirs.take_while(move |(key, _)| key.owner == owner)
     }
 
-    fn trim_names(&mut self, owner: u32) {
-        let removed = self
-            .of_user(owner)
-            .filter(|(_, entry)| entry.record.live.is_none() && entry.running.is_none());
-        let oldest = removed.clone().min_by_key(|(_, entry)| entry.record.desired.version);
-        if let Some(key) = oldest.filter(|_| removed.count() > NAMES_KEPT).map(|it| it.0.clone()) {
+    fn trim_names(&mut self, owner: u32, are_removed: bool) {
+        let bare =
+            self.of_user(owner).filter(|(_, it)| it.live().is_none() && it.running.is_none());
+        let alike = bare.filter(|(_, entry)| entry.desired().is_removed == are_removed);
+        let oldest = alike.clone().min_by_key(|(_, entry)| entry.desired().version);
+        if let Some(key) = oldest.filter(|_| alike.count() > NAMES_KEPT).map(|it| it.0.clone()) {
             self.forget(&key);
         }
     }
@@ -242,8 +262,14 @@ impl Entry {
         self.cannot_save.as_ref().filter(|_| !self.is_saved())
     }
 
-    pub fn view(&self) -> Replica {
+    pub fn known(&self) -> Known {
+        let (desired, purges) = (self.desired(), self.record.purges.clone());
+        Known { desired, has_caller: self.tied == Some(desired.id), purges }
+    }
+
+    pub fn view(&self, is_telling: bool) -> Replica {
         Replica {
+            is_telling,
             key: self.record.key.clone(),
             desired: self.desired(),
             has_copy: self.live().is_some(),
@@ -254,6 +280,14 @@ impl Entry {
             command: self.live().map(|it| it.spec.title.clone()).unwrap_or_default(),
         }
     }
+}
+
+/// Says whether it is new.
+fn note_purge(known: &mut Vec<Purge>, purge: &Purge) -> bool {
+    let is_new = purge.node.len() <= NODE_NAME_BYTES_MAX && !known.contains(purge);
+    known.extend(is_new.then(|| purge.clone()));
+    known.drain(..known.len().saturating_sub(PURGES_KEPT));
+    is_new
 }
 
 impl Saving {

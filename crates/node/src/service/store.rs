@@ -12,7 +12,7 @@ use mio::Waker;
 use serde::{Deserialize, Serialize};
 use tracing::error;
 
-use super::{Desired, Key, Spec};
+use super::{Desired, Key, Purge, Spec};
 use crate::users::Owner;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +22,9 @@ pub(super) struct Record {
     /// None if it is removed, or its copies are elsewhere. The rest is kept all the same, so that a node
     /// which was down cannot undo a change, and no command takes the name for free while its copies are silent.
     pub live: Option<Live>,
+    /// Those that this node knows to have been made while this service lived, oldest first.
+    #[serde(default)]
+    pub purges: Vec<Purge>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +37,12 @@ pub(super) struct Live {
     pub came_through: Vec<String>,
     /// For each of the spec's doors on port 0, by its index, the port that it was given.
     pub ports: Vec<(usize, u16)>,
+}
+
+impl Live {
+    pub fn is_hit_by(&self, purge: &Purge) -> bool {
+        self.came_through.iter().any(|it| it.eq_ignore_ascii_case(&purge.node))
+    }
 }
 
 /// No record means that the file is deleted.

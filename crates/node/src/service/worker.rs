@@ -123,6 +123,17 @@ impl Membership {
         self.output.awaits_caller()
     }
 
+    pub fn on_departed(&mut self) {
+        self.output.on_departed();
+    }
+
+    /// For a worker whose program has gone, and that is to die. Says whether it may now. Until then this takes the
+    /// place of `pump`.
+    pub fn wind_up(&mut self, cx: &mut Context) -> bool {
+        self.output.enrol(cx, self.report.service);
+        self.output.empty_pipe(cx)
+    }
+
     pub fn awaits(&self, call: CallId) -> bool {
         self.output.awaits(call)
             || match &self.link {
@@ -153,6 +164,7 @@ impl Membership {
 
     /// Returns when it must be called again, besides after each completion.
     pub fn pump(&mut self, cx: &mut Context) -> Option<Instant> {
+        self.output.enrol(cx, self.report.service);
         self.ended.take().into_iter().for_each(|channel| channel.close(cx));
         self.resting_until.take_if(|until| *until <= Instant::now());
         if self.resting_until.is_some() {

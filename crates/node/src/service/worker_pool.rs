@@ -41,6 +41,8 @@ struct Worker {
     /// None while it is being placed.
     report: Option<WorkerReport>,
     since: Instant,
+    /// This leader has started it.
+    is_hired: bool,
     is_retired: bool,
     /// Since when, if it has been told to move or is moving.
     moving: Option<Instant>,
@@ -61,6 +63,14 @@ impl WorkerPool {
         self.workers.contains_key(&socket)
     }
 
+    pub fn has_hired(&self, socket: Descriptor) -> bool {
+        self.workers.get(&socket).is_some_and(|it| it.is_hired)
+    }
+
+    pub fn node_of(&self, socket: Descriptor) -> Option<String> {
+        Some(self.workers.get(&socket)?.report.as_ref()?.status.node.clone())
+    }
+
     /// No worker has been started or heard of.
     pub fn is_untouched(&self) -> bool {
         self.last_number == 0
@@ -69,7 +79,8 @@ impl WorkerPool {
     /// Returns its number.
     pub fn on_hired(&mut self, socket: Descriptor, node: NodeId) -> u64 {
         self.last_number += 1;
-        self.workers.insert(socket, Worker::new(self.last_number, node));
+        self.workers
+            .insert(socket, Worker { is_hired: true, ..Worker::new(self.last_number, node) });
         self.last_number
     }
 
@@ -247,7 +258,17 @@ impl WorkerPool {
 impl Worker {
     fn new(number: u64, node: NodeId) -> Self {
         let (now, report, is_retired, moving, ended) = (Instant::now(), None, false, None, None);
-        Self { number, node, report, since: now, is_retired, moving, rested: now, ended }
+        Self {
+            number,
+            node,
+            report,
+            since: now,
+            is_hired: false,
+            is_retired,
+            moving,
+            rested: now,
+            ended,
+        }
     }
 
     fn is_ready(&self) -> bool {

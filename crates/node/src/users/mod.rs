@@ -8,6 +8,7 @@ mod busy;
 mod lookup;
 mod names;
 mod tenants;
+mod unshown;
 mod warrant;
 
 use std::os::fd::{AsFd, AsRawFd};
@@ -24,6 +25,7 @@ pub(crate) use self::lookup::Lookups;
 pub(crate) use self::names::Use;
 pub use self::tenants::AT_THE_QUOTA;
 pub(crate) use self::tenants::{Place, Tenants};
+pub(crate) use self::unshown::Testament;
 pub use self::warrant::Warrant;
 use crate::cgroup::Cgroup;
 use crate::sys;

@@ -6,6 +6,7 @@ use driftline_core::{Input, Shares};
 use rustc_hash::FxHashMap;
 
 use super::busy::Busy;
+use super::unshown::Unshown;
 use super::{Owner, Users};
 
 /// Few moves leave a node at a time, and a user's program can make its own slow.
@@ -16,6 +17,7 @@ pub const AT_THE_QUOTA: &str = "is at the quota of";
 pub(crate) struct Tenants {
     pub users: Users,
     pub busy: Busy,
+    pub unshown: Unshown,
     places: Shares,
     places_taken: usize,
     /// Only those with a quota, and with something here.
@@ -47,6 +49,7 @@ impl Tenants {
         Self {
             users,
             busy: Busy::default(),
+            unshown: Unshown::default(),
             places,
             places_taken: 0,
             tenants: FxHashMap::default(),

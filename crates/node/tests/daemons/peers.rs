@@ -55,9 +55,8 @@ fn a_simulated_process_from_a_peer_starts_no_program_as_root_and_is_found_by_its
     let started = |event| if let Event::Started(id) = event { Some(id) } else { None };
     assert_eq!(next_event(&mut events, started), simulated, "the real program was started");
 
-    let Response::Killed(killing) = cluster.ask(1, Request::KillFrom("n0".into())) else {
-        panic!()
-    };
+    let purge = driftline_node::control::service::Purge { node: "n0".into(), nonce: 1 };
+    let Response::Killed(killing) = cluster.ask(1, Request::KillFrom(purge)) else { panic!() };
     assert_eq!(killing.killed, 2);
 }
 

@@ -53,6 +53,20 @@ impl Line {
             && !matches!(self, Self::Service(it) if has_retired && it.has_unshown_output())
     }
 
+    /// See `Membership::wind_up`.
+    pub fn wind_up(&mut self, cx: &mut Context) -> bool {
+        match self {
+            Self::Client(_) => true,
+            Self::Service(service) => service.wind_up(cx),
+        }
+    }
+
+    pub fn on_departed(&mut self) {
+        if let Self::Service(service) = self {
+            service.on_departed();
+        }
+    }
+
     pub fn is_telling(&self, is_it: impl Fn(&Report) -> bool) -> bool {
         matches!(self, Self::Client(line) if line.is_telling(is_it))
     }

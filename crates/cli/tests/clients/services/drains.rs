@@ -3,12 +3,17 @@
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
+use driftline_node::control::{Request, Response, service};
+
+use super::partitions::Machine;
 use super::*;
 
 crate::tests! {
     a_drain_closes_the_door_and_waits_and_the_door_comes_back,
     a_drain_waits_for_a_node_that_cannot_save_its_copy,
-    known_issue_one_ends_with_its_caller_on_a_drained_node,
+    one_ends_with_its_caller_on_a_drained_node,
+    its_leader_finds_a_caller_on_a_drained_node,
+    and_one_whose_homes_are_off_on_another_node_of_its_machine,
 }
 
 fn a_drain_closes_the_door_and_waits_and_the_door_comes_back() {
@@ -64,17 +69,53 @@ fn a_drain_waits_for_a_node_that_cannot_save_its_copy() {
     assert!(places.iter().all(|it| it.join("0.echo.msgpack").exists()));
 }
 
-/// A drained node has no controller that could tell the leader.
-fn known_issue_one_ends_with_its_caller_on_a_drained_node() {
-    crate::rig::should_panic("its door closes", || {
-        let rig = start(5, ArbiterKind::Embedded);
-        let home = super::partitions::Machine::of(&rig, 0);
-        let mut serve = home.command("serve --listen n1=127.0.0.1:7001 -- cat");
-        let mut serve =
-            crate::rig::Running(serve.stdout(std::process::Stdio::piped()).spawn().unwrap());
-        serve.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-        ok(&rig, "drain n0");
-        drop(serve);
-        soon("its door closes", || TcpStream::connect("127.0.0.1:7001").is_err());
+pub(super) fn serve_attached(mut serve: Command) -> crate::rig::Running {
+    let mut serve =
+        crate::rig::Running(serve.stdout(std::process::Stdio::piped()).spawn().unwrap());
+    serve.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    serve
+}
+
+fn one_ends_with_its_caller_on_a_drained_node() {
+    let rig = start(5, ArbiterKind::Embedded);
+    let home = Machine::of(&rig, 0);
+    let serve = serve_attached(home.command("serve --listen n1=127.0.0.1:7001 -- cat"));
+    ok(&rig, "drain n0");
+    drop(serve);
+    soon("its door closes", || TcpStream::connect("127.0.0.1:7001").is_err());
+}
+
+fn its_leader_finds_a_caller_on_a_drained_node() {
+    let rig = start(5, ArbiterKind::Embedded);
+    let home = Machine::of(&rig, 0);
+    let _serve = serve_attached(home.command("serve --listen n1=127.0.0.1:7001 -- cat"));
+    ok(&rig, "drain n0");
+    await_finding_of_caller(&rig, 1..5);
+}
+
+fn and_one_whose_homes_are_off_on_another_node_of_its_machine() {
+    let rig = start(5, ArbiterKind::Embedded);
+    let serve = serve_attached(driftline(&rig, "serve --listen n2=127.0.0.1:7001 -- cat"));
+    ok(&rig, "drain --close-doors n0 n1 n2");
+    (0..3).for_each(|node| rig.0.kill(node));
+    await_finding_of_caller(&rig, 3..5);
+    drop(serve);
+    soon("it ends", || count_workers(&rig) == 0);
+}
+
+/// The time after which the leader would remove the service starts again.
+fn await_finding_of_caller(rig: &Rig, nodes: std::ops::Range<usize>) {
+    let status_on = |node| match rig.ask(node, Request::Service(service::Request::List(None))) {
+        Response::Service(service::Response::Replicas(mut all)) => all.pop()?.status,
+        other => panic!("{other:?}"),
+    };
+    let mut last = service::Status::default();
+    eventually("the leader finds the caller", || {
+        let before = std::mem::replace(&mut last, nodes.clone().find_map(status_on)?);
+        let had_missed_it = before.caller_missed_for > Duration::from_secs(4);
+        (had_missed_it
+            && before.term == last.term
+            && last.caller_missed_for < before.caller_missed_for)
+            .then_some(())
     });
 }

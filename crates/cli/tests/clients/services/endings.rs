@@ -15,9 +15,11 @@ crate::tests! {
     its_caller_shows_all_of_stderr_once_though_the_leader_dies,
     a_slow_one_shows_all_of_a_retired_workers_though_the_leader_is_drained,
     and_though_the_service_is_removed,
-    known_issue_and_though_it_is_removed_with_a_full_log,
+    and_though_it_is_removed_with_a_full_log,
+    and_with_a_worker_that_waits_to_write,
     a_crashed_worker_is_replaced_while_the_caller_is_stopped,
-    known_issue_a_stopped_caller_shows_all_after_a_new_leader_and_a_removal,
+    a_stopped_caller_shows_all_after_a_new_leader_and_a_removal,
+    and_a_crashed_workers_last_line_after_a_new_leader,
     one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends,
     serve_dies_of_a_signal_unless_that_is_the_end_of_its_work,
 }
@@ -107,11 +109,22 @@ fn and_though_the_service_is_removed() {
     shows_all_late(30_000, |_| "service remove echo".to_owned());
 }
 
-/// The worker is killed with the lines for which the log had no room.
-fn known_issue_and_though_it_is_removed_with_a_full_log() {
-    crate::rig::should_panic("some lines are missing", || {
-        shows_all_late(72_000, |_| "service remove echo".to_owned());
-    });
+fn and_though_it_is_removed_with_a_full_log() {
+    shows_all_late(72_000, |_| "service remove echo".to_owned());
+}
+
+fn and_with_a_worker_that_waits_to_write() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let mut serve = stopped_caller(&rig);
+    let mut socket = connect(([127, 0, 0, 1], 7000).into()).unwrap();
+    socket.write_all(b"eval while printf %4000s @ >&2; do echo; done\n").unwrap();
+    // That is more than the leader and the worker keep, so the rest is in the worker's pipe.
+    let mut written = vec![0; 160];
+    socket.read_exact(&mut written).unwrap();
+    ok(&rig, "service remove echo");
+    socket.read_to_end(&mut written).unwrap_err();
+    let shown = io::read_to_string(resume(&mut serve)).unwrap().matches("  @").count();
+    assert!(shown >= written.len(), "{shown} of {} writes were shown", written.len());
 }
 
 /// Nobody reads the caller's stderr until its worker has been scaled away, and that command has run.
@@ -164,18 +177,33 @@ fn a_crashed_worker_is_replaced_while_the_caller_is_stopped() {
     assert_eq!(eventually("it retires", || call("true\n").err()), ErrorKind::ConnectionReset);
 }
 
-/// The caller asks only the last leader that it has seen.
-fn known_issue_a_stopped_caller_shows_all_after_a_new_leader_and_a_removal() {
-    crate::rig::should_panic("a line is missing", || {
-        let rig = start(5, ArbiterKind::Embedded);
-        let mut serve = stopped_caller(&rig);
-        call("true last\n").unwrap();
-        ok(&rig, &format!("drain --close-doors n{}", index(&list(&rig)[0]["leader"])));
-        ok(&rig, "service remove echo");
-        kill_process(Pid::from_child(&serve.0), Signal::CONT).unwrap();
-        let shown = io::read_to_string(serve.0.stderr.take().unwrap()).unwrap();
-        assert!(shown.contains("true last"), "a line is missing");
-    });
+fn resume(serve: &mut crate::rig::Running) -> std::process::ChildStderr {
+    kill_process(Pid::from_child(&serve.0), Signal::CONT).unwrap();
+    serve.0.stderr.take().unwrap()
+}
+
+fn drain_leader(rig: &Rig) {
+    ok(rig, &format!("drain --close-doors n{}", index(&list(rig)[0]["leader"])));
+}
+
+fn a_stopped_caller_shows_all_after_a_new_leader_and_a_removal() {
+    let rig = start(5, ArbiterKind::Embedded);
+    let mut serve = stopped_caller(&rig);
+    call("true last\n").unwrap();
+    drain_leader(&rig);
+    ok(&rig, "service remove echo");
+    assert_eq!(io::read_to_string(resume(&mut serve)).unwrap().matches("true last").count(), 1);
+}
+
+fn and_a_crashed_workers_last_line_after_a_new_leader() {
+    let rig = start(5, ArbiterKind::Embedded);
+    let mut serve = stopped_caller(&rig);
+    assert_eq!(call("eval kill -9 $$\n"), Err(ErrorKind::ConnectionReset));
+    drain_leader(&rig);
+    let mut lines = BufReader::new(resume(&mut serve)).lines().map_while(Result::ok);
+    let reading = std::thread::spawn(move || lines.any(|it| it == "eval kill -9 $$"));
+    eventually("its last line", || reading.is_finished().then_some(()));
+    assert!(reading.join().unwrap());
 }
 
 fn one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends() {

@@ -9,20 +9,19 @@ use driftline_node::control::{self, service};
 use tempfile::TempDir;
 
 use super::*;
-use crate::rig::should_panic;
 
 crate::tests! {
     a_machine_that_is_cut_off_neither_makes_nor_changes_one,
     its_name_stays_taken_while_all_its_copies_are_cut_off,
     and_on_a_node_that_has_restarted_since_they_went_down,
     and_on_nodes_that_no_command_has_told,
-    a_removal_that_only_cordoned_nodes_would_have_is_refused,
+    a_removal_that_only_cordoned_nodes_have_reaches_its_copies,
     a_removal_reaches_copies_that_were_all_cut_off,
     a_scaling_reaches_copies_that_were_all_down,
     copies_that_missed_a_removal_start_no_worker_beside_silent_nodes,
     a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name,
-    known_issue_a_tied_ones_name_stays_taken_while_its_copies_are_cut_off,
-    known_issue_a_removal_reaches_its_copies_from_nodes_that_were_cordoned_since,
+    restored_disks_start_no_worker_of_a_planted_one_with_a_forged_origin,
+    a_tied_ones_name_stays_taken_while_its_copies_are_cut_off,
 }
 
 /// These have no member of the arbiter.
@@ -161,15 +160,16 @@ fn and_on_nodes_that_no_command_has_told() {
     Machine::of(&rig, 0).refuses(SERVE_NEAR, "already, on nodes that do not answer");
 }
 
-fn a_removal_that_only_cordoned_nodes_would_have_is_refused() {
+fn a_removal_that_only_cordoned_nodes_have_reaches_its_copies() {
     let rig = start(6, ArbiterKind::Etcd);
     ok(&rig, "cordon n0 n1 n2");
     serve_far(&rig, 2);
     FAR.into_iter().for_each(|node| rig.0.kill(node));
-    let near = Machine::of(&rig, 0);
-    near.refuses("service remove echo", "too few open nodes");
-    near.does("uncordon n0 n1");
-    near.does("service remove echo");
+    Machine::of(&rig, 0).does("service remove echo");
+    FAR.into_iter().for_each(|node| rig.0.restart(node).unwrap());
+    let file = ClusterDir::new(rig.0.dir()).state("n3").join("services/0.echo.msgpack");
+    // Only a service that has not been removed has a command.
+    soon("it ends in time", || !fs::read(&file).unwrap().windows(3).any(|it| it == b"cat"));
 }
 
 fn a_removal_reaches_copies_that_were_all_cut_off() {
@@ -217,8 +217,12 @@ fn copies_that_missed_a_removal_start_no_worker_beside_silent_nodes() {
     std::thread::scope(|scope| {
         FAR.into_iter().for_each(|node| _ = scope.spawn(move || rig.0.restart(node).unwrap()));
     });
+    await_end_of_copies(rig, &FAR);
+}
+
+fn await_end_of_copies(rig: &Rig, nodes: &[usize]) {
     let has_copy =
-        |node| match rig.ask(node, control::Request::Service(service::Request::List(None))) {
+        |&node| match rig.ask(node, control::Request::Service(service::Request::List(None))) {
             control::Response::Service(service::Response::Replicas(all)) => {
                 let has_worker = |it: &service::Status| !it.workers.is_empty();
                 assert!(!all.iter().flat_map(|it| &it.status).any(has_worker), "one has started");
@@ -226,7 +230,33 @@ fn copies_that_missed_a_removal_start_no_worker_beside_silent_nodes() {
             }
             other => panic!("{other:?}"),
         };
-    eventually("they end", || (FAR.map(has_copy) == [false; 3]).then_some(()));
+    eventually("they end", || (nodes.iter().map(has_copy).max() == Some(false)).then_some(()));
+}
+
+fn restored_disks_start_no_worker_of_a_planted_one_with_a_forged_origin() {
+    let rig = start(6, ArbiterKind::Embedded);
+    serve_far(&rig, 1);
+    FAR.into_iter().for_each(|node| rig.0.kill(node));
+    for node in [4, 5] {
+        let state = ClusterDir::new(rig.0.dir()).state(&format!("n{node}"));
+        let file = state.join("services/0.echo.msgpack");
+        let (mut stored, field) = (fs::read(&file).unwrap(), b"came_through");
+        let list = stored.windows(field.len()).position(|it| it == field).unwrap() + field.len();
+        let longer = stored[list] + 1;
+        stored.splice(list..=list, [longer, 0xa2, b'n', b'9']);
+        fs::write(file, stored).unwrap();
+        copy_disk(&rig, node, "", ".old");
+        rig.0.restart(node).unwrap();
+    }
+    eventually("the purge", || {
+        driftline(&rig, "kill --from n3").status().ok()?.success().then_some(())
+    });
+    for node in [4, 5] {
+        rig.0.kill(node);
+        copy_disk(&rig, node, ".old", "");
+    }
+    [4, 5].into_iter().for_each(|node| rig.0.restart(node).unwrap());
+    await_end_of_copies(&rig, &[4, 5]);
 }
 
 fn a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name() {
@@ -251,35 +281,15 @@ fn a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name() {
     serves(([127, 0, 0, 1], 7000).into());
 }
 
-/// Only its copies know of it.
-fn known_issue_a_tied_ones_name_stays_taken_while_its_copies_are_cut_off() {
-    should_panic("the name was given twice", || {
-        let rig = start(6, ArbiterKind::Etcd);
-        let (far, serve) = (Machine::of(&rig, 3), format!("serve --name echo {FAR_DOORS} -- cat"));
-        ok(&rig, "cordon n0 n1 n2");
-        let _tied = crate::rig::Running(far.command(&serve).spawn().unwrap());
-        await_only_far_copies(&rig);
-        let _heal = cut_off(&rig, &FAR);
-        await_roster(&rig, 3);
-        let near = Machine::of(&rig, 0);
-        near.does("uncordon n0 n1 n2");
-        assert!(!near.run(SERVE_NEAR).status.success(), "the name was given twice");
-    });
-}
-
-/// No envoy can move to those.
-fn known_issue_a_removal_reaches_its_copies_from_nodes_that_were_cordoned_since() {
-    should_panic("it ends in time", || {
-        let rig = start(6, ArbiterKind::Etcd);
-        serve_far(&rig, 1);
-        FAR.into_iter().for_each(|node| rig.0.kill(node));
-        ["service remove echo", "cordon n0 n1 n2"]
-            .map(|it| Machine::of(&rig, 0).run(it))
-            .iter()
-            .for_each(|it| assert!(it.status.success(), "{it:?}"));
-        FAR.into_iter().for_each(|node| rig.0.restart(node).unwrap());
-        let file = ClusterDir::new(rig.0.dir()).state("n3").join("services/0.echo.msgpack");
-        // Only a service that has not been removed has a command.
-        soon("it ends in time", || !fs::read(&file).unwrap().windows(3).any(|it| it == b"cat"));
-    });
+fn a_tied_ones_name_stays_taken_while_its_copies_are_cut_off() {
+    let rig = start(6, ArbiterKind::Etcd);
+    let (far, serve) = (Machine::of(&rig, 3), format!("serve --name echo {FAR_DOORS} -- cat"));
+    ok(&rig, "cordon n0 n1 n2");
+    let _tied = super::drains::serve_attached(far.command(&serve));
+    await_only_far_copies(&rig);
+    let _heal = cut_off(&rig, &FAR);
+    await_roster(&rig, 3);
+    let near = Machine::of(&rig, 0);
+    near.does("uncordon n0 n1 n2");
+    near.refuses(SERVE_NEAR, "already, on nodes that do not answer");
 }

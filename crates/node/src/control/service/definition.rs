@@ -58,6 +58,14 @@ pub struct Desired {
     pub workers: u32,
 }
 
+/// One `kill --from`. Nodes pass it on, so that it also reaches the copies on disks that were off or in a backup.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Purge {
+    pub node: String,
+    /// Drawn by the command, so that no thief can claim beforehand that a copy has outlasted it.
+    pub nonce: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Definition {
     pub name: String,

@@ -4,12 +4,13 @@
 mod definition;
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use driftline_core::ProcessId;
 use serde::{Deserialize, Serialize};
 
-pub use definition::{Definition, Desired, DoorSpec, Key, Spec, WORKERS_MAX, check_name};
+pub use definition::{Definition, Desired, DoorSpec, Key, Purge, Spec, WORKERS_MAX, check_name};
 
 /// A user reaches only their own services, and an administrator everyone's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,8 +20,15 @@ pub enum Request {
     /// Replies `Done`, and removes the service that has this identifier when this client goes,
     /// however that happens.
     Tie(Key, u64),
-    /// Replies `Done` before it is saved. A node with no copy takes note of it too.
+    /// Replies `Known` before it is saved. A node with no copy takes note of it too.
     Change(Key, Desired),
+    /// As `Change`, but a node that does not know the name takes no note of it.
+    Update(Key, Desired),
+    /// As `Update` with its removal, of which the node then tells all others. It is made in the name
+    /// of a client that was tied and has gone.
+    Untie(Key, Desired),
+    /// Replies `Unshown`, for the service with this identifier. What that worker has left need be kept no longer.
+    Unshown { key: Key, id: u64, shown: Option<ProcessId> },
     /// Replies `Log`, with the lines from this number on. Only the leader has any.
     /// If the asker is its caller, the earlier lines have been shown, and need be kept no longer.
     Log { key: Key, from: u64, is_caller: bool },
@@ -32,6 +40,22 @@ pub enum Response {
     Replicas(Vec<Replica>),
     /// With the number of the first line.
     Log(u64, Vec<LogLine>),
+    /// None if the node did not know the name before.
+    Known(Option<Known>),
+    /// The output that one worker has left on this node, and whether any still run here.
+    Unshown {
+        next: Option<LogLine>,
+        has_workers: bool,
+    },
+}
+
+/// What a leader can learn from any node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Known {
+    pub desired: Desired,
+    /// The service's caller is a client of the node.
+    pub has_caller: bool,
+    pub purges: Vec<Purge>,
 }
 
 /// What one node knows of a service's name.
@@ -45,6 +69,8 @@ pub struct Replica {
     pub is_saved: bool,
     /// Its controller runs.
     pub is_running: bool,
+    /// This node has removed it, and is telling the others.
+    pub is_telling: bool,
     /// Why it is not saved, or does not run.
     pub problem: Option<String>,
     /// Only from the node that leads it.
@@ -64,6 +90,8 @@ pub struct Status {
     pub is_settled: bool,
     /// How many workers in a row have ended before they had run for long.
     pub failures: u32,
+    /// For how long no node has been known to have the caller of a tied service.
+    pub caller_missed_for: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +135,8 @@ pub enum LogLine {
     Info(String),
     Warning(String),
     Error(String),
+    /// A worker has ended on this node, and may have left output there. See `Request::Unshown`.
+    LeftOn(String),
 }
 
 impl LogLine {
@@ -115,7 +145,9 @@ impl LogLine {
         size_of::<Self>()
             + match self {
                 Self::Output { bytes, .. } => bytes.len(),
-                Self::Info(text) | Self::Warning(text) | Self::Error(text) => text.len(),
+                Self::Info(text) | Self::Warning(text) | Self::Error(text) | Self::LeftOn(text) => {
+                    text.len()
+                }
             }
     }
 }
