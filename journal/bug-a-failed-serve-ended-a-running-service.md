@@ -24,8 +24,11 @@ After the healing that removal outranked the real service, which was first unlis
 **Nodes that joined later.** A second independent test found that these never learned the name, so the same loss happened there. A leader's envoy now leaves the name where it goes, and visits each node that joins.
 That also spreads the names of services that an earlier release made. Test: `and_on_nodes_that_no_command_has_told`.
 
-**Left.** If every node that knows a name is cut off, a new `serve` can take it, and ends the old service even if it fails. A service that is tied to its caller is known only to its copies, and no envoy visits a cordoned node.
-A name is also forgotten where 1,024 later ones of its user have pushed it out.
+**Attached services, and cordoned nodes.** Only its copies knew an attached service's name, and no envoy could move to a cordoned node. A named one now goes to every node too, and envoys are requests through tunnels.
+So its end must go there as well: the node that sees `serve` go tells all others. Names of living services are no longer pushed out by those of removed ones. Test: `a_tied_ones_name_stays_taken_while_its_copies_are_cut_off`.
+
+**Left.** Nodes that have never been in touch with a service take its name for free, if they have the arbiter and every node that knows it is cut off. They cannot tell that from a cluster whose other machines are gone for good.
+Test: `known_issue_and_on_empty_disks_while_all_that_know_it_are_down`, which is expected to fail.
 
 **Tests.** In `services::partitions`: `a_machine_that_is_cut_off_neither_makes_nor_changes_one`, `its_name_stays_taken_while_all_its_copies_are_cut_off`, `and_on_a_node_that_has_restarted_since_they_went_down` and
 `a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name`. Each failed with the daemons and commands of 9078b33a.

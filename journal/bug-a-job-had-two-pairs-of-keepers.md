@@ -22,9 +22,11 @@ That first form lost output, as a review of it found. If the successors lack onl
 A pair that gives way now first sends all that it has beyond the other's offsets, 256 KiB of each output at a time. Any command of the user's can send such a message, so none is taken past `quota-memory`; the same bound was missing on a handover.
 With the successors cut off from all nodes, a running job's revived keeper got no peer in 6 runs of 6.
 
-**What is left.** During the second cut the revived keeper serves what it has. So `attach` can repeat output that the successors gave before, and a job that they had removed is listed until the healing.
-Nothing on that side knows of them. To let no keeper that was off the roster take over until its peer is proved dead would cure it, but after any long outage of the arbiter two lone keepers would then wait for each other. That was not built.
-Nor was a note of each term's winner among the arbiter's verdicts, which outlast a lease. It would leave the bug only where the arbiter forgets too.
+**The revived keeper.** During the second cut it still served what it had, so `attach` repeated output and a removed job was listed. Now a term's name outlasts its holders' leases:
+the arbiter gives it to nobody else until their nodes are back, have restarted or are declared dead. So a job waits, where it went on, if a keeper wins a term and then its node is lost while the other keeper is cut off.
+
+**What is left.** The bug remains if the arbiter also loses its memory during the second cut. Nothing on that side then knows of the successors.
+To let no keeper take over after such a loss until its peer is proved dead would stop every job whose keeper dies during an outage, and would still miss a successor that the dead peer had made.
 The rules have not been checked in a model.
 
-**Tests.** `jobs::two_pairs_of_keepers_become_one_that_knows_what_was_read`, `jobs::a_pair_that_gives_way_hands_over_the_output_that_only_it_has`, and `jobs::known_issue_a_revived_keeper_does_not_repeat_what_its_successors_have_given`, which is expected to fail.
+**Tests.** `jobs::two_pairs_of_keepers_become_one_that_knows_what_was_read`, `jobs::a_pair_that_gives_way_hands_over_the_output_that_only_it_has`, `jobs::a_revived_keeper_does_not_repeat_what_its_successors_have_given`, and `jobs::known_issue_nor_does_it_if_the_arbiter_has_restarted`, which is expected to fail.

@@ -20,9 +20,11 @@ Copies that are cut off serve on until they are back, as their workers always di
 **Old disks.** A second independent test had a removed service start from old disks and answer for a moment, while its one envoy waited for a silent node. A leader that knows of no worker now starts none until a node without a copy has answered,
 or none is left to ask, and sends four envoys at once until then. Test: `copies_that_missed_a_removal_start_no_worker_beside_silent_nodes`.
 
-**Cordoned nodes.** A second independent test had a removal saved only on those, and no envoy can move there. Without a leader, a change now needs two nodes that are open or run a copy.
-Test: `a_removal_that_only_cordoned_nodes_would_have_is_refused`. If all of them are cordoned afterwards, and before the copies return, the change waits until one is uncordoned.
+**Cordoned nodes.** A second independent test had a removal saved only on those, and no envoy can move there. To refuse such a change left the case in which they were cordoned afterwards.
+An envoy is now a control request through a tunnel, which reaches any node, and the refusal is gone. Test: `a_removal_that_only_cordoned_nodes_have_reaches_its_copies`.
+
+**What no fix can change.** Copies run on while every node that has the change is silent. They cannot tell that from a cluster in which nothing was changed, and there they must go on.
 
 **Tests.** In `services::partitions`: `a_machine_that_is_cut_off_neither_makes_nor_changes_one`, `a_removal_reaches_copies_that_were_all_cut_off` and `a_scaling_reaches_copies_that_were_all_down`. Each failed with 9078b33a.
 
-**Cost.** After the leader's death a change waits about 10 s for its name to lapse. While both the arbiter and some node are down, changes are refused. Each later leader of a detached service makes one small move to every node, at most ten a second.
+**Cost.** After the leader's death a change waits about 10 s for its name to lapse. While both the arbiter and some node are down, changes are refused. Each later leader opens a tunnel to every node, at most 20 a second.

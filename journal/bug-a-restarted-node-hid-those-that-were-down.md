@@ -1,7 +1,5 @@
 # A restarted node hid those that were down
 
-Status: partly fixed.
-
 **Found by** an independent test of the operator's tools. On a node that had just restarted, `status --wait` succeeded while two others were cut off, and `wait` said that their job must be run again.
 `events` also said `left` of a node that was adrift, once its tunnel to that had ended.
 
@@ -10,8 +8,9 @@ Status: partly fixed.
 **Fix.** `status`, `nodes`, `kill --from`, `declare-dead` and the search for a job ask every node that they visit for its departed ones too. `events` dials an adrift node again.
 To keep departures at the arbiter would serve all commands, but it forgets with each generation.
 
-**What is left.** The restarted node has no way to such a node. So one that is only adrift is `down` there, `events` says that it has left, and `ps` and `jobs` leave it out with no warning.
+That left the restarted node with no way to such a node, so one that was only adrift was `down` there, and `ps` and `jobs` gave no warning.
+Now the daemon itself asks six other nodes for their departed ones, when a command first wants to know. To ask at every start would cost each of 2,000 nodes a thread and six handshakes.
 
-**Tests.** In `operators::`: `a_restarted_node_shows_those_that_left_before_it_started`, `nor_has_it_when_the_tunnel_to_it_ends`, and `known_issue_its_listings_say_that_they_lack_those`, which is expected to fail.
+**Tests.** In `operators::`: `a_restarted_node_shows_those_that_left_before_it_started`, `nor_has_it_when_the_tunnel_to_it_ends`, and `its_listings_say_that_they_lack_those`.
 
-**Cost.** One more round trip to each node in those commands.
+**Cost.** One more round trip to each node in those commands. The first command after a node's start waits up to 0.2 s if some of the six are silent, and 1 s if all are.

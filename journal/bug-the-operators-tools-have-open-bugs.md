@@ -1,11 +1,9 @@
-# Open bugs of the operator's tools and of passes
+# Open bugs of the operator's tools
 
 No fix has been tried for these.
 
 | found by | how it shows | cause | test |
 | --- | --- | --- | --- |
-| A second reading of the security checks | Idle connections from a machine keep all its users' passes out, so their `run` cannot leave a drained node. | A node has 32 places for the callers of one address, and knows no user before the pass. | `security::passes::known_issue_idle_connections_from_its_machine_keep_no_pass_out` |
-| The same | A command whose own node has stopped would call a node that was revoked since. | Only a new pass brings the list of revocations. | `security::passes::known_issue_a_command_whose_node_has_stopped_calls_no_revoked_node` |
 | An independent test of the tools | Revoking old certificates member by member lost streams that had a detour, in 2 runs of 4. | Not traced. Members now tell each other of revocations, which may have ended it. | none |
 | A review of the design | A slow etcd would get each batch many times, and verdicts would come later still. | A write is made again every 80 ms, and etcd keeps the cancelled ones. A growing gap would slow every failover. | none |
 | The same | Members that are over 30 ms apart may keep losing their leader. | etcd's election timeout is fixed at 300 ms. | none |

@@ -70,6 +70,7 @@ pub struct Client {
 enum Errand {
     Ask(QueryId, Query),
     Announce(Duty),
+    DeclareDead(NodeId),
 }
 
 impl Client {
@@ -120,6 +121,11 @@ impl Client {
     /// Never blocks. An `Event::Roster` shows it, once the arbiter has heard.
     pub fn announce(&self, duty: Duty) {
         self.send(Errand::Announce(duty));
+    }
+
+    /// Frees the lasting names of a node that is off the roster. Never blocks.
+    pub fn declare_dead(&self, node: NodeId) {
+        self.send(Errand::DeclareDead(node));
     }
 
     fn send(&self, errand: Errand) {

@@ -95,6 +95,7 @@ pub fn command(entry: &Entry, message: ToArbiter) -> Command {
         }
         ToArbiter::Renew => Command::Renew(entry.id),
         ToArbiter::Query { serial, query } => Command::Query { node: entry.id, serial, query },
+        ToArbiter::DeclareDead(node) => Command::DeclareDead(node),
         ToArbiter::Leave => Command::Leave(entry.id),
     }
 }

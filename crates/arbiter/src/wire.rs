@@ -74,6 +74,7 @@ pub enum ToArbiter {
         query: Query,
     },
     Leave,
+    DeclareDead(NodeId),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

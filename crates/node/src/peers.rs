@@ -155,6 +155,25 @@ impl Peers {
         }
     }
 
+    /// As `hear_of`, for one that left the roster before this node started.
+    pub fn hear_of_departure(
+        &mut self,
+        Identity { id, name, zone, address, duty }: Identity,
+        age: Duration,
+    ) {
+        let is_new = !self.listed.contains_key(&id) && !self.unlisted.contains_key(&id);
+        if is_new && driftline_pki::server_name(&name).is_ok() && !zone.contains(char::is_control) {
+            let (sign_key, certificate) = Default::default();
+            self.hear_of(Entry { id, name, zone, address, duty, sign_key, certificate });
+            let used = &self.unlisted[&id].1;
+            used.update(|now| now.checked_sub(age).unwrap_or(now));
+        }
+    }
+
+    pub fn departures(&self) -> Vec<(Identity, Duration)> {
+        self.departed().map(|it| (it.into(), self.unlisted[&it.id].1.get().elapsed())).collect()
+    }
+
     pub fn is_hearsay(&self, node: NodeId) -> bool {
         self.hearsay.contains(&node)
     }

@@ -94,6 +94,37 @@ fn a_silent_keeper_has_its_name_for_a_whole_lease() {
 }
 
 #[test]
+fn a_lasting_name_waits_until_its_keeper_is_back_or_dead() {
+    let name = format!("term{LASTING_SUFFIX}");
+    let keep = |binding| Query::Keep { name: name.clone(), binding, had_it: false };
+    let mut ledger = first();
+    register(&mut ledger, 1, 1, false);
+    ask(&mut ledger, 1, 2, keep(FIFO));
+    pass(&mut ledger, 100 * LEASE_TICKS);
+    let is_free = |ledger: &Ledger| {
+        let mut ledger = ledger.clone();
+        register(&mut ledger, 2, 1, false);
+        ask(&mut ledger, 2, 2, keep(Binding::Datagram(InboxId(ID)))) != Answer::Unavailable
+    };
+    assert!(!is_free(&ledger));
+    let mut declared = ledger.clone();
+    declared.obey(Command::DeclareDead(NodeId(1)));
+    assert!(is_free(&declared));
+
+    // It is cut off again before it has kept anything.
+    register(&mut ledger, 1, 3, true);
+    pass(&mut ledger, 2 * LEASE_TICKS);
+    assert!(!is_free(&ledger));
+    register(&mut ledger, 1, 4, true);
+    for _ in 0..=LEASE_TICKS {
+        assert!(!is_free(&ledger));
+        ledger.obey(Command::Renew(NodeId(1)));
+        pass(&mut ledger, 1);
+    }
+    assert!(is_free(&ledger));
+}
+
+#[test]
 fn a_newcomer_waits_for_a_returning_node_or_for_a_lease() {
     let mut ledger = Ledger::new(7);
     pass(&mut ledger, LEASE_TICKS - 1);

@@ -40,8 +40,9 @@ use self::home::Home;
 pub use self::home::join_open_node;
 use self::isolation::Probe;
 pub use self::outlet::Outlet;
+pub use self::places::{Place, Places};
 pub use self::portable::Portable;
-pub use self::sockets::{LOOK_EVERY, Sockets, control_beside};
+pub use self::sockets::{Found, LOOK_EVERY, Sockets};
 use crate::output;
 use crate::placement::Inquiry;
 

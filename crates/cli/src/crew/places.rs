@@ -5,11 +5,11 @@ use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use driftline_client::Node;
 use driftline_core::Duty;
 use driftline_node::Identity;
-use driftline_node::control::{Client, Request, Response};
+use driftline_node::control::Client;
 use driftline_node::remote::Dialler;
 use rand::seq::SliceRandom;
 
@@ -38,10 +38,13 @@ pub struct Places {
     /// The sockets of this machine's nodes.
     local: Vec<PathBuf>,
     dialler: Arc<Dialler>,
-    roster: Vec<Identity>,
 }
 
 impl Place {
+    pub fn local(node: &Node, socket: PathBuf) -> Self {
+        Self { name: node.name().to_owned(), zone: String::new(), way: Way::Local(socket) }
+    }
+
     pub fn is_local(&self) -> bool {
         matches!(self.way, Way::Local(_))
     }
@@ -54,7 +57,11 @@ impl Place {
     }
 
     pub fn duty(&self) -> Result<Duty> {
-        Ok(self.control()?.info(ANSWER_WITHIN)?.identity.duty)
+        self.duty_within(ANSWER_WITHIN)
+    }
+
+    pub fn duty_within(&self, timeout: Duration) -> Result<Duty> {
+        Ok(self.control()?.info(timeout)?.identity.duty)
     }
 
     fn control(&self) -> Result<Client> {
@@ -73,21 +80,28 @@ impl Places {
         let home = Place { name, zone, way: Way::Local(socket.into()) };
         let dialler = Dialler::new(&mut control, ANSWER_WITHIN)?.into();
         keep_renewed(Arc::downgrade(&dialler), home.clone());
-        Ok(Self { home, local, dialler, roster: roster_of(&mut control)? })
+        Ok(Self { home, local, dialler })
     }
 
     /// The open nodes other than `taken`, the best last: those in other zones, and then this machine's.
-    pub fn besides(&mut self, taken: &[&Place]) -> Vec<Place> {
-        if let Some(roster) = taken.iter().find_map(|it| roster_of(&mut it.control().ok()?).ok()) {
-            self.roster = roster;
-        }
+    pub fn besides(&self, taken: &[&Place]) -> Vec<Place> {
+        taken
+            .iter()
+            .find_map(|it| self.dialler.learn_roster(&mut it.control().ok()?, ANSWER_WITHIN).ok());
+        let roster = self.dialler.roster();
         let is_free = |name: &str| taken.iter().all(|it| it.name != name) && name != self.home.name;
-        let open = self.roster.iter().filter(|it| it.duty == Duty::Open && is_free(&it.name));
+        let open = roster.iter().filter(|it| it.duty == Duty::Open && is_free(&it.name));
         let mut places: Vec<_> = open.map(|node| self.place_of(node)).collect();
         places.shuffle(&mut rand::rng());
         places
             .sort_by_key(|place| (taken.iter().all(|it| it.zone != place.zone), place.is_local()));
         places
+    }
+
+    /// A process on any open node, for a command that has no streams to take along.
+    pub fn join_any(&self) -> Option<(Node, Place)> {
+        let mut places = self.besides(&[&self.home]).into_iter().rev();
+        places.find_map(|place| Some((place.join().ok()?, place)))
     }
 
     fn place_of(&self, node: &Identity) -> Place {
@@ -111,11 +125,4 @@ fn keep_renewed(dialler: Weak<Dialler>, home: Place) {
             }
         }
     });
-}
-
-fn roster_of(control: &mut Client) -> Result<Vec<Identity>> {
-    match control.call(Request::Roster, ANSWER_WITHIN)? {
-        Response::Roster(nodes) => Ok(nodes),
-        _ => bail!(control.unexpected()),
-    }
 }

@@ -18,7 +18,7 @@ use self::census::Census;
 pub use self::census::ids;
 pub use self::outcome::Outcome;
 pub use self::printer::Printer;
-use crate::crew::{self, LOOK_EVERY, Sockets, control_beside};
+use crate::crew::{self, Found, LOOK_EVERY, Place, Places, Sockets};
 use crate::output;
 use crate::survey::{Located, TIMEOUT};
 
@@ -49,17 +49,19 @@ pub enum Sighting {
     Gone,
 }
 
-/// This command's process on a node of its machine, with a connection to one job at a time.
+/// This command's process on a node, with a connection to one job at a time.
 pub struct Jobs<'a> {
     dir: &'a ClusterDir,
     node: Option<Node>,
+    /// Once the nodes of its machine have been drained.
+    elsewhere: Option<Places>,
     keeper: Option<(JobId, Stream)>,
     named_within: Duration,
 }
 
 impl<'a> Jobs<'a> {
     pub fn new(dir: &'a ClusterDir) -> Self {
-        Self { dir, node: None, keeper: None, named_within: NAMED_WITHIN }
+        Self { dir, node: None, elsewhere: None, keeper: None, named_within: NAMED_WITHIN }
     }
 
     /// For a job that was just launched. No node lists its first keeper while that is being placed.
@@ -266,18 +268,33 @@ impl<'a> Jobs<'a> {
             |name: &String| self.dir.client(name).is_ok_and(|mut it| it.info(TIMEOUT).is_ok());
         let first = names.iter().position(answers).unwrap_or(0);
         names.rotate_left(first);
-        let (node, socket) = crew::join_open_node(&Sockets::new(self.dir, &names))?;
+        let (node, place) = self.join_anywhere(&Sockets::new(self.dir, &names))?;
         let joined = self.node.insert(node.clone()).clone();
         // It leaves a node that is drained or silent, even while it is blocked on its own output.
         thread::spawn(move || {
-            let duty = || anyhow::Ok(control_beside(&socket)?.info(TIMEOUT)?.identity.duty);
             thread::sleep(LOOK_EVERY);
-            while duty().is_ok_and(|it| !it.is_leaving()) {
+            while place.duty_within(TIMEOUT).is_ok_and(|it| !it.is_leaving()) {
                 thread::sleep(LOOK_EVERY);
             }
             node.disconnect();
         });
         Ok(joined)
+    }
+
+    /// Other machines' nodes stand in for drained ones, also once those have stopped.
+    fn join_anywhere(&mut self, sockets: &Sockets) -> Result<(Node, Place)> {
+        let here = |(node, socket): (Node, _)| (node.clone(), Place::local(&node, socket));
+        match sockets.join() {
+            Ok(Found::Joined(node, socket)) => return Ok(here((node, socket))),
+            Ok(Found::Leaving(_)) if self.elsewhere.is_none() => {
+                let all = sockets.all();
+                self.elsewhere = all.iter().find_map(|it| Places::learn(it, all.to_vec()).ok());
+            }
+            Err(error) if self.elsewhere.is_none() => return Err(error),
+            _ => {}
+        }
+        let far = self.elsewhere.as_ref().and_then(Places::join_any);
+        far.map_or_else(|| crew::join_open_node(sockets).map(here), Ok)
     }
 }
 

@@ -26,9 +26,11 @@ crate::tests! {
     saved_output_outlives_a_cut_of_the_other_keeper_while_the_arbiter_is_down,
     saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets,
     a_signal_fails_no_write_that_waits_for_a_failover,
+    its_commands_work_on_a_drained_machine,
     two_pairs_of_keepers_become_one_that_knows_what_was_read,
     a_pair_that_gives_way_hands_over_the_output_that_only_it_has,
-    known_issue_a_revived_keeper_does_not_repeat_what_its_successors_have_given,
+    a_revived_keeper_does_not_repeat_what_its_successors_have_given,
+    known_issue_nor_does_it_if_the_arbiter_has_restarted,
     known_issue_a_job_is_read_after_a_keepers_death_while_the_arbiter_is_down,
 }
 
@@ -109,6 +111,23 @@ fn a_keeper_that_is_cut_off_is_replaced_and_goes_when_the_cut_heals() {
 fn a_signal_fails_no_write_that_waits_for_a_failover() {
     let signals = "trap : USR1; while kill -USR1 $$; do sleep 0.01; done >/dev/null 2>&1 &";
     cut_each_keeper_off(&format!("{signals} {COUNTING}"));
+}
+
+fn its_commands_work_on_a_drained_machine() {
+    let rig = start(5, ArbiterKind::Embedded);
+    let id = driftline(&rig, "run --detach").arg("seq 3; sleep 600").output().unwrap().stdout;
+    let (id, machine) = (String::from_utf8(id).unwrap(), rig.machine_with_only(0));
+    let command = |words: &str| {
+        let mut command = driftline(&rig, words);
+        command.env("DRIFTLINE_DIR", machine.path()).stdout(std::process::Stdio::piped());
+        crate::rig::Running(command.spawn().unwrap())
+    };
+    let mut attach = command(&format!("attach {id}"));
+    std::io::Read::read_exact(attach.0.stdout.as_mut().unwrap(), &mut [0; 6]).unwrap();
+    ok(&rig, "drain n0");
+    assert!(command("jobs").finish().contains(id.trim()));
+    command(&format!("jobs cancel {id}")).finish();
+    assert_eq!(eventually("its end", || attach.0.try_wait().unwrap()).code(), Some(143));
 }
 
 fn cut_each_keeper_off(line: &str) {

@@ -17,7 +17,7 @@ crate::tests! {
     sigterm_waits_for_a_reader_that_cannot_leave,
     sigterm_waits_for_a_stage_whose_input_is_in_its_pipe,
     a_restarted_node_shows_those_that_left_before_it_started,
-    known_issue_its_listings_say_that_they_lack_those,
+    its_listings_say_that_they_lack_those,
     a_daemon_that_stops_with_saved_bytes_fails_and_says_so,
     a_name_that_two_daemons_have_is_a_problem_and_is_not_drained,
     commands_reach_a_node_round_a_cut,
@@ -113,13 +113,11 @@ fn a_restarted_node_shows_those_that_left_before_it_started() {
     }
 }
 
-fn known_issue_its_listings_say_that_they_lack_those() {
-    crate::rig::should_panic("it gave no warning", || {
-        let rig = restart_n0_after_n2_has_left();
-        let machine = rig.machine_with_only(0);
-        let ps = driftline(&rig, "ps").env("DRIFTLINE_DIR", machine.path()).output().unwrap();
-        assert!(String::from_utf8_lossy(&ps.stderr).contains("n2"), "it gave no warning");
-    });
+fn its_listings_say_that_they_lack_those() {
+    let rig = restart_n0_after_n2_has_left();
+    let machine = rig.machine_with_only(0);
+    let ps = driftline(&rig, "ps").env("DRIFTLINE_DIR", machine.path()).output().unwrap();
+    assert!(String::from_utf8_lossy(&ps.stderr).contains("n2"), "it gave no warning");
 }
 
 fn a_daemon_that_stops_with_saved_bytes_fails_and_says_so() {

@@ -63,6 +63,8 @@ pub enum Request {
     Roster,
     /// Replies `Roster`: the nodes that have lately left it, and have not come back.
     Departed,
+    /// Replies `Departures`: the same, each with the time since it was last of use. Nodes ask this of each other.
+    Departures,
     /// Replies `Arbiter`, once each member has been asked whether it serves.
     Arbiter,
     /// Makes this a client of the node with this name. The only reply is a refusal.
@@ -130,6 +132,7 @@ pub enum Response {
     Done,
     Info(Info),
     Roster(Vec<Identity>),
+    Departures(Vec<(Identity, std::time::Duration)>),
     Arbiter(Vec<MemberHealth>),
     Processes(Page<ProcessInfo>),
     Inboxes(Page<InboxView>),

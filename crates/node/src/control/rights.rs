@@ -20,9 +20,12 @@ pub(crate) enum Right {
 impl Request {
     pub(crate) fn right(&self) -> Right {
         match *self {
-            Self::Info | Self::Roster | Self::Departed | Self::Arbiter | Self::Usage => {
-                Right::Visitor
-            }
+            Self::Info
+            | Self::Roster
+            | Self::Departed
+            | Self::Departures
+            | Self::Arbiter
+            | Self::Usage => Right::Visitor,
             // Each of these brings a secret of its own.
             Self::Prove(_) | Self::Fetch { .. } => Right::Visitor,
             // The daemon goes on to check which node has sent it.

@@ -94,7 +94,13 @@ impl Daemon {
         Ok(Some(match request {
             Request::Info => Response::Info(self.info()),
             Request::Roster => Response::Roster(self.peers.listed().collect()),
-            Request::Departed => Response::Roster(self.peers.departed().map(Into::into).collect()),
+            Request::Departed
+                if caller.source == Source::Kernel && self.ask_for_departures(asker) =>
+            {
+                return Ok(None);
+            }
+            Request::Departed => self.departed(),
+            Request::Departures => Response::Departures(self.peers.departures()),
             Request::Arbiter => return self.call_roll(asker, &caller).map(|()| None),
             // The next node would take this one for where the caller is.
             Request::Reach(_) | Request::Pass(_) if caller.source != Source::Kernel => {
@@ -185,6 +191,7 @@ impl Daemon {
                     tracing::warn!(%node, name = self.peers.last_name(node), "a node is declared dead");
                     self.give(Input::DeclaredDead(node));
                     self.host.roster().on_declared_dead(node);
+                    self.arbiter.declare_dead(node);
                 }
                 Response::Done
             }

@@ -28,6 +28,7 @@ use crate::users::Owner;
 pub(crate) const MARK: u8 = 0xD9;
 const GREETING_TIME_MAX: Duration = Duration::from_secs(3);
 const GREETING_BYTES_MAX: usize = 64 << 10;
+const WELCOME_BYTES_MAX: usize = 16 << 20;
 
 /// Which of a node's two sockets a connection stands for.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -44,7 +45,7 @@ struct Claim {
     from: IpAddr,
 }
 
-/// The caller's first message. The answer is a `Result<(), String>`.
+/// The caller's first message. The answer is a `Result<Revoked, String>`.
 #[derive(Serialize, Deserialize)]
 struct Greeting {
     api: Api,
@@ -97,14 +98,14 @@ fn send(to: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
     to.flush()
 }
 
-fn receive<T: DeserializeOwned>(from: &mut impl Read) -> io::Result<T> {
+fn receive<T: DeserializeOwned>(from: &mut impl Read, bytes_max: usize) -> io::Result<T> {
     let mut header = [[0; 4]; 2];
     from.read_exact(header.as_flattened_mut())?;
     let [theirs, length] = header.map(u32::from_le_bytes);
     if theirs != PROTOCOL_VERSION {
         return Err(io::Error::other(Mismatch { theirs }));
     }
-    if length as usize > GREETING_BYTES_MAX {
+    if length as usize > bytes_max {
         return Err(io::Error::other("its greeting is too long"));
     }
     let mut body = vec![0; length as usize];

@@ -3,9 +3,11 @@
 //! Callers that have yet to show a pass are bounded here. The others count against their users' quotas,
 //! since a thread ends when the daemon closes its Unix socket.
 
+use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, TcpStream};
+use std::net::{IpAddr, Shutdown, TcpStream};
 use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread;
 
@@ -15,19 +17,24 @@ use mio::Waker;
 use rustls::{ServerConfig, ServerConnection};
 use tracing::debug;
 
-use super::{Api, Claim, Greeting, Timed, lock, receive, send, splice};
+use super::{Api, Claim, GREETING_BYTES_MAX, Greeting, Timed, lock, receive, send, splice};
 use crate::Identity;
 use crate::users::Owner;
 
 const PENDING_MAX: usize = 256;
-const PENDING_OF_AN_ADDRESS_MAX: usize = 32;
 
 pub(crate) struct Server {
     credentials: Credentials,
     config: Arc<ServerConfig>,
     shared: Arc<Shared>,
-    /// The address of each caller that the daemon has not yet admitted.
-    pending: Vec<Weak<IpAddr>>,
+    /// The callers that the daemon has not yet admitted, oldest first.
+    pending: Vec<Weak<Pending>>,
+}
+
+struct Pending {
+    from: IpAddr,
+    socket: TcpStream,
+    has_passed: AtomicBool,
 }
 
 struct Shared {
@@ -43,7 +50,7 @@ pub(crate) struct Caller {
     pub api: Api,
     pub socket: UnixStream,
     pub claim: Owner,
-    _pending: Arc<IpAddr>,
+    _pending: Arc<Pending>,
 }
 
 impl Server {
@@ -75,22 +82,33 @@ impl Server {
         self.credentials.issue_pass(&us.name, key, claim, &self.shared.trust())
     }
 
-    /// One for which there is no room is dropped, and calls again.
     pub fn accept(&mut self, socket: TcpStream) -> io::Result<()> {
-        let from = Arc::new(socket.peer_addr()?.ip());
+        let (address, has_passed) = (socket.peer_addr()?.ip(), AtomicBool::new(false));
+        let from = Arc::new(Pending { from: address, socket: socket.try_clone()?, has_passed });
         self.pending.retain(|it| it.strong_count() > 0);
-        let neighbours = self.pending.iter().filter(|it| it.upgrade().as_ref() == Some(&from));
-        if self.pending.len() >= PENDING_MAX || neighbours.count() >= PENDING_OF_AN_ADDRESS_MAX {
-            return Err(io::Error::other("too many commands are calling"));
+        if self.pending.len() >= PENDING_MAX {
+            self.make_room().ok_or_else(|| io::Error::other("too many commands are calling"))?;
         }
         self.pending.push(Arc::downgrade(&from));
         let (shared, config) = (self.shared.clone(), self.config.clone());
         let serve = move || {
-            let address = *from;
             let (Ok(why) | Err(why)) = shared.serve(socket, config, from);
             debug!("the connection of a command at {address} has ended: {why}");
         };
         thread::Builder::new().name("remote".into()).spawn(serve).map(drop)
+    }
+
+    /// A caller is known only by its address until it has shown its pass, so to refuse the newcomer would let one
+    /// user's idle connections keep out all of a machine's. The most crowded address loses its oldest caller.
+    fn make_room(&mut self) -> Option<()> {
+        let callers = Vec::from_iter(self.pending.iter().filter_map(Weak::upgrade));
+        let mut counts = HashMap::<_, isize>::new();
+        callers.iter().for_each(|it| *counts.entry(it.from).or_default() += 1);
+        let unknown = callers.iter().filter(|it| !it.has_passed.load(Ordering::Relaxed));
+        let loser = unknown.min_by_key(|it| -counts[&it.from])?;
+        self.pending.retain(|it| it.as_ptr() != Arc::as_ptr(loser));
+        loser.socket.shutdown(Shutdown::Both).ok();
+        Some(())
     }
 
     pub fn take_callers(&self) -> Vec<Caller> {
@@ -113,27 +131,31 @@ impl Shared {
         &self,
         far: TcpStream,
         config: Arc<ServerConfig>,
-        from: Arc<IpAddr>,
+        pending: Arc<Pending>,
     ) -> io::Result<io::Error> {
+        let from = pending.from;
         let mut socket = Timed::for_greeting(&far)?;
         let mut mark = [0];
         io::Read::read_exact(&mut socket, &mut mark)?;
         let mut tls = ServerConnection::new(config).map_err(io::Error::other)?;
         let mut stream = rustls::Stream::new(&mut tls, &mut socket);
-        let checked = receive(&mut stream).map_err(|it| it.to_string()).and_then(|greeting| {
-            let claim = self.check(&greeting, stream.conn, *from).map_err(|why| {
-                complain!("refused the pass of a command at {from}: {why}");
-                format!("the pass was refused: {why}")
-            })?;
-            Ok((greeting, claim))
-        });
-        send(&mut stream, &checked.as_ref().map(|_| ()))?;
+        let checked = receive(&mut stream, GREETING_BYTES_MAX)
+            .map_err(|it| it.to_string())
+            .and_then(|greeting| {
+                let claim = self.check(&greeting, stream.conn, from).map_err(|why| {
+                    complain!("refused the pass of a command at {from}: {why}");
+                    format!("the pass was refused: {why}")
+                })?;
+                pending.has_passed.store(true, Ordering::Relaxed);
+                Ok((greeting, claim))
+            });
+        send(&mut stream, &checked.as_ref().map(|_| self.trust().revoked))?;
         let (Greeting { api, pass, .. }, claim) = checked.map_err(io::Error::other)?;
         let pass = self.keep(pass);
 
         let (near, socket) = UnixStream::pair()?;
         socket.set_nonblocking(true)?;
-        lock(&self.callers).push(Caller { api, socket, claim, _pending: from });
+        lock(&self.callers).push(Caller { api, socket, claim, _pending: pending });
         self.waker.wake()?;
         Ok(splice::run(tls.into(), far, near, || lock(&pass).is_issuer_trusted(&self.trust())))
     }

@@ -1,8 +1,9 @@
-//! A replaced keeper is back when both its successors have lacked the arbiter for so long that their names have lapsed.
+//! A replaced keeper is back when both its successors have lacked the arbiter for longer than a lease.
 
 use std::io::Read;
 use std::process::Stdio;
 
+use driftline_node::control::{Request, Response};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
@@ -32,18 +33,28 @@ fn replace_a_keeper(rig: &Rig, first: usize) -> (Cut, Vec<usize>) {
     (cut, successors)
 }
 
-fn await_a_second_pair(rig: &Rig, cut: Cut) {
+fn await_leases(rig: &Rig, nodes: &[usize]) -> Vec<driftline_core::NodeId> {
+    eventually("their leases end", || {
+        let Response::Roster(all) = rig.ask(0, Request::Departed) else { panic!() };
+        nodes
+            .iter()
+            .map(|node| Some(all.iter().find(|it| it.name == format!("n{node}"))?.id))
+            .collect()
+    })
+}
+
+/// The arbiter is made to forget the successors' names, and nothing else.
+fn await_a_second_pair(rig: &Rig, cut: Cut, successors: &[usize]) {
+    rig.ask(0, Request::DeclareDead(await_leases(rig, successors)));
     rig.0.heal(&cut, Traffic::All).unwrap();
     eventually("its peer", || (keepers(rig).len() >= 4).then_some(()));
 }
 
-/// `meanwhile` runs while only the keeper on `first` is cut off.
-/// Returns once that one has a peer of its own, with the cut that still holds the others.
-fn revive_a_replaced_keeper(rig: &Rig, first: usize, meanwhile: impl FnOnce()) -> Cut {
+/// Returns once the keeper on `first` has a peer of its own, with the cut that still holds the others.
+fn revive_a_replaced_keeper(rig: &Rig, first: usize) -> Cut {
     let (cut, successors) = replace_a_keeper(rig, first);
-    meanwhile();
-    let second_cut = cut_off(rig, successors);
-    await_a_second_pair(rig, cut);
+    let second_cut = cut_off(rig, successors.clone());
+    await_a_second_pair(rig, cut, &successors);
     second_cut
 }
 
@@ -55,7 +66,7 @@ fn attach(rig: &Rig, id: &str) -> Output {
 
 pub fn two_pairs_of_keepers_become_one_that_knows_what_was_read() {
     let (rig, id, first) = end_a_job();
-    let cut = revive_a_replaced_keeper(&rig, first, || {});
+    let cut = revive_a_replaced_keeper(&rig, first);
     assert!(attach(&rig, &id).stdout.ends_with(b"\n1000\n"));
     rig.0.heal(&cut, Traffic::All).unwrap();
     eventually("one pair", || (keepers(&rig).len() == 2).then_some(()));
@@ -71,7 +82,7 @@ pub fn a_pair_that_gives_way_hands_over_the_output_that_only_it_has() {
     let cuts = Vec::from_iter(successors.iter().flat_map(|&it| cut_from_the_arbiter(&rig, it)));
     let adrift = || ok(&rig, "nodes").matches("adrift").count();
     eventually("their leases end", || (adrift() == 3).then_some(()));
-    await_a_second_pair(&rig, cut);
+    await_a_second_pair(&rig, cut, &successors);
 
     let machine = rig.machine_with_only(0);
     let mut reader = driftline(&rig, &format!("attach {id}"));
@@ -88,13 +99,40 @@ pub fn a_pair_that_gives_way_hands_over_the_output_that_only_it_has() {
     assert!([read, stdout].concat() == std::fs::read(dir.path().join("copy")).unwrap());
 }
 
+pub fn a_revived_keeper_does_not_repeat_what_its_successors_have_given() {
+    revive_one_after_reading(|_| {});
+}
+
 /// Nothing on that side of the cut knows of the successors.
-pub fn known_issue_a_revived_keeper_does_not_repeat_what_its_successors_have_given() {
+pub fn known_issue_nor_does_it_if_the_arbiter_has_restarted() {
     crate::rig::should_panic("the output is repeated", || {
-        let (rig, id, first) = end_a_job();
-        revive_a_replaced_keeper(&rig, first, || {
-            assert!(attach(&rig, &id).stdout.ends_with(b"\n1000\n"));
-        });
-        assert!(attach(&rig, &id).stdout.is_empty(), "the output is repeated");
+        revive_one_after_reading(|rig| {
+            rig.0.kill_arbiter();
+            rig.0.restart_arbiter().unwrap();
+        })
     });
+}
+
+fn revive_one_after_reading(meanwhile: fn(&Rig)) {
+    let (rig, id, first) = end_a_job();
+    let (cut, successors) = replace_a_keeper(&rig, first);
+    assert!(attach(&rig, &id).stdout.ends_with(b"\n1000\n"));
+    let second_cut = cut_off(&rig, successors.clone());
+    await_leases(&rig, &successors);
+    meanwhile(&rig);
+    rig.0.heal(&cut, Traffic::All).unwrap();
+    let node = rig.node(first);
+    eventually("it can take names", || {
+        node.listen("any", driftline_client::Framing::Bytes, 1).ok()
+    });
+    let again = std::thread::scope(|scope| {
+        let (reader, began) = (scope.spawn(|| attach(&rig, &id)), std::time::Instant::now());
+        while !reader.is_finished() && began.elapsed().as_secs() < 15 {
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+        rig.0.heal(&second_cut, Traffic::All).unwrap();
+        reader.join().unwrap()
+    });
+    assert!(again.stdout.is_empty(), "the output is repeated");
+    assert_eq!(again.status.code(), Some(143), "{again:?}");
 }

@@ -10,8 +10,8 @@ use super::*;
 crate::tests! {
     a_pass_carries_a_users_rights_and_no_more,
     a_pass_and_its_connections_end_with_its_issuers_certificate,
-    known_issue_idle_connections_from_its_machine_keep_no_pass_out,
-    known_issue_a_command_whose_node_has_stopped_calls_no_revoked_node,
+    idle_connections_from_its_machine_keep_no_pass_out,
+    a_command_whose_node_has_stopped_calls_no_revoked_node,
 }
 
 fn pass_from_n0(rig: &Rig, user: User) -> std::io::Result<Dialler> {
@@ -59,37 +59,34 @@ fn a_pass_and_its_connections_end_with_its_issuers_certificate() {
 }
 
 /// Until it has shown its pass, a caller is known only by its address.
-fn known_issue_idle_connections_from_its_machine_keep_no_pass_out() {
-    crate::rig::should_panic("it is kept out", || {
-        let rig = Rig::with(USERS);
-        let (n1, pass) = (n1(&rig), pass_from_n0(&rig, ANN).unwrap());
-        let mut machine = ROOT.control(&rig, 0).info(PATIENCE).unwrap().identity.address;
-        machine.set_port(0);
-        let mut idle = Vec::new();
-        for _ in 0..500 {
-            let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-            socket.bind(&machine.into()).unwrap();
-            socket.connect(&n1.address.into()).unwrap();
-            socket.send(&[0xD9]).unwrap();
-            idle.push(socket);
-            assert!(pass.control(&n1).is_ok(), "it is kept out");
-        }
-    });
+fn idle_connections_from_its_machine_keep_no_pass_out() {
+    let rig = Rig::with(USERS);
+    let (n1, pass) = (n1(&rig), pass_from_n0(&rig, ANN).unwrap());
+    let mut machine = ROOT.control(&rig, 0).info(PATIENCE).unwrap().identity.address;
+    machine.set_port(0);
+    let mut idle = Vec::new();
+    for _ in 0..500 {
+        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
+        socket.bind(&machine.into()).unwrap();
+        socket.connect(&n1.address.into()).unwrap();
+        socket.send(&[0xD9]).unwrap();
+        idle.push(socket);
+        assert!(pass.control(&n1).is_ok(), "it is kept out");
+    }
 }
 
-/// Only its own node tells a command of revocations.
-fn known_issue_a_command_whose_node_has_stopped_calls_no_revoked_node() {
-    crate::rig::should_panic("it has called one", || {
-        let rig = Rig::with(USERS);
-        let (n1, pass) = (n1(&rig), pass_from_n0(&rig, ANN).unwrap());
-        rig.0.kill(0);
-        let pki = ClusterDir::new(rig.0.dir()).pki();
-        ROOT.runs(&rig, &["certs", "--out", pki.to_str().unwrap(), "--revoke", "n1"]).unwrap();
-        rig.0.reload_arbiter().unwrap();
-        eventually("its expulsion", || {
-            let Response::Roster(nodes) = rig.ask(2, Request::Roster) else { panic!() };
-            nodes.iter().all(|it| it.id != n1.id).then_some(())
-        });
-        assert!(pass.client_socket(&n1).is_err(), "it has called one");
+fn a_command_whose_node_has_stopped_calls_no_revoked_node() {
+    let rig = Rig::with(USERS);
+    let (n1, pass) = (n1(&rig), pass_from_n0(&rig, ANN).unwrap());
+    let before = Node::connect_over(pass.client_socket(&n1).unwrap()).unwrap();
+    rig.0.kill(0);
+    let pki = ClusterDir::new(rig.0.dir()).pki();
+    ROOT.runs(&rig, &["certs", "--out", pki.to_str().unwrap(), "--revoke", "n1"]).unwrap();
+    rig.0.reload_arbiter().unwrap();
+    eventually("its expulsion", || {
+        let Response::Roster(nodes) = rig.ask(2, Request::Roster) else { panic!() };
+        nodes.iter().all(|it| it.id != n1.id).then_some(())
     });
+    assert!(pass.client_socket(&n1).is_err(), "it has called one");
+    eventually("its earlier connection ends", || before.nodes().err());
 }

@@ -109,13 +109,12 @@ fn await_finding_of_caller(rig: &Rig, nodes: std::ops::Range<usize>) {
         Response::Service(service::Response::Replicas(mut all)) => all.pop()?.status,
         other => panic!("{other:?}"),
     };
-    let mut last = service::Status::default();
+    let settled = || nodes.clone().find_map(status_on).filter(|it| it.is_settled);
+    let (first, began) = (eventually("a leader", settled), std::time::Instant::now());
     eventually("the leader finds the caller", || {
-        let before = std::mem::replace(&mut last, nodes.clone().find_map(status_on)?);
-        let had_missed_it = before.caller_missed_for > Duration::from_secs(4);
-        (had_missed_it
-            && before.term == last.term
-            && last.caller_missed_for < before.caller_missed_for)
-            .then_some(())
+        let age = began.elapsed();
+        settled().filter(|it| {
+            it.term == first.term && it.caller_missed_for + Duration::from_secs(2) < age
+        })
     });
 }

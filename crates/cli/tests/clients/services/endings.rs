@@ -20,6 +20,7 @@ crate::tests! {
     a_crashed_worker_is_replaced_while_the_caller_is_stopped,
     a_stopped_caller_shows_all_after_a_new_leader_and_a_removal,
     and_a_crashed_workers_last_line_after_a_new_leader,
+    known_issue_and_though_the_crashed_workers_node_has_restarted,
     one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends,
     serve_dies_of_a_signal_unless_that_is_the_end_of_its_work,
 }
@@ -118,8 +119,8 @@ fn and_with_a_worker_that_waits_to_write() {
     let mut serve = stopped_caller(&rig);
     let mut socket = connect(([127, 0, 0, 1], 7000).into()).unwrap();
     socket.write_all(b"eval while printf %4000s @ >&2; do echo; done\n").unwrap();
-    // That is more than the leader and the worker keep, so the rest is in the worker's pipe.
-    let mut written = vec![0; 160];
+    // That is more than the worker keeps, so the rest is in its pipe.
+    let mut written = vec![0; 76];
     socket.read_exact(&mut written).unwrap();
     ok(&rig, "service remove echo");
     socket.read_to_end(&mut written).unwrap_err();
@@ -204,6 +205,21 @@ fn and_a_crashed_workers_last_line_after_a_new_leader() {
     let reading = std::thread::spawn(move || lines.any(|it| it == "eval kill -9 $$"));
     eventually("its last line", || reading.is_finished().then_some(()));
     assert!(reading.join().unwrap());
+}
+
+fn known_issue_and_though_the_crashed_workers_node_has_restarted() {
+    crate::rig::should_panic("a line is missing", || {
+        let rig = start(5, ArbiterKind::Embedded);
+        let mut serve = stopped_caller(&rig);
+        let node = index(&list(&rig)[0]["workers"][0]["node"]);
+        assert_eq!(call("eval kill -9 $$\n"), Err(ErrorKind::ConnectionReset));
+        drain_leader(&rig);
+        rig.0.kill(node);
+        rig.0.restart(node).unwrap();
+        ok(&rig, "service remove echo");
+        let shown = io::read_to_string(resume(&mut serve)).unwrap();
+        assert!(shown.contains("eval kill"), "a line is missing");
+    });
 }
 
 fn one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends() {

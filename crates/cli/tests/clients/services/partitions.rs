@@ -15,6 +15,7 @@ crate::tests! {
     its_name_stays_taken_while_all_its_copies_are_cut_off,
     and_on_a_node_that_has_restarted_since_they_went_down,
     and_on_nodes_that_no_command_has_told,
+    known_issue_and_on_empty_disks_while_all_that_know_it_are_down,
     a_removal_that_only_cordoned_nodes_have_reaches_its_copies,
     a_removal_reaches_copies_that_were_all_cut_off,
     a_scaling_reaches_copies_that_were_all_down,
@@ -158,6 +159,20 @@ fn and_on_nodes_that_no_command_has_told() {
     eventually("it hears of it", || state.join("services/0.echo.msgpack").exists().then_some(()));
     FAR.into_iter().for_each(|node| rig.0.kill(node));
     Machine::of(&rig, 0).refuses(SERVE_NEAR, "already, on nodes that do not answer");
+}
+
+fn known_issue_and_on_empty_disks_while_all_that_know_it_are_down() {
+    crate::rig::should_panic("the name was given twice", || {
+        let rig = start(6, ArbiterKind::Embedded);
+        serve_far(&rig, 1);
+        rig.0.kill_all();
+        for node in 0..3 {
+            wipe_disk(&rig, node);
+            rig.0.restart(node).unwrap();
+        }
+        await_roster(&rig, 3);
+        assert!(!Machine::of(&rig, 0).run(SERVE_NEAR).status.success(), "the name was given twice");
+    });
 }
 
 fn a_removal_that_only_cordoned_nodes_have_reaches_its_copies() {

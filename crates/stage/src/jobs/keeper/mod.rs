@@ -344,7 +344,12 @@ impl Program for Keeper {
 
     fn missed_nodes(&self) -> Vec<NodeId> {
         let may_have_more = !self.is_removed && self.wants().iter().any(Option::is_some);
-        self.replaced.iter().filter(|_| may_have_more).map(|it| it.node.id).collect()
+        let may_have_won = matches!(self.role, Role::Alone(_));
+        self.replaced
+            .iter()
+            .filter(|_| may_have_more || may_have_won)
+            .map(|it| it.node.id)
+            .collect()
     }
 
     fn is_displaced(&self) -> bool {

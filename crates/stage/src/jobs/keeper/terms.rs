@@ -1,6 +1,7 @@
 //! The names of a job's latest terms, and what happens if one of them was won twice.
 //!
-//! A name lapses while its pair lacks the arbiter, so a keeper that they have replaced can then win it too, and make
+//! These names outlast leases, but not the arbiter's memory. If it forgets one while its pair is cut off, a keeper that
+//! they have replaced can win it too, and make
 //! a second pair. The first pair, which may have read further, finds its listener displaced when it is back. It then
 //! connects to that name until the second has let go of it. A pair that gets such a connection gives way, and hands over
 //! whatever only it has read.
@@ -8,6 +9,7 @@
 use std::time::{Duration, Instant};
 
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
+use driftline_node::LASTING_SUFFIX;
 use driftline_node::control::JobId;
 use driftline_node::program::Context;
 use serde::{Deserialize, Serialize};
@@ -34,7 +36,7 @@ pub(super) struct Term {
 
 impl Term {
     pub fn name(cx: &Context, job: JobId, after: u64) -> String {
-        format!("{}/after-{after}", full_name(cx, job))
+        format!("{}/after-{after}{LASTING_SUFFIX}", full_name(cx, job))
     }
 
     /// For a copy of its keeper, which has its own number for the listener.
