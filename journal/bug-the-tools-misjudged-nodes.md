@@ -11,3 +11,6 @@ That is the link's relay if there is one. To follow only links would have missed
 
 **`events` said `left`** of a node that lacked only the arbiter, and whose processes ran on. It took the roster's word. It now goes on following a node that answers, and says `adrift`.
 The cost is that `left` comes 5 s later for a node that falls silent without closing its connections. Test: `a_node_that_lacks_only_the_arbiter_has_not_left`.
+
+**A cut that gives errors.** A later independent test had an unreachable route, or a firewall's reset, in place of silence, and the node was called down again. Only an unanswered dial took the relay; now any failure to connect does.
+A dead node is so reported after one more handshake, or after 1 s if the relay is silent. Test: `operators::and_round_one_that_gives_errors`.

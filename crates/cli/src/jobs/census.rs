@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use driftline_cluster::ClusterDir;
-use driftline_node::control::{Client, JobId, ProcessInfo};
+use driftline_node::control::{Client, ClientError, JobId, ProcessInfo, Refusal};
 use driftline_stage::jobs::{Answer, Whereabouts};
 
 use crate::survey::{self, Departures, Located, TIMEOUT};
@@ -60,9 +60,13 @@ impl Census {
         let mut census = Self::default();
         let ask = |client: &mut Client| {
             departures.map_or(Ok(()), |it| it.ask(client))?;
-            client.processes(TIMEOUT)
+            match client.processes(TIMEOUT) {
+                // It does not admit this user, and has none of their keepers.
+                Err(ClientError::Refused(Refusal::Denied(_))) => Ok(Vec::new()),
+                listed => listed,
+            }
         };
-        for asked in dir.visit(nodes, ask) {
+        for asked in dir.visit_without_key(nodes, ask) {
             let Ok(all) = asked.answer else {
                 census.silent.push(asked.name);
                 continue;

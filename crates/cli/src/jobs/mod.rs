@@ -169,7 +169,7 @@ impl<'a> Jobs<'a> {
             }
             let seen = census.map_or_else(|| Census::of(dir, id), |it| Ok(it.again(dir, id)))?;
             let (keepers, mut doomed): (Vec<_>, Vec<_>) =
-                seen.processes.iter().partition(|it| is_keeper(it, id));
+                seen.processes.iter().partition(|it| it.process.is_keeper());
             let stays = last_answer.as_ref().is_some_and(|job| {
                 job.tombstones == 2 && !self.forget_vanished_keepers(id, job, &seen).is_empty()
             });
@@ -195,7 +195,7 @@ impl<'a> Jobs<'a> {
     /// Waits for stages that have ended for the keepers but still have processes, and kills them once that is due.
     pub fn kill_leftovers(&self, id: JobId, is_due: impl Fn() -> bool) -> Result<()> {
         let mut census = Census::of(self.dir, id)?;
-        let is_stage = |it: &&Located| !is_keeper(it, id);
+        let is_stage = |it: &&Located| !it.process.is_keeper();
         while census.processes.iter().any(|it| is_stage(&it)) && !is_due() {
             thread::sleep(POLL_MAX);
             census = census.again(self.dir, id);
@@ -296,10 +296,6 @@ impl<'a> Jobs<'a> {
         let far = self.elsewhere.as_ref().and_then(Places::join_any);
         far.map_or_else(|| crew::join_open_node(sockets).map(here), Ok)
     }
-}
-
-fn is_keeper(it: &Located, id: JobId) -> bool {
-    it.process.command == format!("job {id}")
 }
 
 fn cause_of(error: &anyhow::Error) -> Option<Cause> {

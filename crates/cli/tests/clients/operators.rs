@@ -21,6 +21,7 @@ crate::tests! {
     a_daemon_that_stops_with_saved_bytes_fails_and_says_so,
     a_name_that_two_daemons_have_is_a_problem_and_is_not_drained,
     commands_reach_a_node_round_a_cut,
+    and_round_one_that_gives_errors,
     a_node_that_lacks_only_the_arbiter_has_not_left,
     nor_has_it_when_the_tunnel_to_it_ends,
     a_drain_leaves_no_job_on_one_node,
@@ -154,6 +155,18 @@ fn commands_reach_a_node_round_a_cut() {
     reach();
     let _ends = rig.connected(0, 1, Framing::Bytes);
     reach();
+}
+
+fn and_round_one_that_gives_errors() {
+    let rig = start(4, ArbiterKind::Embedded);
+    let (from, to) = (rig.0.node(0).ip, rig.0.node(1).ip);
+    let rule = format!("ip saddr {from} ip daddr {to} ip protocol tcp reject with tcp reset");
+    let table = format!(
+        "table ip firewall {{ chain c {{ type filter hook input priority 0; {rule}; }}; }}"
+    );
+    assert!(Command::new("nft").arg(table).status().unwrap().success());
+    let mut client = Client::connect_through(&rig.0.node(0).socket, "n1").unwrap();
+    assert_eq!(client.info(PATIENCE).unwrap().identity.name, "n1");
 }
 
 fn expecting(feed: &mut Running) -> impl FnMut(&str) + use<> {

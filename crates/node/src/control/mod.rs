@@ -349,3 +349,9 @@ pub struct Detour {
     pub to: String,
     pub through: String,
 }
+
+impl ProcessInfo {
+    pub fn is_keeper(&self) -> bool {
+        self.job.is_some_and(|id| self.command == format!("job {id}"))
+    }
+}

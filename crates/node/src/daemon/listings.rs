@@ -11,15 +11,18 @@ use crate::users::Owner;
 const PAGE_FOR_MAX: Duration = Duration::from_micros(300);
 
 impl Daemon {
+    /// A user whom the node does not admit sees only their jobs' keepers, which a drain may have brought here.
     pub(super) fn list_processes(
         &mut self,
         caller: &Owner,
         after: Option<Id>,
     ) -> Page<ProcessInfo> {
         let is_admin = self.host.users().is_admin(caller);
+        let is_admitted = self.host.users().check_admits(caller).is_ok();
+        let is_shown = |it: &ProcessInfo| is_admitted || it.is_keeper();
         page(self.core.processes_after(after.map(ProcessId)).map(|id| {
             let may_see = is_admin || self.host.is_managed_by(id, caller);
-            (id.0, may_see.then(|| self.host.describe(id)).flatten())
+            (id.0, may_see.then(|| self.host.describe(id)).flatten().filter(is_shown))
         }))
     }
 

@@ -50,7 +50,11 @@ impl Daemon {
     }
 
     fn on_request(&mut self, asker: Asker, caller: Rc<Owner>, request: Request) {
-        let allowed = self.authorise(&caller, request.right());
+        let allowed = self.authorise(&caller, request.right()).or_else(|refusal| {
+            let is_listing = matches!(request, Request::Processes { .. });
+            let mut has_keepers = || !self.list_processes(&caller, None).rows.is_empty();
+            (is_listing && has_keepers()).then_some(()).ok_or(refusal)
+        });
         if let Some(result) = allowed.and_then(|()| self.answer(asker, caller, request)).transpose()
         {
             self.host.notices.push(Notice::Reply(asker, result));

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use driftline_arbiter::{Entry, Ration};
 use driftline_core::{NodeId, Shares};
 use mio::net::UnixStream;
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Interest, Poll, Registry, Token, Waker};
 use socket2::{SockRef, TcpKeepalive};
 use tracing::{debug, error};
 
@@ -42,6 +42,8 @@ const SWEEP: Duration = Duration::from_millis(100);
 const KEEPALIVE: Duration = Duration::from_secs(1);
 /// A command would rather hear soon that a node does not answer than wait for it.
 const SILENCE_MAX: Duration = Duration::from_secs(4);
+/// After an error the node is mostly dead, and a silent relay must not hold that news up.
+const DETOUR_AFTER_ERROR_MAX: Duration = Duration::from_secs(1);
 const RETRIES_MAX: u8 = 2;
 const WAKE: Token = Token(0);
 /// What one tunnel may carry each way before the others have their turns.
@@ -59,7 +61,7 @@ pub(super) struct Tunnels {
 }
 
 pub(super) enum Way<'a> {
-    /// If its machine does not answer, it is also dialled through the `spare`.
+    /// If no connection can be made, it is also dialled through the `spare`.
     Direct { spare: Option<&'a Entry> },
     /// Through this relay, for as long as the link that has taken that.
     Detour(&'a Entry, Weak<NodeId>),
@@ -68,8 +70,26 @@ pub(super) enum Way<'a> {
 /// How a direct dial may yet go round a cut.
 enum Spare {
     None,
-    Ready { to: Box<Entry>, through: Box<Entry>, user: Owner },
-    Taken,
+    Ready {
+        to: Box<Entry>,
+        through: Box<Entry>,
+        user: Owner,
+    },
+    /// With the error of the direct dial, unless that met only silence.
+    Taken(Option<String>),
+}
+
+impl Spare {
+    fn dial(&mut self, us: &Introduction, error: Option<String>) -> Result<Handshake, String> {
+        match mem::replace(self, Self::Taken(error.clone())) {
+            Self::Ready { to, through, user } => {
+                Handshake::dial(us.me.address.ip(), &to, Some(&through), Errand::Tunnel(user))
+                    .map_err(|its| error.unwrap_or_else(|| its.to_string()))
+            }
+            Self::Taken(first) => Err(first.or(error).unwrap_or_default()),
+            Self::None => Err(error.unwrap_or_default()),
+        }
+    }
 }
 
 struct Tunnel {
@@ -115,11 +135,13 @@ impl Tunnels {
             through: through.clone().into(),
             user: user.clone(),
         };
-        let (through, relay, spare) = match way {
+        let (through, relay, mut spare) = match way {
             Way::Direct { spare } => (None, None, spare.map_or(Spare::None, ready)),
             Way::Detour(through, link) => (Some(through), Some(link), Spare::None),
         };
-        match Handshake::dial(us.me.address.ip(), to, through, Errand::Tunnel(user.clone())) {
+        let dialled =
+            Handshake::dial(us.me.address.ip(), to, through, Errand::Tunnel(user.clone()));
+        match dialled.or_else(|error| spare.dial(us, Some(error.to_string()))) {
             Ok(handshake) => {
                 let us = Box::new(us.clone());
                 self.add(Tunnel {
@@ -274,7 +296,7 @@ impl Digger {
     fn advance(&mut self, token: Token) {
         self.beware_of(self.tunnels.get(&token).and_then(|tunnel| tunnel.user));
         if let Some(Tunnel { user, relay, state }) = self.tunnels.remove(&token)
-            && let Some(state) = state.advance(&mut self.scratch)
+            && let Some(state) = state.advance(&mut self.scratch, (self.poll.registry(), token))
         {
             if matches!(&state, State::Open(splice) if splice.has_more) {
                 self.ready.push(token);
@@ -298,12 +320,9 @@ impl Digger {
             _ => false,
         });
         for (_, mut tunnel) in Vec::from_iter(silent) {
-            if let State::Dialling { handshake, us, client, spare } = &mut tunnel.state
-                && let Spare::Ready { to, through, user } = mem::replace(spare, Spare::Taken)
-            {
+            if let State::Dialling { handshake, us, client, spare } = &mut tunnel.state {
                 let began = handshake.began;
-                match Handshake::dial(us.me.address.ip(), &to, Some(&through), Errand::Tunnel(user))
-                {
+                match spare.dial(us, None) {
                     Ok(detour) => *handshake = detour,
                     Err(error) => {
                         tunnel.refuse(error);
@@ -319,6 +338,9 @@ impl Digger {
 
     fn give_up_slow_dials(&mut self, now: Instant) {
         let slow = self.tunnels.extract_if(|_, tunnel| match &mut tunnel.state {
+            State::Dialling { handshake, spare: Spare::Taken(Some(_)), .. } => {
+                now > handshake.began + DETOUR_AFTER_ERROR_MAX
+            }
             State::Dialling { handshake, .. } => {
                 now > handshake.began + SILENCE_MAX
                     || sys::unanswered_retries(handshake.socket()) >= RETRIES_MAX
@@ -327,11 +349,13 @@ impl Digger {
         });
         for (_, Tunnel { state, .. }) in slow {
             let State::Dialling { mut handshake, client, spare, .. } = state else { continue };
-            // A machine that takes the connection has the node, which is paused or very busy.
-            if handshake.socket().peer_addr().is_ok() && !matches!(spare, Spare::Taken) {
-                client.turn_back_with(Refusal::Overloaded);
-            } else {
-                client.turn_back("its machine does not answer");
+            match spare {
+                Spare::Taken(Some(error)) => client.turn_back(error),
+                // A machine that takes the connection has the node, which is paused or very busy.
+                Spare::None | Spare::Ready { .. } if handshake.socket().peer_addr().is_ok() => {
+                    client.turn_back_with(Refusal::Overloaded)
+                }
+                _ => client.turn_back("its machine does not answer"),
             }
         }
     }
@@ -348,13 +372,20 @@ impl Tunnel {
 
 impl State {
     /// Does all that can be done without waiting. `None` means that the tunnel has ended.
-    fn advance(mut self, scratch: &mut Scratch) -> Option<Self> {
+    fn advance(
+        mut self,
+        scratch: &mut Scratch,
+        (registry, token): (&Registry, Token),
+    ) -> Option<Self> {
         loop {
             self = match self {
                 Self::Open(mut splice) => {
                     return splice.pump(scratch).ok().map(|()| Self::Open(splice));
                 }
-                Self::Dialling { handshake, us, client, spare } => {
+                Self::Dialling { handshake, us, client, mut spare } => {
+                    if handshake.is_connected() && matches!(spare, Spare::Ready { .. }) {
+                        spare = Spare::None;
+                    }
                     match handshake.advance(&us, scratch) {
                         Ok(Progress::Pending { handshake, received: Received::Nothing }) => {
                             return Some(Self::Dialling { handshake, us, client, spare });
@@ -365,10 +396,17 @@ impl State {
                         Ok(Progress::Greeted(greeted)) => Self::Open(
                             Splice::new(client.socket, greeted.connection, client.said).ok()?,
                         ),
-                        Err(fault) => {
-                            client.turn_back(fault);
-                            return None;
-                        }
+                        Err(fault) => match spare.dial(&us, Some(fault.to_string())) {
+                            Ok(mut handshake) => {
+                                let both = Interest::READABLE | Interest::WRITABLE;
+                                registry.register(handshake.socket(), token, both).ok()?;
+                                Self::Dialling { handshake, us, client, spare }
+                            }
+                            Err(why) => {
+                                client.turn_back(why);
+                                return None;
+                            }
+                        },
                     }
                 }
             }

@@ -268,7 +268,7 @@ impl Running {
         let is_leaving = report.is_leaving;
         let is_released = match &mut self.role {
             Role::Electing(election) => {
-                election.pump(cx, &self.info.leader_name);
+                election.pump(cx, &self.info.leader_name, report.has_room || self.is_new);
                 false
             }
             Role::Following(follower) => follower.step(cx, &services, report),
@@ -295,6 +295,7 @@ impl Running {
             is_saved: entry.is_saved(),
             cannot_save: entry.cannot_save().is_some(),
             is_leaving: self.info.services.is_leaving.get(),
+            has_room: cx.tenants.check_place(cx.owner, 0).is_ok(),
             has_caller: entry.tied == Some(entry.desired().id),
             doors,
         })

@@ -18,23 +18,38 @@ const TRIPS: usize = 2;
 const URGENT_TRIPS: usize = 16;
 
 pub(super) struct Envoys {
-    /// With whether each knew the name.
-    heard: HashMap<NodeId, bool>,
+    heard: HashMap<NodeId, Answer>,
     /// Apart from the leader's own, so that a node which fails an envoy still gets workers.
     placement: Placement,
     trips: Vec<Errand>,
 }
 
+#[derive(PartialEq)]
+enum Answer {
+    Knew,
+    DidNotKnow,
+    Denied,
+}
+
 impl Envoys {
     /// Those that are `heard` need no envoy.
     pub fn new(heard: impl IntoIterator<Item = NodeId>, seed: u64) -> Self {
-        let heard = heard.into_iter().map(|it| (it, true)).collect();
+        let heard = heard.into_iter().map(|it| (it, Answer::Knew)).collect();
         Self { heard, placement: Placement::new(seed), trips: Vec::new() }
     }
 
     /// Every other node is to be asked again.
     pub fn start_over(&mut self, here: NodeId) {
         self.heard.retain(|node, _| *node == here);
+    }
+
+    pub fn ask_again(&mut self, node: NodeId) {
+        self.heard.remove(&node);
+    }
+
+    /// It has said that it does not admit the service's user.
+    pub fn was_denied_by(&self, node: NodeId) -> bool {
+        self.heard.get(&node) == Some(&Answer::Denied)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -52,8 +67,8 @@ impl Envoys {
         let others = || roster.iter().filter(|it| may_know_more(it));
         let is_due =
             |it: &Identity| !self.heard.contains_key(&it.id) && !self.placement.avoids(it.id);
-        let has_caught_up =
-            others().any(|it| self.heard.get(&it.id) == Some(&true)) || !others().any(is_due);
+        let has_caught_up = others().any(|it| self.heard.get(&it.id) == Some(&Answer::Knew))
+            || !others().any(is_due);
         while self.trips.len() < if has_caught_up { TRIPS } else { URGENT_TRIPS } {
             let is_asked =
                 |node| self.heard.contains_key(&node) || self.trips.iter().any(|it| it.to == node);
@@ -78,8 +93,12 @@ impl Envoys {
             match trip.poll() {
                 None => return true,
                 Some(Outcome::Failed) => self.placement.avoid(trip.to),
+                Some(Outcome::Denied) => _ = self.heard.insert(trip.to, Answer::Denied),
                 Some(Outcome::Answered(known)) => {
-                    self.heard.insert(trip.to, known.is_some());
+                    self.heard.insert(
+                        trip.to,
+                        if known.is_some() { Answer::Knew } else { Answer::DidNotKnow },
+                    );
                     answers.extend(known);
                 }
             }

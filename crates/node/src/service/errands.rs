@@ -41,6 +41,8 @@ pub(super) struct Errand {
 pub(super) enum Outcome {
     /// What the node knows of the name, if it knew it before.
     Answered(Option<Known>),
+    /// The node does not admit the user, so no command can have told it anything.
+    Denied,
     Failed,
 }
 
@@ -101,8 +103,7 @@ impl Tunnel {
             let Some(Incoming::Reply(id, reply)) = client.receive()? else { break };
             let outcome = match reply {
                 Ok(control::Response::Service(Response::Known(known))) => Outcome::Answered(known),
-                // The node does not admit the user, so no command can have told it anything.
-                Err(Refusal::Denied(_)) => Outcome::Answered(None),
+                Err(Refusal::Denied(_)) => Outcome::Denied,
                 _ => Outcome::Failed,
             };
             self.awaited.entry(id).and_modify(|it| *it = Some(outcome));

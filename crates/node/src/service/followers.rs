@@ -1,6 +1,6 @@
 //! The leader's view of the other controllers: which nodes need one, and which can do without.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftline_core::{Descriptor, Duty, NodeId};
 
@@ -71,20 +71,28 @@ impl Followers {
             self.0.values().filter(|it| !it.is_released && it.report.as_ref().is_none_or(stays));
         let is_short = staying.count() + usize::from(stays(own)) < COPIES;
         placement.choose(with_doors, |_| ()).or_else(|| {
-            let zones: Vec<_> =
-                roster.iter().filter(|it| has_one(it.id)).map(|it| &it.zone).collect();
-            let is_wanted = |it: &&Identity| {
-                is_short || zones.iter().all(|zone| **zone == own.zone && **zone != it.zone)
-            };
-            placement.choose(lacking().filter(is_wanted), |it| zones.contains(&&it.zone))
+            let cannot_save =
+                |node| self.reports().chain([own]).any(|it| it.node == node && it.cannot_save);
+            let with_copies = roster.iter().filter(|it| has_one(it.id) && !cannot_save(it.id));
+            let zones = BTreeSet::from_iter(with_copies.map(|it| &it.zone));
+            let is_wanted =
+                |it: &&Identity| is_short || (zones.len() == 1 && !zones.contains(&it.zone));
+            placement.choose(lacking().filter(is_wanted), |it| zones.contains(&it.zone))
         })
     }
 
     /// Whether the service could spare a controller that is leaving. It waits for every open node that
-    /// has no saved copy, even one that is being avoided: a drained node may be switched off for good.
-    pub fn has_enough(&self, own: &ControllerReport, roster: &[Identity]) -> bool {
-        let can_recruit =
-            roster.iter().any(|it| it.duty == Duty::Open && !self.has_one(own, it.id));
+    /// `admits` its user and has no saved copy, even one that is being avoided: a drained node may be switched off for good.
+    pub fn has_enough(
+        &self,
+        own: &ControllerReport,
+        roster: &[Identity],
+        admits: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let admits = |node| admits(node) || self.safe_copies(own) == 0;
+        let can_recruit = roster
+            .iter()
+            .any(|it| it.duty == Duty::Open && admits(it.id) && !self.has_one(own, it.id));
         let is_settling = |it: &Follower| {
             it.report.as_ref().is_none_or(|it| stays(it) && !has_saved(it, own.desired))
         };
@@ -106,10 +114,19 @@ impl Followers {
         has_enough: bool,
     ) -> Option<Descriptor> {
         let has_spare = self.safe_copies(own) > COPIES;
-        let elsewhere = self.reports().filter(|it| stays(it) && it.zone != own.zone).count();
+        let staying = self.reports().chain([own]).filter(|it| stays(it));
+        let staying = Vec::from_iter(staying.map(|it| (it.node, it.zone.clone())));
+        let zones_without = |node| {
+            let others = staying.iter().filter(|it| Some(it.0) != node);
+            BTreeSet::from_iter(others.map(|it| &it.1)).len().min(2)
+        };
         let can_go = |it: &ControllerReport| match it.is_leaving {
             true => has_enough,
-            false => has_spare && !spec.needs(&it.name) && (it.zone == own.zone || elsewhere > 1),
+            false => {
+                has_spare
+                    && !spec.needs(&it.name)
+                    && zones_without(Some(it.node)) == zones_without(None)
+            }
         };
         let mut kept = self.0.iter_mut().filter(|(_, it)| !it.is_released);
         let (&socket, follower) = kept.find(|(_, it)| it.report.as_ref().is_some_and(can_go))?;

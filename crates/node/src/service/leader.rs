@@ -36,6 +36,8 @@ const SETTLING: Duration = RECONNECT_GAP.saturating_mul(6);
 /// How long the creator of a service has to start it on all its homes. A node takes its own kernel's
 /// word for more than the leader's, as for a port below 1024, so the leader must not come first.
 const CREATION: Duration = Duration::from_secs(3);
+/// Far longer than a recruit takes to leave the leader's node.
+const CRAMPED_MAX: Duration = Duration::from_secs(1);
 const CHURN_MAX: u32 = 10_000;
 
 /// What a controller knows of its service, in any role.
@@ -75,6 +77,8 @@ pub(super) struct Leader {
     settled_at: Instant,
     /// The node's limits are given until then, before anything more is started.
     resting_until: Instant,
+    /// Since when it has had no room to start what is lacking, while a follower has had some.
+    cramped_since: Option<Instant>,
     churn_at: Instant,
     term: u64,
     pub is_deposed: bool,
@@ -182,6 +186,7 @@ impl Leader {
             is_first,
             settled_at: if is_first { now } else { now + SETTLING },
             resting_until: now,
+            cramped_since: None,
             churn_at: now,
             term: placement.draw(),
             placement,
@@ -302,7 +307,12 @@ impl Leader {
         } else if !self.followers.has_second() {
             self.unsettle();
         }
-        self.keep_copies(cx, info, own, &roster) && own.is_leaving
+        let has_enough = self.keep_copies(cx, info, own, &roster);
+        self.give_way_if_cramped(
+            own,
+            !has_enough || self.worker_pool.is_short_of(own.desired.workers),
+        );
+        has_enough && own.is_leaving
     }
 
     pub fn churn(&mut self, cx: &mut Context, info: &ServiceInfo) {
@@ -467,7 +477,8 @@ impl Leader {
         {
             self.call(cx, Request::SocketPair(Framing::Messages), Purpose::Recruit(node));
         }
-        let has_enough = self.followers.has_enough(own, roster);
+        let admits = |node| self.envoys.as_ref().is_none_or(|it| !it.was_denied_by(node));
+        let has_enough = self.followers.has_enough(own, roster, admits);
         while let Some(socket) = self.followers.next_release(spec, own, has_enough) {
             self.send(cx, socket, &ToFollower::Released);
         }
@@ -492,6 +503,16 @@ impl Leader {
             let listen = Request::Listen { name, framing: Framing::Bytes, backlog: 1 };
             self.call(cx, listen, Purpose::CheckLease);
         }
+    }
+
+    /// Each worker and each recruit is first a process on the leader's node.
+    fn give_way_if_cramped(&mut self, own: &ControllerReport, lacks_something: bool) {
+        let is_cramped = lacks_something
+            && !own.has_room
+            && !self.worker_pool.is_placing()
+            && self.followers.reports().any(|it| it.has_room && !it.is_leaving);
+        self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or_else(Instant::now));
+        self.is_deposed |= self.cramped_since.is_some_and(|it| it.elapsed() > CRAMPED_MAX);
     }
 
     fn vacancies(&self, desired: u32) -> usize {
@@ -541,7 +562,10 @@ impl Leader {
             Heard::Later => return false,
             Heard::Ended => {
                 self.channels.remove(&socket).into_iter().for_each(|it| it.close(cx));
-                self.followers.on_ended(socket).inspect(|&node| self.placement.avoid(node));
+                if let Some(node) = self.followers.on_ended(socket) {
+                    self.placement.avoid(node);
+                    self.envoys.iter_mut().for_each(|it| it.ask_again(node));
+                }
                 let left =
                     self.worker_pool.node_of(socket).filter(|_| info.definition.spec.is_tied);
                 info.log(left.map(LogLine::LeftOn));

@@ -42,6 +42,8 @@ pub(super) struct ControllerReport {
     pub is_saved: bool,
     pub cannot_save: bool,
     pub is_leaving: bool,
+    /// The user may have one more process on its node.
+    pub has_room: bool,
     /// The service's caller is a client of its node.
     pub has_caller: bool,
     /// By their index in the spec.

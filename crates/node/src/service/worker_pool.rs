@@ -71,6 +71,14 @@ impl WorkerPool {
         Some(self.workers.get(&socket)?.report.as_ref()?.status.node.clone())
     }
 
+    pub fn is_short_of(&self, desired: u32) -> bool {
+        self.active().count() < desired as usize
+    }
+
+    pub fn is_placing(&self) -> bool {
+        self.workers.values().any(|it| it.report.is_none())
+    }
+
     /// No worker has been started or heard of.
     pub fn is_untouched(&self) -> bool {
         self.last_number == 0

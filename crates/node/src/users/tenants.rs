@@ -18,6 +18,8 @@ pub(crate) struct Tenants {
     pub users: Users,
     pub busy: Busy,
     pub unshown: Unshown,
+    /// The part of the budget that users have.
+    pub bytes_max: u64,
     places: Shares,
     places_taken: usize,
     /// Only those with a quota, and with something here.
@@ -44,12 +46,13 @@ struct Tenant {
 }
 
 impl Tenants {
-    pub fn new(users: Users, processes_max: usize) -> Self {
+    pub fn new(users: Users, processes_max: usize, bytes_max: u64) -> Self {
         let places = Shares::of(processes_max as u64);
         Self {
             users,
             busy: Busy::default(),
             unshown: Unshown::default(),
+            bytes_max,
             places,
             places_taken: 0,
             tenants: FxHashMap::default(),

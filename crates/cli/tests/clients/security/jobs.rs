@@ -1,8 +1,11 @@
 //! A job is its user's, and keeps its output within that user's quota.
 
+use super::stolen::Remote;
 use super::*;
 
 crate::tests! {
+    a_quota_above_the_budget_leaves_a_keeper_small_enough_to_move,
+    one_is_removed_though_a_keepers_node_does_not_admit_its_user,
     another_user_can_neither_see_nor_read_nor_end_it,
     a_users_jobs_share_one_quota_and_each_can_still_be_read,
     jobs_at_the_quota_of_processes_keep_two_copies_and_can_be_read_after_a_crash,
@@ -59,4 +62,26 @@ fn jobs_at_the_quota_of_processes_keep_two_copies_and_can_be_read_after_a_crash(
         assert_eq!(ANN.runs(&rig, &["attach", &id]).unwrap(), "kept\n");
         ANN.runs(&rig, &["jobs", "remove", &id]).unwrap();
     }
+}
+
+fn one_is_removed_though_a_keepers_node_does_not_admit_its_user() {
+    let rig = Rig::with(USERS);
+    drop(Remote::start(&rig, "closed", &[]));
+    let closed = Remote::start_again(&rig, "closed", "");
+    let id = detach(&rig, ANN, "true");
+    ANN.runs(&rig, &["wait", &id]).unwrap();
+    ROOT.runs(&rig, &["drain", "n1", "n2"]).unwrap();
+    let keepers = || closed.dir.client("closed").unwrap().processes(PATIENCE).unwrap().len();
+    assert_eq!(keepers(), 1);
+    let machine = rig.machine_with_only(0);
+    ANN.runs(&rig, &["--dir", machine.path().to_str().unwrap(), "jobs", "remove", &id]).unwrap();
+    assert_eq!(keepers(), 0);
+}
+
+fn a_quota_above_the_budget_leaves_a_keeper_small_enough_to_move() {
+    let rig = Rig::with(&format!("{USERS} --budget 64MiB --quota-memory 128MiB"));
+    detach(&rig, ANN, "dd if=/dev/zero bs=500000 count=200 status=none");
+    eventually("its bound", || ANN.runs(&rig, &["jobs"]).unwrap().find("blocked"));
+    let (node, _) = rig.look_for(|it| it.is_keeper()).unwrap();
+    ROOT.runs(&rig, &["drain", &format!("n{node}"), "--timeout", "20s"]).unwrap();
 }

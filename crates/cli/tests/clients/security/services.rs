@@ -13,6 +13,8 @@ use super::stolen::Remote;
 use super::*;
 
 crate::tests! {
+    a_leader_at_its_users_quota_gives_way,
+    a_drain_waits_for_no_node_that_does_not_admit_its_user,
     a_restart_keeps_more_connections_than_their_user_may_have_processes,
     another_user_can_neither_see_nor_change_it,
     it_stays_within_its_users_quotas,
@@ -231,7 +233,7 @@ fn made_up_messages_to_its_leader_do_not_grow_a_node() {
     let status = (7_u64, "n0", true, false, false, 0_u64);
     let worker = postcard::to_stdvec(&(3_u8, desired.id, 1_u64, status, None::<()>)).unwrap();
     let no_doors: [u8; 0] = [];
-    let report = (0_u8, 1_u64, "n9", &mib, desired, [false; 4], &no_doors[..]);
+    let report = (0_u8, 1_u64, "n9", &mib, desired, [false; 5], &no_doors[..]);
     let controller = postcard::to_stdvec(&report).unwrap();
     let mut open = Vec::new();
     let mut say = |messages: &[&Vec<u8>]| {
@@ -317,4 +319,23 @@ fn a_drained_home_keeps_its_own_word_for_the_service() {
             rig.0.restart(node).unwrap();
         }
     }
+}
+
+fn a_drain_waits_for_no_node_that_does_not_admit_its_user() {
+    let rig = Rig::with(USERS);
+    drop(Remote::start(&rig, "closed", &[]));
+    let _closed = Remote::start_again(&rig, "closed", "");
+    let door = serve(&rig, ANN, "--listen n0=127.0.0.1:0 --workers 1").unwrap();
+    ROOT.runs(&rig, &["drain", "n2", "--timeout", "20s"]).unwrap();
+    assert_eq!(answer(&door), "61001\n");
+}
+
+fn a_leader_at_its_users_quota_gives_way() {
+    let rig = Rig::with(&format!("{USERS} --quota-processes 8"));
+    serve(&rig, ANN, "--listen n0=127.0.0.1:0 --workers 1").unwrap();
+    assert_says(ANN.runs(&rig, &["service", "show", "who"]).unwrap(), "led by n0");
+    let join = || ANN.does(|| Node::connect_at(rig.socket(0)).ok());
+    let _all_places = Vec::from_iter(std::iter::from_fn(join));
+    ANN.runs(&rig, &["service", "scale", "who", "2"]).unwrap();
+    eventually("a second worker", || ANN.runs(&rig, &["service", "list"]).ok()?.find("2/2"));
 }

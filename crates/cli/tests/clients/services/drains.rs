@@ -11,6 +11,7 @@ use super::*;
 crate::tests! {
     a_drain_closes_the_door_and_waits_and_the_door_comes_back,
     a_drain_waits_for_a_node_that_cannot_save_its_copy,
+    a_copy_that_cannot_be_saved_stands_for_no_zone,
     one_ends_with_its_caller_on_a_drained_node,
     its_leader_finds_a_caller_on_a_drained_node,
     and_one_whose_homes_are_off_on_another_node_of_its_machine,
@@ -67,6 +68,19 @@ fn a_drain_waits_for_a_node_that_cannot_save_its_copy() {
     set_mode(0o700);
     ok(&rig, "drain --close-doors n0 n1");
     assert!(places.iter().all(|it| it.join("0.echo.msgpack").exists()));
+}
+
+fn a_copy_that_cannot_be_saved_stands_for_no_zone() {
+    let rig = start(9, ArbiterKind::Embedded);
+    // That leaves n0, n4 and n8 in one zone. n1 shares another with n5.
+    ok(&rig, "cordon n2 n3 n5 n6 n7");
+    let place = ClusterDir::new(rig.0.dir()).state("n1").join("services");
+    fs::create_dir_all(&place).unwrap();
+    fs::set_permissions(place, Permissions::from_mode(0o755)).unwrap();
+    serve(&rig, &[0, 1], 1);
+    settled(&rig, 1, 2);
+    ok(&rig, "uncordon n5");
+    eventually("a second zone", || list(&rig)[0]["copies"].to_string().find("n5"));
 }
 
 pub(super) fn serve_attached(mut serve: Command) -> crate::rig::Running {

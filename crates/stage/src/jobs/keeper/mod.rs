@@ -352,6 +352,12 @@ impl Program for Keeper {
             .collect()
     }
 
+    fn may_have_unread_input(&self) -> bool {
+        let has_a_copy_elsewhere = matches!(&self.role, Role::Paired(peer)
+            if peer.heard.is_some() && !self.site.usage.has(peer.whereabouts.process));
+        self.record.unread() > 0 && !has_a_copy_elsewhere
+    }
+
     fn is_displaced(&self) -> bool {
         self.is_displaced
     }
