@@ -7,7 +7,7 @@ Status: partly fixed
 | how it shows | cause | state |
 | --- | --- | --- |
 | Without root, a static program that read its own output's file went unnoticed, and could run for ever. | Only the preloaded library told of that. | The warden now looks at the open files twice a second: `callers::a_node_that_is_not_root_ends_any_program_that_follows_its_own_output`. Expected to fail: `it_notices_a_brief_use_too`. |
-| Two stages can have one `$$`, and so share `tmp.$$`. | Each has a pid namespace, whose first pid is drawn at random. | Open, and by reading. To use the pid of `run` was rejected: those of a build are neighbours, so their children's would meet far more often. |
+| Two stages can have one `$$`, and so share `tmp.$$`. | Each has a pid namespace, whose first pid is drawn at random. | [Partly fixed](bug-two-stages-had-one-pid.md). |
 | `unshare -pf` fails with `EINVAL`. | Not traced. | Open. Expected to fail: `callers::a_program_can_make_a_pid_namespace`. |
 | A program under a tight `ulimit -v` does not load. | The preloaded library takes some of its address space. | Open. Expected to fail: `callers::a_program_loads_under_the_least_address_space_that_bash_needs`. |
 | A write to a full disk gives `SIGPIPE`, and status 125. | `run` gives up an output that it cannot write, and its answer has no error. | Open. Expected to fail: `callers::a_program_gets_the_error_of_a_full_disk`. |

@@ -65,6 +65,28 @@ The filter was timed against those in alternating runs, on three much busier cor
 But bash 5.2 takes an interrupt for handled if its child then exits normally, as one does that had begun to exit. Without Driftline, on the same cores, it survived 63 of 500 plain interrupts, 71 of 500 that came during a stop,
 and none of those 1,000 with a trap. So the test's recipe now has a trap.
 
+## Sources were dated 1970
+
+**How it showed.** By reading, and then in tests. A source was backdated if the recipe rewrote it between the interrupt and the stop, or an editor saved it while the recipe had it open or its writes went unheard.
+A new target without prerequisites stayed up to date beside an old file that had changed, and so did an unheard one outside the working directory.
+
+**Cause.** All four are one: each written file was treated as the target, as only make knows which is.
+
+| option | outcome |
+| --- | --- |
+| Have each first change wait for the word of make's shell that no interrupt has come | Not built. The interrupt can come between that word and the write, and in `sed -i *.c` it nearly always does. |
+| Touch each old file before that word, so that make deletes it if it is the target | Not built. It changes the times of files that are opened and never written, with no interrupt. |
+| Keep a copy of each old file, and undo the change | Not built. It copies every old target and database in every build. |
+| **Ask make** | Chosen. What had ruled it out, `$(shell)` and the remaking of makefiles, can be confined. |
+
+**Fix.** Unless all the files are new, `run/targets.rs` repeats make's own command as a dry run that makes everything, with a `SHELL` that prints `$@` before each line and is `true` for recipes. It has namespaces in which every
+mount is read-only and there is no network. The targets whose recipes have this very line are invalidated, and all other files are left alone. If no recipe has it, as with `$?` or a `$(shell)` in the line, any target counts.
+The search of the tree is gone. Without an answer, an old file that the line names gets back the time that it had, and nothing is dated 1970.
+
+**Tests.** In `interrupts`: `so_is_one_that_the_recipe_itself_rewrites_meanwhile` and the five after it.
+
+**Cost.** One dry run for each interrupted recipe that is in doubt, and nothing otherwise. A `$(shell)` command can still reach a server through a Unix socket.
+
 ## When a paused node wakes
 
 **How it showed.** A recipe's daemon was stopped for 13 s. Make was told of the loss and deleted the target, and the recipe wrote on.
@@ -84,19 +106,8 @@ It costs each of the two machines its cached lookups on the shared mounts, once 
 
 ## Open
 
-- A source that the recipe itself rewrites between the interrupt and the stop is backdated, with a message, so what depends on it can pass for up to date.
-  The recipe makes the same calls on an old target, which must be backdated, and only make knows which it is. To leave both alone is wrong for the target. To ask the caller before each write would not help:
-  the interrupt can still come between the answer and the write. Expected to fail: `interrupts::so_is_one_that_the_recipe_itself_rewrites_meanwhile`.
-- An editor's save is backdated too, if it falls between the interrupt and the stop, and the recipe may have had that file open for writing just then. A write through a descriptor or a mapping leaves only a new time,
-  as the save does, and on NFS no node sees both writers. The second of slack is how long a closing goes unseen. To hear each `close` would shorten it, but not to nothing: the time of the interrupt is itself known only to within a pause of make's shell.
-  It would also let a signal fail a `close`, which then leaves its descriptor open. To leave such files alone would keep the fragment of each old target that is open at the interrupt.
-- A target without prerequisites stays up to date if it is only backdated: its name is worked out, it is first made after the interrupt, and an old file changes too. Stderr names it.
-  Only taking it away helps. But the very same calls make a new object and enter it in a repository's index, and then taking it away breaks that repository. The two tests share one recipe, and want opposite results.
-  To undo the old file's change as well would suit both. That takes its contents as they were at the interrupt, and nobody has those: writes through a descriptor are not heard, and the interrupt is known only afterwards.
-  Expected to fail: `interrupts::a_new_file_that_stays_in_place_is_no_target_without_prerequisites`.
-- Where writes went unheard, a target outside the working directory whose place the recipe works out is not found, and stderr says to remove the target. A search shows that a file has changed, but not by whom.
-  One over all mounts would therefore backdate what other builds and editors have just written, and so give them wrong answers. Fanotify names the writer, but not without root, nor by names on NFS.
-  To refuse the calls that make writes unheard would fail every recipe that uses a sandbox, `sudo` or a 32-bit tool, with no interrupt at all. Expected to fail: `interrupts::an_unheard_fragment_is_found_outside_the_working_directory`.
+- Where make gives no answer, a source that the line names and rewrites between the interrupt and the stop gets its earlier time, so what depends on it can pass for up to date. A target whose name the recipe works out can stay.
+  Stderr names both. The recipe makes the same calls on an old target as on a source. Expected to fail: `interrupts::a_source_keeps_its_new_time_even_then`.
 - A handler without `SA_RESTART` can fail a reported call that the library does not repeat. Expected to fail: `interrupts::nor_one_of_a_static_program`.
 - `interrupts::a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node` lost its stage in 2 of 3 runs on busy cores. Two nodes that were both paused for 4.2 s went on, and after 5 s they gave each other up.
   The test pauses them for 3.5 s and a scan of `/proc`, so a slow scan may be the cause. That is not proved. The test now finds its process before the pause.

@@ -10,8 +10,9 @@ Status: fixed
 
 **Fix.** `run` dies of a signal that it was sent, if the line's status is that signal's. Two more cases count for `SIGINT`. One is a stage that has died of it while a later one failed otherwise,
 since the end of its input can reach that one before the signal does. The other is a loss after the interrupt.
-A program that catches the signal and exits with 130 looks the same as one that dies of it, so its script stops too.
-Expected to fail: `callers::run_exits_if_its_line_has_handled_an_interrupt_and_exited_with_130`.
+
+At first a program that caught the signal and exited with 130 looked the same as one that died of it, so its script stopped too. A recipe's `exit 143` made make delete its target. The adopter had turned each death into such an exit.
+It now dies of its child's signal, and a stage reports which of the two it was. Tests: `callers::run_exits_if_its_line_has_handled_an_interrupt_and_exited_with_130` and `a_recipes_shell_dies_only_if_the_recipe_has`.
 
 **Test.** `callers::run_dies_of_the_signal_that_has_ended_its_stages`, which fails at 9078b33a, and `but_not_of_one_that_they_have_handled`.
 

@@ -233,9 +233,43 @@ fn a_line_can_append_to_a_file_that_it_has_finished_reading() {
     );
 }
 
-/// Expected to fail: a status does not say whether its program was killed.
 #[test]
-#[should_panic(expected = "it has died")]
+fn a_recipes_shell_dies_only_if_the_recipe_has() {
+    let rig = Rig::new();
+    for line in ["exit 143", "kill $$", "kill -KILL $$", "kill -SEGV $$", "sh -c 'kill $$'; exit"] {
+        let [ours, bash] =
+            [rig.command("sh"), std::process::Command::new("bash")].map(|mut shell| {
+                let status =
+                    shell.args(["-c", line]).current_dir(rig.path()).output().unwrap().status;
+                (status.code(), status.signal())
+            });
+        assert_eq!(ours, bash, "{line}");
+    }
+}
+
+/// No two living callers have one pid, and the tests of `cell` show that no two pids give one `$$`.
+#[test]
+fn the_pid_of_a_line_follows_from_its_callers() {
+    let each = "echo $it >/proc/sys/kernel/ns_last_pid; driftline run \"echo \\$\\$\"";
+    let script = format!("unshare -pf --mount-proc sh -c 'for it in 500 501 500; do {each}; done'");
+    let pids = super::builds::bash(&Rig::new(), &script).finish().expect(0, &[]);
+    assert!(matches!(Vec::from_iter(pids.lines())[..], [a, b, c] if a == c && a != b), "{pids}");
+}
+
+/// Expected to fail: each stage counts its pids by itself. The second line skips the forks that would get it there.
+#[test]
+#[should_panic(expected = "they have one pid")]
+fn no_later_process_gets_the_pid_of_another_line() {
+    let rig = Rig::new();
+    let mut first = rig.start("", "echo $$; cat");
+    let pid = first.read_line();
+    let line = format!("echo $(({pid} - 1)) >/proc/sys/kernel/ns_last_pid; (echo $BASHPID); :");
+    let other = rig.start("", &line).finish().expect(0, &[]);
+    first.finish();
+    assert_ne!(other.trim(), pid, "they have one pid");
+}
+
+#[test]
 fn run_exits_if_its_line_has_handled_an_interrupt_and_exited_with_130() {
     let rig = Rig::new();
     let mut job = rig.start("", "trap 'exit 130' INT; echo up; while :; do sleep 0.1; done");

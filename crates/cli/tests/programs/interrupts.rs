@@ -22,12 +22,16 @@ const AWAIT_DELETION: &str =
 
 /// Returns once the recipe runs. Make leads a process group, as under a terminal.
 fn start_make(rig: &Rig, recipe: &str) -> Job {
+    start_rule(rig, "", "out: source", recipe)
+}
+
+fn start_rule(rig: &Rig, flags: &str, rule: &str, recipe: &str) -> Job {
     rig.write("source", "");
-    rig.write("Makefile", &format!("out: source\n\t@touch began; {recipe}"));
+    rig.write("Makefile", &format!("{rule}\n\t@touch began; {recipe}"));
     // It runs as the nodes' user, who may have a copy of the binary there.
     let user = rig.path().metadata().unwrap().uid();
     let shell = if user == 0 { "driftline" } else { "'driftline sh --buffered-writes'" };
-    let make = format!("DRIFTLINE_SOCKET=cluster/sockets/n0.clients make SHELL={shell}");
+    let make = format!("DRIFTLINE_SOCKET=cluster/sockets/n0.clients make SHELL={shell} {flags}");
     let as_user = format!("setpriv --reuid {user} --regid {user} --clear-groups");
     let job =
         bash(rig, &format!("PATH=$PWD:$PATH exec setsid {as_user} env --default-signal {make}"));
@@ -393,44 +397,102 @@ fn so_is_one_that_is_saved_while_the_interrupt_is_held_up() {
     assert!(!said.contains("source"), "{said}");
 }
 
-/// Expected to fail: the recipe would do just the same to an old target.
 #[test]
-#[should_panic(expected = "the source is backdated")]
 fn so_is_one_that_the_recipe_itself_rewrites_meanwhile() {
-    let rig = Rig::new();
-    interrupt_before_first_write(&rig, &after_deletion("echo >>source; touch out"));
-    assert_eq!(bash(&rig, "[ source -nt Makefile ]").finish().status, 0, "the source is backdated");
+    for rig in [Rig::new, || Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"))] {
+        let rig = rig();
+        interrupt_before_first_write(
+            &rig,
+            &after_deletion("sed -i 1d source; echo >>source; touch out"),
+        );
+        let is_newer = bash(&rig, "[ source -nt Makefile ]").finish().status == 0;
+        assert!(is_newer, "the source is backdated");
+    }
 }
 
-/// Expected to fail: the recipe is that of `new_files_stay_in_place_if_an_old_one_may_refer_to_them`.
 #[test]
-#[should_panic(expected = "is up to date")]
+fn so_is_one_that_an_editor_saves_while_the_recipe_has_it_open_or_writes_unheard() {
+    let rig = Rig::new();
+    let modified = || rig.path().join("source").metadata().and_then(|it| it.modified()).ok();
+    for step in ["exec 3<>source", "unshare --mount true"] {
+        let job = start_make(&rig, &format!("{step}; sleep 600"));
+        eventually("it sleeps", || rig.calls("sleep 600").len() == 1);
+        kill_process(shell_of(&job), Signal::STOP).unwrap();
+        interrupt(&job);
+        rig.write("source", "edited");
+        let saved_at = modified();
+        kill_process(shell_of(&job), Signal::CONT).unwrap();
+        let said = job.finish().stderr;
+        assert_eq!(modified(), saved_at, "{said}");
+    }
+}
+
+/// The recipe of this rule takes its steps only once make has looked for its target. Returns what make has said.
+fn interrupt_before_steps(rig: &Rig, flags: &str, rule: &str, steps: &str) -> String {
+    let steps = format!("until [ -e go ]; do sleep 0.02; done; {steps}; mkdir done");
+    let job = start_rule(rig, flags, rule, &until_interrupted(&steps));
+    kill_process(shell_of(&job), Signal::STOP).unwrap();
+    interrupt(&job);
+    await_cleanup(&job);
+    rig.write("go", "");
+    eventually("it has written", || fs::remove_dir(rig.path().join("done")).is_ok());
+    kill_process(shell_of(&job), Signal::CONT).unwrap();
+    fs::remove_file(rig.path().join("go")).unwrap();
+    job.finish().stderr
+}
+
+/// The steps are those of `new_files_stay_in_place_if_an_old_one_may_refer_to_them`.
+#[test]
 fn a_new_file_that_stays_in_place_is_no_target_without_prerequisites() {
     let rig = Rig::new();
     rig.write("index", "");
     let commit = "p=$$(echo trap | rev); echo new >$$p; echo $$p >>index";
-    interrupt_before_first_write(&rig, &after_deletion(&format!("{commit}; touch out")));
-    assert_ne!(
-        bash(&rig, "make -q --eval 'part: ; true' part").finish().status,
-        0,
-        "it is up to date"
-    );
+    let said = interrupt_before_steps(&rig, "", "part:", commit);
+    assert!(!is_up_to_date(&rig), "{said}");
 }
 
-/// Expected to fail: nothing tells who has written a file there.
 #[test]
-#[should_panic(expected = "is up to date")]
 fn an_unheard_fragment_is_found_outside_the_working_directory() {
     let (rig, elsewhere) = (Rig::new(), tempfile::tempdir().unwrap());
     rig.write("place", &elsewhere.path().display().to_string());
     let step =
         "mkdir view; unshare --mount sh -c 'mount --bind $$(cat place) view; echo half >view/far'";
-    interrupt_before_first_write(&rig, &after_deletion(&format!("{step}; touch out")));
-    assert_ne!(
-        bash(&rig, "[ $(cat place)/far -nt source ]").finish().status,
-        0,
-        "it is up to date"
-    );
+    let said = interrupt_before_steps(&rig, "", "$(shell cat place)/far: source", step);
+    assert!(!is_up_to_date(&rig), "{said}");
+}
+
+#[test]
+fn the_search_for_the_target_changes_no_file_however_make_was_called() {
+    let rig = Rig::new();
+    bash(&rig, "mkdir sub; echo old >out; touch -d yesterday out part.mk").finish().expect(0, &[]);
+    let rule = "X := $(shell echo >>readings)\ninclude part.mk\npart.mk: ; echo >>$@\n$(CURDIR)/o%t: source";
+    let flags = format!("-j4 -C .. -sC {} $PWD/out", rig.path().file_name().unwrap().display());
+    // The line is another in each run.
+    let steps = "echo $(shell date +%N) >out; echo >>source";
+    let said = interrupt_before_steps(&rig, &flags, rule, steps);
+    let check = "[ out -ot source -a source -nt Makefile ] && cat readings part.mk";
+    assert_eq!(bash(&rig, check).finish().expect(0, &[]), "\n", "{said}");
+}
+
+/// The dry run may not write that file.
+const UNASKABLE: &str = "$(file >list,)\nout: source";
+
+#[test]
+fn an_old_target_is_out_of_date_again_even_if_make_cannot_be_asked() {
+    let rig = Rig::new();
+    bash(&rig, "echo old >out; touch -d yesterday out").finish().expect(0, &[]);
+    let said = interrupt_before_steps(&rig, "", UNASKABLE, "echo half >out");
+    assert!(said.contains("its earlier time") && !is_up_to_date(&rig), "{said}");
+}
+
+/// Expected to fail: the recipe would do just the same to an old target.
+#[test]
+#[should_panic(expected = "the source has its old time")]
+fn a_source_keeps_its_new_time_even_then() {
+    let rig = Rig::new();
+    interrupt_before_steps(&rig, "", UNASKABLE, "echo >>source");
+    let is_newer = bash(&rig, "[ source -nt Makefile ]").finish().status == 0;
+    assert!(is_newer, "the source has its old time");
 }
 
 #[test]

@@ -118,12 +118,12 @@ impl Warden {
     }
 
     /// The first process has ended with this status.
-    pub(super) fn report_exit(&mut self, status: u8) -> io::Result<()> {
+    pub(super) fn report_exit(&mut self, status: u8, is_killed: bool) -> io::Result<()> {
         let may_leave_files = self.may_leave_files(status)?;
         self.report_activity()?;
         self.observer.file_calls = None;
         let holds_stdin_file = matches!(self.stdin, Stdin::Open(_));
-        self.tell(&FromWarden::Exited { status, holds_stdin_file, may_leave_files })
+        self.tell(&FromWarden::Exited { status, is_killed, holds_stdin_file, may_leave_files })
     }
 
     pub(super) fn report_activity(&mut self) -> io::Result<()> {

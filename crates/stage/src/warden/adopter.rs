@@ -3,7 +3,7 @@
 //! A move carries one tree of processes, so orphans must stay in that. The shell cannot adopt them itself, since it
 //! may turn into its last command, which would then wait for processes that are not its own.
 //!
-//! The adopter is the root of the tree. It holds no descriptor, heeds no signal, and exits as its one child does.
+//! The adopter is the root of the tree. It holds no descriptor, heeds no signal, and ends as its one child does.
 
 use std::io;
 use std::os::unix::process::CommandExt;

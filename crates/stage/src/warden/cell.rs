@@ -146,12 +146,11 @@ impl Cell {
         })
     }
 
-    /// Scripts name temporary files after their pid, so stages must not all have the same one. The
-    /// lowest are left for CRIU.
-    pub fn scatter_pids(&self) {
+    /// Scripts name temporary files after their pid, so stages must not have the same one. The adopter comes first.
+    pub fn scatter_pids(&self, key: u64) {
         let max = fs::read_to_string("/proc/sys/kernel/pid_max").ok();
         let max = max.and_then(|max| max.trim().parse().ok()).unwrap_or(0).max(32_768);
-        self.set_last_pid(fastrand::i32(1_000..max.min(4_000_000) - 1_000));
+        self.set_last_pid(first_pid(key, max) as i32 - 2);
     }
 
     pub fn last_pid(&self) -> io::Result<i32> {
@@ -288,6 +287,19 @@ impl Cell {
             children.into_iter().for_each(|it| _ = waitpid(Some(it), WaitOptions::empty()));
         }
     }
+}
+
+/// A permutation of the pids that the kernel uses again and again, which leaves the lowest for CRIU. It steps by the
+/// golden ratio, so that neighbours end up far apart, with room for their children.
+fn first_pid(key: u64, max: u64) -> u64 {
+    const LOWEST: u64 = 300;
+    let count = max - LOWEST;
+    let is_coprime = |&step: &u64| {
+        let euclid = |&(one, other): &(u64, u64)| Some((other, one.checked_rem(other)?));
+        std::iter::successors(Some((count, step)), euclid).last() == Some((1, 0))
+    };
+    let step = (count * 618_033_989 / 1_000_000_000..count).find(is_coprime).unwrap_or(1);
+    LOWEST + key % count * step % count
 }
 
 /// A process that has ended, and keeps its group in being until another has joined that.
@@ -485,6 +497,18 @@ mod tests {
     use std::process::{Command, Stdio};
 
     use super::*;
+
+    #[test]
+    fn no_two_pids_of_a_caller_give_the_same_first_pid_and_neighbours_give_distant_ones() {
+        for max in [32_768, 65_536, 131_072, 4_194_304] {
+            let pids =
+                |count| BTreeSet::from_iter((0..count).map(|it| first_pid(999_999 + it, max)));
+            let all = pids(32_468);
+            assert!(all.len() == 32_468 && all.iter().all(|it| (300..max).contains(it)));
+            let near = Vec::from_iter(pids(32));
+            assert!(near.windows(2).all(|it| it[1] - it[0] > max / 100), "{near:?}");
+        }
+    }
 
     #[test]
     fn without_namespaces_no_strangers_group_gets_a_signal() {

@@ -22,7 +22,7 @@ impl Warden {
     pub(super) fn start(&mut self, plan: &Plan) -> io::Result<()> {
         let streams = self.plumb(plan)?;
         let founder = self.cell.found_group()?;
-        self.cell.scatter_pids();
+        self.cell.scatter_pids(plan.pid_key.unwrap_or_else(|| fastrand::u64(..)));
         let shared = self.paths.shared().iter().map(PathBuf::as_path);
         self.devices = Devices::of(shared.chain(self.scratch.iter().map(Scratch::path)));
         self.install_preload(plan, false)?;

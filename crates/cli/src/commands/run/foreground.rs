@@ -13,6 +13,7 @@ use std::time::{Duration, SystemTime};
 use std::{process, thread};
 
 use anyhow::{Context, Result};
+use driftline_stage::Exit;
 use nix::sys::signal::{SigSet, Signal, kill};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use nix::sys::wait::{WaitPidFlag, WaitStatus, waitpid};
@@ -33,6 +34,34 @@ const FORWARDED: [i32; 9] =
     [SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGTSTP, SIGCONT];
 /// The kernel does not say when a signal was sent. So the parent notes this often that none has been.
 const NOTE_QUIET_EVERY: Duration = Duration::from_millis(50);
+
+/// How a line has ended. Its caller acts differently on a death and on an exit with the same number.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Status {
+    Exited(u8),
+    Killed(i32),
+}
+
+impl Status {
+    /// As a shell shows it.
+    pub fn code(self) -> u8 {
+        match self {
+            Self::Exited(code) => code,
+            Self::Killed(signal) => 128 + signal as u8,
+        }
+    }
+
+    pub fn fatal_signal(self) -> Option<i32> {
+        driftline_stage::fatal_signal(self.code()).filter(|&it| self == Self::Killed(it))
+    }
+}
+
+impl From<&Exit> for Status {
+    fn from(exit: &Exit) -> Self {
+        let signal = exit.status.checked_sub(128).filter(|_| exit.is_killed);
+        signal.map_or(Self::Exited(exit.status), |it| Self::Killed(it.into()))
+    }
+}
 
 /// The child's link to its parent.
 #[derive(Clone)]
@@ -55,7 +84,7 @@ enum FromChild {
     /// The parent is to forward the signals that it has got so far.
     Flush,
     Status {
-        status: Option<u8>,
+        status: Option<Status>,
         lives_on: bool,
     },
 }
@@ -72,9 +101,9 @@ enum FromParent {
 
 /// Does `work` in a child, and returns only in the parent. The process must have one thread.
 ///
-/// There is no status if a stage or some bytes were lost, of which the user has been told. If the status is that
+/// There is no status if a stage or some bytes were lost, of which the user has been told. If the line has died
 /// of a signal which this command was sent, it dies of that, since only then does a shell stop its script.
-pub fn split(work: impl FnOnce(&Foreground) -> Option<u8>) -> Result<Option<u8>> {
+pub fn split(work: impl FnOnce(&Foreground) -> Option<Status>) -> Result<Option<Status>> {
     let (ours, theirs) =
         socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
     let heeded = FORWARDED.into_iter().filter(|&it| !crew::ATTRIBUTES.ignores(it));
@@ -142,7 +171,7 @@ impl Foreground {
     }
 
     /// Lets the caller go on with this status, while this process stays behind.
-    pub fn release(&self, status: Option<u8>) {
+    pub fn release(&self, status: Option<Status>) {
         if self.0.is_released.set(()).is_ok() {
             output::await_notes(crew::was_told_to_end);
             self.tell(&FromChild::Status { status, lives_on: true });
@@ -193,11 +222,11 @@ struct Parent {
     quiet_at: SystemTime,
     takes_signals: bool,
     forwarded: BTreeSet<i32>,
-    status: Option<u8>,
+    status: Option<Status>,
 }
 
 impl Parent {
-    fn wait(mut self) -> Result<Option<u8>> {
+    fn wait(mut self) -> Result<Option<Status>> {
         let mut is_over = false;
         while !is_over {
             self.sleep()?;
@@ -217,7 +246,7 @@ impl Parent {
             self.forward_signals()?;
         }
         // An interrupt is not to be forgotten over a loss.
-        let fatal = self.status.map_or(Some(SIGINT), driftline_stage::fatal_signal);
+        let fatal = self.status.map_or(Some(SIGINT), Status::fatal_signal);
         fatal.filter(|it| self.forwarded.contains(it)).into_iter().for_each(die_of);
         Ok(self.status)
     }

@@ -2,8 +2,8 @@
 //!
 //! Make deletes the targets of its running recipes at once, and only then waits for them. A recipe on
 //! another node runs on for a moment, and may begin its target again. The next make would take that
-//! fragment for up to date. Make does not tell its shell which file the target is, so every file that
-//! the recipe has written in that moment is treated as one. Its stage reports them. None is deleted.
+//! fragment for up to date. The stage reports the files that the recipe has written in that moment, and
+//! `targets` says which of them is the target. None is deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{OsStr, OsString};
@@ -17,9 +17,9 @@ use std::{io, process};
 use anyhow::{Error, Result};
 use driftline_stage::{Activity, Change};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
-use walkdir::{DirEntry, WalkDir};
 
 use super::foreground::Foreground;
+use super::targets::Make;
 use super::words;
 use crate::output;
 
@@ -34,10 +34,11 @@ pub struct Fragments {
     /// As they were before the recipe could write anything into them.
     scripts: Vec<Vec<u8>>,
     written: BTreeMap<PathBuf, Reported>,
-    /// The words of the recipe that named no file when it began.
-    absent: BTreeSet<PathBuf>,
+    /// The words of the recipe, each with the time of the file that it named when the recipe began.
+    words: BTreeMap<PathBuf, Option<SystemTime>>,
     /// The recipe may have written other files too.
     is_partial: bool,
+    make: Option<Make>,
 }
 
 struct Reported {
@@ -60,17 +61,26 @@ struct Fragment {
 impl Fragments {
     /// Must come before the recipe starts.
     pub fn new(recipe: &OsStr, scripts: Vec<Vec<u8>>) -> Self {
-        let mut absent = words::paths_in(recipe.as_bytes());
-        absent.retain(|word| word.symlink_metadata().is_err());
-        Self { recipe: recipe.into(), scripts, written: BTreeMap::new(), absent, is_partial: false }
+        let dated = |word: PathBuf| {
+            let time = word.symlink_metadata().and_then(|it| it.modified()).ok();
+            (word, time)
+        };
+        let words = words::paths_in(recipe.as_bytes()).into_iter().map(dated).collect();
+        Self {
+            recipe: recipe.into(),
+            scripts,
+            written: BTreeMap::new(),
+            words,
+            is_partial: false,
+            make: Make::find(),
+        }
     }
 
     pub fn note(&mut self, activity: &Activity) {
-        let now = SystemTime::now();
         self.is_partial |= activity.is_partial;
         for &(ref path, first_change) in &activity.written {
-            let first = Reported { first_change, first_at: now, last_at: now };
-            self.written.entry(path.into()).or_insert(first).last_at = now;
+            let first = Reported::now(first_change);
+            self.written.entry(path.into()).or_insert(first).last_at = SystemTime::now();
         }
     }
 
@@ -81,86 +91,76 @@ impl Fragments {
         let Some(interrupt) = foreground.interrupted_at() else { return };
         let since = by_the_file_systems_clock(interrupt).unwrap_or(interrupt) - CLOCK_TICK;
         self.written.retain(|_, it| is_lost || it.last_at >= interrupt);
-        if self.is_partial {
-            self.add_unheard(since);
-        }
-        if self.is_partial || is_lost {
+        let is_partial = self.is_partial || is_lost;
+        if is_partial {
             output::warning(format_args!(
                 "not all is known of what `{}` wrote after the interrupt; if its target is there, remove it",
                 self.recipe.display()
             ));
-            self.add_unreported(since);
+            self.add_unreported();
         }
         let examine =
             |(path, reported): (&PathBuf, _)| Fragment::at(path, reported, interrupt, since);
-        let fragments = Vec::from_iter(self.written.iter().filter_map(examine));
+        let by_path = |it: Fragment| (it.path.clone(), it);
+        let mut fragments =
+            BTreeMap::from_iter(self.written.iter().filter_map(examine).map(by_path));
         // To take only the new files away would break what the old ones now refer to, as in a repository.
         let is_removed = |(path, it): (&PathBuf, &Reported)| {
             it.first_change == Change::Modified && path.symlink_metadata().is_err()
         };
         let are_all_new =
-            fragments.iter().all(|it| it.is_new) && !self.written.iter().any(is_removed);
-        let (named, mut done) = (self.named_files(), BTreeSet::new());
-        for fragment in fragments.iter().filter(|it| done.insert(&it.path)) {
-            let Fragment { path, is_new, is_made_again, is_link } = fragment;
-            let goes =
-                *is_link || *is_new && (are_all_new || *is_made_again || named.contains(path));
-            match if goes { set_aside(path) } else { backdate(path) } {
-                // Make may have deleted it just now.
-                Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                    output::error(
-                        &Error::new(error).context(format!("{} may be half made", path.display())),
-                    );
-                }
-                _ => {}
+            fragments.values().all(|it| it.is_new) && !self.written.iter().any(is_removed);
+        let is_in_doubt = is_partial || !are_all_new && !fragments.is_empty();
+        let make = self.make.as_ref().filter(|_| is_in_doubt);
+        let Some(targets) = make.and_then(|it| it.targets_of(&self.recipe)) else {
+            return self.undo(fragments.values(), are_all_new);
+        };
+        let unheard = Reported::now(Change::Modified);
+        let unheard =
+            targets.iter().filter(|_| is_partial).filter_map(|it| examine((it, &unheard)));
+        for it in unheard {
+            fragments.entry(it.path.clone()).or_insert(it);
+        }
+        // The recipe may have written through a link.
+        let paths = targets.iter().cloned().chain(targets.iter().flat_map(fs::canonicalize));
+        for it in paths.filter_map(|path| fragments.remove(&path)) {
+            if it.is_new || it.is_link || it.is_made_again {
+                it.set_aside();
+            } else {
+                it.backdate(SystemTime::UNIX_EPOCH + LONG_AGO, "is now marked as out of date");
             }
         }
     }
 
-    /// Where the stage may have missed writes, any file that has changed since the interrupt may be the target.
-    /// That is sought below the working directory, and in the directories that the recipe names.
-    fn add_unheard(&mut self, since: SystemTime) {
-        let named = words::paths_in(self.recipe.as_bytes()).into_iter().map(|word| (word, 1));
-        let roots = named.chain([(".".into(), usize::MAX)]);
-        let walks = roots.filter_map(|(root, depth): (PathBuf, _)| {
-            Some(WalkDir::new(root.canonicalize().ok()?).max_depth(depth))
-        });
-        let new = BTreeSet::from_iter(self.absent.iter().flat_map(fs::canonicalize));
-        let now = SystemTime::now();
-        let until = by_the_file_systems_clock(now).unwrap_or(now) + CLOCK_TICK;
-        for path in walks.flatten().flatten().map(DirEntry::into_path) {
-            // The recipe stands still, so what changes during the search is another's.
-            let is_changed =
-                |it: Metadata| it.is_file() && (since..=until).contains(&changed_at(&it));
-            if fresh_metadata(&path).is_some_and(is_changed) {
-                let first_change =
-                    if new.contains(&path) { Change::Created } else { Change::Modified };
-                self.written.entry(path).or_insert(Reported {
-                    first_change,
-                    first_at: now,
-                    last_at: now,
-                });
-            }
-        }
-    }
-
-    /// A file that did not exist when the recipe began is none of its sources. Any other is left alone.
-    fn add_unreported(&mut self, since: SystemTime) {
-        let now = SystemTime::now();
-        for word in words::paths_in(self.recipe.as_bytes()) {
-            let found = fresh_metadata(&word).filter(|it| it.is_file() && changed_at(it) >= since);
-            let path = found.and_then(|_| word.canonicalize().ok());
-            let Some(path) = path.filter(|it| !self.written.contains_key(it)) else { continue };
-            if self.absent.contains(&word) {
-                let reported =
-                    Reported { first_change: Change::Created, first_at: now, last_at: now };
-                self.written.insert(path, reported);
+    /// For when any of them may be the target, or a source. With the time that it had, a target is out of date again.
+    fn undo<'a>(&self, fragments: impl Iterator<Item = &'a Fragment>, are_all_new: bool) {
+        let named = self.named_files();
+        let times = self.words.iter().filter(|it| !it.0.is_symlink());
+        let times = BTreeMap::from_iter(
+            times.filter_map(|(word, time)| word.canonicalize().ok().zip(*time)),
+        );
+        for it in fragments {
+            if it.is_new
+                && (are_all_new || it.is_link || it.is_made_again || named.contains(&it.path))
+            {
+                it.set_aside();
+            } else if let Some(&time) = times.get(&it.path).filter(|_| !it.is_link) {
+                it.backdate(time, "has its earlier time again; `touch` it if it is a source");
             } else {
                 output::warning(format_args!(
-                    "{} has changed since the interrupt, and nothing shows by whom; remove it if it is this recipe's target",
-                    path.display()
+                    "the recipe wrote {} after the interrupt; remove it if it is the target",
+                    it.path.display()
                 ));
             }
+        }
+    }
+
+    /// A file that did not exist when the recipe began is none of its sources.
+    fn add_unreported(&mut self) {
+        let absent = self.words.iter().filter(|(word, time)| time.is_none() && !word.is_symlink());
+        let made = absent.filter(|it| fresh_metadata(it.0).is_some());
+        for path in made.flat_map(|it| it.0.canonicalize()) {
+            self.written.entry(path).or_insert(Reported::now(Change::Created));
         }
     }
 
@@ -168,6 +168,13 @@ impl Fragments {
         let scripts = self.scripts.iter().map(Vec::as_slice).filter(|text| !text.contains(&0));
         let texts = scripts.chain([self.recipe.as_bytes()]);
         texts.flat_map(words::paths_in).flat_map(fs::canonicalize).collect()
+    }
+}
+
+impl Reported {
+    fn now(first_change: Change) -> Self {
+        let now = SystemTime::now();
+        Self { first_change, first_at: now, last_at: now }
     }
 }
 
@@ -195,26 +202,30 @@ impl Fragment {
         let is_made_again = is_born_since == Some(true) && reported.first_at < interrupt;
         Some(Self { path, is_new, is_made_again, is_link })
     }
-}
 
-fn set_aside(path: &Path) -> io::Result<()> {
-    let aside = path.with_added_extension(format!("interrupted-{}", process::id()));
-    fs::rename(path, &aside)?;
-    let (path, aside) = (path.display(), aside.display());
-    output::note(format_args!(
-        "driftline: {path} was begun after the interrupt, and is now {aside}"
-    ));
-    Ok(())
-}
+    fn set_aside(&self) {
+        let aside = self.path.with_added_extension(format!("interrupted-{}", process::id()));
+        let (path, name) = (self.path.display(), aside.display());
+        let note = format!("{path} was begun after the interrupt, and is now {name}");
+        self.report(fs::rename(&self.path, &aside), &note);
+    }
 
-fn backdate(path: &Path) -> io::Result<()> {
-    File::open(path)?.set_modified(SystemTime::UNIX_EPOCH + LONG_AGO)?;
-    let path = path.display();
-    output::note(format_args!(
-        "driftline: the recipe wrote {path} after the interrupt, so that is now marked as out of date; \
-         `touch` it if it is a source"
-    ));
-    Ok(())
+    fn backdate(&self, time: SystemTime, outcome: &str) {
+        let path = self.path.display();
+        let note = format!("the recipe wrote {path} after the interrupt, so that {outcome}");
+        self.report(File::open(&self.path).and_then(|it| it.set_modified(time)), &note);
+    }
+
+    fn report(&self, result: io::Result<()>, note: &str) {
+        match result {
+            Ok(()) => output::note(format_args!("driftline: {note}")),
+            // Make may have deleted it just now.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => output::error(
+                &Error::new(error).context(format!("{} may be half made", self.path.display())),
+            ),
+        }
+    }
 }
 
 /// NFS would answer from its cache.

@@ -9,6 +9,7 @@ mod jobserver;
 mod leftovers;
 mod name_register;
 mod output_files;
+mod pid_keys;
 mod pipeline;
 mod pipes;
 mod scripts;
@@ -16,6 +17,7 @@ pub mod sh;
 mod shell;
 mod stdin_file;
 mod supervision;
+mod targets;
 mod temporary;
 pub mod temporary_names;
 mod words;
@@ -117,5 +119,6 @@ impl Args {
             options,
         }
         .run(dir)
+        .map(|status| status.map(foreground::Status::code))
     }
 }

@@ -10,13 +10,12 @@ use anyhow::{Error, Result};
 use signal_hook::consts::SIGKILL;
 
 use super::die_of;
+use super::foreground::Status;
 use super::pipeline::{self, Pipeline, Stage, Stdin};
 use super::shell::Shell;
+use super::targets::{INSIDE_VARIABLE, is_make};
 use crate::crew;
 use crate::options::WhichCluster;
-
-/// Set for a command that `sh` has sent to a node, and so for all that it starts.
-const INSIDE_VARIABLE: &str = "DRIFTLINE_IN_RECIPE";
 
 /// Be make's SHELL: run each recipe on some node, where it can move
 ///
@@ -68,10 +67,10 @@ impl Args {
 }
 
 /// Make deletes a half-made target only if the recipe's shell has died of a signal, so this may not return.
-fn conclude(status: Option<u8>) -> u8 {
-    let status = status.unwrap_or(128 + SIGKILL as u8);
-    driftline_stage::fatal_signal(status).into_iter().for_each(die_of);
-    status
+fn conclude(status: Option<Status>) -> u8 {
+    let status = status.unwrap_or(Status::Killed(SIGKILL));
+    status.fatal_signal().into_iter().for_each(die_of);
+    status.code()
 }
 
 /// Whether this first argument is a shell's, and not a command of ours: an option, or a script's path.
@@ -106,6 +105,5 @@ fn command_in(arguments: &[OsString]) -> Option<&OsString> {
 }
 
 fn names_make(command: &OsStr) -> bool {
-    let mut words = command.as_bytes().split(|it| b" \t\n;&|()`'\"=".contains(it));
-    words.any(|word| matches!(word.rsplit(|&it| it == b'/').next(), Some(b"make" | b"gmake")))
+    command.as_bytes().split(|it| b" \t\n;&|()`'\"=".contains(it)).any(is_make)
 }

@@ -10,7 +10,7 @@ use anyhow::{Context, Error, Result};
 use driftline_stage::{Activity, Exit, Order, OutputFile, remote_caches};
 use signal_hook::consts::{SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTSTP};
 
-use super::foreground::{Foreground, OUR_FAILURE, die_of};
+use super::foreground::{Foreground, OUR_FAILURE, Status, die_of};
 use super::fragments::Fragments;
 use super::pipes::Pipes;
 use super::stdin_file::LentFile;
@@ -47,7 +47,7 @@ struct Progress {
     is_impatient: bool,
     has_loss: bool,
     /// A signal that came when only the output was left, which nobody may be taking.
-    ending: Option<u8>,
+    ending: Option<Status>,
     is_interrupted: bool,
     /// The signals that a recipe is yet to get, while it is stopped.
     held_signals: Vec<i32>,
@@ -68,7 +68,7 @@ impl Progress {
 
 impl Supervision<'_> {
     /// Waits for every stage and task, and returns the exit status. The caller may have had that sooner.
-    pub fn run(mut self) -> Result<Option<u8>> {
+    pub fn run(mut self) -> Result<Option<Status>> {
         let (mut progress, mut have_exited) = (Progress::default(), false);
         while (progress.ended < self.stages || self.pipes.tasks > 0) && progress.ending.is_none() {
             let news = self.crew.next_through_drains()?;
@@ -186,7 +186,7 @@ impl Supervision<'_> {
         } else if !ENDING.contains(&signal) && signal != SIGKILL {
             self.crew.signal(signal);
         } else if progress.exits.len() == self.stages {
-            progress.ending = Some(128 + signal as u8);
+            progress.ending = Some(Status::Killed(signal));
         } else if self.fragments.is_none() {
             self.crew.signal(signal);
         } else {
@@ -255,14 +255,17 @@ impl Supervision<'_> {
         Ok(())
     }
 
-    fn status(&self, progress: &Progress) -> Option<u8> {
+    fn status(&self, progress: &Progress) -> Option<Status> {
         let exits = progress.exits.values().map(Option::as_ref);
-        let status = pipefail(exits, progress.has_loss, self.feeds_a_fifo)?;
+        let code = pipefail(exits, progress.has_loss, self.feeds_a_fifo)?;
+        let mut statuses = progress.exits.values().flatten().map(Status::from);
+        let status = statuses.clone().rfind(|it| it.code() == code).unwrap_or(Status::Exited(code));
         // Make deletes a target only if its recipe was killed.
-        let ours = if self.is_recipe { 128 + SIGKILL as u8 } else { OUR_FAILURE };
+        let ours =
+            if self.is_recipe { Status::Killed(SIGKILL) } else { Status::Exited(OUR_FAILURE) };
         // A later stage may fail for its input's early end, before the interrupt has reached it too.
-        let mut statuses = progress.exits.values().flatten().map(|it| it.status);
-        let interrupted = statuses.find(|&it| progress.is_interrupted && it == 128 + SIGINT as u8);
+        let interrupted =
+            statuses.find(|&it| progress.is_interrupted && it == Status::Killed(SIGINT));
         Some(
             progress
                 .ending

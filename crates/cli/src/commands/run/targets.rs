@@ -1,0 +1,173 @@
+//! Which file a recipe is to make. GNU make does not tell its shell, so a dry run of the same command is asked.
+//!
+//! Reading a makefile runs its `$(shell)` commands. The dry run therefore sees every file system read-only, has no
+//! network, and runs `true` in place of any recipe.
+
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
+use std::io::{self, Read};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::mpsc;
+use std::time::Duration;
+use std::{fs, iter, thread};
+
+use nix::sys::signal::SigSet;
+use rustix::fs::{Mode, OFlags, open};
+use rustix::process::{Pid, Signal, getegid, geteuid, kill_process_group};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+
+use super::shell::Shell;
+
+/// Set for a command that `sh` has sent to a node, and so for all that it starts. `sh` sends no such command on.
+pub const INSIDE_VARIABLE: &str = "DRIFTLINE_IN_RECIPE";
+/// The user waits for this after Ctrl-C.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// Comes with the target's name before each line of a recipe, since make expands `SHELL` for each.
+const MARK: &str = "driftline-target:";
+
+/// The make that has started this process, as its directory in `/proc`.
+pub struct Make(PathBuf);
+
+impl Make {
+    pub fn find() -> Option<Self> {
+        let parent = |process: &PathBuf| {
+            let status = fs::read_to_string(process.join("status")).ok()?;
+            let pid = status.lines().find_map(|it| it.strip_prefix("PPid:"))?;
+            Some(Path::new("/proc").join(pid.trim()))
+        };
+        let runs_make = |process: &PathBuf| {
+            process.join("exe").read_link().is_ok_and(|it| is_make(it.as_os_str().as_bytes()))
+        };
+        iter::successors(Some("/proc/self".into()), parent).find(runs_make).map(Self)
+    }
+
+    /// The targets whose recipes have this line. If none has, as it differs from run to run, they are all that have
+    /// a recipe. `None` if the dry run fails.
+    pub fn targets_of(&self, line: &OsStr) -> Option<BTreeSet<PathBuf>> {
+        let output = output_of(self.dry_run().ok()?)?;
+        let locate = |name: &[u8]| {
+            let path = Path::new(".").join(OsStr::from_bytes(name));
+            Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
+        };
+        let names = names_in(&output, line.as_bytes());
+        (!names.is_empty()).then(|| names.into_iter().filter_map(locate).collect())
+    }
+
+    fn dry_run(&self) -> io::Result<Command> {
+        let (words, variables) = (self.list("cmdline")?, self.list("environ")?);
+        let variables = variables.iter().filter_map(|it| {
+            let mut parts = it.splitn(2, |&byte| byte == b'=').map(OsStr::from_bytes);
+            parts.next().zip(parts.next())
+        });
+        let mut make = Command::new(self.0.join("exe").read_link()?);
+        make.env_clear().envs(variables).env(INSIDE_VARIABLE, "1");
+        let arguments = without_directories(words.iter().skip(1).map(Vec::as_slice));
+        make.args(arguments.into_iter().map(OsStr::from_bytes));
+        make.args(["--dry-run", "--always-make", "--trace", "--jobs=1"]);
+        make.arg(format!("SHELL=$(if $@,$(info {MARK}$@)true,{})", Shell::find().program));
+        make.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null());
+        confine(&mut make);
+        Ok(make)
+    }
+
+    fn list(&self, name: &str) -> io::Result<Vec<Vec<u8>>> {
+        io::BufRead::split(&fs::read(self.0.join(name))?[..], 0).collect()
+    }
+}
+
+pub fn is_make(path: &[u8]) -> bool {
+    matches!(path.rsplit(|&it| it == b'/').next(), Some(b"make" | b"gmake"))
+}
+
+/// Make has already gone where its `-C` say, and this process with it.
+fn without_directories<'a>(mut words: impl Iterator<Item = &'a [u8]>) -> Vec<&'a [u8]> {
+    let mut kept = Vec::new();
+    while let Some(word) = words.next() {
+        match word {
+            b"--" => {}
+            _ if word.starts_with(b"--di") => drop((!word.contains(&b'=')).then(|| words.next())),
+            // Each of these options takes the rest of the word.
+            [b'-', letters @ ..]
+                if let Some(at) = letters.iter().position(|it| b"-CEIOWfjlo".contains(it))
+                    && letters[at] == b'C' =>
+            {
+                kept.extend((at > 0).then_some(&word[..=at]));
+                (at + 1 == letters.len()).then(|| words.next());
+            }
+            _ => kept.push(word),
+        }
+    }
+    kept
+}
+
+/// It gets a process group of its own too, so that a second Ctrl-C does not end it.
+fn confine(command: &mut Command) {
+    let ids = [geteuid().as_raw(), getegid().as_raw()];
+    let [users, groups] = ids.map(|id| format!("{id} {id} 1"));
+    let enter = move || {
+        let kinds = UnshareFlags::NEWNS | UnshareFlags::NEWNET;
+        // SAFETY: these flags leave the table of descriptors as it is.
+        let unshare = |kinds| unsafe { unshare_unsafe(kinds) };
+        if unshare(kinds).is_err() {
+            unshare(kinds | UnshareFlags::NEWUSER)?;
+            for (path, text) in [
+                (c"/proc/self/setgroups", "deny"),
+                (c"/proc/self/uid_map", &users),
+                (c"/proc/self/gid_map", &groups),
+            ] {
+                rustix::io::write(open(path, OFlags::WRONLY, Mode::empty())?, text.as_bytes())?;
+            }
+        }
+        let change = [libc::MOUNT_ATTR_RDONLY, 0, libc::MS_PRIVATE, 0];
+        let (root, all, size) = (c"/".as_ptr(), libc::AT_RECURSIVE, size_of_val(&change));
+        // SAFETY: the kernel reads the path, and a `struct mount_attr`.
+        if unsafe { libc::syscall(libc::SYS_mount_setattr, -1, root, all, &change, size) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(SigSet::empty().thread_set_mask()?)
+    };
+    // SAFETY: the closure makes only system calls.
+    unsafe { command.process_group(0).pre_exec(enter) };
+}
+
+fn output_of(mut command: Command) -> Option<Vec<u8>> {
+    let mut child = command.spawn().ok()?;
+    let (mut stdout, (sender, outputs)) = (child.stdout.take()?, mpsc::channel());
+    thread::spawn(move || {
+        let mut output = Vec::new();
+        stdout.read_to_end(&mut output).map(|_| sender.send(output))
+    });
+    let output = outputs.recv_timeout(PATIENCE).ok();
+    if output.is_none() {
+        kill_process_group(Pid::from_child(&child), Signal::KILL).ok();
+    }
+    child.wait().ok().filter(|it| it.success()).and(output)
+}
+
+fn names_in<'a>(output: &'a [u8], line: &[u8]) -> BTreeSet<&'a [u8]> {
+    let marks = Vec::from_iter(memchr::memmem::find_iter(output, MARK).chain([output.len()]));
+    let entries = marks.windows(2).filter_map(|it| {
+        let mut parts = output[it[0] + MARK.len()..it[1]].splitn(2, |&byte| byte == b'\n');
+        parts.next().zip(parts.next())
+    });
+    let line = [line.trim_ascii_start(), b"\n"].concat();
+    let own = entries.clone().filter(|it| it.1.trim_ascii_start().starts_with(&line));
+    let own = BTreeSet::from_iter(own.map(|it| it.0));
+    if own.is_empty() { entries.map(|it| it.0).collect() } else { own }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_form_of_a_directory_is_taken_out_of_the_arguments() {
+        let line =
+            "-C a -sC b -kCc --directory d --directory=e -fCustom -j 4 --eval=C CC=cc -- all";
+        let kept = without_directories(line.split(' ').map(str::as_bytes));
+        assert_eq!(kept.join(&b' '), b"-s -k -fCustom -j 4 --eval=C CC=cc all");
+    }
+}
