@@ -1,6 +1,6 @@
 # The monotonic clock went back in a move
 
-Status: fixed, but for a thread that a signal has interrupted just there.
+Status: fixed, but for the raw clock of a program without the preloaded library.
 
 **Who found it.** Work on the raw clock, by reasoning. A loop that only reads `CLOCK_MONOTONIC` then saw it go back by 0.2 ms, twice in 105 moves on one machine. Between two machines the error would be the difference of their uptimes.
 
@@ -20,10 +20,16 @@ Test: `ways::rounds::the_monotonic_clock_keeps_step_with_the_time_of_day`.
 
 **Cost.** The median freeze of that loop was 8.3 ms, and the longest of 93 was 32 ms, in a debug build. Other programs pay one read of `auxv` for each thread that was running.
 
-## Open
+## Under a handler
 
-A handler may be running that has interrupted the vDSO within those few instructions. Only a frame on the stack shows that, and a stale one looks the same. The wrong reading itself has not been seen.
-Expected to fail: `ways::rounds::a_move_waits_for_a_handler_that_has_interrupted_the_reading_of_a_clock`.
+A handler may be running that has interrupted the vDSO within those few instructions. That was found by reasoning, and the wrong reading itself has not been seen.
+
+The last stop now searches the 128 KiB above each thread's stack pointer for the kernel's frames, and follows them from a stack for signals to the thread's own (`warden/clock_readers.rs`). A handler that has returned leaves its frame behind.
+So a frame counts only if the thread blocks a signal that it did not block then, or the process has a handler with `SA_NODEFER`. The whole program then runs on, since the handler may wait for another thread, and after 4 s the move is refused.
+
+Test: `ways::rounds::a_move_waits_for_a_handler_that_has_interrupted_the_reading_of_a_clock`, which also moves the program with the stale frame on its stack. It costs one read of each thread's stack in the freeze.
+
+## Open
 
 **The raw clock** can still jump between machines [for a program without the preloaded library](twins-on-separate-machines.md#the-raw-clock-ran-backwards). A patch to each process's vDSO, with a seccomp rule for the system call, was tried and left out.
 A program that was started after the move then had two raw clocks, which were seen 1.3 s apart, and a signal could fail the call with `EINTR`.

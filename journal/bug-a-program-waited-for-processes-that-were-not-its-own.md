@@ -23,5 +23,8 @@ A service's worker still adopts its orphans, as a container's first process does
 
 **Test.** `callers::a_program_has_only_its_own_children`, which fails at 9078b33a. The tests that find a warden as a program's parent now look one step further.
 
-**Cost.** One more process in each stage, to start and to move. An orphan that is in a session of the first process's own making now keeps its stage from moving.
-Expected to fail: `callers::a_stage_moves_with_an_orphan_in_a_session_of_its_own`.
+**Cost.** One more process in each stage, to start and to move.
+
+**A regression.** An orphan in a session of the first process's own making kept its stage from moving, since its parent was now in another session, and a session can only be inherited.
+A twin now gets such an orphan as the original did: a process of that session forks it, and ends. If the session has lost its leader, that process founds it, so a daemon that has forked twice moves again and again too.
+Test: `callers::a_stage_moves_with_an_orphan_in_a_session_of_its_own`.

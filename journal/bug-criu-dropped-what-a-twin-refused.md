@@ -19,8 +19,9 @@ A signal for a parent's death, a directory's notice and an epoll's event never c
 flags of memory and of descriptors, epoll entries, and options of sockets. The target draws the same portrait, and refuses the move if a trait is missing, in words that name it. A flag of memory or an option of a socket that no list knows counts too.
 What the kernel does not show is refused before the dump. A twin has no portrait, since it is given each thing by a call that is checked. The inventory of files is compared in both ways, and now has the executable.
 
-Nothing shows which process has added a `signalfd` to an epoll that several share, so that is refused even where CRIU would have guessed right. A test that expected such a move now expects the refusal, and still that no event is lost.
-Its old form is expected to fail, as `state::such_a_program_moves`.
+`/proc` does not show which process has added a `signalfd` to an epoll that several share, so at first that was refused. It pinned any event loop with a `signalfd` that had forked.
+But a process that sets the mask of a `signalfd` wakes all that wait for its signals. Each sharer is now made to do that, while the warden watches the epoll (`twin/src/state/signal_watcher.rs`). That process's twin adds the entry,
+and after CRIU the same trial must give the same process. Tests: `state::nor_that_of_a_signalfd_in_an_epoll_that_a_child_has_inherited`, which expects a move again, and the one after it.
 
 **Tests.** `carried::by_criu::`, as root and as an ordinary user. Each test of a refusal failed without the fix.
 

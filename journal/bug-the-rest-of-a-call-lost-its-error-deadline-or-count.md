@@ -23,3 +23,5 @@ A send on a Unix socket gets no `poll`: that does not wake when the peer shuts d
 **What remains.** `sendmmsg`, `splice` and `copy_file_range` can come back short, which their callers must expect. A receive on a Unix socket that has a part of its bytes takes the error in the kernel itself, moved or not.
 
 **Cost.** A thread that is moved in a wait with a socket's timeout stays traced until that call ends. If it is its process's first, the other threads stop at each of their calls meanwhile. That was not measured.
+
+A peek [could still be cut short](bug-a-move-cut-a-peek-short.md), which is fixed too.

@@ -18,9 +18,14 @@ A timer on the processor time of one of several threads [is refused](bug-criu-dr
 
 **Cost.** One or two scripts for each `timerfd`.
 
+## The last signal's overruns
+
+`timer_getoverrun` said zero after a move, of a signal that was taken before it. The kernel sets that count only as a signal is taken, from the time that has passed, and every `timer_settime` clears it.
+So the target now sets the timer back by just so many periods, and takes that signal. Test: `carried::a_timer_that_does_not_ring_in_the_move_keeps_its_last_overruns_and_its_beat`.
+
 ## Open
 
-`timer_getoverrun` says zero after a move, of a signal that was taken before it. The kernel sets that count only as a signal is taken, from the time that has passed, and every `timer_settime` clears it.
+That fails if the timer rings again before the move ends, and the count is then zero until the program takes the new signal. The preloaded library could show the old count, but cannot tell that zero from a later signal's.
 To ring and take the signal again would also count the periods of the move, and the program has yet to hear of those. To refuse would pin any program that is always a little behind its timer. The count in the signal's own `si_overrun` is right.
 
 Expected to fail: `carried::a_timer_remembers_the_overruns_of_the_signal_that_was_taken_last`.

@@ -23,6 +23,7 @@ mod files;
 mod io_uring;
 mod layout;
 mod lookups;
+mod owners;
 mod semaphores;
 mod size_limit;
 mod sockets;

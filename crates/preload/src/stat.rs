@@ -3,7 +3,8 @@
 use core::ffi::c_char;
 
 use crate::layout::MARK_NANOSECONDS;
-use crate::system::{self, SECOND, Time};
+use crate::owners;
+use crate::system::{self, AT_FDCWD, SECOND, Time};
 use crate::tables::{self, note, on_one_node};
 
 const S_IFMT: u32 = 0o170_000;
@@ -11,6 +12,8 @@ pub const S_IFIFO: u32 = 0o010_000;
 pub const S_IFCHR: u32 = 0o020_000;
 const S_IFREG: u32 = 0o100_000;
 const S_IFSOCK: u32 = 0o140_000;
+const NO_FOLLOW: i32 = 0x100;
+const EMPTY_PATH: i32 = 0x1000;
 const FSTAT: usize = system::number(5, 80);
 const NEWFSTATAT: usize = system::number(262, 79);
 /// A bit of the minor number that no machine has enough file systems to need.
@@ -27,7 +30,11 @@ pub struct Stat {
     #[cfg(target_arch = "x86_64")]
     links: u64,
     mode: u32,
-    owners: [u32; 3],
+    #[cfg(target_arch = "aarch64")]
+    links: u32,
+    owners: [u32; 2],
+    #[cfg(target_arch = "x86_64")]
+    padding: u32,
     pub special_device: u64,
     #[cfg(target_arch = "aarch64")]
     padding: u64,
@@ -49,7 +56,8 @@ struct Timestamp {
 
 #[repr(C)]
 struct Statx {
-    head: [u32; 7],
+    head: [u32; 5],
+    owners: [u32; 2],
     mode: u16,
     inode: u64,
     size: u64,
@@ -178,15 +186,16 @@ impl Statx {
 
 /// Programs built for glibc before 2.33 call those that take the version of the structure first.
 macro_rules! amend {
-    ($($name:ident),+: $parameters:tt -> $answer:ident $rest:tt) => {
-        $(amend!(@one $name $parameters $answer $rest);)+
+    ($($name:ident),+: $parameters:tt -> $answer:ident $rest:tt of $place:expr) => {
+        $(amend!(@one $name $parameters $answer $rest $place);)+
     };
-    (@one $name:ident ($($before:ident: $kind:ty),*) $answer:ident ($($after:ident)?)) => {
+    (@one $name:ident ($($before:ident: $kind:ty),*) $answer:ident ($($after:ident)?) $place:expr) => {
         interpose! {
             fn $name($($before: $kind,)* it: *mut $answer $(, $after: i32)?) -> i32 {
                 on_one_node(|| {
                     let result = next!($name($($before,)* it $(, $after)?) -> i32);
                     if result == 0 {
+                        owners::reveal(&mut (*it).owners, $place, (*it).inode);
                         (*it).amend();
                     }
                     result
@@ -197,13 +206,15 @@ macro_rules! amend {
 }
 
 type Path = *const c_char;
-amend!(fstat, fstat64: (file: i32) -> Stat ());
-amend!(__fxstat, __fxstat64: (version: i32, file: i32) -> Stat ());
-amend!(stat, stat64, lstat, lstat64: (path: Path) -> Stat ());
-amend!(__xstat, __xstat64, __lxstat, __lxstat64: (version: i32, path: Path) -> Stat ());
-amend!(fstatat, fstatat64: (at: i32, path: Path) -> Stat (flags));
-amend!(__fxstatat, __fxstatat64: (version: i32, at: i32, path: Path) -> Stat (flags));
-amend!(statx: (at: i32, path: Path, flags: i32, mask: u32) -> Statx ());
+amend!(fstat, fstat64: (file: i32) -> Stat () of (file, c"".as_ptr(), EMPTY_PATH));
+amend!(__fxstat, __fxstat64: (version: i32, file: i32) -> Stat () of (file, c"".as_ptr(), EMPTY_PATH));
+amend!(stat, stat64: (path: Path) -> Stat () of (AT_FDCWD, path, 0));
+amend!(lstat, lstat64: (path: Path) -> Stat () of (AT_FDCWD, path, NO_FOLLOW));
+amend!(__xstat, __xstat64: (version: i32, path: Path) -> Stat () of (AT_FDCWD, path, 0));
+amend!(__lxstat, __lxstat64: (version: i32, path: Path) -> Stat () of (AT_FDCWD, path, NO_FOLLOW));
+amend!(fstatat, fstatat64: (at: i32, path: Path) -> Stat (flags) of (at, path, flags));
+amend!(__fxstatat, __fxstatat64: (version: i32, at: i32, path: Path) -> Stat (flags) of (at, path, flags));
+amend!(statx: (at: i32, path: Path, flags: i32, mask: u32) -> Statx () of (at, path, flags));
 
 /// Whether the program is told that it is a pipe.
 pub fn seems_a_pipe(file: i32) -> bool {

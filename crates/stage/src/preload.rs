@@ -27,10 +27,10 @@ use std::path::Path;
 
 use memchr::memmem::find;
 
-pub(crate) use layout::MARK_NANOSECONDS;
 use layout::{
     EXCHANGES_MAX, MACHINE_MARK, Mark, NOTES_MARK, NOTES_MAX, Notes, TMPDIR_BYTES, TMPDIR_MARK,
 };
+pub(crate) use layout::{MARK_NANOSECONDS, OWNER_QUESTION};
 
 /// `build.rs` has cut the room for the notes out of this.
 pub(crate) const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/preload.so"));

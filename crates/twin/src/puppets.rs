@@ -104,6 +104,7 @@ impl Puppets {
     /// first thread takes the others along, and is left as a zombie for its parent.
     pub fn end(&mut self, thread: Thread, number: i64, given: &[u64]) -> io::Result<()> {
         self.threads.remove(&thread).ok_or(Errno::SRCH)?;
+        self.newborn.retain(|&it| it != thread);
         while let Some((&other, _)) = self.threads.iter().find(|(_, first)| **first == thread) {
             self.end(other, libc::SYS_exit, &[0])?;
         }

@@ -288,15 +288,25 @@ fn a_long_write_that_a_signal_ends_counts_only_what_is_in_the_callers_pipe() {
     assert_as_with_bash(&rig, &STRICT, &[script]);
 }
 
-/// Expected to fail: neither a twin nor CRIU gives the adopter a child in that session.
 #[test]
-#[should_panic(expected = "as its parent")]
 fn a_stage_moves_with_an_orphan_in_a_session_of_its_own() {
     let rig = Rig::new();
-    let mut job = rig.start("", "setsid sh -c '(sleep 600 &); echo up; cat; kill 0'");
-    assert_eq!(job.read_line(), "up");
-    rig.ok(&rig.move_command("setsid"));
-    job.finish();
+    let orphans = "(sleep 600 & echo $! >pids; sleep 600 & echo $! >>pids)";
+    let look = r#"look() { for it in $(cat pids); do cut -d" " -f1,4-6 /proc/$it/stat; done; }"#;
+    let wait = r#"was=$(look); echo up; cat -u; [ "$was" = "$(look)" ] && kill $(cat pids)"#;
+    // The leader of the session lives, or has ended as a daemon's does.
+    for line in [
+        format!("setsid sh -c '{orphans}; {look}; {wait}'; exit"),
+        format!("setsid sh -c '{orphans}; {look}; {wait}'"),
+        format!("setsid sh -c '{orphans}'; {look}; {wait}"),
+    ] {
+        let mut job = rig.start("", &line);
+        assert_eq!(job.read_line(), "up");
+        rig.await_blocked("cat -u", libc::SYS_read);
+        (0..3).for_each(|_| drop(rig.ok(&rig.move_command("setsid"))));
+        job.finish().expect(0, &[]);
+        rig.await_idle();
+    }
 }
 
 /// Expected to fail: `run` gives the output up, and the program gets `SIGPIPE`.

@@ -2,9 +2,14 @@
 
 mod by_criu;
 
-use super::Rig;
+use std::process::Command;
+
+use super::builds::bash;
+use super::sandbox::Sandbox;
 use super::shell::open_to_all;
+use super::signals::compile_with;
 use super::state::{COMMAND, moves, start, start_by, stays};
+use super::{Job, Rig, as_nobody};
 
 /// The code must also hold after a move that is refused at its very end, when the target has restored it.
 #[track_caller]
@@ -181,7 +186,19 @@ fn a_program_that_can_do_without_an_io_uring_gets_none_and_moves() {
     moves(&open_to_all(), code);
 }
 
-/// Expected to fail: no call sets that count, and setting the timer clears it.
+#[test]
+fn a_timer_that_does_not_ring_in_the_move_keeps_its_last_overruns_and_its_beat() {
+    let code = "
+import signal
+signal.pthread_sigmask(0, [40]); libc.syscall(222, 0, struct.pack('qii48x', 0, 40, 0), bytes(bytearray(8)))
+libc.syscall(223, 0, 1, struct.pack('4q', 1000, 0, int(time.time()) - 7100, 0), None); signal.sigwait([40]); pause()
+libc.syscall(224, 0, left := (ctypes.c_long * 4)())
+assert libc.syscall(225, 0) == 7 and not signal.sigpending() and 600 < left[2] < 900";
+    moves(&open_to_all(), code);
+    moves(&Rig::by_criu(), code);
+}
+
+/// Expected to fail: only taking a signal sets that count, and here that would take the periods of the move too.
 #[test]
 #[should_panic(expected = "the count has been reset")]
 fn a_timer_remembers_the_overruns_of_the_signal_that_was_taken_last() {
@@ -217,12 +234,33 @@ fn a_pipe_without_a_reader_moves_by_criu() {
     );
 }
 
-/// Expected to fail: the kernel lets such a node map no id but its own into the stage's user namespace.
+/// Runs it with and without a node that is not root, and has further groups.
+fn expect_true_owners(line: &str) {
+    let as_member = |sandbox: &Sandbox, program: &str| {
+        let (model, mut command) = (as_nobody(sandbox, ""), Command::new("setpriv"));
+        command.args(["--reuid=65534", "--regid=65534", "--groups=12,34"]).args(program.split(' '));
+        command.envs(model.get_envs().map(|it| (it.0, it.1.unwrap()))).current_dir(sandbox.path());
+        command
+    };
+    let rig = Rig::with(|sandbox| as_member(sandbox, "./driftline up --detach --nodes 3"));
+    let source = "#include <sys/stat.h>\nint main() { struct stat it; stat(\"f\", &it); printf(\"%d\", it.st_uid); }";
+    compile_with(&rig, "static", source, &["-static"]);
+    bash(&rig, "touch f; chown 5:34 f; ln -s f l; chown -h 6:7 l").finish().expect(0, &[]);
+    let [ours, plain] = ["./driftline run --buffered-writes", "bash -c"]
+        .map(|it| Job::start(as_member(&rig, it).arg(line)).finish().expect(0, &[]));
+    assert_eq!(ours, plain, "the owner is hidden");
+}
+
+#[test]
+fn a_stage_of_a_node_that_is_not_root_sees_who_owns_a_file() {
+    expect_true_owners(
+        "stat -c %u:%g /usr/bin/env /bin/ . l - <f; stat -Lc %u l; tar c f l | tar tv; find f l -uid 5; id -G",
+    );
+}
+
+/// Expected to fail: the kernel lets such a node map no id but its own, and only the preloaded library asks for more.
 #[test]
 #[should_panic(expected = "the owner is hidden")]
-fn a_stage_of_a_node_that_is_not_root_sees_who_owns_a_file() {
-    let rig = Rig::with(|sandbox| super::as_nobody(sandbox, "up --detach --nodes 3"));
-    let mut run = super::as_nobody(&rig, "run --buffered-writes");
-    let owner = super::Job::start(run.arg("stat -c %u /usr/bin/env")).finish().expect(0, &[]);
-    assert_eq!(owner, "0\n", "the owner is hidden");
+fn so_does_a_static_program_there() {
+    expect_true_owners("./static");
 }

@@ -272,17 +272,23 @@ os.kill(os.getpid(), 1); pause(); assert it in dict(poller.poll(0)); os.close(wr
 /// Whether a `signalfd` is ready depends on who asks, so nobody but the program may take its event.
 #[test]
 fn nor_that_of_a_signalfd_in_an_epoll_that_a_child_has_inherited() {
-    let rig = rig();
-    let job = start(&rig, INHERITED_EPOLL);
-    (0..2).for_each(|_| rig.fails(&rig.move_command(COMMAND), 1, &["watches a signalfd"]));
-    job.finish().expect(0, &[]);
+    moves(&rig(), INHERITED_EPOLL);
+    moves(&Rig::by_criu(), INHERITED_EPOLL);
 }
 
-/// Expected to fail: nothing shows that the entry waits for the parent's signals, and not for the child's.
+/// CRIU would have the parent add the entry.
 #[test]
-#[should_panic(expected = "shares an epoll that watches a signalfd")]
-fn such_a_program_moves() {
-    moves(&rig(), INHERITED_EPOLL);
+fn such_an_epoll_goes_on_waiting_for_the_signals_of_a_child_that_has_added_the_entry() {
+    let code = "
+import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [1]); poller, it = select.epoll(), libc.signalfd(-1, struct.pack('Q120x', 1), 0)
+if os.fork(): sys.exit(os.wait()[1] != 0)
+poller.register(it, select.EPOLLIN); pause(); assert not poller.poll(0); os.kill(os.getpid(), 1); assert poller.poll(0)";
+    moves(&rig(), code);
+    let rig = Rig::by_criu();
+    let job = start(&rig, code);
+    rig.fails(&rig.move_command(COMMAND), 1, &["watches a signalfd"]);
+    job.finish().expect(0, &[]);
 }
 
 /// Its user could not ask for that priority, and a target raises none on another node's word.

@@ -115,10 +115,6 @@ impl Rest {
                 let now = clocks.read()[0];
                 left.and_then(|left| now.checked_add(left)).map_or(Self::Nothing, Self::Until)
             }
-            1.. if call.is_short_peek(result as u64) => {
-                registers.set_result(ERESTARTNOHAND);
-                Self::Nothing
-            }
             1.. => {
                 Transfer::short(call, result as u64, began).map_or(Self::Nothing, Self::Transfer)
             }

@@ -28,6 +28,7 @@ use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces}
 use super::holdings::field;
 use super::lookups::LowerLayer;
 use super::maker::Account;
+use super::owners::Owners;
 use super::safekeeping::Safekeeping;
 use super::sockets::Factory;
 use super::trace::Thread;
@@ -52,6 +53,8 @@ pub(super) struct Cell {
     /// The children of `fork_helper` that have yet to be reaped.
     pub helpers: Vec<Pid>,
     factory: Option<Factory>,
+    /// If the user namespace hides ids.
+    pub owners: Option<Owners>,
     to_lower_layer: Option<Leash>,
 }
 
@@ -61,9 +64,11 @@ impl Cell {
         // SAFETY: the call takes three numbers. Descriptors that the node inherited must not reach
         // the program.
         unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
+        let owners = (!geteuid().is_root()).then(Owners::start).transpose()?;
         let made = Init::start(KINDS | Kinds::USER, leash).or_else(|_| Init::start(KINDS, leash));
         let cell = match made {
             Err(error) => {
+                owners.into_iter().for_each(|it| end(it.pid));
                 let (keeper, socket) = start_keeper(leash)?;
                 Self {
                     namespaces: Err(error),
@@ -72,6 +77,7 @@ impl Cell {
                     keeper,
                     helpers: Vec::new(),
                     factory: None,
+                    owners: None,
                     to_lower_layer: None,
                 }
             }
@@ -88,6 +94,7 @@ impl Cell {
                         keeper: None,
                         helpers: Vec::new(),
                         factory: Some(Factory(wardens)),
+                        owners,
                         to_lower_layer: Some(to_layer),
                     },
                     warden => {
@@ -102,6 +109,7 @@ impl Cell {
                         drop(layer);
                         retry_on_intr(|| waitpid(Pid::from_raw(warden), WaitOptions::empty())).ok();
                         end(init.pid);
+                        owners.into_iter().for_each(|it| end(it.pid));
                         safekeeping.into_iter().try_for_each(Safekeeping::carry_out)?;
                         std::process::exit(0);
                     }
@@ -181,25 +189,8 @@ impl Cell {
 
     /// Has a child that is no part of the program do `work`. It has only the descriptors that are `kept`, since
     /// any other would stay open behind the warden's back.
-    pub fn fork_helper(&mut self, mut kept: Vec<i32>, work: impl FnOnce()) -> io::Result<()> {
-        kept.sort_unstable();
-        // SAFETY: the warden has one thread.
-        match unsafe { libc::fork() } {
-            -1 => return Err(io::Error::last_os_error()),
-            // SAFETY: the child never returns, so it has no more use for those descriptors.
-            0 => unsafe {
-                let starts = [0].into_iter().chain(kept.iter().map(|it| it + 1));
-                for (start, end) in
-                    starts.zip(kept.iter().chain(&[i32::MAX])).filter(|it| it.0 < *it.1)
-                {
-                    libc::syscall(libc::SYS_close_range, start, end - 1, 0);
-                }
-                work();
-                libc::_exit(0)
-            },
-            pid => self.helpers.extend(Pid::from_raw(pid)),
-        }
-        Ok(())
+    pub fn fork_helper(&mut self, kept: Vec<i32>, work: impl FnOnce()) -> io::Result<()> {
+        fork_with_only(kept, work).map(|pid| self.helpers.push(pid))
     }
 
     /// CRIU can put processes into the warden's session only by way of the first one.
@@ -356,6 +347,26 @@ impl Init {
     }
 }
 
+/// The calling process must have one thread.
+pub(super) fn fork_with_only(mut kept: Vec<i32>, work: impl FnOnce()) -> io::Result<Pid> {
+    kept.sort_unstable();
+    // SAFETY: the process has one thread.
+    match unsafe { libc::fork() } {
+        -1 => Err(io::Error::last_os_error()),
+        // SAFETY: the child never returns, so it has no more use for those descriptors.
+        0 => unsafe {
+            let starts = [0].into_iter().chain(kept.iter().map(|it| it + 1));
+            for (start, end) in starts.zip(kept.iter().chain(&[i32::MAX])).filter(|it| it.0 < *it.1)
+            {
+                libc::syscall(libc::SYS_close_range, start, end - 1, 0);
+            }
+            work();
+            libc::_exit(0)
+        },
+        pid => Ok(Pid::from_raw(pid).expect("it is positive")),
+    }
+}
+
 fn be_init(kinds: Kinds, reporter: &OwnedFd, leash: BorrowedFd) -> ! {
     let furnish = || {
         set_parent_process_death_signal(Some(Signal::KILL))?;
@@ -459,9 +470,9 @@ fn map_ids(init: Pid) -> io::Result<()> {
     Ok(())
 }
 
-fn end(init: Pid) {
-    kill_process(init, Signal::KILL).ok();
-    retry_on_intr(|| waitpid(Some(init), WaitOptions::empty())).ok();
+fn end(child: Pid) {
+    kill_process(child, Signal::KILL).ok();
+    retry_on_intr(|| waitpid(Some(child), WaitOptions::empty())).ok();
 }
 
 fn errno(error: &io::Error) -> Errno {
@@ -520,6 +531,7 @@ mod tests {
             keeper: None,
             helpers: Vec::new(),
             factory: None,
+            owners: None,
             to_lower_layer: None,
         };
         let start = |script| {

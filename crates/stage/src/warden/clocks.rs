@@ -1,15 +1,11 @@
 //! A program's monotonic clocks, which count from a machine's boot and so must be shifted in a move.
 
-use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use rustix::thread::UnshareFlags;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
-
-use super::mapping;
-use super::trace::Thread;
 
 const OFFSETS: &str = "/proc/self/timens_offsets";
 const CLOCKS: [(ClockId, &str); 2] =
@@ -71,18 +67,6 @@ impl Reading {
         let nanos = |time: Duration| time.as_nanos() as i128;
         [0, 1].map(|it| nanos(self.clocks[it]) + nanos(age) - nanos(later.clocks[it]))
     }
-}
-
-/// Whether a thread that has just been held is running the kernel's code for that, in the vDSO.
-pub(super) fn is_being_read_by(thread: Thread) -> bool {
-    static BYTES: LazyLock<u64> = LazyLock::new(|| {
-        let maps = fs::read_to_string("/proc/self/maps").unwrap_or_default();
-        let code = maps.lines().find(|it| it.ends_with(" [vdso]")).and_then(mapping::area);
-        code.map_or(0, |(range, _)| range.end - range.start)
-    });
-    let Some(registers) = thread.registers().filter(|it| it.call() < 0) else { return false };
-    let start = thread.auxiliary(libc::AT_SYSINFO_EHDR);
-    start.is_some_and(|it| registers.instruction().wrapping_sub(it) < *BYTES)
 }
 
 pub(super) fn now(clock: ClockId) -> i128 {

@@ -185,7 +185,7 @@ impl FileCalls {
 }
 
 /// An absolute path. `None` if the thread may not be looked into.
-fn path_at(call: &Call, (directory, path): Place) -> Option<PathBuf> {
+pub(super) fn path_at(call: &Call, (directory, path): Place) -> Option<PathBuf> {
     let (thread, mut bytes) = (call.thread.0, [0; libc::PATH_MAX as usize]);
     let memory = fs::File::open(format!("/proc/{thread}/mem")).ok()?;
     let size = memory.read_at(&mut bytes, call.arguments[path]).ok()?;
@@ -198,7 +198,7 @@ fn path_at(call: &Call, (directory, path): Place) -> Option<PathBuf> {
     Some(fs::read_link(link).ok()?.join(path))
 }
 
-fn as_seen_by(thread: Thread, path: PathBuf) -> PathBuf {
+pub(super) fn as_seen_by(thread: Thread, path: PathBuf) -> PathBuf {
     let own = [("/proc/self", ""), ("/proc/thread-self", ""), ("/dev/fd", "fd")];
     let translate = |(top, part)| {
         Some(Path::new(&format!("/proc/{}/{part}", thread.0)).join(path.strip_prefix(top).ok()?))

@@ -21,7 +21,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use super::holdings::{duplicate, field};
 use super::sockets::Name;
 use super::trace::Thread;
-use super::{Warden, file_calls};
+use super::{Warden, criu, file_calls, owners};
 use crate::leash::Leash;
 use crate::socket_calls::readiness;
 
@@ -195,6 +195,9 @@ impl Warden {
     fn rules(&self) -> (Vec<Rule>, bool) {
         let (mut rules, is_needed) = self.sockets.rules();
         rules.extend(self.observer.file_calls.iter().flat_map(|_| file_calls::rules()));
+        let is_harmless = |_: &_| !rules.is_empty() || criu::overlooks_filter();
+        let of_owners = self.cell.owners.as_ref().filter(is_harmless).map(|_| owners::RULE);
+        rules.extend(of_owners);
         (rules, is_needed)
     }
 
@@ -218,6 +221,12 @@ impl Warden {
                 let changes = files.map(|it| it.note(&call, &self.user)).unwrap_or_default();
                 self.calls = Some(calls);
                 return self.announce(call, changes);
+            }
+            Some(call)
+                if let Some(owners) =
+                    self.cell.owners.as_ref().filter(|_| call.number == owners::RULE.0) =>
+            {
+                calls.answer_with(&call, Some(owners.answer(&call, &self.user)));
             }
             Some(call) => calls.answer(&call, self.answer_for_sockets(&call, &calls)),
             None => {}
@@ -250,11 +259,15 @@ impl Listener {
 
     /// With `None` the kernel makes the call as usual.
     pub fn answer(&self, call: &Call, result: Option<io::Result<()>>) {
+        self.answer_with(call, result.map(|it| it.map(|()| 0)));
+    }
+
+    fn answer_with(&self, call: &Call, result: Option<io::Result<i64>>) {
         let mut answer = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags: 0 };
         match result {
             None => answer.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
             Some(Err(error)) => answer.error = -error.raw_os_error().unwrap_or(libc::EIO),
-            Some(Ok(())) => {}
+            Some(Ok(value)) => answer.val = value,
         }
         self.request(libc::SECCOMP_IOCTL_NOTIF_SEND, &mut answer).ok();
     }

@@ -7,7 +7,7 @@ use rustix::process::Pid;
 
 use super::holdings::field;
 use super::trace::Thread;
-use super::{Warden, clocks, signals};
+use super::{Warden, clock_readers, signals};
 
 const LOOK_EVERY: Duration = Duration::from_micros(200);
 /// A thread that has ended never stops.
@@ -45,7 +45,12 @@ impl Warden {
         self.hold()?;
         let mut readers = if was_held { Vec::new() } else { self.threads.all_held() };
         loop {
-            readers.retain(|&it| clocks::is_being_read_by(it));
+            let mut has_handler = false;
+            readers.retain(|&it| {
+                let is_handling = clock_readers::was_interrupted_reading(it, &mut self.threads);
+                has_handler |= is_handling;
+                is_handling || clock_readers::is_reading(it)
+            });
             if readers.is_empty() {
                 return Ok(());
             } else if began.elapsed() > CLOCK_PATIENCE
@@ -56,7 +61,12 @@ impl Warden {
                     "one of its threads is in the middle of reading a clock; try again",
                 ));
             }
-            self.threads.release(readers.into_iter());
+            if has_handler {
+                // It may wait for the others.
+                self.release()?;
+            } else {
+                self.threads.release(readers.into_iter());
+            }
             // On a busy machine it must first get a processor.
             self.watch(&[], Some(CLOCK_TURN.max(began.elapsed() / 64)))?;
             self.hold()?;

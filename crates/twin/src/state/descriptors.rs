@@ -90,15 +90,11 @@ impl Tables {
         self.of(process).iter().map(|it| it.number)
     }
 
-    pub fn sharers(&self, opening: usize) -> impl Iterator<Item = Thread> {
-        let tables = self.tables.iter();
-        tables
-            .filter(move |(_, table)| table.iter().any(|it| it.opening == opening))
-            .map(|it| *it.0)
-    }
-
-    pub fn is_shared(&self, opening: usize) -> bool {
-        self.sharers(opening).count() > 1
+    /// Each process that has the opening, with one of its numbers for that.
+    pub fn sharers(&self, opening: usize) -> impl Iterator<Item = (Thread, i32)> {
+        self.tables.iter().filter_map(move |(&process, table)| {
+            Some((process, table.iter().find(|it| it.opening == opening)?.number))
+        })
     }
 
     /// A bound on the numbers that the process uses while it is given its table.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::tickers::Ticker;
 use super::timers::CLOCKS;
-use super::{injecting, line, malformed, number, refusal, require, sharing};
+use super::{injecting, malformed, number, refusal, require, sharing};
 use crate::Original;
 use crate::args;
 use crate::script::{Call, Script};
@@ -23,26 +23,25 @@ pub(super) enum EventFile {
     Timer(Ticker),
     /// The entries go by the numbers of the `holder`'s descriptors.
     Epoll {
-        holder: Thread,
+        holder: (Thread, i32),
         entries: Vec<Entry>,
     },
 }
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Entry {
-    number: i32,
+    pub number: i32,
     events: u32,
     data: u64,
 }
 
 impl EventFile {
-    /// `kind` is what its link in `/proc` calls it. It `is_shared` if several processes have it.
+    /// `kind` is what its link in `/proc` calls it.
     pub fn read(
         original: &mut impl Original,
         holder: (Thread, i32),
         kind: &str,
         info: &str,
-        is_shared: bool,
     ) -> io::Result<Self> {
         match kind {
             "[eventfd]" => Ok(Self::Counter {
@@ -51,7 +50,7 @@ impl EventFile {
             }),
             "[signalfd]" => number(info, "sigmask:", 16).map(Self::Signals),
             "[timerfd]" => read_timer(original, holder),
-            "[eventpoll]" => read_epoll(holder, info, is_shared),
+            "[eventpoll]" => read_epoll(holder, info),
             _ => Err(refusal(holder.0, format!("uses {}", kind.trim_matches(['[', ']'])))),
         }
     }
@@ -78,9 +77,9 @@ impl EventFile {
     }
 
     /// Fills an epoll, if it is this process's to fill. The process must have its table.
-    pub fn complete(&self, script: &mut Script, process: Thread, epoll: i32) {
-        let Self::Epoll { holder, entries } = self else { return };
-        for &Entry { number, events, data } in entries.iter().filter(|_| *holder == process) {
+    pub fn complete(&self, script: &mut Script, process: Thread) {
+        let &Self::Epoll { holder: (holder, epoll), ref entries } = self else { return };
+        for &Entry { number, events, data } in entries.iter().filter(|_| holder == process) {
             let event = script.bytes(&[&events.to_ne_bytes()[..], &data.to_ne_bytes()].concat());
             script.call(libc::SYS_epoll_ctl, args![epoll, libc::EPOLL_CTL_ADD, number, event]);
         }
@@ -104,14 +103,6 @@ impl Entry {
         entries.collect::<Option<_>>().ok_or_else(malformed)
     }
 
-    /// For an epoll that several processes share. An entry for a `signalfd` waits for the signals of the one that
-    /// added it, which nothing shows.
-    pub fn check_none_for_signals(holder: Thread, entries: &[Self]) -> io::Result<()> {
-        let info = |it: &Self| holder.text(&format!("fdinfo/{}", it.number));
-        let is_clear = entries.iter().all(|it| line(&info(it), "sigmask:").is_empty());
-        require(is_clear, holder, "shares an epoll that watches a signalfd")
-    }
-
     pub fn describe(&self, (holder, epoll): (Thread, i32)) -> String {
         // A one-shot entry that has fired waits for these again once it is added anew.
         let events = self.events | (libc::EPOLLERR | libc::EPOLLHUP) as u32;
@@ -133,11 +124,7 @@ fn read_timer(original: &mut impl Original, holder: (Thread, i32)) -> io::Result
     Ok(EventFile::Timer(ticker))
 }
 
-fn read_epoll(
-    (holder, epoll): (Thread, i32),
-    info: &str,
-    is_shared: bool,
-) -> io::Result<EventFile> {
+fn read_epoll((holder, epoll): (Thread, i32), info: &str) -> io::Result<EventFile> {
     let (entries, mut seen) = (Entry::all_in(info)?, BTreeSet::new());
     for &Entry { number, events, .. } in &entries {
         let is_in_place = seen.insert(number) && sharing::is_watched(holder, epoll, number);
@@ -146,8 +133,5 @@ fn read_epoll(
         let is_armed = events & libc::EPOLLERR as u32 != 0;
         require(is_armed, holder, "has a one-shot entry in an epoll, which has fired")?;
     }
-    if is_shared {
-        Entry::check_none_for_signals(holder, &entries)?;
-    }
-    Ok(EventFile::Epoll { holder, entries })
+    Ok(EventFile::Epoll { holder: (holder, epoll), entries })
 }

@@ -81,8 +81,22 @@ impl Family {
         for was in old.0.iter().rev() {
             was.shrink_to(self.find(was.first), twin, site)?;
         }
-        for member in &self.0 {
-            member.grow_from(old.find(member.first), twin, site)?;
+        let mut born = Vec::from_iter(old.0.iter().filter_map(|it| self.find(it.first)));
+        let mut left = Vec::from_iter(&self.0);
+        while !left.is_empty() {
+            // An orphan comes after the leader of its session, too.
+            let awaits = |it: &Member, other: &Member| {
+                it.parent.is_some_and(|it| other.threads.contains(&it))
+                    || it.session == other.first.0 && it.first != other.first
+            };
+            let is_due = |it: &&Member| !left.iter().any(|other| awaits(it, other));
+            let member = left.remove(left.iter().position(is_due).ok_or_else(malformed)?);
+            let was = old.find(member.first);
+            if was.is_none() {
+                self.bear(member, &born, twin, site)?;
+                born.push(member);
+            }
+            member.grow_from(was, twin, site)?;
         }
         let has_changed = |it: &&Member| {
             it.session != it.first.0 && old.find(it.first).is_none_or(|was| was.group != it.group)
@@ -106,6 +120,52 @@ impl Family {
         })
     }
 
+    /// A session can only be inherited. So an orphan from another than its parent's is forked by a process in that
+    /// session, which then ends. Where none of the `born` is in it, that process founds it.
+    fn bear(
+        &self,
+        member: &Member,
+        born: &[&Member],
+        twin: &mut Puppets,
+        site: &mut dyn Site,
+    ) -> io::Result<()> {
+        let parent = member.parent.ok_or_else(malformed)?;
+        if !self.is_adopted(member) {
+            return twin.fork(parent, member.first.0, libc::SIGCHLD, site);
+        }
+        let relative =
+            born.iter().find(|it| it.session == member.session && it.first.mask().is_some());
+        let is_free = |it: &i32| {
+            Thread(*it).state().is_none()
+                && self.0.iter().all(|one| one.group != *it && one.session != *it)
+        };
+        let (maker, proxy) = match relative {
+            Some(it) => (it.first, (1..i32::MAX).find(is_free).ok_or_else(malformed)?),
+            None => (parent, member.session),
+        };
+        let call = |twin: &Puppets, site: &mut dyn Site, thread, number, arguments: &[_]| {
+            let mut script = Script::default();
+            script.call(number, arguments);
+            twin.run(thread, &script, site).map(drop)
+        };
+        call(twin, site, parent, libc::SYS_prctl, args![libc::PR_SET_CHILD_SUBREAPER, 1])?;
+        twin.fork(maker, proxy, libc::SIGCHLD, site)?;
+        if relative.is_none() {
+            call(twin, site, Thread(proxy), libc::SYS_setsid, args![])?;
+        }
+        twin.fork(Thread(proxy), member.first.0, libc::SIGCHLD, site)?;
+        twin.end(Thread(proxy), libc::SYS_exit_group, &[0])?;
+        call(twin, site, maker, libc::SYS_wait4, args![proxy, 0, libc::WNOHANG, 0])
+    }
+
+    /// Whether it has come to the first process from a session that another of the stage's has begun.
+    fn is_adopted(&self, member: &Member) -> bool {
+        let root = &self.0[0];
+        member.parent == Some(root.first)
+            && root.session != root.first.0
+            && ![root.session, member.first.0].contains(&member.session)
+    }
+
     fn find(&self, first: Thread) -> Option<&Member> {
         self.0.iter().find(|it| it.first == first)
     }
@@ -115,13 +175,14 @@ impl Family {
         let parent = self.0.iter().find(|it| parent.is_some_and(|one| it.threads.contains(&one)));
         let is_inherited = parent.is_none_or(|it| it.session == session);
         require(
-            session == first.0 || is_inherited,
+            session == first.0 || is_inherited || self.is_adopted(member),
             first,
             "is in another session than its parent",
         )?;
         // The group in which a stage starts is made before its first process, on every node.
-        let is_founded =
-            self.find(Thread(group)).map_or(group < self.0[0].first.0, |it| it.group == group);
+        let is_founded = self
+            .find(Thread(group))
+            .map_or(group < self.0[0].first.0 || group == session, |it| it.group == group);
         require(is_founded, first, "is in a process group that has lost its leader")
     }
 }
@@ -175,9 +236,6 @@ impl Member {
         twin: &mut Puppets,
         site: &mut dyn Site,
     ) -> io::Result<()> {
-        if old.is_none() {
-            twin.fork(self.parent.ok_or_else(malformed)?, self.first.0, libc::SIGCHLD, site)?;
-        }
         if self.session == self.first.0 && old.is_none_or(|old| old.session != self.session) {
             let mut script = Script::default();
             script.call(libc::SYS_setsid, args![]);

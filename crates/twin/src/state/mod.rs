@@ -17,6 +17,7 @@ mod portrait;
 mod process;
 mod processor;
 mod sharing;
+mod signal_watcher;
 mod signals;
 mod task;
 mod tickers;

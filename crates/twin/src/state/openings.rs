@@ -15,7 +15,7 @@ use super::descriptors::Tables;
 use super::events::EventFile;
 use super::pairs::{Found, Pair};
 use super::pipes::{self, End, Pipe};
-use super::{is_deleted, malformed, number, refusal, require};
+use super::{injecting, is_deleted, malformed, number, refusal, require, signal_watcher};
 use crate::args;
 use crate::procfs::known_as;
 use crate::puppets::Puppets;
@@ -141,7 +141,7 @@ impl Openings {
     pub fn complete(&self, script: &mut Script, process: Thread, tables: &Tables) {
         for opening in &self.all {
             if let Kind::Event(file) = &opening.kind {
-                file.complete(script, process, opening.number);
+                file.complete(script, process);
             }
         }
         let is_passed =
@@ -231,13 +231,8 @@ impl Reader<'_> {
             }
             Kind::Replaced(name)
         } else if let Some(kind) = shown.strip_prefix("anon_inode:") {
-            Kind::Event(EventFile::read(
-                original,
-                holder,
-                kind,
-                &info,
-                self.tables.is_shared(index),
-            )?)
+            let watcher = signal_watcher::find(self.tables, index, &mut injecting(original))?;
+            Kind::Event(EventFile::read(original, watcher.unwrap_or(holder), kind, &info)?)
         } else {
             let found = look_at(holder)?;
             let is_plain = match FileType::from_raw_mode(found.stx_mode.into()) {

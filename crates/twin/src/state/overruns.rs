@@ -3,8 +3,11 @@
 //! The kernel tells their number only to who takes the signal, and CRIU drops them. So the signal is taken,
 //! and the timer is set back to the first period that the program has not heard of. It then rings at once, and
 //! the kernel counts them all again. The same is done to the copy.
+//!
+//! Setting a timer clears the count of the signal that was taken last. The copy gets that by taking one as late.
 
 use std::io;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +21,9 @@ use crate::trace::Thread;
 const UNCOUNTABLE: &str = "has a signal waiting from a periodic timer whose missed periods cannot be \
                            counted; it can move once it has taken that";
 
+/// A timer that is overdue rings at the next interrupt.
+const RING_PATIENCE: Duration = Duration::from_millis(100);
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct Overruns(Vec<Beat>);
 
@@ -28,6 +34,8 @@ struct Beat {
     interval: u64,
     /// The end of the first period that the program has not heard of, by its monotonic clock.
     due: i128,
+    /// What `timer_getoverrun` has said.
+    last_overruns: u32,
 }
 
 impl Overruns {
@@ -61,6 +69,7 @@ impl Beat {
         let beat = loop {
             let mut script = Script::default();
             let before = timers::ask_clock(&mut script, libc::CLOCK_MONOTONIC);
+            let last = script.call(libc::SYS_timer_getoverrun, args![timer.id]);
             let info = takes.then(|| signals::take(&mut script, timer.signal()));
             let left = script.room(size_of::<libc::itimerspec>());
             script.call(libc::SYS_timer_gettime, args![timer.id, left]);
@@ -82,7 +91,14 @@ impl Beat {
             };
             if is_settled {
                 let due = after + left - taken * interval;
-                break Self { process, timer: timer.id, interval: interval as u64, due };
+                let last_overruns = if takes { 0 } else { done.result(last) as u32 };
+                break Self {
+                    process,
+                    timer: timer.id,
+                    interval: interval as u64,
+                    due,
+                    last_overruns,
+                };
             }
             takes = true;
         };
@@ -93,6 +109,14 @@ impl Beat {
     }
 
     fn restore(&self, run: Run) -> io::Result<()> {
+        if self.last_overruns > 0 && self.set(i128::from(self.last_overruns) + 1, run)? {
+            return Ok(());
+        }
+        self.set(0, run).map(drop)
+    }
+
+    /// Sets the timer so many periods `early`, and takes the signal for those. Says whether that stood for no others.
+    fn set(&self, early: i128, run: Run) -> io::Result<bool> {
         let all = Posix::all_of(self.process)?;
         let timer = all.iter().find(|it| it.id == self.timer).ok_or_else(malformed)?;
         let taker = timer.addressee().ok_or_else(malformed)?;
@@ -108,13 +132,18 @@ impl Beat {
         let [monotonic, its] = clocks.map(|it| i128::from(nanoseconds(done.words(it))));
         let has_rung = has_rung(taker, timer, true);
         let info = matches!(has_rung, Ok(true)).then(|| signals::take(&mut script, timer.signal()));
-        let left = self.due.saturating_sub(monotonic);
+        let left = self.due.saturating_sub(monotonic + early * i128::from(self.interval));
         // A timer that is set by the time of day follows the steps of that.
         let is_absolute = left <= 0 || timer.clock != libc::CLOCK_REALTIME;
         let value = left.saturating_add(if is_absolute { its } else { 0 }).max(1) as u64;
         set(&mut script, Setting { interval: self.interval, value, is_absolute });
+        let late =
+            (early > 0).then(|| signals::take_within(&mut script, timer.signal(), RING_PATIENCE));
         let done = run(taker, &script)?;
-        info.map_or(has_rung.map(drop), |info| periods_in(info(&done), self.process, run).map(drop))
+        info.map_or(has_rung.map(drop), |info| {
+            periods_in(info(&done), self.process, run).map(drop)
+        })?;
+        Ok(late.map_or(Ok(0), |it| periods_in(it(&done), self.process, run))? == early)
     }
 }
 

@@ -19,7 +19,9 @@ use super::pipes::{End, Pipe};
 use super::task::Rights;
 use super::tickers::Ticker;
 use super::timers::Posix;
-use super::{Run, line, number, oddities, openings, pairs, refusal, require, sharing};
+use super::{
+    Run, line, number, oddities, openings, pairs, refusal, require, sharing, signal_watcher,
+};
 use crate::procfs::{duplicate, known_as};
 use crate::script::Script;
 use crate::trace::Thread;
@@ -107,7 +109,7 @@ impl<'a> Sitting<'a> {
 
     fn check_openings(&mut self) -> io::Result<()> {
         let mut pipes = BTreeMap::<_, Vec<_>>::new();
-        for (index, &holder @ (process, file)) in self.tables.holders.iter().enumerate() {
+        for &holder @ (process, file) in &self.tables.holders {
             let Some((name, info)) = self.own_opening(holder)? else { continue };
             let kind =
                 || openings::look_at(holder).map(|it| FileType::from_raw_mode(it.stx_mode.into()));
@@ -118,10 +120,6 @@ impl<'a> Sitting<'a> {
                 self.portrait
                     .tickers
                     .extend(Ticker::read(holder, self.run)?.map(|it| (holder, it)));
-            } else if name == "anon_inode:[eventpoll]" && self.tables.is_shared(index) {
-                for process in self.tables.sharers(index) {
-                    Entry::check_none_for_signals(process, &Entry::all_in(&info)?)?;
-                }
             } else if kind()? == FileType::Directory {
                 let mut script = Script::default();
                 let owner = script.try_call(libc::SYS_fcntl, args![file, libc::F_GETOWN]);
@@ -138,6 +136,12 @@ impl<'a> Sitting<'a> {
             threads.iter().try_for_each(|&it| self.draw_thread(threads[0], it))?;
             let descriptors = Vec::from_iter(self.tables.numbers_of(threads[0]));
             descriptors.into_iter().try_for_each(|it| self.draw_descriptor((threads[0], it)))?;
+        }
+        for index in 0..self.tables.holders.len() {
+            if let Some((process, _)) = signal_watcher::find(&self.tables, index, self.run)? {
+                let what = "shares an epoll that watches a signalfd for its own signals".to_owned();
+                self.portrait.traits.insert((process, what));
+            }
         }
         Ok(self.portrait)
     }

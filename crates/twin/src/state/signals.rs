@@ -1,6 +1,7 @@
 //! Handlers, and the signals that wait for a process or for one of its threads.
 
 use std::io;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -104,10 +105,18 @@ impl Queue {
 
 /// Has the thread take one such signal, if any waits for it or for its process.
 pub(super) fn take(script: &mut Script, signal: i32) -> impl FnOnce(&Outcome) -> Queue + use<> {
+    take_within(script, signal, Duration::ZERO)
+}
+
+pub(super) fn take_within(
+    script: &mut Script,
+    signal: i32,
+    wait: Duration,
+) -> impl FnOnce(&Outcome) -> Queue + use<> {
     const INFO_BYTES: usize = size_of::<libc::siginfo_t>();
-    let (set, info, at_once) =
-        (script.words(&[bit(signal)]), script.room(INFO_BYTES), script.words(&[0; 2]));
-    let call = script.try_call(libc::SYS_rt_sigtimedwait, args![set, info, at_once, SET_BYTES]);
+    let (set, info) = (script.words(&[bit(signal)]), script.room(INFO_BYTES));
+    let wait = script.words(&[wait.as_secs(), wait.subsec_nanos().into()]);
+    let call = script.try_call(libc::SYS_rt_sigtimedwait, args![set, info, wait, SET_BYTES]);
     move |done| {
         Queue(Vec::from_iter((done.result(call) > 0).then(|| done.bytes(info, INFO_BYTES).into())))
     }

@@ -658,6 +658,30 @@ def peeks_peer(listener: socket.socket) -> None:
     read_to_end(connection)
 
 
+def peeks_on() -> None:
+    connection, first = connect(), threading.get_ident()
+    signal.signal(signal.SIGUSR1, lambda *_: None)
+
+    def interrupt() -> None:
+        await_word("held")
+        signal.pthread_kill(first, signal.SIGUSR1)
+
+    def peek(then: str) -> int:
+        move_in_call(then)
+        flags = socket.MSG_WAITALL | socket.MSG_PEEK
+        return int(receive(connection.fileno(), ctypes.create_string_buffer(8), 8, flags))
+
+    receive = ctypes.CDLL(None).recv
+    select.select([connection], [], [])
+    threading.Thread(target=interrupt).start()
+    assert peek("held") == 4
+    connection.setsockopt(SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("qq", 600, 0))
+    assert peek("moved") == 8
+
+
+peeks_on_peer = peeks_peer
+
+
 def bystander() -> None:
     connection = connect()
     ask("move 1")

@@ -69,6 +69,11 @@ fn a_peek_that_waits_for_all_gets_all() {
 }
 
 #[test]
+fn so_does_one_with_a_timeout_and_one_that_a_handler_ends_keeps_its_count() {
+    holds(&rig(), "peeks_on", "tcp");
+}
+
+#[test]
 fn the_crash_of_another_process_leaves_an_open_connection_alone() {
     holds(&rig(), "bystander", "tcp unix");
 }

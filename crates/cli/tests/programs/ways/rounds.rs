@@ -247,9 +247,8 @@ was = lead(); pause(); assert abs(lead() - was) < 50_000, lead() - was";
     }
 }
 
-/// Expected to fail: only a frame on the stack shows the reading, and a stale one looks the same.
+/// In the end the program waits with that handler's old frame above its stack pointer.
 #[test]
-#[should_panic(expected = "it has moved")]
 fn a_move_waits_for_a_handler_that_has_interrupted_the_reading_of_a_clock() {
     const PROGRAM: &str = r#"
 #include <sys/auxv.h>
@@ -258,15 +257,21 @@ static void handle(int signal, siginfo_t *info, void *context) {
     if (((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] - getauxval(AT_SYSINFO_EHDR) < 8192 && !was_caught++)
         ualarm(0, 0), write(1, "caught\n", 7), getchar();
 }
-int main(void) {
-    sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = handle, .sa_flags = SA_SIGINFO}, 0);
+int main(int count, char **words) {
+    sigaltstack(&(stack_t){malloc(1 << 16), 0, 1 << 16}, 0);
+    sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = handle, .sa_flags = SA_SIGINFO | atoi(words[1])}, 0);
     for (ualarm(1000, 1000); !was_caught;) clock_gettime(CLOCK_MONOTONIC_COARSE, &(struct timespec){0});
+    *(volatile char *)__builtin_alloca(1 << 16) = 0, write(1, "back\n", 5), getchar();
 }"#;
     let rig = open_to_all();
     compile(&rig, "reader", PROGRAM);
-    let mut job = rig.start("", "./reader");
-    assert_eq!(job.read_line(), "caught");
-    let moved = rig.command(&rig.move_command("./reader")).output().unwrap();
-    job.finish().expect(0, &[]);
-    assert!(!moved.status.success(), "it has moved");
+    for flags in [0, libc::SA_ONSTACK | libc::SA_NODEFER] {
+        let mut job = rig.start("", &format!("./reader {flags}"));
+        assert_eq!(job.read_line(), "caught");
+        rig.fails(&rig.move_command("./reader"), 1, &["reading a clock"]);
+        job.feed(b"x");
+        assert_eq!(job.read_line(), "back");
+        rig.ok(&rig.move_command("./reader"));
+        job.finish().expect(0, &[]);
+    }
 }

@@ -29,6 +29,8 @@ const LOW_MARK_LOOK_MS: u64 = 10;
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::warden) struct Transfer {
     done: u64,
+    /// How much a peek has seen. It has taken nothing, so its rest is the whole call again.
+    peeked: u64,
     /// The address and the length of each buffer that the call has yet to get through before it returns.
     buffers: VecDeque<(u64, u64)>,
     /// By the program's monotonic clock.
@@ -60,6 +62,11 @@ impl Transfer {
     /// For a call that has returned this count. `None` unless it would have gone on.
     pub(super) fn short(call: Call, count: u64, began: impl FnOnce() -> Duration) -> Option<Self> {
         call.has_room_beyond(count).then_some(())?;
+        if call.is_short_peek(count) {
+            return Some(
+                Self { peeked: count, ..Self::new(call, VecDeque::new()) }.timed(call, began),
+            );
+        }
         let mut rest = Self::new(call, call.awaited()?);
         rest.advance(call, count);
         (!rest.buffers.is_empty() && call.may_be_interrupted()).then(|| rest.timed(call, began))
@@ -67,7 +74,15 @@ impl Transfer {
 
     fn new(call: Call, buffers: VecDeque<(u64, u64)>) -> Self {
         let guards_error = call.stream().is_some_and(|it| call.receives() || !is_unix(&it));
-        Self { done: 0, buffers, deadline: None, renewal: None, guards_error, failure: None }
+        Self {
+            done: 0,
+            peeked: 0,
+            buffers,
+            deadline: None,
+            renewal: None,
+            guards_error,
+            failure: None,
+        }
     }
 
     fn timed(self, call: Call, began: impl FnOnce() -> Duration) -> Self {
@@ -117,18 +132,21 @@ impl Transfer {
     /// Takes in the registers with which that call has ended, and says whether to make another.
     pub(super) fn goes_on(&mut self, call: Call, ended: &Registers, now: Duration) -> bool {
         let (result, is_poll) = (ended.result(), ended.call() == SYS_POLL);
-        if result > 0 && !is_poll {
+        let is_short_peek = result > 0 && call.is_short_peek(result as u64);
+        if is_short_peek {
+            self.peeked = result as u64;
+        } else if result > 0 && !is_poll {
             self.advance(call, result as u64);
             self.deadline = self.renewal.and_then(|it| now.checked_add(it)).or(self.deadline);
         }
         let waits_on = match result {
-            _ if is_interruption(result) => true,
+            _ if is_interruption(result) || is_short_peek => true,
             0.. if is_poll => call.stream().is_some_and(|it| !call.is_at_end(&it)),
             1.. => !self.buffers.is_empty(),
             _ => false,
         };
         let is_late = self.deadline.is_some_and(|it| it <= now);
-        if waits_on && is_late && self.done == 0 {
+        if waits_on && is_late && self.count() == 0 {
             let is_tcp_connect =
                 call.number == libc::SYS_connect && call.socket().is_some_and(|it| !is_unix(&it));
             self.failure =
@@ -143,7 +161,11 @@ impl Transfer {
 
     /// What the program is told.
     pub(super) fn result(&self, last: i64) -> i64 {
-        self.failure.unwrap_or(if self.done > 0 { self.done as i64 } else { last })
+        self.failure.unwrap_or(if self.count() > 0 { self.count() as i64 } else { last })
+    }
+
+    fn count(&self) -> u64 {
+        self.done.max(self.peeked)
     }
 
     fn must_poll(&self, call: Call, socket: &OwnedFd) -> bool {
@@ -183,17 +205,20 @@ impl Call {
     }
 
     /// Whether it has returned this count from a peek that waits for more, and so can simply begin again.
-    pub fn is_short_peek(self, count: u64) -> bool {
+    fn is_short_peek(self, count: u64) -> bool {
         let wanted = libc::MSG_PEEK | libc::MSG_WAITALL;
-        let is_open = |it: OwnedFd| {
-            let ended = PollFlags::RDHUP | PollFlags::ERR | PollFlags::PRI;
-            !is_unix(&it) && !readiness(&it).intersects(ended)
+        let may_get_more = |it: OwnedFd| {
+            let ready = readiness(&it);
+            let is_open = !ready.intersects(PollFlags::RDHUP | PollFlags::ERR);
+            !is_unix(&it)
+                && !ready.contains(PollFlags::PRI)
+                && !number(&it, libc::SOL_SOCKET, libc::SO_PEEK_OFF).is_ok_and(|it| it >= 0)
+                && (is_open || ioctl_fionread(&it).is_ok_and(|it| it > count))
         };
         self.flags() & (wanted | libc::MSG_DONTWAIT) == wanted
             && self.has_room_beyond(count)
-            && self.stream().is_some_and(is_open)
+            && self.stream().is_some_and(may_get_more)
             && self.blocks()
-            && self.timeout().is_none()
     }
 
     fn has_room_beyond(self, count: u64) -> bool {
