@@ -8,10 +8,10 @@ pub const FAILURE_DESCRIPTOR: u32 = 0xd21f_71e0;
 /// One of this number tells the warden of a datagram: its address, the size of that, and its socket.
 pub const DATAGRAM_DESCRIPTOR: u32 = 0xd21f_71d6;
 
-/// In the last argument of an `fstatat`, this asks the warden for ids that the stage's user namespace hides. The
-/// fifth has the file's inode or, without a path, the index of one of the process's groups. The result is one
+/// As the place for the answer of an `fstatat`, this asks the warden for ids that the stage's user namespace hides. The
+/// fifth argument has the file's inode or, without a path, the index of one of the process's groups. The result is one
 /// more than the group, with the user in its upper half.
-pub const OWNER_QUESTION: u32 = 0xd21f_71e1;
+pub const OWNER_QUESTION: u64 = 0xffff_ffff_d21f_71e1;
 
 /// A node finds each of the library's tables by the mark at its start.
 pub type Mark = [u8; 24];

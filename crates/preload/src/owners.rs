@@ -24,7 +24,7 @@ pub fn reveal(ids: &mut [u32; 2], place: Place, inode: u64) {
 }
 
 fn ask((directory, path, flags): Place, number: u64) -> Option<[u32; 2]> {
-    let question = [directory as _, path as _, 0, flags as _, number as _, OWNER_QUESTION as _];
+    let question = [directory as _, path as _, OWNER_QUESTION as _, flags as _, number as _];
     while !IS_UNHEARD.load(Relaxed) {
         // SAFETY: the kernel checks the path, and finds no room for an answer of its own.
         let result = unsafe { system::call(NEWFSTATAT, question) };

@@ -16,7 +16,8 @@ use super::{cell, file_calls};
 use crate::leash::Leash;
 use crate::preload::OWNER_QUESTION;
 
-pub(super) const RULE: Rule = (libc::SYS_newfstatat, When::Is(5, OWNER_QUESTION));
+/// No `struct stat` has an odd address.
+pub(super) const RULE: Rule = (libc::SYS_newfstatat, When::Is(2, OWNER_QUESTION as u32));
 
 /// The way to that process.
 pub(super) struct Owners {
