@@ -13,6 +13,6 @@ The same shortcut had three more faults. A handler turned the count into `EINTR`
 
 **Fix.** A peek is now a transfer like any other, and stays traced until it has ended.
 
-**Test.** `sockets::connections::so_does_one_with_a_timeout_and_one_that_a_handler_ends_keeps_its_count`. RERUN
+**Test.** `sockets::connections::so_does_one_with_a_timeout_and_one_that_a_handler_ends_keeps_its_count`. Since the fix, that program has got all its bytes in 116 moves.
 
 **Cost.** The thread is traced while the rest of its peek lasts.

@@ -1,6 +1,6 @@
 # A move repeated bytes of a `sendfile`
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A program that copied a file to its output with `sendfile`, from a pool of threads or with counts of several sizes, delivered 64 KiB twice for each move, with status 0.
 After 33 such moves its stage was killed. Found by a tester of the clients, on real nodes.
@@ -11,9 +11,9 @@ That part was delivered all the same, and only a next call by the same thread, a
 **Fix.** The node tells the warden how many bytes it has kept. The thread makes its call again for just those, and the program gets the sum (`Rest::Copy` in `warden/calls.rs`).
 Such a call returns at once if a signal waits, so handlers are blocked for it in that case.
 
-**Open.** All of that thread's handlers then stay blocked until the part is saved, which a stalled reader puts off. A tester found that of the fix. A tracer can change the mask only by stopping the thread,
-which ends the call. The fix stays, as repeated bytes are the worse bug.
+**That hid signals.** All of that thread's handlers stayed blocked until the part was saved, which a stalled reader puts off. A tester found that of the fix.
+The warden now interrupts such a call after 10 ms, and treats that as the signal's doing. The node takes the part back if it has no room, and the handler runs. Otherwise the call begins again.
 
-**Test.** `moves::a_sendfile_is_told_of_every_byte_that_it_has_sent`. Expected to fail: `signals::a_moved_sendfile_lets_handlers_run_while_its_reader_stalls`.
+**Tests.** `moves::a_sendfile_is_told_of_every_byte_that_it_has_sent` and `signals::a_moved_sendfile_lets_handlers_run_while_its_reader_stalls`.
 
-**Cost.** Those late handlers. The stage's state has a new case.
+**Cost.** Such a handler is 10 ms late. The stage's state has a new case.

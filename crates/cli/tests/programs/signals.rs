@@ -706,7 +706,6 @@ int main(void) {
 
 /// One signal comes during the dump, and the other while the call still waits for its reader.
 #[test]
-#[should_panic(expected = "the handlers are blocked")]
 fn a_moved_sendfile_lets_handlers_run_while_its_reader_stalls() {
     const SENDER: &str = r#"
 #include <sys/sendfile.h>
@@ -733,6 +732,6 @@ int main(void) {
             rig.path().join("handled").exists()
         })
     });
-    job.finish().expect(0, &[]);
+    assert!(job.finish().expect(0, &[]) == super::numbers(2_000_000), "its output is wrong");
     assert!(is_handled, "the handlers are blocked");
 }

@@ -34,6 +34,8 @@ use super::trace::{CALL_STOP, Registers, Thread};
 use crate::leash::{Cause, Failure, Mend};
 
 const ROOM_BYTES: usize = size_of::<libc::rusage>();
+/// A copy that keeps a handler waiting is then interrupted, as by that signal. If that is too soon, it begins again.
+const COPY_HEAD_START: Duration = Duration::from_millis(10);
 const WRITES: [i64; 3] = [libc::SYS_write, libc::SYS_writev, libc::SYS_pwritev2];
 
 #[derive(Default)]
@@ -125,7 +127,11 @@ impl Threads {
         }
         // Even a signal that it ignores interrupts a thread that is traced, and that must not show. Nor
         // must a hold, which may be given up before the thread has stopped.
-        if self.traced.contains_key(&thread) && !thread.has_caught_signal() {
+        let has_handler = |traced: &Traced| match traced {
+            Traced::Finishing(it) => thread.has_caught(!it.context.mask),
+            _ => thread.has_caught_signal(),
+        };
+        if self.traced.get(&thread).is_some_and(|it| !has_handler(it)) {
             failure.cause = Cause::Move;
         }
         self.stop_after_call(thread);
@@ -607,7 +613,9 @@ impl Threads {
         }
         thread.step(if signal == CALL_STOP { 0 } else { signal });
         let is_in_call = signal == CALL_STOP && !is_in_call;
-        let alarm = context.rest.alarm().filter(|_| is_in_call);
+        let has_masked = is_copy && thread.mask() != Some(context.mask);
+        let for_handlers = has_masked.then(|| self.clocks.read()[0] + COPY_HEAD_START);
+        let alarm = context.rest.alarm().or(for_handlers).filter(|_| is_in_call);
         self.traced.insert(
             thread,
             Traced::Finishing(Finishing { context, is_in_call, alarm, failure: None }),
