@@ -1,7 +1,7 @@
 //! One hosted process: its program, what the host knows about it, and its form in transit.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
@@ -44,6 +44,8 @@ pub(super) struct Process {
     pub opener: Option<Asker>,
     /// It counts against its user's quota.
     pub has_place: bool,
+    /// So do the children of these calls.
+    pub kept_places: BTreeSet<CallId>,
     /// For the programs of the operating system that it starts.
     pub cgroup: OnceCell<Arc<Lease>>,
     pub books: Entry,
@@ -124,6 +126,7 @@ impl Process {
             timers: BTreeMap::new(),
             parked: Vec::new(),
             pinned_spawns: BTreeMap::new(),
+            kept_places: BTreeSet::new(),
             watch: None,
             opener: None,
             has_place: false,

@@ -16,6 +16,7 @@ use crate::rig::{cause, pattern};
 crate::tests! {
     streams,
     processes,
+    every_spawn_that_succeeds_in_a_race_for_the_last_place_runs,
     memory,
     memory_outside_streams,
     memory_in_a_stages_inherited_pipes,
@@ -65,6 +66,40 @@ fn streams() {
     to.close().and(from.close()).unwrap();
     eventually("room for it", || rig.try_move(visitor.id).ok());
     visitor.passes_a_record();
+}
+
+fn every_spawn_that_succeeds_in_a_race_for_the_last_place_runs() {
+    let rig = small();
+    let parents = [(); 7].map(|()| BOB.node(&rig, 0));
+    let (command, start) = (relay(&rig), std::sync::Barrier::new(parents.len() + 1));
+    let dispatch = |parent: &driftline_client::Node| {
+        let ((input, feed), (result, output)) = (parent.pipe().unwrap(), parent.pipe().unwrap());
+        start.wait();
+        start.wait();
+        let spawned = parent.spawn(&command, vec![input.into(), output.into()], None);
+        spawned.ok().map(|_| (feed, result))
+    };
+    for _ in 0..3 {
+        let children: Vec<_> = thread::scope(|scope| {
+            let all = parents.each_ref().map(|it| scope.spawn(|| dispatch(it)));
+            start.wait();
+            // So that the node finds all the calls in one turn.
+            rig.0.pause(0);
+            start.wait();
+            thread::sleep(Duration::from_millis(100));
+            rig.0.resume(0);
+            all.into_iter().filter_map(|it| it.join().unwrap()).collect()
+        });
+        assert_eq!(children.len(), 1, "there was one place");
+        for (feed, result) in children {
+            let (record, mut copied) = (pattern(RECORD_BYTES as usize), Vec::new());
+            feed.send(&record).and_then(|()| feed.close()).unwrap();
+            std::io::copy(&mut &result, &mut copied).unwrap();
+            assert!(copied.starts_with(&record));
+        }
+        let listed = || ROOT.control(&rig, 0).processes(PATIENCE).unwrap().len();
+        eventually("its end", || (listed() == parents.len()).then_some(()));
+    }
 }
 
 fn processes() {
