@@ -31,7 +31,7 @@ So the transport now says when a stall follows a burst, and only that holds them
 **A smaller first window was not kept.** With 8 or 16 packets, where a pair has 128, up to nine nodes lost nobody with 90 packets a second each. But it changes the timing of every small cluster, and two tests then failed.
 One of those passes by luck: it wants 20 MB/s on `bulk-long` of one seed, and five seeds give 16.4 to 21.7 for any first window from 8 to 128.
 
-**Fresh seeds,** on the final code:
+**Fresh seeds,** with all of the above:
 
 | packets a second for each node | runs | that lost a living node |
 | --: | --: | --: |
@@ -46,7 +46,24 @@ To count from the last arrival does not help: a dead node's packets go on arrivi
 So no rule can both keep the living and meet the 5 s while such a queue stands, and we keep the living. What can be done is not to let it stand.
 After 20 s of overload, 44 of 50 deaths were reported within 5 s, and the latest after 9.5 s.
 
-**What is left.** With 90 packets a second for each node or fewer, living nodes are still lost. The idle mesh takes 20 of those, and the first windows fill the queue for seconds.
-Some node then has no late answer to go by before its first deadline, and acts as one that is cut off. Smaller windows would move that bound, at a round trip for each large write after a rest, but cannot remove it.
+## Packets that come ever later
 
-**Tests.** `lab/sim/tests/scenarios/narrow_networks.rs`. Its `nor_do_they_with_forty_packets_a_second_each` is expected to fail.
+Every loss that remained came at a node's first deadline, before it had had any late answer. We had argued that such a node cannot tell a queue from a cut. That was wrong: its peers' packets still come, and each has its sender's stamp.
+If they come further apart than they were sent, a queue is filling, which no cut does. The transport now reports each 150 ms of that growth. It shows a backlog only to a node that has had no timely answer from anybody.
+
+These runs have 2, 3, 5, 9 and 16 nodes. The first three columns use the same six seeds, and the last ten fresh ones.
+
+| runs that lost a living node, by packets a second for each node | before, of 30 | only a delay of over 1.2 s counts, of 30 | as it is, of 30 | fresh, of 50 |
+| --: | --: | --: | --: | --: |
+| 90 | 5 | 1 | 0 | 0 |
+| 60 | 22 | 0 | 0 | 0 |
+| 40 | 28 | 5 | 1 | 7 |
+| 30 | | | | 19 |
+
+To count any packet, late or not, lost nobody with the six seeds. But it would hide every one-way cut from the side that still hears. All this is from the simulator.
+
+**Cost.** A node whose own packets reach nobody reports its losses late for as long as those that it gets keep slowing, and after 44 s at most.
+
+**What is left.** With 40 packets a second each, nine nodes or more can still lose each other at their first deadline. Probably the greetings of all pairs fill the queue before some node has two packets of one channel to compare; that was not traced.
+
+**Tests.** `lab/sim/tests/scenarios/narrow_networks.rs`. `nor_do_they_with_forty_packets_a_second_each` failed before, and the last is expected to fail.

@@ -67,8 +67,8 @@ impl Echoes {
         };
     }
 
-    /// Bytes that had been stuck have been acknowledged, on links that overrun a queue.
-    pub fn on_late_acknowledgement(&mut self, now: Time) {
+    /// A link's packet has come out of a queue.
+    pub fn on_late_packet(&mut self, now: Time) {
         if self.are_stale(now) {
             (self.came, self.grown) = (now, now);
         }

@@ -83,6 +83,8 @@ pub enum Event {
     Overrun,
     /// The stall that follows came soon after the budget was filled, so the node may itself have made a queue.
     Burst,
+    /// A peer's packets take ever longer to come.
+    Slowing,
     /// Hellos have left, and none has been answered for as long as makes a stall. Once for each dial.
     Unanswered(NodeId),
 }

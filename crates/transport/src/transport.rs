@@ -112,7 +112,7 @@ impl Transport {
             Event::Stalled { peer: it, .. } | Event::Flowing(it) | Event::Unanswered(it) => {
                 it != peer
             }
-            Event::Overrun | Event::Burst => true,
+            Event::Overrun | Event::Burst | Event::Slowing => true,
         });
     }
 
@@ -339,6 +339,7 @@ impl Transport {
         }
         self.events.extend(event);
         if let Peer::Open(channel) = state {
+            self.events.extend(channel.take_slowing().then_some(Event::Slowing));
             if channel.may_reply() && self.replies.back() != Some(&peer) {
                 self.replies.push_back(peer);
             } else if channel.owes_ack(now) && self.acks.back() != Some(&peer) {

@@ -129,6 +129,7 @@ impl Links {
             Event::Overrun => {
                 return self.liveness.with(|mesh, now| mesh.on_overrun(now));
             }
+            Event::Slowing => return self.liveness.with(|mesh, now| mesh.on_slowing(now)),
             Event::Burst => return self.liveness.with(|mesh, now| mesh.on_burst(now)),
             Event::Unanswered(peer) => {
                 return self.liveness.with(|mesh, now| mesh.on_dial_unanswered(now, peer));

@@ -28,11 +28,24 @@ fn their_queue_drains_under_the_load_and_a_death_is_then_reported_in_time() {
     }
 }
 
-/// An open defect, asserted to fail: the idle mesh takes half of such a network, and one window holds it for seconds.
+/// The idle mesh takes half of such a network, and one window holds it for seconds.
 #[test]
-#[should_panic(expected = "a living node was given up")]
 fn nor_do_they_with_forty_packets_a_second_each() {
     overload(9, 40, 1);
+}
+
+#[test]
+fn packets_that_come_ever_later_show_the_queue_before_any_answer_does() {
+    for machines in [3, 5, 9, 16] {
+        (100..104).for_each(|seed| drop(overload(machines, 60, seed)));
+    }
+}
+
+/// An open defect, asserted to fail: some node has no sign of the queue by its first deadline.
+#[test]
+#[should_panic(expected = "a living node was given up")]
+fn so_they_do_among_sixteen_nodes_with_forty_packets_a_second_each() {
+    overload(16, 40, 200);
 }
 
 fn pairs(machines: usize) -> impl Iterator<Item = (Machine, Machine)> {
