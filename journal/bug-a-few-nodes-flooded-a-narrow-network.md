@@ -67,3 +67,4 @@ To count any packet, late or not, lost nobody with the six seeds. But it would h
 **What is left.** With 40 packets a second each, nine nodes or more can still lose each other at their first deadline. Probably the greetings of all pairs fill the queue before some node has two packets of one channel to compare; that was not traced.
 
 **Tests.** `lab/sim/tests/scenarios/narrow_networks.rs`. `nor_do_they_with_forty_packets_a_second_each` failed before, and the last is expected to fail.
+`given_up::` shows on real nodes that every saved byte is still read after living nodes were given up. It stands in for the overload with pauses, and with a network that drops everything.

@@ -17,6 +17,7 @@ mod blocking;
 mod declaring;
 mod endings;
 mod examples;
+mod given_up;
 mod hand;
 mod hostile;
 mod jobs;
@@ -78,6 +79,7 @@ fn main() -> std::io::Result<()> {
         blocking::TESTS,
         endings::TESTS,
         examples::TESTS,
+        given_up::TESTS,
         hostile::TESTS,
         losses::TESTS,
         salvaging::TESTS,

@@ -1,0 +1,73 @@
+//! Living nodes that are given up, as extreme overload can have them be, lose no saved byte.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use driftline_client::{Cause, Framing, Stream};
+use driftline_cluster::{Cluster, Impairment, Network, Plan};
+
+use crate::rig::{NODES, Rig, eventually, pattern};
+
+crate::tests! {
+    every_saved_byte_is_read_after_a_node_has_stood_still,
+    so_it_is_after_all_nodes_have,
+    so_it_is_after_the_network_has_delivered_nothing,
+}
+
+const BYTES: usize = 50_000;
+
+fn every_saved_byte_is_read_after_a_node_has_stood_still() {
+    outlast(&Rig::start(), 1, Cluster::pause, Cluster::resume);
+}
+
+fn so_it_is_after_all_nodes_have() {
+    outlast(&Rig::start(), NODES, Cluster::pause, Cluster::resume);
+}
+
+fn so_it_is_after_the_network_has_delivered_nothing() {
+    let network = Some(Network::enter(Duration::ZERO).unwrap().impairable());
+    let plan = Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into());
+    let lose = |loss_percent| {
+        move |cluster: &Cluster, node| {
+            cluster.impair(node, Impairment { loss_percent, ..Impairment::default() }).unwrap();
+        }
+    };
+    let rig = Rig(Cluster::start(Plan { network, ..plan }).unwrap());
+    outlast(&rig, NODES, lose(100.0), lose(0.0));
+}
+
+/// Each node has unread bytes in a pipe of its own, in a socket from each other node, and in a shared FIFO.
+fn outlast(
+    rig: &Rig,
+    struck: usize,
+    strike: impl Fn(&Cluster, usize),
+    heal: impl Fn(&Cluster, usize),
+) {
+    let fifo = rig.shared_fifo("kept");
+    let pipes = Vec::from_iter(fifo.nodes.iter().map(|node| node.pipe().unwrap()));
+    let sockets = (0..NODES).map(|it| rig.connected(it, (it + 1) % NODES, Framing::Bytes));
+    let sockets = Vec::from_iter(sockets.flatten());
+    let ends = pipes.iter().map(|it| (&it.0, &it.1)).chain(sockets.iter().map(|it| (&it.1, &it.1)));
+    ends.clone().for_each(|(_, writer)| writer.send(&pattern(BYTES)).unwrap());
+
+    (0..struck).for_each(|node| strike(&rig.0, node));
+    sleep(Duration::from_secs(7));
+    (0..struck).for_each(|node| heal(&rig.0, node));
+
+    ends.for_each(|(reader, _)| assert!(read(reader, BYTES) == pattern(BYTES)));
+    assert_eq!(read(&fifo.readers[fifo.third], 5), b"saved");
+    for (_, end) in &sockets[..2] {
+        assert_eq!(end.receive(1).unwrap_err().cause(), Cause::WriterLost);
+    }
+}
+
+fn read(reader: &Stream, bytes: usize) -> Vec<u8> {
+    let mut all = Vec::new();
+    while all.len() < bytes {
+        all.extend(eventually("a read is answered", || match reader.receive(bytes) {
+            Err(it) if matches!(it.cause(), Cause::ArbiterUnavailable | Cause::CutOff) => None,
+            other => Some(other.unwrap().expect("saved bytes are missing").data),
+        }));
+    }
+    all
+}
