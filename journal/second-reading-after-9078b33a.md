@@ -52,3 +52,11 @@ Three independent readers, who wrote none of the changes, judged each at `e1e818
 **Not read by anyone else:** what changed after `e1e818c8`. That includes `faults::a_dead_writers_reader_gets_every_saved_byte_then_the_loss_then_the_end`, which expects the history's narrower word, `LostWriter`.
 
 **Not traced:** `a_peek_that_waits_for_all_gets_all` failed once, when its lane ran on four overloaded cores. It is unchanged.
+
+## Three outside scripts that can no longer set their case up
+
+| what it showed | the project's tests of the same |
+| --- | --- |
+| A restarted node was taken for dead, and heard of no later loss | `late_news_of_an_earlier_run_does_not_supersede_the_one_that_has_dialled` stages the race, and `a_node_that_was_taken_for_superseded_and_has_answered_is_told_of_a_loss` its effect. Neither runs on real nodes. |
+| A second crash after 7 s lost a backlog | `recopying::a_second_crash_loses_no_queue_that_was_full_when_it_was_shared` shares all that a real node admits, and allows only 5 s. Its budget and link are both smaller than the script's. |
+| A node's key took any user and group | `a_simulated_process_from_a_peer_starts_no_program_as_root_and_is_found_by_its_sender` and `no_peer_places_a_kind_that_is_pinned`. |
