@@ -1,6 +1,6 @@
 # A pipe that a line had closed did not end
 
-Status: fixed, but for stderr
+Status: fixed
 
 **Found by** an independent test of `run` and make.
 
@@ -12,8 +12,9 @@ Status: fixed, but for stderr
 
 That report comes about a second after the closing, and only if the program still lives. Most tools close stdout just before they exit. To pass that on at once would let the reader look for a temporary file that has yet to be handed over.
 
-**Open.** `run` keeps stderr, or it could not say that a stage was lost after `exec 2>log`. So under `2>&1` that pipe does not end either. Expected to fail: `closings::so_does_standard_error`.
+At first `run` kept stderr, or it could not have said that a stage was lost after `exec 2>log`. It now keeps only a path to that pipe, which counts as no writer, and opens that for each complaint.
+Tests: `closings::so_does_standard_error` and `a_loss_is_still_told_on_a_standard_error_that_the_line_has_closed`.
 
 **Test.** `closings::a_pipe_that_a_living_line_has_closed_ends`, which fails without the fix.
 
-**Cost.** None was seen.
+**Cost.** A reader that has left at the end of stderr misses a later complaint, and has only the status. So does one whose pipe is another user's.

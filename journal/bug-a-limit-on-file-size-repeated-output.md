@@ -11,11 +11,21 @@ The program was told the short count, and wrote the rest again.
 
 **Test.** `whole_writes::a_limit_on_the_size_of_files_repeats_no_byte`.
 
+## The limit is not for pipes
+
+A write that was longer than the limit was short, unless [the preloaded library finished it](bug-an-output-was-no-pipe-to-some-programs.md), so a static program that did not look lost the rest.
+An output with `O_APPEND` had an offset that grew, so its writer got `SIGXFSZ` in the end. The library's `open` and `fopen` leave that flag out, which did not help a static program, or one that uses `fcntl`.
+
+The warden now stops a thread as such a write returns, and has it write the rest, as it does for a pipe's write that a move has cut. It also asks for the file's size then, which takes the offset back to zero.
+To put the whole count into the thread's register was rejected: if the thread could not be traced, its bytes would be repeated.
+
+Tests: `short_writes::a_limit_on_the_size_of_files_is_not_for_a_static_programs_output` and `callers::nor_does_it_end_a_program_that_appends_by_fopen`.
+
+**Cost.** Under a limit, each write of 256 bytes or more asks the warden, as does each that appends. Without one, an appending write does so if another thread made the last.
+
 ## Open
 
-A pipe has no such limit. Here a write that is longer than the limit is short, unless [the preloaded library finishes it](bug-an-output-was-no-pipe-to-some-programs.md). An output that was opened with `O_APPEND` has an offset that grows, so its writer gets `SIGXFSZ` in the end, as any writer does under a limit of 0.
-The preloaded library's `open` and `fopen` leave that flag out for a pipe, which cures `>>/dev/stdout` and `tee -a /dev/stderr`, but not a static program.
-Test: `callers::nor_does_it_end_a_program_that_appends_by_fopen`.
-The kernel checks before FUSE is asked. Not to pass the limit on would lift it for real files too. `--buffered-writes` has real pipes.
+Under a limit of 0, the first write raises `SIGXFSZ`. The kernel compares a regular file's offset with the limit before FUSE is asked, and no offset is below 0.
+A limit of 1 in its place would let a byte into each real file. To undo the signal would take tracing every process for all its life. `--buffered-writes` has real pipes.
 
 Expected to fail: `whole_writes::nor_does_a_limit_of_zero_forbid_all_output`.

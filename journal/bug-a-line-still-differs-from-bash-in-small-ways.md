@@ -10,7 +10,7 @@ Status: partly fixed
 | Two stages can have one `$$`, and so share `tmp.$$`. | Each has a pid namespace, whose first pid is drawn at random. | [Partly fixed](bug-two-stages-had-one-pid.md). |
 | `unshare -pf` fails with `EINVAL`. | Not traced. | Open. Expected to fail: `callers::a_program_can_make_a_pid_namespace`. |
 | A program under a tight `ulimit -v` does not load. | The preloaded library takes some of its address space. | Open. Expected to fail: `callers::a_program_loads_under_the_least_address_space_that_bash_needs`. |
-| A write to a full disk gives `SIGPIPE`, and status 125. | `run` gives up an output that it cannot write, and its answer has no error. | Open. Expected to fail: `callers::a_program_gets_the_error_of_a_full_disk`. |
+| A write to a full disk gave `SIGPIPE`, and status 125. | `run` gave up an output that it could not write. | Fixed: its answer has the count and the error. `callers::a_program_gets_the_error_of_a_full_disk`, `short_writes::a_disk_that_fills_takes_what_fits_and_more_once_it_has_room`. |
 | The loader warns of the preloaded library in a process that another stage's server starts, as `sccache` does. | The library's path exists only in its own stage. | Open. |
 | `run` failed if its caller ignored `SIGCHLD`. | The status of the child that checks the syntax was lost. | Fixed: `callers::its_caller_may_ignore_sigchld`. |
-| A line dies of `SIGPIPE` though its FIFO's reader has come back. | `run` takes the reader's leaving for final. | Open. Expected to fail: `closings::a_fifo_whose_reader_has_come_back_takes_more`. |
+| A line died of `SIGPIPE` though its FIFO's reader had come back. | `run` took the reader's leaving for final. | Fixed, unless writes are buffered: `closings::a_fifo_whose_reader_has_come_back_takes_more`. |

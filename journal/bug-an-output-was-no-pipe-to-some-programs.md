@@ -10,7 +10,8 @@ Status: partly fixed
 
 **Fix.** The warden corrects the `stat` of outputs too. The preloaded library finishes a `write` or `writev` to a stream whose count is exactly the limit that the program began with.
 
-**Open.** The kernel raises `SIGXFSZ` under a limit of 0, and for an appending output, before FUSE is asked. A static program still gets the short count. FUSE has no way to raise `SIGIO`, so `O_ASYNC` never signals.
+**Open.** The kernel raises `SIGXFSZ` [under a limit of 0](bug-a-limit-on-file-size-repeated-output.md). `O_ASYNC` never signals: the kernel drops that flag for a FUSE file without telling its server.
+To hear of it, every `fcntl` that sets flags would have to pass the warden.
 
 **Test.** `callers::a_static_program_is_told_that_its_outputs_are_pipes` and `a_limit_on_the_size_of_files_cuts_no_write_short`. Both fail at 9078b33a.
 Expected to fail: `whole_writes::nor_does_a_limit_of_zero_forbid_all_output` and `callers::a_recipes_stdin_can_signal_that_it_has_input`.

@@ -30,8 +30,12 @@ A socket or a terminal at first got 4 KiB at a time, and only while `poll` found
 Each now gets the whole write. If a terminal stalls in the middle of one, a recall is answered as for a full pipe; at first no signal could end that program.
 Tests: `callers::a_socket_or_a_terminal_gets_each_write_whole` and `a_signal_ends_a_program_whose_terminal_has_stalled`.
 
-**What is left.** A recalled write that is partly in a full pipe returns before all of it is copied. So a signal or a move can let a lock's next holder into the end of a long write.
-Expected to fail: `callers::a_long_write_that_a_signal_ends_counts_only_what_is_in_the_callers_pipe`.
+A recalled write that was partly in a full pipe at first returned its whole count, and the rest followed, so a lock's next holder could get into it. `run` now says how much it has copied.
+If a handler is due, or the write must not wait, that is the count. Otherwise the rest is sent again, and the thread waits for it. A write to a stalled terminal is ended by a signal to the thread that makes it.
+To give every such write its short count was tried first, and failed `whole_writes::a_writer_that_is_killed_leaves_no_part_of_a_write`.
+Tests: `callers::a_long_write_that_a_signal_ends_counts_only_what_is_in_the_callers_pipe` and `short_writes::`.
+
+**What is left.** The rest of a killed writer's write waits for its reader, and so does `run`, where bash would leave it torn. Expected to fail: `short_writes::run_ends_with_a_writer_that_is_killed_in_a_long_write`.
 Buffered writes have no labels, and `run` cuts them at the ends of lines.
 
 **Test.** `callers::commands_that_share_a_pipe_do_not_tear_each_others_lines`, `what_is_written_under_a_lock_comes_before_the_next_holders`, `descriptors_that_lead_to_one_file_keep_their_order` and

@@ -1,7 +1,9 @@
 //! Everything that we print. A closed stdout or stderr is never an error.
 
 use std::fmt::Display;
+use std::fs::File;
 use std::io::{self, IsTerminal, Write};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::OnceLock;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread;
@@ -10,6 +12,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use console::style;
+use rustix::fs::{FileType, Mode, OFlags, fcntl_setfl, fstat, open};
+use rustix::stdio::dup2_stderr;
 use serde::Serialize;
 
 use crate::options::{Format, Listing};
@@ -20,6 +24,9 @@ const ASK_EVERY: Duration = Duration::from_secs(1);
 
 /// See `queue_notes`. The sender beside a text is dropped once that has been written.
 static NOTES: OnceLock<Sender<(String, Option<Sender<()>>)>> = OnceLock::new();
+
+/// See `release_stderr`.
+static RELEASED_STDERR: OnceLock<OwnedFd> = OnceLock::new();
 
 /// One object of a listing.
 pub trait Row: Serialize {
@@ -107,7 +114,29 @@ pub fn await_notes(gives_up: impl Fn() -> bool) {
 
 /// In one write, so that commands which share a stderr do not tear each other's lines.
 fn write_note(line: &str) {
-    let _ = io::stderr().write_all(line.as_bytes());
+    let _ = match RELEASED_STDERR.get() {
+        Some(path) => reopen(path).and_then(|mut it| it.write_all(line.as_bytes())),
+        None => io::stderr().write_all(line.as_bytes()),
+    };
+}
+
+/// If stderr is a pipe, this process no longer keeps that from ending. A later note reaches whoever still reads it.
+pub fn release_stderr() -> io::Result<()> {
+    if FileType::from_raw_mode(fstat(io::stderr())?.st_mode) != FileType::Fifo {
+        return Ok(());
+    }
+    let path = open("/proc/self/fd/2", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    if RELEASED_STDERR.set(path).is_ok() {
+        dup2_stderr(File::options().write(true).open("/dev/null")?)?;
+    }
+    Ok(())
+}
+
+fn reopen(path: &OwnedFd) -> io::Result<File> {
+    let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let pipe = open(format!("/proc/self/fd/{}", path.as_raw_fd()), flags, Mode::empty())?;
+    fcntl_setfl(&pipe, OFlags::empty())?;
+    Ok(pipe.into())
 }
 
 pub fn warning(text: impl Display) {

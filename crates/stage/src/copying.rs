@@ -25,12 +25,16 @@ pub struct Label {
 /// What the client says of a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
-    /// It is in the client's descriptor, or was recalled too late and will be. So are all before it.
+    /// It is in the client's descriptor. So are all before it.
     Copied,
-    /// It was recalled while the descriptor was full, and none of it will be copied.
-    Dropped { tells_of_room: bool },
+    /// It was recalled while the descriptor was full, and no more of it will be copied.
+    Dropped { copied_bytes: u32, tells_of_room: bool },
+    /// The descriptor has refused the rest, with this `errno`.
+    Failed { copied_bytes: u32, error: u8 },
     /// The descriptor is no longer full.
     Room,
+    /// Whether it has no reader, for now.
+    Unread(bool),
     /// Nothing more will be copied to that descriptor, so a write that still waits has failed.
     Closed,
 }

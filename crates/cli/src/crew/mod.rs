@@ -151,7 +151,7 @@ struct Member {
 enum Event {
     Report(usize, driftline_client::Result<Option<Report>>),
     Fate(Label, Fate),
-    Closed(Vec<i32>),
+    CommonFate(Vec<i32>, Fate),
     News(News),
 }
 
@@ -334,10 +334,10 @@ impl Crew {
         move |label, fate| _ = post.send(Event::Fate(label, fate))
     }
 
-    /// Tells every member that these of its descriptors are no longer copied.
-    pub fn closure_announcer(&self, numbers: &[i32]) -> impl FnOnce() + use<> {
+    /// Tells every member what has become of these of its descriptors.
+    pub fn common_fate_announcer(&self, numbers: &[i32]) -> impl Fn(Fate) + use<> {
         let (post, numbers) = (self.post.clone(), numbers.to_vec());
-        move || _ = post.send(Event::Closed(numbers))
+        move |fate| _ = post.send(Event::CommonFate(numbers.clone(), fate))
     }
 
     pub fn announce_after(&self, wait: impl FnOnce() + Send + 'static, news: News) {
@@ -387,12 +387,10 @@ impl Crew {
         let timeout = timeout.min(self.churn.time_left());
         match self.events.recv_timeout(timeout).ok()? {
             Event::News(news) => Some(news),
-            Event::Closed(numbers) => {
+            Event::CommonFate(numbers, fate) => {
                 for (member, index) in self.members.iter().zip(0..) {
                     let label = |&number| Label { member: index, number, ordinal: 0 };
-                    numbers
-                        .iter()
-                        .for_each(|it| member.order(Order::Fate(label(it), Fate::Closed)));
+                    numbers.iter().for_each(|it| member.order(Order::Fate(label(it), fate)));
                 }
                 None
             }

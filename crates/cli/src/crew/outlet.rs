@@ -4,59 +4,87 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use driftline_client::Cause;
 use driftline_stage::copying::{Fate, Label};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
-use rustix::fs::{FileType, fstat};
+use rustix::fs::{FileType, FsWord, fstat, fstatfs};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{SendFlags, send};
 use rustix::pipe::PIPE_BUF;
+use rustix::thread::{Pid, gettid};
 
 use super::Portable;
 use super::stdio::{CHUNK_BYTES, nonblocking_pipe, write_all};
+
+const PIPEFS_MAGIC: FsWord = 0x5049_5045;
+/// For a terminal while a write is recalled, and for a FIFO while it has no reader.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Outlet {
     file: OwnedFd,
     kind: FileType,
     /// It is this command's own opening of a pipe.
     is_nonblocking: bool,
+    /// It is a FIFO that another reader may open after the last has left.
+    has_name: bool,
     recalls: Mutex<Recalls>,
     /// Readable once a write has been dropped.
     bell: OwnedFd,
     announce: Box<dyn Fn(Label, Fate) + Send + Sync>,
+    pub announce_to_all: Box<dyn Fn(Fate) + Send + Sync>,
 }
 
 #[derive(Default)]
 struct Recalls {
-    /// By member and descriptor, the last write that can no longer be dropped.
-    begun: BTreeMap<(u32, i32), u64>,
+    /// By member and descriptor, the last write that has had its answer, or is being copied.
+    reached: BTreeMap<(u32, i32), u64>,
+    /// That one, with how much of it is in the file.
+    current: Option<(Label, u32)>,
+    /// The thread that is in a write to a terminal.
+    at_terminal: Option<Pid>,
     dropped: BTreeSet<Label>,
     /// These are judged only if the file is full before they are copied. Each may want to hear of room.
     pending: BTreeMap<Label, bool>,
     is_full: bool,
+    /// A thread calls `interrupt_if_stalled`.
+    is_watched: bool,
+}
+
+impl Recalls {
+    fn is_past(&self, label: Label) -> bool {
+        self.reached.get(&(label.member, label.number)) >= Some(&label.ordinal)
+            && self.current.is_none_or(|it| it.0 != label)
+    }
 }
 
 impl Outlet {
     pub fn new(
         file: OwnedFd,
         announce: impl Fn(Label, Fate) + Send + Sync + 'static,
+        announce_to_all: impl Fn(Fate) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let kind = FileType::from_raw_mode(fstat(&file)?.st_mode);
         // `poll` calls a pipe full while its last page still takes short writes.
         let own = nonblocking_pipe(&file);
+        if kind == FileType::CharacterDevice {
+            signal_hook::flag::register(libc::SIGURG, Arc::default())?;
+        }
         let bell = eventfd(0, EventfdFlags::CLOEXEC)?;
         Ok(Self {
             kind,
             is_nonblocking: own.is_some(),
+            has_name: kind == FileType::Fifo && fstatfs(&file)?.f_type != PIPEFS_MAGIC,
             file: own.unwrap_or(file),
             recalls: Mutex::default(),
             bell,
             announce: Box::new(announce),
+            announce_to_all: Box::new(announce_to_all),
         })
     }
 
@@ -70,7 +98,7 @@ impl Outlet {
         on_loss: impl Fn(),
     ) -> Result<bool> {
         let (from, mut pending) = (Arc::new(from), Vec::new());
-        let _watching = self.close_when_unread(from.clone())?;
+        let _watching = self.close_when_unread(from.clone(), has_labels)?;
         loop {
             let data = match from.receive_output(CHUNK_BYTES) {
                 Ok(Some(message)) => message.data,
@@ -103,24 +131,44 @@ impl Outlet {
         if recalls.is_full {
             self.judge(&mut recalls);
         } else if self.kind == FileType::CharacterDevice
-            && recalls.begun.get(&(label.member, label.number)) == Some(&label.ordinal)
+            && !std::mem::replace(&mut recalls.is_watched, true)
+        {
+            let this = self.clone();
+            thread::spawn(move || while this.interrupt_if_stalled() {});
+        }
+    }
+
+    /// Only a signal ends a write in the middle of which a terminal has stalled. Says whether to look again.
+    fn interrupt_if_stalled(&self) -> bool {
+        thread::sleep(LOOK_EVERY);
+        let mut recalls = self.recalls();
+        recalls.is_watched = recalls.pending.keys().any(|it| !recalls.is_past(*it));
+        if let Some(thread) = recalls.at_terminal.filter(|_| recalls.is_watched)
             && !self.has_room(Some(&Timespec::default()))
         {
-            // A terminal has stalled in the middle of it.
-            (self.announce)(label, Fate::Copied);
+            // SAFETY: the call takes three numbers.
+            unsafe {
+                libc::syscall(
+                    libc::SYS_tgkill,
+                    std::process::id(),
+                    thread.as_raw_pid(),
+                    libc::SIGURG,
+                )
+            };
         }
+        recalls.is_watched
     }
 
     /// For when the file is full.
     fn judge(self: &Arc<Self>, recalls: &mut Recalls) {
         for (label, wants_room) in std::mem::take(&mut recalls.pending) {
-            if recalls.begun.get(&(label.member, label.number)) >= Some(&label.ordinal) {
-                (self.announce)(label, Fate::Copied);
+            if recalls.is_past(label) {
                 continue;
             }
+            let copied_bytes = recalls.current.filter(|it| it.0 == label).map_or(0, |it| it.1);
             recalls.dropped.insert(label);
             rustix::io::write(&self.bell, &1_u64.to_ne_bytes()).ok();
-            (self.announce)(label, Fate::Dropped { tells_of_room: wants_room });
+            (self.announce)(label, Fate::Dropped { copied_bytes, tells_of_room: wants_room });
             if wants_room {
                 let this = self.clone();
                 thread::spawn(move || {
@@ -144,9 +192,19 @@ impl Outlet {
     ) -> io::Result<()> {
         let mut left = &pending[..];
         while let Some((label, data, rest)) = Label::split(left) {
-            if self.copy(label, data)? {
-                on_copied(data.len());
-                (self.announce)(label, Fate::Copied);
+            let copied = self.copy(label, data);
+            let copied_bytes = self.recalls().current.take().map_or(0, |it| it.1);
+            if copied_bytes > 0 {
+                on_copied(copied_bytes as usize);
+            }
+            match copied {
+                Ok(true) => (self.announce)(label, Fate::Copied),
+                Ok(false) => {}
+                Err(Errno::PIPE) if !self.has_name => return Err(Errno::PIPE.into()),
+                Err(it) => (self.announce)(
+                    label,
+                    Fate::Failed { copied_bytes, error: it.raw_os_error() as u8 },
+                ),
             }
             left = rest;
         }
@@ -155,28 +213,26 @@ impl Outlet {
     }
 
     /// Says no if it was dropped.
-    fn copy(self: &Arc<Self>, label: Label, mut data: &[u8]) -> io::Result<bool> {
-        while !data.is_empty() {
+    fn copy(self: &Arc<Self>, label: Label, data: &[u8]) -> rustix::io::Result<bool> {
+        let mut done = 0;
+        loop {
             let mut recalls = self.recalls();
-            recalls.is_full = false;
-            if recalls.dropped.remove(&label) {
-                return Ok(false);
+            recalls.reached.insert((label.member, label.number), label.ordinal);
+            (recalls.current, recalls.is_full) = (Some((label, done as u32)), false);
+            if recalls.dropped.remove(&label) || done == data.len() {
+                return Ok(done == data.len());
             }
-            if self.kind == FileType::CharacterDevice && self.has_room(Some(&Timespec::default())) {
-                recalls.begun.insert((label.member, label.number), label.ordinal);
-            }
+            recalls.at_terminal = (self.kind == FileType::CharacterDevice).then(gettid);
             // No write is dropped meanwhile, as the file does not count as full.
             drop(recalls);
-            match self.write_if_room(data) {
+            let written = self.write_if_room(&data[done..]);
+            self.recalls().at_terminal = None;
+            match written {
                 Err(Errno::AGAIN) => self.await_room()?,
                 Err(Errno::INTR) => {}
-                written => {
-                    data = &data[written?..];
-                    self.recalls().begun.insert((label.member, label.number), label.ordinal);
-                }
+                written => done += written?,
             }
         }
-        Ok(true)
     }
 
     /// A terminal keeps a write whole only if that waits there for the rest.
@@ -193,7 +249,7 @@ impl Outlet {
     }
 
     /// Or until a write has been dropped.
-    fn await_room(self: &Arc<Self>) -> io::Result<()> {
+    fn await_room(self: &Arc<Self>) -> rustix::io::Result<()> {
         let mut recalls = self.recalls();
         recalls.is_full = true;
         self.judge(&mut recalls);
@@ -219,14 +275,29 @@ impl Outlet {
 
     /// So that a member which writes nothing still learns from `poll` that nobody reads the file. It is
     /// watched until the result is dropped.
-    fn close_when_unread(&self, stream: Arc<Portable>) -> io::Result<impl Sized + use<>> {
-        let ((dropped, watching), file) = (io::pipe()?, self.file.as_fd().try_clone_to_owned()?);
+    fn close_when_unread(
+        self: &Arc<Self>,
+        stream: Arc<Portable>,
+        has_labels: bool,
+    ) -> io::Result<impl Sized + use<>> {
+        let ((dropped, watching), this) = (io::pipe()?, self.clone());
         thread::spawn(move || {
-            let hang_up = PollFlags::empty();
-            let mut both = [PollFd::new(&file, hang_up), PollFd::new(&dropped, hang_up)];
-            let polled = retry_on_intr(|| poll(&mut both, None));
-            if polled.is_ok() && !both[0].revents().is_empty() {
-                stream.close();
+            let mut was_unread = false;
+            loop {
+                let hang_up = PollFlags::empty();
+                let mut both = [PollFd::new(&dropped, hang_up), PollFd::new(&this.file, hang_up)];
+                // Nothing tells of a new reader.
+                let at_once =
+                    was_unread.then(|| thread::sleep(LOOK_EVERY)).map(|()| Timespec::default());
+                let polled = retry_on_intr(|| poll(&mut both, at_once.as_ref()));
+                let is_unread = !both[1].revents().is_empty();
+                if polled.is_err() || !both[0].revents().is_empty() {
+                    return;
+                } else if !has_labels || !this.has_name {
+                    return stream.close();
+                } else if std::mem::replace(&mut was_unread, is_unread) != is_unread {
+                    (this.announce_to_all)(Fate::Unread(is_unread));
+                }
             }
         });
         Ok(watching)

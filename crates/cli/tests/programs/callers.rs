@@ -278,9 +278,7 @@ fn run_exits_if_its_line_has_handled_an_interrupt_and_exited_with_130() {
     assert_eq!(job.child.wait().unwrap().code(), Some(130), "it has died");
 }
 
-/// Expected to fail: the call returns the whole count, and the rest follows, so another writer can overtake that.
 #[test]
-#[should_panic(expected = "driftline run: ")]
 fn a_long_write_that_a_signal_ends_counts_only_what_is_in_the_callers_pipe() {
     let rig = Rig::new();
     rig.write("long.py", "import os, signal\nsignal.signal(14, lambda *_: 0); signal.setitimer(0, 0.2, 0.2)\nos._exit(os.write(1, bytes(100_000)) // 1000)");
@@ -309,9 +307,7 @@ fn a_stage_moves_with_an_orphan_in_a_session_of_its_own() {
     }
 }
 
-/// Expected to fail: `run` gives the output up, and the program gets `SIGPIPE`.
 #[test]
-#[should_panic(expected = "driftline run: ")]
 fn a_program_gets_the_error_of_a_full_disk() {
     assert_as_with_bash(&Rig::new(), &STRICT, &["$R 'echo one >&2; echo $?' 2>/dev/full; echo $?"]);
 }

@@ -24,9 +24,7 @@ fn a_pipe_that_a_living_line_has_closed_ends() {
     inherited.iter().for_each(|it| assert_as_with_bash(&rig, &STRICT, &[&script(it)]));
 }
 
-/// Expected to fail: `run` keeps that for its own complaints.
 #[test]
-#[should_panic(expected = "driftline run: ")]
 fn so_does_standard_error() {
     let script = "rm -f go; $R 'exec &>/dev/null; for _ in {1..100}; do [ -e go ] && exit; sleep 0.1; done; false' 2>&1 |
         { cat; touch go; }; echo ${PIPESTATUS[0]}";
@@ -59,9 +57,7 @@ fn one_that_does_not_gets_the_status_while_the_writer_lives() {
     assert_as_with_bash(&Rig::new(), &STRICT[..1], &scripts.each_ref().map(String::as_str));
 }
 
-/// Expected to fail: `run` takes a FIFO that has no reader for one that never will.
 #[test]
-#[should_panic(expected = "driftline run: ")]
 fn a_fifo_whose_reader_has_come_back_takes_more() {
     let rig = Rig::new();
     rig.write("unread.py", "import select; it = select.poll(); it.register(1, 0); it.poll()");
@@ -69,4 +65,16 @@ fn a_fifo_whose_reader_has_come_back_takes_more() {
         $R 'echo one; python3 unread.py; : >gone; cat go; echo two' >log &
         head -n 1 log; cat gone; exec 3<>log; : >go; wait $!; echo $?";
     assert_as_with_bash(&rig, &STRICT, &[script]);
+}
+
+#[test]
+fn a_loss_is_still_told_on_a_standard_error_that_the_line_has_closed() {
+    let rig = Rig::new();
+    let script = "mkfifo go; driftline run 'exec &>/dev/null; sleep 600' 2>&1 | { cat; echo ended; cat go; cat; } &
+        while pgrep -P $$ -x driftline >/dev/null || [ ! -e killed ]; do sleep 0.05; done; : >go; wait";
+    let mut job = bash(&rig, script);
+    assert_eq!(job.read_line(), "ended");
+    rig.kill_left_running("exec &>");
+    rig.write("killed", "");
+    assert!(job.finish().expect(0, &[]).contains("was lost"));
 }

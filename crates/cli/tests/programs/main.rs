@@ -30,6 +30,7 @@ mod preload;
 mod sandbox;
 mod serve;
 mod shell;
+mod short_writes;
 mod signals;
 mod sockets;
 mod state;

@@ -24,8 +24,10 @@ impl LastCaller {
 
     /// Whether a request of `size` is sure to need no joining with those after it.
     pub fn is_plain_write(&self, caller: Caller, size: usize, whole_bytes_max: usize) -> bool {
+        let may_meet_limit =
+            caller.appends && self.0.as_ref().is_none_or(|it| it.0 != caller.thread);
         // Each page of a request has at least one byte.
-        size < REQUEST_PAGES
+        size < REQUEST_PAGES && !may_meet_limit
             || self.call(caller).is_some_and(|SystemCall { number, arguments: [_, _, count] }| {
                 let count = count as usize;
                 // Each piece may begin and end in the middle of a page.

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::holdings::field;
+use super::size_limit;
 use super::trace::Thread;
 use crate::leash::{Call, FromWarden, Inquiry, Leash};
 use crate::system_call::SystemCall;
@@ -34,14 +34,15 @@ const READS: [i64; 6] = [libc::SYS_read, libc::SYS_readv, libc::SYS_preadv2, 3, 
 pub(super) fn answer(inquiry: Inquiry, leash: &Leash) -> io::Result<()> {
     let open = |name| File::open(format!("/proc/{0}/task/{0}/{name}", inquiry.thread));
     let files = ["wchan", "syscall"].map(open);
+    let limit = size_limit::of(Thread(inquiry.thread));
     let (call, files) =
-        (identify(&inquiry), Vec::from_iter(files.iter().flatten().map(AsFd::as_fd)));
-    // The node would judge the thread's next request by a call that has not made it.
-    let files = if matches!(call, Call::Hidden) { &[] } else { &files[..] };
+        (identify(&inquiry, limit), Vec::from_iter(files.iter().flatten().map(AsFd::as_fd)));
+    // The node would judge the thread's next request by a call that has not made it, or miss the limit.
+    let files = if matches!(call, Call::Hidden) || limit.is_some() { &[] } else { &files[..] };
     leash.send_now(&FromWarden::Identified(inquiry, call), files)
 }
 
-fn identify(inquiry: &Inquiry) -> Call {
+fn identify(inquiry: &Inquiry, limit: Option<u64>) -> Call {
     let thread = Thread(inquiry.thread);
     // A worker of an io_uring shows the call in which its program was when the worker began.
     if statistic(thread, FLAGS_FIELD).is_none_or(|it| it & libc::PF_IO_WORKER as u64 != 0) {
@@ -57,21 +58,15 @@ fn identify(inquiry: &Inquiry) -> Call {
     }
     let Some(buffers) = buffers(thread, number, arguments) else { return Call::Hidden };
     let size = buffers.iter().fold(0_usize, |sum, it| sum.saturating_add(it.iov_len));
-    if size <= inquiry.part_bytes || size > inquiry.whole_bytes_max {
-        return Call::Ordinary;
+    if limit.is_some_and(|max| inquiry.offset.saturating_add(size as u64) >= max) {
+        return Call::Limited;
     }
-    // The kernel will not bring the bytes beyond that limit, and will tell the program so.
-    if file_bytes_max(thread).is_some_and(|max| inquiry.offset.saturating_add(size as u64) > max) {
+    if size <= inquiry.part_bytes || size > inquiry.whole_bytes_max {
         return Call::Ordinary;
     }
     let Some(whole) = gather(thread, &buffers, size) else { return Call::Ordinary };
     let (part, rest) = whole.split_at(inquiry.part_bytes);
     Call::LongerWrite { digest: xxh3_128(part), rest: whole.slice_ref(rest) }
-}
-
-/// What `ulimit -f` has set, if anything.
-fn file_bytes_max(thread: Thread) -> Option<u64> {
-    field(&thread.text("limits"), "Max file size")?.parse().ok()
 }
 
 /// The thread may have yet to fall asleep after its request.

@@ -29,6 +29,7 @@ use super::escort::{self, Addressees, HandedOver, Tracing};
 use super::injection::Injector;
 use super::parking::{self, Context, Parked};
 use super::reaper::Reaper;
+use super::size_limit;
 use super::sleep::Sleep;
 use super::trace::{CALL_STOP, Registers, Thread};
 use crate::leash::{Cause, Failure, Mend};
@@ -119,20 +120,25 @@ impl Threads {
         Self { owner, ..Self::default() }
     }
 
-    /// A thread that cannot be traced is dying, or has a debugger, and gets the plain `EINTR`.
-    pub fn prepare(&mut self, mut failure: Failure) {
+    /// A thread that cannot be traced is dying, or has a debugger, and gets the plain `EINTR`. The result has the true cause.
+    pub fn prepare(&mut self, mut failure: Failure) -> Failure {
         let thread = Thread(failure.thread);
         if failure.cause == Cause::BrokenPipe {
-            return thread.send(libc::SIGPIPE);
+            thread.send(libc::SIGPIPE);
+            return failure;
         }
         // Even a signal that it ignores interrupts a thread that is traced, and that must not show. Nor
         // must a hold, which may be given up before the thread has stopped.
-        let has_handler = |traced: &Traced| match traced {
-            Traced::Finishing(it) => thread.has_caught(!it.context.mask),
+        let has_handler = || match self.traced.get(&thread) {
+            Some(Traced::Finishing(it)) => thread.has_caught(!it.context.mask),
             _ => thread.has_caught_signal(),
         };
-        if self.traced.get(&thread).is_some_and(|it| !has_handler(it)) {
-            failure.cause = Cause::Move;
+        // Only a handler cuts a write short that has begun.
+        let is_doubtful = self.traced.contains_key(&thread) || failure.kept_bytes > 0;
+        match failure.cause {
+            Cause::Signal if is_doubtful && !has_handler() => failure.cause = Cause::Move,
+            Cause::Signal => failure.kept_bytes = 0,
+            _ => {}
         }
         self.stop_after_call(thread);
         if let Some(
@@ -141,6 +147,7 @@ impl Threads {
         {
             *failing = Some(failure);
         }
+        failure
     }
 
     /// The thread must be waiting for the node, which no signal interrupts.
@@ -538,6 +545,10 @@ impl Threads {
     /// Gives a call on a FUSE file the result that it would have had on a pipe.
     fn undo_failure(&self, failure: Failure, registers: &mut Registers) -> Option<Mend> {
         let Failure { stream, is_read, thread, cause, .. } = failure;
+        if cause == Cause::SizeLimit {
+            size_limit::forget_size(Thread(thread), registers);
+            return None;
+        }
         let result = registers.result();
         if result == EINTR {
             // Bytes may come for a read during the move, so it must be made again before a handler runs.
@@ -596,6 +607,9 @@ impl Threads {
                 self.handed_over.insert(thread, &context);
                 return self.leave(thread, 0);
             }
+            if failure.is_some_and(|it| it.cause == Cause::SizeLimit) {
+                size_limit::forget_size(thread, &ended);
+            }
             let goes_on = context.rest.goes_on(thread, &context.registers, &ended, now)
                 && self.set_next_call(thread, &context);
             if is_copy {
@@ -653,7 +667,7 @@ impl Threads {
     /// A write that was interrupted for no handler is made once more.
     fn on_written_again(&mut self, thread: Thread, mask: u64, failure: Option<Failure>) {
         let Some(mut failure) = failure else { return self.leave(thread, 0) };
-        if !thread.has_caught(!mask) {
+        if failure.cause == Cause::Signal && !thread.has_caught(!mask) {
             failure.cause = Cause::Move;
         }
         thread.interrupt();

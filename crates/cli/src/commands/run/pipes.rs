@@ -14,7 +14,7 @@ use std::{env, io, thread};
 use anyhow::{Context, Result};
 use driftline_client::{Cause, Stream};
 use driftline_core::Direction;
-use driftline_stage::copying::Label;
+use driftline_stage::copying::{Fate, Label};
 use driftline_stage::{Exit, Inherited, NamedJobserver, Plan, Want};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::{FdFlags, fcntl_getfd};
@@ -42,6 +42,8 @@ pub struct Pipes {
     outlets: Vec<(Vec<i32>, Arc<Copied>)>,
     /// The same with the file of each, until `take_ended_outputs` has it.
     outputs: Vec<(Vec<i32>, Arc<Outlet>, Arc<Copied>)>,
+    /// See `close`.
+    closed: Vec<i32>,
     /// Standard input is read for as long as this is open.
     reading_stdin: Option<io::PipeWriter>,
 }
@@ -149,10 +151,10 @@ impl Pipes {
     pub fn outlet(&mut self, crew: &Crew, numbers: &[i32], to: OwnedFd) -> Result<Stream> {
         let ((reader, writer), copied) = (crew.pipe_from_members()?, Arc::<Copied>::default());
         self.outlets.push((numbers.to_vec(), copied.clone()));
-        let outlet = Arc::new(Outlet::new(to, crew.fate_announcer())?);
+        let outlet =
+            Arc::new(Outlet::new(to, crew.fate_announcer(), crew.common_fate_announcer(numbers))?);
         self.outputs.push((numbers.to_vec(), outlet.clone(), copied.clone()));
         let has_labels = !crew.options.buffered_writes;
-        let announce_closure = crew.closure_announcer(numbers);
         crew.task(move || {
             let on_copied = |bytes| {
                 copied.has_begun.store(true, Ordering::SeqCst);
@@ -162,7 +164,7 @@ impl Pipes {
             let drained = outlet.drain(reader, has_labels, on_copied, on_loss);
             copied.add(u64::MAX);
             if has_labels && !matches!(drained, Ok(true)) {
-                announce_closure();
+                (outlet.announce_to_all)(Fate::Closed);
             }
             drained.map(drop)
         });
@@ -244,10 +246,14 @@ impl Pipes {
         Ok(())
     }
 
-    /// The only stage has closed this descriptor. Standard error stays, for this command's own complaints.
+    /// The only stage has closed this descriptor.
     pub fn close(&mut self, number: i32) -> Result<()> {
         self.end_input(number);
-        self.outputs.retain(|it| it.0 != [number]);
+        self.closed.push(number);
+        self.outputs.retain(|it| !it.0.iter().all(|it| self.closed.contains(it)));
+        if !self.outputs.iter().any(|it| it.0.contains(&2)) {
+            output::release_stderr()?;
+        }
         match number {
             0 => Ok(dup2_stdin(open_nothing()?)?),
             1 => Ok(dup2_stdout(open_nothing()?)?),
@@ -335,6 +341,7 @@ impl Drop for Pipes {
 /// For a process of this command that copies nothing, and so must keep no pipe of the caller's from ending.
 pub fn let_go() -> io::Result<()> {
     drop(inherited_pipes());
+    output::release_stderr()?;
     let_go_of_stdin_and_stdout()
 }
 

@@ -19,6 +19,7 @@ use crate::preload::MARK_NANOSECONDS;
 use crate::socket_calls::{is_at_mark, is_unix, number, readiness};
 use crate::warden::holdings::{duplicate, field};
 use crate::warden::parking::is_filtered;
+use crate::warden::size_limit;
 use crate::warden::trace::{Registers, Thread};
 
 /// The kernel moves no more in one call.
@@ -307,10 +308,13 @@ impl Call {
                 (4 | 5 | 136..=143, _) => self.sends() && !is_copy && self.blocks(),
                 _ => false,
             },
-            // Such is a standard input that the client serves. The kernel asks for a megabyte of it at a time.
-            FileType::RegularFile => {
-                self.receives() && file.stx_ino == 1 && file.stx_mtime.tv_nsec != MARK_NANOSECONDS
+            FileType::RegularFile
+                if file.stx_ino == 1 && file.stx_mtime.tv_nsec == MARK_NANOSECONDS =>
+            {
+                self.sends() && !is_copy && size_limit::of(self.thread).is_some()
             }
+            // Such is a standard input that the client serves. The kernel asks for a megabyte of it at a time.
+            FileType::RegularFile => self.receives() && file.stx_ino == 1,
             FileType::Fifo => self.sends() && !is_copy && self.blocks(),
             FileType::Socket if flags & libc::MSG_DONTWAIT != 0 || !self.blocks() => false,
             FileType::Socket if self.sends() => true,
