@@ -325,3 +325,20 @@ fn kill_follows_a_stage_that_moves() {
     assert!(kill.wait().unwrap().success());
     job.finish().expect(125, &["was lost"]);
 }
+
+/// One that is starved in the middle of that would hold up every start and move on its machine.
+#[test]
+fn a_daemon_does_not_keep_reading_the_table_of_mounts() {
+    use rustix::fs::inotify::{CreateFlags, WatchFlags, add_watch, init};
+    let rig = Rig::new();
+    let pid = &rig.list("nodes")[0]["pid"];
+    let [was_read, has_looked] = ["mountinfo", "cgroup"].map(|name| {
+        let events = init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC).unwrap();
+        let file = std::fs::File::open(format!("/proc/{pid}/{name}")).unwrap();
+        add_watch(&events, format!("/proc/{pid}/{name}"), WatchFlags::OPEN).unwrap();
+        // The kernel would give the name another inode once it had forgotten this one.
+        move || file.metadata().is_ok() && rustix::io::read(&events, &mut [0; 256]).is_ok()
+    });
+    (0..2).for_each(|_| crate::eventually("it looks at its cgroup", &has_looked));
+    assert!(!was_read());
+}

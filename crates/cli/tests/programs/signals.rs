@@ -153,12 +153,13 @@ fn neither_a_program_nor_its_parent_sees_a_stop() {
     assert_eq!(job.finish().expect(0, &[]), "0\n");
 }
 
+/// One that its tracer lets go of shows as runnable until it has had a core to stop again on.
 #[test]
 fn a_process_that_was_stopped_stays_so_and_then_sleeps_on() {
     let rig = Rig::new();
     compile(&rig, "waits", WAITS);
     let script = "./waits 2 & until [ $(ls /proc/$!/task | wc -l) = 8 ]; do :; done; kill -STOP $!
-        echo stopped; cat; cut -d' ' -f3 /proc/$!/stat | tr t T; kill -CONT $!; wait $!";
+        echo stopped; cat; until cut -d' ' -f3 /proc/$!/stat | tr t T | grep -v R; do :; done; kill -CONT $!; wait $!";
     rig.write("job", script);
     let mut job = rig.start("", "bash job");
     assert_eq!(job.read_line(), "stopped");

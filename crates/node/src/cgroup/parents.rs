@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use rustix::fs::{Access, access};
 
@@ -45,8 +46,10 @@ impl Parents {
 
 /// Finds the directory of our cgroup for a controller of version 1, or else in the unified hierarchy.
 pub(crate) fn own_directories() -> impl Fn(Option<&str>) -> Option<PathBuf> {
-    let [mounts, memberships] = ["/proc/self/mountinfo", "/proc/self/cgroup"].map(read);
-    move |controller| own_cgroup(&mounts, &memberships, controller)
+    // A reader of this holds a lock for which every mount on the machine waits, even while it waits for a core.
+    static MOUNTS: LazyLock<String> = LazyLock::new(|| read("/proc/self/mountinfo"));
+    let memberships = read("/proc/self/cgroup");
+    move |controller| own_cgroup(&MOUNTS, &memberships, controller)
 }
 
 fn own_cgroup(mounts: &str, memberships: &str, controller: Option<&str>) -> Option<PathBuf> {
