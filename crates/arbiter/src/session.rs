@@ -1,7 +1,7 @@
 //! The arbiter's side of one connection from a node, or from someone who takes a survey.
 
 use std::io::{self, ErrorKind};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -17,7 +17,8 @@ const SILENCE_MAX: Duration = TICK.saturating_mul(LEASE_TICKS as u32);
 const NEWS_GAP_PER_NODE: Duration = Duration::from_micros(250);
 
 pub async fn serve_survey(service: &Service, mut channel: Channel) -> io::Result<()> {
-    if timeout(SILENCE_MAX, service.commit(Command::Barrier)).await? {
+    let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    if timeout(SILENCE_MAX, service.commit(Command::Stamp(clock))).await? {
         let survey = service.ledger().survey();
         channel.send(&survey);
     }

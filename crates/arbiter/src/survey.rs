@@ -24,6 +24,8 @@ pub struct MemberHealth {
     pub address: SocketAddr,
     /// `None` if it serves.
     pub trouble: Option<String>,
+    /// See `Survey::stamp`.
+    pub stamp: Option<u64>,
 }
 
 /// Asks every address at once, and blocks for up to two seconds. Success proves that the arbiter was
@@ -58,7 +60,8 @@ pub(crate) async fn take_rolls(
         bell.notified().await;
         let health = async |&address| {
             let outcome = async { timeout(PATIENCE, ask(dialer.clone(), address)).await? }.await;
-            MemberHealth { address, trouble: outcome.err().map(|error| error.to_string()) }
+            let stamp = outcome.as_ref().ok().map(|it| it.stamp);
+            MemberHealth { address, stamp, trouble: outcome.err().map(|error| error.to_string()) }
         };
         report(join_all(members.iter().map(health)).await);
         sleep(ROLL_GAP).await;

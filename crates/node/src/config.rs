@@ -82,7 +82,7 @@ impl Config {
     pub(crate) fn bounds(&self) -> Bounds {
         let budget = usize::try_from(self.budget_bytes).unwrap_or(usize::MAX / 2);
         Bounds {
-            image_bytes: driftline_core::Shares::of(self.budget_bytes).allowance(0),
+            kept_bytes: self.budget_bytes,
             reassembly_bytes: budget / 4,
             control_bytes: budget / 2,
             client_bytes: budget,
@@ -99,7 +99,8 @@ const PROCESS_BYTES: usize = 4 << 10;
 /// The most that each part of the daemon may hold, besides what the core does.
 pub(crate) struct Bounds {
     pub reassembly_bytes: usize,
-    pub image_bytes: u64,
+    /// Output that waits for a command, such as that of jobs.
+    pub kept_bytes: u64,
     pub control_bytes: usize,
     /// Mostly writes in flight, whose bytes the core counts too.
     pub client_bytes: usize,

@@ -90,15 +90,14 @@ fn cancel(jobs: &mut Jobs, id: JobId, grace: Duration) -> Result<()> {
     let has_ended = |job: &Answer| job.stages.iter().all(|it| it.has_ended);
     jobs.ask_until(id, Query::Terminate, |job| has_ended(job) || began.elapsed() >= grace)?;
     let is_late = || began.elapsed() >= grace.saturating_add(survey::TIMEOUT);
+    let job =
+        jobs.ask_until(id, Query::Kill, |job| has_ended(job) || is_late() && !job.is_in_doubt)?;
     ensure!(
-        has_ended(
-            &jobs.ask_until(id, Query::Kill, |job| has_ended(job)
-                || is_late() && !job.is_in_doubt)?
-        ),
+        has_ended(&job),
         "job {id} has had SIGKILL, but its last writes wait for a reader; `driftline attach {id}` \
          takes its output, and `driftline jobs remove --force {id}` discards that"
     );
-    jobs.kill_leftovers(id, || began.elapsed() >= grace)
+    jobs.kill_leftovers(&job, || began.elapsed() >= grace)
 }
 
 fn check_is_spent(jobs: &mut Jobs, id: JobId) -> Result<()> {

@@ -97,7 +97,7 @@ impl Args {
         let (id, held) =
             self.name.as_ref().map(|_| creation::reserve(dir, &key)).transpose()?.unzip();
         let id = id.unwrap_or_else(creation::first_id);
-        let desired = Desired { id, is_removed: false, version: id, workers: self.workers };
+        let desired = Desired { id, is_removed: false, version: 0, workers: self.workers };
         let homes = spec.homes.clone();
         let definition = Definition { name: key.name.clone(), desired, spec };
         definition.check().map_err(anyhow::Error::msg)?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use driftline_cluster::ClusterDir;
 use driftline_node::control::{Client, ClientError, JobId, ProcessInfo, Refusal};
 use driftline_stage::jobs::{Answer, Whereabouts};
@@ -49,6 +49,17 @@ impl Census {
             replaced.chain(current).all(|it| self.answered.contains(it))
         };
         self.silent.is_empty() || job.is_some_and(is_covered)
+    }
+
+    /// Nothing tells such work later that its job has ended.
+    pub fn check_sees_what_lingers(&self, job: &Answer) -> Result<()> {
+        let mut nodes = job.stages.iter().filter(|it| it.lingers).flat_map(|it| &it.node);
+        let Some(node) = nodes.find(|it| self.silent.contains(it)) else { return Ok(()) };
+        bail!(
+            "what job {} has left running may go on, since {node} does not answer; give this command \
+             again if that node comes back without a restart",
+            job.description.id
+        )
     }
 
     fn on(

@@ -189,11 +189,12 @@ impl<'a> Jobs<'a> {
             // A node that was silent may be back, with a keeper.
             census = Some(seen).filter(|it| is_settled || !it.processes.is_empty());
         }
-        Ok(())
+        census.zip(last_answer).map_or(Ok(()), |(census, job)| census.check_sees_what_lingers(&job))
     }
 
     /// Waits for stages that have ended for the keepers but still have processes, and kills them once that is due.
-    pub fn kill_leftovers(&self, id: JobId, is_due: impl Fn() -> bool) -> Result<()> {
+    pub fn kill_leftovers(&self, job: &Answer, is_due: impl Fn() -> bool) -> Result<()> {
+        let id = job.description.id;
         let mut census = Census::of(self.dir, id)?;
         let is_stage = |it: &&Located| !it.process.is_keeper();
         while census.processes.iter().any(|it| is_stage(&it)) && !is_due() {
@@ -208,7 +209,7 @@ impl<'a> Jobs<'a> {
                 }
             }
         }
-        Ok(())
+        census.check_sees_what_lingers(job)
     }
 
     fn check_exists(&self, id: JobId) -> Result<()> {

@@ -68,7 +68,7 @@ pub fn take(dir: &ClusterDir) -> Result<(Status, Vec<Node>)> {
 
 impl Status {
     fn new(nodes: &[Node], roll: Vec<MemberHealth>) -> Self {
-        let member = |MemberHealth { address, trouble }| Member {
+        let member = |MemberHealth { address, trouble, .. }| Member {
             address,
             serving: trouble.is_none(),
             trouble,

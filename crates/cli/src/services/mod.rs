@@ -14,7 +14,7 @@ use driftline_node::control::service::{Desired, Key, Replica, Request, Response,
 use driftline_node::control::{self, Client, ClientError};
 
 pub use self::log::Log;
-use self::standing::establish;
+use self::standing::{establish, next_version};
 use crate::survey;
 
 pub const POLL: Duration = Duration::from_millis(50);
@@ -31,6 +31,8 @@ pub struct Service {
     pub desired: Desired,
     /// By node. Some may be behind.
     pub replicas: Vec<(String, Replica)>,
+    /// Every node of the cluster has answered.
+    is_whole: bool,
 }
 
 impl Service {
@@ -95,8 +97,10 @@ pub fn listed_nodes(dir: &ClusterDir) -> Result<Vec<String>> {
 pub fn survey_all(dir: &ClusterDir, only: Option<&Key>) -> Result<(Vec<Service>, bool)> {
     let (departed, listed): (Vec<_>, Vec<_>) =
         survey::members(dir, &[])?.into_iter().partition(|member| member.departed);
-    let (services, is_answered) = gather(dir, survey::names(&listed), only)?;
-    Ok((services, is_answered && departed.is_empty()))
+    let (mut services, is_answered) = gather(dir, survey::names(&listed), only)?;
+    let is_whole = is_answered && departed.is_empty();
+    services.iter_mut().for_each(|it| it.is_whole = is_whole);
+    Ok((services, is_whole))
 }
 
 /// Services that have been removed are listed too. Nodes that do not answer are left out.
@@ -119,7 +123,8 @@ fn gather(
         for replica in asked.answer.map_err(|it| _ = failure.get_or_insert(it)).unwrap_or_default()
         {
             let (key, desired) = (replica.key.clone(), replica.desired);
-            let new = || Service { key: key.clone(), desired, replicas: Vec::new() };
+            let new =
+                || Service { key: key.clone(), desired, replicas: Vec::new(), is_whole: false };
             let service = all.entry(key.clone()).or_insert_with(new);
             service.desired = service.desired.max(desired);
             service.replicas.push((asked.name.clone(), replica));
@@ -138,13 +143,15 @@ pub fn find(dir: &ClusterDir, key: &Key) -> Result<Service> {
 pub fn scale(dir: &ClusterDir, key: &Key, workers: u32) -> Result<()> {
     let service = establish(dir, key, None).context(UNCHANGED)?.filter(Service::is_live);
     let service = service.with_context(|| missing(key))?;
-    change(dir, &service, Desired { workers, ..service.desired })
+    let version = next_version(dir, &service).context(UNCHANGED)?;
+    change(dir, &service, Desired { workers, version, ..service.desired })
 }
 
 pub fn remove(dir: &ClusterDir, key: &Key) -> Result<()> {
     let service = establish(dir, key, None).context(UNCHANGED)?.filter(Service::is_shown);
     let service = service.with_context(|| missing(key))?;
-    change(dir, &service, service.desired.removed())
+    let version = next_stamp(service.desired.version);
+    change(dir, &service, Desired { version, ..service.desired.removed() })
 }
 
 fn missing(key: &Key) -> String {
@@ -164,7 +171,6 @@ fn tell(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) -> Re
 /// Every node is told, so that those which were down or cut off can learn of it from any other.
 fn change(dir: &ClusterDir, service: &Service, desired: Desired) -> Result<()> {
     let key = &service.key;
-    let desired = Desired { version: next_stamp(desired.version), ..desired };
     await_disks(dir, tell(dir, listed_nodes(dir)?, key, desired)?, key, desired)?;
     establish(dir, key, Some(desired)).context("the change is saved, but may take effect late")?;
     Ok(())

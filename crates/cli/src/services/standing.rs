@@ -7,11 +7,12 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use driftline_client::{Cause, Error, Framing, Listener, Node};
 use driftline_cluster::ClusterDir;
 use driftline_local::socket_beside;
 use driftline_node::control::service::{Desired, Key};
+use driftline_node::control::{Request, Response};
 use driftline_node::service::leader_name_of;
 
 use super::{ANSWER_WITHIN, POLL, Service, survey_all};
@@ -53,6 +54,24 @@ pub fn establish(
         }
         thread::sleep(POLL);
     }
+}
+
+/// The version for a scaling. Silent nodes may have a later one than is known, so it then comes from the arbiter.
+/// This machine's clock has no part in it.
+pub fn next_version(dir: &ClusterDir, service: &Service) -> Result<u64> {
+    let next = service.desired.version.saturating_add(1);
+    if service.is_whole {
+        return Ok(next);
+    }
+    let stamp =
+        |here: &String| match dir.client(here).ok()?.call(Request::Arbiter, 2 * ANSWER_WITHIN) {
+            Ok(Response::Arbiter(members)) => members.iter().filter_map(|it| it.stamp).max(),
+            _ => None,
+        };
+    let (here, answered) = (dir.names(), service.replicas.iter().map(|it| &it.0));
+    let stamp =
+        answered.filter(|it| here.contains(it)).take(1).chain(&here).take(3).find_map(stamp);
+    Ok(next.max(stamp.context("some nodes do not answer, and nor does the arbiter")?))
 }
 
 /// Keeps other commands from making a service of this name meanwhile.

@@ -27,6 +27,7 @@ crate::tests! {
     saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets,
     a_signal_fails_no_write_that_waits_for_a_failover,
     its_commands_work_on_a_drained_machine,
+    cancel_and_remove_say_that_work_on_a_silent_node_may_go_on,
     two_pairs_of_keepers_become_one_that_knows_what_was_read,
     a_pair_that_gives_way_hands_over_the_output_that_only_it_has,
     a_revived_keeper_does_not_repeat_what_its_successors_have_given,
@@ -128,6 +129,24 @@ fn its_commands_work_on_a_drained_machine() {
     assert!(command("jobs").finish().contains(id.trim()));
     command(&format!("jobs cancel {id}")).finish();
     assert_eq!(eventually("its end", || attach.0.try_wait().unwrap()).code(), Some(143));
+}
+
+fn cancel_and_remove_say_that_work_on_a_silent_node_may_go_on() {
+    let rig = start(6, ArbiterKind::Embedded);
+    let id = driftline(&rig, "run --detach").arg("sleep 600 >/dev/null 2>&1 &").output().unwrap();
+    let id = String::from_utf8(id.stdout).unwrap();
+    ok(&rig, &format!("wait {id}"));
+    let node = located(&rig, "sleep")[0].0;
+    rig.0.pause(node);
+    for command in ["cancel --grace 0s", "remove --force"] {
+        let Output { status, stderr, .. } =
+            driftline(&rig, &format!("jobs {command} {id}")).output().unwrap();
+        let said = String::from_utf8(stderr).unwrap();
+        assert!(!status.success() && said.contains(&format!("since n{node} does not")), "{said}");
+    }
+    rig.0.resume(node);
+    ok(&rig, &format!("jobs remove --force {id}"));
+    assert!(located(&rig, "sleep").is_empty());
 }
 
 fn cut_each_keeper_off(line: &str) {

@@ -220,7 +220,8 @@ impl Replicas {
         let bare =
             self.of_user(owner).filter(|(_, it)| it.live().is_none() && it.running.is_none());
         let alike = bare.filter(|(_, entry)| entry.desired().is_removed == are_removed);
-        let oldest = alike.clone().min_by_key(|(_, entry)| entry.desired().version);
+        let oldest =
+            alike.clone().min_by_key(|(_, entry)| entry.desired().version.max(entry.desired().id));
         if let Some(key) = oldest.filter(|_| alike.count() > NAMES_KEPT).map(|it| it.0.clone()) {
             self.forget(&key);
         }

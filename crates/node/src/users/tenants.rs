@@ -18,8 +18,7 @@ pub(crate) struct Tenants {
     pub users: Users,
     pub busy: Busy,
     pub unshown: Unshown,
-    /// The part of the budget that users have.
-    pub bytes_max: u64,
+    pub bytes: Shares,
     places: Shares,
     places_taken: usize,
     /// Only those with a quota, and with something here.
@@ -52,7 +51,7 @@ impl Tenants {
             users,
             busy: Busy::default(),
             unshown: Unshown::default(),
-            bytes_max,
+            bytes: Shares::of(bytes_max),
             places,
             places_taken: 0,
             tenants: FxHashMap::default(),

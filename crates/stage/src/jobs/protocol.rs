@@ -145,6 +145,8 @@ pub struct StageSummary {
     pub node: Option<String>,
     /// See [`crate::Report::Begun`].
     pub has_begun: bool,
+    /// See [`crate::Report::Lingers`].
+    pub lingers: bool,
     /// None while anything that the stage has left running may still write, as that could yet be lost.
     pub exit: Option<Exit>,
     /// It will report no more. Without an exit it was lost, or could not run.

@@ -84,6 +84,7 @@ impl Record {
                 stage.has_begun |= frozen.is_some();
             }
             Ok(Report::Begun) => stage.has_begun = true,
+            Ok(Report::Lingers) => stage.lingers = true,
             Ok(Report::Exited(exit)) => stage.exit = Some(exit),
             Ok(Report::Loss(why) | Report::Failed(why)) => _ = stage.failure.get_or_insert(why),
             Ok(Report::Wants { .. } | Report::WantsRange { .. }) => {

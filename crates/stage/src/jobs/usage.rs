@@ -1,6 +1,6 @@
 //! Which keepers are on this node or arriving, and how much unread output each user's hold.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 
@@ -10,6 +10,7 @@ use driftline_core::ProcessId;
 pub(super) struct Usage {
     /// By uid.
     bytes: RefCell<HashMap<u32, u64>>,
+    total: Cell<u64>,
     keepers: RefCell<HashSet<ProcessId>>,
 }
 
@@ -22,6 +23,11 @@ pub(super) struct Charge {
 }
 
 impl Usage {
+    /// Of all users.
+    pub fn total(&self) -> u64 {
+        self.total.get()
+    }
+
     pub fn has(&self, keeper: ProcessId) -> bool {
         self.keepers.borrow().contains(&keeper)
     }
@@ -35,6 +41,7 @@ impl Charge {
 
     /// Returns the user's new total.
     pub fn set(&mut self, bytes: u64) -> u64 {
+        self.usage.total.update(|it| it + bytes - self.bytes);
         let mut usage = self.usage.bytes.borrow_mut();
         let total = usage.entry(self.user).or_default();
         *total = *total + bytes - std::mem::replace(&mut self.bytes, bytes);

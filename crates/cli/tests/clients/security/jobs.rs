@@ -4,6 +4,7 @@ use super::stolen::Remote;
 use super::*;
 
 crate::tests! {
+    many_users_jobs_together_stay_within_the_budget,
     a_quota_above_the_budget_leaves_a_keeper_small_enough_to_move,
     one_is_removed_though_a_keepers_node_does_not_admit_its_user,
     another_user_can_neither_see_nor_read_nor_end_it,
@@ -84,4 +85,19 @@ fn a_quota_above_the_budget_leaves_a_keeper_small_enough_to_move() {
     eventually("its bound", || ANN.runs(&rig, &["jobs"]).unwrap().find("blocked"));
     let (node, _) = rig.look_for(|it| it.is_keeper()).unwrap();
     ROOT.runs(&rig, &["drain", &format!("n{node}"), "--timeout", "20s"]).unwrap();
+}
+
+fn many_users_jobs_together_stay_within_the_budget() {
+    let rig = Rig::with("--users everyone --budget 64MiB");
+    let mut kept = 0;
+    for uid in 64_000..64_008 {
+        let user = User { uid, ..ANN };
+        detach(&rig, user, "dd if=/dev/zero bs=500000 count=200 status=none");
+        kept += 2 * eventually("its bound", || {
+            let jobs: serde_json::Value =
+                user.runs(&rig, &["jobs", "--json"]).unwrap().parse().unwrap();
+            jobs[0]["unread_bytes"].as_u64().filter(|_| jobs[0]["state"] == "blocked")
+        });
+    }
+    assert!(kept >> 20 < 64 * NODES as u64, "the nodes keep {kept} bytes");
 }

@@ -10,6 +10,7 @@ use super::*;
 crate::tests! {
     known_issue_an_unused_door_serves_while_the_arbiter_is_down,
     known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made,
+    known_issue_a_worker_that_dies_with_its_leader_is_replaced_in_time,
     it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk,
     a_leader_that_is_cut_off_starts_nothing_and_the_surplus_retires,
     it_survives_a_crash_of_every_node_and_of_the_arbiter,
@@ -171,5 +172,18 @@ fn known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made() {
         ok(&rig, "drain --close-doors n3 n4 n5");
         (3..6).for_each(|node| rig.0.kill(node));
         soon("another node opens it", || TcpStream::connect("127.0.0.1:7000").is_ok());
+    });
+}
+
+/// The next leader needs the name, which the dead one has for a lease.
+fn known_issue_a_worker_that_dies_with_its_leader_is_replaced_in_time() {
+    crate::rig::should_panic("its successor", || {
+        let rig = start(4, ArbiterKind::Embedded);
+        serve(&rig, &[1], 1);
+        let service = settled(&rig, 1, 1);
+        let leader = index(&service["leader"]);
+        move_all(&rig, "cat", index(&service["workers"][0]["node"]), leader);
+        rig.0.kill(leader);
+        soon("its successor", || count_workers(&rig) == 1);
     });
 }

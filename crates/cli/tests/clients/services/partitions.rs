@@ -22,6 +22,7 @@ crate::tests! {
     copies_that_missed_a_removal_start_no_worker_beside_silent_nodes,
     a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name,
     restored_disks_start_no_worker_of_a_planted_one_with_a_forged_origin,
+    nor_does_it_make_an_earlier_scaling_win,
     a_tied_ones_name_stays_taken_while_its_copies_are_cut_off,
 }
 
@@ -294,6 +295,31 @@ fn a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name() {
     await_roster(&rig, 6);
     settled(&rig, 4, 1);
     serves(([127, 0, 0, 1], 7000).into());
+}
+
+fn nor_does_it_make_an_earlier_scaling_win() {
+    const AHEAD: &str = "#include <time.h>\n#include <unistd.h>\n#include <sys/syscall.h>
+        int clock_gettime(clockid_t clock, struct timespec *time) {
+            int result = syscall(SYS_clock_gettime, clock, time);
+            if (clock == CLOCK_REALTIME) time->tv_sec += 600;
+            return result;
+        }";
+    let rig = start(5, ArbiterKind::Embedded);
+    fs::write(rig.0.dir().join("ahead.c"), AHEAD).unwrap();
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", "-o", "ahead.so", "ahead.c"]).current_dir(rig.0.dir());
+    assert!(cc.status().unwrap().success());
+    let far = Machine::of(&rig, 3);
+    far.does("serve --name echo -d --listen n4=127.0.0.1:7004 --workers 1 -- cat");
+    for (victim, other) in [3, 4].into_iter().flat_map(|it| (0..3).map(move |other| (it, other))) {
+        rig.0.cut(&Cut::Between { victim, other, one_way: false }, Traffic::All).unwrap();
+    }
+    let mut early = far.command("service scale echo 3");
+    assert!(early.env("LD_PRELOAD", rig.0.dir().join("ahead.so")).status().unwrap().success());
+    [3, 4].into_iter().for_each(|node| rig.0.pause(node));
+    Machine::of(&rig, 0).does("service scale echo 2");
+    [3, 4].into_iter().for_each(|node| rig.0.resume(node));
+    assert_eq!(list(&rig)[0]["desired"], 2);
 }
 
 fn a_tied_ones_name_stays_taken_while_its_copies_are_cut_off() {

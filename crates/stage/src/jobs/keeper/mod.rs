@@ -198,7 +198,8 @@ impl Keeper {
 
     /// Jobs read up to half of the user's quota of memory, so that the keepers of another node fit in too.
     fn is_at_quota(&mut self, cx: &Context) -> bool {
-        self.charge(cx) >= cx.memory_quota() / 2
+        let own = self.charge(cx);
+        own >= cx.memory_left_by(self.site.usage.total() - own).min(cx.memory_quota() / 2)
     }
 
     /// Returns how much unread output its user's keepers now have on this node.

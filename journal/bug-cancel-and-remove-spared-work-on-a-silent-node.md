@@ -1,0 +1,13 @@
+# `jobs cancel` and `remove` spared work on a silent node
+
+**Found by** an independent test of jobs.
+
+**How it showed.** A job had left work running with `>log 2>&1 &`, and its node was cut off for 8 s. Both commands succeeded in silence, and the work went on for good.
+
+**Cause.** Such a stage has let go of its socket, so only a command can end it, and the commands ignored silent nodes.
+
+**Fix.** The stage tells its keepers that it lingers. Both commands fail if its node is silent, and name that. To fail for the node of any stage would refuse to remove every job that ever ran on a dead node.
+
+**Test.** `jobs::cancel_and_remove_say_that_work_on_a_silent_node_may_go_on`.
+
+**Cost.** None.
