@@ -10,6 +10,5 @@ It now counts those as unread, also after the file's close, so the others get `W
 **Empty messages.** After `fileno()`, an empty message was never received: it ends where the one before does, and so counted as read with that. It now waits until it is taken, or a read of the descriptor has gone past it.
 It cannot make the descriptor readable. Test: `test_empty_messages_are_received_after_fileno`.
 
-**Still open.** A write that passes a stream can be lent, but cannot go back, since its ends have an owner by then. If an idle sharer with a `fileno()` closes, the others hear of that only before their end, and a datagram socket has none.
-The streams in it are then lost, and not closed, and an empty message that is never taken counts as unused too (`test_a_message_that_an_idle_sharer_cannot_give_back_ends_nothing_cleanly`).
-Not to lend such a write would keep it from a program that waits in `select`. `test_a_datagram_that_passes_a_stream_goes_back_from_an_idle_sharer` is expected to fail.
+**Passed streams.** A write that passes a stream [can go back now](bug-an-idle-borrower-keeps-a-message-with-an-end.md). An empty message cannot, and counts as unused if it is never taken
+(`test_a_message_that_an_idle_sharer_cannot_give_back_ends_nothing_cleanly`).

@@ -24,7 +24,7 @@ _CANCELLED = failed(Cause.CANCELLED, "the call was cancelled")
 
 def _marking(kind: Kind) -> tuple[int, ...]:
     """The number after a read's own, which asks the node to say whether the reply is a message."""
-    return (1,) if kind == Kind.READ else ()
+    return (1,) if kind in (Kind.READ, Kind.BORROW_BYTES) else ()
 
 
 class Job:
@@ -249,15 +249,16 @@ class Lane:
 
     def ask_ahead(self, kind, numbers):
         """Makes a call whose reply goes to the proxy."""
-        taking = Kind.READ if kind == Kind.BORROW else kind
+        borrows = kind in (Kind.BORROW_BYTES, Kind.REDEEM)
+        taking = Kind.READ if borrows else kind
         slot = self.slots.setdefault((taking, None), Slot(taking, 0))
 
         def then(reply):
-            self.borrowed = len(reply.data) if (kind, reply.kind) == (Kind.BORROW, Kind.DATA) else 0
+            self.borrowed = len(reply.data) if borrows and reply.kind == Kind.DATA else 0
             self._on_taken(slot, None, reply)
 
         self.borrowed = 0
-        slot.call = self.books.make(kind, (self.descriptor, *numbers, *_marking(taking)), then=then)
+        slot.call = self.books.make(kind, (self.descriptor, *numbers, *_marking(kind)), then=then)
         return slot.call
 
     def give_back(self, count, then):

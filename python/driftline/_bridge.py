@@ -91,12 +91,16 @@ class Proxy:
                 slot.fill(reply)
             for job, (timeout, *_) in slot.waiters:
                 deadline = self._deadlines.get(job, now + timeout / 1e6)
-                if deadline <= now:
+                if deadline <= now and not self._is_answer_due():
                     job.finish(failed(Cause.TIMED_OUT if timeout else Cause.WOULD_BLOCK, "nothing has come yet"))
                 elif timeout != _wire.NO_TIMEOUT:
                     deadlines[job] = deadline
         self._deadlines = deadlines
-        self._pump.set_timer(self._on_stirred, min(deadlines.values(), default=None))
+        self._pump.set_timer(self._on_stirred, min((it for it in deadlines.values() if it > now), default=None))
+
+    def _is_answer_due(self) -> bool:
+        """Whether the node is about to send what has made the descriptor readable."""
+        return False
 
     def _close_outer(self):
         # The program may have closed the descriptor behind our back.
@@ -113,6 +117,7 @@ class Bridge(Proxy):
 
     Nor does it say when its reader wants bytes. So from a shared stream it is fed one borrowed read at a
     time, which is taken out again and given back if another sharer asks before the program has read it.
+    The endpoints that were passed with it stay in the stream until the program comes for them.
     """
 
     def __init__(self, pump, flush, lane, unread, count, is_shared):
@@ -154,9 +159,13 @@ class Bridge(Proxy):
         self._pause = self._paused_until = 0
         #: Why the node has just refused a read, until it is time for another.
         self._refusal = None
+        #: The loan came without its endpoints. Once the program wants it, it is dropped and fetched with them.
+        self._is_withheld = self._is_redeeming = False
 
     def adopt(self, reply):
         self._call = None
+        self._is_withheld = isinstance(reply, (_wire.Withheld, _wire.WithheldMessage))
+        self._is_redeeming &= reply.cause not in (None, Cause.WOULD_BLOCK)
         if not self._is_reading:
             self._lane.leave_unused(len(reply.data) if reply.kind == Kind.DATA else 0)
             self._lane.books.discard(reply)
@@ -165,7 +174,7 @@ class Bridge(Proxy):
                 self._pump.set_timer(self._await_recall, time.monotonic() + _OFFER_SECONDS)
             self._unfed = bytes(self._unfed) + reply.data
             self._incoming.append((self._fed + len(self._unfed), list(reply.numbers), not reply.data))
-        elif reply.cause in REFUSED:
+        elif reply.cause in REFUSED or (self._is_redeeming and reply.cause == Cause.CUT_OFF):
             # A descriptor cannot say "try later", so to its reader the stream is only slow.
             self._refusal = reply
             self._pump.set_timer(self._retry, time.monotonic() + _RETRY_SECONDS)
@@ -197,7 +206,9 @@ class Bridge(Proxy):
         return Reply(Kind.DONE, (count + len(rest),))
 
     def holds_unlent(self) -> bool:
-        return self._is_reading and not self._lane.borrowed and bool(self._unfed or _has_unread(self._inner))
+        if not self._is_reading or self._lane.borrowed:
+            return False
+        return bool(self._is_redeeming or self._unfed or _has_unread(self._inner))
 
     def shut_down(self, sharer: int, how: int) -> bool:
         """Says whether that direction is to end, as no other stream has it."""
@@ -300,6 +311,8 @@ class Bridge(Proxy):
             self._inner.shutdown(socket.SHUT_WR)
         elif self._ending or self._refusal or self._call is not None:
             return
+        elif self._is_redeeming and self._is_reading:
+            self._call = self._lane.ask_ahead(Kind.REDEEM, ())
         elif not self._is_shared and self._is_reading:
             self._forget_what_was_read()
             self._call = self._lane.ask_ahead(Kind.READ, (_wire.NO_TIMEOUT, _CHUNK_BYTES))
@@ -307,7 +320,7 @@ class Bridge(Proxy):
             self._forget_what_was_read()
             self._stop_awaiting_recall()
             self._pause = 0 if self._lane.borrowed else self._pause
-            self._call = self._lane.ask_ahead(Kind.BORROW, (_wire.NO_TIMEOUT, _LOAN_BYTES))
+            self._call = self._lane.ask_ahead(Kind.BORROW_BYTES, (_wire.NO_TIMEOUT, _LOAN_BYTES))
 
     def _retry(self):
         self._refusal = None
@@ -356,6 +369,18 @@ class Bridge(Proxy):
         self._lane.give_back(count, then)
         self._given_back = count
 
+    def _redeem(self) -> None:
+        """If a read of the descriptor has begun the loan, its endpoints are closed, as by the kernel."""
+        self._is_withheld = False
+        self._take_out()
+        if 0 < len(self._unfed) == self._lane.borrowed:
+            self._stop_awaiting_recall()
+            self._drop_unfed()
+            self._is_redeeming = True
+
+    def _is_answer_due(self) -> bool:
+        return self._is_redeeming
+
     def _take_out(self):
         """Takes the borrowed bytes that the program has not read out of the socket, if that is still ours."""
         with contextlib.suppress(OSError):
@@ -371,7 +396,7 @@ class Bridge(Proxy):
             return
         self._is_reading = False
         self._stop_awaiting_recall()
-        has_left_some |= _has_unread(self._inner) or self._was_closed_with_unread()
+        has_left_some |= self._is_redeeming or _has_unread(self._inner) or self._was_closed_with_unread()
         self._lane.forfeits |= has_left_some
         if self._is_giving_back:
             self._lane.forfeits |= len(self._unfed) > self._given_back
@@ -399,6 +424,8 @@ class Bridge(Proxy):
             return failed(Cause.BAD_DESCRIPTOR, "the endpoint is closed")
         if self._is_giving_back:
             return None
+        if self._is_withheld:
+            self._redeem()
         position = self._forget_what_was_read()
         data = b""
         if self._incoming:

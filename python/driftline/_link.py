@@ -308,6 +308,9 @@ class Link:
     def _on_frame(self, kind, numbers, data):
         if kind == Kind.MESSAGE:
             self.books.on_reply(numbers[0], _wire.Message(Kind.DATA, numbers[1:], data))
+        elif kind == Kind.WITHHELD:
+            reply = _wire.WithheldMessage if numbers[1] else _wire.Withheld
+            self.books.on_reply(numbers[0], reply(Kind.DATA, (), data))
         elif kind >= Kind.DONE:
             self.books.on_reply(numbers[0], Reply(kind, numbers[1:], data))
         elif kind == Kind.GOODBYE:

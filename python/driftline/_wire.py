@@ -27,9 +27,9 @@ class Kind(enum.IntEnum):
     PIPE, SOCKET_PAIR, DUPLICATE, SPAWN, WRITE, READ, RECOVER, SHUTDOWN = range(16, 24)
     CLOSE, ABANDON, STATUS, WAIT, OPEN_FIFO, BIND_DATAGRAM, LISTEN = range(24, 31)
     JOIN_LISTENER, ACCEPT, CONNECT, EXIT, NODES, LAUNCH, FORFEIT, BORROW, GIVE_BACK = range(31, 40)
-    READ_AT = 40
+    READ_AT, BORROW_BYTES, REDEEM = range(40, 43)
     WELCOME, RESTORE, FREEZE, RUN, DEPARTED, GOODBYE = range(64, 70)
-    DONE, OPENED, DATA, END, SET_ASIDE, FAILED, MESSAGE = range(80, 87)
+    DONE, OPENED, DATA, END, SET_ASIDE, FAILED, MESSAGE, WITHHELD = range(80, 88)
 
 
 class Reply(typing.NamedTuple):
@@ -53,6 +53,14 @@ class Reply(typing.NamedTuple):
 
 class Message(Reply):
     """A reply of the kind `DATA` whose data is one whole message, or the rest of one."""
+
+
+class Withheld(Reply):
+    """A borrowed reply of the kind `DATA`, whose descriptors have stayed in the stream."""
+
+
+class WithheldMessage(Message):
+    """The same of a message. Subclasses of a named tuple cannot be combined."""
 
 
 DONE = Reply(Kind.DONE)

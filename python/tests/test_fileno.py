@@ -387,7 +387,6 @@ class Fileno(unittest.TestCase):
         far.close()
         self.assertEqual([data for data, _ in iter(near.receive, None)], messages)
 
-    @unittest.expectedFailure
     def test_a_datagram_that_passes_a_stream_goes_back_from_an_idle_sharer(self):
         idle = self.near.bind_datagram(self.id())
         busy = idle.dup()
@@ -398,22 +397,41 @@ class Fileno(unittest.TestCase):
         busy.settimeout(3)
         self.assertEqual(busy.receive()[0], b"request")
 
-    def test_a_message_that_an_idle_sharer_cannot_give_back_ends_nothing_cleanly(self) -> None:
-        for has_stream in True, False:
-            with self.subTest(has_stream=has_stream):
-                (idle, far), (answers, passed) = self.near.socketpair(messages=True), self.near.pipe()
-                other = idle.dup()
+    def test_a_passed_stream_works_for_whichever_sharer_receives_it(self) -> None:
+        for messages, taker in [(True, "busy"), (True, "idle"), (False, "busy"), (False, "idle")]:
+            with self.subTest(messages=messages, taker=taker):
+                (idle, far), (answers, passed) = self.near.socketpair(messages=messages), self.near.pipe()
+                busy = idle.dup()
                 idle.fileno()
-                far.send(b"request", passing=[passed]) if has_stream else far.send(b"")
+                far.send(b"request", passing=[passed])
                 passed.close()
-                far.close()
-                bridge = self.near._session._link.books.lanes[idle._descriptor].proxy
-                while not bridge._incoming:
-                    time.sleep(0.01)
-                idle.close()
-                self.assertRaises(driftline.WriterLost, other.receive)
-                if has_stream:
-                    self.assertRaises(driftline.WriterLost, answers.read)
+                self.assertTrue(is_readable(idle))
+                idle.settimeout(0)
+                data, (answer,) = (busy if taker == "busy" else idle).receive()
+                with answer:
+                    answer.write(data)
+                self.assertEqual(answers.read(), b"request")
+
+    def test_a_read_of_a_sharers_descriptor_closes_the_streams_that_were_passed(self) -> None:
+        (near, far), (answers, passed) = self.near.socketpair(), self.near.pipe()
+        with near.dup():
+            descriptor = near.fileno()
+            far.send(b"request", passing=[passed])
+            passed.close()
+            self.assertEqual(os.read(descriptor, 64), b"request")
+            self.assertEqual(answers.read(), b"")
+
+    def test_a_message_that_an_idle_sharer_cannot_give_back_ends_nothing_cleanly(self) -> None:
+        idle, far = self.near.socketpair(messages=True)
+        other = idle.dup()
+        idle.fileno()
+        far.send(b"")
+        far.close()
+        bridge = self.near._session._link.books.lanes[idle._descriptor].proxy
+        while not bridge._incoming:
+            time.sleep(0.01)
+        idle.close()
+        self.assertRaises(driftline.WriterLost, other.receive)
 
     def test_a_write_that_was_not_saved_fails_the_flush(self):
         reader, writer = self.near.pipe()

@@ -233,6 +233,7 @@ pub fn can_expire(request: &Request) -> bool {
         Read { .. }
             | ReadAt { .. }
             | Borrow { .. }
+            | BorrowBytes { .. }
             | Write { .. }
             | Accept(_)
             | Connect { .. }

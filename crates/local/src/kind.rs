@@ -102,6 +102,11 @@ numbered! {
         /// that offset. The bytes stay in the stream until an offset past them is asked for.
         /// A fourth number, 1, makes the stream's writes wait for a verdict of the arbiter.
         ReadAt = 40,
+        /// As `Borrow`, but passed descriptors stay in the stream, and the reply is then `Withheld`.
+        BorrowBytes = 41,
+        /// `[descriptor]`. Replies `Data` or `Message` with a loan that was `Withheld`, whole and with its
+        /// descriptors, or fails with `WouldBlock` if that is no longer the client's.
+        Redeem = 42,
 
         /// `[version, the two halves of the process's identifier, descriptors inherited, arriving]`
         /// the node's name. Comes first. If the process is arriving, `Restore` follows.
@@ -131,6 +136,8 @@ numbered! {
         Failed = 85,
         /// As `Data`, and the data is one whole message.
         Message = 86,
+        /// `[call, is a message]` the data, which came with descriptors. See `BorrowBytes`.
+        Withheld = 87,
     }
 }
 

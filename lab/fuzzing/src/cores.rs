@@ -211,6 +211,9 @@ fn request(choices: &mut Choices) -> Request {
         5 => Request::Spawn { give: vec![one, other] },
         6..=8 => Request::Write { to: one, data, pass: Vec::new(), chained: kind == 8 },
         9 => Request::Write { to: one, data, pass: vec![other], chained: false },
+        11 if detail & 48 == 48 => {
+            Request::BorrowBytes { from: one, max: [0, 1, 16, u32::MAX][variant] }
+        }
         11 if detail & 32 != 0 => Request::Borrow { from: one, max: [0, 1, 16, u32::MAX][variant] },
         10 if detail & 32 != 0 => Request::ReadAt {
             from: one,
@@ -219,6 +222,7 @@ fn request(choices: &mut Choices) -> Request {
             is_patient: variant == 1,
         },
         10 | 11 => Request::Read { from: one, max: [0, 1, 16, u32::MAX][variant] },
+        12 if detail & 48 == 48 => Request::Redeem(one),
         12 if detail & 32 != 0 => Request::GiveBack { to: one, bytes: [0, 1, 16, 20][variant] },
         12 => Request::Recover(one),
         13 => Request::Shutdown(one, end),

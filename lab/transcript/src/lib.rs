@@ -57,9 +57,13 @@ pub fn request(request: &core::Request, written: Option<Written>) -> history::Re
         From::Read { from, max } | From::ReadAt { from, max, .. } => {
             To::Read { from: descriptor(*from), max: *max }
         }
-        From::Borrow { from, max } => To::Borrow { from: descriptor(*from), max: *max },
+        From::Borrow { from, max } | From::BorrowBytes { from, max } => {
+            To::Borrow { from: descriptor(*from), max: *max }
+        }
         // Both are claims that do not wait. The recorder must take what went back out of the loan's read.
-        From::GiveBack { to: from, .. } | From::Recover(from) => To::Recover(descriptor(*from)),
+        From::GiveBack { to: from, .. } | From::Redeem(from) | From::Recover(from) => {
+            To::Recover(descriptor(*from))
+        }
         From::Shutdown(of, end) => To::Shutdown(descriptor(*of), direction(*end)),
         From::Forfeit(of) => To::Shutdown(descriptor(*of), history::Direction::Read),
         From::Close(of) => To::Close(descriptor(*of)),
@@ -96,6 +100,9 @@ pub fn result(
         From::Data { chunks, passed, .. } => {
             let passed = passed.iter().map(opened).collect();
             To::Data { len: len(chunks), pieces: name(chunks), passed }
+        }
+        From::Withheld { chunks, .. } => {
+            To::Data { len: len(chunks), pieces: name(chunks), passed: Vec::new() }
         }
         From::End => To::End,
         From::SetAside { chunks, maybe_delivered } => {

@@ -64,7 +64,11 @@ impl Holder {
             Want::GiveBack { .. } if is_new && self.ledger.borrower() == Some(reader) => {
                 self.apply(cx, Command::PassLoan)
             }
-            Want::Read { .. } | Want::Peek { .. } | Want::SetAside | Want::GiveBack { .. } => {}
+            Want::Read { .. }
+            | Want::Peek { .. }
+            | Want::SetAside
+            | Want::Redeem
+            | Want::GiveBack { .. } => {}
         }
         let is_back = matches!(want, Want::GiveBack { .. }) && self.granted(reader) == Some(number);
         if is_back {

@@ -3,11 +3,14 @@
 //! The ledger keeps a copy, so a reader that gives some back only says how many, and cannot put bytes
 //! of its own into a stream.
 
+use std::mem::take;
+
 use super::seat::{Loan, Unconfirmed};
-use super::{Aftermath, Ledger, Seat};
+use super::set_aside::{Claim, SetAside};
+use super::{Aftermath, Ledger, OVERTAKEN, Seat};
 use crate::call::Framing;
-use crate::id::ReferenceId;
-use crate::stream::{Gap, Grant};
+use crate::id::{NodeId, ReferenceId};
+use crate::stream::{Custody, Gap, Grant};
 
 impl Ledger {
     pub fn loans(&self) -> impl Iterator<Item = &Grant> {
@@ -45,9 +48,17 @@ impl Ledger {
         self.borrower().is_some() || (is_clean && self.loans().next().is_some())
     }
 
-    pub(super) fn lend(&mut self, reader: ReferenceId, grant: &Grant, place: u64) {
+    pub(super) fn lend(
+        &mut self,
+        reader: ReferenceId,
+        grant: &mut Grant,
+        place: u64,
+        withholds: bool,
+    ) {
         let Some(reading) = self.seats.get_mut(reader).and_then(Seat::reading_mut) else { return };
-        let copy = Grant { chunks: grant.chunks.clone(), ..Grant::default() };
+        let parcels = if withholds { take(&mut grant.parcels) } else { Vec::new() };
+        grant.withholds_parcels = !parcels.is_empty();
+        let copy = Grant { chunks: grant.chunks.clone(), parcels, ..Grant::default() };
         let loan = Loan { grant: copy, place, brought_parcels: !grant.parcels.is_empty() };
         reading.loan = Some(Box::new(loan));
         if place == self.grants {
@@ -56,11 +67,40 @@ impl Ledger {
         self.hold(grant.len() as u64, false);
     }
 
-    pub(super) fn end_loan(&mut self, reader: ReferenceId, unused: u32) {
-        self.drop_loan_set_aside(reader);
+    /// Whether ends have been withheld from the reader, and are still there for it.
+    pub fn can_redeem(&self, reader: ReferenceId) -> bool {
+        self.loan(reader).is_some_and(|loan| !loan.grant.parcels.is_empty())
+            || self.set_aside().any(|it| it.borrower == Some(reader) && it.claim.is_some())
+    }
+
+    /// The loan as a new grant, with its ends, and its place.
+    pub(super) fn redeem(&mut self, reader: ReferenceId) -> Option<(Grant, u64)> {
+        let whole = Grant { is_message: self.framing == Framing::Messages, ..Grant::default() };
+        if let Some(loan) = &mut self.seats.get_mut(reader)?.reading_mut()?.loan {
+            let (chunks, parcels) = (loan.grant.chunks.clone(), take(&mut loan.grant.parcels));
+            let (grant, place) = (Grant { chunks, parcels, ..whole }, loan.place);
+            loan.brought_parcels = true;
+            self.hold(grant.len() as u64, false);
+            return Some((grant, place));
+        }
+        let Grant { chunks, parcels, .. } = self.take_loan_set_aside(reader)?;
+        Some((Grant { chunks, parcels, ..whole }, OVERTAKEN))
+    }
+
+    pub(super) fn end_loan(&mut self, reader: ReferenceId, unused: u32, after: &mut Aftermath) {
+        // A straggler has used its loan after all, so nobody is to recover it.
+        if let Some(used) = self.take_loan_set_aside(reader) {
+            self.free(used.len() as u64, false);
+            after.note(used.parcels, Custody::Lost);
+        }
         let goes_back = self.can_take_back(reader, unused);
-        let Some(mut grant) = self.take_loan(reader).filter(|_| goes_back) else { return };
-        drop_used(&mut grant, unused);
+        let Some(mut grant) = self.take_loan(reader) else { return };
+        if !goes_back || drop_used(&mut grant, unused) > 0 {
+            after.note(take(&mut grant.parcels), Custody::Ends);
+        }
+        if !goes_back {
+            return;
+        }
         self.rejoin(grant);
         // It uses up its claim's number, by which a repeat of that claim is known.
         if let Some(reading) = self.seats.get_mut(reader).and_then(Seat::reading_mut) {
@@ -76,23 +116,55 @@ impl Ledger {
         gap: Option<Gap>,
         after: &mut Aftermath,
     ) {
-        let Some(grant) = self.take_loan(reader).filter(|_| gap.is_some()) else { return };
+        self.return_parcels_to_grant(reader);
+        let Some(grant) = self.take_loan(reader) else { return };
+        if gap.is_none() {
+            return after.note(grant.parcels, Custody::Ends);
+        }
         let rare = self.rare.get_or_insert_default();
         rare.gap = rare.gap.max(gap);
         // A grant that is not confirmed holds the same bytes, and is set aside in their place.
         let Some(seat) = self.seats.get(reader) else { return };
         if seat.reading().is_some_and(|reading| reading.unconfirmed.is_none()) {
+            // A reader that is only given up may yet redeem the ends.
+            let may_redeem = gap == Some(Gap::Skipped) && !grant.parcels.is_empty();
             let lent = Unconfirmed { grant, place: None, offset: 0, node: seat.node };
-            self.take_back(lent, true, None, after);
+            self.take_back(lent, true, may_redeem.then_some(reader), after);
             let latest = self.rare.as_mut().and_then(|rare| rare.set_aside.back_mut());
             latest.into_iter().for_each(|it| it.borrower = Some(reader));
+        } else {
+            after.note(grant.parcels, Custody::Lost);
         }
     }
 
-    /// The same for a reader that stays. Its next claim must not pass for its word that it used the loan.
+    /// The ends of a loan that its reader has not confirmed go the way of that grant.
+    pub(super) fn return_parcels_to_grant(&mut self, reader: ReferenceId) {
+        if let Some(reading) = self.seats.get_mut(reader).and_then(Seat::reading_mut)
+            && let (Some(loan), Some(unconfirmed)) = (&mut reading.loan, &mut reading.unconfirmed)
+            && unconfirmed.grant.withholds_parcels
+        {
+            unconfirmed.grant.parcels.append(&mut loan.grant.parcels);
+        }
+    }
+
+    /// A straggler has confirmed such a grant after all. It has had only the bytes, so they are a loan again.
+    pub(super) fn restore_loan_set_aside(
+        &mut self,
+        reader: ReferenceId,
+        node: NodeId,
+        mut grant: Grant,
+    ) {
+        self.hold(grant.len() as u64, false);
+        let claim =
+            Some(Claim { reader, node, parcels: take(&mut grant.parcels), is_reported: true });
+        let loan = SetAside { grant, place: None, offset: 0, claim, borrower: Some(reader) };
+        self.rare.get_or_insert_default().set_aside.push_back(loan);
+    }
+
+    /// As `write_off_loan`, for a reader that stays. Its next claim must not pass for its word that it used the loan.
     pub(super) fn abandon_loan(&mut self, reader: ReferenceId, unused: u32, after: &mut Aftermath) {
         if unused == 0 {
-            return self.end_loan(reader, 0);
+            return self.end_loan(reader, 0, after);
         }
         let reading = self.seats.get_mut(reader).and_then(Seat::reading_mut);
         let loan = reading.and_then(|reading| reading.loan.as_mut());
@@ -100,7 +172,10 @@ impl Ledger {
         self.free(used as u64, false);
         self.write_off_loan(reader, Some(Gap::Forfeited), after);
         for it in self.rare.iter_mut().flat_map(|rare| &mut rare.set_aside) {
-            it.borrower.take_if(|borrower| *borrower == reader);
+            if it.borrower == Some(reader) {
+                it.release(after);
+                it.borrower = None;
+            }
         }
     }
 
@@ -109,14 +184,13 @@ impl Ledger {
         self.rare.iter().flat_map(|rare| &rare.set_aside).any(|it| it.borrower == Some(reader))
     }
 
-    /// A straggler has used its loan after all, so nobody is to recover it.
-    fn drop_loan_set_aside(&mut self, reader: ReferenceId) {
-        if let Some(rare) = &mut self.rare
-            && let Some(at) = rare.set_aside.iter().position(|it| it.borrower == Some(reader))
-            && let Some(used) = rare.set_aside.remove(at)
-        {
-            self.free(used.grant.len() as u64, false);
-        }
+    /// With the ends that were withheld. Its bytes stay on the books.
+    fn take_loan_set_aside(&mut self, reader: ReferenceId) -> Option<Grant> {
+        let set_aside = &mut self.rare.as_mut()?.set_aside;
+        let loan =
+            set_aside.remove(set_aside.iter().position(|it| it.borrower == Some(reader))?)?;
+        let parcels = loan.claim.map(|Claim { parcels, .. }| parcels).unwrap_or_default();
+        Some(Grant { parcels, ..loan.grant })
     }
 
     pub(super) fn loan(&self, reader: ReferenceId) -> Option<&Loan> {

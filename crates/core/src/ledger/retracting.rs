@@ -23,6 +23,7 @@ impl Ledger {
             Some(recovered) => recovered.release(after),
             None => {}
         }
+        self.return_parcels_to_grant(reader);
         if let Some(mut unconfirmed) = self.take_unconfirmed(reader) {
             if self.loan(reader).is_some_and(|loan| Some(loan.place) == unconfirmed.place) {
                 self.write_off_loan(reader, None, after);

@@ -51,7 +51,9 @@ impl SetAside {
 
     /// The reader has yet to say whether it has had this grant.
     pub fn is_of(&self, reader: ReferenceId) -> bool {
-        self.grant.maybe_delivered && self.claim.as_ref().is_some_and(|it| it.reader == reader)
+        self.grant.maybe_delivered
+            && self.borrower.is_none()
+            && self.claim.as_ref().is_some_and(|it| it.reader == reader)
     }
 
     /// Whether the reader may read these bytes, once they are known to have reached nobody.
@@ -73,7 +75,8 @@ impl SetAside {
     pub fn release(&mut self, after: &mut Aftermath) {
         let Some(Claim { node, parcels, .. }) = self.claim.take() else { return };
         let delivered = Custody::Passes(Successor { node, keeper: Keeper::Owner });
-        after.note(parcels, if self.grant.maybe_delivered { delivered } else { Custody::Lost });
+        let were_sent = self.grant.maybe_delivered && self.borrower.is_none();
+        after.note(parcels, if were_sent { delivered } else { Custody::Lost });
     }
 }
 

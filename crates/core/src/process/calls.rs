@@ -16,7 +16,7 @@ use crate::ledger::Ledger;
 use crate::limits::{CALLS_MAX, PARCEL_BYTES, PARCELS_MAX, PARKED_MAX, WRITE_BYTES_MAX};
 use crate::process_record::{Description, Exit, Hold, Parked, Pending, Process, Task, can_expire};
 use crate::reference::Reference;
-use crate::stream::{Grant, Item, Parcel, Want};
+use crate::stream::{Grant, Item, Lent, Parcel, Want};
 use crate::time::Time;
 use crate::timing::READINESS_PATIENCE;
 
@@ -229,7 +229,10 @@ impl Calls<'_> {
     }
 
     pub fn on_read(&mut self, call: CallId, grant: Grant) {
-        let Grant { chunks, parcels, is_message, .. } = grant;
+        let Grant { chunks, parcels, is_message, withholds_parcels, .. } = grant;
+        if withholds_parcels {
+            return self.complete(call, Ok(Reply::Withheld { chunks, is_message }));
+        }
         let mut passed = Vec::new();
         for parcel in parcels {
             let description =
@@ -379,15 +382,18 @@ impl Calls<'_> {
             Request::Spawn { give } => self.spawn(&give),
             Request::Read { max: 0, .. }
             | Request::Borrow { max: 0, .. }
+            | Request::BorrowBytes { max: 0, .. }
             | Request::ReadAt { max: 0, .. } => {
                 Err(CallError::Invalid("a read must ask for a byte at least".into()))
             }
-            Request::Read { from, max } => {
-                self.read(call, from, Want::Read { max, on_loan: false })
-            }
+            Request::Read { from, max } => self.read(call, from, Want::Read { max, loan: None }),
             Request::Borrow { from, max } => {
-                self.read(call, from, Want::Read { max, on_loan: true })
+                self.read(call, from, Want::Read { max, loan: Some(Lent::BytesAndEnds) })
             }
+            Request::BorrowBytes { from, max } => {
+                self.read(call, from, Want::Read { max, loan: Some(Lent::Bytes) })
+            }
+            Request::Redeem(from) => self.read(call, from, Want::Redeem),
             Request::ReadAt { from, offset, max, is_patient } => {
                 self.read(call, from, Want::Peek { offset, max, is_patient })
             }

@@ -392,7 +392,14 @@ impl Calls {
             Request::Close(_) | Request::Shutdown(..) | Request::Forfeit(_) | Request::Exit
         ) || (contents + extra_bytes == 0 && self.open.len() < CALLS_MAX / 8);
         // A read may bring descriptors that were passed.
-        let opens = takes > 0 || matches!(request, Request::Read { .. } | Request::Borrow { .. });
+        let opens = takes > 0
+            || matches!(
+                request,
+                Request::Read { .. }
+                    | Request::Borrow { .. }
+                    | Request::BorrowBytes { .. }
+                    | Request::Redeem(_)
+            );
         let failure = if opens && self.descriptors + takes > DESCRIPTORS_MAX {
             let message = format!("a process may hold {DESCRIPTORS_MAX} descriptors; close some");
             Failure(Cause::TooManyDescriptors, message)

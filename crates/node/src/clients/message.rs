@@ -71,7 +71,8 @@ impl Message {
             (Kind::Abandon, &[descriptor]) => Self::Abandon(Descriptor(descriptor)),
             _ => {
                 let (numbers, form) = match (kind, &numbers[..]) {
-                    (Kind::Read | Kind::Borrow, [_, _, _, 1]) => {
+                    (Kind::Redeem, numbers) => (numbers, Form::MarksMessages),
+                    (Kind::Read | Kind::Borrow | Kind::BorrowBytes, [_, _, _, 1]) => {
                         (&numbers[..3], Form::MarksMessages)
                     }
                     (_, numbers) => (numbers, Form::Plain),
@@ -107,13 +108,14 @@ fn call(kind: Kind, numbers: &[u64], data: Bytes) -> Option<(Request, u64)> {
             let (to, pass, chained) = (Descriptor(to), descriptors(pass), chained != 0);
             return Some((Request::Write { to, data, pass, chained }, timeout));
         }
-        (Kind::Read, &[from, timeout, max]) => {
-            let max = narrow(max, driftline_local::DATA_BYTES_MAX);
-            return Some((Request::Read { from: Descriptor(from), max }, timeout));
-        }
-        (Kind::Borrow, &[from, timeout, max]) => {
-            let max = narrow(max, driftline_local::DATA_BYTES_MAX);
-            return Some((Request::Borrow { from: Descriptor(from), max }, timeout));
+        (Kind::Read | Kind::Borrow | Kind::BorrowBytes, &[from, timeout, max]) => {
+            let (from, max) = (Descriptor(from), narrow(max, driftline_local::DATA_BYTES_MAX));
+            let request = match kind {
+                Kind::Read => Request::Read { from, max },
+                Kind::Borrow => Request::Borrow { from, max },
+                _ => Request::BorrowBytes { from, max },
+            };
+            return Some((request, timeout));
         }
         (Kind::Wait, &[timeout, ref pairs @ ..]) => {
             let (pairs, []) = pairs.as_chunks() else { return None };
@@ -131,6 +133,7 @@ fn call(kind: Kind, numbers: &[u64], data: Bytes) -> Option<(Request, u64)> {
             let max = narrow(max, driftline_local::DATA_BYTES_MAX);
             Request::ReadAt { from: Descriptor(from), offset, max, is_patient: numbers.len() > 3 }
         }
+        (Kind::Redeem, &[on]) => Request::Redeem(Descriptor(on)),
         (Kind::Recover, &[on]) => Request::Recover(Descriptor(on)),
         (Kind::Shutdown, &[on, number]) => Request::Shutdown(Descriptor(on), direction(number)?),
         (Kind::GiveBack, &[to, bytes]) => {

@@ -45,6 +45,10 @@ pub(super) fn frame(
             (kind, data) = (if is_marked { Kind::Message } else { Kind::Data }, chunks);
             numbers.extend(passed.into_iter().map(number));
         }
+        Ok(Reply::Withheld { chunks, is_message }) => {
+            (kind, data) = (Kind::Withheld, chunks);
+            numbers.push(is_message.into());
+        }
         Ok(Reply::End) => kind = Kind::End,
         Ok(Reply::SetAside { chunks, maybe_delivered }) => {
             (kind, data) = (Kind::SetAside, chunks);

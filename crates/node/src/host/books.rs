@@ -64,7 +64,7 @@ impl Books {
         if let Some((_, began)) = entry.timed_write.take_if(|timed| timed.0 == call) {
             self.usage.write_time.record(began.elapsed());
         }
-        if let Ok(Reply::Data { chunks, .. }) = result {
+        if let Ok(Reply::Data { chunks, .. } | Reply::Withheld { chunks, .. }) = result {
             let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
             for meter in [&mut self.meter, &mut entry.meter] {
                 meter.read.add(&self.window, bytes);

@@ -43,7 +43,7 @@ impl Loan {
             self.pause = self.pause.saturating_mul(2).clamp(PAUSE_MIN, PAUSE_MAX);
             return turn.cx.call_within(Request::Wait(Vec::new()), Some(self.pause));
         }
-        turn.cx.call(Request::Borrow { from, max: CHUNK_BYTES as u32 })
+        turn.cx.call(Request::BorrowBytes { from, max: CHUNK_BYTES as u32 })
     }
 
     pub fn note_use(&mut self, bytes: usize) {

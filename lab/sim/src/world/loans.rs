@@ -39,7 +39,10 @@ impl Loans {
         at: usize,
     ) {
         match (request, result) {
-            (&Request::Borrow { from, .. }, Ok(Reply::Data { .. })) => {
+            (
+                &(Request::Borrow { from, .. } | Request::BorrowBytes { from, .. }),
+                Ok(Reply::Data { .. } | Reply::Withheld { .. }),
+            ) => {
                 self.made.insert((process, from), at);
             }
             (Request::GiveBack { .. }, Ok(_)) => {

@@ -170,7 +170,9 @@ impl Recording {
         let mut read = Vec::new();
         let result = transcript::result(result, |chunks| {
             let parser = match call.request {
-                Request::Read { from, .. } | Request::Borrow { from, .. } => {
+                Request::Read { from, .. }
+                | Request::Borrow { from, .. }
+                | Request::BorrowBytes { from, .. } => {
                     self.parsers.entry((process, from)).or_default()
                 }
                 _ => &mut Parser::default(),

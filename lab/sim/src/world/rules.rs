@@ -162,7 +162,7 @@ impl Rules {
         read: &[RecordId],
     ) {
         read.iter().for_each(|&record| self.writes.entry(record).or_default().read = true);
-        if let Request::Borrow { .. } = request {
+        if let Request::Borrow { .. } | Request::BorrowBytes { .. } = request {
             read.iter().for_each(|&record| self.writes.entry(record).or_default().lent = true);
         }
         if let (Request::Write { data, .. }, Ok(_)) = (request, result)

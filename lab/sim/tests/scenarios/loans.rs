@@ -296,13 +296,70 @@ fn a_datagram_that_its_borrower_forfeits_is_reported_and_can_be_recovered() {
     assert!(matches!(recovered, Ok(Reply::SetAside { chunks, .. }) if chunks.concat().len() == 24));
 }
 
-/// An open defect, asserted to fail: the end has become the borrower's own.
+/// The reader `elsewhere` has borrowed a write without the reading end in it, which has 16 bytes to read.
+fn lent_without_its_end(s: &mut Scenario) -> SharedPipe {
+    let pipe = s.shared_pipe();
+    let (writer, passed) = crate::quotas::pipe_in(s, pipe.writer.process).unwrap();
+    s.write(writer, 16).unwrap();
+    let pass = s.start_pass(pipe.writer, 24, vec![passed.descriptor]);
+    s.result(pass).unwrap();
+    [writer, passed].into_iter().for_each(|it| s.close(it).unwrap());
+    let borrow = Request::BorrowBytes { from: pipe.elsewhere.descriptor, max: 64 };
+    assert!(matches!(s.call(pipe.elsewhere.process, borrow), Ok(Reply::Withheld { .. })));
+    pipe
+}
+
+#[track_caller]
+fn assert_brings_the_end(s: &mut Scenario, process: ProcessId, request: Request) {
+    let Reply::Data { chunks, passed, .. } = s.call(process, request).unwrap() else { panic!() };
+    assert_eq!((chunks.concat().len(), passed.len()), (24, 1));
+    assert_eq!(s.read(End { process, descriptor: passed[0].descriptor }, 64), Ok(16));
+}
+
 #[test]
-#[should_panic(expected = "it stays with the borrower")]
-fn a_loan_that_has_brought_an_end_goes_back() {
-    let mut s = Scenario::new(3);
-    let (idle, busy) = lent_with_an_end(&mut s);
-    let back = give_back(&mut s, idle, 24);
-    s.result(back).expect("it stays with the borrower");
-    assert_eq!(s.read(busy, 64), Ok(24));
+fn a_loan_goes_back_with_its_end() {
+    for fails_over in [false, true] {
+        let mut s = Scenario::new(5);
+        let pipe = lent_without_its_end(&mut s);
+        if fails_over {
+            s.strike(Fault::PowerLoss(0));
+        }
+        s.run(LONG);
+        let back = give_back(&mut s, pipe.elsewhere, 24);
+        s.result(back).unwrap();
+        s.call(pipe.elsewhere.process, Request::Exit).unwrap();
+        let End { process, descriptor: from } = pipe.at_standby;
+        assert_brings_the_end(&mut s, process, Request::Read { from, max: 64 });
+        s.finish();
+    }
+}
+
+#[test]
+fn its_borrower_gets_the_end_once_also_after_a_move_a_failover_or_a_long_cut() {
+    for (case, to_confirm) in (0..4).flat_map(|case| [(case, 0), (case, PROMPT)]) {
+        let mut s = Scenario::new(5);
+        let End { process, descriptor } = lent_without_its_end(&mut s).elsewhere;
+        s.run(to_confirm);
+        match case {
+            0 => {}
+            1 => assert_eq!(s.move_to(process, 1), MoveOutcome::Completed),
+            2 => _ = s.strike(Fault::PowerLoss(0)),
+            _ => s.endure(isolation(s.machine_of(process), 5), LONG),
+        }
+        s.run(LONG);
+        assert_brings_the_end(&mut s, process, Request::Redeem(descriptor));
+        assert!(s.call(process, Request::Redeem(descriptor)).is_err());
+    }
+}
+
+#[test]
+fn the_end_goes_to_another_reader_if_its_borrower_exits_as_it_asks_for_it() {
+    let mut s = Scenario::new(5);
+    let pipe = lent_without_its_end(&mut s);
+    s.lose(frames("granted").to(s.machine_of(pipe.elsewhere.process)));
+    s.start(pipe.elsewhere.process, Request::Redeem(pipe.elsewhere.descriptor));
+    s.run(PROMPT);
+    s.call(pipe.elsewhere.process, Request::Exit).unwrap();
+    let End { process, descriptor: from } = pipe.at_standby;
+    assert_brings_the_end(&mut s, process, Request::Read { from, max: 64 });
 }
