@@ -58,6 +58,12 @@ impl Holder {
         if !is_close && item.cost() > cx.budget.free_bytes(self.ledger.account) {
             cx.mark(Mark::WriteFromReserve);
         }
+        if !is_close
+            && !self.is_within_budget(cx, size, self.ledger.queued_bytes())
+            && !self.has_reserve_for(cx, item.size_to_admit())
+        {
+            self.overdraw(cx);
+        }
         let (size, queued) = (item.len(), self.ledger.queued());
         self.apply(cx, Command::Append { writer, item });
         if self.shared && self.ledger.queued() > queued {
@@ -146,15 +152,29 @@ impl Holder {
         taken < cx.limits.inbox_bytes && self.can_hold(cx, size, taken)
     }
 
+    fn is_within_budget(&self, cx: &Context, size: u64, taken: u64) -> bool {
+        size <= cx.budget.free_bytes(self.ledger.account)
+            && !self.replication.is_tight()
+            && (!self.shared || self.may_share(cx, taken, size))
+    }
+
+    /// A reader waits for a write that only a third copy can make room for.
+    pub(super) fn has_write_beyond_reserve(&self, cx: &Context) -> bool {
+        let invited = self.declined.has_called().then(|| self.declined.promised());
+        let size = invited.or(self.declined.next_size());
+        self.ledger.queued() == 0
+            && !self.turned_down.is_empty()
+            && size.is_some_and(|size| !self.has_reserve_for(cx, size % BEYOND_ANY_BUDGET))
+    }
+
     /// Whether the nodes have the memory for a write, on top of the bytes that are `taken` here.
     fn can_hold(&self, cx: &Context, size: u64, taken: u64) -> bool {
-        let within_budget = size <= cx.budget.free_bytes(self.ledger.account)
-            && !self.replication.is_tight()
-            && (!self.shared || self.may_share(cx, taken, size));
+        let within_budget = self.is_within_budget(cx, size, taken);
         // Or `a | b | c` deadlocks when the bytes that wait for `b` fill the node that `c` is on.
         let from_reserve = taken == 0 && !self.turned_down.is_empty();
         let is_awaited = from_reserve && !self.ledger.has_set_aside();
-        let has_reserve = || self.has_reserve_for(cx, size % BEYOND_ANY_BUDGET);
+        let has_reserve =
+            || self.has_reserve_for(cx, size % BEYOND_ANY_BUDGET) || self.may_overdraw(cx);
         let within_quota =
             cx.budget.may_append(self.ledger.account, size % BEYOND_ANY_BUDGET, is_awaited);
         // A saved write is on a reader's node, so none is taken while no reader is here.
@@ -166,7 +186,7 @@ impl Holder {
         self.ledger.bytes() == 0
             && !self.turned_down.is_empty()
             && self.has_reader_here(cx)
-            && self.has_reserve_for(cx, bytes)
+            && (self.has_reserve_for(cx, bytes) || self.may_overdraw(cx))
             && cx.budget.may_relieve(self.ledger.account, bytes)
     }
 

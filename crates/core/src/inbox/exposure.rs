@@ -60,14 +60,17 @@ impl Holder {
     /// Whether it may take more `bytes`, on top of those `taken`, though no reader waits for them.
     pub(super) fn may_share(&self, cx: &Context, taken: u64, bytes: u64) -> bool {
         let account = self.ledger.account;
-        cx.budget.shared.may_take(account, taken, bytes)
+        !self.ledger.is_overdrawn()
+            && cx.budget.shared.may_take(account, taken, bytes)
             && (!self.is_exposed() || cx.budget.exposed.may_take(account, taken, bytes))
     }
 
     /// Whether it may take a write that a reader waits for. A reader that merges many streams has a
     /// part of a write in each, and would wait for itself if those that are not exposed had a bound.
     pub(super) fn has_reserve_for(&self, cx: &Context, bytes: u64) -> bool {
-        !self.is_exposed() || cx.budget.exposed.may_take_from_reserve(self.ledger.account, 0, bytes)
+        let (pool, account) = (&cx.budget.exposed, self.ledger.account);
+        !self.is_exposed()
+            || !self.ledger.is_overdrawn() && pool.may_take_from_reserve(account, 0, bytes)
     }
 
     /// Whether it would stay exposed on whichever node held it.
@@ -85,7 +88,9 @@ impl Holder {
 
     /// Asks `node` to take a copy, unless the exposed inboxes need the link.
     pub(super) fn offer(&mut self, cx: &mut Context, node: Option<NodeId>, burden: Burden) {
-        let may_wait = node.is_some() && self.ledger.bytes() > 0 && !self.is_exposed();
+        let may_wait = node.is_some()
+            && self.ledger.bytes() > 0
+            && (!self.is_exposed() || self.has_spare_copy(cx));
         if may_wait && !self.is_recruiting() && !cx.budget.may_copy_unexposed() {
             return cx.tick_soon();
         }

@@ -15,6 +15,7 @@ pub(super) struct Footprint {
     pub bytes: u64,
     pub is_shared: bool,
     pub is_pinned: bool,
+    pub is_overdrawn: bool,
     /// Its stream is over, so any bytes are kept only for a straggler that may never be back. They are
     /// bounded as exposed bytes, and its user, who cannot free them, does not pay for them.
     pub has_ended: bool,
@@ -33,6 +34,7 @@ impl Footprint {
             bytes: ledger.bytes(),
             is_shared: holder.shared,
             is_pinned: ledger.is_pinned(),
+            is_overdrawn: ledger.is_overdrawn(),
             has_ended: ledger.ending().is_some(),
             is_copying: holder.is_recruiting(),
             seats: ledger.seats.len(),
@@ -97,7 +99,8 @@ impl Footprint {
     }
 
     fn exposed(&self) -> Tally {
-        self.tally_if(self.is_shared && !self.is_pinned)
+        let tally = self.tally_if(self.is_shared && !self.is_pinned);
+        if self.is_overdrawn { Tally { bytes: 0, ..tally } } else { tally }
     }
 
     fn tally_if(&self, counts: bool) -> Tally {

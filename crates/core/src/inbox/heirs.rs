@@ -64,6 +64,7 @@ impl Holder {
             && !self.replication.offers.nodes().iter().any(may_accept)
             && standbys().filter_map(|it| it.overdue).any(|it| cx.now.since(it) >= HEIR_PATIENCE)
             && !self.may_go_alone(cx)
+            && !self.has_spare_copy(cx)
     }
 
     /// Whether a win with no heir could cost no saved byte, or the cluster has no node to be one.
@@ -76,7 +77,7 @@ impl Holder {
         !self.has_saved_bytes()
             // They would die with this copy, and none can leave before there is another.
             || readers.all(|seat| seat.is_at_rest_on(cx.id))
-            || standbys().all(|it| it.is_dead || it.health == Health::Gone && !it.is_outbid_holder())
+            || !self.has_spare_copy(cx) && standbys().all(|it| it.is_dead || it.health == Health::Gone && !it.is_outbid_holder())
             || known.all(|node| cx.peers.is_dead(node) || standbys().any(|it| it.node == node))
                 && standbys().filter(|it| !it.is_dead).count() == 1
     }

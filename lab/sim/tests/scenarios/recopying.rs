@@ -228,11 +228,61 @@ fn readers_that_stall_in_a_write_stop_no_other_reader() {
     stall_in_writes(None);
 }
 
-/// An open defect, asserted to fail: the reserve for such streams has an end.
 #[test]
-#[should_panic(expected = "a waiting reader got nothing")]
 fn nor_do_they_if_each_has_a_sharer_elsewhere() {
     stall_in_writes(Some(1));
+}
+
+/// The merge has begun three times what the slow link could copy in time.
+#[test]
+fn writes_beyond_the_budget_outlive_any_second_death_five_seconds_after_the_first() {
+    for (first, second) in
+        (0..4).flat_map(|a| (0..4).map(move |b| (a, b))).filter(|it| it.0 != it.1)
+    {
+        let mut s = scaled();
+        let readers =
+            Vec::from_iter((0..60).map(|number| fifo(&mut s, 0, number, Direction::Read)));
+        s.run(SECOND);
+        let away = (1..MACHINES).rfind(|it| !s.mirrors().contains(it)).unwrap();
+        let sharers = Vec::from_iter(readers.into_iter().enumerate().map(|(number, reader)| {
+            let sharer = fifo(&mut s, away, number, Direction::Read);
+            let writer = fifo(&mut s, 0, number, Direction::Write);
+            s.start_read(reader, 64);
+            s.write(writer, WRITE).unwrap();
+            sharer
+        }));
+        s.run(SECOND);
+        (0..MACHINES).for_each(|it| _ = s.strike(Fault::Slow(it, SLOW)));
+        for dead in [first, second] {
+            s.strike(Fault::PowerLoss((0..MACHINES).filter(|&it| it != away).nth(dead).unwrap()));
+            s.run(PROMISED);
+        }
+        s.run(4 * LONG);
+        for sharer in sharers {
+            assert_eq!(s.read(sharer, 1 << 20), Ok(WRITE - 64), "deaths {first} and {second}");
+        }
+    }
+}
+
+#[test]
+fn a_merge_beyond_the_budget_ends_in_any_cluster_and_leaves_no_third_copy() {
+    for machines in [2, 3, MACHINES] {
+        let mut s = limited(machines, Limits { shared_bytes: SHARED_BYTES, ..Limits::default() });
+        let readers = Vec::from_iter((0..60).map(|number| {
+            let [reader, writer] =
+                [Direction::Read, Direction::Write].map(|it| fifo(&mut s, 0, number, it));
+            fifo(&mut s, 1, number, Direction::Read);
+            (0..2).for_each(|_| _ = s.start_write(writer, WRITE));
+            reader
+        }));
+        for &reader in readers.iter().cycle().take(4 * readers.len()) {
+            let read = s.start_read(reader, WRITE as u32 / 2);
+            assert_eq!(bytes(s.within(PROMPT, read)), WRITE / 2);
+        }
+        s.run(SECOND);
+        assert!(s.node(0).inboxes().iter().all(|it| it.mirrors.len() == 1));
+        s.finish();
+    }
 }
 
 fn stall_in_writes(sharers_on: Option<Machine>) {

@@ -46,9 +46,7 @@ fn stories_that_have_failed_pass() {
     }
 }
 
-/// An open defect, asserted to fail: each copy counts terms from the verdicts that it happens to hear.
 #[test]
-#[should_panic(expected = "one owner")]
 fn no_two_nominees_take_the_same_term() {
     varied::story(Kind::Harsh, 931_004_065).unwrap();
 }
