@@ -1,6 +1,6 @@
 # Messages that asyncio sent arrived in parts
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of the libraries.
 
@@ -11,10 +11,12 @@ Status: partly fixed
 **Fix.** It takes all or nothing. What does not fit waits beside the socket pair, which is then full, and joins its start when that is saved.
 A `send` is still cut if another thread or process writes to the descriptor at the same instant.
 
-**What failed.** The library does not know whether a stream that it writes has messages, so at first this held for all. A second independent test hung a server that wrote 16 MiB to each of 12 connections:
-eleven partly read writes of 4 MiB filled the reader's quota. Now it holds up to 256 KiB, and for any size once the stream has received a message.
-`test_a_large_message_that_asyncio_sends_first_stays_whole` is expected to fail. The node would have to tell a client each descriptor's framing.
+**What failed.** The library did not know whether a stream that it writes has messages, so at first this held for all. A second independent test hung a server that wrote 16 MiB to each of 12 connections:
+eleven partly read writes of 4 MiB filled the reader's quota. To stop at 256 KiB until the stream had received a message tore larger ones again.
 
-**Test.** `test_messages_that_asyncio_sends_stay_whole`.
+Now the library asks the node before the first larger `send`. The node could not tell either, for an end that was passed to it, so an inbox's identifier now says whether it has messages.
+A message of over 4 MiB is refused whole.
+
+**Tests.** `test_messages_that_asyncio_sends_stay_whole`, `test_a_large_message_that_asyncio_sends_first_stays_whole` and `test_so_does_one_on_an_end_that_was_passed`.
 
 **Cost.** A stream of messages can hold up to 4 MiB more of unsaved bytes.

@@ -35,8 +35,6 @@ _CHILD_SECONDS = 0.02
 #: For a thread that was blocked in a write to wake, before there is an error that it could take.
 _WAKING_SECONDS = 0.1
 _SO_PEEK_OFF = 42
-#: On a stream that may be of bytes. A write holds its reader's quota until it is read to its end.
-_WHOLE_BYTES_MAX = 256 << 10
 #: Empty messages take no room in the socket pair, so only this bounds them.
 _OUTGOING_MAX = 4096
 _LEFT_UNUSED = failed(Cause.WRITER_LOST, "a duplicate has left bytes unused that it had read ahead")
@@ -188,7 +186,7 @@ class Bridge(Proxy):
     def is_reached_by(self, stat):
         return os.path.samestat(stat, self._outer_stat)
 
-    def write_now(self, data):
+    def write_now(self, data, is_whole):
         """As a non-blocking socket's `send`. It takes all or nothing of what may be a message."""
         if self._lane.failure:
             return self._lane.report_failure()
@@ -197,7 +195,6 @@ class Bridge(Proxy):
             return failed(Cause.WOULD_BLOCK, "earlier writes have yet to be saved")
         start = self._taken + self._unsaved()
         count = self.outer.send(data, socket.MSG_DONTWAIT | socket.MSG_NOSIGNAL)
-        is_whole = len(data) <= _WHOLE_BYTES_MAX or self._lane.has_messages
         # If somebody has written to the descriptor just now, nothing says where the rest belongs.
         rest = data[count:] if is_whole and self._taken + self._unsaved() == start + count else b""
         self._outgoing.append((start + count, start, rest))

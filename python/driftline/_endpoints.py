@@ -22,6 +22,8 @@ from ._text import Text, has_unread
 from ._wire import Kind
 
 _READ_BYTES = 64 << 10
+#: Of a `send` of bytes that does not block. A write holds its reader's quota until it is read to its end.
+_WHOLE_BYTES_MAX = 256 << 10
 _READ, _RECOVER, _ACCEPT = int(Kind.READ), int(Kind.RECOVER), int(Kind.ACCEPT)
 _sharers = itertools.count(1)
 
@@ -283,6 +285,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     _is_shared = True
     #: Whether its unread bytes are the rest of a message.
     _has_messages = False
+    #: `None` until the node has been asked.
+    _sends_messages = None
     #: A text file from `makefile` was closed with bytes that it had read ahead.
     _has_lost_text = False
     #: The ways in which it has been shut down.
@@ -375,10 +379,22 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
             if not _endings.is_sending_a_rest():
                 self._note_work()
                 self._asyncio_writer = self._asyncio_writer or _endings.AsyncioWriter.of_caller()
-            return self._session.run("write_now", self._number(), _copied(data[: _wire.DATA_BYTES_MAX])).numbers[0]
+            if is_whole := len(data) <= _WHOLE_BYTES_MAX or self._may_be_a_message(len(data)):
+                _wire.check_size((), data)
+            data = _copied(data[: _wire.DATA_BYTES_MAX])
+            return self._session.run("write_now", self._number(), data, is_whole).numbers[0]
         passed = [endpoint._to_pass(self._session) for endpoint in passing]
         self._write((_wire.timeout(self._timeout), *passed), False, data)
         return len(data)
+
+    def _may_be_a_message(self, size: int) -> bool:
+        try:
+            if self._sends_messages is None:
+                self._sends_messages = bool(self._session.call(Kind.STATUS, (self._number(), 1)).numbers[5])
+        except OSError as error:
+            if cause_of(error) not in (Cause.CUT_OFF, *NO_ROOM) or size > _wire.DATA_BYTES_MAX:
+                raise
+        return self._sends_messages is not False
 
     def sendall(self, data, flags=0):
         check_flags(flags)

@@ -108,8 +108,8 @@ class Link:
             lane.proxy.children.forget_those_seen()
         lane.send(Output(job, Kind.WRITE, numbers, data, is_ahead))
 
-    def do_write_now(self, job, descriptor, data):
-        job.finish(self._proxy(descriptor).write_now(data))
+    def do_write_now(self, job, descriptor, data, is_whole):
+        job.finish(self._proxy(descriptor).write_now(data, is_whole))
 
     def do_flush(self, job, descriptor):
         self.books.lane(descriptor).send(Output(job, None))

@@ -354,9 +354,23 @@ class Fileno(unittest.TestCase):
         near.receive()
         self.assert_whole(near, far, len(DATA))
 
-    @unittest.expectedFailure
     def test_a_large_message_that_asyncio_sends_first_stays_whole(self) -> None:
         self.assert_whole(*self.connected(messages=True), len(DATA))
+
+    def test_so_does_one_on_an_end_that_was_passed(self) -> None:
+        (sender, receiver), (near, far) = self.connected(), self.connected(messages=True)
+        with near:
+            sender.send(b"end", passing=[near])
+        self.assert_whole(receiver.receive()[1][0], far, len(DATA))
+
+    def test_a_message_that_no_write_can_hold_is_refused_whole(self) -> None:
+        near, far = self.connected(messages=True)
+        near.fileno()
+        near.setblocking(False)
+        with self.assertRaisesRegex(OSError, "a write may hold"):
+            near.send(bytes(5 << 20))
+        near.close()
+        self.assertIsNone(far.receive())
 
     def test_a_send_of_bytes_that_does_not_block_makes_no_write_of_several_mebibytes(self) -> None:
         near, _far = self.connected()

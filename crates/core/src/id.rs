@@ -76,6 +76,13 @@ impl Id {
     pub(crate) const MAX: Self = Self { birth: NodeId(u64::MAX), serial: u64::MAX };
 }
 
+impl InboxId {
+    /// The identifier says so, since an end that was passed on knows nothing else of its inbox.
+    pub(crate) fn has_messages(self) -> bool {
+        self.0.serial.is_multiple_of(2)
+    }
+}
+
 /// Makes this node's identifiers.
 pub(crate) struct Mint {
     next: Id,
@@ -90,7 +97,8 @@ impl Mint {
         Id { birth: self.next.birth, serial: self.serial() }.into()
     }
 
-    pub fn inbox(&mut self) -> InboxId {
+    pub fn inbox(&mut self, has_messages: bool) -> InboxId {
+        self.next.serial += u64::from(InboxId(self.next).has_messages() != has_messages);
         let inbox = self.id();
         self.next.serial += 2; // For its first references.
         inbox

@@ -66,7 +66,7 @@ numbered! {
         /// `[descriptor]`. Gives it up as if the process had died. Replies `Done`.
         Abandon = 25,
         /// `[descriptor]`. Replies `Done` with writers lost, reads set aside, and the flags reading
-        /// lost, writing lost and broken.
+        /// lost, writing lost and broken. With a 1 after the descriptor, one more says whether it has messages.
         Status = 26,
         /// `[timeout, (descriptor, interest)...]`. Replies `Done` with the pairs that are ready.
         Wait = 27,

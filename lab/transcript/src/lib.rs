@@ -194,7 +194,7 @@ fn opened(opened: &core::Opened) -> history::Opened {
 }
 
 fn status(status: core::Status) -> history::Status {
-    let core::Status { writers_lost, set_aside, reading_lost, writing_lost, broken } = status;
+    let core::Status { writers_lost, set_aside, reading_lost, writing_lost, broken, .. } = status;
     history::Status { writers_lost, set_aside, reading_lost, writing_lost, broken }
 }
 

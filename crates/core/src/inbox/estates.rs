@@ -286,7 +286,7 @@ mod tests {
         let era = Era { generation: 1, number: 1 };
         let mut cx = Context::new(Time::LONG_AGO, here, Limits::default(), era);
         cx.peers.on_superseded(dead);
-        let (inbox, mut estates) = (cx.mint.inbox(), Estates::default());
+        let (inbox, mut estates) = (cx.mint.inbox(false), Estates::default());
         let standbys = vec![(other, Ticket(1)), (dead, Ticket(2))];
         estates.open_for(&cx, inbox, Address::first(here).next_epoch(dead), standbys);
         let word = estates.last_word(inbox, other, Ticket(1));

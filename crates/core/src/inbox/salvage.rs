@@ -22,7 +22,8 @@ impl Holder {
         ledger: &Ledger,
         unagreed: impl DoubleEndedIterator<Item = usize>,
     ) -> Self {
-        let (id, ledger) = (cx.mint.inbox(), ledger.clone().into_salvage(lost, unagreed));
+        let (id, ledger) =
+            (cx.mint.inbox(lost.has_messages()), ledger.clone().into_salvage(lost, unagreed));
         cx.tick_next();
         Self::new(cx, id, Address::first(cx.id), ledger, Replication::default())
     }

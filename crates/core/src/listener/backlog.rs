@@ -161,7 +161,7 @@ impl Backlog {
     ) -> Option<((InboxId, Account), Event)> {
         self.hope = cx.mint.serial();
         let Waiting { caller, account, .. } = self.waiting.pop_front()?;
-        let reads = cx.mint.inbox();
+        let reads = cx.mint.inbox(self.listener.framing.has_messages());
         let framing = self.listener.framing;
         Some((
             (reads, account),

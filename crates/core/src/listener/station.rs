@@ -233,7 +233,7 @@ impl Station {
     }
 
     fn claim(&mut self, cx: &mut Context, caller: Caller, connector: NodeId) {
-        let inbox = cx.mint.inbox();
+        let inbox = cx.mint.inbox(self.listener.framing.has_messages());
         self.claims.insert(inbox, Claim { caller: Some(caller), connector });
         self.send(cx, connector, Matching::Claim { inbox });
     }

@@ -478,7 +478,7 @@ impl Calls<'_> {
     }
 
     fn pipe(&mut self) -> Started {
-        let inbox = self.cx.mint.inbox();
+        let inbox = self.cx.mint.inbox(false);
         let ends = [Direction::Read, Direction::Write];
         self.endpoints.inboxes.create(
             self.cx,
@@ -494,7 +494,7 @@ impl Calls<'_> {
     }
 
     fn socket_pair(&mut self, framing: Framing) -> Started {
-        let (there, back) = (self.cx.mint.inbox(), self.cx.mint.inbox());
+        let [there, back] = [framing; 2].map(|it| self.cx.mint.inbox(it.has_messages()));
         let [one, other] = [(back, there), (there, back)].map(|(reads, writes)| {
             let socket = self.endpoints.socket(self.cx, self.owner(), framing, reads, writes);
             self.open(socket)

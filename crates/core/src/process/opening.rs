@@ -282,8 +282,8 @@ fn ask(calls: &mut Calls, call: CallId, request: &Request) {
         return calls.complete(call, Err(CallError::ArbiterUnavailable));
     }
     let binding = match *request {
-        Request::OpenFifo { .. } => Some(Binding::Fifo(calls.cx.mint.inbox())),
-        Request::BindDatagram { .. } => Some(Binding::Datagram(calls.cx.mint.inbox())),
+        Request::OpenFifo { .. } => Some(Binding::Fifo(calls.cx.mint.inbox(false))),
+        Request::BindDatagram { .. } => Some(Binding::Datagram(calls.cx.mint.inbox(true))),
         // Others may have joined the listener that an unanswered try proposed, so it stays the same.
         Request::Listen { framing, backlog, .. } => {
             stray.or_else(|| Some(Binding::Listener { id: calls.cx.mint.id(), framing, backlog }))

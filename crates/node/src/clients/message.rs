@@ -75,6 +75,7 @@ impl Message {
                     (Kind::Read | Kind::Borrow | Kind::BorrowBytes, [_, _, _, 1]) => {
                         (&numbers[..3], Form::MarksMessages)
                     }
+                    (Kind::Status, [_, 1]) => (&numbers[..1], Form::MarksMessages),
                     (_, numbers) => (numbers, Form::Plain),
                 };
                 let (request, timeout) = call(kind, numbers, data).ok_or(Malformed::Frame(kind))?;

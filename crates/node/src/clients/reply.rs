@@ -15,7 +15,7 @@ pub(super) struct Failure(pub Cause, pub String);
 pub enum Form {
     #[default]
     Plain,
-    /// A message comes as `Message`, and not as `Data`.
+    /// A message comes as `Message`, and not as `Data`. A status says whether the stream has messages.
     MarksMessages,
     ListsNodes,
 }
@@ -58,6 +58,7 @@ pub(super) fn frame(
             numbers.extend([status.writers_lost, status.set_aside].map(u64::from));
             numbers
                 .extend([status.reading_lost, status.writing_lost, status.broken].map(u64::from));
+            numbers.extend((form == Form::MarksMessages).then_some(u64::from(status.has_messages)));
         }
         Ok(Reply::Ready(ready)) => numbers.extend(ready.into_iter().flat_map(|(on, interest)| {
             [on.0, INTERESTS.iter().take_while(|&&other| other != interest).count() as u64]
