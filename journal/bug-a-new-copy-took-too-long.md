@@ -71,20 +71,7 @@ The simulator's first run failed `small_writes_for_waiting_readers_stay_within_t
 
 - The defaults suit 100 Mbit/s. No bound keeps 5 s on a link or a processor that slows down after the bytes were saved.
 - After a death, a full node takes the copies for which no other has room, since they would otherwise stay single. It is then over its ceiling until they are read, so a further death can take longer.
-- Partly read writes of streams that are read on several nodes can use the reserve up. Larger writes to other such streams then wait, so a merge of those stands still.
-  To take the write would risk its bytes, and the node cannot tell that merge from readers that are only slow. `recopying::nor_do_they_if_each_has_a_sharer_elsewhere` is expected to fail.
-  To refuse the write [was tried](bug-writes-waited-in-silence-for-memory.md).
 - A process whose FIFOs hold more than the reserve does not move until it has read them.
 - If every node with a reader of a stream is out of places, the queue cannot follow there, and writes wait.
 
-## Why such a merge cannot be let through
-
-It must have begun a write of each FIFO at once. A write that is begun must be delivered whole, whichever single node dies, and a sharer elsewhere outlives the holder. So all those bytes need a second copy, and a new one within 5 s of a death.
-For ten writes of 4 MiB that is more than `shared-budget` says the link can carry. These ways round were reasoned about, and none was built:
-
-| option | why not |
-| --- | --- |
-| Take the write, but call it saved only once its rest fits the budget | Two deaths more than 5 s apart would deliver part of a write, and its copy would hold up those of saved ones. |
-| A third copy for such a write | A standby that wins does not know the others, and seeds a new heir before it serves. So the link carries as much as before. |
-| Hold some of the FIFOs at their other sharers | It multiplies the bound by the number of those nodes, and no more. |
-| An error in place of the wait | Readers that have only stalled look the same, and must cause none. |
+A merge of exposed streams used to stand still at the reserve. It now gets [a third copy](bug-a-merge-of-shared-fifos-deadlocked.md).

@@ -21,9 +21,9 @@ If that alone keeps the write out, the third answer in a row refuses it with `ED
 That breaks the promise that a live, stalled reader causes no error. The cost had been known and written down, but had not been held against that promise. That nothing is read is no evidence that nothing will be.
 
 The third option at first refused writes at `shared-budget` too, if one reader of each stuck stream was blocked. Another independent test had a sharer elsewhere that was only busy for 12 s, and got `EDQUOT`.
-Every stream under that budget has a reader on another node, of which nothing can be proved, so that refusal is gone.
+Every stream under that budget has a reader on another node, of which nothing can be proved, so that refusal is gone. Such a write is [let in with a third copy](bug-a-merge-of-shared-fifos-deadlocked.md).
 
-**Still open.** The merge at `shared-budget` waits for its idle sharers. A deadlock stays silent if it runs through a kernel pipe, a lock, a process with several calls, or the processes of a second node. Its two expected failures remain, in `quotas::` and `recopying::`.
+**Still open.** A deadlock stays silent if it runs through a kernel pipe, a lock, a process with several calls, or the processes of a second node. Its expected failure is in `quotas::`.
 The other way round, a program whose one waiting thread is kept out by the bytes of its own sleeping threads looks like a merge.
 `shut_out::nor_does_a_reader_whose_other_threads_pause` is expected to fail.
 

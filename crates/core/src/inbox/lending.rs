@@ -58,8 +58,7 @@ impl Holder {
                 self.apply(cx, Command::EndLoan { reader, unused: bytes })
             }
             Want::GiveBack { is_abandoned: true, bytes } if is_new && has_borrowed => {
-                self.apply(cx, Command::WriteOffLoan { reader, unused: bytes });
-                self.announce_losses(cx);
+                self.apply(cx, Command::KeepLoan { reader, unused: bytes })
             }
             Want::GiveBack { .. } if is_new && self.ledger.borrower() == Some(reader) => {
                 self.apply(cx, Command::PassLoan)
@@ -82,7 +81,7 @@ impl Holder {
     pub(super) fn forfeit(&mut self, cx: &mut Context, reader: ReferenceId) {
         self.apply(cx, Command::Forfeit);
         if self.ledger.has_lent_a_message(reader) {
-            self.apply(cx, Command::WriteOffLoan { reader, unused: u32::MAX });
+            self.apply(cx, Command::WriteOffLoan { reader });
             self.announce_losses(cx);
         }
     }

@@ -161,15 +161,8 @@ impl Ledger {
         self.rare.get_or_insert_default().set_aside.push_back(loan);
     }
 
-    /// As `write_off_loan`, for a reader that stays. Its next claim must not pass for its word that it used the loan.
-    pub(super) fn abandon_loan(&mut self, reader: ReferenceId, unused: u32, after: &mut Aftermath) {
-        if unused == 0 {
-            return self.end_loan(reader, 0, after);
-        }
-        let reading = self.seats.get_mut(reader).and_then(Seat::reading_mut);
-        let loan = reading.and_then(|reading| reading.loan.as_mut());
-        let used = loan.map_or(0, |loan| drop_used(&mut loan.grant, unused));
-        self.free(used as u64, false);
+    /// The reader has forfeited its loan. Its leaving must not pass for its word that it used that.
+    pub(super) fn abandon_loan(&mut self, reader: ReferenceId, after: &mut Aftermath) {
         self.write_off_loan(reader, Some(Gap::Forfeited), after);
         for it in self.rare.iter_mut().flat_map(|rare| &mut rare.set_aside) {
             if it.borrower == Some(reader) {
@@ -177,6 +170,33 @@ impl Ledger {
                 it.borrower = None;
             }
         }
+    }
+
+    /// The reader has dropped the last `unused` bytes of its loan, which cannot rejoin the queue. They have
+    /// reached nobody, so they are kept for it and its neighbours, as a retracted grant is.
+    pub(super) fn keep_loan(&mut self, reader: ReferenceId, unused: u32, after: &mut Aftermath) {
+        if unused == 0 {
+            return self.end_loan(reader, 0, after);
+        }
+        let Some(seat) = self.seats.get(reader) else { return };
+        let (node, latest) = (seat.node, seat.reading().map_or(0, |it| it.latest));
+        let set_aside = self.take_loan_set_aside(reader);
+        self.free(set_aside.as_ref().map_or(0, |it| it.len() as u64), false);
+        let is_reported = set_aside.is_some();
+        let Some(Grant { chunks, parcels, .. }) = set_aside.or_else(|| self.take_loan(reader))
+        else {
+            return;
+        };
+        let mut grant = Grant { chunks, parcels, ..Grant::default() };
+        let used = drop_used(&mut grant, unused) as u64;
+        if used > 0 {
+            after.note(
+                take(&mut grant.parcels),
+                if is_reported { Custody::Lost } else { Custody::Ends },
+            );
+        }
+        let offset = latest.saturating_add(used);
+        self.keep(Unconfirmed { grant, place: Some(OVERTAKEN), offset, node }, reader, is_reported);
     }
 
     /// Whether the reader's loan was set aside when it was given up, and still is.

@@ -32,7 +32,7 @@ impl Ledger {
             unconfirmed.grant.maybe_delivered &= kept_for.is_none();
             let is_overtaken = ![Some(self.grants), Some(PEEKED)].contains(&unconfirmed.place);
             match kept_for.filter(|_| reads_on && is_overtaken) {
-                Some(reader) => self.keep(*unconfirmed, reader),
+                Some(reader) => self.keep(*unconfirmed, reader, false),
                 None => self.take_back(*unconfirmed, false, kept_for, after),
             }
             self.rejoin_kept();
@@ -43,14 +43,18 @@ impl Ledger {
         }
     }
 
-    fn keep(&mut self, unconfirmed: Unconfirmed, reader: ReferenceId) {
+    pub(super) fn keep(
+        &mut self,
+        unconfirmed: Unconfirmed,
+        reader: ReferenceId,
+        is_reported: bool,
+    ) {
         let Unconfirmed { mut grant, place, offset, node, .. } = unconfirmed;
         let neighbours =
             self.seats.values_mut().filter(|seat| seat.node == node && seat.is_reader());
         neighbours.filter_map(Seat::reading_mut).for_each(|it| it.refused_on = Some(node));
         self.hold(grant.len() as u64, false);
-        let claim =
-            Some(Claim { reader, node, parcels: take(&mut grant.parcels), is_reported: false });
+        let claim = Some(Claim { reader, node, parcels: take(&mut grant.parcels), is_reported });
         let kept = SetAside { grant, place, offset, claim, borrower: None };
         self.rare.get_or_insert_default().set_aside.push_back(kept);
     }

@@ -363,3 +363,23 @@ fn the_end_goes_to_another_reader_if_its_borrower_exits_as_it_asks_for_it() {
     let End { process, descriptor: from } = pipe.at_standby;
     assert_brings_the_end(&mut s, process, Request::Read { from, max: 64 });
 }
+
+#[test]
+fn a_borrower_that_is_cut_off_as_it_gives_back_reads_those_bytes_afterwards() {
+    for has_others in [false, true] {
+        let mut s = Scenario::new(5);
+        let pipe = lent(&mut s);
+        s.run(PROMPT);
+        let cut = s.strike(isolation(s.machine_of(pipe.elsewhere.process), 5));
+        let back = give_back(&mut s, pipe.elsewhere, 8);
+        assert_eq!(s.within(PROMISED, back), Err(CallError::Unknown));
+        assert_eq!(s.read(pipe.at_holder, 64), Ok(16));
+        if !has_others {
+            [pipe.at_holder, pipe.at_standby].into_iter().for_each(|it| s.close(it).unwrap());
+        }
+        s.run(LONG);
+        s.heal(cut);
+        s.run(PROMISED);
+        assert_eq!(s.read(pipe.elsewhere, 64), Ok(8));
+    }
+}

@@ -158,13 +158,20 @@ fn only_the_unused_part_of_such_a_loan_is_left_for_recovery() {
 }
 
 #[test]
-fn a_borrower_that_is_cut_off_as_it_returns_a_loan_reads_on_and_leaves_that_for_recovery() {
-    let (mut s, pipe) = saved_bytes();
-    let away = s.machine_of(pipe.elsewhere.process);
-    give_back(&mut s, pipe.elsewhere, |s| s.strike(isolation(away, 5)));
-    assert_eq!(s.drain(pipe.elsewhere), "16 bytes, Lost");
-    let recovered = s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor));
-    assert!(matches!(recovered, Ok(Reply::SetAside { .. })), "{recovered:?}");
+fn a_loan_that_its_borrower_returns_in_a_cut_is_read_there_or_recovered_but_not_both() {
+    for (recovers, read) in [(true, "16 bytes, Lost"), (false, "24 bytes, Lost")] {
+        let (mut s, pipe) = saved_bytes();
+        let away = s.machine_of(pipe.elsewhere.process);
+        give_back(&mut s, pipe.elsewhere, |s| s.strike(isolation(away, 5)));
+        let recover = |s: &mut Scenario| {
+            s.call(pipe.at_holder.process, Request::Recover(pipe.at_holder.descriptor))
+        };
+        if recovers {
+            assert!(matches!(recover(&mut s), Ok(Reply::SetAside { maybe_delivered: false, .. })));
+        }
+        assert_eq!(s.drain(pipe.elsewhere), read);
+        assert_eq!(recover(&mut s), Err(CallError::WouldBlock));
+    }
 }
 
 /// An open defect, asserted to fail: an open claim is retracted only once the stream is known to wait.

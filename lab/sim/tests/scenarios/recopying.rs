@@ -300,24 +300,26 @@ fn stall_in_writes(sharers_on: Option<Machine>) {
     }
 }
 
-/// Each reader takes the first few bytes of its write, and stalls.
+/// Each reader takes the first few bytes of its write, and stalls. No node takes a third copy.
 #[test]
 fn small_writes_for_waiting_readers_stay_within_the_reserve() {
     let shared_bytes = 32 << 10;
     let mut s = limited(MACHINES, Limits { shared_bytes, ..Limits::default() });
-    let streams = Vec::from_iter((0..60).map(|number| {
+    let writers = Vec::from_iter((0..60).map(|number| {
         let reader = fifo(&mut s, 0, number, Direction::Read);
         s.start_read(reader, 8);
         fifo(&mut s, 2, number, Direction::Read);
-        let writer = fifo(&mut s, 1, number, Direction::Write);
-        s.start_write(writer, 1 << 10)
+        fifo(&mut s, 1, number, Direction::Write)
     }));
+    s.hold(frames("offer"));
+    let streams = Vec::from_iter(writers.into_iter().map(|writer| s.start_write(writer, 1 << 10)));
     s.run(SECOND);
     let saved = streams.into_iter().filter(|&write| s.poll(write).is_some()).count() as u64;
     assert!(
         (shared_bytes / 2..=shared_bytes / 100 * 122).contains(&(saved << 10)),
         "{saved} were saved"
     );
+    s.release_all();
     s.finish();
 }
 

@@ -156,8 +156,14 @@ fn a_holder_that_was_outbid_does_not_call_its_reader_back_from_the_winner() {
 #[test]
 #[should_panic(expected = "is not broken")]
 fn a_tangle_of_pipes_that_carry_each_others_readers_is_soon_broken() {
+    // How long it takes depends on the pipes' identifiers.
+    (0..32).for_each(tangle_pipes_after);
+}
+
+fn tangle_pipes_after(others: usize) {
     let mut s = Scenario::new(2);
     let (_, owner) = s.pipe(0, 0);
+    (0..others).for_each(|_| _ = pipe_beside(&mut s, owner));
     let pipes = [(); 5].map(|()| pipe_beside(&mut s, owner));
     for (carrier, carried) in [(3, 0), (2, 1), (4, 2), (3, 3), (1, 4), (0, 4), (2, 3)] {
         let (to, pass) = (pipes[carrier].0.descriptor, vec![pipes[carried].1.descriptor]);
