@@ -311,7 +311,7 @@ fn small_writes_for_waiting_readers_stay_within_the_reserve() {
         fifo(&mut s, 2, number, Direction::Read);
         fifo(&mut s, 1, number, Direction::Write)
     }));
-    s.hold(frames("offer"));
+    s.lose(frames("offer"));
     let streams = Vec::from_iter(writers.into_iter().map(|writer| s.start_write(writer, 1 << 10)));
     s.run(SECOND);
     let saved = streams.into_iter().filter(|&write| s.poll(write).is_some()).count() as u64;
@@ -319,7 +319,7 @@ fn small_writes_for_waiting_readers_stay_within_the_reserve() {
         (shared_bytes / 2..=shared_bytes / 100 * 122).contains(&(saved << 10)),
         "{saved} were saved"
     );
-    s.release_all();
+    s.release_and_reset();
     s.finish();
 }
 

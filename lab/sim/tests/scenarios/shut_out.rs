@@ -119,7 +119,7 @@ fn nor_do_sharers_elsewhere_that_pause_at_the_shared_budget() {
     let merger = s.spawn_of(GREEDY, 0);
     let pipes = Vec::from_iter((0..12).map(|_| pipe_to(&mut s, merger, 2)));
     let sharers = Vec::from_iter(pipes.iter().map(|it| s.share(it.1, 1)));
-    s.hold(frames("offer")); // Or a third copy would let the write in.
+    s.lose(frames("offer")); // Or a third copy would let the write in.
     let (writer, read, begun) = fill(&mut s, &pipes);
     assert_eq!(insist(&mut s, writer, 4 * PROMISED), None);
     for &sharer in &sharers[..begun.len()] {
