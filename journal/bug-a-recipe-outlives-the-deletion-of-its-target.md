@@ -80,10 +80,10 @@ A new target without prerequisites stayed up to date beside an old file that had
 | **Ask make** | Chosen. What had ruled it out, `$(shell)` and the remaking of makefiles, can be confined. |
 
 **Fix.** Unless all the files are new, `run/targets.rs` repeats make's own command as a dry run that makes everything, with a `SHELL` that prints `$@` before each line and is `true` for recipes. It has namespaces in which every
-mount is read-only and there is no network. The targets whose recipes have this very line are invalidated, and all other files are left alone. If no recipe has it, as with `$?` or a `$(shell)` in the line, any target counts.
+mount is read-only and there is no network. The targets whose recipes have this very line are invalidated, and all other files are left alone. If no recipe has it, as with `$?` or a `$(shell)` in the line, any line that shares a word with it counts. Phony and precious targets never do.
 The search of the tree is gone. Without an answer, an old file that the line names gets back the time that it had, and nothing is dated 1970.
 
-**Tests.** In `interrupts`: `so_is_one_that_the_recipe_itself_rewrites_meanwhile` and the five after it.
+**Tests.** In `interrupts`: `so_is_one_that_the_recipe_itself_rewrites_meanwhile` and the six after it.
 
 **Cost.** One dry run for each interrupted recipe that is in doubt, and nothing otherwise. A `$(shell)` command can still reach a server through a Unix socket.
 

@@ -474,6 +474,19 @@ fn the_search_for_the_target_changes_no_file_however_make_was_called() {
     assert_eq!(bash(&rig, check).finish().expect(0, &[]), "\n", "{said}");
 }
 
+#[test]
+fn a_source_that_has_a_rule_of_its_own_is_left_alone_if_make_would_not_delete_it() {
+    let rig = Rig::new();
+    for rule in [
+        ".PHONY: source\nsource:",
+        ".PRECIOUS: source\n.PHONY: now\nsource: now",
+        "%: ; @true\nout: source",
+    ] {
+        let said = interrupt_before_steps(&rig, "", rule, "echo $(shell date +%N) >>source");
+        assert_eq!(bash(&rig, "[ source -nt Makefile ]").finish().status, 0, "{rule}: {said}");
+    }
+}
+
 /// The dry run may not write that file.
 const UNASKABLE: &str = "$(file >list,)\nout: source";
 

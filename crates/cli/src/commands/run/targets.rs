@@ -14,6 +14,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 use std::{fs, iter, thread};
 
+use memchr::memmem;
 use nix::sys::signal::SigSet;
 use rustix::fs::{Mode, OFlags, open};
 use rustix::process::{Pid, Signal, getegid, geteuid, kill_process_group};
@@ -44,16 +45,14 @@ impl Make {
         iter::successors(Some("/proc/self".into()), parent).find(runs_make).map(Self)
     }
 
-    /// The targets whose recipes have this line. If none has, as it differs from run to run, they are all that have
-    /// a recipe. `None` if the dry run fails.
+    /// The targets that make would delete if this line were interrupted. `None` if the dry run does not show it.
     pub fn targets_of(&self, line: &OsStr) -> Option<BTreeSet<PathBuf>> {
         let output = output_of(self.dry_run().ok()?)?;
         let locate = |name: &[u8]| {
             let path = Path::new(".").join(OsStr::from_bytes(name));
             Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
         };
-        let names = names_in(&output, line.as_bytes());
-        (!names.is_empty()).then(|| names.into_iter().filter_map(locate).collect())
+        Some(names_in(&output, line.as_bytes())?.into_iter().filter_map(locate).collect())
     }
 
     fn dry_run(&self) -> io::Result<Command> {
@@ -66,7 +65,14 @@ impl Make {
         make.env_clear().envs(variables).env(INSIDE_VARIABLE, "1");
         let arguments = without_directories(words.iter().skip(1).map(Vec::as_slice));
         make.args(arguments.into_iter().map(OsStr::from_bytes));
-        make.args(["--dry-run", "--always-make", "--trace", "--jobs=1"]);
+        make.args([
+            "--dry-run",
+            "--always-make",
+            "--keep-going",
+            "--trace",
+            "--print-data-base",
+            "--jobs=1",
+        ]);
         make.arg(format!("SHELL=$(if $@,$(info {MARK}$@)true,{})", Shell::find().program));
         make.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null());
         confine(&mut make);
@@ -137,26 +143,43 @@ fn output_of(mut command: Command) -> Option<Vec<u8>> {
     let mut child = command.spawn().ok()?;
     let (mut stdout, (sender, outputs)) = (child.stdout.take()?, mpsc::channel());
     thread::spawn(move || {
-        let mut output = Vec::new();
+        let mut output = vec![b'\n'];
         stdout.read_to_end(&mut output).map(|_| sender.send(output))
     });
     let output = outputs.recv_timeout(PATIENCE).ok();
     if output.is_none() {
         kill_process_group(Pid::from_child(&child), Signal::KILL).ok();
     }
-    child.wait().ok().filter(|it| it.success()).and(output)
+    child.wait().ok().and(output)
 }
 
-fn names_in<'a>(output: &'a [u8], line: &[u8]) -> BTreeSet<&'a [u8]> {
-    let marks = Vec::from_iter(memchr::memmem::find_iter(output, MARK).chain([output.len()]));
-    let entries = marks.windows(2).filter_map(|it| {
-        let mut parts = output[it[0] + MARK.len()..it[1]].splitn(2, |&byte| byte == b'\n');
-        parts.next().zip(parts.next())
-    });
-    let line = [line.trim_ascii_start(), b"\n"].concat();
-    let own = entries.clone().filter(|it| it.1.trim_ascii_start().starts_with(&line));
-    let own = BTreeSet::from_iter(own.map(|it| it.0));
-    if own.is_empty() { entries.map(|it| it.0).collect() } else { own }
+/// A line may differ from run to run, as with `$?`. If none is the same, any that shares a word with it counts.
+fn names_in<'a>(output: &'a [u8], line: &[u8]) -> Option<BTreeSet<&'a [u8]>> {
+    let after = |start: &str| {
+        let start = format!("\n{start}");
+        Vec::from_iter(memmem::find_iter(output, &start).map(|at| &output[at + start.len()..]))
+    };
+    let entries = Vec::from_iter(after(MARK).into_iter().map(split_line));
+    let names_if = |matches: &dyn Fn(&[u8]) -> bool| {
+        let names = entries.iter().filter(|it| matches(it.1)).map(|it| it.0);
+        Some(BTreeSet::from_iter(names)).filter(|it| !it.is_empty())
+    };
+    let (whole, words) =
+        ([line.trim_ascii_start(), b"\n"].concat(), BTreeSet::from_iter(words_in(line)));
+    let mut names = names_if(&|rest| rest.trim_ascii_start().starts_with(&whole))
+        .or_else(|| names_if(&|rest| words_in(split_line(rest).0).any(|it| words.contains(it))))?;
+    for list in [".PHONY:", ".PRECIOUS:"].into_iter().flat_map(after) {
+        words_in(split_line(list).0).for_each(|it| _ = names.remove(it));
+    }
+    Some(names)
+}
+
+fn split_line(text: &[u8]) -> (&[u8], &[u8]) {
+    memchr::memchr(b'\n', text).map_or((text, &[]), |end| (&text[..end], &text[end + 1..]))
+}
+
+fn words_in(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split(u8::is_ascii_whitespace).filter(|it| !it.is_empty())
 }
 
 #[cfg(test)]
