@@ -33,6 +33,8 @@ And a crash no longer resets a whole answer that another process had closed. A s
 Tests: `so_is_the_termination_of_such_a_child`, `so_is_that_of_a_child_whose_first_thread_has_ended`, `nor_does_the_crash_of_another_connections_child`, `each_of_many_children_at_once_ends_only_its_own_connection`
 and `sockets::unix::the_termination_of_a_servers_child_resets_its_connection_and_no_other`. Each failed before.
 
+At first each listing took 11 ms a family, on a machine whose table of connections has 524,288 places. Since Linux 6.1 a stage's network has a small table of its own, at the price of one more network that is made and dropped.
+
 The warden cannot serve that file: it waits for tools of its own, whose exits write to it too. Other ways were weighed and not built. `ptrace` of every process would work without root, but keeps debuggers and
 sanitizers out, and makes ignored signals interrupt calls. `fanotify` names who closes a socket, but needs each accepted socket marked, and root. A handler from the preloaded library misses static programs.
 

@@ -190,9 +190,15 @@ fn answer(files: Vec<OwnedFd>, name: &Name, server: [u32; 3]) -> io::Result<Vec<
 
 fn enter_new_network(networks: &mut Vec<Diagnostics>) -> io::Result<()> {
     let set = |name, value| fs::write(format!("/proc/sys/net/{name}"), value);
+    // SAFETY: this flag leaves the table of descriptors alone.
+    let unshare = || unsafe { unshare_unsafe(UnshareFlags::NEWNET) };
     let mut enter = || {
-        // SAFETY: this flag leaves the table of descriptors alone.
-        unsafe { unshare_unsafe(UnshareFlags::NEWNET) }?;
+        unshare()?;
+        // The `Accountant` lists a network's connections, which is slow in the table that all of the machine's
+        // share. A network has its own only if it is made from one with this setting.
+        if geteuid().is_root() && set("ipv4/tcp_child_ehash_entries", "4096").is_ok() {
+            unshare()?;
+        }
         SETTINGS.into_iter().try_for_each(|(name, value)| set(name, value))?;
         networks.extend(Diagnostics::open());
         let routing = Routing::open()?;
