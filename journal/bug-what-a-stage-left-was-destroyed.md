@@ -25,6 +25,7 @@ That test found these too. The handover was rebuilt for them.
 | Any failure destroyed them, as did a job, or a `run` that was killed. | The stage's directory ended with it, whatever had become of its files. | `run` confirms each round. Without that, the process outside the stage copies them to its machine's `/var/tmp`, as their user. | `what_no_caller_takes_is_kept_on_the_stages_machine`, `nothing_is_kept_of_what_has_moved_on_or_been_handed_over` |
 | A daemon's files, and any of over 1 MiB, came only at its end. A lock that it removed stayed. | There were two handovers, of the names that existed. | Rounds of what has changed or gone, file by file, for as long as a process lives. | `it_does_while_the_daemon_lives`, `a_name_that_the_daemon_has_removed_goes_too`, `a_large_file_is_there_at_once_and_ends_as_the_last_process_leaves_it` |
 | By reading: a daemon's later writes through a mapping never came. | They change no time. | The last round compares contents. | `so_does_what_it_writes_through_a_mapping` |
+| By reading: a stage missed a file that an earlier stage of its line had left, with status 0. | Once a name was handed over, no stage's use of it was judged. | That holds only for the stage that has left it. | `a_later_stage_fails_for_a_name_that_an_earlier_one_has_left` |
 | `f=$(driftline run mktemp)` led nowhere. | The stage's directory has a path of its own. | Outside the stage that path leads to `/dev/shm`, where `run` links it to the caller's directory. | `a_path_that_a_line_has_printed_leads_to_its_file` |
 
 The warden cannot keep the files itself, since the kernel kills it when the node lets go. To let users make their links in `/run` would have let them fill that.

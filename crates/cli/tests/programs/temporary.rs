@@ -431,3 +431,13 @@ fn a_path_that_a_line_has_printed_leads_to_its_file() {
     );
     ends(&rig, &script, 0, &[]);
 }
+
+#[test]
+fn a_later_stage_fails_for_a_name_that_an_earlier_one_has_left() {
+    let script = format!(
+        r#"export FIRST=': >$D/$NAME' CODE='cat go; ! test -e $D/$NAME'
+        driftline run 'sh -c "$START $FIRST" | sh -c "$START $CODE"' & {}; : >go; wait $!"#,
+        until("[ -e /tmp/$NAME ]")
+    );
+    ends(&with_local_tmp(), &script, 125, &["has missed"]);
+}

@@ -16,6 +16,8 @@ use driftline_stage::{KEPT_PREFIX, LeftFile, Manifest};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
+use crate::output;
+
 /// Those of one stage.
 pub struct Leftovers {
     callers: PathBuf,
@@ -179,6 +181,16 @@ impl Leftovers {
     fn note(&mut self, file: &LeftFile, found: &Metadata) {
         self.placed.insert(file.path.clone().into(), (file.inode, found.ino()));
         self.contents.insert(found.ino(), contents_of(found));
+    }
+}
+
+impl Drop for Leftovers {
+    fn drop(&mut self) {
+        if let Some(Ok(mut tar)) = self.tar.take() {
+            tar.kill().and_then(|()| tar.wait()).ok();
+            let aside = self.aside().display();
+            output::warning(format_args!("a part of what a stage has left is in {aside}, and its last file may be cut short"));
+        }
     }
 }
 

@@ -36,8 +36,8 @@ pub struct Names {
     used: HashMap<u64, OsString>,
     /// By their `directory`, each with what has come of its round's manifest.
     leftovers: HashMap<u32, (Leftovers, Vec<u8>)>,
-    /// The names in those. A process that a stage has left running may go on using its own.
-    left: HashSet<OsString>,
+    /// The names in those, each with the stage that has left it first. A process that a stage has left running may go on using its own.
+    left: HashMap<OsString, u32>,
     /// What stages that asked for their directories have looked for, and have not made.
     unanswered: HashSet<(u32, OsString)>,
     /// The stages that have listed their directories.
@@ -63,7 +63,7 @@ impl Names {
             callers,
             used: HashMap::new(),
             leftovers: HashMap::new(),
-            left: HashSet::new(),
+            left: HashMap::new(),
             unanswered: HashSet::new(),
             listers: HashSet::new(),
             told_of: HashSet::new(),
@@ -109,12 +109,12 @@ impl Names {
         is_whole: bool,
     ) -> Result<Result<()>> {
         let paths = manifest.changed.iter().map(|it| &it.path);
-        let new = paths.filter(|it| !it.as_bytes().contains(&b'/') && !self.left.contains(*it));
+        let new = paths.filter(|it| !it.as_bytes().contains(&b'/') && !self.left.contains_key(*it));
         let new = Vec::from_iter(new.cloned());
         let names = new.iter().map(|it| (it.clone(), NameUse::Left)).collect();
         let judged = self.judge(&TemporaryNames { directory, names, ..Default::default() });
         let judged = judged.and_then(|()| self.check_unmet(new.iter()));
-        self.left.extend(new);
+        self.left.extend(new.into_iter().map(|it| (it, directory)));
         // For the paths that the stage has printed or stored. A later round finds the link made.
         std::path::absolute(&self.callers)
             .and_then(|it| symlink(it, Tmpdir::link_of(directory)))
@@ -137,7 +137,7 @@ impl Names {
     fn judge(&mut self, report: &TemporaryNames) -> Result<()> {
         let TemporaryNames { directory, is_asked_for, is_listed, is_partial, .. } = *report;
         let names =
-            report.names.iter().filter(|it| !is_a_cache(&it.0) && !self.left.contains(&it.0));
+            report.names.iter().filter(|it| !is_a_cache(&it.0) && self.left.get(&it.0) != Some(&directory));
         let names = Vec::from_iter(names);
         if is_asked_for {
             for (name, how) in names {
@@ -172,7 +172,7 @@ impl Names {
                 return Err(self.fault("has missed another stage's", name));
             }
         }
-        let names = self.used.values().filter(|it| !self.left.contains(*it));
+        let names = self.used.values().filter(|it| !self.left.contains_key(*it));
         self.check_unmet(names.chain(self.unanswered.iter().map(|it| &it.1)))?;
         let entries =
             (!self.listers.is_empty()).then(|| fs::read_dir(&self.callers)).into_iter().flatten();
