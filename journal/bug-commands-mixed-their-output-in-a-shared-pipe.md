@@ -35,7 +35,9 @@ If a handler is due, or the write must not wait, that is the count. Otherwise th
 To give every such write its short count was tried first, and failed `whole_writes::a_writer_that_is_killed_leaves_no_part_of_a_write`.
 Tests: `callers::a_long_write_that_a_signal_ends_counts_only_what_is_in_the_callers_pipe` and `short_writes::`.
 
-**What is left.** The rest of a killed writer's write waits for its reader, and so does `run`, where bash would leave it torn. Expected to fail: `short_writes::run_ends_with_a_writer_that_is_killed_in_a_long_write`.
+The rest of a killed writer's write kept `run` from ending, while its caller waited for that before it read. `run` now enlarges the pipe: `short_writes::run_ends_with_a_writer_that_is_killed_in_a_long_write`.
+
+**What is left.** It still waits at a socket, or if the pipe would pass `fs.pipe-max-size`. Expected to fail: `short_writes::so_it_does_if_that_was_to_a_socket`.
 Buffered writes have no labels, and `run` cuts them at the ends of lines.
 
 **Test.** `callers::commands_that_share_a_pipe_do_not_tear_each_others_lines`, `what_is_written_under_a_lock_comes_before_the_next_holders`, `descriptors_that_lead_to_one_file_keep_their_order` and

@@ -16,7 +16,7 @@ use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::fs::{FileType, FsWord, fstat, fstatfs};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{SendFlags, send};
-use rustix::pipe::PIPE_BUF;
+use rustix::pipe::{PIPE_BUF, fcntl_getpipe_size, fcntl_setpipe_size};
 use rustix::thread::{Pid, gettid};
 
 use super::Portable;
@@ -54,6 +54,8 @@ struct Recalls {
     is_full: bool,
     /// A thread calls `interrupt_if_stalled`.
     is_watched: bool,
+    /// See `on_writers_ended`.
+    have_writers_ended: bool,
 }
 
 impl Recalls {
@@ -130,19 +132,38 @@ impl Outlet {
         recalls.pending.insert(label, wants_room);
         if recalls.is_full {
             self.judge(&mut recalls);
-        } else if self.kind == FileType::CharacterDevice
+        } else {
+            self.watch_terminal(&mut recalls);
+        }
+    }
+
+    /// What is still to come is the rest of a write whose writer was killed. Its reader may be waiting for this
+    /// command's end, so a pipe is enlarged for that. A terminal gets what it has room for, as under a shell.
+    pub fn on_writers_ended(self: &Arc<Self>) {
+        let mut recalls = self.recalls();
+        recalls.have_writers_ended = true;
+        rustix::io::write(&self.bell, &1_u64.to_ne_bytes()).ok();
+        self.watch_terminal(&mut recalls);
+    }
+
+    fn watch_terminal(self: &Arc<Self>, recalls: &mut Recalls) {
+        if self.kind == FileType::CharacterDevice
             && !std::mem::replace(&mut recalls.is_watched, true)
         {
-            let this = self.clone();
-            thread::spawn(move || while this.interrupt_if_stalled() {});
+            let this = Arc::downgrade(self);
+            thread::spawn(move || {
+                while this.upgrade().is_some_and(|it| it.interrupt_if_stalled()) {
+                    thread::sleep(LOOK_EVERY)
+                }
+            });
         }
     }
 
     /// Only a signal ends a write in the middle of which a terminal has stalled. Says whether to look again.
     fn interrupt_if_stalled(&self) -> bool {
-        thread::sleep(LOOK_EVERY);
         let mut recalls = self.recalls();
-        recalls.is_watched = recalls.pending.keys().any(|it| !recalls.is_past(*it));
+        recalls.is_watched =
+            recalls.have_writers_ended || recalls.pending.keys().any(|it| !recalls.is_past(*it));
         if let Some(thread) = recalls.at_terminal.filter(|_| recalls.is_watched)
             && !self.has_room(Some(&Timespec::default()))
         {
@@ -251,6 +272,13 @@ impl Outlet {
     /// Or until a write has been dropped.
     fn await_room(self: &Arc<Self>) -> rustix::io::Result<()> {
         let mut recalls = self.recalls();
+        let enlarge = || fcntl_setpipe_size(&self.file, 2 * fcntl_getpipe_size(&self.file)?);
+        match self.kind {
+            _ if !recalls.have_writers_ended => {}
+            FileType::CharacterDevice => return Err(Errno::AGAIN),
+            FileType::Fifo if enlarge().is_ok() => return Ok(()),
+            _ => {}
+        }
         recalls.is_full = true;
         self.judge(&mut recalls);
         drop(recalls);

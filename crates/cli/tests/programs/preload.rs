@@ -68,6 +68,17 @@ fn it_leaves_a_library_its_own_names() {
     rig.start("", line).finish().expect(31, &[]);
 }
 
+/// Expected to fail: musl's loader knows no versions.
+#[test]
+#[should_panic(expected = "left: 139")]
+fn so_it_does_under_musl() {
+    let rig = Rig::new();
+    rig.write("own.c", "int times; int count(void) { return ++times; }");
+    rig.write("main.c", "int count(); int main(void) { return count() + 30; }");
+    let line = "ulimit -c 0; musl-gcc -shared -fPIC -o own.so own.c && musl-gcc main.c ./own.so && ./a.out; exit $?";
+    rig.start("", line).finish().expect(31, &[]);
+}
+
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn it_gives_an_old_program_the_old_version_of_a_call() {

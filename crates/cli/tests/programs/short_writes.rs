@@ -74,16 +74,29 @@ fn a_limit_on_the_size_of_files_is_not_for_a_static_programs_output() {
     assert_as_with_bash(&rig, &CHURNED, &scripts.each_ref().map(String::as_str));
 }
 
+/// `ends` makes two descriptors, of which the first is not read until the command has ended.
+fn kill_in_a_long_write(ends: &str) {
+    let rig = Rig::new();
+    let caller = format!(
+        "import os, pty, socket, subprocess, sys
+ours, theirs = {ends}
+run = subprocess.Popen([*sys.argv[1:], 'dd if=/dev/zero bs=900000'], stdout=theirs)
+os.read(ours, 1); run.terminate()
+try: print(run.wait(30))
+except subprocess.TimeoutExpired: run.kill()"
+    );
+    rig.write("caller.py", &caller);
+    assert_as_with_bash(&rig, &STRICT[..1], &["python3 caller.py $R"]);
+}
+
+#[test]
+fn run_ends_with_a_writer_that_is_killed_in_a_long_write() {
+    ["os.pipe()", "pty.openpty()"].into_iter().for_each(kill_in_a_long_write);
+}
+
 /// Expected to fail: a write arrives whole or not at all, so the rest waits for the reader.
 #[test]
 #[should_panic(expected = "driftline run: ")]
-fn run_ends_with_a_writer_that_is_killed_in_a_long_write() {
-    let rig = Rig::new();
-    let caller = "import subprocess, sys
-run = subprocess.Popen([*sys.argv[1:], 'dd if=/dev/zero bs=100000'], stdout=subprocess.PIPE, bufsize=0)
-run.stdout.read(1); run.terminate()
-try: print(run.wait(10))
-except subprocess.TimeoutExpired: run.stdout.read(); run.wait()";
-    rig.write("caller.py", caller);
-    assert_as_with_bash(&rig, &STRICT[..1], &["python3 caller.py $R"]);
+fn so_it_does_if_that_was_to_a_socket() {
+    kill_in_a_long_write("[it.detach() for it in socket.socketpair()]");
 }

@@ -189,7 +189,9 @@ impl Drop for Leftovers {
         if let Some(Ok(mut tar)) = self.tar.take() {
             tar.kill().and_then(|()| tar.wait()).ok();
             let aside = self.aside().display();
-            output::warning(format_args!("a part of what a stage has left is in {aside}, and its last file may be cut short"));
+            output::warning(format_args!(
+                "a part of what a stage has left is in {aside}, and its last file may be cut short"
+            ));
         }
     }
 }

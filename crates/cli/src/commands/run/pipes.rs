@@ -189,6 +189,11 @@ impl Pipes {
         outlet.into_iter().for_each(|it| it.1.recall(label, wants_room));
     }
 
+    /// Not for buffered writes, which may have returned and yet be to come.
+    pub fn on_writers_ended(&self) {
+        self.outputs.iter().for_each(|it| it.1.on_writers_ended());
+    }
+
     /// Whether any byte has come from this descriptor of the stages'.
     pub fn has_copied(&self, number: i32) -> bool {
         let mut outlets = self.outlets.iter();

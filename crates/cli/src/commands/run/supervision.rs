@@ -117,6 +117,12 @@ impl Supervision<'_> {
                 checked.unwrap_or_else(|error| progress.diverge(&error));
                 progress.exits.insert(index, exit);
                 progress.ended += 1;
+                if progress.ended == self.stages
+                    && progress.exits.values().all(Option::is_some)
+                    && !self.crew.options.buffered_writes
+                {
+                    self.pipes.on_writers_ended();
+                }
                 self.pipes.stdin_file.take_if(|_| index == 0);
             }
             News::CaughtUp => {

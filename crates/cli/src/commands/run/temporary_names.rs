@@ -136,8 +136,10 @@ impl Names {
 
     fn judge(&mut self, report: &TemporaryNames) -> Result<()> {
         let TemporaryNames { directory, is_asked_for, is_listed, is_partial, .. } = *report;
-        let names =
-            report.names.iter().filter(|it| !is_a_cache(&it.0) && self.left.get(&it.0) != Some(&directory));
+        let names = report
+            .names
+            .iter()
+            .filter(|it| !is_a_cache(&it.0) && self.left.get(&it.0) != Some(&directory));
         let names = Vec::from_iter(names);
         if is_asked_for {
             for (name, how) in names {
