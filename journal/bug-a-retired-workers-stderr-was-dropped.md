@@ -12,7 +12,7 @@ That still lost what workers held beyond a full log at a removal, and all unshow
 So a worker that is killed or fails now empties its pipe, and leaves what is unshown in its own node's memory. The caller fetches that when a worker ends, after a change of leader, and after a removal.
 A process that outlives the worker would move with drains, but would hold a place in the quota for a caller that may be gone.
 
-**What remains.** Those lines are lost if that node stops too before the caller has fetched them, and the leader that had them has gone.
+**What remains.** Those lines are lost if that node stops too before the caller has fetched them, and the leader that had them has gone. `serve` then says so, if it had seen that worker.
 Test: `known_issue_and_though_the_crashed_workers_node_has_restarted`, which is expected to fail.
 
 **What failed.** At first every worker waited so. A second independent test stopped `serve` and crashed a worker, which then neither reset its client nor was replaced.

@@ -11,6 +11,6 @@ To demand a majority of the nodes would refuse the scaling of a service whose ha
 
 **What is left.** A new generation of the arbiter starts from its members' clocks. So the earlier scaling can still win if the arbiter loses its memory between the two, and a member's clock was ahead before that and is not afterwards.
 
-**Test.** `services::partitions::nor_does_it_make_an_earlier_scaling_win`.
+**Test.** `services::partitions::nor_does_it_make_an_earlier_scaling_win`. The arbiter's `ledger::tests::known_issue_so_they_do_from_one_generation_to_the_next` is expected to fail.
 
 **Cost.** While a node is silent, a scaling asks the arbiter once more, which takes 2 s if a member is silent too.

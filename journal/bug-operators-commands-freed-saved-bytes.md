@@ -13,3 +13,6 @@ With no `--drain-timeout` a daemon stays for as long as its programs have saved 
 The shipped unit keeps its 90 s, since without a bound any user's stalled pipeline would hold a machine's shutdown up.
 
 **Tests.** `declaring::`, `operators::sigterm_waits_for_a_reader_that_cannot_leave` and `operators::a_daemon_that_stops_with_saved_bytes_fails_and_says_so`.
+
+**A standby's last copy.** A later independent test killed a holder while the arbiter was paused. SIGTERM stopped the standby after 60 s, with status 0, since only held streams were counted.
+The daemon now waits, or fails, for any stream of which it has the only copy. Test: `operators::sigterm_waits_while_a_standby_has_the_only_copy`.

@@ -3,6 +3,7 @@
 mod census;
 mod outcome;
 mod printer;
+mod reminder;
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -18,6 +19,7 @@ use self::census::Census;
 pub use self::census::ids;
 pub use self::outcome::Outcome;
 pub use self::printer::Printer;
+use self::reminder::Reminder;
 use crate::crew::{self, Found, LOOK_EVERY, Place, Places, Sockets};
 use crate::output;
 use crate::survey::{Located, TIMEOUT};
@@ -57,11 +59,19 @@ pub struct Jobs<'a> {
     elsewhere: Option<Places>,
     keeper: Option<(JobId, Stream)>,
     named_within: Duration,
+    reminder: Reminder,
 }
 
 impl<'a> Jobs<'a> {
     pub fn new(dir: &'a ClusterDir) -> Self {
-        Self { dir, node: None, elsewhere: None, keeper: None, named_within: NAMED_WITHIN }
+        Self {
+            dir,
+            node: None,
+            elsewhere: None,
+            keeper: None,
+            named_within: NAMED_WITHIN,
+            reminder: Reminder::start(),
+        }
     }
 
     /// For a job that was just launched. No node lists its first keeper while that is being placed.
@@ -113,7 +123,9 @@ impl<'a> Jobs<'a> {
 
     /// Waits while a lost keeper is being replaced.
     pub fn ask(&mut self, id: JobId, query: Query) -> Result<Answer> {
-        let (mut waited, mut has_warned) = (Duration::ZERO, false);
+        self.join()?;
+        let (mut waited, overdue_after) = (Duration::ZERO, self.named_within.max(TIMEOUT / 2));
+        let _waiting = self.reminder.set(id, overdue_after);
         loop {
             self.join()?;
             let began = Instant::now();
@@ -127,10 +139,6 @@ impl<'a> Jobs<'a> {
             }
             if waited > PATIENCE {
                 return Err(error.context(OutOfReach(id)));
-            }
-            let is_overdue = waited > self.named_within.max(TIMEOUT / 2);
-            if is_overdue && !std::mem::replace(&mut has_warned, true) {
-                output::warning(format_args!("job {id} does not answer; waiting for it"));
             }
             thread::sleep(waited.clamp(POLL_MIN, POLL_MAX));
             waited += began.elapsed();

@@ -13,7 +13,7 @@ use driftline_core::ProcessId;
 use driftline_node::control::service::{Desired, Key, LogLine, Replica, Request, Response, Status};
 use driftline_node::control::{Client, ClientError};
 
-use super::{COPIES_MIN, POLL, ask, listed_nodes, survey};
+use super::{ANSWER_WITHIN, COPIES_MIN, POLL, ask, listed_nodes, survey};
 use crate::output;
 
 const MISSING: &str = "part of the log is missing, as it was written faster than it was read";
@@ -31,6 +31,8 @@ pub struct Log<'a> {
     pub copies: Vec<String>,
     term: u64,
     next_line: u64,
+    /// When a leader last said which workers there are.
+    heard_at: Instant,
     /// The nodes of the workers that this leader has, and of those that only earlier ones had.
     workers: BTreeMap<u64, String>,
     awaited: BTreeMap<u64, String>,
@@ -56,6 +58,7 @@ impl<'a> Log<'a> {
             copies,
             term: 0,
             next_line: 0,
+            heard_at: Instant::now(),
             workers: BTreeMap::new(),
             awaited: BTreeMap::new(),
             shown: HashMap::new(),
@@ -99,6 +102,7 @@ impl<'a> Log<'a> {
 
     /// Copies what a service that has been removed still has for its caller.
     pub fn finish(&mut self, sink: &mut impl Write) {
+        let unheard_for = self.heard_at.elapsed();
         self.finish_leaders(sink);
         let (began, mut nodes) = (Instant::now(), listed_nodes(self.dir).unwrap_or_default());
         // One round can miss a worker that is moving.
@@ -115,12 +119,15 @@ impl<'a> Log<'a> {
                 true => thread::sleep(POLL),
             }
         }
-        for (number, node) in self.workers.iter().chain(&self.awaited) {
-            if !nodes.contains(node) {
-                output::warning(format_args!(
-                    "the end of worker {number}'s stderr may be missing, as {node} does not answer"
-                ));
-            }
+        let workers = || self.workers.iter().chain(&self.awaited);
+        nodes.retain(|node| workers().any(|it| it.1 == node));
+        let mut sound = self.dir.visit(nodes, |it| it.usage(ANSWER_WITHIN));
+        sound.retain(|it| it.answer.as_ref().is_ok_and(|it| it.uptime >= unheard_for));
+        for (number, node) in workers().filter(|(_, node)| sound.iter().all(|it| it.name != **node))
+        {
+            output::warning(format_args!(
+                "the end of worker {number}'s stderr may be missing, as {node} has restarted or does not answer"
+            ));
         }
     }
 
@@ -174,6 +181,7 @@ impl<'a> Log<'a> {
         leader: &mut Client,
         sink: &mut impl Write,
     ) -> Result<Option<(Desired, Status)>, ClientError> {
+        let asked_at = Instant::now();
         let Response::Replicas(mut replicas) = ask(leader, Request::List(Some(self.key.clone())))?
         else {
             return Err(leader.unexpected());
@@ -185,6 +193,7 @@ impl<'a> Log<'a> {
             self.gathered_in = status.term;
         }
         let is_first = std::mem::replace(&mut self.term, status.term) != status.term;
+        self.heard_at = asked_at;
         self.report_missing(&status, is_first, &command);
         if status.copies.len() >= COPIES_MIN {
             self.copies.clone_from(&status.copies);

@@ -2,10 +2,11 @@
 
 mod lapses;
 
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::process::Output;
 use std::thread::{self, sleep};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use driftline_cluster::{ArbiterKind, Cluster, Cut, Network, Plan, Traffic};
 use driftline_core::ProcessId;
@@ -28,6 +29,8 @@ crate::tests! {
     a_signal_fails_no_write_that_waits_for_a_failover,
     its_commands_work_on_a_drained_machine,
     cancel_and_remove_say_that_work_on_a_silent_node_may_go_on,
+    a_wait_says_in_time_that_its_job_does_not_answer,
+    known_issue_and_so_does_a_listing,
     two_pairs_of_keepers_become_one_that_knows_what_was_read,
     a_pair_that_gives_way_hands_over_the_output_that_only_it_has,
     a_revived_keeper_does_not_repeat_what_its_successors_have_given,
@@ -147,6 +150,34 @@ fn cancel_and_remove_say_that_work_on_a_silent_node_may_go_on() {
     rig.0.resume(node);
     ok(&rig, &format!("jobs remove --force {id}"));
     assert!(located(&rig, "sleep").is_empty());
+}
+
+fn pause_a_keeper_without_the_arbiter() -> (Rig, String, tempfile::TempDir) {
+    let (rig, id, [_, victim]) = start_apart_from_the_arbiter();
+    rig.0.kill_arbiter();
+    rig.0.pause(victim);
+    sleep(LONG);
+    let machine = rig.machine_with_only(0);
+    (rig, id, machine)
+}
+
+fn a_wait_says_in_time_that_its_job_does_not_answer() {
+    let (rig, id, machine) = pause_a_keeper_without_the_arbiter();
+    let (mut wait, began) = (driftline(&rig, &format!("wait {id}")), Instant::now());
+    wait.env("DRIFTLINE_DIR", machine.path()).stderr(std::process::Stdio::piped());
+    let mut wait = crate::rig::Running(wait.spawn().unwrap());
+    let said = BufReader::new(wait.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(said.contains("does not answer") && began.elapsed().as_secs() < 5, "{said}");
+}
+
+/// It waits for the silent node once for the ids, and again for each job.
+fn known_issue_and_so_does_a_listing() {
+    crate::rig::should_panic("it is late", || {
+        let (rig, _, machine) = pause_a_keeper_without_the_arbiter();
+        let began = Instant::now();
+        driftline(&rig, "jobs").env("DRIFTLINE_DIR", machine.path()).output().unwrap();
+        assert!(began.elapsed() < LONG, "it is late");
+    });
 }
 
 fn cut_each_keeper_off(line: &str) {

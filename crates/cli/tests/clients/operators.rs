@@ -20,6 +20,7 @@ crate::tests! {
     its_listings_say_that_they_lack_those,
     a_daemon_that_stops_with_saved_bytes_fails_and_says_so,
     a_name_that_two_daemons_have_is_a_problem_and_is_not_drained,
+    sigterm_waits_while_a_standby_has_the_only_copy,
     commands_reach_a_node_round_a_cut,
     and_round_one_that_gives_errors,
     a_node_that_lacks_only_the_arbiter_has_not_left,
@@ -86,6 +87,20 @@ fn sigterm_waits_for_a_stage_whose_input_is_in_its_pipe() {
     std::thread::sleep(Duration::from_secs(65));
     ok(&rig, &format!("jobs cancel --grace 1m {id}"));
     assert_eq!(ok(&rig, &format!("attach {id}")), "up\n3893\n");
+}
+
+fn sigterm_waits_while_a_standby_has_the_only_copy() {
+    let rig = Rig::on_etcd("");
+    let fifo = rig.shared_fifo("kept");
+    fifo.nodes[fifo.standby].exit().unwrap();
+    rig.stall(&fifo);
+    terminate(&rig, fifo.standby);
+    std::thread::sleep(Duration::from_secs(65));
+    assert!(log_of(&rig, fifo.standby).contains("not stopping"));
+    rig.0.resume(fifo.holder);
+    rig.signal_arbiter(Signal::CONT);
+    let read = eventually("its verdict", || fifo.readers[fifo.third].receive(5).ok());
+    assert_eq!(&read.unwrap().data[..], b"saved");
 }
 
 fn restart_n0_after_n2_has_left() -> Rig {

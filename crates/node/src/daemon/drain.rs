@@ -148,13 +148,14 @@ impl Daemon {
         let processes = self.host.residents().filter(is_program).count();
         let bytes = self.core.inboxes_after(None).map(|it| it.queued_bytes).sum();
         let was_terminated = self.evacuation.as_ref().is_some_and(|it| it.termination.is_some());
-        match was_terminated && (processes > 0 || bytes > 0) {
-            true => Err(crate::Error::Undrained { processes, bytes }),
+        let last_copies = self.core.single_copies();
+        match was_terminated && (processes > 0 || bytes > 0 || last_copies > 0) {
+            true => Err(crate::Error::Undrained { processes, bytes, last_copies }),
             false => Ok(()),
         }
     }
 
-    /// Says whether the stop is put off, since programs here have yet to read saved bytes. The doors keep
+    /// Says whether the stop is put off, since it would lose saved bytes. The doors keep
     /// their time, and serve meanwhile.
     fn wait_for_readers(&self, now: Instant, termination: &mut Termination) -> bool {
         let Termination { since, timeout, waits_for_readers, has_said_so } = termination;
@@ -170,14 +171,16 @@ impl Daemon {
         let unread =
             self.core.inboxes_after(None).filter(|it| it.ends.iter().any(is_a_reader_here));
         let bytes: u64 = unread.map(|it| it.queued_bytes).sum();
-        let is_held = bytes > 0 || self.host.may_have_unread_input();
+        let is_held =
+            bytes > 0 || self.host.may_have_unread_input() || self.core.single_copies() > 0;
         if is_held && !self.doors.is_handing_over.get() {
             *since = now - last_moment;
         }
         if is_held && !std::mem::replace(has_said_so, true) {
             warn!(
                 "not stopping while programs that cannot leave have {bytes} saved bytes to read, or \
-                 may have some in their pipes; `driftline drain` names them, and SIGTERM again discards those bytes"
+                 may have some in their pipes, or while a stream or a job has its only copy here; \
+                 `driftline drain` names them, and SIGTERM again discards those bytes"
             );
         }
         is_held

@@ -218,6 +218,7 @@ fn known_issue_and_though_the_crashed_workers_node_has_restarted() {
         rig.0.restart(node).unwrap();
         ok(&rig, "service remove echo");
         let shown = io::read_to_string(resume(&mut serve)).unwrap();
+        assert!(shown.contains("eval kill") || shown.contains("may be missing"), "{shown}");
         assert!(shown.contains("eval kill"), "a line is missing");
     });
 }
