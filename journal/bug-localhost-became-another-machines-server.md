@@ -26,7 +26,7 @@ To block the signals for every lookup would keep an alarm from ending the wait f
 Since later ones are not announced, a move also looks whether a server has appeared at such a port. Where no socket listens at a TCP port, the warden begins a handshake of its own, and counts an answer.
 Tests: `so_does_one_that_has_sent_it_a_datagram` and `so_does_one_whose_server_is_behind_the_packet_filter`. Both failed before.
 
-**What remains.** A `sendmsg` of a program that the library does not reach is not heard: `so_does_a_static_one_that_has_used_sendmsg` is expected to fail. A filter cannot see whether that call has an address,
+**What remains.** In a program that the library does not reach, a `sendto` to a Unix address is not heard, nor is any `sendmsg`: `so_does_a_static_one_that_has_used_sendmsg` is expected to fail. A filter cannot see whether that call has an address,
 so every write of many programs to their connections would wait for the warden. A UDP port that only the packet filter forwards does not count, as a probe would be a datagram that its server reads.
 Nor is any call heard where the filter could not be installed.
 
