@@ -17,10 +17,11 @@ Those books held back only writes into queues on the same node. A second indepen
 So a claim on another node now waits its turn while its account's untaken replies, and what its open claims may bring, would pass 1.25 quotas. A read that only waits for bytes has no open claim, and takes no room.
 To shrink the claim instead would have cut a sharer's records, and a message comes whole.
 
-**Left.** A read that does not wait, or a straggler's, claims without a turn. A client is still dropped at twice `quota-memory`, if it stalls with a dozen such large reads in flight.
-An administrator's is dropped at the budget plus one largest reply for each descriptor. So is any client that stalls for 2 s in the middle of sending a large call while such calls are short of room.
+A third independent test stopped 80 readers, each in one blocking read, and lost 18 of them: their queues had come to their node, where no read waited for a turn. Nor had a read that does not wait, or a straggler's.
+Now every read of a user asks for room. Past 1.5 quotas of untaken replies none is served, and one that may not wait is refused as `Overloaded`. So no user's client is dropped for its replies any more.
+An administrator's still is, at the budget plus one largest reply for each descriptor, which takes more reads at once on one stream than any library makes.
 
-**Tests.** The first two of `security::fan_in`. With 9078b33a the writers got `Lost`. The third has the streams elsewhere.
+**Tests.** The first two of `security::fan_in`. With 9078b33a the writers got `Lost`. The next two have the streams elsewhere. `quotas::no_read_brings_more_while_replies_lie_untaken_far_beyond_the_quota` has the reads that do not wait.
 
 **Cost.** None measured. A stalled reader can now use up its user's quota, as its queues always could, and hold up that user's other reads of distant queues.
 So do 20 claims on a silent node, for 0.9 to 4 s in an independent test. `quotas::claims_on_a_silent_node_hold_up_no_read_of_another_stream` is expected to fail.

@@ -12,5 +12,8 @@ That rule first left out half of the excuse, a node that is alone, so it failed 
 
 **Test.** `alone::a_duplicate_is_refused_in_time_and_its_original_reads_on`. An older test had a duplicate wait for a paused node, to show that its seat is kept meanwhile. It now holds the offer of a copy back instead.
 
-**Still open.** A write between two processes of such a node waits until the healing, and so does a close behind it. The reader may have had its bytes, so it cannot be refused.
-To fail it as unknown would lose a writer that today goes on after the healing. `alone::a_write_between_two_of_its_processes_ends_in_time` is expected to fail.
+**Writes.** A write between two processes of such a node waited past its timeout, and so did a close behind it. The reader may have had its bytes, so it cannot be refused.
+Once its timeout has passed and the node finds no other, it now fails as unknown, and the close returns (`alone::one_with_a_timeout_does_and_so_does_a_close_behind_it`).
+
+**Still open.** A write with no timeout waits until the healing. To fail it too would end every pipeline on one node of a cluster of two whenever the other restarts.
+To refuse it whole, a reader would have to wait for the mirror before every read. `alone::a_write_between_two_of_its_processes_ends_in_time` is expected to fail.

@@ -22,3 +22,8 @@ Seven against none looks like a cost of channels, but the fixed seeds pass on TC
 | 3,000 vigils from 1300000000 | 1300001840 (a late opening) | none |
 
 At `6c6cb959` the 13,702 were run again. The five open ones fail still, and so does 10000003811, in which a move to a machine that has just lost its power and restarted waits 4.8 s before its freeze, and ends after 5.07 s.
+
+## Why the count of lost writers cannot be exact
+
+In 13000000169 the holder has sent its answer to `Duplicate`, and the caller's node dies. Whether the call had returned depends on whether that last frame arrived, which the holder cannot know.
+A further round trip only moves the doubt to another frame. To count a duplicate only once it has attached would miss one that a process did have, and could end its stream cleanly. So the count errs upwards, and only where a writer is truly lost.

@@ -21,9 +21,7 @@ The checker of histories no longer excuses `Lost` for such a reader.
 At first a straggler was refused for ever if one copy's node stayed dead, even by a living holder that had nothing left for it. Such a holder now tells it `Lost`:
 `stragglers::a_straggler_is_lost_for_good_once_a_holder_has_no_seat_for_it`.
 
-**What no fix can do.** A program that stops at that error does not get the bytes, and one that reads a kernel descriptor must: a pipe cannot say "later", and to wait would hang if both copies are dead.
-For the first 5 s its node sees the same in both cases. So it must end the input in both, or break guarantee 13 in one. The refused read has taken nothing, so any other sharer gets the bytes.
-`fifos::a_sharer_that_is_cut_off_from_both_copies_is_told_so_and_leaves_the_bytes_to_another` shows on real nodes that it is told, and that another sharer gets the bytes.
+**Unmodified programs** cannot be told to try again, so [their node does that for them](bug-a-cut-freed-the-bytes-of-an-unmodified-sharer.md).
 
 **Tests.** In `surviving_copy::`: `a_last_reader_gets_its_bytes_though_the_node_that_it_has_just_moved_to_is_cut_off`, `a_last_reader_waits_for_its_queue_to_cross_a_slow_link`,
 `a_reading_end_gets_its_bytes_though_the_node_that_it_was_just_passed_to_is_cut_off` and `a_reading_end_that_was_just_passed_gets_its_bytes_during_a_cut`. In `stragglers::`:

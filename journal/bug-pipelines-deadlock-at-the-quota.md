@@ -40,7 +40,7 @@ One of fourteen stages had stood still too, and now got `EDQUOT` after 4.1 s.
 **Tests.** `such_pipelines_go_on_if_each_stage_is_one_process`, `a_pipeline_that_cannot_fit_its_quota_is_told_so_and_one_that_waits_for_a_reader_is_not`.
 
 **Still open.** A stage may read in one process and write in another, or wait for anything but its own refused write. It then looks like a slow reader, for which no error is allowed.
-`pipelines_on_one_node_go_on_though_their_middle_stages_write_more_than_they_read` has such stages, and is expected to fail. Each node also counts only its own stuck bytes.
+Such pipelines go on if the next stage takes each write whole. `and_though_their_last_stages_read_a_write_in_parts` is expected to fail. Each node also counts only its own stuck bytes.
 Waits through streams on one node [are followed now](bug-writes-waited-in-silence-for-memory.md).
 
 ## Queues that are kept for a dead sharer

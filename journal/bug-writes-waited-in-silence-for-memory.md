@@ -24,7 +24,10 @@ The third option at first refused writes at `shared-budget` too, if one reader o
 Every stream under that budget has a reader on another node, of which nothing can be proved, so that refusal is gone. Such a write is [let in with a third copy](bug-a-merge-of-shared-fifos-deadlocked.md).
 
 **Still open.** A deadlock stays silent if it runs through a kernel pipe, a lock, a process with several calls, or the processes of a second node. Its expected failure is in `quotas::`.
-The other way round, a program whose one waiting thread is kept out by the bytes of its own sleeping threads looks like a merge.
-`shut_out::nor_does_a_reader_whose_other_threads_pause` is expected to fail.
+
+**Threads.** A program whose one waiting thread was kept out by the bytes of its own sleeping threads looked like a merge, and got `EDQUOT`. The libraries now say which thread or task makes each read and write, and only the waiting one's streams count as stuck.
+To let such a write in, as at `shared-budget`, would have let a user hold 4 MiB for each stream, or 32 GiB at the default quotas.
+
+**Writes that pass through.** A write that a waiting read takes whole frees its memory at once, so it may use the last of the quota, whoever waits for whom. That ends the deadlock of any pipeline whose last stage reads so.
 
 **Tests.** `shut_out::`.

@@ -33,6 +33,7 @@ class Job:
     def __init__(self, action, arguments):
         self.action, self.arguments = action, arguments
         self.reply = None
+        self.thread = threading.get_ident()
         #: The call that is in progress for it.
         self.call = None
         #: Its caller was interrupted, and will never see the reply.
@@ -67,6 +68,7 @@ class Books:
         #: See `Node.require_close`.
         self.requires_close = False
         self.calls_made = 0
+        self._thread = None
         #: For each call in progress: who gets its reply, and whether it may have delivered something.
         self._pending = {}
 
@@ -82,6 +84,12 @@ class Books:
         self._pending[self.calls_made] = then, delivers
         self.calls_made += 1
         return self.calls_made - 1
+
+    def speak_for(self, thread: int) -> None:
+        """Tells the node whose read or write comes next."""
+        if thread != self._thread:
+            self._thread = thread
+            self.tell(Kind.THREAD, (thread,))
 
     def is_crowded(self) -> bool:
         return len(self._pending) >= _CALLS_MAX
@@ -245,6 +253,7 @@ class Lane:
             then = functools.partial(self._on_taken, slot, job)
             # Only a proxy needs to be told whether a message is wanted whole.
             numbers = (self.descriptor, *numbers[:2], *_marking(slot.kind))
+            self.books.speak_for(job.thread)
             job.call = slot.call = self.books.make(slot.kind, numbers, then=then)
 
     def ask_ahead(self, kind, numbers):
@@ -258,6 +267,8 @@ class Lane:
             self._on_taken(slot, None, reply)
 
         self.borrowed = 0
+        # Any thread may read the proxy, so each counts as one of its own.
+        self.books.speak_for(self.descriptor)
         slot.call = self.books.make(kind, (self.descriptor, *numbers, *_marking(kind)), then=then)
         return slot.call
 
@@ -530,6 +541,7 @@ class Lane:
             numbers = output.numbers
             if kind == Kind.WRITE:
                 numbers = (numbers[0], bool(self._flying), *numbers[1:])
+                self.books.speak_for(job.thread)
             then = functools.partial(self._on_sent, output)
             output.call = self.books.make(kind, (self.descriptor, *numbers), output.data, then)
             job.call = None if output.is_ahead else output.call

@@ -411,6 +411,17 @@ class Fileno(unittest.TestCase):
         busy.settimeout(3)
         self.assertEqual(busy.receive()[0], b"request")
 
+    @unittest.expectedFailure
+    def test_an_empty_message_goes_back_from_an_idle_sharer(self) -> None:
+        idle, far = self.near.socketpair(messages=True)
+        busy = idle.dup()
+        idle.fileno()
+        for message in b"", b"next":
+            far.send(message)
+        is_readable(idle)
+        idle.close()
+        self.assertEqual(busy.receive()[0], b"")
+
     def test_a_passed_stream_works_for_whichever_sharer_receives_it(self) -> None:
         for messages, taker in [(True, "busy"), (True, "idle"), (False, "busy"), (False, "idle")]:
             with self.subTest(messages=messages, taker=taker):

@@ -67,6 +67,11 @@ pub enum Input {
         process: ProcessId,
         call: CallId,
     },
+    /// The calls that follow are made by this one of the process's threads or tasks. It is not zero.
+    Thread {
+        process: ProcessId,
+        thread: u32,
+    },
     /// The process died. Its references are lost, not closed, and it gets no more completions.
     Kill(ProcessId),
 

@@ -21,6 +21,10 @@ pub(crate) struct Process {
     /// Completions that came after the state was saved.
     pub mailbox: Vec<(CallId, Result<Reply, CallError>)>,
     pub exit: Option<Box<Exit>>,
+    /// See `Input::Thread`.
+    pub thread: u32,
+    /// More than one has read or written.
+    pub has_threads: bool,
 }
 
 /// What a descriptor stands for.

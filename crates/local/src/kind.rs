@@ -41,6 +41,9 @@ numbered! {
         Restored = 5,
         /// `[]` why not.
         NotRestored = 6,
+        /// `[any number]`. The reads and writes that follow are this thread's or task's. The node then
+        /// does not take one that only pauses for a part of another's deadlock.
+        Thread = 7,
 
         /// `[]`. Replies `Opened` with the reading end and the writing end.
         Pipe = 16,

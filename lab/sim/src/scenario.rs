@@ -189,6 +189,22 @@ impl Scenario {
         self.act(|world| world.cancel(process, call));
     }
 
+    /// See `Node::record_untaken`. It is told to the node of `process`.
+    pub fn record_untaken(
+        &mut self,
+        process: ProcessId,
+        account: Account,
+        before: u64,
+        after: u64,
+    ) {
+        self.world.record_untaken(process, account, before, after);
+    }
+
+    /// The process's next calls are this thread's.
+    pub fn switch_to_thread(&mut self, process: ProcessId, thread: u32) {
+        self.act(|world| world.note_thread(process, thread));
+    }
+
     /// The call's result, if it has one yet.
     pub fn poll(&self, id: CallId) -> Option<&Result<Reply, CallError>> {
         self.log.iter().rev().find_map(|notice| match notice {

@@ -7,6 +7,7 @@
 mod openings;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::mem::replace;
 use std::task::{Poll, Waker, ready};
 
@@ -49,6 +50,9 @@ pub(crate) struct Books {
     pub gone: Option<Error>,
     #[serde(skip)]
     pub outgoing: Encoder,
+    /// The thread or task that the node was last told of.
+    #[serde(skip)]
+    speaker: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -168,6 +172,19 @@ enum Asked {
 }
 
 impl Books {
+    /// Tells the node which thread or task is about to make a call, if that is a read or a write.
+    pub fn introduce_caller(&mut self, kind: Kind) {
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        let caller = match tokio::task::try_id() {
+            _ if !matches!(kind, Kind::Read | Kind::Write) => return,
+            Some(task) => hasher.hash_one((task, true)),
+            None => hasher.hash_one((std::thread::current().id(), false)),
+        };
+        if self.speaker.replace(caller) != Some(caller) {
+            self.outgoing.push(Kind::Thread, &[caller], &[]);
+        }
+    }
+
     /// Numbers a call whose frame the caller sends.
     pub fn enter(&mut self, kind: Kind, numbers: &[u64]) -> Result<u64> {
         self.check()?;
@@ -231,6 +248,7 @@ impl Books {
                     return Poll::Ready(Err(Error::new(Cause::Cancelled, "reading was shut down")));
                 }
                 let kind = [Kind::Read, Kind::Recover, Kind::Accept, Kind::Shutdown][slot as usize];
+                self.introduce_caller(kind);
                 let call = self.make(kind, numbers, &[], Purpose::Slot(descriptor, slot));
                 let waiting = Asked::Waiting { call, cancelled: false };
                 self.lane(descriptor).slots[slot as usize] = Some(waiting);
@@ -316,6 +334,7 @@ impl Books {
             return lane.wait(waker);
         }
         let (data, chained) = (data(), !lane.ahead.is_empty());
+        self.introduce_caller(Kind::Write);
         let call = self.write(descriptor, &data, chained);
         let lane = self.lane(descriptor);
         lane.ahead_bytes += data.len();

@@ -281,6 +281,7 @@ impl Session {
                 if let Some(call) = fifos_end.and_then(|end| books.resume_opening(end, data)) {
                     return Ok(call);
                 }
+                books.introduce_caller(kind);
                 let call = books.enter(kind, numbers)?;
                 books.outgoing.push(kind, numbers, &[Bytes::copy_from_slice(data)]);
                 Ok(call)

@@ -51,8 +51,10 @@ pub(crate) struct Held {
     pub queued_bytes: u64,
     /// Those that are in mirrors. Nothing that is done on this node frees them.
     pub mirrored_bytes: u64,
-    /// What open claims on other nodes may bring, and what has been read and is still with the driver.
+    /// What has been read and is still with the driver.
     pub reply_bytes: u64,
+    /// What open claims on other nodes may bring.
+    pub claimed_bytes: u64,
     pub references: u64,
     /// In the inboxes that are held here.
     pub seats: u64,
@@ -88,7 +90,15 @@ impl Held {
     }
 
     pub const fn bytes(bytes: u64) -> Self {
-        Self { bytes, queued_bytes: 0, mirrored_bytes: 0, reply_bytes: 0, references: 0, seats: 0 }
+        Self {
+            bytes,
+            queued_bytes: 0,
+            mirrored_bytes: 0,
+            reply_bytes: 0,
+            claimed_bytes: 0,
+            references: 0,
+            seats: 0,
+        }
     }
 
     pub const fn queued(bytes: u64) -> Self {
@@ -159,6 +169,8 @@ impl Budget {
                 held.mirrored_bytes =
                     changed(held.mirrored_bytes, before.mirrored_bytes, after.mirrored_bytes);
                 held.reply_bytes = changed(held.reply_bytes, before.reply_bytes, after.reply_bytes);
+                held.claimed_bytes =
+                    changed(held.claimed_bytes, before.claimed_bytes, after.claimed_bytes);
                 held.references = changed(held.references, before.references, after.references);
                 held.seats = changed(held.seats, before.seats, after.seats);
             }
@@ -227,10 +239,23 @@ impl Budget {
 
     /// Whether a read may fetch so many bytes from another node, whose writers the books here do not hold back.
     /// Such reads go a little further than those writers, so that a stalled reader of local streams stops none.
-    pub fn may_claim(&self, account: Account, bytes: u64) -> bool {
-        self.held(account).is_none_or(|held| {
-            let allowed = self.bytes_allowed(held);
-            held.reply_bytes == 0 || held.reply_bytes + bytes <= allowed.saturating_add(allowed / 4)
+    /// One that `is_due` its answer goes further still, and waits only for other claims.
+    pub fn may_claim(&self, account: Account, bytes: u64, is_due: bool) -> bool {
+        let fits = |held: Held| {
+            let (allowed, coming) =
+                (self.bytes_allowed(held), held.reply_bytes + held.claimed_bytes);
+            match is_due {
+                true => held.claimed_bytes == 0 || coming + bytes <= allowed.saturating_mul(2),
+                false => coming == 0 || coming + bytes <= allowed.saturating_add(allowed / 4),
+            }
+        };
+        !self.is_backed_up(account) && (bytes == 0 || self.held(account).is_none_or(fits))
+    }
+
+    /// Whether the account's programs have left so many replies untaken that none of its reads may bring more.
+    pub fn is_backed_up(&self, account: Account) -> bool {
+        self.held(account).is_some_and(|held| {
+            held.reply_bytes / 3 * 2 > self.bytes_allowed(held).max(FLOOR_BYTES_MIN)
         })
     }
 
@@ -247,6 +272,12 @@ impl Budget {
             held.own_bytes().saturating_add(bytes) <= self.bytes_allowed(held)
                 && held.references <= self.quota.references
         })
+    }
+
+    /// The same for a write that its reader takes whole, unless stopped readers are taking such writes.
+    pub fn may_pass_through(&self, account: Account, bytes: u64) -> bool {
+        let is_taken = |held: Held| held.reply_bytes <= self.bytes_allowed(held) / 16;
+        self.may_relieve(account, bytes) && self.held(account).is_some_and(is_taken)
     }
 
     /// Whether so many `stuck` bytes leave no room in the quota for a write's two copies.

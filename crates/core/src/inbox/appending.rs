@@ -176,9 +176,34 @@ impl Holder {
         let has_reserve =
             || self.has_reserve_for(cx, size % BEYOND_ANY_BUDGET) || self.may_overdraw(cx);
         let within_quota =
-            cx.budget.may_append(self.ledger.account, size % BEYOND_ANY_BUDGET, is_awaited);
+            cx.budget.may_append(self.ledger.account, size % BEYOND_ANY_BUDGET, is_awaited)
+                || is_awaited && self.passes_through(cx, size % BEYOND_ANY_BUDGET);
         // A saved write is on a reader's node, so none is taken while no reader is here.
         (within_budget || from_reserve && has_reserve()) && within_quota && self.has_reader_here(cx)
+    }
+
+    /// Whether a read waits that would take all of a write of this `cost`. That write holds its memory for no
+    /// time, so it need leave no room for others, and may be the one that lets them go on.
+    fn passes_through(&self, cx: &Context, cost: u64) -> bool {
+        cost <= u64::from(self.wanted_bytes) + WRITE_OVERHEAD_BYTES
+            && cx.budget.may_pass_through(self.ledger.account, cost)
+    }
+
+    pub(super) fn on_knock(&self, cx: &mut Context, writer: ReferenceId, bytes: u64) {
+        let cost = bytes.saturating_add(WRITE_OVERHEAD_BYTES);
+        if self.passes_through(cx, cost) && self.can_relieve(cx, cost) {
+            self.tell(cx, writer, ToReference::AwaitedWhole);
+        }
+    }
+
+    pub(super) fn tell_writers_if_alone(&self, cx: &mut Context) {
+        if self.replication.owes() && self.replication.finds_no_mirror(cx) {
+            for (id, seat) in self.ledger.seats.iter() {
+                if seat.node == cx.id && seat.writing().is_some_and(|it| it.saved < it.appended) {
+                    self.tell(cx, id, ToReference::Alone);
+                }
+            }
+        }
     }
 
     /// Whether a reader waits for the write, and the very last of the quota holds it.

@@ -546,9 +546,10 @@ impl Calls<'_> {
 
     fn read(&mut self, call: CallId, from: Descriptor, want: Want) -> Result<Started, CallError> {
         let reader = self.half(from, Direction::Read)?;
-        self.endpoints
-            .references
-            .update(self.cx, reader, |reference, cx| reference.read(cx, call, want));
+        self.endpoints.references.update(self.cx, reader, |reference, cx| {
+            reference.thread = self.process.thread;
+            reference.read(cx, call, want)
+        });
         Ok(Started::Pending(Task::Transfer(reader)))
     }
 
@@ -586,13 +587,23 @@ impl Calls<'_> {
             && outbox.is_some_and(|it| it.is_idle_after_a_refusal())
             && !self.cx.budget.may_wait(account, size, size);
         let relief = is_retry.then(|| {
-            self.shared.standstills.on_retry(self.cx, self.endpoints, (self.id, account), size)
+            let thread = self.process.has_threads.then_some(self.process.thread);
+            self.shared.standstills.on_retry(
+                self.cx,
+                self.endpoints,
+                (self.id, account),
+                thread,
+                size,
+            )
         });
         let is_relief = relief == Some(Ok(true));
         let problem = problem.or(relief.and_then(Result::err));
         let references = &mut self.endpoints.references;
         references
-            .update(self.cx, writer, |it, cx| it.admit(cx, size, chained, is_relief, problem))
+            .update(self.cx, writer, |it, cx| {
+                it.thread = self.process.thread;
+                it.admit(cx, size, chained, is_relief, problem)
+            })
             .transpose()?;
         let passed = pass.iter().filter_map(|&descriptor| self.process.descriptors.get(descriptor));
         let parcels: Vec<_> =

@@ -3,7 +3,8 @@
 //! A process is *blocked* if all that it does is to repeat such a write, or to wait without a limit for a stream
 //! that only such writes, or blocked processes, can feed. What it has not read is *stuck*. Only if stuck bytes
 //! alone keep a write out is its writer told. A reader that is busy with anything else may yet read on, so it
-//! causes no error, however long it takes. So may a sharer on another node, which is why `shared-budget` refuses none.
+//! causes no error, however long it takes. So may another thread of a blocked process, so only the streams that the
+//! waiting thread itself reads are stuck.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +16,7 @@ use crate::id::{InboxId, NodeId, ProcessId, ReferenceId, Table};
 use crate::ledger::Ledger;
 use crate::limits::WRITE_OVERHEAD_BYTES;
 use crate::process_record::{Process, Task};
+use crate::reference::Reference;
 use crate::time::Time;
 use crate::timing::SWEEP;
 use crate::wire::ToReference;
@@ -23,6 +25,8 @@ use crate::wire::ToReference;
 const STEPS_MAX: usize = 8;
 
 type Processes = Table<ProcessId, Box<Process>>;
+/// With the thread of each that waits.
+type Blocked = BTreeMap<ProcessId, u32>;
 
 #[derive(Default)]
 pub(super) struct Deadlocks {
@@ -73,7 +77,7 @@ fn search<'a>(
     let mut writes = Vec::from_iter(writes);
     for _ in 0..STEPS_MAX {
         let writers = BTreeSet::from_iter(writes.iter().map(|it| it.writer.reference));
-        let stuck = Stuck::of(cx, endpoints, &blocked(processes, endpoints, &writers));
+        let stuck = Stuck::of(cx, processes, endpoints, &blocked(processes, endpoints, &writers));
         writes.retain(|it| stuck.answer(cx, it).is_some());
         if writes.len() == writers.len() {
             return stuck;
@@ -86,27 +90,42 @@ fn blocked(
     processes: &Processes,
     endpoints: &Endpoints,
     writers: &BTreeSet<ReferenceId>,
-) -> BTreeSet<ProcessId> {
+) -> Blocked {
     let owner = |id| endpoints.references.get(id).and_then(|it| it.owner);
-    let mut blocked = BTreeSet::from_iter(writers.iter().filter_map(|&writer| {
-        owner(writer).filter(|it| processes.get(it).is_some_and(|it| only_writes(it, writer)))
+    let mut blocked = Blocked::from_iter(writers.iter().filter_map(|&writer| {
+        let id = owner(writer)
+            .filter(|it| processes.get(it).is_some_and(|it| only_writes(it, writer)))?;
+        Some((id, endpoints.references.get(writer)?.thread))
     }));
     let mut waiting = Vec::from_iter(
         processes.iter().filter_map(|(&id, it)| Some((id, only_awaited(it, endpoints)?))),
     );
     for _ in 0..STEPS_MAX {
-        waiting.retain(|&(id, ledger)| {
+        waiting.retain(|&(id, (thread, ledger))| {
             let open = ledger.seats.iter().filter(|it| it.1.writing().is_some_and(|it| !it.closed));
             let mut open = open.map(|it| it.0).peekable();
             let is_blocked = open.peek().is_some()
                 && open.all(|it| {
-                    writers.contains(&it) || owner(it).is_some_and(|it| blocked.contains(&it))
+                    writers.contains(&it) || is_blocked(processes, endpoints, &blocked, it)
                 });
-            blocked.extend(is_blocked.then_some(id));
+            blocked.extend(is_blocked.then_some((id, thread)));
             !is_blocked
         });
     }
     blocked
+}
+
+/// Whether the thread that uses the reference is one that waits.
+fn is_blocked(
+    processes: &Processes,
+    endpoints: &Endpoints,
+    blocked: &Blocked,
+    id: ReferenceId,
+) -> bool {
+    let Some(&Reference { owner: Some(owner), thread, .. }) = endpoints.references.get(id) else {
+        return false;
+    };
+    blocked.get(&owner).is_some_and(|&it| it == thread || !processes[&owner].has_threads)
 }
 
 /// Between two tries of a refused write a library makes no call, or waits for that one descriptor.
@@ -121,23 +140,23 @@ fn only_writes(process: &Process, writer: ReferenceId) -> bool {
     })
 }
 
-/// The empty inbox on this node for which the process waits, if it does nothing else.
-fn only_awaited<'a>(process: &Process, endpoints: &'a Endpoints) -> Option<&'a Ledger> {
+/// The thread that waits for an empty inbox on this node, and that inbox, if its process does nothing else.
+fn only_awaited<'a>(process: &Process, endpoints: &'a Endpoints) -> Option<(u32, &'a Ledger)> {
     let mut calls = process.calls.values();
     let call = calls.next().filter(|it| it.deadline.is_none() && calls.next().is_none())?;
     let Task::Transfer(id) = call.task else { return None };
     let reader = endpoints.references.get(id).filter(|it| it.direction() == Direction::Read)?;
-    endpoints.inboxes.held_ledger(reader.tether.inbox).filter(|it| it.queued() == 0)
+    let ledger = endpoints.inboxes.held_ledger(reader.tether.inbox)?;
+    (ledger.queued() == 0).then_some((reader.thread, ledger))
 }
 
 impl Stuck {
-    fn of(cx: &Context, endpoints: &Endpoints, blocked: &BTreeSet<ProcessId>) -> Self {
+    fn of(cx: &Context, processes: &Processes, endpoints: &Endpoints, blocked: &Blocked) -> Self {
         let Endpoints { references, inboxes, .. } = endpoints;
-        let ends = blocked.iter().flat_map(|&it| references.owned_by(it));
+        let ends = blocked.keys().flat_map(|&it| references.owned_by(it));
         let inputs: BTreeSet<InboxId> =
             ends.filter(|it| it.direction() == Direction::Read).map(|it| it.tether.inbox).collect();
-        let is_blocked =
-            |id| references.get(id).and_then(|it| it.owner).is_some_and(|it| blocked.contains(&it));
+        let is_blocked = |id| is_blocked(processes, endpoints, blocked, id);
         let mut stuck = Self::default();
         for ledger in inputs.into_iter().filter_map(|it| inboxes.unread(it)) {
             if ledger.seats.iter().all(|(id, seat)| seat.reading().is_none() || is_blocked(id)) {

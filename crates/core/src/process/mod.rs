@@ -60,6 +60,13 @@ impl Processes {
         self.with(cx, caller.process, |calls| calls.expire(caller.call, CallError::Cancelled));
     }
 
+    pub fn note_thread(&mut self, cx: &mut Context, id: ProcessId, thread: u32) {
+        self.with(cx, id, |Calls { process, .. }| {
+            process.has_threads |= ![0, thread].contains(&process.thread);
+            process.thread = thread;
+        });
+    }
+
     pub fn kill(&mut self, cx: &mut Context, id: ProcessId) {
         self.quiet(cx, id);
         self.with(cx, id, |calls| {

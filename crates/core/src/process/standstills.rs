@@ -20,6 +20,8 @@ pub(super) struct Standstills(BTreeMap<Account, BTreeMap<ProcessId, Stuck>>);
 
 struct Stuck {
     bytes: u64,
+    /// Those that the writing thread itself would have to read. Only they can fail a write.
+    own_bytes: u64,
     /// How many reads its streams have served, and since when that has not changed.
     grants: u64,
     since: Time,
@@ -33,25 +35,29 @@ impl Standstills {
         cx: &Context,
         endpoints: &Endpoints,
         (process, account): (ProcessId, Account),
+        thread: Option<u32>,
         size: u64,
     ) -> Result<bool, CallError> {
         let processes = self.0.entry(account).or_default();
-        let unseen = Stuck { bytes: 0, grants: 0, since: cx.now, counted: Time::LONG_AGO };
+        let unseen =
+            Stuck { bytes: 0, own_bytes: 0, grants: 0, since: cx.now, counted: Time::LONG_AGO };
         let stuck = processes.entry(process).or_insert(unseen);
         // A count looks at all the process's streams, and a user can repeat a write at any rate.
         if cx.now.since(stuck.counted) >= FAST_TICK {
-            let inputs = inputs(endpoints, process, account);
+            let own = inputs(endpoints, process, thread, account);
+            let own_bytes = own.iter().map(|it| unread_bytes(endpoints, it)).sum();
+            let inputs = inputs(endpoints, process, None, account);
             let bytes = inputs.iter().map(|it| unread_bytes(endpoints, it)).sum();
             let grants = inputs.iter().map(|it| it.grants()).fold(0, u64::wrapping_add);
             let since = if grants == stuck.grants { stuck.since } else { cx.now };
-            *stuck = Stuck { bytes, grants, since, counted: cx.now };
+            *stuck = Stuck { bytes, own_bytes, grants, since, counted: cx.now };
         }
         // Its write would free nothing.
         if stuck.bytes == 0 {
             return Ok(false);
         }
         let is_lasting = |it: &&Stuck| it.counted.since(it.since) >= STALL_NOTICE;
-        let lasting = processes.values().filter(is_lasting).map(|it| it.bytes).sum();
+        let lasting = processes.values().filter(is_lasting).map(|it| it.own_bytes).sum();
         if cx.budget.is_deadlocked(account, lasting, size) {
             // Its end may free the others.
             processes.values_mut().for_each(|it| it.since = cx.now);
@@ -68,10 +74,16 @@ impl Standstills {
     }
 }
 
-/// The account's inboxes on this node that the process reads.
-fn inputs(endpoints: &Endpoints, process: ProcessId, account: Account) -> Vec<&Ledger> {
+/// The account's inboxes on this node that the process reads, or that one `thread` of it does.
+fn inputs(
+    endpoints: &Endpoints,
+    process: ProcessId,
+    thread: Option<u32>,
+    account: Account,
+) -> Vec<&Ledger> {
     let Endpoints { references, inboxes, .. } = endpoints;
     let readers = references.owned_by(process).filter(|it| it.direction() == Direction::Read);
+    let readers = readers.filter(|it| thread.is_none_or(|thread| it.thread == thread));
     let streams = BTreeSet::from_iter(readers.map(|it| it.tether.inbox));
     streams
         .into_iter()

@@ -4,7 +4,7 @@
 //! inbox at each sweep, and a write is refused whole once enough answers in a row say so.
 
 use crate::time::Time;
-use crate::timing::{SWEEP, TICK};
+use crate::timing::{FAST_TICK, SWEEP, TICK};
 
 /// Answers are counted, and not seconds, so that a pause of a node is not taken for that of its readers.
 const ANSWERS_TO_REFUSE: u8 = 3;
@@ -17,6 +17,9 @@ pub(super) struct ShutOut {
     /// When that or the inbox did.
     pub noted: Time,
     asked: Time,
+    knocked: Time,
+    /// See `ToReference::AwaitedWhole`. It holds for the next try.
+    pub is_awaited_whole: bool,
     is_asking: bool,
     answers: Option<(u8, u64)>,
 }
@@ -29,6 +32,8 @@ impl Default for ShutOut {
             refused: never,
             noted: never,
             asked: never,
+            knocked: never,
+            is_awaited_whole: false,
             is_asking: false,
             answers: None,
         }
@@ -42,6 +47,15 @@ impl ShutOut {
         if is_time {
             self.answers.take_if(|_| self.is_asking);
             (self.is_asking, self.asked) = (true, now);
+        }
+        is_time
+    }
+
+    /// Returns whether to ask about a write that has just been refused here.
+    pub fn knock(&mut self, now: Time) -> bool {
+        let is_time = self.refused == now && now.since(self.knocked) >= FAST_TICK;
+        if is_time {
+            self.knocked = now;
         }
         is_time
     }

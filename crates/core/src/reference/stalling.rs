@@ -7,7 +7,7 @@
 use super::hold::{Reference, Side};
 use crate::context::Context;
 use crate::stream::Stall;
-use crate::timing::LAST_TRY;
+use crate::timing::{LAST_TRY, LASTING_TROUBLE};
 
 impl Reference {
     pub(super) fn on_stalled(&mut self, cx: &mut Context, stall: Stall) {
@@ -18,6 +18,13 @@ impl Reference {
             self.abandon(cx);
         } else if let Some(owner) = self.owner.filter(|_| self.tether.has_children()) {
             cx.stir(owner);
+        }
+    }
+
+    /// The reader may have had the write, so one that has run out of time can only fail as unknown.
+    pub(super) fn on_alone(&mut self, cx: &mut Context) {
+        if self.outbox().is_some_and(|it| it.is_overdue() && it.wait(cx.now) >= LASTING_TROUBLE) {
+            self.abandon(cx);
         }
     }
 

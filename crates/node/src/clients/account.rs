@@ -183,18 +183,12 @@ impl Accounts {
     }
 
     /// The last resort against reads that the core's books do not hold back: many at once on one stream of
-    /// an administrator's, or those of shared streams whose queues are on other nodes.
+    /// an administrator's, which no library makes.
     pub fn bound_replies(&mut self, account: u64, calls: &Calls) {
         let Some(&Holder { payer, reply_bytes, .. }) = self.holders.get(&account) else { return };
-        if payer == Account::UNLIMITED {
-            let one_each = calls.descriptors.saturating_mul(DATA_BYTES_MAX);
-            if reply_bytes > self.bytes_max.saturating_add(one_each) {
-                self.evict(account);
-            }
-        } else if self.replies.of(payer) / 2 > self.tab(payer).1 {
-            self.evict_worst(|it| if it.payer == payer { it.reply_bytes } else { 0 });
-        } else if self.replies.of_users() / 2 > self.bytes_max {
-            self.evict_worst(|it| if it.payer == Account::UNLIMITED { 0 } else { it.reply_bytes });
+        let one_each = calls.descriptors.saturating_mul(DATA_BYTES_MAX);
+        if payer == Account::UNLIMITED && reply_bytes > self.bytes_max.saturating_add(one_each) {
+            self.evict(account);
         }
     }
 

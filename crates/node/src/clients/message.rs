@@ -19,6 +19,7 @@ pub enum Message {
     Hello { movable: bool, command: Command },
     OtherVersion(u64),
     Cancel(CallId),
+    Thread(u32),
     Saved { freeze: u64, state: Result<Bytes, String> },
     Restored(Result<(), String>),
     Call(Request, Option<Duration>, Form),
@@ -40,6 +41,7 @@ impl Message {
                 Self::Hello { movable: movable != 0, command: Command::decode(arguments, &data)? }
             }
             (Kind::Cancel, &[call]) => Self::Cancel(CallId(call)),
+            (Kind::Thread, &[it]) => Self::Thread((it % u64::from(u32::MAX)) as u32 + 1),
             (Kind::State, &[freeze]) => Self::Saved { freeze, state: Ok(data) },
             (Kind::NotSaved, &[freeze]) => Self::Saved { freeze, state: Err(reason()) },
             (Kind::Restored, []) => Self::Restored(Ok(())),

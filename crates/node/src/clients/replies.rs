@@ -23,11 +23,6 @@ impl Replies {
         self.bytes.get(&payer).copied().unwrap_or(0)
     }
 
-    /// Of all who have a quota.
-    pub fn of_users(&self) -> usize {
-        self.all - self.of(Account::UNLIMITED)
-    }
-
     /// Records that a client which had `before` now has `after`.
     pub fn count(&mut self, payer: Account, before: usize, after: usize) {
         if before == after {

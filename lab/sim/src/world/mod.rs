@@ -300,6 +300,21 @@ impl World {
         self.feed(host, Input::Cancel { process, call })
     }
 
+    pub fn record_untaken(
+        &mut self,
+        process: ProcessId,
+        account: Account,
+        before: u64,
+        after: u64,
+    ) {
+        let host = self.process(process).host;
+        self.hosts[host].core.record_untaken(account, before, after);
+    }
+
+    pub fn note_thread(&mut self, process: ProcessId, thread: u32) -> Checked {
+        self.feed(self.process(process).host, Input::Thread { process, thread })
+    }
+
     /// See `Conditions::overlaps`.
     pub fn set_overlaps(&mut self, overlaps: &'static [driftline_core::Overlap]) {
         self.env.conditions.overlaps = overlaps;

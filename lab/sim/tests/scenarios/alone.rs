@@ -36,3 +36,26 @@ fn a_write_between_two_of_its_processes_ends_in_time() {
     s.run(PROMISED);
     assert!(s.poll(write).is_some(), "the write waits in silence");
 }
+
+#[test]
+fn one_with_a_timeout_does_and_so_does_a_close_behind_it() {
+    for (machines, delay, timeout) in
+        [(2, 0, 1), (3, 0, 1), (3, 0, 20), (8, 0, 1), (8, 2 * LONG, 1)]
+    {
+        let mut s = Scenario::new(machines);
+        let (writer, reader) = s.pipe(1, 1);
+        s.write(writer, 8).unwrap();
+        let cut = s.strike(isolation(1, machines));
+        s.run(delay);
+        let request = s.write_request(writer, 24);
+        let write = s.start_timed(writer.process, request, Some(timeout * SECOND));
+        let close = (machines == 3).then(|| s.start_close(writer));
+        let due = PROMISED.max(timeout * SECOND + SECOND / 2);
+        assert_eq!(s.within(due, write), Err(CallError::Unknown));
+        assert!(close.is_none_or(|close| s.within(PROMPT, close) == Err(CallError::Unknown)));
+        let read = if close.is_some() { "32 bytes, end" } else { "32 bytes, WriterLost, end" };
+        assert_eq!(s.drain(reader), read);
+        s.heal(cut);
+        s.finish();
+    }
+}

@@ -138,3 +138,31 @@ fn in_a_cluster_of_two_the_loser_keeps_its_bytes_for_recovery() {
         s.finish();
     }
 }
+
+/// An open defect, asserted to fail: no node that is left on the roster has ever seen the paused ones.
+#[test]
+#[should_panic(expected = "it is lost too soon")]
+fn so_they_may_if_they_came_and_went_while_the_sharers_node_was_cut_off() {
+    let mut s = Scenario::new(7);
+    let pipe = s.shared_pipe();
+    s.write(pipe.writer, 24).unwrap();
+    let away = s.machine_of(pipe.elsewhere.process);
+    let all_but =
+        |some: &[Machine]| Vec::from_iter((0..7).filter(|it| *it != away && !some.contains(it)));
+    let cut = s.strike(Fault::Partition(vec![away]));
+    restart(&mut s, &all_but(&[0, pipe.standby]));
+    for (end, machine) in [(pipe.at_holder, 0), (pipe.at_standby, pipe.standby)] {
+        s.start(end.process, Request::Exit);
+        s.run(SECOND);
+        assert!(s.drains_within(60 * SECOND, &[machine]));
+    }
+    let paused = [s.holder().0, s.mirrors()[0]];
+    paused.into_iter().for_each(|it| _ = s.strike(Fault::Pause(it)));
+    s.run(4 * LONG);
+    restart(&mut s, &all_but(&paused));
+    s.heal(cut);
+    for _ in 0..4 {
+        s.run(LONG);
+        assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::CutOff), "it is lost too soon");
+    }
+}

@@ -324,11 +324,16 @@ fn pipelines_go_on_though_their_middle_stages_write_more_than_they_read() {
 }
 
 /// The same, but the writers' copies of those large writes are in the same quota.
+#[test]
+fn pipelines_on_one_node_go_on_though_their_middle_stages_write_more_than_they_read() {
+    run_pipelines(3, &[(&[0], 0, LARGE), (&[0], LARGE / 8, LARGE), (&[0], LARGE, 0)]);
+}
+
 /// An open defect, asserted to fail: nothing tells the node that one process waits for another's write.
 #[test]
 #[should_panic(expected = "the pipelines stand still")]
-fn pipelines_on_one_node_go_on_though_their_middle_stages_write_more_than_they_read() {
-    run_pipelines(3, &[(&[0], 0, LARGE), (&[0], LARGE / 8, LARGE), (&[0], LARGE, 0)]);
+fn and_though_their_last_stages_read_a_write_in_parts() {
+    run_pipelines(3, &[(&[0], 0, LARGE), (&[0], LARGE / 8, LARGE), (&[0], LARGE / 4, 0)]);
 }
 
 #[test]
@@ -437,4 +442,22 @@ fn claims_on_a_silent_node_hold_up_no_read_of_another_stream() {
     let read = s.start_read(healthy, 64);
     s.run(PROMPT);
     assert!(s.poll(read).is_some(), "a healthy stream waits");
+}
+
+#[test]
+fn no_read_brings_more_while_replies_lie_untaken_far_beyond_the_quota() {
+    for holder in [0, 1] {
+        let mut s = Scenario::new(3);
+        s.set_quota(0, Quota { bytes: 16 << 20, ..SCALED });
+        let (writer, reader) = pipe_of(&mut s, GREEDY, 2, holder);
+        let End { process, descriptor: from } = s.share(reader, 0);
+        s.write(writer, 24).unwrap();
+        s.record_untaken(process, GREEDY, 0, 25 << 20);
+        let brief = s.start_timed(process, Request::Read { from, max: 64 }, Some(0));
+        assert_eq!(s.within(PROMPT, brief), Err(CallError::Overloaded));
+        let patient = s.start(process, Request::Read { from, max: 64 });
+        s.assert_waits(LONG, patient);
+        s.record_untaken(process, GREEDY, 25 << 20, 0);
+        assert_eq!(bytes(s.within(SECOND, patient)), 24);
+    }
 }

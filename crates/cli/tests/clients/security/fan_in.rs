@@ -18,6 +18,7 @@ crate::tests! {
     a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte,
     so_does_an_administrators_whose_replies_pass_the_budget,
     so_does_one_whose_streams_are_kept_on_other_nodes,
+    so_does_one_whose_streams_then_come_to_its_node,
     a_program_that_writes_ahead_to_many_streams_outlives_a_move,
     so_does_one_on_tokio,
 }
@@ -124,17 +125,31 @@ fn pause_in_large_calls(user: User, writers: usize) {
 }
 
 fn a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte() {
-    let held = pauses_and_reads(&Rig::with(USERS), BOB, 40, false) >> 20;
+    let held = pauses_and_reads(&Rig::with(USERS), BOB, 40, Sharers::None) >> 20;
     assert!(held < 128, "n0 held {held} MiB of his 160, at a quota of 64");
 }
 
 fn so_does_an_administrators_whose_replies_pass_the_budget() {
-    pauses_and_reads(&Rig::with(&format!("{USERS} --budget 64MiB")), ROOT, 24, false);
+    pauses_and_reads(&Rig::with(&format!("{USERS} --budget 64MiB")), ROOT, 24, Sharers::None);
 }
 
 fn so_does_one_whose_streams_are_kept_on_other_nodes() {
-    let held = pauses_and_reads(&Rig::with(USERS), BOB, 40, true) >> 20;
+    let held = pauses_and_reads(&Rig::with(USERS), BOB, 40, Sharers::Idle) >> 20;
     assert!(held < 128, "n0 held {held} MiB of his 160, at a quota of 64");
+}
+
+fn so_does_one_whose_streams_then_come_to_its_node() {
+    let held = pauses_and_reads(&Rig::with(USERS), BOB, 80, Sharers::Leaving) >> 20;
+    assert!(held < 192, "n0 held {held} MiB of his 320, at a quota of 64");
+}
+
+/// Each stream's second reader, on its writer's node.
+#[derive(Clone, Copy, PartialEq)]
+enum Sharers {
+    None,
+    Idle,
+    /// It closes once the write is saved.
+    Leaving,
 }
 
 fn a_program_that_writes_ahead_to_many_streams_outlives_a_move() {
@@ -170,7 +185,7 @@ fn scatters_through_a_move(role: &str) {
 
 /// It speaks the protocol itself, since the libraries take replies whenever they can. Returns how many
 /// bytes of them its node held during the pause.
-fn pauses_and_reads(rig: &Rig, user: User, streams: u64, has_idle_sharers: bool) -> u64 {
+fn pauses_and_reads(rig: &Rig, user: User, streams: u64, sharers: Sharers) -> u64 {
     let mut reader = user.does(|| UnixStream::connect(rig.socket(0))).unwrap();
     let await_reply = |it: &mut UnixStream| assert!(it.read(&mut [0; 4096]).unwrap() > 0);
     reader.write_all(&hello()).unwrap();
@@ -178,24 +193,25 @@ fn pauses_and_reads(rig: &Rig, user: User, streams: u64, has_idle_sharers: bool)
     let open = |index: u64| {
         let writer = user.node(rig, 1 + index as usize % 2);
         let share = || writer.open_fifo(&index.to_string(), Direction::Read).unwrap();
-        let sharer = has_idle_sharers.then(share);
+        let sharer = (sharers != Sharers::None).then(share);
         reader.write_all(&frame(Kind::OpenFifo, &[0], index.to_string().as_bytes())).unwrap();
         await_reply(&mut reader);
         (writer.open_fifo(&index.to_string(), Direction::Write).unwrap(), (writer, sharer))
     };
-    let writers = Vec::from_iter((0..streams).map(open));
+    let mut writers = Vec::from_iter((0..streams).map(open));
     for descriptor in 0..streams {
         let read = frame(Kind::Read, &[descriptor, u64::MAX, DATA_BYTES_MAX as u64], b"");
         reader.write_all(&read).unwrap();
     }
     let data = &vec![0xa5; DATA_BYTES_MAX];
     thread::scope(|scope| {
-        for (writer, _) in &writers {
+        for (writer, (_, sharer)) in &mut writers {
             // A write that only the quota keeps from a reader may be refused whole.
             let is_refused =
                 |it: &driftline_client::Error| it.cause() == driftline_client::Cause::OverQuota;
             scope.spawn(move || {
                 while writer.send(data).is_err_and(|it| is_refused(&it) || panic!("{it}")) {}
+                sharer.take_if(|_| sharers == Sharers::Leaving);
             });
         }
         thread::sleep(Duration::from_secs(4));
