@@ -21,7 +21,7 @@ Two rounds must find the same trails, or a stream could have dodged the question
 **What went wrong.** The first round never ended if a dead node was still on the roster beside its successor, as it can be in the simulator. The dead are not asked now.
 
 **What it assumes.** Some node on the roster, or one that the straggler has been on, has seen each node that has a copy. That fails only if every node with a copy has been off the roster since before all of those started, and reaches none of them.
-`so_they_may_if_they_came_and_went_while_the_sharers_node_was_cut_off` plays that, and is expected to fail. The nodes that answer then know just what they would if the paused ones had never started, so no rule of theirs can be right in both cases.
+`so_they_may_if_they_came_and_went_while_the_sharers_node_was_cut_off` plays that, with two machines that are new to the cluster, and is expected to fail. The nodes that answer then know just what they would if the paused ones had never started, so no rule of theirs can be right in both cases.
 A cure needs a lasting register of machines at the arbiter, and has not been tried.
 
 **What is left is limit J.** While any machine is off, even one that never had the stream, its node may only be paused, and the sharers get `CutOff`.

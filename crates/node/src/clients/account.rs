@@ -217,12 +217,6 @@ impl Accounts {
         all.max().filter(|&(bytes, _)| bytes > 0).map(|(_, account)| account)
     }
 
-    fn evict_worst(&mut self, bytes: impl Fn(&Holder) -> usize) {
-        if let Some(worst) = self.worst(bytes) {
-            self.evict(worst);
-        }
-    }
-
     /// Its socket is shut, which wakes its guest to clean up.
     fn evict(&mut self, account: u64) {
         self.hold(account, 0, 0, 0);

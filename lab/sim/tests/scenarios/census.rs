@@ -144,15 +144,23 @@ fn in_a_cluster_of_two_the_loser_keeps_its_bytes_for_recovery() {
 #[should_panic(expected = "it is lost too soon")]
 fn so_they_may_if_they_came_and_went_while_the_sharers_node_was_cut_off() {
     let mut s = Scenario::new(7);
-    let pipe = s.shared_pipe();
-    s.write(pipe.writer, 24).unwrap();
-    let away = s.machine_of(pipe.elsewhere.process);
+    let unknown = [5, 6].map(|it| s.strike(Fault::PowerLoss(it)));
+    s.run(4 * LONG);
+    restart(&mut s, &[0, 1, 2, 3, 4]);
+    let (writer, reader) = s.pipe(0, 0);
+    let sharer = s.share(reader, 0);
+    s.write(writer, 24).unwrap();
+    let standby = s.mirrors()[0];
+    let away = s.other_than(&[0, standby]);
+    assert_eq!(s.move_to(sharer.process, away), MoveOutcome::Completed);
     let all_but =
         |some: &[Machine]| Vec::from_iter((0..7).filter(|it| *it != away && !some.contains(it)));
     let cut = s.strike(Fault::Partition(vec![away]));
-    restart(&mut s, &all_but(&[0, pipe.standby]));
-    for (end, machine) in [(pipe.at_holder, 0), (pipe.at_standby, pipe.standby)] {
-        s.start(end.process, Request::Exit);
+    unknown.into_iter().for_each(|it| s.heal(it));
+    s.run(LONG);
+    all_but(&[0, standby, 5, 6]).into_iter().for_each(|it| s.set_duty(it, Duty::Draining));
+    [writer, reader].into_iter().for_each(|it| _ = s.call(it.process, Request::Exit));
+    for machine in [0, standby] {
         s.run(SECOND);
         assert!(s.drains_within(60 * SECOND, &[machine]));
     }
@@ -163,6 +171,6 @@ fn so_they_may_if_they_came_and_went_while_the_sharers_node_was_cut_off() {
     s.heal(cut);
     for _ in 0..4 {
         s.run(LONG);
-        assert_eq!(s.read(pipe.elsewhere, 64), Err(CallError::CutOff), "it is lost too soon");
+        assert_eq!(s.read(sharer, 64), Err(CallError::CutOff), "it is lost too soon");
     }
 }
