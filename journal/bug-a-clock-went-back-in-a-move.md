@@ -33,3 +33,4 @@ Test: `ways::rounds::a_move_waits_for_a_handler_that_has_interrupted_the_reading
 
 **The raw clock** can still jump between machines [for a program without the preloaded library](twins-on-separate-machines.md#the-raw-clock-ran-backwards). A patch to each process's vDSO, with a seccomp rule for the system call, was tried and left out.
 A program that was started after the move then had two raw clocks, which were seen 1.3 s apart, and a signal could fail the call with `EINTR`.
+Expected to fail: `preload::tests::so_does_a_static_one`.

@@ -27,6 +27,9 @@ To wait only for the program's own processes would not do, as traced threads out
 
 [docs/performance.md](../docs/performance.md#unmodified-programs) has the freezes since: the gap that the heap of 1 GiB sees was 10.0 and 21.9 ms, and 10.2 and 22.3 were reported. A third run failed as it placed its stages, with "already on that node", which was not traced.
 
-## Open
+## `cargo` still moved too seldom
 
-`cargo` is still frozen for about 90 ms, against 38 at `9078b33a`. In three runs on four busy cores it gave bash's output, but moved twice in its 3.5 to 4.8 s, where `scripts/real-programs` wants three times and `9078b33a` moved it four. The script's other 13 programs passed.
+It moved twice in its 3.5 to 4.8 s, where `scripts/real-programs` wants three times. The wait for the old copy was blamed, but a trace of six moves showed that as 0 to 46 ms of the 190 to 1,170 that a move took.
+On the same busy cores `9078b33a` also moved it only twice. Most of a move is its rounds, and `--churn` then rested for as long as the whole move had taken. That rule is from when a program was frozen throughout.
+
+It now rests for as long as the move has stopped the program. In runs in turn, of a debug build on four busy cores, `cargo` moved 2, 2 and 3 times before, and 4, 5 and 5 times after.

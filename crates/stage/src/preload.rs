@@ -166,6 +166,22 @@ mod tests {
 
     #[test]
     fn a_program_sees_the_raw_clock_of_the_machine_that_it_came_from() {
+        let script = "import time; print(int(time.clock_gettime(time.CLOCK_MONOTONIC_RAW)))";
+        expect_earlier_raw_clock(&format!("/usr/bin/python3 -c '{script}'"));
+    }
+
+    /// Expected to fail: a time namespace has one offset for this clock and the monotonic one.
+    #[test]
+    #[should_panic(expected = "is not about")]
+    fn so_does_a_static_one() {
+        let main =
+            r#"int main() { long it[2]; clock_gettime(4, (void *)it); printf("%ld", *it); }"#;
+        expect_earlier_raw_clock(&format!(
+            "echo '{main}' | env -u {VARIABLE} cc -static -include time.h -include stdio.h -xc - && ./a.out"
+        ));
+    }
+
+    fn expect_earlier_raw_clock(line: &str) {
         const AHEAD: i64 = 3_600;
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(FILE_NAME);
@@ -174,9 +190,9 @@ mod tests {
         library.write_notes(&notes).unwrap();
 
         let expected = || clock_gettime(ClockId::MonotonicRaw).tv_sec + AHEAD;
-        let script = "import time; print(int(time.clock_gettime(time.CLOCK_MONOTONIC_RAW)))";
-        let (before, mut python) = (expected(), Command::new("/usr/bin/python3"));
-        let output = python.args(["-c", script]).env(VARIABLE, &path).output().unwrap();
+        let (before, mut shell) = (expected(), Command::new("sh"));
+        let output =
+            shell.args(["-c", line]).current_dir(&directory).env(VARIABLE, &path).output().unwrap();
         let shown: i64 = String::from_utf8(output.stdout).unwrap().trim().parse().unwrap();
         assert!((before..=expected()).contains(&shown), "{shown} is not about {before}");
     }

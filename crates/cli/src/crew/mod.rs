@@ -144,7 +144,7 @@ struct Member {
     name: Option<String>,
     /// Since when, if it is moving.
     moving: Option<Instant>,
-    /// When it will have run for as long as its last move took.
+    /// When it will have run for as long as its last move stopped it.
     rested: Instant,
 }
 
@@ -416,6 +416,7 @@ impl Crew {
         let mut exit = None;
         match report {
             Ok(Some(Report::Here { node, name, frozen, way, figures })) => {
+                let stopped = frozen.zip(figures).map(|(last, it)| last.saturating_add(it.stops));
                 let figures = figures.map_or_else(String::new, |it| format!(" ({it})"));
                 let way = way.map_or_else(String::new, |way| format!(", {way}"));
                 match frozen.map(|time| time.as_secs_f64() * 1e3) {
@@ -426,7 +427,7 @@ impl Crew {
                     None => output::note(format_args!("{who} started on {name}")),
                 }
                 member.node = node;
-                member.settle();
+                member.settle(stopped);
                 return member.name.replace(name).is_none().then_some(News::Started);
             }
             Ok(Some(Report::Leaving)) => {
@@ -434,7 +435,7 @@ impl Crew {
                 return None;
             }
             Ok(Some(Report::Stayed(why))) => {
-                member.settle();
+                member.settle(None);
                 if let Some(why) = why.filter(|why| self.refusals.insert(why.clone())) {
                     output::warning(format_args!("{who} stays on {at}: {why}"));
                 }
@@ -508,9 +509,10 @@ pub fn launch_stage(
 }
 
 impl Member {
-    fn settle(&mut self) {
+    /// A program runs while its twin is made. Without a time that it was `stopped`, the whole move counts.
+    fn settle(&mut self, stopped: Option<Duration>) {
         if let Some(since) = self.moving.take() {
-            self.rested = Instant::now() + since.elapsed();
+            self.rested = Instant::now() + since.elapsed().min(stopped.unwrap_or(Duration::MAX));
         }
     }
 

@@ -77,7 +77,11 @@ fn interrupt_before_first_write(rig: &Rig, recipe: &str) {
 }
 
 fn shell_of(make: &Job) -> Pid {
-    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", make.child.id()));
+    child_of(Pid::from_child(&make.child))
+}
+
+fn child_of(parent: Pid) -> Pid {
+    let children = fs::read_to_string(format!("/proc/{parent}/task/{parent}/children"));
     Pid::from_raw(children.unwrap().trim().parse().unwrap()).unwrap()
 }
 
@@ -239,16 +243,29 @@ fn nor_is_one_from_a_recipe_that_is_lost_before_it_has_reported_it() {
 
 #[test]
 fn nor_is_one_from_a_recipe_whose_shell_is_killed() {
+    expect_no_fragment_after(|shell| kill_process(shell, Signal::KILL).unwrap());
+}
+
+/// Expected to fail: nobody is left to judge the recipe's files.
+#[test]
+#[should_panic(expected = "a fragment is left")]
+fn nor_is_one_if_both_processes_of_that_are_killed() {
+    expect_no_fragment_after(|shell| {
+        [child_of(shell), shell].into_iter().for_each(|it| _ = kill_process(it, Signal::KILL));
+    });
+}
+
+fn expect_no_fragment_after(kill: fn(Pid)) {
     let rig = Rig::new();
     let (node, out) = (daemon_of(&rig, "n0"), rig.path().join("out"));
     let job = start_make(&rig, &after_deletion("sleep 0.5; echo half >out"));
     eventually("it has a target", || out.exists());
     kill_process(node, Signal::STOP).unwrap();
-    kill_process(shell_of(&job), Signal::KILL).unwrap();
+    kill(shell_of(&job));
     eventually("it has another", || fs::read(&out).is_ok_and(|it| it == b"half\n"));
     kill_process(node, Signal::CONT).unwrap();
     let said = job.finish().stderr;
-    assert!(!is_up_to_date(&rig), "{said}");
+    assert!(!is_up_to_date(&rig), "a fragment is left: {said}");
 }
 
 #[test]
