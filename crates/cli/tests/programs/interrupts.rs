@@ -504,6 +504,27 @@ fn a_source_that_has_a_rule_of_its_own_is_left_alone_if_make_would_not_delete_it
     }
 }
 
+#[test]
+fn a_new_target_is_set_aside_if_the_dry_run_shows_only_other_rules() {
+    let rig = Rig::new();
+    ["log", "first"].into_iter().for_each(|it| rig.write(it, ""));
+    for start in
+        ["out: first source\nsource: ; $(error guard)", "all: first $(if $(wildcard out),,out)"]
+    {
+        let rule = format!("{start}\nfirst: ; echo one >$@\nout:");
+        let said = interrupt_before_steps(&rig, "", &rule, "echo half >out; echo >>log");
+        assert!(!rig.path().join("out").exists(), "{rule}: {said}");
+    }
+}
+
+#[test]
+fn so_is_one_that_a_shell_with_a_trap_begins_a_third_time() {
+    let recipe = format!(
+        "trap 'is_over=1' INT; {AWAIT_DELETION}; until [ $$is_over ]; do echo >>out; sleep 0.02; done; echo >>out"
+    );
+    interrupt_late(&Rig::new(), &recipe);
+}
+
 /// The dry run may not write that file.
 const UNASKABLE: &str = "$(file >list,)\nout: source";
 

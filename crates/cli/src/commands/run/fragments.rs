@@ -12,14 +12,14 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
-use std::{io, process};
+use std::{io, iter, process};
 
 use anyhow::{Error, Result};
 use driftline_stage::{Activity, Change};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use super::foreground::Foreground;
-use super::targets::Make;
+use super::targets::{Make, Targets};
 use super::words;
 use crate::output;
 
@@ -41,6 +41,10 @@ pub struct Fragments {
     make: Option<Make>,
 }
 
+/// The targets that make has deleted, and that have then been set aside.
+#[derive(Default)]
+pub struct Deleted(Vec<PathBuf>);
+
 struct Reported {
     first_change: Change,
     first_at: SystemTime,
@@ -48,6 +52,7 @@ struct Reported {
 }
 
 /// A file that the recipe has changed since the interrupt.
+#[derive(Default)]
 struct Fragment {
     path: PathBuf,
     /// The recipe has made it since then, under a name that no file had before the recipe.
@@ -86,9 +91,9 @@ impl Fragments {
 
     /// Does nothing unless there was an interrupt. The recipe must be stopped or dead.
     /// If it `is_lost`, its last writes were never reported.
-    pub fn invalidate(mut self, foreground: &Foreground, is_lost: bool) {
+    pub fn invalidate(mut self, foreground: &Foreground, is_lost: bool) -> Deleted {
         foreground.flush_signals();
-        let Some(interrupt) = foreground.interrupted_at() else { return };
+        let Some(interrupt) = foreground.interrupted_at() else { return Deleted::default() };
         let since = by_the_file_systems_clock(interrupt).unwrap_or(interrupt) - CLOCK_TICK;
         self.written.retain(|_, it| is_lost || it.last_at >= interrupt);
         let is_partial = self.is_partial || is_lost;
@@ -112,8 +117,13 @@ impl Fragments {
             fragments.values().all(|it| it.is_new) && !self.written.iter().any(is_removed);
         let is_in_doubt = is_partial || !are_all_new && !fragments.is_empty();
         let make = self.make.as_ref().filter(|_| is_in_doubt);
-        let Some(targets) = make.and_then(|it| it.targets_of(&self.recipe)) else {
-            return self.undo(fragments.values(), are_all_new);
+        let deleted = fragments.values().filter(|it| it.is_made_again).map(|it| it.path.clone());
+        let deleted = Vec::from_iter(deleted);
+        let Some(Targets { paths: targets, are_sure }) =
+            make.and_then(|it| it.targets_of(&self.recipe))
+        else {
+            self.undo(fragments.values(), are_all_new, true);
+            return Deleted::among(deleted);
         };
         let unheard = Reported::now(Change::Modified);
         let unheard =
@@ -123,17 +133,27 @@ impl Fragments {
         }
         // The recipe may have written through a link.
         let paths = targets.iter().cloned().chain(targets.iter().flat_map(fs::canonicalize));
-        for it in paths.filter_map(|path| fragments.remove(&path)) {
+        let found = Vec::from_iter(paths.filter_map(|path| fragments.remove(&path)));
+        for it in &found {
             if it.is_new || it.is_link || it.is_made_again {
                 it.set_aside();
             } else {
                 it.backdate(SystemTime::UNIX_EPOCH + LONG_AGO, "is now marked as out of date");
             }
         }
+        if !are_sure && found.is_empty() {
+            self.undo(fragments.values(), are_all_new, false);
+        }
+        Deleted::among(deleted)
     }
 
     /// For when any of them may be the target, or a source. With the time that it had, a target is out of date again.
-    fn undo<'a>(&self, fragments: impl Iterator<Item = &'a Fragment>, are_all_new: bool) {
+    fn undo<'a>(
+        &self,
+        fragments: impl Iterator<Item = &'a Fragment>,
+        are_all_new: bool,
+        may_be_old: bool,
+    ) {
         let named = self.named_files();
         let times = self.words.iter().filter(|it| !it.0.is_symlink());
         let times = BTreeMap::from_iter(
@@ -144,7 +164,9 @@ impl Fragments {
                 && (are_all_new || it.is_link || it.is_made_again || named.contains(&it.path))
             {
                 it.set_aside();
-            } else if let Some(&time) = times.get(&it.path).filter(|_| !it.is_link) {
+            } else if let Some(&time) =
+                times.get(&it.path).filter(|_| !it.is_link && (may_be_old || it.is_made_again))
+            {
                 it.backdate(time, "has its earlier time again; `touch` it if it is a source");
             } else {
                 output::warning(format_args!(
@@ -168,6 +190,20 @@ impl Fragments {
         let scripts = self.scripts.iter().map(Vec::as_slice).filter(|text| !text.contains(&0));
         let texts = scripts.chain([self.recipe.as_bytes()]);
         texts.flat_map(words::paths_in).flat_map(fs::canonicalize).collect()
+    }
+}
+
+impl Deleted {
+    fn among(mut paths: Vec<PathBuf>) -> Self {
+        paths.retain(|it| it.symlink_metadata().is_err());
+        Self(paths)
+    }
+
+    /// For when the recipe has exited. A shell with a trap first finishes the command in which it was stopped.
+    pub fn set_aside_again(self) {
+        for path in self.0.into_iter().filter(|it| fresh_metadata(it).is_some()) {
+            Fragment { path, ..Fragment::default() }.set_aside();
+        }
     }
 }
 
@@ -204,7 +240,10 @@ impl Fragment {
     }
 
     fn set_aside(&self) {
-        let aside = self.path.with_added_extension(format!("interrupted-{}", process::id()));
+        let extend =
+            |it: &PathBuf| Some(it.with_added_extension(format!("interrupted-{}", process::id())));
+        let mut names = iter::successors(extend(&self.path), extend);
+        let aside = names.find(|it| it.symlink_metadata().is_err()).expect("the names never end");
         let (path, name) = (self.path.display(), aside.display());
         let note = format!("{path} was begun after the interrupt, and is now {name}");
         self.report(fs::rename(&self.path, &aside), &note);

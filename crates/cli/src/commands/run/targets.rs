@@ -32,6 +32,13 @@ const MARK: &str = "driftline-target:";
 /// The make that has started this process, as its directory in `/proc`.
 pub struct Make(PathBuf);
 
+/// What make would delete if a line were interrupted.
+pub struct Targets {
+    pub paths: BTreeSet<PathBuf>,
+    /// The dry run had that very line. Otherwise it may have missed the rule, and these are those of similar ones.
+    pub are_sure: bool,
+}
+
 impl Make {
     pub fn find() -> Option<Self> {
         let parent = |process: &PathBuf| {
@@ -45,14 +52,16 @@ impl Make {
         iter::successors(Some("/proc/self".into()), parent).find(runs_make).map(Self)
     }
 
-    /// The targets that make would delete if this line were interrupted. `None` if the dry run does not show it.
-    pub fn targets_of(&self, line: &OsStr) -> Option<BTreeSet<PathBuf>> {
-        let output = output_of(self.dry_run().ok()?)?;
+    /// `None` if the dry run does not show them.
+    pub fn targets_of(&self, line: &OsStr) -> Option<Targets> {
+        let (output, is_whole) = output_of(self.dry_run().ok()?)?;
         let locate = |name: &[u8]| {
             let path = Path::new(".").join(OsStr::from_bytes(name));
             Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
         };
-        Some(names_in(&output, line.as_bytes())?.into_iter().filter_map(locate).collect())
+        let (names, are_sure) = names_in(&output, line.as_bytes())?;
+        (are_sure || is_whole)
+            .then(|| Targets { paths: names.into_iter().filter_map(locate).collect(), are_sure })
     }
 
     fn dry_run(&self) -> io::Result<Command> {
@@ -139,7 +148,8 @@ fn confine(command: &mut Command) {
     unsafe { command.process_group(0).pre_exec(enter) };
 }
 
-fn output_of(mut command: Command) -> Option<Vec<u8>> {
+/// Also says whether it has succeeded.
+fn output_of(mut command: Command) -> Option<(Vec<u8>, bool)> {
     let mut child = command.spawn().ok()?;
     let (mut stdout, (sender, outputs)) = (child.stdout.take()?, mpsc::channel());
     thread::spawn(move || {
@@ -150,11 +160,12 @@ fn output_of(mut command: Command) -> Option<Vec<u8>> {
     if output.is_none() {
         kill_process_group(Pid::from_child(&child), Signal::KILL).ok();
     }
-    child.wait().ok().and(output)
+    output.zip(child.wait().ok().map(|it| it.success()))
 }
 
 /// A line may differ from run to run, as with `$?`. If none is the same, any that shares a word with it counts.
-fn names_in<'a>(output: &'a [u8], line: &[u8]) -> Option<BTreeSet<&'a [u8]>> {
+/// Also says whether one was the same.
+fn names_in<'a>(output: &'a [u8], line: &[u8]) -> Option<(BTreeSet<&'a [u8]>, bool)> {
     let after = |start: &str| {
         let start = format!("\n{start}");
         Vec::from_iter(memmem::find_iter(output, &start).map(|at| &output[at + start.len()..]))
@@ -166,12 +177,14 @@ fn names_in<'a>(output: &'a [u8], line: &[u8]) -> Option<BTreeSet<&'a [u8]>> {
     };
     let (whole, words) =
         ([line.trim_ascii_start(), b"\n"].concat(), BTreeSet::from_iter(words_in(line)));
-    let mut names = names_if(&|rest| rest.trim_ascii_start().starts_with(&whole))
+    let same = names_if(&|rest| rest.trim_ascii_start().starts_with(&whole));
+    let is_same = same.is_some();
+    let mut names = same
         .or_else(|| names_if(&|rest| words_in(split_line(rest).0).any(|it| words.contains(it))))?;
     for list in [".PHONY:", ".PRECIOUS:"].into_iter().flat_map(after) {
         words_in(split_line(list).0).for_each(|it| _ = names.remove(it));
     }
-    Some(names)
+    Some((names, is_same))
 }
 
 fn split_line(text: &[u8]) -> (&[u8], &[u8]) {
