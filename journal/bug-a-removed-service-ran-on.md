@@ -23,6 +23,9 @@ or none is left to ask, and sends four envoys at once until then. Test: `copies_
 **Cordoned nodes.** A second independent test had a removal saved only on those, and no envoy can move there. To refuse such a change left the case in which they were cordoned afterwards.
 An envoy is now a control request through a tunnel, which reaches any node, and the refusal is gone. Test: `a_removal_that_only_cordoned_nodes_have_reaches_its_copies`.
 
+**Workers that missed it** ran on for 18 s after their node was back. That showed as rounds of `services::seeded` that took so much longer by chance, and could have taken it past its limit.
+Their node now asks another each second. Test: `a_worker_that_missed_its_removal_ends_in_time`.
+
 **What no fix can change.** Copies run on while every node that has the change is silent. They cannot tell that from a cluster in which nothing was changed, and there they must go on.
 
 **Tests.** In `services::partitions`: `a_machine_that_is_cut_off_neither_makes_nor_changes_one`, `a_removal_reaches_copies_that_were_all_cut_off` and `a_scaling_reaches_copies_that_were_all_down`. Each failed with 9078b33a.

@@ -295,7 +295,10 @@ impl<'a> Jobs<'a> {
         let here = |(node, socket): (Node, _)| (node.clone(), Place::local(&node, socket));
         match sockets.join() {
             Ok(Found::Joined(node, socket)) => return Ok(here((node, socket))),
-            Ok(Found::Leaving(_)) if self.elsewhere.is_none() => {
+            Ok(Found::Leaving(name)) if self.elsewhere.is_none() => {
+                output::note(format_args!(
+                    "driftline: node {name} is being drained; trying other machines' nodes"
+                ));
                 let all = sockets.all();
                 self.elsewhere = all.iter().find_map(|it| Places::learn(it, all.to_vec()).ok());
             }

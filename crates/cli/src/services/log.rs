@@ -102,7 +102,7 @@ impl<'a> Log<'a> {
 
     /// Copies what a service that has been removed still has for its caller.
     pub fn finish(&mut self, sink: &mut impl Write) {
-        let unheard_for = self.heard_at.elapsed();
+        let heard_at = self.heard_at;
         self.finish_leaders(sink);
         let (began, mut nodes) = (Instant::now(), listed_nodes(self.dir).unwrap_or_default());
         // One round can miss a worker that is moving.
@@ -122,7 +122,7 @@ impl<'a> Log<'a> {
         let workers = || self.workers.iter().chain(&self.awaited);
         nodes.retain(|node| workers().any(|it| it.1 == node));
         let mut sound = self.dir.visit(nodes, |it| it.usage(ANSWER_WITHIN));
-        sound.retain(|it| it.answer.as_ref().is_ok_and(|it| it.uptime >= unheard_for));
+        sound.retain(|it| it.answer.as_ref().is_ok_and(|it| it.uptime >= heard_at.elapsed()));
         for (number, node) in workers().filter(|(_, node)| sound.iter().all(|it| it.name != **node))
         {
             output::warning(format_args!(

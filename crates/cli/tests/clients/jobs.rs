@@ -139,7 +139,11 @@ fn cancel_and_remove_say_that_work_on_a_silent_node_may_go_on() {
     let id = driftline(&rig, "run --detach").arg("sleep 600 >/dev/null 2>&1 &").output().unwrap();
     let id = String::from_utf8(id.stdout).unwrap();
     ok(&rig, &format!("wait {id}"));
-    let node = located(&rig, "sleep")[0].0;
+    let (node, stage) = located(&rig, "sleep").remove(0);
+    eventually("it has let go of its streams", || {
+        let all = client(&rig, node).references(PATIENCE).unwrap();
+        all.iter().all(|it| it.process != Some(stage.id)).then_some(())
+    });
     rig.0.pause(node);
     for command in ["cancel --grace 0s", "remove --force"] {
         let Output { status, stderr, .. } =

@@ -21,6 +21,7 @@ mod isolation;
 mod leader;
 mod log;
 mod obituaries;
+mod orphans;
 mod output;
 mod placement;
 mod ports;
@@ -49,7 +50,7 @@ use crate::control::service::*;
 use crate::control::{Departing, Refusal};
 use crate::door::Doors;
 use crate::program::{Launch, Programs};
-use crate::users::Owner;
+use crate::users::{Owner, Tenants};
 use crate::{Identity, RosterCache};
 
 /// A client creates a service by launching this kind on each of its homes, with [`creation`]. It gives
@@ -62,6 +63,7 @@ pub(crate) struct Services {
     replicas: RefCell<Replicas>,
     last_logs: RefCell<log::LastLogs>,
     errands: RefCell<errands::Errands>,
+    inquiries: RefCell<orphans::Inquiries>,
     obituaries: RefCell<obituaries::Obituaries>,
     /// The node is being drained, so the controllers leave once other nodes have their copies.
     pub is_leaving: Cell<bool>,
@@ -113,6 +115,7 @@ impl Services {
             replicas,
             last_logs: RefCell::default(),
             errands: RefCell::default(),
+            inquiries: RefCell::default(),
             obituaries: RefCell::default(),
             is_leaving,
             is_restarting,
@@ -149,6 +152,15 @@ impl Services {
             obituaries.pump(&mut errands, here, &roster);
         }
         std::mem::take(&mut errands.undialled)
+    }
+
+    /// For about once a second.
+    pub fn attend_orphans(&self, here: NodeId, tenants: &Tenants) {
+        tenants.orphans.borrow_mut().retain(|it| it.strong_count() > 0);
+        let orphans = Vec::from_iter(tenants.orphans.borrow().iter().filter_map(|it| it.upgrade()));
+        let roster = orphans.first().and_then(|_| self.roster()).unwrap_or_default();
+        let books = (&mut *self.replicas.borrow_mut(), &mut *self.errands.borrow_mut());
+        self.inquiries.borrow_mut().next_round(&orphans, books, (here, &roster));
     }
 
     pub fn on_roster(&self) {

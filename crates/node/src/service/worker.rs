@@ -3,6 +3,7 @@
 //! A worker that loses its leader goes on serving, and reports to the next.
 
 use std::collections::VecDeque;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use super::channel::{Channel, Heard};
 use super::output::Output;
 use super::protocol::{ToLeader, ToWorker, WorkerReport, leader_name};
 use crate::program::Context;
+use crate::users::Orphan;
 
 /// The kind of program that a leader launches, with a [`WorkerSpec`]. It is given, in this order: a socket to
 /// the leader, its standard error, the listener, and the reading end of its standard error.
@@ -62,6 +64,8 @@ enum Link {
         unanswered: u32,
         #[serde(skip)]
         again_at: Option<Instant>,
+        #[serde(skip)]
+        orphan: Option<Rc<Orphan>>,
     },
 }
 
@@ -175,7 +179,14 @@ impl Membership {
             Link::Connecting { call: None, again_at: Some(at), .. } if Instant::now() < *at => {
                 return Some(*at);
             }
-            Link::Connecting { call: call @ None, .. } => {
+            Link::Connecting { call: call @ None, orphan, .. } => {
+                orphan.get_or_insert_with(|| {
+                    let (user, name, id) =
+                        (cx.owner.clone(), self.name.clone(), self.report.service);
+                    let orphan = Rc::new(Orphan { user, name, id, is_removed: false.into() });
+                    cx.tenants.orphans.borrow_mut().push(Rc::downgrade(&orphan));
+                    orphan
+                });
                 let name = leader_name(cx, &self.name).unwrap_or_default();
                 *call = Some(cx.call(Request::Connect { name }));
             }
@@ -216,7 +227,12 @@ impl Membership {
                 Heard::Sent => {}
                 Heard::Later => self.rest(),
                 Heard::Ended => {
-                    let connecting = Link::Connecting { call: None, unanswered: 0, again_at: None };
+                    let connecting = Link::Connecting {
+                        call: None,
+                        unanswered: 0,
+                        again_at: None,
+                        orphan: None,
+                    };
                     if let Link::Open(ended) = std::mem::replace(&mut self.link, connecting) {
                         self.ended = Some(ended);
                     }
@@ -227,11 +243,13 @@ impl Membership {
                 self.is_reported = false;
                 self.output.on_new_leader();
             }
-            (Link::Connecting { call, unanswered, again_at }, result) => {
+            (Link::Connecting { call, unanswered, again_at, orphan }, result) => {
                 let is_unnamed = matches!(result, Err(CallError::NoSuchName(_)));
                 (*call, *unanswered) =
                     (None, if is_unnamed { unanswered.saturating_add(1) } else { 0 });
-                if *unanswered == ORPHANED_AFTER_TRIES {
+                if *unanswered == ORPHANED_AFTER_TRIES
+                    || orphan.as_ref().is_some_and(|it| it.is_removed.get())
+                {
                     return Some(ToWorker::Abort);
                 }
                 *again_at = Some(Instant::now() + RECONNECT_GAP);

@@ -1,6 +1,8 @@
 //! What a node keeps for each user: how many processes they have here, and their turns to move.
 
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::rc::Weak;
 
 use driftline_core::{Input, Shares};
 use rustc_hash::FxHashMap;
@@ -18,11 +20,21 @@ pub(crate) struct Tenants {
     pub users: Users,
     pub busy: Busy,
     pub unshown: Unshown,
+    pub orphans: RefCell<Vec<Weak<Orphan>>>,
     pub bytes: Shares,
     places: Shares,
     places_taken: usize,
     /// Only those with a quota, and with something here.
     tenants: FxHashMap<u32, Tenant>,
+}
+
+/// A worker whose service has no leader.
+pub(crate) struct Orphan {
+    pub user: Owner,
+    /// These are the service's.
+    pub name: String,
+    pub id: u64,
+    pub is_removed: Cell<bool>,
 }
 
 /// Whom a place is for.
@@ -51,6 +63,7 @@ impl Tenants {
             users,
             busy: Busy::default(),
             unshown: Unshown::default(),
+            orphans: RefCell::default(),
             bytes: Shares::of(bytes_max),
             places,
             places_taken: 0,

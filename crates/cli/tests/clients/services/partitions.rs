@@ -23,6 +23,7 @@ crate::tests! {
     a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name,
     restored_disks_start_no_worker_of_a_planted_one_with_a_forged_origin,
     nor_does_it_make_an_earlier_scaling_win,
+    a_worker_that_missed_its_removal_ends_in_time,
     a_tied_ones_name_stays_taken_while_its_copies_are_cut_off,
 }
 
@@ -320,6 +321,16 @@ fn nor_does_it_make_an_earlier_scaling_win() {
     Machine::of(&rig, 0).does("service scale echo 2");
     [3, 4].into_iter().for_each(|node| rig.0.resume(node));
     assert_eq!(list(&rig)[0]["desired"], 2);
+}
+
+fn a_worker_that_missed_its_removal_ends_in_time() {
+    let rig = start(4, ArbiterKind::Embedded);
+    serve(&rig, &[0], 4);
+    rig.0.pause(3);
+    await_roster(&rig, 3);
+    ok(&rig, "service remove echo");
+    rig.0.resume(3);
+    soon("its worker ends", || count_workers(&rig) == 0);
 }
 
 fn a_tied_ones_name_stays_taken_while_its_copies_are_cut_off() {
