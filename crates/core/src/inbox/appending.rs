@@ -197,7 +197,7 @@ impl Holder {
     }
 
     pub(super) fn tell_writers_if_alone(&self, cx: &mut Context) {
-        if self.replication.owes() && self.replication.finds_no_mirror(cx) {
+        if self.finds_no_standby(cx) && self.replication.finds_no_mirror(cx) {
             for (id, seat) in self.ledger.seats.iter() {
                 if seat.node == cx.id && seat.writing().is_some_and(|it| it.saved < it.appended) {
                     self.tell(cx, id, ToReference::Alone);
