@@ -18,3 +18,5 @@ Tests: `closings::so_does_standard_error` and `a_loss_is_still_told_on_a_standar
 **Test.** `closings::a_pipe_that_a_living_line_has_closed_ends`, which fails without the fix.
 
 **Cost.** A reader that has left at the end of stderr misses a later complaint, and has only the status. So does one whose pipe is another user's.
+An independent test found that under `exec >log 2>&1`. No pipe can both end and carry a later word, and the hang was worse.
+Expected to fail: `closings::a_caller_that_has_read_a_closed_standard_error_to_its_end_hears_of_a_loss`.

@@ -17,6 +17,7 @@ A write that was longer than the limit was short, unless [the preloaded library 
 An output with `O_APPEND` had an offset that grew, so its writer got `SIGXFSZ` in the end. The library's `open` and `fopen` leave that flag out, which did not help a static program, or one that uses `fcntl`.
 
 The warden now stops a thread as such a write returns, and has it write the rest, as it does for a pipe's write that a move has cut. It also asks for the file's size then, which takes the offset back to zero.
+At first it missed a write that a move has made again: `short_writes::nor_for_an_appending_write_that_a_move_has_met`.
 To put the whole count into the thread's register was rejected: if the thread could not be traced, its bytes would be repeated.
 
 Tests: `short_writes::a_limit_on_the_size_of_files_is_not_for_a_static_programs_output` and `callers::nor_does_it_end_a_program_that_appends_by_fopen`.

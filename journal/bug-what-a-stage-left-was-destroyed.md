@@ -28,6 +28,14 @@ That test found these too. The handover was rebuilt for them.
 | By reading: a stage missed a file that an earlier stage of its line had left, with status 0. | Once a name was handed over, no stage's use of it was judged. | That holds only for the stage that has left it. | `a_later_stage_fails_for_a_name_that_an_earlier_one_has_left` |
 | `f=$(driftline run mktemp)` led nowhere. | The stage's directory has a path of its own. | Outside the stage that path leads to `/dev/shm`, where `run` links it to the caller's directory. | `a_path_that_a_line_has_printed_leads_to_its_file` |
 
+An independent test of that found three more.
+
+| how it showed | fix | test in `temporary::` |
+| --- | --- | --- |
+| The new path was 25 bytes longer, too long for some sockets. | It has its old length. | `its_own_directory_leaves_room_for_the_name_of_a_socket` |
+| A later line that read a printed path from its input missed the file, with status 0. | The lookup is reported, and fails the line. | `a_line_that_gets_such_a_path_unseen_fails` |
+| Ctrl-C during a handover went to a program that had ended, and its script went on. | `run` dies of it once it has the files. | `an_interrupt_during_the_handover_ends_run_after_that` |
+
 The warden cannot keep the files itself, since the kernel kills it when the node lets go. To let users make their links in `/run` would have let them fill that.
 
 **Open.** The caller's copy lags behind a living daemon's, by about a second for small files, and the daemon sees nothing that the caller does to that copy. Expected to fail: `it_does_at_once`.

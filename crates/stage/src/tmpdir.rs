@@ -15,7 +15,9 @@ use crate::OWN_TMPDIR_PREFIX;
 pub const KEPT_PREFIX: &str = "left-by-a-stage.";
 /// A directory that is handed over is in one of this name. Everywhere else that is a link, by way of which its
 /// path leads to the caller's.
-pub(crate) const WAY_BACK: &str = "private-to-stage-for-now";
+pub(crate) const WAY_BACK: &str = "of-a-stage";
+/// Starts its own name. Both are short, as the path of a socket there must be.
+pub(crate) const HANDED_OVER_PREFIX: &str = "stage-";
 /// Where callers make each [`Tmpdir::link_of`].
 pub(crate) const LINKS: &str = "/dev/shm";
 /// The node holds a report outside any quota.
@@ -105,13 +107,13 @@ impl Tmpdir {
     }
 
     pub(crate) fn name_of(directory: u32) -> String {
-        format!("{OWN_TMPDIR_PREFIX}{directory:08x}")
+        format!("{HANDED_OVER_PREFIX}{directory:08x}")
     }
 
     /// Whether the path is in a directory that only one stage can see.
     pub fn is_a_stages(path: &Path) -> bool {
         path.is_absolute()
-            && path.iter().any(|it| it.as_encoded_bytes().starts_with(OWN_TMPDIR_PREFIX.as_bytes()))
+            && path.iter().any(|it| it == WAY_BACK || it.as_encoded_bytes().starts_with(OWN_TMPDIR_PREFIX.as_bytes()))
     }
 }
 

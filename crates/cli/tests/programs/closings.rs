@@ -67,6 +67,18 @@ fn a_fifo_whose_reader_has_come_back_takes_more() {
     assert_as_with_bash(&rig, &STRICT, &[script]);
 }
 
+/// Expected to fail: the pipe has ended, as it would under bash, and its reader has left.
+#[test]
+#[should_panic(expected = "it is not told why")]
+fn a_caller_that_has_read_a_closed_standard_error_to_its_end_hears_of_a_loss() {
+    let rig = Rig::new();
+    let script = "driftline run 'exec &>/dev/null; sleep 600' 2>&1 | { cat; echo ended; }; exit ${PIPESTATUS[0]}";
+    let mut job = bash(&rig, script);
+    assert_eq!(job.read_line(), "ended");
+    rig.kill_left_running("exec &>");
+    assert!(job.finish().expect(125, &[]).contains("was lost"), "it is not told why");
+}
+
 #[test]
 fn a_loss_is_still_told_on_a_standard_error_that_the_line_has_closed() {
     let rig = Rig::new();

@@ -19,7 +19,7 @@ fn stages_have_the_callers_directory_environment_and_stderr() {
     assert_eq!(
         ended.expect(0, &[]),
         format!(
-            "sea green /run/driftline-stage/private-to-stage-for-now/private-to-stage\n{}/here\n",
+            "sea green /run/driftline-stage/of-a-stage/stage\n{}/here\n",
             rig.path().display()
         )
     );

@@ -100,3 +100,14 @@ fn run_ends_with_a_writer_that_is_killed_in_a_long_write() {
 fn so_it_does_if_that_was_to_a_socket() {
     kill_in_a_long_write("[it.detach() for it in socket.socketpair()]");
 }
+
+/// The kernel brings that call in two requests before it meets the limit, and the second finds the pipe full.
+#[test]
+fn nor_for_an_appending_write_that_a_move_has_met() {
+    let rig = Rig::new();
+    let program = "import fcntl, os
+fcntl.fcntl(1, fcntl.F_SETFL, os.O_APPEND); os.write(1, b'%d' % os.writev(1, [bytes(235)] * 600))";
+    rig.write("once.py", program);
+    let script = "$R 'ulimit -f 100; python3 once.py' | { sleep 2; cksum; }";
+    assert_as_with_bash(&rig, &CHURNED[1..], &[script]);
+}

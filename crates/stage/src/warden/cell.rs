@@ -138,8 +138,8 @@ impl Cell {
         if files.is_empty() { Ok(()) } else { self.to_keeper.send_now(&0_u8, files) }
     }
 
-    pub fn serve_lower_layer(&self, files: [BorrowedFd; 4]) -> io::Result<()> {
-        self.to_lower_layer.as_ref().ok_or(Errno::NOTCONN)?.send_now(&0_u8, &files)
+    pub fn serve_lower_layer(&self, name: &[u8], files: [BorrowedFd; 4]) -> io::Result<()> {
+        self.to_lower_layer.as_ref().ok_or(Errno::NOTCONN)?.send_now(&name, &files)
     }
 
     pub fn check_movable(&self) -> io::Result<()> {

@@ -29,8 +29,8 @@ use super::safekeeping::Safekeeping;
 use super::user::User;
 use crate::fuse_wire::{self, *};
 use crate::leash::{KeepSwitch, Leash};
-use crate::tmpdir::WAY_BACK;
-use crate::{NameUse, OWN_TMPDIR_PREFIX, TemporaryNames};
+use crate::tmpdir::{HANDED_OVER_PREFIX, LINKS, WAY_BACK};
+use crate::{NameUse, TemporaryNames};
 
 /// The lower layer has only its root and these.
 const TMPDIR_NODE: u32 = 2;
@@ -54,6 +54,8 @@ pub(super) struct Lookups {
 /// The server.
 pub(super) struct LowerLayer {
     device: OwnedFd,
+    /// Of the stage's directory.
+    name: Vec<u8>,
     /// The same directory in the upper layer.
     upper: OwnedFd,
     log: File,
@@ -86,7 +88,7 @@ impl Lookups {
         let log = memfd_create("lookups", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         let (device, root) = mount_fuse(libc::S_IFDIR)?;
         let keep_switch = KeepSwitch::new(&(&user.warrant, blank.directory))?;
-        cell.serve_lower_layer([
+        cell.serve_lower_layer(tmpdir.file_name().ok_or(Errno::INVAL)?.as_bytes(), [
             device.as_fd(),
             directory.as_fd(),
             log.as_fd(),
@@ -165,11 +167,11 @@ impl LowerLayer {
                     fuse_wire::serve_one(&it.device, |asked| it.answer(asked)).is_err()
                 });
             } else {
-                let files = warden.await_message::<u8>()?.1.try_into();
-                let [device, upper, log, switch]: [OwnedFd; 4] = files.map_err(|_| Errno::MFILE)?;
+                let (name, files) = warden.await_message()?;
+                let [device, upper, log, switch]: [OwnedFd; 4] = files.try_into().map_err(|_| Errno::MFILE)?;
                 *safekeeping =
                     Some(Safekeeping { tmpdir: upper.try_clone()?, switch: switch.into() });
-                *layer = Some(Self { device, upper, log: log.into() });
+                *layer = Some(Self { device, name, upper, log: log.into() });
             }
         }
     }
@@ -179,9 +181,8 @@ impl LowerLayer {
         let mode = libc::S_IFDIR | 0o755;
         match opcode {
             INIT => Ok(structure(64, &[(0, 7), (4, 31)])),
-            LOOKUP if node != TMPDIR_NODE && body.starts_with(OWN_TMPDIR_PREFIX.as_bytes()) => {
-                let found =
-                    if body.starts_with(WAY_BACK.as_bytes()) { WAY_BACK_NODE } else { TMPDIR_NODE };
+            LOOKUP if node != TMPDIR_NODE => {
+                let found = self.find_above(body.strip_suffix(&[0]).unwrap_or(body))?;
                 let lasting = [(0, found), (16, FOREVER_SECONDS), (24, FOREVER_SECONDS)];
                 Ok(structure(128, &[lasting, [(40, found), (100, mode), (104, 2)]].concat()))
             }
@@ -205,6 +206,18 @@ impl LowerLayer {
             STATFS => Ok(structure(80, &[(44, libc::NAME_MAX as u32)])),
             _ => Err(Errno::NOSYS),
         }
+    }
+
+    /// The path of a directory that another stage has handed over means the caller's link, which counts as sought.
+    fn find_above(&self, name: &[u8]) -> Result<u32, Errno> {
+        if name == self.name {
+            return Ok(TMPDIR_NODE);
+        } else if name == WAY_BACK.as_bytes() {
+            return Ok(WAY_BACK_NODE);
+        } else if name.starts_with(HANDED_OVER_PREFIX.as_bytes()) {
+            self.record(&Entry::Absent(&[LINKS.as_bytes(), b"/", name].concat()));
+        }
+        Err(Errno::NOENT)
     }
 
     /// This fails only once the log is closed.

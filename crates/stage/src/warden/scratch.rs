@@ -41,10 +41,12 @@ impl Scratch {
             && (*CAN_WATCH || !is_asked_for);
         let path = mount_point(is_watched);
         let mount = || {
-            let parent =
-                if is_watched && !is_asked_for { path.join(WAY_BACK) } else { path.clone() };
-            let scratch =
-                Self::mount_at(path.clone(), parent.join(Tmpdir::name_of(name.tag)), user)?;
+            let tmpdir = if is_watched && !is_asked_for {
+                path.join(WAY_BACK).join(Tmpdir::name_of(name.tag))
+            } else {
+                path.join(format!("{OWN_TMPDIR_PREFIX}{:08x}", name.tag))
+            };
+            let scratch = Self::mount_at(path.clone(), tmpdir, user)?;
             let blank = TemporaryNames { directory: name.tag, is_asked_for, ..Default::default() };
             let lookups = is_watched
                 .then(|| Lookups::watch(&path, &scratch.tmpdir(), FLAGS, cell, user, blank));
@@ -191,5 +193,5 @@ fn make_mount_point(path: &Path) -> io::Result<()> {
 /// `scratch` is where the stage's file system is mounted.
 pub(super) fn is_in_tmpdir(scratch: &Path, path: &Path) -> bool {
     let inside = path.strip_prefix(scratch).map(|it| it.as_os_str().as_encoded_bytes());
-    inside.is_ok_and(|it| it.starts_with(OWN_TMPDIR_PREFIX.as_bytes()))
+    inside.is_ok_and(|it| [OWN_TMPDIR_PREFIX, WAY_BACK].iter().any(|name| it.starts_with(name.as_bytes())))
 }

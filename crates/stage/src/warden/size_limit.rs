@@ -13,6 +13,9 @@ pub(super) fn of(thread: Thread) -> Option<u64> {
 
 /// For a thread that has just written. The kernel appends at the size that it remembers, and the node says zero.
 pub(super) fn forget_size(thread: Thread, at: &Registers) {
+    if of(thread).is_none() {
+        return;
+    }
     let link = format!("/proc/{}/fd/{}", thread.0, at.arguments()[0] as i32);
     statx(CWD, link, AtFlags::STATX_FORCE_SYNC, StatxFlags::SIZE).ok();
 }

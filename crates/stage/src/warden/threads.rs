@@ -559,6 +559,7 @@ impl Threads {
         if result <= 0 || is_read || !is_ours || calls::is_copy(registers.call()) {
             return None;
         }
+        size_limit::forget_size(Thread(thread), registers);
         registers.set_result(ERESTARTNOINTR);
         Some(Mend { stream, thread, saved_bytes: result as usize })
     }
