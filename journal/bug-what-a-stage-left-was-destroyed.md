@@ -36,6 +36,8 @@ An independent test of that found three more.
 | A later line that read a printed path from its input missed the file, with status 0. | The lookup is reported, and fails the line. | `a_line_that_gets_such_a_path_unseen_fails` |
 | Ctrl-C during a handover went to a program that had ended, and its script went on. | `run` dies of it once it has the files. | `an_interrupt_during_the_handover_ends_run_after_that` |
 
+`files_arrive_if_each_of_them_fits` once failed because the last round was sent twice, if the node heard late that the last process had ended.
+
 The warden cannot keep the files itself, since the kernel kills it when the node lets go. To let users make their links in `/run` would have let them fill that.
 
 **Open.** The caller's copy lags behind a living daemon's, by about a second for small files, and the daemon sees nothing that the caller does to that copy. Expected to fail: `it_does_at_once`.

@@ -113,7 +113,9 @@ impl Tmpdir {
     /// Whether the path is in a directory that only one stage can see.
     pub fn is_a_stages(path: &Path) -> bool {
         path.is_absolute()
-            && path.iter().any(|it| it == WAY_BACK || it.as_encoded_bytes().starts_with(OWN_TMPDIR_PREFIX.as_bytes()))
+            && path.iter().any(|it| {
+                it == WAY_BACK || it.as_encoded_bytes().starts_with(OWN_TMPDIR_PREFIX.as_bytes())
+            })
     }
 }
 

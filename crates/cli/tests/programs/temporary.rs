@@ -444,7 +444,8 @@ fn a_later_stage_fails_for_a_name_that_an_earlier_one_has_left() {
 
 #[test]
 fn a_line_that_gets_such_a_path_unseen_fails() {
-    let script = r#"hidden ': >$D/$NAME; echo $D/$NAME' >list; hidden 'read it; ! test -e $it' <list"#;
+    let script =
+        r#"hidden ': >$D/$NAME; echo $D/$NAME' >list; hidden 'read it; ! test -e $it' <list"#;
     ends(&with_local_tmp(), script, 125, &["has missed /dev/shm/stage-"]);
 }
 
@@ -457,7 +458,11 @@ fn its_own_directory_leaves_room_for_the_name_of_a_socket() {
 #[test]
 fn an_interrupt_during_the_handover_ends_run_after_that() {
     let rig = with_local_tmp();
-    rig.write("tar", "#!/bin/sh\nkill -INT $(ps -o ppid= $PPID); exec /bin/tar \"$@\"");
+    rig.write(
+        "tar",
+        "#!/bin/sh\nrun=$(($(ps -o ppid= $PPID))); kill -INT $run
+while grep -q '^ShdPnd.*2$' /proc/$run/status; do :; done; sleep 1; exec /bin/tar \"$@\"",
+    );
     let script = "chmod +x tar; PATH=$PWD:$PATH hidden 'seq 999999 >$D/$NAME'; was=$?; seq 999999 | cmp - /tmp/$NAME && exit $was";
     ends(&rig, script, 130, &[]);
 }

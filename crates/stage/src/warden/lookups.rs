@@ -88,12 +88,10 @@ impl Lookups {
         let log = memfd_create("lookups", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         let (device, root) = mount_fuse(libc::S_IFDIR)?;
         let keep_switch = KeepSwitch::new(&(&user.warrant, blank.directory))?;
-        cell.serve_lower_layer(tmpdir.file_name().ok_or(Errno::INVAL)?.as_bytes(), [
-            device.as_fd(),
-            directory.as_fd(),
-            log.as_fd(),
-            keep_switch.0.as_fd(),
-        ])?;
+        cell.serve_lower_layer(
+            tmpdir.file_name().ok_or(Errno::INVAL)?.as_bytes(),
+            [device.as_fd(), directory.as_fd(), log.as_fd(), keep_switch.0.as_fd()],
+        )?;
         // What follows waits for the server, and must fail if that dies.
         drop(device);
         move_mount(&root, "", CWD, &lower, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
@@ -168,7 +166,8 @@ impl LowerLayer {
                 });
             } else {
                 let (name, files) = warden.await_message()?;
-                let [device, upper, log, switch]: [OwnedFd; 4] = files.try_into().map_err(|_| Errno::MFILE)?;
+                let [device, upper, log, switch]: [OwnedFd; 4] =
+                    files.try_into().map_err(|_| Errno::MFILE)?;
                 *safekeeping =
                     Some(Safekeeping { tmpdir: upper.try_clone()?, switch: switch.into() });
                 *layer = Some(Self { device, name, upper, log: log.into() });

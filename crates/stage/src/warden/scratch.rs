@@ -193,5 +193,7 @@ fn make_mount_point(path: &Path) -> io::Result<()> {
 /// `scratch` is where the stage's file system is mounted.
 pub(super) fn is_in_tmpdir(scratch: &Path, path: &Path) -> bool {
     let inside = path.strip_prefix(scratch).map(|it| it.as_os_str().as_encoded_bytes());
-    inside.is_ok_and(|it| [OWN_TMPDIR_PREFIX, WAY_BACK].iter().any(|name| it.starts_with(name.as_bytes())))
+    inside.is_ok_and(|it| {
+        [OWN_TMPDIR_PREFIX, WAY_BACK].iter().any(|name| it.starts_with(name.as_bytes()))
+    })
 }

@@ -48,6 +48,10 @@ struct Progress {
     has_loss: bool,
     /// A signal that came when only the output was left, which nobody may be taking.
     ending: Option<Status>,
+    /// One that came when only that and temporary files were left. It waits for those.
+    late_signal: Option<Status>,
+    /// The stages that have begun to send such files, and so have no first process any more.
+    handing_over: BTreeSet<usize>,
     is_interrupted: bool,
     /// The signals that a recipe is yet to get, while it is stopped.
     held_signals: Vec<i32>,
@@ -195,6 +199,11 @@ impl Supervision<'_> {
             self.crew.signal(signal);
         } else if progress.exits.len() == self.stages {
             progress.ending = Some(Status::Killed(signal));
+        } else if (0..self.stages)
+            .all(|it| progress.exits.contains_key(&it) || progress.handing_over.contains(&it))
+        {
+            progress.late_signal = Some(Status::Killed(signal));
+            self.crew.signal(signal);
         } else if self.fragments.is_none() {
             self.crew.signal(signal);
         } else {
@@ -209,6 +218,8 @@ impl Supervision<'_> {
         if let Some((file, offset)) = self.pipes.stdin_file.as_mut().zip(activity.stdin_offset) {
             file.follow(offset).unwrap_or_else(|error| progress.diverge(&error));
         }
+        let has_files = activity.temporary_names.iter().any(|it| !it.leftovers.is_empty());
+        progress.handing_over.extend(has_files.then_some(member));
         let answer = |is_stored| self.crew.order(member, Order::Unpacked { is_stored });
         let checked = activity
             .temporary_names
@@ -277,6 +288,7 @@ impl Supervision<'_> {
         Some(
             progress
                 .ending
+                .or(progress.late_signal)
                 .or(interrupted)
                 .or(progress.has_diverged.then_some(ours))
                 .unwrap_or(status),

@@ -27,6 +27,8 @@ pub(super) struct Leftovers {
     pub is_job: bool,
     /// The first round waits for the names, on which the status depends.
     has_begun: bool,
+    /// The node may ask once more, if it has heard late that the last process has ended.
+    has_had_last: bool,
     sent: SentFiles,
     packer: Option<Packer>,
 }
@@ -117,6 +119,9 @@ impl Warden {
     fn begin_round(&mut self, report: &mut TemporaryNames) -> io::Result<StillOwed> {
         let (tmpdir, is_last, uid) = (self.tmpdir()?, self.is_empty, self.user.warrant.owner.uid);
         self.observer.leftovers.has_begun = true;
+        if std::mem::replace(&mut self.observer.leftovers.has_had_last, is_last) {
+            return Ok(StillOwed::Nothing);
+        }
         let sent = &mut self.observer.leftovers.sent;
         let manifest = self.user.with_file_rights(|| sent.catch_up(&tmpdir, uid, is_last));
         if manifest.changed.is_empty() && manifest.removed.is_empty() {
