@@ -14,6 +14,9 @@
 | Keep the controller | The drain would wait for `serve`. |
 | Count the caller's polls | They stop while its stderr is not read, and under Ctrl-Z. |
 
+**What is left.** A `serve` that is stopped by Ctrl-Z cannot tie itself to a node that restarts. If all its homes do, its service is removed after 15 s. They could look for its process instead, which was not tried.
+`services::endings::known_issue_one_whose_caller_is_stopped_outlives_a_restart_of_its_homes` is expected to fail.
+
 **Tests.** In `services::drains`: `one_ends_with_its_caller_on_a_drained_node`, `its_leader_finds_a_caller_on_a_drained_node` and `and_one_whose_homes_are_off_on_another_node_of_its_machine`.
 The last two see the leader's count of those 10 minutes start again.
 

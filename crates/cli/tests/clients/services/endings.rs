@@ -21,6 +21,7 @@ crate::tests! {
     a_stopped_caller_shows_all_after_a_new_leader_and_a_removal,
     and_a_crashed_workers_last_line_after_a_new_leader,
     known_issue_and_though_the_crashed_workers_node_has_restarted,
+    known_issue_one_whose_caller_is_stopped_outlives_a_restart_of_its_homes,
     one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends,
     serve_dies_of_a_signal_unless_that_is_the_end_of_its_work,
 }
@@ -220,6 +221,21 @@ fn known_issue_and_though_the_crashed_workers_node_has_restarted() {
         let shown = io::read_to_string(resume(&mut serve)).unwrap();
         assert!(shown.contains("eval kill") || shown.contains("may be missing"), "{shown}");
         assert!(shown.contains("eval kill"), "a line is missing");
+    });
+}
+
+/// A stopped caller cannot tie itself again, and so looks like one that died with its nodes.
+fn known_issue_one_whose_caller_is_stopped_outlives_a_restart_of_its_homes() {
+    crate::rig::should_panic("it was removed", || {
+        let rig = start(3, ArbiterKind::Embedded);
+        let _serve = stopped_caller(&rig);
+        rig.0.kill_all();
+        (0..3).for_each(|node| rig.0.restart(node).unwrap());
+        let began = std::time::Instant::now();
+        while began.elapsed() < PATIENCE {
+            assert!(!list(&rig).is_empty(), "it was removed");
+            std::thread::sleep(Duration::from_millis(500));
+        }
     });
 }
 
