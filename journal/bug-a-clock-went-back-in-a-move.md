@@ -25,11 +25,13 @@ Test: `ways::rounds::the_monotonic_clock_keeps_step_with_the_time_of_day`.
 A handler may be running that has interrupted the vDSO within those few instructions. That was found by reasoning, and the wrong reading itself has not been seen.
 
 The last stop now searches the 128 KiB above each thread's stack pointer for the kernel's frames, and follows them from a stack for signals to the thread's own (`warden/clock_readers.rs`). A handler that has returned leaves its frame behind.
-So a frame counts only if the thread blocks a signal that it did not block then, or the process has a handler with `SA_NODEFER`. The whole program then runs on, since the handler may wait for another thread, and after 4 s the move is refused.
+So a frame counts only if the thread blocks a signal that has a handler and that it did not block then, or that handler has `SA_NODEFER`. At first any blocked signal counted, and an independent test so pinned an idle program. The whole program then runs on, since the handler may wait for another thread, and after 4 s the move is refused.
 
 Test: `ways::rounds::a_move_waits_for_a_handler_that_has_interrupted_the_reading_of_a_clock`, which also moves the program with the stale frame on its stack. It costs one read of each thread's stack in the freeze.
 
 ## Open
+
+A program that has since blocked a signal with a handler stays for as long as the stale frame is above its stack pointer. Expected to fail: `ways::rounds::it_does_not_wait_for_one_that_has_returned_and_whose_signal_is_blocked`.
 
 **The raw clock** can still jump between machines [for a program without the preloaded library](twins-on-separate-machines.md#the-raw-clock-ran-backwards). A patch to each process's vDSO, with a seccomp rule for the system call, was tried and left out.
 A program that was started after the move then had two raw clocks, which were seen 1.3 s apart, and a signal could fail the call with `EINTR`.

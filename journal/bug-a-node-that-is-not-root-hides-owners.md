@@ -19,7 +19,7 @@ A node that is root maps every id to itself, and needs none of this.
 
 **Test.** `carried::a_stage_of_a_node_that_is_not_root_sees_who_owns_a_file` compares `stat`, `tar`, `find` and `id` with bash's.
 
-**Cost.** On such a node, one more process for each stage, and a round trip for each `stat` of another's file.
+**Cost.** On such a node, one more process for each stage, and a round trip for each `stat` of another's file. In an independent test, `find /usr/share /usr/include -printf %U` took 13 to 14 s there, against 0.35 s with wrong owners.
 
 ## Open
 

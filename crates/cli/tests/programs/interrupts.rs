@@ -497,6 +497,7 @@ fn a_source_that_has_a_rule_of_its_own_is_left_alone_if_make_would_not_delete_it
     for rule in [
         ".PHONY: source\nsource:",
         ".PRECIOUS: source\n.PHONY: now\nsource: now",
+        ".PRECIOUS: s%\n.PHONY: now\nall: source\ns%: now",
         "%: ; @true\nout: source",
     ] {
         let said = interrupt_before_steps(&rig, "", rule, "echo $(shell date +%N) >>source");
@@ -513,6 +514,17 @@ fn a_new_target_is_set_aside_if_the_dry_run_shows_only_other_rules() {
     {
         let rule = format!("{start}\nfirst: ; echo one >$@\nout:");
         let said = interrupt_before_steps(&rig, "", &rule, "echo half >out; echo >>log");
+        assert!(!rig.path().join("out").exists(), "{rule}: {said}");
+    }
+}
+
+#[test]
+fn so_is_one_of_a_group_and_one_of_a_continued_line_that_differs_in_each_run() {
+    let rig = Rig::new();
+    rig.write("log", "");
+    for (rule, start) in [("aux out &:", ":"), ("out:", "d=$(shell date +%N)\\\n")] {
+        let said =
+            interrupt_before_steps(&rig, "", rule, &format!("{start}; echo half >out; echo >>log"));
         assert!(!rig.path().join("out").exists(), "{rule}: {said}");
     }
 }

@@ -20,10 +20,12 @@ const STACK: usize = 20;
 const INSTRUCTION: usize = 21;
 const SEGMENTS: usize = 23;
 const MASK: usize = 26;
+/// The `siginfo_t` follows, but is filled in only for a handler with `SA_SIGINFO`.
+const SIGNAL: usize = 38;
 /// Every 64-bit program has these.
 const USUAL_SEGMENTS: u64 = 0x002b_0000_0000_0033;
 
-type Frame = [u64; MASK + 1];
+type Frame = [u64; SIGNAL + 1];
 
 pub(super) fn is_reading(thread: Thread) -> bool {
     thread.registers().is_some_and(|it| it.call() < 0 && is_in_vdso(thread, it.instruction()))
@@ -40,8 +42,12 @@ pub(super) fn was_interrupted_reading(thread: Thread, threads: &mut Threads) -> 
     // A handler that has returned leaves its frame behind. One that runs has its signal blocked.
     frames.iter().filter(|it| is_in_vdso(thread, it[INSTRUCTION])).any(|frame| {
         let caught = thread.signals("SigCgt:");
-        mask & !frame[MASK] != 0
-            || (1..=64).any(|it| caught >> (it - 1) & 1 == 1 && is_undeferred(thread, it, threads))
+        (1..=64).filter(|it| caught >> (it - 1) & 1 == 1).any(|signal| {
+            let flags = flags_of(thread, signal, threads);
+            let is_blocked = (mask & !frame[MASK]) >> (signal - 1) & 1 == 1;
+            (is_blocked || flags & libc::SA_NODEFER != 0)
+                && (flags & libc::SA_SIGINFO == 0 || frame[SIGNAL] as i32 == signal)
+        })
     })
 }
 
@@ -62,13 +68,11 @@ fn is_on_own_stack(frame: &Frame, address: u64) -> bool {
     address.wrapping_sub(frame[OWN_STACK]) < frame[OWN_STACK_BYTES]
 }
 
-fn is_undeferred(thread: Thread, signal: i32, threads: &mut Threads) -> bool {
+fn flags_of(thread: Thread, signal: i32, threads: &mut Threads) -> i32 {
     let mut script = Script::default();
     let action = script.room(size_of::<[u64; 4]>());
     script.call(libc::SYS_rt_sigaction, args![signal, 0, action, size_of::<u64>()]);
-    threads
-        .ask(thread, &script)
-        .is_ok_and(|it| it.words::<2>(action)[1] & libc::SA_NODEFER as u64 != 0)
+    threads.ask(thread, &script).map_or(0, |it| it.words::<2>(action)[1] as i32)
 }
 
 fn is_in_vdso(thread: Thread, address: u64) -> bool {

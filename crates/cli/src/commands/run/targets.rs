@@ -71,7 +71,7 @@ impl Make {
             parts.next().zip(parts.next())
         });
         let mut make = Command::new(self.0.join("exe").read_link()?);
-        make.env_clear().envs(variables).env(INSIDE_VARIABLE, "1");
+        make.env_clear().envs(variables).env(INSIDE_VARIABLE, "1").env("LANGUAGE", "C");
         let arguments = without_directories(words.iter().skip(1).map(Vec::as_slice));
         make.args(arguments.into_iter().map(OsStr::from_bytes));
         make.args([
@@ -179,16 +179,38 @@ fn names_in<'a>(output: &'a [u8], line: &[u8]) -> Option<(BTreeSet<&'a [u8]>, bo
         ([line.trim_ascii_start(), b"\n"].concat(), BTreeSet::from_iter(words_in(line)));
     let same = names_if(&|rest| rest.trim_ascii_start().starts_with(&whole));
     let is_same = same.is_some();
-    let mut names = same
-        .or_else(|| names_if(&|rest| words_in(split_line(rest).0).any(|it| words.contains(it))))?;
-    for list in [".PHONY:", ".PRECIOUS:"].into_iter().flat_map(after) {
-        words_in(split_line(list).0).for_each(|it| _ = names.remove(it));
+    let shares_a_word = |rest: &[u8]| {
+        let own = lines_in(rest).take(lines_in(line).count());
+        own.flat_map(words_in).any(|it| words.contains(it))
+    };
+    let mut names = same.or_else(|| names_if(&shares_a_word))?;
+    // In the data base, the comments on a target follow the line that names it.
+    let mut is_ours = false;
+    for text in lines_in(output) {
+        if let Some(others) = text.strip_prefix(b"#  Also makes:") {
+            names.extend(words_in(others).filter(|_| is_ours));
+        } else if !text.starts_with(b"#") {
+            is_ours = text.split(|&it| it == b':').next().is_some_and(|it| names.contains(it));
+        }
+    }
+    let lists = [".PHONY:", ".PRECIOUS:"].into_iter().flat_map(after);
+    for kept in lists.flat_map(|it| words_in(split_line(it).0)) {
+        match memchr::memchr(b'%', kept) {
+            Some(at) => {
+                names.retain(|it| !(it.starts_with(&kept[..at]) && it.ends_with(&kept[at + 1..])))
+            }
+            None => _ = names.remove(kept),
+        }
     }
     Some((names, is_same))
 }
 
 fn split_line(text: &[u8]) -> (&[u8], &[u8]) {
     memchr::memchr(b'\n', text).map_or((text, &[]), |end| (&text[..end], &text[end + 1..]))
+}
+
+fn lines_in(text: &[u8]) -> impl Iterator<Item = &[u8]> {
+    text.split(|&it| it == b'\n')
 }
 
 fn words_in(text: &[u8]) -> impl Iterator<Item = &[u8]> {

@@ -8,7 +8,7 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
 
 use crate::confinement::pid_of;
 use crate::shell::open_to_all;
-use crate::signals::compile;
+use crate::signals::{compile, compile_with};
 use crate::{Job, Rig, as_nobody, state};
 
 /// The program checks itself, until its input ends.
@@ -250,6 +250,18 @@ was = lead(); pause(); assert abs(lead() - was) < 50_000, lead() - was";
 /// In the end the program waits with that handler's old frame above its stack pointer.
 #[test]
 fn a_move_waits_for_a_handler_that_has_interrupted_the_reading_of_a_clock() {
+    expect_wait_for_handler(0, libc::SIGCHLD);
+    expect_wait_for_handler(libc::SA_ONSTACK | libc::SA_NODEFER, libc::SIGCHLD);
+}
+
+/// Expected to fail: with that signal blocked, the old frame looks like that of a handler which runs.
+#[test]
+#[should_panic(expected = "it stays")]
+fn it_does_not_wait_for_one_that_has_returned_and_whose_signal_is_blocked() {
+    expect_wait_for_handler(0, libc::SIGALRM);
+}
+
+fn expect_wait_for_handler(flags: i32, blocked_later: i32) {
     const PROGRAM: &str = r#"
 #include <sys/auxv.h>
 static volatile int was_caught;
@@ -261,17 +273,18 @@ int main(int count, char **words) {
     sigaltstack(&(stack_t){malloc(1 << 16), 0, 1 << 16}, 0);
     sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = handle, .sa_flags = SA_SIGINFO | atoi(words[1])}, 0);
     for (ualarm(1000, 1000); !was_caught;) clock_gettime(CLOCK_MONOTONIC_COARSE, &(struct timespec){0});
+    syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(long){1L << (atoi(words[2]) - 1)}, 0, 8);
     *(volatile char *)__builtin_alloca(1 << 16) = 0, write(1, "back\n", 5), getchar();
 }"#;
     let rig = open_to_all();
-    compile(&rig, "reader", PROGRAM);
-    for flags in [0, libc::SA_ONSTACK | libc::SA_NODEFER] {
-        let mut job = rig.start("", &format!("./reader {flags}"));
-        assert_eq!(job.read_line(), "caught");
-        rig.fails(&rig.move_command("./reader"), 1, &["reading a clock"]);
-        job.feed(b"x");
-        assert_eq!(job.read_line(), "back");
-        rig.ok(&rig.move_command("./reader"));
-        job.finish().expect(0, &[]);
-    }
+    // The loader's first lookup of a function would overwrite the frame.
+    compile_with(&rig, "reader", PROGRAM, &["-Wl,-z,now"]);
+    let mut job = rig.start("", &format!("./reader {flags} {blocked_later}"));
+    assert_eq!(job.read_line(), "caught");
+    rig.fails(&rig.move_command("./reader"), 1, &["reading a clock"]);
+    job.feed(b"x");
+    assert_eq!(job.read_line(), "back");
+    let moved = rig.run(&rig.move_command("./reader"));
+    job.finish().expect(0, &[]);
+    assert!(moved.status.success(), "it stays: {moved:?}");
 }
