@@ -19,6 +19,8 @@ Status: fixed
 This option had once been turned down because a nominee does not know the other standby. The ledger now names both. A nominee needs no more, since an outbid copy already stays until its successor has two.
 A cluster with no third node takes the write at once: no reader outlives both copies there.
 
+**Checked.** The merge ends on real nodes. With every exposed stream forced to be overdrawn, 10,000 stories from 960000000 passed.
+
 **Cost.** Such a write waits two more round trips, and crosses the network once more. After a holder's death on a slow link, an overdrawn stream can wait over 5 s for its turn.
 
 **Tests.** In `recopying::`: `nor_do_they_if_each_has_a_sharer_elsewhere`, `a_merge_beyond_the_budget_ends_in_any_cluster_and_leaves_no_third_copy` and `writes_beyond_the_budget_outlive_any_second_death_five_seconds_after_the_first`.

@@ -59,3 +59,24 @@ fn one_with_a_timeout_does_and_so_does_a_close_behind_it() {
         s.finish();
     }
 }
+
+/// From seed 810000986. The write's move is called off, and the nodes had lost each other a little earlier.
+#[test]
+fn but_not_in_a_brief_cut() {
+    let mut s = Scenario::new(2);
+    let (other, _) = s.pipe(0, 1);
+    s.write(other, 8).unwrap();
+    s.endure(isolation(1, 2), PROMISED);
+    s.run(SECOND);
+    let process = s.spawn(1);
+    let (writer, _) = crate::quotas::pipe_in(&mut s, process).unwrap();
+    s.lose(frames("offer"));
+    let request = s.write_request(writer, 24);
+    let write = s.start_timed(process, request, Some(MS));
+    s.run(10 * MS);
+    s.start_move(process, 0);
+    s.stop_after(frames("seal"));
+    s.endure(isolation(1, 2), 1_400 * MS);
+    s.release_and_reset();
+    assert!(s.result(write).is_ok());
+}
