@@ -350,6 +350,12 @@ def is_sending_a_rest():
     return not any(_place(it) == (module, "writelines") for it in _frames())
 
 
+def is_a_transports_call() -> bool:
+    """An asyncio transport joins the writes that wait, so what it sends is no message."""
+    module, function = _place(frame) if (frame := _program_frame()) else ("", "")
+    return module == "asyncio.selector_events" and function.startswith(("write", "_write_"))
+
+
 def is_finalizing():
     """Whether the caller is a finalizer, which runs just as well when an exception unwinds a stack."""
     return this_thread.is_finalizing or any(frame.f_code.co_name == "__del__" for frame in _frames())

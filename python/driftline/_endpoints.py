@@ -373,19 +373,24 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     def send(self, data, flags=0, *, passing=()):
         """Sends all of `data` as one write. The reader gets duplicates of `passing` with it."""
         check_flags(flags)
-        data = memoryview(data).cast("B")
-        if self._is_bridged() and self._timeout == 0 and not passing:
-            self._check_not_shut()
-            if not _endings.is_sending_a_rest():
-                self._note_work()
-                self._asyncio_writer = self._asyncio_writer or _endings.AsyncioWriter.of_caller()
-            if is_whole := len(data) <= _WHOLE_BYTES_MAX or self._may_be_a_message(len(data)):
-                _wire.check_size((), data)
-            data = _copied(data[: _wire.DATA_BYTES_MAX])
-            return self._session.run("write_now", self._number(), data, is_whole).numbers[0]
-        passed = [endpoint._to_pass(self._session) for endpoint in passing]
-        self._write((_wire.timeout(self._timeout), *passed), False, data)
-        return len(data)
+        # A view that lived on in a traceback would keep the caller from resizing its buffer.
+        with memoryview(data) as given, given.cast("B") as data:
+            if self._is_bridged() and self._timeout == 0 and not passing:
+                return self._send_now(data)
+            passed = [endpoint._to_pass(self._session) for endpoint in passing]
+            self._write((_wire.timeout(self._timeout), *passed), False, data)
+            return len(data)
+
+    def _send_now(self, data: memoryview) -> int:
+        self._check_not_shut()
+        if not _endings.is_sending_a_rest():
+            self._note_work()
+            self._asyncio_writer = self._asyncio_writer or _endings.AsyncioWriter.of_caller()
+        is_whole = len(data) <= _WHOLE_BYTES_MAX or self._may_be_a_message(len(data))
+        if is_whole and len(data) > _wire.DATA_BYTES_MAX and not _endings.is_a_transports_call():
+            _wire.check_size((), data)
+        with data[: _wire.DATA_BYTES_MAX] as part:
+            return self._session.run("write_now", self._number(), _copied(part), is_whole).numbers[0]
 
     def _may_be_a_message(self, size: int) -> bool:
         try:
@@ -497,7 +502,10 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
             self._session.attempt("spoil", self._number())
 
     def _to_pass(self, session):
-        number, self._is_shared = self._number(session), True
+        number = self._number(session)
+        if not self._is_shared and self._has_unread():
+            raise failure(Cause.BUSY, "a stream has taken what nobody has read yet")
+        self._is_shared = True
         if self._is_bridged():
             self._session.run("share", number)
         return number

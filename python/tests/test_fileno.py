@@ -363,6 +363,45 @@ class Fileno(unittest.TestCase):
             sender.send(b"end", passing=[near])
         self.assert_whole(receiver.receive()[1][0], far, len(DATA))
 
+    def test_a_transport_that_joins_its_writes_sends_every_byte(self) -> None:
+        near, far = self.connected(messages=True)
+
+        async def send() -> None:
+            _, writer = await asyncio.open_connection(sock=near)
+            for _ in range(16):
+                writer.write(bytes(1 << 20))
+            writer.close()
+            await asyncio.wait_for(writer.wait_closed(), 60)
+
+        sent = self.pool.submit(asyncio.run, send())
+        far.settimeout(60)
+        self.assertEqual(len(far.read()), 16 << 20)
+        sent.result()
+
+    def test_a_send_that_fails_lets_go_of_its_buffer(self) -> None:
+        (near, _far), buffer = self.connected(), bytearray(1 << 20)
+        near.fileno()
+        near.shutdown(socket.SHUT_WR)
+        for is_blocking in True, False:
+            near.setblocking(is_blocking)
+            try:
+                near.send(buffer)
+            except BrokenPipeError:
+                buffer.append(0)
+        self.assertEqual(len(buffer), (1 << 20) + 2)
+
+    def test_a_stream_is_not_passed_while_readline_holds_its_bytes(self) -> None:
+        for has_fileno in False, True:
+            (near, far), (sender, _receiver) = self.connected(), self.near.socketpair()
+            if has_fileno:
+                near.fileno()
+            far.send(b"head\nbody")
+            self.assertEqual(near.readline(), b"head\n")
+            for _ in range(2):
+                self.assertRaisesRegex(OSError, "nobody has read", sender.send, b"x", passing=[near])
+            self.assertEqual(near.read(4), b"body")
+            sender.send(b"x", passing=[near])
+
     def test_a_message_that_no_write_can_hold_is_refused_whole(self) -> None:
         near, far = self.connected(messages=True)
         near.fileno()

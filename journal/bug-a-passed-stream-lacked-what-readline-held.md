@@ -1,0 +1,11 @@
+# A passed stream lacked the bytes that `readline` held
+
+Status: fixed. Test: `test_a_stream_is_not_passed_while_readline_holds_its_bytes`, which failed before the fix.
+
+**How it showed.** In an independent test of the libraries, a Python program read a request's first line and passed the connection to a worker. That got none of the body, and a clean end.
+
+**Cause.** A pass asked only the socket behind `fileno()` for unread bytes, and not the stream's own buffer, as `spawn` does.
+
+**Fix.** It fails with `EBUSY` while a stream that was not shared holds any. One that is shared already, and a `dup`, are left alone: their first holder may go on reading, as that of a buffered kernel socket may.
+
+**Cost.** A program that passes such a stream only to have it written to must first read what it holds, or pass it before its first `readline`.
