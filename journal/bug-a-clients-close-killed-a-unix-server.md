@@ -1,6 +1,6 @@
 # One client's close killed a whole Unix server
 
-Status: fixed. Tests: `sockets::endings::each_is_the_kernels_…`, which compare each ending with the plain kernel, and `sockets::connections::a_unix_socket_shows_…`. All but that of the door failed before the fix.
+Status: partly fixed. Tests: `sockets::endings::each_is_the_kernels_…`, which compare each ending with the plain kernel, and `sockets::connections::a_unix_socket_shows_…`. All but that of the door failed before the fix.
 
 **How it showed.** In an independent test, a server at a declared path answered and shut down for writing. Its client closed with bytes unread, and the server was killed with 125.
 
@@ -16,10 +16,12 @@ And the kernel gives a Unix `recv(MSG_WAITALL)` that has a part of its bytes onl
 A call that began later would drop it too, so the reset of a lost anchor waits until the program has read all.
 
 **A socket for messages** has no urgent bytes, so at first its program was still killed. Its seal is now a message that names the far end's cookie. The kernel shows such a socket's reset before its unread messages,
-so that of a lost anchor now waits for them too. `a_socket_for_messages_shows_it_after_a_half_close_and_the_saved_messages` failed before, and replaces the test that expected the kill.
+so that of a lost anchor now waits for them too. `a_socket_for_messages_shows_it_after_a_half_close_and_the_saved_messages` failed before.
 
 **At a declared path** a `recv(MSG_WAITALL)` that began after the loss still dropped the reset. There a loss cannot be told from a close with bytes unread, whose reset must not wait.
 But a receive that has some bytes stops before an urgent byte without looking at the error, and the next one skips that byte. So the warden sends one just before each reset.
 `sockets::unix::a_peers_crash_is_a_reset_also_after_a_receive_that_got_only_a_part` failed before. A socket with `SO_OOBINLINE` would read the byte, so it gets none, and its receive drops the reset as under the plain kernel.
+
+**What remains.** A stream gets no seal before Linux 5.15, nor in a program that has moved with a sandbox, which goes on without the filter. That program is still killed: `sockets::endings::such_a_program_gets_a_reset_and_lives` is expected to fail.
 
 **Cost.** Each half-close of any stage waits for the warden, which was not measured.

@@ -213,3 +213,61 @@ fn a_tcp_server_is_reset_if_the_node_dies_before_its_anchor_has_the_connection()
     assert_eq!(ending, Err(io::ErrorKind::ConnectionReset));
     [mover, job].into_iter().for_each(|it| drop(it.finish()));
 }
+
+/// Expected to fail: only bytes of the server's own that lie unread can reset it.
+#[test]
+#[should_panic(expected = "it passed for a clean end")]
+fn a_unix_server_is_reset_if_its_clients_anchor_is_lost() {
+    let rig = cluster("--nodes 3");
+    let (job, server) = start_with(&rig, "", "pause()");
+    let left = rig.stage(CLIENT)["node"].as_str().unwrap().to_owned();
+    rig.ok(&rig.move_command(CLIENT));
+    rig.signal_node(&left, Signal::KILL);
+    let ending = io::read_to_string(server);
+    job.finish();
+    assert!(ending.is_err(), "it passed for a clean end");
+}
+
+/// A program with a sandbox goes on without the filter after a move, so its half-close gets no seal.
+fn loses_its_anchor_unsealed() -> crate::Ended {
+    const PROGRAM: &str = "
+import ctypes, socket, struct
+print(flush=True); input()
+it = socket.socket(socket.AF_UNIX); it.connect('server.sock')
+allow = ctypes.create_string_buffer(struct.pack('HBBI', 6, 0, 0, 0x7fff0000))
+assert ctypes.CDLL(None).prctl(22, 2, struct.pack('HP', 1, ctypes.addressof(allow))) == 0
+print(flush=True); input()
+it.shutdown(socket.SHUT_WR)
+try: print(it.recv(1))
+except ConnectionResetError: print('reset')
+";
+    let rig = cluster("--nodes 5");
+    rig.write("client.py", PROGRAM);
+    let (listener, mut job) =
+        (super::differences::listen(&rig, "server.sock"), rig.start("", CLIENT));
+    let [_, origin] = [(); 2].map(|()| {
+        job.read_line();
+        let node = rig.stage(CLIENT)["node"].as_str().unwrap().to_owned();
+        rig.move_to_empty_node(CLIENT);
+        job.feed(b"\n");
+        node
+    });
+    let server = listener.accept().unwrap().0;
+    assert_eq!(io::read_to_string(&server).unwrap(), "");
+    rig.signal_node(&origin, Signal::KILL);
+    job.finish()
+}
+
+#[test]
+fn a_program_that_could_only_read_a_lost_unix_peer_as_a_clean_end_is_killed() {
+    let said =
+        loses_its_anchor_unsealed().expect(125, &["its connection to", "/server.sock was lost"]);
+    assert_eq!(said, "");
+}
+
+/// Expected to fail: nothing can reset a Unix stream that was shut down without a seal.
+#[test]
+#[should_panic(expected = "it was killed")]
+fn such_a_program_gets_a_reset_and_lives() {
+    assert_eq!(loses_its_anchor_unsealed().status, 0, "it was killed");
+}

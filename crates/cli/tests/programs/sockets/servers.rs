@@ -16,7 +16,6 @@ use crate::shell::open_to_all as rig;
 use crate::{Job, Rig, as_nobody, eventually};
 
 const WORKER: &str = "/usr/bin/python3 server.py";
-const FOR_ANY_NODE: &str = "--listen 127.0.0.1:0 --port 80 --workers 1 --buffered-writes";
 
 pub(super) struct Service(pub Job, pub String);
 
@@ -38,8 +37,15 @@ impl Service {
         )
     }
 
+    /// With buffered writes only where the nodes are not root, and so need those.
+    fn on_any_node(rig: &Rig, worker: &str) -> Self {
+        let is_root = crate::large::figure(&rig.list("nodes")[0]["pid"], "status", "Uid:") == 0;
+        let manner = if is_root { "" } else { "--buffered-writes" };
+        Self::start(rig, &format!("--listen 127.0.0.1:0 --port 80 --workers 1 {manner}"), worker)
+    }
+
     fn forking(rig: &Rig) -> Self {
-        Self::start(rig, FOR_ANY_NODE, &format!("{WORKER} forks"))
+        Self::on_any_node(rig, &format!("{WORKER} forks"))
     }
 
     pub fn call(&self, order: &str) -> TcpStream {
@@ -249,7 +255,7 @@ int main(void) {
 
 fn resets_each_connection(rig: Rig, server: &str, linking: &[&str], rounds: usize) {
     crate::signals::compile_with(&rig, "failing", server, linking);
-    let service = Service::start(&rig, FOR_ANY_NODE, "./failing");
+    let service = Service::on_any_node(&rig, "./failing");
     for round in 0..rounds {
         let ending = TcpStream::connect(&service.1).and_then(io::read_to_string);
         assert_eq!(ending.map_err(|it| it.kind()), Err(ErrorKind::ConnectionReset), "{round}");
@@ -346,7 +352,7 @@ int main(void) {
 "#;
     let rig = rig();
     crate::signals::compile_with(&rig, "forking", SERVER, &["-fsigned-char"]);
-    let service = Service::start(&rig, FOR_ANY_NODE, "./forking");
+    let service = Service::on_any_node(&rig, "./forking");
     thread::scope(|scope| {
         for end in [0, 0, -1, 1, libc::SIGKILL, libc::SIGTERM] {
             let door = &service.1;
