@@ -11,7 +11,7 @@ use crate::limits::DESKS;
 use crate::marks::Mark;
 use crate::roster::affinity;
 use crate::time::Time;
-use crate::timing::OFFER_PATIENCE;
+use crate::timing::{BACK_OFF, OFFER_PATIENCE};
 use crate::wire::{Matching, Message, ToDesk};
 
 const SIGN_INS: usize = 2;
@@ -28,6 +28,7 @@ struct DeskView {
     thinks_idle: bool,
     /// It is no longer one of the listener's desks.
     former: bool,
+    lost: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,8 +52,13 @@ impl SignIns {
         nodes.sort_by_key(|&node| (node != cx.id, Reverse(affinity(key, node))));
         let mut known = std::mem::take(&mut self.desks);
         for node in nodes {
-            let fresh =
-                DeskView { node, standing: Standing::Out, thinks_idle: false, former: false };
+            let fresh = DeskView {
+                node,
+                standing: Standing::Out,
+                thinks_idle: false,
+                former: false,
+                lost: None,
+            };
             let at = known.iter().position(|desk| desk.node == node);
             self.desks
                 .push(DeskView { former: false, ..at.map_or(fresh, |at| known.swap_remove(at)) });
@@ -91,15 +97,18 @@ impl SignIns {
         }
     }
 
-    pub fn on_lost(&mut self, node: NodeId) {
-        self.desk(node).into_iter().for_each(|desk| desk.standing = Standing::Out);
+    pub fn on_lost(&mut self, now: Time, node: NodeId) {
+        if let Some(desk) = self.desk(node) {
+            (desk.standing, desk.lost) = (Standing::Out, Some(now));
+        }
     }
 
     /// Brings the desks into line with whether the station is `present`, and has an `idle` sharer.
     pub fn update(&mut self, cx: &mut Context, present: bool, idle: bool) {
         let (mut wanted, mut confirmed) = (if present { SIGN_INS } else { 0 }, true);
+        let can_choose = self.desks.iter().any(|desk| desk.is_usable(cx) && !desk.is_shunned(cx));
         for desk in &mut self.desks {
-            let body = if wanted > 0 && desk.is_usable(cx) {
+            let body = if wanted > 0 && desk.is_usable(cx) && !(can_choose && desk.is_shunned(cx)) {
                 let is_new = desk.standing == Standing::Out;
                 if is_new {
                     desk.standing = Standing::Asked(cx.now);
@@ -148,7 +157,12 @@ impl SignIns {
 
 impl DeskView {
     fn is_usable(&self, cx: &Context) -> bool {
-        let has_failed = self.standing == Standing::Out && cx.buddies.is_shunned(cx.now, self.node);
+        let has_failed = self.lost.is_some_and(|at| cx.now.since(at) < BACK_OFF);
         !self.former && !has_failed && !cx.suspects(self.node)
+    }
+
+    /// It may only have been slow once, so it is still better than none.
+    fn is_shunned(&self, cx: &Context) -> bool {
+        self.standing == Standing::Out && cx.buddies.is_shunned(cx.now, self.node)
     }
 }

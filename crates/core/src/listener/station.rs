@@ -184,7 +184,7 @@ impl Station {
     /// If a claim there was granted, its connector is told of the loss too.
     pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) {
         self.leads.retain(|&(connector, _)| connector != node);
-        self.sign_ins.on_lost(node);
+        self.sign_ins.on_lost(cx.now, node);
         self.successors.retain(|&successor| successor != node);
         let lost = self.claims.values().filter(|claim| claim.connector == node);
         cx.events.extend(lost.filter_map(|claim| claim.caller).map(Event::Unclaimed));

@@ -234,3 +234,30 @@ fn a_connect_ends_though_the_only_listener_is_in_a_move_whose_verdict_is_forgott
     let (_, connect) = s.start_connect(0);
     s.within(PROMISED, connect).ok();
 }
+
+/// A draining node is no desk, and the silence has made it pass over all the others for mirrors.
+#[test]
+fn a_listener_on_a_draining_node_is_found_just_after_a_brief_silence() {
+    for healed_for in [0, 100, 300, 600] {
+        let mut s = Scenario::new(3);
+        let (writer, _reader) = s.pipe(1, 1);
+        s.set_duty(1, driftline_core::Duty::Draining);
+        s.run(5 * SECOND);
+        let cut = s.strike(Fault::Cut {
+            from: vec![1],
+            to: vec![0, 2],
+            one_way: false,
+            traffic: Traffic::All,
+        });
+        s.start_write(writer, 24);
+        s.run(SECOND);
+        s.heal(cut);
+        s.run(healed_for * MS);
+        let worker = s.listen(1, 8);
+        let accept = s.start_accept(worker);
+        let (_, connect) = s.start_connect(2);
+        assert_eq!(s.result(connect).err(), None, "{healed_for} ms after the healing");
+        s.opened(worker.process, accept);
+        s.finish();
+    }
+}
