@@ -95,3 +95,19 @@ Date: 2027-01-08. No link-time optimisation; other work filled the rest of the m
 
 `tessel-tenth-quarter` and `rebalance-quarter` were stopped after ten minutes with no report, as were first runs of `tessel-tenth-x4` and `-surge`, sooner. So were `storm-x4`, `storm-quarter` and a further `tessel-tenth-x4` with the fix, after seven minutes, and `rebalance-x4`, after fewer. `rebalance-half` and `-surge` were not run.
 300 nodes behind 40,000 packets a second, on ten cores, ran once before and five times after. No write failed, and 1 to 2% of packets were dropped. They had 777, 0, 1, 735, 11 and 3,711 violations of promise 14.
+
+## The campaigns at `23e238cc`
+
+One run of each that needs three cores or fewer, but for `errors/`. Builds and other tests shared those cores, so even the calm ones were overloaded for 28 to 94% of the time.
+No run broke a promise about bytes, and no write failed in one without a fault.
+
+| campaign | result |
+| --- | --- |
+| `brief-faults`, `arbiter-down`, `zone-loss`, the four of `slow/`, `starved-nodes`, `tessel-tenth-half` | Passed. |
+| `cuts/with-a-way-round` | Missed: a write waited 2.28 s, where 2 are allowed. |
+| `cuts/with-no-way-round` | 260 late errors and 4 hangs. The ten errors that were read never came during a cut of 9 s. Not traced. |
+| `full-machine`, `storm-quarter`, `rebalance-quarter` | 34, 2,446 and 1,471 violations of promise 14. |
+| `tessel-tenth-quarter` | Stopped with no report. |
+
+Hundreds of the starved daemons waited for the kernel's one lock on mounts, since each read its table of mounts at every sample of the load. That held up every start of a node or a stage on the machine, for up to a minute.
+The table is now read once.
