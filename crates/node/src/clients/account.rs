@@ -51,7 +51,7 @@ pub(super) struct Accounts {
     holders: FxHashMap<u64, Holder>,
     holders_max: usize,
     opened: u64,
-    pub quota: Quota,
+    quota: Quota,
     tabs: FxHashMap<Account, Tab>,
     /// The sum of `tabs`.
     of_users: Tab,
@@ -73,6 +73,8 @@ struct Holder {
     intake: Rc<RefCell<Intake>>,
     uid: u32,
     payer: Account,
+    /// With the most memory and streams that it has had since it came.
+    granted: Quota,
     frame_bytes: usize,
     reply_bytes: usize,
     since: Instant,
@@ -96,6 +98,14 @@ impl Accounts {
             of_users: Tab::default(),
             permits,
         }
+    }
+
+    pub fn set_quota(&mut self, quota: Quota) {
+        for holder in self.holders.values_mut() {
+            holder.granted.memory_bytes = holder.granted.memory_bytes.max(quota.memory_bytes);
+            holder.granted.streams = holder.granted.streams.max(quota.streams);
+        }
+        self.quota = quota;
     }
 
     pub fn usage(&self) -> ClientUsage {
@@ -147,8 +157,18 @@ impl Accounts {
         self.opened += 1;
         let since = Instant::now();
         let (frame_bytes, reply_bytes, moved, evicted) = Default::default();
-        let holder =
-            Holder { socket, intake, uid, payer, frame_bytes, reply_bytes, since, moved, evicted };
+        let holder = Holder {
+            socket,
+            intake,
+            uid,
+            payer,
+            granted: self.quota,
+            frame_bytes,
+            reply_bytes,
+            since,
+            moved,
+            evicted,
+        };
         self.holders.insert(self.opened, holder);
         self.opened
     }
@@ -249,6 +269,13 @@ impl Accounts {
         (self.tabs.get(&payer).copied().unwrap_or_default(), max)
     }
 
+    /// A lower quota refuses new calls, but drops nobody for what an earlier one let in.
+    fn was_never_allowed(&self, payer: Account, is_over: impl Fn(&Quota) -> bool) -> bool {
+        payer != Account::UNLIMITED
+            && is_over(&self.quota)
+            && self.holders.values().all(|it| it.payer != payer || is_over(&it.granted))
+    }
+
     /// How much of `room` the other users leave to this one. The floor has room for one large write.
     fn share(&self, payer: Account, room: usize, held: fn(&Tab) -> usize) -> usize {
         if payer == Account::UNLIMITED {
@@ -260,8 +287,7 @@ impl Accounts {
     }
 
     fn items_max(&self, payer: Account) -> usize {
-        let theirs = self.quota.streams.saturating_mul(ITEMS_PER_STREAM).max(ITEMS_MIN);
-        if payer == Account::UNLIMITED { usize::MAX } else { theirs }
+        if payer == Account::UNLIMITED { usize::MAX } else { items_within(&self.quota) }
     }
 
     fn count_frames(&mut self, payer: Account, before: usize, after: usize) {
@@ -288,6 +314,10 @@ impl Accounts {
             }
         }
     }
+}
+
+fn items_within(quota: &Quota) -> usize {
+    quota.streams.saturating_mul(ITEMS_PER_STREAM).max(ITEMS_MIN)
 }
 
 /// One client's calls in progress, and its descriptors. They move with it.
@@ -342,8 +372,10 @@ impl Calls {
     }
 
     pub fn is_flooded(&self, all: &Accounts) -> bool {
-        let (tab, max) = all.tab(self.payer());
-        let is_over = tab.call_bytes > max || tab.items / 2 > all.items_max(self.payer());
+        let (tab, _) = all.tab(self.payer());
+        let is_over = all.was_never_allowed(self.payer(), |quota| {
+            tab.call_bytes as u64 > quota.memory_bytes || tab.items / 2 > items_within(quota)
+        });
         self.open.len() >= CALLS_MAX || (is_over && self.bytes > CALL_BYTES_ASSURED)
     }
 

@@ -76,7 +76,7 @@ impl Clients {
     }
 
     pub fn set_quota(&self, quota: Quota) {
-        self.commons.accounts.borrow_mut().quota = quota;
+        self.commons.accounts.borrow_mut().set_quota(quota);
     }
 
     pub fn usage(&self) -> ClientUsage {

@@ -1,6 +1,7 @@
 //! What the host counts for operators: each process's load, and the node's.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use driftline_core::{Call, CallError, CallId, MoveOutcome, ProcessId, Reply, Request};
@@ -29,6 +30,8 @@ pub(super) struct Books {
 /// One process's page in them.
 pub(super) struct Entry {
     meter: Meter,
+    /// The sizes of its writes in progress, which count once they are saved.
+    writes: BTreeMap<CallId, u64>,
     timed_write: Option<(CallId, Instant)>,
     frozen_at: Option<Instant>,
 }
@@ -46,9 +49,7 @@ impl Books {
 
     pub fn on_call(&mut self, entry: &mut Entry, call: &Call) {
         let Request::Write { data, .. } = &call.request else { return };
-        for meter in [&mut self.meter, &mut entry.meter] {
-            meter.written.add(&self.window, data.len() as u64);
-        }
+        entry.writes.insert(call.id, data.len() as u64);
         self.usage.writes += 1;
         if self.usage.writes.is_multiple_of(WRITES_A_SAMPLE) {
             entry.timed_write.get_or_insert_with(|| (call.id, Instant::now()));
@@ -63,6 +64,11 @@ impl Books {
     ) {
         if let Some((_, began)) = entry.timed_write.take_if(|timed| timed.0 == call) {
             self.usage.write_time.record(began.elapsed());
+        }
+        if let (Some(bytes), Ok(_)) = (entry.writes.remove(&call), result) {
+            for meter in [&mut self.meter, &mut entry.meter] {
+                meter.written.add(&self.window, bytes);
+            }
         }
         if let Ok(Reply::Data { chunks, .. } | Reply::Withheld { chunks, .. }) = result {
             let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
@@ -98,7 +104,7 @@ impl Books {
 
 impl Entry {
     pub fn new() -> Self {
-        Self { meter: Meter::new(), timed_write: None, frozen_at: None }
+        Self { meter: Meter::new(), writes: BTreeMap::new(), timed_write: None, frozen_at: None }
     }
 
     pub fn on_frozen(&mut self) {

@@ -15,6 +15,8 @@ use crate::rig::{cause, pattern};
 
 crate::tests! {
     streams,
+    a_lower_one_drops_no_client_for_its_calls_in_progress,
+    writes_that_wait_or_are_refused_do_not_count_as_written,
     processes,
     every_spawn_that_succeeds_in_a_race_for_the_last_place_runs,
     memory,
@@ -100,6 +102,42 @@ fn every_spawn_that_succeeds_in_a_race_for_the_last_place_runs() {
         let listed = || ROOT.control(&rig, 0).processes(PATIENCE).unwrap().len();
         eventually("its end", || (listed() == parents.len()).then_some(()));
     }
+}
+
+fn a_lower_one_drops_no_client_for_its_calls_in_progress() {
+    let config = tempfile::NamedTempFile::new().unwrap();
+    let set =
+        |size| std::fs::write(&config, format!("[node]\nquota-memory = \"{size}\"\n")).unwrap();
+    set("64MiB");
+    let rig = Rig::with(&format!("{USERS} --config {}", config.path().display()));
+    let bob = BOB.node(&rig, 0);
+    let ((input, feed), (idle, waker)) = (bob.pipe().unwrap(), bob.pipe().unwrap());
+    feed.send(b"saved").unwrap();
+    waker.send(&pattern(DATA_BYTES_MAX)).unwrap();
+    let writers = [(); 6].map(|()| waker.duplicate().unwrap());
+    let writing = writers.map(|it| thread::spawn(move || it.send(&pattern(DATA_BYTES_MAX)).ok()));
+    let held = || ROOT.control(&rig, 0).usage(PATIENCE).unwrap().clients.call_bytes as usize;
+    eventually("they wait", || (held() >= writing.len() * DATA_BYTES_MAX).then_some(()));
+    set("16MiB");
+    rig.0.reload().unwrap();
+    let log = || std::fs::read_to_string(rig.0.node(0).log).unwrap();
+    eventually("the reload", || log().contains("reloaded the").then_some(()));
+    assert_eq!(input.receive(5).unwrap().unwrap().data, "saved");
+    idle.close().unwrap();
+    assert_eq!(writing.map(|it| it.join().unwrap()), [None; 6]);
+}
+
+fn writes_that_wait_or_are_refused_do_not_count_as_written() {
+    let rig = small();
+    let bob = BOB.node(&rig, 0);
+    let (_from, mut to) = bob.pipe().unwrap();
+    let data = pattern(DATA_BYTES_MAX / 2);
+    to.send(&data).unwrap();
+    to.set_write_timeout(Some(Duration::from_millis(10)));
+    let saved = 1 + (0..8).filter(|_| to.send(&data).is_ok()).count();
+    let load = ROOT.control(&rig, 0).usage(PATIENCE).unwrap().host.load;
+    assert!(saved < 5, "{saved}");
+    assert_eq!(load.written_bytes.total as usize / data.len(), saved);
 }
 
 fn processes() {
