@@ -225,3 +225,13 @@ fn an_ordinary_users_recipe_runs_and_moves() {
         assert_eq!(job.finish().expect(0, &[]), "one\ntwo\n");
     }
 }
+
+/// Expected to fail: make takes `@` and `-` off the later lines only for a shell whose name it knows.
+#[test]
+#[should_panic(expected = "a line was skipped")]
+fn every_line_of_a_recipe_for_one_shell_runs() {
+    let rig = Rig::new();
+    rig.write("Makefile", ".ONESHELL:\nall:\n\t@echo 1\n\t@echo 2\n\techo 3\n");
+    let printed = bash(&rig, "make SHELL=driftline").finish().expect(0, &[]);
+    assert_eq!(printed, "1\n2\n3\n", "a line was skipped");
+}
