@@ -6,11 +6,13 @@
 
 **Cause.** No node had both, so only the commands' clocks ordered them.
 
-**Fix.** No command's clock is in a scaling's version. If every node answers, it is the next number. Otherwise it is a stamp from the arbiter, which such a change needed anyway. Stamps rise within a generation whatever the members' clocks do.
+**Fix.** A scaling's version is a stamp from the arbiter. Only if that is down, and every node answers, does the command's clock stand in. Stamps rise within a generation whatever the members' clocks do.
 To demand a majority of the nodes would refuse the scaling of a service whose half of the cluster is down.
+
+**What failed.** At first the version was just the next number if every node answered. A second independent test broke that with restarted nodes, which miss nobody. Test: `nor_does_one_win_that_restarted_nodes_do_not_miss`.
 
 **What is left.** A new generation of the arbiter starts from its members' clocks. So the earlier scaling can still win if the arbiter loses its memory between the two, and a member's clock was ahead before that and is not afterwards.
 
 **Test.** `services::partitions::nor_does_it_make_an_earlier_scaling_win`. The arbiter's `ledger::tests::known_issue_so_they_do_from_one_generation_to_the_next` is expected to fail.
 
-**Cost.** While a node is silent, a scaling asks the arbiter once more, which takes 2 s if a member is silent too.
+**Cost.** A scaling asks the arbiter, which takes 2 s if a member is silent.

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
 use driftline_cluster::ClusterDir;
+use driftline_core::Duty;
 use driftline_node::control::{Client, ClientError, JobId, ProcessInfo, Refusal};
 use driftline_stage::jobs::{Answer, Whereabouts};
 
@@ -16,15 +17,19 @@ pub struct Census {
     /// The names of the nodes that gave no answer.
     pub silent: Vec<String>,
     answered: Vec<String>,
+    /// These had no process left when they were last heard of.
+    drained: Vec<String>,
 }
 
 impl Census {
     /// A node that has left the roster is asked too, since it may lack only the arbiter.
     pub fn of(dir: &ClusterDir, id: JobId) -> Result<Self> {
-        let (names, departures) =
-            (survey::names(&survey::members(dir, &[])?), Departures::default());
+        let members = survey::members(dir, &[])?;
+        let (names, departures) = (survey::names(&members), Departures::default());
         let mut census = Self::on(dir, id, names.clone(), Some(&departures));
         census.silent.extend(departures.besides(&names).map(|it| it.name));
+        let nodes = members.into_iter().filter_map(|it| it.identity);
+        census.drained.extend(nodes.filter(|it| it.duty == Duty::Drained).map(|it| it.name));
         Ok(census)
     }
 
@@ -32,6 +37,7 @@ impl Census {
     pub fn again(&self, dir: &ClusterDir, id: JobId) -> Self {
         let mut later = Self::on(dir, id, self.answered.clone(), None);
         later.silent.extend_from_slice(&self.silent);
+        later.drained.clone_from(&self.drained);
         later
     }
 
@@ -54,7 +60,10 @@ impl Census {
     /// Nothing tells such work later that its job has ended.
     pub fn check_sees_what_lingers(&self, job: &Answer) -> Result<()> {
         let mut nodes = job.stages.iter().filter(|it| it.lingers).flat_map(|it| &it.node);
-        let Some(node) = nodes.find(|it| self.silent.contains(it)) else { return Ok(()) };
+        let Some(node) = nodes.find(|it| self.silent.contains(it) && !self.drained.contains(it))
+        else {
+            return Ok(());
+        };
         bail!(
             "what job {} has left running may go on, since {node} does not answer; give this command \
              again if that node comes back without a restart",

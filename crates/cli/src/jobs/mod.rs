@@ -165,8 +165,12 @@ impl<'a> Jobs<'a> {
         let (began, dir) = (Instant::now(), self.dir);
         // This comes first, since the keepers can exit before their answer to the removal has gone out.
         let mut last_answer = self.ask_once(id, &Query::Status).ok();
-        if last_answer.is_none() {
-            self.check_exists(id)?;
+        match &last_answer {
+            None => self.check_exists(id)?,
+            Some(job) if !force && job.stages.iter().any(|it| it.lingers) => Census::of(dir, id)?
+                .check_sees_what_lingers(job)
+                .context("nothing was removed, as --force was not given")?,
+            Some(_) => {}
         }
         let (mut census, mut is_accepted, mut empty_rounds) = (None::<Census>, false, 0);
         let mut is_settled = false;

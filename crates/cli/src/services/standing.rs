@@ -15,7 +15,7 @@ use driftline_node::control::service::{Desired, Key};
 use driftline_node::control::{Request, Response};
 use driftline_node::service::leader_name_of;
 
-use super::{ANSWER_WITHIN, POLL, Service, survey_all};
+use super::{ANSWER_WITHIN, POLL, Service, next_stamp, survey_all};
 
 /// Longer than the names of a dead node last, and than a new arbiter holds free ones back.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -56,22 +56,24 @@ pub fn establish(
     }
 }
 
-/// The version for a scaling. Silent nodes may have a later one than is known, so it then comes from the arbiter.
-/// This machine's clock has no part in it.
+/// The version for a scaling. It comes from the arbiter, since nodes that nobody misses may have a later one than is known.
 pub fn next_version(dir: &ClusterDir, service: &Service) -> Result<u64> {
-    let next = service.desired.version.saturating_add(1);
-    if service.is_whole {
-        return Ok(next);
-    }
     let stamp =
         |here: &String| match dir.client(here).ok()?.call(Request::Arbiter, 2 * ANSWER_WITHIN) {
             Ok(Response::Arbiter(members)) => members.iter().filter_map(|it| it.stamp).max(),
             _ => None,
         };
     let (here, answered) = (dir.names(), service.replicas.iter().map(|it| &it.0));
-    let stamp =
-        answered.filter(|it| here.contains(it)).take(1).chain(&here).take(3).find_map(stamp);
-    Ok(next.max(stamp.context("some nodes do not answer, and nor does the arbiter")?))
+    let stamp = answered
+        .filter(|it| here.contains(it))
+        .take(1)
+        .chain(&here)
+        .take(if service.is_whole { 1 } else { 3 })
+        .find_map(stamp);
+    let last = service.desired.version;
+    let version = stamp.map(|it| it.max(last.saturating_add(1)));
+    let version = version.or(service.is_whole.then(|| next_stamp(last)));
+    version.context("some nodes do not answer, and nor does the arbiter")
 }
 
 /// Keeps other commands from making a service of this name meanwhile.

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use driftline_cluster::{ArbiterKind, Cluster, Cut, Network, Plan, Traffic};
 use driftline_core::ProcessId;
-use driftline_node::control::{Client, ProcessInfo};
+use driftline_node::control::{Client, ProcessInfo, Request, Response};
 
 use self::lapses::*;
 use crate::rig::{PATIENCE, Rig, eventually};
@@ -29,6 +29,8 @@ crate::tests! {
     a_signal_fails_no_write_that_waits_for_a_failover,
     its_commands_work_on_a_drained_machine,
     cancel_and_remove_say_that_work_on_a_silent_node_may_go_on,
+    and_so_does_a_removal_without_force,
+    but_not_of_one_that_was_drained,
     a_wait_says_in_time_that_its_job_does_not_answer,
     known_issue_and_so_does_a_listing,
     two_pairs_of_keepers_become_one_that_knows_what_was_read,
@@ -134,7 +136,8 @@ fn its_commands_work_on_a_drained_machine() {
     assert_eq!(eventually("its end", || attach.0.try_wait().unwrap()).code(), Some(143));
 }
 
-fn cancel_and_remove_say_that_work_on_a_silent_node_may_go_on() {
+/// With the node of the work that it has left running.
+fn start_a_job_that_lingers() -> (Rig, String, usize) {
     let rig = start(6, ArbiterKind::Embedded);
     let id = driftline(&rig, "run --detach").arg("sleep 600 >/dev/null 2>&1 &").output().unwrap();
     let id = String::from_utf8(id.stdout).unwrap();
@@ -144,15 +147,41 @@ fn cancel_and_remove_say_that_work_on_a_silent_node_may_go_on() {
         let all = client(&rig, node).references(PATIENCE).unwrap();
         all.iter().all(|it| it.process != Some(stage.id)).then_some(())
     });
+    (rig, id, node)
+}
+
+fn but_not_of_one_that_was_drained() {
+    let (rig, id, node) = start_a_job_that_lingers();
+    ok(&rig, &format!("kill {}", located(&rig, "sleep")[0].1.id));
+    ok(&rig, &format!("drain n{node}"));
+    let knows = |other| match rig.ask(other, Request::Roster) {
+        Response::Roster(all) => all.iter().any(|it| it.duty == driftline_core::Duty::Drained),
+        _ => false,
+    };
+    eventually("all know of it", || (0..6).all(knows).then_some(()));
+    rig.0.kill(node);
+    ok(&rig, &format!("jobs remove {id}"));
+}
+
+fn cancel_and_remove_say_that_work_on_a_silent_node_may_go_on() {
+    remove_twice("remove --force");
+}
+
+fn and_so_does_a_removal_without_force() {
+    remove_twice("remove");
+}
+
+fn remove_twice(removal: &str) {
+    let (rig, id, node) = start_a_job_that_lingers();
     rig.0.pause(node);
-    for command in ["cancel --grace 0s", "remove --force"] {
+    for command in ["cancel --grace 0s", removal] {
         let Output { status, stderr, .. } =
             driftline(&rig, &format!("jobs {command} {id}")).output().unwrap();
         let said = String::from_utf8(stderr).unwrap();
         assert!(!status.success() && said.contains(&format!("since n{node} does not")), "{said}");
     }
     rig.0.resume(node);
-    ok(&rig, &format!("jobs remove --force {id}"));
+    ok(&rig, &format!("jobs {removal} {id}"));
     assert!(located(&rig, "sleep").is_empty());
 }
 

@@ -3,7 +3,6 @@
 use std::io::Read;
 use std::process::Stdio;
 
-use driftline_node::control::{Request, Response};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;

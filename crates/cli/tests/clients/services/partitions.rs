@@ -24,6 +24,7 @@ crate::tests! {
     restored_disks_start_no_worker_of_a_planted_one_with_a_forged_origin,
     nor_does_it_make_an_earlier_scaling_win,
     a_worker_that_missed_its_removal_ends_in_time,
+    nor_does_one_win_that_restarted_nodes_do_not_miss,
     a_tied_ones_name_stays_taken_while_its_copies_are_cut_off,
 }
 
@@ -331,6 +332,20 @@ fn a_worker_that_missed_its_removal_ends_in_time() {
     ok(&rig, "service remove echo");
     rig.0.resume(3);
     soon("its worker ends", || count_workers(&rig) == 0);
+}
+
+fn nor_does_one_win_that_restarted_nodes_do_not_miss() {
+    let rig = start(4, ArbiterKind::Embedded);
+    serve(&rig, &[0, 2], 1);
+    [2, 3].into_iter().for_each(|node| rig.0.kill(node));
+    ok(&rig, "service scale echo 3");
+    rig.0.kill_all();
+    // No node is up that could say when their leases have ended.
+    std::thread::sleep(Duration::from_secs(13));
+    [2, 3].into_iter().for_each(|node| rig.0.restart(node).unwrap());
+    Machine::of(&rig, 3).does("service scale echo 2");
+    rig.0.restart(0).unwrap();
+    assert_eq!(list(&rig)[0]["desired"], 2);
 }
 
 fn a_tied_ones_name_stays_taken_while_its_copies_are_cut_off() {
