@@ -22,6 +22,7 @@ crate::tests! {
     many_tasks_share_one_connection,
     a_dead_node_fails_the_calls_in_progress,
     a_lost_sharer_leaves_bytes_to_recover,
+    known_issue_a_dropped_recovery_leaves_no_clean_end,
 }
 
 fn on_a_cluster(test: impl AsyncFnOnce(&Rig, Node, Node)) {
@@ -199,32 +200,64 @@ fn a_dead_node_fails_the_calls_in_progress() {
     });
 }
 
+/// The last reader of a pipe that has ended, and of which "two" was set aside.
+async fn outliving_a_sharer(rig: &Rig, near: &Node, far: &Node) -> Stream {
+    let (from, to) = near.pipe().await.unwrap();
+    let inbox = far.bind_datagram("sharer").await.unwrap();
+    let sender = near.connect_to("sharer", None).await.unwrap();
+    sender.send_with(b"x", &[from.as_ref()]).await.unwrap();
+    let sharer = Stream::from(inbox.receive(1).await.unwrap().unwrap().passed.remove(0));
+    to.send("onetwoend").await.unwrap();
+    assert_eq!(sharer.receive(3).await.unwrap().unwrap().data, "one");
+    assert_eq!(from.recover().await.unwrap(), None);
+
+    // The claim waits at the paused node, which then grants it to a reader that is gone.
+    rig.0.pause(0);
+    let (read, ()) = tokio::join!(biased; sharer.receive(3), async {
+        sharer.status().await.unwrap();
+        rig.0.kill(1);
+        rig.0.resume(0);
+    });
+    assert_eq!(cause(read), Cause::Disconnected);
+    assert_eq!(near.wait(&[(from.as_ref(), Interest::Loss)], None).await.unwrap(), [0]);
+    assert_eq!(from.status().await.unwrap().set_aside, 1);
+    assert_eq!(from.receive(3).await.unwrap().unwrap().data, "end");
+    to.close().await.unwrap();
+    from
+}
+
 fn a_lost_sharer_leaves_bytes_to_recover() {
     on_a_cluster(async |rig, near, far| {
-        let (from, to) = near.pipe().await.unwrap();
-        let inbox = far.bind_datagram("sharer").await.unwrap();
-        let sender = near.connect_to("sharer", None).await.unwrap();
-        sender.send_with(b"x", &[from.as_ref()]).await.unwrap();
-        let sharer = Stream::from(inbox.receive(1).await.unwrap().unwrap().passed.remove(0));
-        to.send("onetwoend").await.unwrap();
-        assert_eq!(sharer.receive(3).await.unwrap().unwrap().data, "one");
-        assert_eq!(from.recover().await.unwrap(), None);
-
-        // The claim waits at the paused node, which then grants it to a reader that is gone.
-        rig.0.pause(0);
-        let (read, ()) = tokio::join!(biased; sharer.receive(3), async {
-            sharer.status().await.unwrap();
-            rig.0.kill(1);
-            rig.0.resume(0);
-        });
-        assert_eq!(cause(read), Cause::Disconnected);
-        assert_eq!(near.wait(&[(from.as_ref(), Interest::Loss)], None).await.unwrap(), [0]);
-        assert_eq!(from.status().await.unwrap().set_aside, 1);
-        assert_eq!(from.receive(3).await.unwrap().unwrap().data, "end");
-        to.close().await.unwrap();
+        let from = outliving_a_sharer(rig, &near, &far).await;
         assert_eq!(cause(from.receive(3).await), Cause::Skipped);
         assert!(from.receive(3).await.unwrap().is_none());
         let set_aside = from.recover().await.unwrap().unwrap();
         assert_eq!((&set_aside.data[..], set_aside.maybe_delivered), (&b"two"[..], true));
+    });
+}
+
+/// A close discards the answer of a `recover` whose future was dropped.
+fn known_issue_a_dropped_recovery_leaves_no_clean_end() {
+    crate::rig::should_panic("the gap passed for a clean end", || {
+        on_a_cluster(async |rig, near, far| {
+            let from = outliving_a_sharer(rig, &near, &far).await;
+            let other = from.duplicate().await.unwrap();
+            let (mut recovery, mut has_asked) = (Box::pin(from.recover()), false);
+            // The answer wakes this, which then leaves it untaken.
+            poll_fn(|cx| {
+                if std::mem::replace(&mut has_asked, true) {
+                    return Poll::Ready(());
+                }
+                rig.0.pause(0);
+                assert!(recovery.as_mut().poll(cx).is_pending());
+                rig.0.resume(0);
+                Poll::Pending
+            })
+            .await;
+            assert_eq!(other.recover().await.unwrap(), None);
+            drop(recovery);
+            from.close().await.unwrap();
+            assert!(other.receive(3).await.is_err(), "the gap passed for a clean end");
+        });
     });
 }
