@@ -196,6 +196,14 @@ impl Ledger {
             );
         }
         let offset = latest.saturating_add(used);
+        // A read would take the rest of a message for a whole one.
+        if used > 0 && self.framing == Framing::Messages {
+            self.rare.get_or_insert_default().gap = Some(Gap::Forfeited);
+            let counted = self.losses.set_aside;
+            self.take_back(Unconfirmed { grant, place: None, offset, node }, true, None, after);
+            self.losses.set_aside = counted.saturating_add((!is_reported).into());
+            return;
+        }
         self.keep(Unconfirmed { grant, place: Some(OVERTAKEN), offset, node }, reader, is_reported);
     }
 

@@ -383,3 +383,24 @@ fn a_borrower_that_is_cut_off_as_it_gives_back_reads_those_bytes_afterwards() {
         assert_eq!(s.read(pipe.elsewhere, 64), Ok(8));
     }
 }
+
+#[test]
+fn but_the_rest_of_a_message_is_never_read_as_a_message() {
+    let mut s = Scenario::new(5);
+    let (writer, reader) = s.socket_pair(Framing::Messages, 1, 0);
+    s.share(reader, 0);
+    let away = s.other_than(&[&[0, 1], &s.mirrors()[..]].concat());
+    let sharer = s.share(reader, away);
+    s.write(writer, 24).unwrap();
+    s.call(sharer.process, Request::Borrow { from: sharer.descriptor, max: 64 }).unwrap();
+    s.run(PROMPT);
+    let cut = s.strike(isolation(away, 5));
+    let back = give_back(&mut s, sharer, 8);
+    assert_eq!(s.within(PROMISED, back), Err(CallError::Unknown));
+    s.run(LONG);
+    s.heal(cut);
+    s.run(PROMISED);
+    assert_eq!(s.read(sharer, 64), Err(CallError::Lost));
+    let recovered = s.call(reader.process, Request::Recover(reader.descriptor));
+    assert!(matches!(recovered, Ok(Reply::SetAside { chunks, .. }) if chunks.concat().len() == 8));
+}
