@@ -243,3 +243,15 @@ The checker knew that a sharer which was given up has no claim to later writes, 
 | An error with no cause | 3760000417 | A writing end in a message was given up by its carrier. Why was not traced. |
 | A read that waits for 5.1 s | 5760001916 | Not traced. |
 | A refusal with no cause | 760023549 | Not traced. |
+
+## The sweep at `a15c7946`
+
+16,000 fresh stories passed, from 961000000. Of 30,000 fresh seeds, at offsets from 811,000,000, fourteen failed.
+
+| what showed | seeds | what is known |
+| --- | --- | --- |
+| Part of a message was read as a message | 5811001188, 5813000368 | [Fixed](bug-a-cut-destroyed-a-loan-on-its-way-back.md). |
+| An error in place of saved bytes | 5811000588 | No byte was owed. The end was given up in its message at 5.2 s, when its write failed as unknown. The bytes were written at 15.95 s, for another reader. The checker does not allow for that. |
+| A read that waits | 5812000550, 5812001097, 5812001287, 5813002525, 5813003212, 5813004292, 5813005792 | All have borrowers. None was traced. |
+| A late error | 3811000165, 3811000914, 5813003743 | Not traced. |
+| `NoSecondNode` with no cause | 1811001351 | Not traced. |
