@@ -54,5 +54,6 @@ That comparison missed five ways in which a move changed a program, so `fickle.c
 children that wait to be reaped, timers and repeated waits. For some stretches it has what sends it by CRIU, or what has a move called off. `RESTLESS_SEED` chooses other seeds.
 
 At `9078b33a` it never got ahead, as its loops kept getting [earlier registers](bug-a-wait-got-an-earlier-ones-registers.md). With its counters in memory, 12 seeds made about 75 moves each. The table differed in 10, the threads' work in 12, the file in 1, the children in 12 and the timers in 12.
+At `85e00663`, 32 new seeds of the two programs made 6,371 moves, and none differed. `scripts/move-faults` broke no promise there, in 404 cases.
 
 Two needless refusals have tests that are expected to fail, in `carried::`: `a_program_moves_while_a_signal_that_two_timers_share_waits` and `a_pipe_without_a_reader_moves_by_criu`.

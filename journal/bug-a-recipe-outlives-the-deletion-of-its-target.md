@@ -117,6 +117,7 @@ It costs each of the two machines its cached lookups on the shared mounts, once 
 - A handler without `SA_RESTART` can fail a reported call that the library does not repeat. Expected to fail: `interrupts::nor_one_of_a_static_program`.
 - `interrupts::a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node` lost its stage in 2 of 3 runs on busy cores. Two nodes that were both paused for 4.2 s went on, and after 5 s they gave each other up.
   The test pauses them for 3.5 s and a scan of `/proc`, so a slow scan may be the cause. That is not proved. The test now finds its process before the pause.
+- A shell with a trap can write an old target once more after that has been backdated, since only files that were set aside are looked at again. An independent test found it, where make gave no answer. It showed in 3 of 8 interrupts. No test.
 - If both processes of `driftline sh` are killed, make deletes the target before the recipe has died, and nobody is left to judge its files. Expected to fail: `interrupts::nor_is_one_if_both_processes_of_that_are_killed`.
 - If a whole machine is suspended, warden and recipe wake together, and the recipe can write until the warden has run. Only the file server could prevent that. No test.
 
