@@ -522,7 +522,9 @@ fn a_new_target_is_set_aside_if_the_dry_run_shows_only_other_rules() {
 fn so_is_one_of_a_group_and_one_of_a_continued_line_that_differs_in_each_run() {
     let rig = Rig::new();
     rig.write("log", "");
-    for (rule, start) in [("aux out &:", ":"), ("out:", "d=$(shell date +%N)\\\n")] {
+    for (rule, start) in
+        [(".PRECIOUS: o%\nout:", ":"), ("aux out &:", ":"), ("out:", "d=$(shell date +%N)\\\n")]
+    {
         let said =
             interrupt_before_steps(&rig, "", rule, &format!("{start}; echo half >out; echo >>log"));
         assert!(!rig.path().join("out").exists(), "{rule}: {said}");

@@ -35,7 +35,7 @@ pub struct Make(PathBuf);
 /// What make would delete if a line were interrupted.
 pub struct Targets {
     pub paths: BTreeSet<PathBuf>,
-    /// The dry run had that very line. Otherwise it may have missed the rule, and these are those of similar ones.
+    /// The dry run succeeded, and had that very line. Otherwise it may have missed the rule, and these are those of similar ones.
     pub are_sure: bool,
 }
 
@@ -59,9 +59,11 @@ impl Make {
             let path = Path::new(".").join(OsStr::from_bytes(name));
             Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
         };
-        let (names, are_sure) = names_in(&output, line.as_bytes())?;
-        (are_sure || is_whole)
-            .then(|| Targets { paths: names.into_iter().filter_map(locate).collect(), are_sure })
+        let (names, is_same) = names_in(&output, line.as_bytes())?;
+        (is_same || is_whole).then(|| Targets {
+            paths: names.into_iter().filter_map(locate).collect(),
+            are_sure: is_same && is_whole,
+        })
     }
 
     fn dry_run(&self) -> io::Result<Command> {
@@ -185,24 +187,18 @@ fn names_in<'a>(output: &'a [u8], line: &[u8]) -> Option<(BTreeSet<&'a [u8]>, bo
     };
     let mut names = same.or_else(|| names_if(&shares_a_word))?;
     // In the data base, the comments on a target follow the line that names it.
-    let mut is_ours = false;
+    let (mut name, mut kept) = (None, BTreeSet::new());
     for text in lines_in(output) {
         if let Some(others) = text.strip_prefix(b"#  Also makes:") {
+            let is_ours = name.is_some_and(|it| names.contains(it));
             names.extend(words_in(others).filter(|_| is_ours));
+        } else if text.starts_with(b"#  Phony target") || text.starts_with(b"#  Precious file") {
+            kept.extend(name);
         } else if !text.starts_with(b"#") {
-            is_ours = text.split(|&it| it == b':').next().is_some_and(|it| names.contains(it));
+            name = text.split(|&it| it == b':').next();
         }
     }
-    let lists = [".PHONY:", ".PRECIOUS:"].into_iter().flat_map(after);
-    for kept in lists.flat_map(|it| words_in(split_line(it).0)) {
-        match memchr::memchr(b'%', kept) {
-            Some(at) => {
-                names.retain(|it| !(it.starts_with(&kept[..at]) && it.ends_with(&kept[at + 1..])))
-            }
-            None => _ = names.remove(kept),
-        }
-    }
-    Some((names, is_same))
+    Some((&names - &kept, is_same))
 }
 
 fn split_line(text: &[u8]) -> (&[u8], &[u8]) {
