@@ -8,7 +8,8 @@
 
 **Fix.** The stage tells its keepers that it lingers. Both commands fail if its node is silent, and name that. To fail for the node of any stage would refuse to remove every job that ever ran on a dead node.
 
-**What failed.** At first the stage said so at its exit, when it often has yet to hear that its last process has gone. `jobs remove` then failed for ordinary jobs after a crash, as two older tests showed. It now waits for that word for up to a second.
+**What failed.** At first the stage said so at its exit, when it often has yet to hear that its last process has gone. `jobs remove` then failed for ordinary jobs after a crash, as two older tests showed. To say so a second after the exit left that second unguarded. The exit now waits for that word too, for up to a second.
+A stage that is given up before it could report its exit kills what it has left running.
 A second independent test found that a plain `remove` could not be given again, and that both commands failed for a node that had been drained. Without `--force` nothing is now removed, and a drained node has no work.
 
 **Tests.** `jobs::and_so_does_a_removal_without_force`, `jobs::but_not_of_one_that_was_drained` and `jobs::cancel_and_remove_say_that_work_on_a_silent_node_may_go_on`.

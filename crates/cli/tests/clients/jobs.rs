@@ -142,11 +142,7 @@ fn start_a_job_that_lingers() -> (Rig, String, usize) {
     let id = driftline(&rig, "run --detach").arg("sleep 600 >/dev/null 2>&1 &").output().unwrap();
     let id = String::from_utf8(id.stdout).unwrap();
     ok(&rig, &format!("wait {id}"));
-    let (node, stage) = located(&rig, "sleep").remove(0);
-    eventually("it has let go of its streams", || {
-        let all = client(&rig, node).references(PATIENCE).unwrap();
-        all.iter().all(|it| it.process != Some(stage.id)).then_some(())
-    });
+    let node = located(&rig, "sleep")[0].0;
     (rig, id, node)
 }
 
