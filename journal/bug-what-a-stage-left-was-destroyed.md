@@ -34,6 +34,7 @@ An independent test of that found three more.
 | --- | --- | --- |
 | The new path was 25 bytes longer, too long for some sockets. | It has its old length. | `its_own_directory_leaves_room_for_the_name_of_a_socket` |
 | A later line that read a printed path from its input missed the file, with status 0. | The lookup is reported, and fails the line. | `a_line_that_gets_such_a_path_unseen_fails` |
+| That missed a directory that had not been handed over, and let root's stage make such a path and lose its files. | Any lookup of another stage's directory fails, and fails the line. | `so_does_a_stage_that_uses_a_path_of_its_neighbours` |
 | Ctrl-C during a handover went to a program that had ended, and its script went on. | `run` dies of it once it has the files. | `an_interrupt_during_the_handover_ends_run_after_that` |
 
 `files_arrive_if_each_of_them_fits` once failed because the last round was sent twice, if the node heard late that the last process had ended.

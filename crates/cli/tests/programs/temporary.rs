@@ -466,3 +466,10 @@ while grep -q '^ShdPnd.*2$' /proc/$run/status; do :; done; sleep 1; exec /bin/ta
     let script = "chmod +x tar; PATH=$PWD:$PATH hidden 'seq 999999 >$D/$NAME'; was=$?; seq 999999 | cmp - /tmp/$NAME && exit $was";
     ends(&rig, script, 130, &[]);
 }
+
+#[test]
+fn so_does_a_stage_that_uses_a_path_of_its_neighbours() {
+    let script = r#"export FIRST='echo $D/$NAME' CODE='read it; mkdir -p $it || echo refused >&2'
+        driftline run 'sh -c "$START $FIRST" | sh -c "$CODE"'"#;
+    ends(&with_local_tmp(), script, 125, &["has missed /dev/shm/stage-"]);
+}

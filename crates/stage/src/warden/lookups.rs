@@ -207,7 +207,7 @@ impl LowerLayer {
         }
     }
 
-    /// The path of a directory that another stage has handed over means the caller's link, which counts as sought.
+    /// Another stage's directory is reported by the whole path of its link, which no name in a directory can be.
     fn find_above(&self, name: &[u8]) -> Result<u32, Errno> {
         if name == self.name {
             return Ok(TMPDIR_NODE);
@@ -215,6 +215,8 @@ impl LowerLayer {
             return Ok(WAY_BACK_NODE);
         } else if name.starts_with(HANDED_OVER_PREFIX.as_bytes()) {
             self.record(&Entry::Absent(&[LINKS.as_bytes(), b"/", name].concat()));
+            // Or the program could make it here, where nobody would find it.
+            return Err(Errno::STALE);
         }
         Err(Errno::NOENT)
     }

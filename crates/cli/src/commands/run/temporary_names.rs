@@ -135,6 +135,7 @@ impl Names {
     }
 
     fn judge(&mut self, report: &TemporaryNames) -> Result<()> {
+        check_no_others_directory(report)?;
         let TemporaryNames { directory, is_asked_for, is_listed, is_partial, .. } = *report;
         let names = report
             .names
@@ -225,6 +226,11 @@ impl Names {
     }
 }
 
+fn check_no_others_directory(report: &TemporaryNames) -> Result<()> {
+    let path = report.names.iter().map(|it| Path::new(&it.0)).find(|it| it.is_absolute());
+    path.map_or(Ok(()), |it| Err(fault("has missed", it)))
+}
+
 fn modified(directory: &Path) -> Option<SystemTime> {
     directory.metadata().and_then(|it| it.modified()).ok()
 }
@@ -258,8 +264,11 @@ pub fn check_job<'a>(
 ) -> Result<()> {
     let (directory, mut records, mut paths) =
         (Path::new(&callers.path), Vec::new(), HashMap::new());
-    for stage in stages.filter(|it| !it.is_asked_for) {
-        if stage.is_partial || stage.is_listed {
+    for stage in stages {
+        check_no_others_directory(stage)?;
+        if stage.is_asked_for {
+            continue;
+        } else if stage.is_partial || stage.is_listed {
             return Err(fault("may have missed a file in", directory));
         }
         let is_made =
