@@ -30,4 +30,7 @@ To let such a write in, as at `shared-budget`, would have let a user hold 4 MiB 
 
 **Writes that pass through.** A write that a waiting read takes whole frees its memory at once, so it may use the last of the quota, whoever waits for whom. That ends the deadlock of any pipeline whose last stage reads so.
 
+An independent test then found that a merge which had moved was taken for two threads, and that a read which had timed out still let a write through. Both are fixed.
+It also found that a thread which is handed a partly read stream, and pauses before its first read, still causes `EDQUOT`: `threads_that_pause_before_their_first_read_cause_no_error` is expected to fail.
+
 **Tests.** `shut_out::`.

@@ -21,9 +21,11 @@ pub(crate) struct Process {
     /// Completions that came after the state was saved.
     pub mailbox: Vec<(CallId, Result<Reply, CallError>)>,
     pub exit: Option<Box<Exit>>,
-    /// See `Input::Thread`.
+    /// See `Input::Thread`. A process that has moved has new ones.
+    #[serde(skip)]
     pub thread: u32,
     /// More than one has read or written.
+    #[serde(skip)]
     pub has_threads: bool,
 }
 

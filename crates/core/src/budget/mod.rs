@@ -256,6 +256,7 @@ impl Budget {
     pub fn is_backed_up(&self, account: Account) -> bool {
         self.held(account).is_some_and(|held| {
             held.reply_bytes / 3 * 2 > self.bytes_allowed(held).max(FLOOR_BYTES_MIN)
+                || held.reply_bytes > 0 && self.accounted.reply_bytes > self.bytes_max
         })
     }
 

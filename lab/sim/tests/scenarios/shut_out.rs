@@ -129,3 +129,25 @@ fn nor_do_sharers_elsewhere_that_pause_at_the_shared_budget() {
     }
     assert_eq!(bytes(s.within(PROMISED, read)), 8);
 }
+
+#[test]
+fn a_write_passes_through_a_full_quota_only_to_a_read_that_still_waits() {
+    for (timeout, outcome) in [(None, Some(Ok(()))), (Some(0), None), (Some(MS), None)] {
+        let mut s = Scenario::new(3);
+        s.set_quota(0, SCALED);
+        let pipes = Vec::from_iter((0..20).map(|_| pipe_of(&mut s, GREEDY, 0, 0)));
+        fill(&mut s, &pipes);
+        let (writer, End { process, descriptor: from }) = pipes[19];
+        s.start_timed(process, Request::Read { from, max: LARGE as u32 }, timeout);
+        s.run(PROMPT);
+        assert_eq!(insist(&mut s, writer, SECOND), outcome);
+    }
+}
+
+/// An open defect, asserted to fail: the threads that have been handed the streams have yet to read them.
+#[test]
+#[should_panic(expected = "QuotaDeadlock")]
+fn threads_that_pause_before_their_first_read_cause_no_error() {
+    let (mut s, (writer, ..)) = merge(0, 1);
+    assert_eq!(insist(&mut s, writer, 2 * PROMISED), None);
+}
