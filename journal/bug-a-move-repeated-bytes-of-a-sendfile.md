@@ -11,7 +11,7 @@ That part was delivered all the same, and only a next call by the same thread, a
 **Fix.** The node tells the warden how many bytes it has kept. The thread makes its call again for just those, and the program gets the sum (`Rest::Copy` in `warden/calls.rs`).
 Such a call returns at once if a signal waits, so handlers are blocked for it in that case.
 
-**That hid signals.** All of that thread's handlers stayed blocked until the part was saved, which a stalled reader puts off. A tester found that of the fix.
+**That hid signals.** All of that thread's handlers stayed blocked until the part was saved, which a stalled reader puts off. An independent test found that of the fix.
 The warden now interrupts such a call after 10 ms, and treats that as the signal's doing. The node takes the part back if it has no room, and the handler runs. Otherwise the call begins again.
 
 **Tests.** `moves::a_sendfile_is_told_of_every_byte_that_it_has_sent` and `signals::a_moved_sendfile_lets_handlers_run_while_its_reader_stalls`.

@@ -7,13 +7,14 @@ What is left of those that are open or partly fixed is in the [known issues](../
 ## Open
 
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
+- [A dropped `recover` loses its bytes](bug-a-dropped-recovery-loses-its-bytes.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
-- [On a node that is not root, files of other owners look like nobody's](bug-a-node-that-is-not-root-hides-owners.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
 - [Some fixed seeds fail on channels](bug-fixed-seeds-fail-on-channels.md)
 - [New names wait for a lease after the arbiter has forgotten](bug-new-names-wait-for-a-lease.md)
+- [Under `.ONESHELL`, a later line that begins with `@` or `-` does not run](bug-oneshell-skipped-lines.md)
 - [Open bugs of services and doors](bug-services-have-open-bugs.md)
 - [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
 - [The test of a program that holds its pipe's lock failed once](bug-the-test-of-a-pipes-lock-failed-once.md)
@@ -24,6 +25,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [One client's close killed a whole Unix server](bug-a-clients-close-killed-a-unix-server.md)
 - [The monotonic clock went back in a move](bug-a-clock-went-back-in-a-move.md)
 - [A pipe that a line had closed did not end](bug-a-closed-pipe-did-not-end.md)
+- [A `serve` on a drained node was out of its service's sight](bug-a-drained-caller-was-out-of-its-services-sight.md)
 - [A drained `run` lost its pipeline for want of the arbiter](bug-a-drained-run-died-without-the-arbiter.md)
 - [A server's failed child ended its connection cleanly](bug-a-failed-child-ended-its-connection-cleanly.md)
 - [A failed dump killed the program on a processor without `XSAVE`](bug-a-failed-dump-killed-the-program-without-xsave.md)
@@ -35,41 +37,35 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A job that lost a background writer succeeded](bug-a-job-that-lost-a-background-writer-succeeded.md)
 - [Under `ulimit -f` a stage's output was repeated](bug-a-limit-on-file-size-repeated-output.md)
 - [A line still differs from bash's in small ways](bug-a-line-still-differs-from-bash-in-small-ways.md)
-- [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
+- [A merge of shared FIFOs deadlocked](bug-a-merge-of-shared-fifos-deadlocked.md)
 - [A move parted a removed file from its writer](bug-a-move-split-a-removed-file.md)
 - [A new copy took far longer than five seconds](bug-a-new-copy-took-too-long.md)
+- [On a node that is not root, files of other owners look like nobody's](bug-a-node-that-is-not-root-hides-owners.md)
 - [A program waited for processes that were not its own](bug-a-program-waited-for-processes-that-were-not-its-own.md)
-- [A read that had given up took the caller's input](bug-a-read-that-had-given-up-took-the-callers-input.md)
 - [Make took a stale or half-made target for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md)
-- [A service that was removed in a partition ran on, unlisted](bug-a-removed-service-ran-on.md)
-- [A restarted node hid those that were down](bug-a-restarted-node-hid-those-that-were-down.md)
 - [A restored disk brought back a service that `kill --from` had ended](bug-a-restored-disk-brought-a-planted-service-back.md)
 - [A retired worker's stderr was dropped](bug-a-retired-workers-stderr-was-dropped.md)
 - [A rotated certificate killed a `run` whose node was drained](bug-a-rotation-killed-a-drained-run.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
-- [A signal failed a write that had room](bug-a-signal-failed-a-write-that-had-room.md)
 - [A signal failed calls that the seccomp filter reports](bug-a-signal-failed-calls-that-the-filter-reports.md)
 - [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
 - [A starved heartbeat thread lost living peers](bug-a-starved-heartbeat-thread-lost-living-peers.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
-- [Another copy of a program kept its files busy](bug-a-twin-kept-files-busy.md)
 - [A Unix client's sends succeeded in vain](bug-a-unix-clients-sends-succeeded-in-vain.md)
+- [An earlier scaling won by a fast clock](bug-an-earlier-scaling-won-by-a-fast-clock.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
 - [An idle borrower keeps a message that passes an end](bug-an-idle-borrower-keeps-a-message-with-an-end.md)
 - [An output was no pipe to some programs](bug-an-output-was-no-pipe-to-some-programs.md)
-- [Messages that asyncio sent arrived in parts](bug-asyncio-tore-messages.md)
 - [The benches of the end-to-end tests starved each other](bug-benches-of-the-tests-starved-each-other.md)
 - [Calls wait on a node that is cut off](bug-calls-wait-on-a-node-that-is-cut-off.md)
+- [`jobs cancel` and `remove` spared work on a silent node](bug-cancel-and-remove-spared-work-on-a-silent-node.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
 - [Commands mixed their output in a shared pipe](bug-commands-mixed-their-output-in-a-shared-pipe.md)
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
-- [CRIU dropped what a twin had refused](bug-criu-dropped-what-a-twin-refused.md)
-- [Ctrl-C of `run` did not stop its script](bug-ctrl-c-did-not-stop-a-script.md)
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [epoll never heard of a declared connection](bug-epoll-never-heard-of-a-declared-connection.md)
 - [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A path that passes only heartbeats went unnoticed while it was idle](bug-idle-path-goes-unnoticed.md)
-- [A shared stream's last reader lost its saved bytes just after a move](bug-last-reader-away-from-both-copies.md)
 - [After a move, `localhost` was another machine's server](bug-localhost-became-another-machines-server.md)
 - [Errors beside a wrong MTU are needless or late](bug-needless-errors-beside-a-wrong-mtu.md)
 - [Ordinary lines failed for their temporary files](bug-ordinary-lines-failed-for-their-temporary-files.md)
@@ -79,14 +75,13 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Python hid bytes that it had read ahead](bug-python-hid-bytes-that-it-had-read-ahead.md)
 - [Sharers were cut off for ever from a stream that had ended](bug-sharers-were-cut-off-from-a-stream-that-had-ended.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
-- [Some varied stories ended with `Lost` in place of their saved bytes](bug-some-varied-stories-lose-their-bytes.md)
 - [Stages lost each other's temporary files](bug-stages-lost-each-others-temporary-files.md)
 - [Suspicion fed the overload, and living nodes were given up](bug-suspicion-fed-the-overload.md)
 - [TCP between nodes did not cross a wrong MTU](bug-tcp-did-not-cross-a-wrong-mtu.md)
 - [Open bugs of the operator's tools](bug-the-operators-tools-have-open-bugs.md)
 - [The preloaded library took other libraries' names](bug-the-preloaded-library-took-others-names.md)
-- [The rest of a call lost its error, its deadline or its count](bug-the-rest-of-a-call-lost-its-error-deadline-or-count.md)
 - [Timers rang early after a move by CRIU](bug-timers-rang-early-after-a-move.md)
+- [Two stages could have one `$$`](bug-two-stages-had-one-pid.md)
 - [What a stage left in its temporary directory was destroyed](bug-what-a-stage-left-was-destroyed.md)
 - [Writers that paused in the middle of large calls were dropped](bug-writers-that-paused-in-large-calls-were-dropped.md)
 - [Writes waited in silence for memory that nobody would free](bug-writes-waited-in-silence-for-memory.md)
@@ -110,6 +105,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A new connection was lost when its first frames overtook its grant](bug-a-connection-overtook-its-grant.md)
 - [A `sendfile` from stdin lost bytes, or hung, on older kernels](bug-a-copy-from-stdin-lost-bytes-on-older-kernels.md)
 - [A crashed child reported success after two moves](bug-a-crashed-child-reported-success.md)
+- [A cut destroyed a loan on its way back](bug-a-cut-destroyed-a-loan-on-its-way-back.md)
 - [A cut freed the saved bytes of an unmodified sharer](bug-a-cut-freed-the-bytes-of-an-unmodified-sharer.md)
 - [A standby that was cut off outbid a starved holder](bug-a-cut-off-standby-outbid-a-starved-holder.md)
 - [A standby that was cut off took over a FIFO that had no reader yet](bug-a-cut-off-standby-takes-an-unread-fifo.md)
@@ -159,17 +155,22 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A job read the next job's input](bug-a-job-read-the-next-jobs-input.md)
 - [A killed shell left make a fragment](bug-a-killed-shell-left-make-a-fragment.md)
 - [A killed stage's connection ended cleanly before its adopter knew](bug-a-killed-stage-closed-its-connection-before-its-adopter-knew.md)
+- [A large job never got its second copy back](bug-a-large-job-never-got-its-second-copy-back.md)
 - [A late feed took a waiting reader's saved bytes](bug-a-late-feed-evicts-a-waiting-reader.md)
+- [A leader left its service short of workers or zones](bug-a-leader-left-its-service-short.md)
+- [A live listener was known to no desk](bug-a-live-listener-was-known-to-no-desk.md)
 - [A local write found no mirror, or found one late, beside a healthy node](bug-a-local-write-found-no-mirror.md)
 - [A long chain of passed pipes was taken for a cycle](bug-a-long-chain-is-taken-for-a-cycle.md)
 - [A demotion that was lost with its node stopped a stream](bug-a-lost-demotion-stops-a-stream.md)
 - [A handover that was lost beside a second standby left the bytes to `recover`](bug-a-lost-handover-beside-a-second-standby.md)
 - [A lost worker closed its connection cleanly](bug-a-lost-worker-closes-cleanly.md)
+- [A reload that lowered a quota dropped clients](bug-a-lower-quota-dropped-clients.md)
 - [A member of the arbiter on a full disk started etcd again and again](bug-a-member-on-a-full-disk-never-rested.md)
 - [A member on an old disk let a revoked node back in](bug-a-member-on-an-old-disk-let-a-revoked-node-in.md)
 - [A move by CRIU passed for a crash](bug-a-move-by-criu-passed-for-a-crash.md)
 - [A move changed the attributes of files without a name](bug-a-move-changed-files-without-a-name.md)
 - [A move cut a compressed file short](bug-a-move-cut-a-compressed-file-short.md)
+- [A move cut short a peek that waits for all](bug-a-move-cut-a-peek-short.md)
 - [A move gave a client's bytes to an earlier connection](bug-a-move-gave-a-clients-bytes-to-an-earlier-connection.md)
 - [A move took a process to a node that was cut off from its peer](bug-a-move-goes-into-a-cut.md)
 - [A move in doubt dropped its reader's saved bytes](bug-a-move-in-doubt-drops-a-readers-bytes.md)
@@ -178,6 +179,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A move missed the calls of a thread that had ended](bug-a-move-missed-the-calls-of-an-ended-thread.md)
 - [A move put off the refusal of a connection](bug-a-move-put-off-a-refusal.md)
 - [A move put off the error of a write that could not cross](bug-a-move-put-off-the-error-of-a-stuck-write.md)
+- [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
 - [A move reset the clients that waited at a second listener](bug-a-move-reset-the-clients-of-a-second-listener.md)
 - [A move took a stream to a node that was about to lose one of its ends](bug-a-move-takes-a-stream-out-of-reach.md)
 - [A move took inherited streams away, and a step with a child never moved](bug-a-move-took-inherited-streams-away.md)
@@ -192,11 +194,13 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A program that started as its node was paused stayed stopped](bug-a-new-program-stayed-stopped.md)
 - [A node could plant a key for heartbeats in another's name](bug-a-node-could-plant-a-heartbeat-key.md)
 - [A node did not know what its server had closed](bug-a-node-did-not-know-what-a-server-had-closed.md)
+- [A node that admits nobody held up drains and removals](bug-a-node-that-admits-nobody-held-up-drains-and-removals.md)
 - [A living node that was declared dead stayed so](bug-a-node-that-was-declared-dead-stayed-so.md)
 - [A node with two copies of a stream took it over twice](bug-a-node-with-two-copies-takes-over-twice.md)
 - [A node that was out of descriptors kept its callers waiting](bug-a-node-without-descriptors-kept-callers-waiting.md)
 - [A passed end was sought on the wrong node, and lost with no fault](bug-a-passed-end-is-sought-on-the-wrong-node.md)
 - [A passed end waited for a verdict beside its holder](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md)
+- [A passed stream lacked the bytes that `readline` held](bug-a-passed-stream-lacked-what-readline-held.md)
 - [A poll calls a pipe empty that has just been passed](bug-a-poll-calls-a-passed-pipe-empty.md)
 - [A worker that polled `accept` starved, and a connection was never refused](bug-a-polling-worker-starved.md)
 - [A program that used up the memory had its node killed](bug-a-program-had-its-node-killed-for-memory.md)
@@ -205,6 +209,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A Python text file, and `readlines`, forgot what they had taken when a read failed](bug-a-python-file-forgot-what-it-had-read.md)
 - [A read by offset after a loan aborted the daemon](bug-a-read-by-offset-after-a-loan-aborted-the-daemon.md)
 - [A read that was closed during a long cut left its bytes to `recover`](bug-a-read-closed-during-a-cut-keeps-its-grant.md)
+- [A read that had given up took the caller's input](bug-a-read-that-had-given-up-took-the-callers-input.md)
 - [A sharer lost its saved bytes with the node that it had just left](bug-a-reader-is-lost-with-the-node-that-it-has-left.md)
 - [A reader waited for ever at a deposed holder](bug-a-reader-waits-at-a-deposed-holder.md)
 - [A recipe saw a false end of its input](bug-a-recipe-sees-a-false-end-of-input.md)
@@ -217,6 +222,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A reload took an authority that `config check` refuses](bug-a-reload-took-a-foreign-authority.md)
 - [A removed directory got another parent in a move](bug-a-removed-directory-got-another-parent.md)
 - [A removed job came back, and a removal called its job lost](bug-a-removed-job-came-back.md)
+- [A service that was removed in a partition ran on, unlisted](bug-a-removed-service-ran-on.md)
+- [A restarted node hid those that were down](bug-a-restarted-node-hid-those-that-were-down.md)
 - [A write that was about to start again was taken for a short one](bug-a-restarted-write-was-taken-for-a-short-one.md)
 - [A process that resumed on its source waited anew for a lost peer](bug-a-resumed-process-waits-anew-for-a-lost-peer.md)
 - [A revocation was void if `ca.pem` lacked its last newline](bug-a-revocation-was-void-after-a-missing-newline.md)
@@ -226,11 +233,13 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A user's messages to a service's leader grew the daemon past the quota](bug-a-services-log-grew-a-daemon.md)
 - [A sharer that moved to a door's node swamped it](bug-a-sharer-beside-a-door-swamped-its-node.md)
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
+- [A signal failed a write that had room](bug-a-signal-failed-a-write-that-had-room.md)
 - [The silent target of a last reader's move lost its copy](bug-a-silent-target-loses-its-copy.md)
 - [A slow answer held a move up](bug-a-slow-answer-held-a-move-up.md)
 - [An arbiter that was slower than 300 ms was never heard](bug-a-slow-arbiter-was-never-heard.md)
 - [A slow connection trusted a closed listener](bug-a-slow-connection-trusted-a-closed-listener.md)
 - [A small heap only grew, in steps of 2 MiB](bug-a-small-heap-only-grew.md)
+- [A spawn succeeded at the quota, and its child never ran](bug-a-spawn-succeeded-at-the-quota.md)
 - [A stage that had lost its `run` took its loan along](bug-a-stage-that-lost-its-run-took-its-loan-along.md)
 - [A stage was not like a child of its caller](bug-a-stage-was-no-child-of-its-caller.md)
 - [A stale address puts an error off](bug-a-stale-address-puts-an-error-off.md)
@@ -256,6 +265,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The target of a move gave up a peer that only its source had lost](bug-a-target-inherits-its-sources-loss.md)
 - [A target that gave way never ran the process, and a drain said "safe"](bug-a-target-that-gave-way-never-ran.md)
 - [On tokio, a refused `send` could never be made again, and a saved one could fail](bug-a-tokio-send-shared-the-fate-of-other-writes.md)
+- [Another copy of a program kept its files busy](bug-a-twin-kept-files-busy.md)
 - [A twin lacked pages after an `execve`](bug-a-twin-lacked-pages-after-execve.md)
 - [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
 - [A wait got the registers of an earlier one](bug-a-wait-got-an-earlier-ones-registers.md)
@@ -303,6 +313,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A FIFO without readers stayed on a node with a wrong MTU](bug-an-unread-fifo-stays-behind-a-wrong-mtu.md)
 - [The arbiter's key started programs, and a final dot hid a stolen node](bug-arbiters-key-was-a-nodes.md)
 - [Several arrivals counted the same free bytes](bug-arrivals-counted-the-same-free-bytes.md)
+- [Messages that asyncio sent arrived in parts](bug-asyncio-tore-messages.md)
 - [`balance` panicked when a node was cordoned during a sweep](bug-balance-panicked-at-a-cordon.md)
 - [`bench` failed every connection unless root ran it](bug-bench-of-a-listener-needed-root.md)
 - [Blocked UDP and slowness together lost streams](bug-blocked-udp-and-slowness-lose-streams.md)
@@ -320,6 +331,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [`connect` gave a socket that nobody had accepted](bug-connect-gave-a-socket-that-nobody-had-accepted.md)
 - [Copies were offered to earlier runs of nodes that had restarted](bug-copies-were-offered-to-dead-nodes.md)
 - [A library program's crash looked like a clean close](bug-crash-looks-like-a-clean-close.md)
+- [CRIU dropped what a twin had refused](bug-criu-dropped-what-a-twin-refused.md)
+- [Ctrl-C of `run` did not stop its script](bug-ctrl-c-did-not-stop-a-script.md)
 - [A deposed holder reported a living writer as lost](bug-deposed-holder-reports-a-living-writer.md)
 - [Dismissed mirrors kept each other for ever](bug-dismissed-mirrors-keep-each-other.md)
 - [A door held messages that no quota counted](bug-door-held-messages-outside-the-quota.md)
@@ -338,9 +351,13 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A question that the arbiter has forgotten costs a shared stream its saved bytes](bug-forgotten-question-loses-saved-bytes.md)
 - [A sharer that was given up missed the bytes that the last other sharer left](bug-given-up-sharer-misses-the-last-bytes.md)
 - [A holder waited for the arbiter, though its standby had heard the verdict](bug-holder-waits-though-its-standby-has-lost.md)
+- [Commands for jobs hung on a drained machine](bug-job-commands-hung-on-a-drained-machine.md)
+- [Jobs' output was outside the budget](bug-jobs-output-was-outside-the-budget.md)
 - [Joined stdio lost output](bug-joined-stdio-lost-output.md)
+- [Joining a paused node hung in silence](bug-joining-a-paused-node-hung.md)
 - [Keepers passed one quota, and were stranded by another](bug-keepers-and-quotas.md)
 - [`driftline kill` missed a process that moved](bug-kill-missed-a-moving-process.md)
+- [A shared stream's last reader lost its saved bytes just after a move](bug-last-reader-away-from-both-copies.md)
 - [A library program ran its error handlers while its copy might be running](bug-library-program-acts-in-two-places.md)
 - [The libraries tore some writes, and cut others short](bug-library-writes-torn-or-cut-short.md)
 - [A socket that lingers aborted a node on kernels before Linux 6.16](bug-lingering-socket-aborted-a-node.md)
@@ -365,6 +382,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A move swallowed a signal handler's write](bug-move-swallowed-a-handlers-write.md)
 - [A move swapped an open file, missed changes, and left a deleted file behind](bug-move-swapped-or-missed-files.md)
 - [A moving reader missed the failover](bug-moving-reader-misses-the-failover.md)
+- [Moving the arbiter as documented lost every job](bug-moving-the-arbiter-lost-every-job.md)
 - [NFS hid from a moved stage what it had done itself](bug-nfs-hid-a-moved-stages-own-changes.md)
 - [A copy that could get no verdict gave the saved bytes up](bug-no-verdict-loses-saved-bytes.md)
 - [Nothing checked the reserved user ids](bug-nothing-checked-the-reserved-ids.md)
@@ -380,6 +398,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Overload and one crash lost a shared stream](bug-overload-and-a-crash-lose-a-stream.md)
 - [Pages went back to older values in a move](bug-pages-went-back-to-older-values.md)
 - [Passed ends were forgotten, and so lost](bug-passed-ends-were-forgotten.md)
+- [Passes could be kept out, or call a revoked node](bug-passes-could-be-kept-out-or-call-a-revoked-node.md)
 - [A node's key ran programs elsewhere as any user and in any group](bug-peers-claim-taken-for-the-kernels.md)
 - [A user who held a pipe's lock aborted the node](bug-pipe-lock-aborted-the-node.md)
 - [Users' programs shared the node's keyring](bug-programs-shared-the-nodes-keyring.md)
@@ -392,6 +411,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Redirections went round in a circle](bug-redirections-go-round-in-a-circle.md)
 - [A refused move left a cut-off reader waiting for a verdict](bug-refused-move-leaves-a-reader-waiting.md)
 - [Refused moves filled a node's memory](bug-refused-moves-filled-the-nodes-memory.md)
+- [Writes that were refused counted as written](bug-refused-writes-counted-as-written.md)
 - [A member could end the session of two other nodes](bug-relayed-probe-could-be-forged.md)
 - [Renewing certificates silenced heartbeats](bug-renewed-certificates-silenced-heartbeats.md)
 - [A restarted node was taken for dead for good](bug-restarted-node-taken-for-dead.md)
@@ -404,11 +424,14 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A `SIGCONT` made a moving program act twice, and gave its user root's file](bug-sigcont-woke-a-moving-program.md)
 - [A signal that comes as a Python read returns loses its bytes](bug-signal-as-a-read-returns-loses-its-bytes.md)
 - [SIGTERM dropped the bytes in a stage's pipe](bug-sigterm-dropped-what-a-stage-had-read-ahead.md)
+- [SIGTERM froze a door for a minute](bug-sigterm-froze-a-door.md)
 - [Six planted bugs escaped their scenarios](bug-six-planted-bugs-escaped.md)
+- [Some varied stories ended with `Lost` in place of their saved bytes](bug-some-varied-stories-lose-their-bytes.md)
 - [A stage's buffers took 16 MiB that no quota counted](bug-stage-buffers-passed-the-quota.md)
 - [A stage could trace a tool that had the node's terminal, and CRIU could trace root's init](bug-stage-could-trace-the-nodes-helpers.md)
 - [Stages tore the records of a FIFO](bug-stages-tore-the-records-of-a-fifo.md)
 - [A standby with no reader won, and dropped the saved bytes](bug-standby-without-a-reader-wins.md)
+- [Starved daemons held up every start and move on their machine](bug-starved-daemons-held-up-every-move.md)
 - [The offset of a file on stdin was shared only at the end](bug-stdins-offset-is-shared-only-at-the-end.md)
 - [Two nodes that were not in each other's rosters could not meet](bug-strangers-could-not-dial-each-other.md)
 - [Strangers could have work done at a raised priority](bug-strangers-ran-at-a-raised-priority.md)
@@ -419,6 +442,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The keepers' tests failed by chance](bug-the-keepers-tests-failed-by-chance.md)
 - [The kernel could join heartbeats to data](bug-the-kernel-could-join-heartbeats-to-data.md)
 - [The operator's tools gave wrong reasons, or none](bug-the-operators-tools-gave-wrong-reasons.md)
+- [The rest of a call lost its error, its deadline or its count](bug-the-rest-of-a-call-lost-its-error-deadline-or-count.md)
 - [The stand-in of `run` was put beside a writer](bug-the-stand-in-was-put-beside-a-writer.md)
 - [The test of a hail of ignored signals failed by chance](bug-the-test-of-a-hail-of-signals-failed-by-chance.md)
 - [The operator's tools misjudged living nodes](bug-the-tools-misjudged-nodes.md)

@@ -7,14 +7,18 @@ What is left of them, and every bug that there was no time to try, is in the [kn
 
 | bug | state | test | file |
 | --- | --- | --- | --- |
+| Stopped readers were dropped when their FIFOs came to their node | fixed | `security::fan_in::so_does_one_whose_streams_then_come_to_its_node` | [journal](bug-a-fan-in-dropped-its-reader.md) |
+| Paused threads caused `EDQUOT` | partly | `shut_out::nor_does_a_reader_whose_other_threads_pause` | [journal](bug-writes-waited-in-silence-for-memory.md) |
+| A merge of shared FIFOs deadlocked | fixed | `recopying::a_merge_beyond_the_budget_ends_in_any_cluster_and_leaves_no_third_copy` | [journal](bug-a-merge-of-shared-fifos-deadlocked.md) |
+| A cut destroyed a loan on its way back | fixed | `loans::a_borrower_that_is_cut_off_as_it_gives_back_reads_those_bytes_afterwards` | [journal](bug-a-cut-destroyed-a-loan-on-its-way-back.md) |
 | A cut freed an unmodified sharer's saved bytes | fixed | `fifos::a_sharer_that_is_cut_off_from_both_copies_is_told_so_and_gets_its_bytes_when_they_are_back` | [journal](bug-a-cut-freed-the-bytes-of-an-unmodified-sharer.md) |
 | Passed ends were lost in a brief cut | fixed | `deliveries::` | [journal](bug-passed-ends-were-forgotten.md) |
 | One death lost saved bytes in a cluster of two | fixed | `census::in_a_cluster_of_two_the_loser_keeps_its_bytes_for_recovery` | [journal](bug-one-death-lost-bytes-in-a-cluster-of-two.md) |
 | A standby without readers outbid one with them | fixed | `rival_standbys::` | [journal](bug-a-standby-without-readers-outbids-one-with-them.md) |
-| Rare orders of faults lost a shared stream's bytes | partly | `stories_that_have_failed_pass` | [journal](bug-some-varied-stories-lose-their-bytes.md) |
+| Rare orders of faults lost a shared stream's bytes | fixed | `stories_that_have_failed_pass` | [journal](bug-some-varied-stories-lose-their-bytes.md) |
 | A new copy can take over 5 s | open | | [journal](bug-a-new-copy-took-too-long.md) |
 | `connect` gave a socket that nobody had accepted | fixed | `late::a_caller_gets_no_socket_that_nobody_has_accepted` | [journal](bug-connect-gave-a-socket-that-nobody-had-accepted.md) |
-| A paused reader of streams that other nodes hold was dropped | partly | `security::fan_in::so_does_one_whose_streams_are_kept_on_other_nodes` | [journal](bug-a-fan-in-dropped-its-reader.md) |
+| A paused reader of streams that other nodes hold was dropped | fixed | `security::fan_in::so_does_one_whose_streams_are_kept_on_other_nodes` | [journal](bug-a-fan-in-dropped-its-reader.md) |
 | A read by offset after a loan aborted the daemon | fixed | `loans::a_read_by_offset_ends_its_readers_loan` | [journal](bug-a-read-by-offset-after-a-loan-aborted-the-daemon.md) |
 | An idle borrower destroyed a datagram in silence | partly | `loans::a_datagram_that_its_borrower_forfeits_is_reported_and_can_be_recovered` | [journal](bug-an-idle-borrower-keeps-a-message-with-an-end.md) |
 | No drain ended while the arbiter was down | partly | `draining::a_node_without_names_is_drained_while_the_arbiter_is_down` | [journal](bug-drains-that-wait-for-others.md) |
@@ -39,6 +43,11 @@ What is left of them, and every bug that there was no time to try, is in the [kn
 
 Older tests that were changed:
 
+- `shut_out::nor_does_a_reader_whose_other_threads_pause` (was expected to fail) now names its threads, as the libraries do. `quotas::pipelines_on_one_node…` passes unchanged, and has a new expected failure beside it.
+- `recopying::small_writes_for_waiting_readers_stay_within_the_reserve` and `shut_out::nor_do_sharers_elsewhere_that_pause_at_the_shared_budget` expected awaited writes to wait at the budget, which was the deadlock. They now lose the offers of a third copy, and assert what they did. New beside them: `writes_beyond_the_budget_outlive_any_second_death_five_seconds_after_the_first`.
+- `open_calls::a_borrower_that_is_cut_off_as_it_returns_a_loan_reads_on_and_leaves_that_for_recovery` expected the borrower to miss its bytes, which was the bug. It is now `a_loan_that_its_borrower_returns_in_a_cut_is_read_there_or_recovered_but_not_both`.
+- `loans::a_loan_that_has_brought_an_end_goes_back` (expected to fail) became `a_loan_goes_back_with_its_end`, with the call that the libraries now make. Python's `test_a_message_that_an_idle_sharer_cannot_give_back_ends_nothing_cleanly` keeps only its empty message, since one with a stream goes back.
+- `found::leftovers::a_tangle_of_pipes…` (expected to fail) tries 32 sets of identifiers, since its failure depends on them: new inbox ids made the one old case pass with no cure. A cure must now pass all 32.
 - `fifos::`, the sharer that is cut off: it expected the program to get nothing, which was the bug.
 - Two tests of limit J in `stranded::` expected `CutOff` in a whole cluster, which was a bug. They keep a third machine off now.
 - `draining::a_drain_waits_for_the_arbiter_and_then_ends` loses the new direct word to one node, and asserts what it did.
@@ -60,21 +69,38 @@ Older tests that were changed:
 | A crashed child reported success | fixed | `carried::by_criu::a_child_that_has_ended_keeps_its_status_through_many_moves` | [journal](bug-a-crashed-child-reported-success.md) |
 | A removed file was parted from its writer | fixed | `carried::by_criu::a_removed_file_moves_only_once_no_other_process_has_it_open` | [journal](bug-a-move-split-a-removed-file.md) |
 | CRIU dropped what a twin had refused | fixed, mostly by refusals | `carried::by_criu::` | [journal](bug-criu-dropped-what-a-twin-refused.md), [journal](bug-tmpdir-lost-its-extended-attributes.md) |
-| Timers, timeouts, short reads and the raw clock | partly: the raw clock and `timer_getoverrun` are open | `carried::by_criu::a_timerfd_keeps_its_deadline_and_its_ticks_by_either_way`, `signals::transfers::` | [journal](bug-timers-rang-early-after-a-move.md), [journal](bug-the-rest-of-a-call-lost-its-error-deadline-or-count.md) |
+| Timers and the raw clock | partly: the raw clock and `timer_getoverrun` are open | `carried::by_criu::a_timerfd_keeps_its_deadline_and_its_ticks_by_either_way`, `signals::transfers::` | [journal](bug-timers-rang-early-after-a-move.md), [journal](bug-a-clock-went-back-in-a-move.md) |
+| Socket timeouts and short reads | fixed | `signals::transfers::` | [journal](bug-the-rest-of-a-call-lost-its-error-deadline-or-count.md) |
 | A twin lacked pages; two outputs were no prefix of bash's | partly: `execve` is fixed; the two outputs were never explained | `ways::rounds::a_program_that_begins_during_a_move_has_all_its_pages_though_the_old_ones_are_being_read` | [journal](bug-a-twin-lacked-pages-after-execve.md) |
-| `Text file busy`, and `EFAULT` from `mremap` | partly: busy files are fixed; `mremap` is open | `ways::rounds::no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of` | [journal](bug-a-twin-kept-files-busy.md) |
-| The monotonic clock went back | partly: open under a handler | `ways::rounds::a_clock_that_is_being_read_as_the_program_stops_does_not_go_back` | [journal](bug-a-clock-went-back-in-a-move.md) |
+| `Text file busy` | fixed | `ways::rounds::no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of` | [journal](bug-a-twin-kept-files-busy.md) |
+| `EFAULT` from `mremap` | open | `known_issue_a_mapping_made_during_a_move_does_not_join_an_older_one` | [journal](twins.md) |
+| The monotonic clock went back | fixed | `ways::rounds::a_clock_that_is_being_read_as_the_program_stops_does_not_go_back` | [journal](bug-a-clock-went-back-in-a-move.md) |
 | Files without a name lost attributes | fixed | `carried::so_do_files_without_a_name_anywhere` | [journal](bug-a-move-changed-files-without-a-name.md) |
-| A node that is not root hides owners | open | `carried::a_stage_of_a_node_that_is_not_root_sees_who_owns_a_file` | [journal](bug-a-node-that-is-not-root-hides-owners.md) |
+| A node that is not root hides owners | partly: static programs are open | `carried::a_stage_of_a_node_that_is_not_root_sees_who_owns_a_file` | [journal](bug-a-node-that-is-not-root-hides-owners.md) |
 | The reported freeze left out the wait for the old copy | fixed | `ways::rounds::the_wait_for_the_old_copy_is_reported_as_part_of_the_freeze` | [journal](bug-a-twin-kept-files-busy.md) |
 | The monotonic clock fell behind the time of day | fixed | `ways::rounds::the_monotonic_clock_keeps_step_with_the_time_of_day` | [journal](bug-a-clock-went-back-in-a-move.md) |
 | `..` of a removed directory led elsewhere | fixed, by a refusal | `carried::by_criu::a_removed_directory_keeps_a_program_with_its_parent` | [journal](bug-a-removed-directory-got-another-parent.md) |
 | `move` gave up on a copy of over 60 s | fixed | `ways::move_waits_for_a_copy_that_takes_over_a_minute` | [journal](bug-move-gave-up-on-a-long-copy.md) |
 | The wait for the old copy took 0.1 s even for a small program | fixed | `ways::rounds::the_closing_of_the_witness_is_no_part_of_that_wait` | [journal](bug-a-twin-kept-files-busy.md) |
+| Sources dated 1970, and fragments kept | fixed, unless make cannot be asked | `interrupts::so_is_one_that_the_recipe_itself_rewrites_meanwhile` | [journal](bug-a-recipe-outlives-the-deletion-of-its-target.md) |
+| `exit 130` was taken for a kill | fixed | `callers::a_recipes_shell_dies_only_if_the_recipe_has` | [journal](bug-ctrl-c-did-not-stop-a-script.md) |
+| Two stages had one `$$` | partly: later processes and jobs are open | `callers::the_pid_of_a_line_follows_from_its_callers` | [journal](bug-two-stages-had-one-pid.md) |
+| A move cut a peek short | fixed | `sockets::connections::so_does_one_with_a_timeout_and_one_that_a_handler_ends_keeps_its_count` | [journal](bug-a-move-cut-a-peek-short.md) |
+| A moved `sendfile` blocked handlers | fixed | `signals::a_moved_sendfile_lets_handlers_run_while_its_reader_stalls` | [journal](bug-a-move-repeated-bytes-of-a-sendfile.md) |
+| A shared epoll on a `signalfd` pinned a stage | fixed | `state::nor_that_of_a_signalfd_in_an_epoll_that_a_child_has_inherited` | [journal](bug-criu-dropped-what-a-twin-refused.md) |
+| An orphan in another session pinned a stage | partly: fixed for twins | `callers::a_stage_moves_with_an_orphan_in_a_session_of_its_own` | [journal](bug-a-program-waited-for-processes-that-were-not-its-own.md) |
+| `cargo` moved too seldom for `scripts/real-programs` | fixed | that script | [journal](bug-a-twin-kept-files-busy.md) |
+| A fragment stayed if the dry run missed its rule | fixed | `interrupts::a_new_target_is_set_aside_if_the_dry_run_shows_only_other_rules` | [journal](bug-a-recipe-outlives-the-deletion-of-its-target.md) |
+| A recipe with a trap began its target again | fixed | `interrupts::so_is_one_that_a_shell_with_a_trap_begins_a_third_time` | [journal](bug-a-recipe-outlives-the-deletion-of-its-target.md) |
+| `.ONESHELL` skips lines with `@` | open | `builds::every_line_of_a_recipe_for_one_shell_runs` | [journal](bug-oneshell-skipped-lines.md) |
+| Starved daemons held up every move | fixed | `moves::a_daemon_does_not_keep_reading_the_table_of_mounts` | [journal](bug-starved-daemons-held-up-every-move.md) |
 
 Older tests that were changed:
 
-- `state::nor_that_of_a_signalfd_in_an_epoll_that_a_child_has_inherited` expected a move, and now expects a refusal and still that no event is lost: nothing shows whose signals the entry waits for, and CRIU guessed. Its old form is `state::such_a_program_moves`, expected to fail.
+- No longer expected to fail, and as strict or stricter: `callers::run_exits_if_its_line_has_handled_an_interrupt_and_exited_with_130`, `callers::a_stage_moves_with_an_orphan_in_a_session_of_its_own`, `interrupts::so_is_one_that_the_recipe_itself_rewrites_meanwhile`, `carried::a_stage_of_a_node_that_is_not_root_sees_who_owns_a_file`, `ways::rounds::a_move_waits_for_a_handler_…`, `signals::a_moved_sendfile_lets_handlers_run_…`.
+- `interrupts::a_new_file_that_stays_in_place_is_no_target_without_prerequisites` and `an_unheard_fragment_is_found_outside_the_working_directory` (both were expected to fail) were rewritten: they demanded that a file be invalidated which was not the rule's target. Now that same file, with the same steps, is the target.
+- `state::nor_that_of_a_signalfd_…` has its form of 9078b33a again (a move), now by both ways. `state::such_a_program_moves` was the same test, and is gone.
+- `signals::a_process_that_was_stopped_stays_so_and_then_sleeps_on` waits while the state is `R`, which a stopped process shows between its tracer's leaving and its next turn on a core. It failed so once on starved cores. One that really ran would show `S`, and fail.
 - `likeness::programs_that_change_their_state_at_random_see_no_move`: its body became `compare_with_unmoved`, which a second program shares.
 - `ways.rs`: the helper that finds a program's twin also compares its network, since it could take another test's process. No assertion changed.
 - `likeness::what_a_twin_would_lack_goes_by_criu_with_the_reason` lost its thread with a directory of its own, which CRIU drops. `carried::by_criu::what_a_thread_has_apart_from_the_others_keeps_its_program_where_it_is` demands the refusal.
@@ -100,17 +126,29 @@ Older tests that were changed:
 | A file on stdin was stale, cut short or another machine's | fixed | `files::stdin::` | [journal](bug-a-served-stdin-was-not-the-callers-file.md) |
 | A write that `run` could not make succeeded | fixed | `callers::a_write_fails_if_its_reader_leaves_without_it` | [journal](bug-commands-mixed-their-output-in-a-shared-pipe.md) |
 | A plain `run` that lost a background writer gave 0 | partly | `closings::a_shell_that_waits_for_the_output_hears_that_a_background_writer_was_lost` | [journal](bug-a-job-that-lost-a-background-writer-succeeded.md) |
-| A read that had given up took the caller's input | partly | `demand::a_read_or_a_poll_that_has_timed_out_takes_no_later_bytes` | [journal](bug-a-read-that-had-given-up-took-the-callers-input.md) |
-| A pipe that a line had closed did not end | partly | `closings::a_pipe_that_a_living_line_has_closed_ends` | [journal](bug-a-closed-pipe-did-not-end.md) |
+| A read that had given up took the caller's input | fixed | `demand::a_read_or_a_poll_that_has_timed_out_takes_no_later_bytes` | [journal](bug-a-read-that-had-given-up-took-the-callers-input.md) |
+| A pipe that a line had closed did not end | fixed | `closings::a_pipe_that_a_living_line_has_closed_ends` | [journal](bug-a-closed-pipe-did-not-end.md) |
 | What a stage left in its `$TMPDIR` was destroyed | partly | `temporary::a_line_that_fails_for_a_name_loses_no_file` | [journal](bug-what-a-stage-left-was-destroyed.md) |
 | A file that was moved to `/tmp` landed on another machine | fixed | `temporary::a_line_that_names_the_directory_itself_or_works_in_it_has_the_callers` | [journal](bug-what-a-stage-left-was-destroyed.md) |
 | `run` failed if its caller ignored `SIGCHLD` | fixed | `callers::its_caller_may_ignore_sigchld` | [journal](bug-a-line-still-differs-from-bash-in-small-ways.md) |
-| A FIFO whose reader comes back breaks a line | open | `closings::a_fifo_whose_reader_has_come_back_takes_more` | [journal](bug-a-line-still-differs-from-bash-in-small-ways.md) |
+| A FIFO whose reader comes back breaks a line | fixed | `closings::a_fifo_whose_reader_has_come_back_takes_more` | [journal](bug-a-line-still-differs-from-bash-in-small-ways.md) |
 | `timeout make` left a fragment | fixed | `interrupts::a_sigcont_after_the_interrupt_leaves_no_fragment` | [journal](bug-timeout-left-make-a-fragment.md) |
 | A killed shell left make a fragment | partly | `interrupts::nor_is_one_from_a_recipe_whose_shell_is_killed` | [journal](bug-a-killed-shell-left-make-a-fragment.md) |
+| A failed handover destroyed a stage's files | fixed | `temporary::what_no_caller_takes_is_kept_on_the_stages_machine` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| `ulimit -f` cut a static program's output | fixed; a limit of 0 is open | `short_writes::a_limit_on_the_size_of_files_is_not_for_a_static_programs_output` | [journal](bug-a-limit-on-file-size-repeated-output.md) |
+| A full disk gave `SIGPIPE` | fixed | `callers::a_program_gets_the_error_of_a_full_disk` | [journal](bug-a-line-still-differs-from-bash-in-small-ways.md) |
+| A longer `$TMPDIR` broke Unix sockets (a regression) | fixed | `temporary::its_own_directory_leaves_room_for_the_name_of_a_socket` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| A later stage missed a handed-over file in silence | fixed | `temporary::a_line_that_gets_such_a_path_unseen_fails`, `temporary::a_later_stage_fails_for_a_name_that_an_earlier_one_has_left` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| Ctrl-C was swallowed during a handover | fixed | `temporary::an_interrupt_during_the_handover_ends_run_after_that` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| A loss goes unexplained once a line's stderr has ended (the cost of fixing that hang) | open | `closings::a_caller_that_has_read_a_closed_standard_error_to_its_end_hears_of_a_loss` | [journal](bug-a-closed-pipe-did-not-end.md) |
+| A stage missed its neighbour's temporary file, or lost one that it made there (a regression) | fixed | `temporary::so_does_a_stage_that_uses_a_path_of_its_neighbours` | [journal](bug-what-a-stage-left-was-destroyed.md) |
 
 Older tests that were changed:
 
+- (new) `temporary::a_large_file_is_judged_only_when_the_last_process_has_ended` took a large file's arrival for the daemon's end. It is now `a_large_file_is_there_at_once_and_ends_as_the_last_process_leaves_it`, which compares contents at both times.
+- (new) `temporary::a_file_that_comes_again_stays_the_one_that_the_caller_has_open` and `a_name_that_the_daemon_has_removed_goes_too` wait for the lock to go: removals are now applied last, so that a lock never goes before what it guards has come.
+- (new) `temporary::it_does_while_the_daemon_lives` waits for each change, and passes; its old demand, no lag at all, is `it_does_at_once`, expected to fail.
+- (new) `shell::stages_have_the_callers_directory_environment_and_stderr` expects the new path of `$TMPDIR`.
 - `coalescing::` went with the joining of stdio; `stdio::` has what still applies.
 - `drains::saved_writes_outlive_a_writer_that_has_moved_beside_run` buffers its writes: it needs them to return while the caller's pipe is full.
 - `files::a_warden_that_is_far_behind_misses_no_write_of_its_stage` writes once before the warden is stopped, since a `stat` of an output now waits for the warden.
@@ -123,8 +161,9 @@ Older tests that were changed:
 | --- | --- | --- | --- |
 | One client's bytes go to another | fixed | `sockets::servers::a_move_gives_no_clients_bytes_to_an_earlier_connection` | [journal](bug-a-move-gave-a-clients-bytes-to-an-earlier-connection.md) |
 | A moved `recv` swallows a reset | fixed | `sockets::connections::a_reset_during_the_rest_of_such_a_call_is_left_for_the_next` | [journal](bug-the-rest-of-a-call-lost-its-error-deadline-or-count.md) |
-| A worker's failed child ends its connection cleanly | partly | `sockets::servers::so_is_its_failure_also_on_a_node_that_is_not_root` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
-| A Unix server reads a clean end when its client's anchor is lost | partly (the client now fails) | `sockets::endings::a_unix_server_is_reset_if_its_clients_anchor_is_lost` (expected to fail) | [journal](bug-a-unix-clients-sends-succeeded-in-vain.md) |
+| A worker's failed child ends its connection cleanly | fixed on root's nodes, partly on others | `sockets::servers::each_of_many_children_at_once_ends_only_its_own_connection` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
+| A short `MSG_WAITALL` drops a reset at a declared path | fixed | `sockets::unix::a_peers_crash_is_a_reset_also_after_a_receive_that_got_only_a_part` | [journal](bug-a-clients-close-killed-a-unix-server.md) |
+| A Unix server reads a clean end when its client's anchor is lost | partly: the client now fails; no fix exists for the server, which sees what the plain kernel shows at any client's death | `sockets::losses::each_is_to_a_unix_server_what_any_clients_death_is` | [journal](bug-a-unix-clients-sends-succeeded-in-vain.md) |
 | After a move `localhost` is another machine's server | partly | `sockets::local::` | [journal](bug-localhost-became-another-machines-server.md) |
 | Sends succeed in vain | fixed | `sockets::endings::a_send_that_a_unix_server_has_refused_never_ends_in_success` | [journal](bug-a-unix-clients-sends-succeeded-in-vain.md) |
 | Scaling down kills an upload, and a closed listener gets a connection | fixed | `sockets::servers::a_worker_that_is_no_longer_wanted_reads_an_upload_whose_answer_it_has_ended`, `a_worker_that_has_closed_its_listener_is_given_no_connection` | [journal](bug-a-node-did-not-know-what-a-server-had-closed.md) |
@@ -132,7 +171,7 @@ Older tests that were changed:
 | A removed service runs on | fixed | `services::partitions::a_removal_reaches_copies_that_were_all_cut_off` | [journal](bug-a-removed-service-ran-on.md) |
 | A service's log grows a daemon without bound | fixed | `security::services::made_up_messages_to_its_leader_do_not_grow_a_node` | [journal](bug-a-services-log-grew-a-daemon.md) |
 | A full quota resets every door | fixed | `security::services::a_full_quota_and_a_bystanders_death_reset_nobodys_connection` | [journal](bug-a-full-quota-reset-every-door.md) |
-| A client's close kills a server | fixed, but for `SOCK_SEQPACKET` | `sockets::endings::each_is_the_kernels_at_a_declared_path` | [journal](bug-a-clients-close-killed-a-unix-server.md) |
+| A client's close kills a server | fixed | `sockets::endings::each_is_the_kernels_at_a_declared_path` | [journal](bug-a-clients-close-killed-a-unix-server.md) |
 | An epoll never hears of a declared connection | fixed, but for a child's copy under `--port` | `sockets::unix::an_epoll_and_a_child_that_had_a_socket_…` | [journal](bug-epoll-never-heard-of-a-declared-connection.md) |
 | A move resets the clients of a second listener | fixed | `sockets::servers::silent_connections_at_a_second_listener_move_too` | [journal](bug-a-move-reset-the-clients-of-a-second-listener.md) |
 | An anchor gets two endings wrong as it begins | fixed | `sockets::endings::a_unix_server_reads_a_clean_end_if_both_had_shut_down_before_the_move`, `a_tcp_server_is_reset_if_the_node_dies_before_its_anchor_has_the_connection` | [journal](bug-an-anchor-got-two-endings-wrong.md) |
@@ -159,28 +198,32 @@ Older tests that were changed:
 | A reader of many streams is dropped | partly | `security::fan_in::a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte` | [journal](bug-a-fan-in-dropped-its-reader.md) |
 | A failing sharer hides the lines that it had read ahead | fixed | `test_they_hear_of_lines_that_a_failing_sharer_has_read_ahead` | [journal](bug-a-failing-sharer-hid-its-unused-bytes.md) |
 | A Python duplicate's shutdown ends its original | fixed | `test_a_duplicates_shutdown_for_reading_leaves_its_original_every_byte` | [journal](bug-a-python-duplicate-ended-its-original.md) |
-| Messages that asyncio sends are torn | partly | `test_messages_that_asyncio_sends_stay_whole` | [journal](bug-asyncio-tore-messages.md) |
+| Regression: a transport hangs in a `send` that fails | fixed | `test_a_transport_that_joins_its_writes_sends_every_byte` | [journal](bug-asyncio-tore-messages.md) |
+| A stream passed after `readline` has a gap | fixed | `test_a_stream_is_not_passed_while_readline_holds_its_bytes` | [journal](bug-a-passed-stream-lacked-what-readline-held.md) |
+| A dropped `recover` loses its bytes | open | `asynchronous::known_issue_a_dropped_recovery_leaves_no_clean_end` | [journal](bug-a-dropped-recovery-loses-its-bytes.md) |
+| Messages that asyncio sends are torn | fixed | `test_a_large_message_that_asyncio_sends_first_stays_whole` | [journal](bug-asyncio-tore-messages.md) |
 | An interrupted read makes an empty stream readable | fixed | `test_an_interrupted_read_does_not_make_a_stream_readable` | [journal](bug-an-interrupted-read-made-a-stream-readable.md) |
 | An idle Python sharer closes passed streams cleanly | partly | `test_a_message_that_an_idle_sharer_cannot_give_back_ends_nothing_cleanly` | [journal](bug-python-hid-bytes-that-it-had-read-ahead.md) |
 | A move kills a tokio program that writes ahead | fixed | `security::fan_in::so_does_one_on_tokio` | [journal](bug-a-move-killed-a-program-that-wrote-ahead.md) |
 | A drain or a removal drops a retired worker's stderr | partly | `services::endings::and_though_the_service_is_removed` | [journal](bug-a-retired-workers-stderr-was-dropped.md) |
 | A failed `serve` on a node that joined later deletes a service | fixed | `services::partitions::and_on_nodes_that_no_command_has_told` | [journal](bug-a-failed-serve-ended-a-running-service.md) |
-| A removal that only cordoned nodes saved has no effect | fixed | `services::partitions::a_removal_that_only_cordoned_nodes_would_have_is_refused` | [journal](bug-a-removed-service-ran-on.md) |
+| A removal that only cordoned nodes saved has no effect | fixed | `services::partitions::a_removal_that_only_cordoned_nodes_have_reaches_its_copies` | [journal](bug-a-removed-service-ran-on.md) |
 | A removed service answers again from old disks | fixed | `services::partitions::copies_that_missed_a_removal_start_no_worker_beside_silent_nodes` | [journal](bug-a-removed-service-ran-on.md) |
 | A killed stage's connection ends cleanly before its adopter exits | fixed | `sockets::connections::so_it_is_while_its_adopter_has_yet_to_pass_that_on` | [journal](bug-a-killed-stage-closed-its-connection-before-its-adopter-knew.md) |
 | A child dies before its parent has closed its connection | partly | `sockets::servers::so_it_is_if_the_child_is_faster_than_its_parent` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
-| An attached service outlives `serve` on a drained node | open | `services::drains::known_issue_one_ends_with_its_caller_on_a_drained_node` | [journal](bug-services-have-open-bugs.md) |
-| SIGTERM freezes a door for a minute | open | none | [journal](bug-services-have-open-bugs.md) |
+| An attached service outlives `serve` on a drained node | fixed | `services::drains::one_ends_with_its_caller_on_a_drained_node` | [journal](bug-a-drained-caller-was-out-of-its-services-sight.md) |
+| SIGTERM freezes a door for a minute | fixed | `services::restarts::a_door_serves_while_its_daemon_waits_for_a_node_without_the_arbiter` | [journal](bug-sigterm-froze-a-door.md) |
+| Joining a paused node hangs | fixed | `endings::joining_a_paused_node_fails_in_time` | [journal](bug-joining-a-paused-node-hung.md) |
 | Regression: an asyncio server of large replies hangs | fixed | `test_a_send_of_bytes_that_does_not_block_makes_no_write_of_several_mebibytes` | [journal](bug-asyncio-tore-messages.md) |
 | Regression: a crashed worker waits for a stopped `serve` | fixed | `services::endings::a_crashed_worker_is_replaced_while_the_caller_is_stopped` | [journal](bug-a-retired-workers-stderr-was-dropped.md) |
 | Regression: a failed `exec` stalls a server for 2 s | fixed | `sockets::servers::a_failed_exec_holds_no_server_up` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
 | Regression: a failed background task resets a whole answer | open | `sockets::servers::nor_does_the_failure_of_a_task_that_has_only_inherited_the_connection` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
-| A removal after a change of leader drops stderr | open | `services::endings::known_issue_a_stopped_caller_shows_all_after_a_new_leader_and_a_removal` | [journal](bug-a-retired-workers-stderr-was-dropped.md) |
+| A removal after a change of leader drops stderr | fixed | `services::endings::a_stopped_caller_shows_all_after_a_new_leader_and_a_removal` | [journal](bug-a-retired-workers-stderr-was-dropped.md) |
 
 Older tests that were changed:
 
-- Removed `sockets::differences::a_child_that_fails_or_is_terminated_ends_its_connection_as_under_a_shell`: it demanded the false clean end. `so_is_its_failure_also_on_a_node_that_is_not_root` and the expected failure `so_is_the_termination_of_such_a_child` demand a reset.
-- `sockets::connections::a_program_that_could_only_read_a_lost_unix_peer_as_a_clean_end_is_killed` now uses `SOCK_SEQPACKET`: a stream gets its reset and is no longer killed, which `a_unix_socket_shows_…` tests.
+- Removed `sockets::differences::a_child_that_fails_or_is_terminated_ends_its_connection_as_under_a_shell`: it demanded the false clean end. `so_is_its_failure_also_on_a_node_that_is_not_root` and `so_is_the_termination_of_such_a_child` demand a reset.
+- `a_program_that_could_only_read_a_lost_unix_peer_as_a_clean_end_is_killed` is now in `sockets::endings`, and has a program with a sandbox: any other gets its reset, which `a_unix_socket_shows_…` and `a_socket_for_messages_shows_it_…` demand.
 - `services::restarts::a_daemon_that_stays_away_is_a_reset_and_a_loss` is unchanged, but shares its body with the new `known_issue_that_reset_comes_within_five_seconds`.
 - `services::faults::an_unused_door_serves_while_the_arbiter_is_down` has the prefix `known_issue_`, and uses `should_panic` for the same failure.
 - `cases.py`: `crash`, `lost_unseen` and `lost_peer` were given parameters for new cases. `python/tests/copier.py` can also open a compressed file.
@@ -192,12 +235,12 @@ Older tests that were changed:
 | An idle job stayed in one zone | fixed | `jobs::placing::the_keepers_of_an_idle_job_return_to_two_zones` | [journal](bug-an-idle-job-stayed-in-one-zone.md) |
 | Cuts lost a job's saved output | fixed for every known order of faults; the rules are in no model | `jobs::a_keeper_that_wins_after_it_was_given_up_gets_the_others_streams`, `jobs::saved_output_outlives_*`, `jobs::a_pair_that_gives_way_hands_over_the_output_that_only_it_has` | [journal](jobs.md), [journal](bug-a-job-had-two-pairs-of-keepers.md) |
 | A job that lost a background writer succeeded | fixed for jobs | `jobs::attaching::a_job_that_loses_what_a_stage_has_left_writing_fails` | [journal](bug-a-job-that-lost-a-background-writer-succeeded.md) |
-| Jobs came back, repeated output or were called lost | partly: a revived keeper | `jobs::a_job_that_is_removed_while_a_keeper_is_paused_stays_removed`, `jobs::attaching::*`, `jobs::two_pairs_of_keepers_*` | [journal](bug-a-removed-job-came-back.md), [journal](bug-a-second-attach-repeated-output.md), [journal](bug-a-job-had-two-pairs-of-keepers.md) |
+| Jobs came back, repeated output or were called lost | partly: a revived keeper, if the arbiter forgets too | `jobs::a_job_that_is_removed_while_a_keeper_is_paused_stays_removed`, `jobs::attaching::*`, `jobs::two_pairs_of_keepers_*` | [journal](bug-a-removed-job-came-back.md), [journal](bug-a-second-attach-repeated-output.md), [journal](bug-a-job-had-two-pairs-of-keepers.md) |
 | Keepers passed the quota of memory | fixed | `jobs::placing::a_move_takes_no_node_past_the_quota_*` | [journal](bug-keepers-and-quotas.md) |
 | Jobs were stranded at a quota, and died without the arbiter | fixed | `security::jobs::jobs_at_the_quota_of_processes_*`, `jobs::jobs_that_are_removed_just_after_a_crash_*`, `jobs::a_job_waits_while_*` | [journal](bug-keepers-and-quotas.md), [journal](jobs.md) |
 | `declare-dead` and SIGTERM freed saved bytes | fixed | `declaring::`, `operators::sigterm_waits_*`, `operators::a_daemon_that_stops_*` | [journal](bug-operators-commands-freed-saved-bytes.md) |
 | The tools misjudged living nodes | fixed | `operators::a_name_that_two_daemons_have_*`, `operators::commands_reach_a_node_round_a_cut` | [journal](bug-the-tools-misjudged-nodes.md) |
-| Reserved ids, and ways for one user to harm others | partly: the reserved ids | `operators::no_node_starts_where_its_reserved_ids_are_somebodys` | [journal](bug-nothing-checked-the-reserved-ids.md), [journal](bug-the-operators-tools-have-open-bugs.md) |
+| Reserved ids, and ways for one user to harm others | fixed | `operators::no_node_starts_where_its_reserved_ids_are_somebodys`, `security::passes::` | [journal](bug-nothing-checked-the-reserved-ids.md), [journal](bug-passes-could-be-kept-out-or-call-a-revoked-node.md) |
 | A rotation killed a drained `run`, and a reload took a foreign authority | partly: not with that node off; streams with a detour were not tried again | `routines::a_run_whose_node_is_drained_outlives_the_rotation_of_that_nodes_certificate`, `security::certificates::a_reload_refuses_an_authority_that_has_not_issued_the_certificate` | [journal](bug-a-rotation-killed-a-drained-run.md), [journal](bug-a-reload-took-a-foreign-authority.md) |
 | Drains that never ended | partly: waits for dead nodes stay | `daemon::drain::tests::a_refused_process_is_offered_to_every_target`, `operators::a_drain_leaves_no_job_on_one_node` | [journal](bug-a-drain-offered-a-process-to-one-node-for-ever.md), [journal](bug-a-drain-left-a-job-on-one-node.md), [journal](bug-a-starting-job-held-up-a-drain.md), [journal](bug-drains-that-wait-for-others.md) |
 | Watchdogs could end a slow daemon; etcd's and FUSE's timeouts | partly: the watchdogs | `watchdog::tests::a_loop_that_waits_for_the_disk_has_hung_only_once_no_page_comes` | [journal](bug-watchdogs-ended-a-slow-daemon.md), [journal](bug-the-operators-tools-have-open-bugs.md) |
@@ -209,11 +252,30 @@ Older tests that were changed:
 | A living node that was declared dead stayed so | fixed | `declaring::a_node_that_was_wrongly_declared_dead_keeps_its_later_bytes` | [journal](bug-a-node-that-was-declared-dead-stayed-so.md) |
 | SIGTERM dropped the bytes in a stage's pipe | fixed | `operators::sigterm_waits_for_a_stage_whose_input_is_in_its_pipe` | [journal](bug-sigterm-dropped-what-a-stage-had-read-ahead.md) |
 | `jobs cancel` spared other process groups | fixed | `jobs::a_cancel_kills_what_has_left_the_stages_process_group` | [journal](bug-cancel-spared-other-process-groups.md) |
-| A restarted node hid those that were down, and `events` said that a living one had left | partly | `operators::a_restarted_node_shows_those_that_left_before_it_started` | [journal](bug-a-restarted-node-hid-those-that-were-down.md) |
+| A restarted node hid those that were down, and `events` said that a living one had left | fixed | `operators::a_restarted_node_shows_those_that_left_before_it_started` | [journal](bug-a-restarted-node-hid-those-that-were-down.md) |
 | A restored disk brought a planted service back | partly | `restoring::a_restored_disk_learns_what_kill_from_has_ended` | [journal](bug-a-restored-disk-brought-a-planted-service-back.md) |
+| An attached service's name was free in a partition | partly: nodes that were never told | `services::partitions::a_tied_ones_name_*` | [journal](bug-a-failed-serve-ended-a-running-service.md) |
+| A `serve` on drained nodes was out of sight; its ended service returned | fixed | `services::drains::` | [journal](bug-a-drained-caller-was-out-of-its-services-sight.md) |
+| Workers' stderr was lost at a removal or a change of leader | partly: if the worker's node restarts too | `services::endings::` | [journal](bug-a-retired-workers-stderr-was-dropped.md) |
+| Copies missed a removal that cordoned nodes, or nodes at a quota, had | fixed | `services::partitions::a_removal_that_only_cordoned_*` | [journal](bug-a-removed-service-ran-on.md) |
+| Commands for jobs hung on a drained machine | fixed | `jobs::its_commands_work_on_a_drained_machine` | [journal](bug-job-commands-hung-on-a-drained-machine.md) |
+| A node that admits nobody held up a drain and `jobs remove` | fixed | two, in the journal | [journal](bug-a-node-that-admits-nobody-held-up-drains-and-removals.md) |
+| A node behind a cut that gives errors was called down | fixed | `operators::and_round_one_that_gives_errors` | [journal](bug-the-tools-misjudged-nodes.md) |
+| A large job never got its second copy back | fixed | `security::jobs::a_quota_above_the_budget_*` | [journal](bug-a-large-job-never-got-its-second-copy-back.md) |
+| A leader at a quota replaced nothing; a full disk left a service in one zone | fixed | in the journal | [journal](bug-a-leader-left-its-service-short.md) |
+| `cancel` and `remove` spared work on a silent node | fixed: they fail and say so | `jobs::cancel_and_remove_say_*` | [journal](bug-cancel-and-remove-spared-work-on-a-silent-node.md) |
+| An earlier scaling won by a fast clock | partly: a member's clock, if the arbiter forgets | `services::partitions::nor_does_it_make_an_earlier_scaling_win` | [journal](bug-an-earlier-scaling-won-by-a-fast-clock.md) |
+| Jobs' output was outside the budget | fixed | `security::jobs::many_users_jobs_*` | [journal](bug-jobs-output-was-outside-the-budget.md) |
+| SIGTERM dropped a standby's last copy, with status 0 | fixed | `operators::sigterm_waits_while_a_standby_*` | [journal](bug-operators-commands-freed-saved-bytes.md) |
+| Moving the arbiter as documented lost every job | fixed in the guide | none in CI | [journal](bug-moving-the-arbiter-lost-every-job.md) |
+| Regressions of this work: a scaling undone after restarts; `remove` failing for a drained node or when given again; work spared by a cut just after a job's end | fixed | `services::partitions::nor_does_one_win_*`, `jobs::but_not_of_one_that_was_drained`, `jobs::and_so_does_a_removal_without_force`, `jobs::cancel_and_remove_say_*` | [journal](bug-an-earlier-scaling-won-by-a-fast-clock.md), [journal](bug-cancel-and-remove-spared-work-on-a-silent-node.md) |
+| A worker that dies with its leader is replaced late | open | `services::faults::known_issue_a_worker_that_dies_*` | [journal](bug-services-have-open-bugs.md) |
 
 Older tests that were changed:
 
+- (since 23e238cc) `services::partitions::a_removal_that_only_cordoned_nodes_would_have_is_refused` and the expected failure `..._from_nodes_that_were_cordoned_since` are now one test, `a_removal_that_only_cordoned_nodes_have_reaches_its_copies`: the refusal is needless now, and the removal must arrive within 5 s.
+- (since 23e238cc) `jobs::two_pairs_of_keepers_*` and `a_pair_that_gives_way_*` stage their second pair by declaring the successors dead, since a lease's end alone no longer frees the name. Their assertions are the same.
+- (since 23e238cc) The revived keeper's test heals the second cut after 15 s, since `attach` now waits. `security::services::made_up_messages_*` has one more field in its made-up report.
 - In crates/cli/tests/clients/jobs.rs, `a_keeper_that_was_given_up_does_not_replace_one_that_lacks_only_the_arbiter` and `..._gives_way_even_after_it_has_won` are now `a_job_outlives_a_keeper_that_is_given_up_while_the_other_lacks_the_arbiter` and `a_keeper_that_wins_after_it_was_given_up_gets_the_others_streams`. Either keeper may now win, so they no longer assert which stays. They still assert two keepers and exact output, and no longer move the keeper off the standbys.
 - `output_that_is_read_from_a_keeper_that_gives_way_goes_on_at_the_other` and `a_job_waits_while_a_keeper_is_cut_off_and_the_arbiter_is_down` were expected failures, and now demand success. `saved_output_outlives_a_cut_*` also demand status 0.
 - There too, the holder's node is found by all its inboxes, not only the shared ones.
@@ -221,6 +283,7 @@ Older tests that were changed:
 - `maintaining::sigterm_drains_and_a_whole_cluster_*` no longer fails if a daemon's helper has ended before the test signals it.
 - lab/audit/jobs: a late `attach` starts early if its job is near the quota at the round's end; the target of a move that was refused within 1.5 s no longer excuses an error, which is stricter (`git diff 9078b33a -- lab/audit/jobs`; `strictness.py` has a case).
 - `security::services::one_that_a_stolen_node_planted_is_deleted` looks for the command in the files, not for the files, which now hold the removal.
+- (since 23e238cc) `jobs::cancel_and_remove_say_*` was weakened for a while by a wait before its pause. It has its first form again.
 
 ## Other
 
@@ -231,10 +294,17 @@ Older tests that were changed:
 | One slow answer put an error off | fixed | `passage::tests::one_slow_answer_is_no_standing_queue` | [journal](bug-one-slow-answer-passed-for-a-queue.md) |
 | `receive` returned more than was asked for (fixed before 9078b33a) | fixed | `test_receive_keeps_to_its_size_after_a_line_was_read` | [journal](bug-receive-returns-more-than-was-asked.md) |
 | The audit struck a move too early | fixed | `scripts/audit --plots mid-move-crash` | [journal](bug-the-audit-struck-a-move-too-early.md) |
-| Seven planted bugs escaped | partly | `cargo xtask planted` | [journal](planted-bugs.md) |
+| A spawn succeeded at the quota, and its child never ran | fixed | `security::quotas::every_spawn_that_succeeds_in_a_race_for_the_last_place_runs` | [journal](bug-a-spawn-succeeded-at-the-quota.md) |
+| A reload that lowered a quota dropped clients | fixed | `security::quotas::a_lower_one_drops_no_client_for_its_calls_in_progress` | [journal](bug-a-lower-quota-dropped-clients.md) |
+| Refused writes counted as written | fixed | `security::quotas::writes_that_wait_or_are_refused_do_not_count_as_written` | [journal](bug-refused-writes-counted-as-written.md) |
+| A live listener was known to no desk | fixed | `listening::a_listener_on_a_draining_node_is_found_just_after_a_brief_silence` | [journal](bug-a-live-listener-was-known-to-no-desk.md) |
+| A very narrow network gave living nodes up | partly | `narrow_networks::packets_that_come_ever_later_show_the_queue_before_any_answer_does` | [journal](bug-a-few-nodes-flooded-a-narrow-network.md) |
+| A signal failed a write that had room | fixed | | [journal](bug-a-signal-failed-a-write-that-had-room.md) |
+| The last reader was away from both copies | fixed | | [journal](bug-last-reader-away-from-both-copies.md) |
+| Seven planted bugs escaped | fixed | `cargo xtask planted` | [journal](planted-bugs.md) |
 | The test of a pipe's lock failed once | open | | [journal](bug-the-test-of-a-pipes-lock-failed-once.md) |
 
 Older tests that were changed:
 
 - The audit's `mid-move-crash` (lab/audit/faults.py) takes a move for prepared only once the target's log says so.
-- Four planted bugs name other scenarios, and one has a wider edit (lab/xtask/planted.toml).
+- Six planted bugs name other scenarios, and one has a wider edit (lab/xtask/planted.toml).
