@@ -166,7 +166,7 @@ impl Rig {
         }
     }
 
-    /// The most memory that the node has ever had.
+    /// The most memory that the node has ever had. The kernel counts that roughly, so it can fall a little.
     pub fn peak_bytes(&self, node: usize) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.0.node(node).pid.unwrap()));
         let status = status.unwrap();

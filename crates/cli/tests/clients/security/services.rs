@@ -247,7 +247,7 @@ fn made_up_messages_to_its_leader_do_not_grow_a_node() {
     say(&[&output; 200]);
     say(&[&[&worker][..], &[&output; 200]].concat());
     for (node, before) in before.into_iter().enumerate() {
-        let grown = (rig.peak_bytes(node) - before) >> 20;
+        let grown = rig.peak_bytes(node).saturating_sub(before) >> 20;
         assert!(grown < 128, "n{node} grew by {grown} MiB, at a quota of 64");
     }
 }
