@@ -11,6 +11,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
+- [An error waits for a move's dead source](bug-an-error-waits-for-a-moves-dead-source.md)
 - [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
 - [Some fixed seeds fail on channels](bug-fixed-seeds-fail-on-channels.md)
 - [New names wait for a lease after the arbiter has forgotten](bug-new-names-wait-for-a-lease.md)
@@ -264,6 +265,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A mirror behind a filter was not replaced](bug-a-stuck-mirror-is-not-replaced.md)
 - [The target of a move gave up a peer that only its source had lost](bug-a-target-inherits-its-sources-loss.md)
 - [A target that gave way never ran the process, and a drain said "safe"](bug-a-target-that-gave-way-never-ran.md)
+- [A test took a node's peak of memory never to fall](bug-a-test-took-peak-memory-never-to-fall.md)
 - [On tokio, a refused `send` could never be made again, and a saved one could fail](bug-a-tokio-send-shared-the-fate-of-other-writes.md)
 - [Another copy of a program kept its files busy](bug-a-twin-kept-files-busy.md)
 - [A twin lacked pages after an `execve`](bug-a-twin-lacked-pages-after-execve.md)

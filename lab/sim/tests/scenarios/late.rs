@@ -526,3 +526,22 @@ fn it_gets_one_whose_worker_has_saved_a_greeting_and_died_before_its_answer() {
     let near = s.opened(caller, connect);
     assert_eq!(s.drain(near), "24 bytes, WriterLost, end");
 }
+
+/// An open defect, asserted to fail: the writer's error waits for the loss of the reader's old node.
+#[test]
+#[should_panic(expected = "the loss came late")]
+fn a_moved_writer_hears_of_its_moved_readers_death_though_the_old_node_dies_too() {
+    let mut s = Scenario::new(5);
+    let (writer, reader) = s.pipe(0, 1);
+    s.write(writer, 24).unwrap();
+    let loss = vec![(writer.descriptor, driftline_core::Interest::Loss)];
+    let watch = s.start(writer.process, Request::Wait(loss));
+    s.start_move(reader.process, 2);
+    s.stop_at(MoveStep::Committed);
+    s.strike(Fault::PowerLoss(2));
+    s.start_move(writer.process, 3);
+    s.run(3 * SECOND);
+    s.strike(Fault::PowerLoss(1));
+    s.run(2 * SECOND);
+    assert!(s.poll(watch).is_some(), "the loss came late");
+}
