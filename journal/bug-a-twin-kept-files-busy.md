@@ -1,6 +1,6 @@
 # Another copy of a program kept its files busy
 
-Status: fixed.
+Status: partly fixed.
 
 **Who found it.** An independent test of the moves. With both nodes on one machine, `cp prog; ./prog` failed under moves with "Text file busy".
 
@@ -33,3 +33,8 @@ It moved twice in its 3.5 to 4.8 s, where `scripts/real-programs` wants three ti
 On the same busy cores `9078b33a` also moved it only twice. Most of a move is its rounds, and `--churn` then rested for as long as the whole move had taken. That rule is from when a program was frozen throughout.
 
 It now rests for as long as the move has stopped the program. In runs in turn, of a debug build on four busy cores, `cargo` moved 2, 2 and 3 times before, and 4, 5 and 5 times after.
+
+## It came again
+
+`nor_the_file_of_a_first_process_that_has_ended` failed with "Text file busy" in one of four runs of the full checks, at `d4dfbd9d`. That has not been traced.
+The wait for the old copy ends after a second whether or not that has gone, which is the first thing to check.
