@@ -113,8 +113,9 @@ impl Route {
 
     /// The hinted node says that the inbox is at `address`. If that is its standby's, and the
     /// term is the same, the two have swapped. The new holder may die before it has said so.
+    /// The target of a move is no standby, and its source has nothing to take over.
     pub fn note_swap(&mut self, address: Address) {
-        if self.refuge().is_some_and(|standby| standby.node == address.node)
+        if self.refuge().is_some_and(|it| it.node == address.node && it.term > address.term)
             && address.term == self.hint.term
             && address.rank() > self.hint.rank()
         {

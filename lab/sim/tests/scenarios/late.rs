@@ -527,9 +527,7 @@ fn it_gets_one_whose_worker_has_saved_a_greeting_and_died_before_its_answer() {
     assert_eq!(s.drain(near), "24 bytes, WriterLost, end");
 }
 
-/// An open defect, asserted to fail: the writer's error waits for the loss of the reader's old node.
 #[test]
-#[should_panic(expected = "the loss came late")]
 fn a_moved_writer_hears_of_its_moved_readers_death_though_the_old_node_dies_too() {
     let mut s = Scenario::new(5);
     let (writer, reader) = s.pipe(0, 1);
