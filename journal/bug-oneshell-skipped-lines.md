@@ -1,6 +1,6 @@
 # Under `.ONESHELL`, a later line that begins with `@` or `-` does not run
 
-Status: open.
+Status: fixed.
 
 **Who found it.** An independent test of make's interrupts.
 
@@ -8,6 +8,7 @@ Status: open.
 
 **Cause.** Make takes those characters off the later lines only if `SHELL` has the name of a shell that it knows.
 
-**Fix.** None has been tried. `driftline sh` could take them off when its parent is make, provided that a `$(shell)` command with several lines is left as it is.
+**Fix.** `driftline sh` takes them off if its parent is make, with the blanks, as make does for bash. Only under `.ONESHELL` does make pass on a command of several lines, and it then treats one of `$(shell)` alike.
+A recipe's bash that turns into `driftline -c "$SCRIPT"` has make for its parent too, and is told apart by `_`. An explicit `exec` of that is not.
 
-**Test.** Expected to fail: `builds::every_line_of_a_recipe_for_one_shell_runs`.
+**Test.** `builds::every_line_of_a_recipe_for_one_shell_runs`, which fails without the fix.

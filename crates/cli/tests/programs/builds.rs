@@ -226,12 +226,23 @@ fn an_ordinary_users_recipe_runs_and_moves() {
     }
 }
 
-/// Expected to fail: make takes `@` and `-` off the later lines only for a shell whose name it knows.
 #[test]
-#[should_panic(expected = "a line was skipped")]
 fn every_line_of_a_recipe_for_one_shell_runs() {
     let rig = Rig::new();
-    rig.write("Makefile", ".ONESHELL:\nall:\n\t@echo 1\n\t@echo 2\n\techo 3\n");
-    let printed = bash(&rig, "make SHELL=driftline").finish().expect(0, &[]);
-    assert_eq!(printed, "1\n2\n3\n", "a line was skipped");
+    let lines = "define LINES\necho 'a\n  -b'\nendef\n";
+    for makefile in [
+        ".ONESHELL:\nall:\n\t@echo 1\n\t@echo 2\n\t -+ echo 3 \\\n\t-4 \\\\\n\t@cat <<E\n\t  @5\n\tE",
+        ".ONESHELL:\nall:\n\t@echo 1\n\t@$(MAKE) more\nmore:\n\t@echo 2\n\t@echo 3",
+        ".ONESHELL:\n$(info $(shell $(LINES)))\nall:\n\t@$(LINES)",
+        "$(info $(shell $(LINES)))\nall:\n\t@echo '1 \\\n\t  -2'",
+    ] {
+        rig.write("Makefile", &format!("{lines}{makefile}"));
+        let [ours, theirs] = ["driftline", "bash"]
+            .map(|it| bash(&rig, &format!("make SHELL={it} 2>&1")).finish().expect(0, &[]));
+        assert_eq!(ours, theirs, "{makefile}");
+    }
+    rig.write("Makefile", &format!("export {lines}all:\n\t@driftline -c \"$$LINES\""));
+    for script in ["make SHELL=bash", "sh -c 'driftline -c \"$0\"' \"echo 'a\n  -b'\""] {
+        assert_eq!(bash(&rig, script).finish().expect(0, &[]), "a\n  -b\n");
+    }
 }

@@ -8,6 +8,7 @@ mod fragments;
 mod jobserver;
 mod leftovers;
 mod name_register;
+mod one_shell;
 mod output_files;
 mod pid_keys;
 mod pipeline;

@@ -1,7 +1,7 @@
 //! `driftline sh`.
 
 use std::ffi::{OsStr, OsString};
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::{env, process};
@@ -9,11 +9,11 @@ use std::{env, process};
 use anyhow::{Error, Result};
 use signal_hook::consts::SIGKILL;
 
-use super::die_of;
 use super::foreground::Status;
 use super::pipeline::{self, Pipeline, Stage, Stdin};
 use super::shell::Shell;
 use super::targets::{INSIDE_VARIABLE, is_make};
+use super::{die_of, one_shell};
 use crate::crew;
 use crate::options::WhichCluster;
 
@@ -40,12 +40,15 @@ impl Args {
     }
 
     fn run_command(self, cluster: &WhichCluster) -> Result<u8> {
-        let Self { options, arguments } = self;
+        let Self { options, mut arguments } = self;
+        let line = command_in(&mut arguments).map(|command| {
+            *command = OsString::from_vec(one_shell::as_for_bash(command.as_bytes()));
+            command.clone()
+        });
         let program = Shell::find().program;
         // A connection to a node would keep the stage that holds it from moving.
         let is_inside = env::var_os(INSIDE_VARIABLE).is_some();
-        let Some(line) = command_in(&arguments).filter(|it| !is_inside && !names_make(it)).cloned()
-        else {
+        let Some(line) = line.filter(|it| !is_inside && !names_make(it)) else {
             let mut shell = process::Command::new(program);
             // SAFETY: no fork comes between, so the closure may do anything.
             let error =
@@ -89,8 +92,8 @@ pub fn is_for_a_shell(first: &OsStr) -> bool {
 }
 
 /// The first word after the options, if `-c` is among those.
-fn command_in(arguments: &[OsString]) -> Option<&OsString> {
-    let (mut words, mut has_c) = (arguments.iter(), false);
+fn command_in(arguments: &mut [OsString]) -> Option<&mut OsString> {
+    let (mut words, mut has_c) = (arguments.iter_mut(), false);
     loop {
         let word = words.next()?;
         match word.as_bytes() {

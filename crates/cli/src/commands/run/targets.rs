@@ -20,6 +20,7 @@ use rustix::fs::{Mode, OFlags, open};
 use rustix::process::{Pid, Signal, getegid, geteuid, kill_process_group};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
+use super::one_shell::unmarked;
 use super::shell::Shell;
 
 /// Set for a command that `sh` has sent to a node, and so for all that it starts. `sh` sends no such command on.
@@ -177,9 +178,12 @@ fn names_in<'a>(output: &'a [u8], line: &[u8]) -> Option<(BTreeSet<&'a [u8]>, bo
         let names = entries.iter().filter(|it| matches(it.1)).map(|it| it.0);
         Some(BTreeSet::from_iter(names)).filter(|it| !it.is_empty())
     };
-    let (whole, words) =
-        ([line.trim_ascii_start(), b"\n"].concat(), BTreeSet::from_iter(words_in(line)));
-    let same = names_if(&|rest| rest.trim_ascii_start().starts_with(&whole));
+    let (whole, words) = (unmarked(line.trim_ascii_start()), BTreeSet::from_iter(words_in(line)));
+    let count = lines_in(&whole).count();
+    let same = names_if(&|rest| {
+        let own = Vec::from_iter(lines_in(rest.trim_ascii_start()).take(count));
+        unmarked(&own.join(&b'\n')) == whole
+    });
     let is_same = same.is_some();
     let shares_a_word = |rest: &[u8]| {
         let own = lines_in(rest).take(lines_in(line).count());
