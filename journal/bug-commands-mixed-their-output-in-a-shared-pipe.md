@@ -36,8 +36,10 @@ To give every such write its short count was tried first, and failed `whole_writ
 Tests: `callers::a_long_write_that_a_signal_ends_counts_only_what_is_in_the_callers_pipe` and `short_writes::`.
 
 The rest of a killed writer's write kept `run` from ending, while its caller waited for that before it read. `run` now enlarges the pipe: `short_writes::run_ends_with_a_writer_that_is_killed_in_a_long_write`.
+At a socket, or if the pipe would pass `fs.pipe-max-size`, it took a second signal. A `run` that has been told to end now drops the rest, as the kernel does: `so_it_does_if_that_was_to_a_socket`.
 
-**What is left.** It still waits at a socket, or if the pipe would pass `fs.pipe-max-size`. Expected to fail: `short_writes::so_it_does_if_that_was_to_a_socket`.
+**What is left.** It still waits there if the line kills its own writer, since a write is promised whole to a reader that lives. To return, and send the rest later, would mix that with the next command's output.
+Expected to fail: `short_writes::and_if_the_line_has_killed_that_writer`.
 Buffered writes have no labels, and `run` cuts them at the ends of lines.
 
 **Test.** `callers::commands_that_share_a_pipe_do_not_tear_each_others_lines`, `what_is_written_under_a_lock_comes_before_the_next_holders`, `descriptors_that_lead_to_one_file_keep_their_order` and

@@ -139,6 +139,7 @@ impl Outlet {
 
     /// What is still to come is the rest of a write whose writer was killed. Its reader may be waiting for this
     /// command's end, so a pipe is enlarged for that. A terminal gets what it has room for, as under a shell.
+    /// So does any other file if this command has been told to end too.
     pub fn on_writers_ended(self: &Arc<Self>) {
         let mut recalls = self.recalls();
         recalls.have_writers_ended = true;
@@ -277,6 +278,7 @@ impl Outlet {
             _ if !recalls.have_writers_ended => {}
             FileType::CharacterDevice => return Err(Errno::AGAIN),
             FileType::Fifo if enlarge().is_ok() => return Ok(()),
+            _ if super::was_told_to_end() => return Err(Errno::AGAIN),
             _ => {}
         }
         recalls.is_full = true;

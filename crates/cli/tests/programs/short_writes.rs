@@ -18,6 +18,7 @@ while data:
     except BlockingIOError: select.select([], [1], [])
 signal.setitimer(0, 0); print(calls > 1, file=open("was-short", "w"))
 "#;
+const SOCKETS: &str = "[it.detach() for it in socket.socketpair()]";
 const SLOWLY: &str =
     "perl -e 'while (sysread STDIN, $_, 8192) { print; select undef, undef, undef, 0.01 }'";
 
@@ -76,12 +77,17 @@ fn a_limit_on_the_size_of_files_is_not_for_a_static_programs_output() {
 
 /// `ends` makes two descriptors, of which the first is not read until the command has ended.
 fn kill_in_a_long_write(ends: &str) {
+    end_a_long_write(ends, "", "run.terminate()");
+}
+
+/// `rest` follows the writer in the line, and the caller does `act` once that has begun.
+fn end_a_long_write(ends: &str, rest: &str, act: &str) {
     let rig = Rig::new();
     let caller = format!(
         "import os, pty, socket, subprocess, sys
 ours, theirs = {ends}
-run = subprocess.Popen([*sys.argv[1:], 'dd if=/dev/zero bs=900000'], stdout=theirs)
-os.read(ours, 1); run.terminate()
+run = subprocess.Popen([*sys.argv[1:], 'dd if=/dev/zero bs=900000{rest}'], stdin=subprocess.PIPE, stdout=theirs)
+os.read(ours, 1); {act}
 try: print(run.wait(30))
 except subprocess.TimeoutExpired: run.kill()"
     );
@@ -94,11 +100,16 @@ fn run_ends_with_a_writer_that_is_killed_in_a_long_write() {
     ["os.pipe()", "pty.openpty()"].into_iter().for_each(kill_in_a_long_write);
 }
 
+#[test]
+fn so_it_does_if_that_was_to_a_socket() {
+    kill_in_a_long_write(SOCKETS);
+}
+
 /// Expected to fail: a write arrives whole or not at all, so the rest waits for the reader.
 #[test]
 #[should_panic(expected = "driftline run: ")]
-fn so_it_does_if_that_was_to_a_socket() {
-    kill_in_a_long_write("[it.detach() for it in socket.socketpair()]");
+fn and_if_the_line_has_killed_that_writer() {
+    end_a_long_write(SOCKETS, " & read; kill $!; wait", "run.stdin.close()");
 }
 
 /// The kernel brings that call in two requests before it meets the limit, and the second finds the pipe full.
