@@ -19,6 +19,7 @@ pub mod sample;
 mod services;
 mod settings;
 mod shown_id;
+mod stderr;
 mod survey;
 mod switchboard;
 mod users;

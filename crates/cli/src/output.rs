@@ -1,9 +1,7 @@
 //! Everything that we print. A closed stdout or stderr is never an error.
 
 use std::fmt::Display;
-use std::fs::File;
 use std::io::{self, IsTerminal, Write};
-use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::OnceLock;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::thread;
@@ -12,21 +10,26 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use console::style;
-use rustix::fs::{FileType, Mode, OFlags, fcntl_setfl, fstat, open};
-use rustix::stdio::dup2_stderr;
 use serde::Serialize;
 
 use crate::options::{Format, Listing};
+use crate::stderr;
 
 const ROWS_ON_A_TERMINAL: usize = 100;
 const NAMES_SHOWN: usize = 8;
 const ASK_EVERY: Duration = Duration::from_secs(1);
 
-/// See `queue_notes`. The sender beside a text is dropped once that has been written.
-static NOTES: OnceLock<Sender<(String, Option<Sender<()>>)>> = OnceLock::new();
+/// See `queue_notes`.
+static NOTES: OnceLock<Sender<Queued>> = OnceLock::new();
 
-/// See `release_stderr`.
-static RELEASED_STDERR: OnceLock<OwnedFd> = OnceLock::new();
+enum Queued {
+    Note {
+        line: String,
+        is_error: bool,
+    },
+    /// Dropped once all before it have been written.
+    Mark(Sender<()>),
+}
 
 /// One object of a listing.
 pub trait Row: Serialize {
@@ -88,10 +91,14 @@ pub fn line_if_read(text: impl Display) -> Result<bool> {
 }
 
 pub fn note(text: impl Display) {
+    say(text, false);
+}
+
+fn say(text: impl Display, is_error: bool) {
     let line = format!("{text}\n");
     match NOTES.get() {
-        Some(queue) => drop(queue.send((line, None))),
-        None => write_note(&line),
+        Some(queue) => drop(queue.send(Queued::Note { line, is_error })),
+        None => stderr::write(&line, is_error),
     }
 }
 
@@ -100,7 +107,14 @@ pub fn note(text: impl Display) {
 pub fn queue_notes() {
     let (queue, notes) = mpsc::channel();
     if NOTES.set(queue).is_ok() {
-        thread::spawn(move || notes.into_iter().for_each(|(line, _written)| write_note(&line)));
+        thread::spawn(move || {
+            for queued in notes {
+                match queued {
+                    Queued::Note { line, is_error } => stderr::write(&line, is_error),
+                    Queued::Mark(written) => drop(written),
+                }
+            }
+        });
     }
 }
 
@@ -108,35 +122,8 @@ pub fn queue_notes() {
 pub fn await_notes(gives_up: impl Fn() -> bool) {
     let Some(queue) = NOTES.get() else { return };
     let (written, wait) = mpsc::channel();
-    queue.send((String::new(), Some(written))).ok();
+    queue.send(Queued::Mark(written)).ok();
     while wait.recv_timeout(ASK_EVERY) == Err(RecvTimeoutError::Timeout) && !gives_up() {}
-}
-
-/// In one write, so that commands which share a stderr do not tear each other's lines.
-fn write_note(line: &str) {
-    let _ = match RELEASED_STDERR.get() {
-        Some(path) => reopen(path).and_then(|mut it| it.write_all(line.as_bytes())),
-        None => io::stderr().write_all(line.as_bytes()),
-    };
-}
-
-/// If stderr is a pipe, this process no longer keeps that from ending. A later note reaches whoever still reads it.
-pub fn release_stderr() -> io::Result<()> {
-    if FileType::from_raw_mode(fstat(io::stderr())?.st_mode) != FileType::Fifo {
-        return Ok(());
-    }
-    let path = open("/proc/self/fd/2", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-    if RELEASED_STDERR.set(path).is_ok() {
-        dup2_stderr(File::options().write(true).open("/dev/null")?)?;
-    }
-    Ok(())
-}
-
-fn reopen(path: &OwnedFd) -> io::Result<File> {
-    let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
-    let pipe = open(format!("/proc/self/fd/{}", path.as_raw_fd()), flags, Mode::empty())?;
-    fcntl_setfl(&pipe, OFlags::empty())?;
-    Ok(pipe.into())
 }
 
 pub fn warning(text: impl Display) {
@@ -151,7 +138,7 @@ pub fn error(error: &anyhow::Error) {
             text = format!("{text}: {cause}");
         }
     }
-    note(format_args!("{} {text}", style("error:").for_stderr().red().bold()));
+    say(format_args!("{} {text}", style("error:").for_stderr().red().bold()), true);
 }
 
 fn json(value: &impl Serialize) -> Result<()> {

@@ -80,6 +80,25 @@ fn a_caller_that_has_read_a_closed_standard_error_to_its_end_hears_of_a_loss() {
 }
 
 #[test]
+fn it_does_on_its_own_standard_error() {
+    let rig = Rig::new();
+    let run = "driftline run 'exec &>/dev/null; sleep 600' 2>&1";
+    for script in [
+        format!("{run} | {{ cat; echo ended; }}; exit ${{PIPESTATUS[0]}}"),
+        format!("exec 3< <(exec {run}); cat <&3; echo ended; wait $!"),
+        format!(
+            "exec 3>&2 2>log; set -o pipefail; trap 'echo last >&2; cat log >&3' EXIT; {run} | {{ cat; echo ended; }}"
+        ),
+    ] {
+        let mut job = bash(&rig, &script);
+        assert_eq!(job.read_line(), "ended");
+        rig.kill_left_running("exec &>");
+        job.finish().expect(125, &["error: stage 1", "was lost"]);
+        rig.await_idle();
+    }
+}
+
+#[test]
 fn a_loss_is_still_told_on_a_standard_error_that_the_line_has_closed() {
     let rig = Rig::new();
     let script = "mkfifo go; driftline run 'exec &>/dev/null; sleep 600' 2>&1 | { cat; echo ended; cat go; cat; } &

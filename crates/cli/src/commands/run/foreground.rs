@@ -27,7 +27,7 @@ use signal_hook::consts::*;
 
 use super::pipes;
 use crate::crew::{self, ENDING};
-use crate::output;
+use crate::{output, stderr};
 
 pub const OUR_FAILURE: u8 = 125;
 const FORWARDED: [i32; 9] =
@@ -111,6 +111,7 @@ pub fn split(work: impl FnOnce(&Foreground) -> Option<Status>) -> Result<Option<
     // The child keeps them blocked, since a terminal sends its signals to both.
     signals.thread_block()?;
     heed_children()?;
+    stderr::remember_caller();
     let quiet_at = SystemTime::now();
     // SAFETY: the process has one thread.
     match unsafe { fork() }.context("cannot start a process")? {

@@ -24,7 +24,7 @@ use super::demand::{Demand, Source};
 use super::jobserver::{self, Address, Jobserver};
 use super::stdin_file::LentFile;
 use crate::crew::{Crew, Outlet, stdio};
-use crate::output;
+use crate::{output, stderr};
 
 #[derive(Default)]
 pub struct Pipes {
@@ -257,7 +257,7 @@ impl Pipes {
         self.closed.push(number);
         self.outputs.retain(|it| !it.0.iter().all(|it| self.closed.contains(it)));
         if !self.outputs.iter().any(|it| it.0.contains(&2)) {
-            output::release_stderr()?;
+            stderr::release()?;
         }
         match number {
             0 => Ok(dup2_stdin(open_nothing()?)?),
@@ -346,7 +346,7 @@ impl Drop for Pipes {
 /// For a process of this command that copies nothing, and so must keep no pipe of the caller's from ending.
 pub fn let_go() -> io::Result<()> {
     drop(inherited_pipes());
-    output::release_stderr()?;
+    stderr::release()?;
     let_go_of_stdin_and_stdout()
 }
 
