@@ -20,10 +20,10 @@ mod exits;
 mod file_log;
 #[macro_use]
 mod files;
-mod io_uring;
 mod layout;
 mod lookups;
 mod owners;
+mod raw_calls;
 mod semaphores;
 mod size_limit;
 mod sockets;

@@ -3,7 +3,7 @@
 use core::ffi::c_char;
 
 use crate::layout::MARK_NANOSECONDS;
-use crate::owners;
+use crate::owners::{self, Place};
 use crate::system::{self, AT_FDCWD, SECOND, Time};
 use crate::tables::{self, note, on_one_node};
 
@@ -12,10 +12,10 @@ pub const S_IFIFO: u32 = 0o010_000;
 pub const S_IFCHR: u32 = 0o020_000;
 const S_IFREG: u32 = 0o100_000;
 const S_IFSOCK: u32 = 0o140_000;
-const NO_FOLLOW: i32 = 0x100;
-const EMPTY_PATH: i32 = 0x1000;
-const FSTAT: usize = system::number(5, 80);
-const NEWFSTATAT: usize = system::number(262, 79);
+pub const NO_FOLLOW: i32 = 0x100;
+pub const EMPTY_PATH: i32 = 0x1000;
+pub const FSTAT: usize = system::number(5, 80);
+pub const NEWFSTATAT: usize = system::number(262, 79);
 /// A bit of the minor number that no machine has enough file systems to need.
 const DEVICE_ASIDE: u64 = 1 << 31;
 /// The kernel's own numbers for pipes are below this.
@@ -55,7 +55,7 @@ struct Timestamp {
 }
 
 #[repr(C)]
-struct Statx {
+pub struct Statx {
     head: [u32; 5],
     owners: [u32; 2],
     mode: u16,
@@ -184,6 +184,41 @@ impl Statx {
     }
 }
 
+/// Either structure.
+pub trait Amendable {
+    fn amend_at(&mut self, place: Place);
+}
+
+impl Amendable for Stat {
+    fn amend_at(&mut self, place: Place) {
+        owners::reveal(&mut self.owners, place, self.inode);
+        self.amend();
+    }
+}
+
+impl Amendable for Statx {
+    fn amend_at(&mut self, place: Place) {
+        owners::reveal(&mut self.owners, place, self.inode);
+        self.amend();
+    }
+}
+
+/// `call` must have filled `answer` if it returns zero.
+pub unsafe fn amending(
+    answer: *mut impl Amendable,
+    place: Place,
+    call: impl Fn() -> isize,
+) -> isize {
+    on_one_node(|| {
+        let result = call();
+        if result == 0 {
+            // SAFETY: the caller's promise.
+            unsafe { (*answer).amend_at(place) };
+        }
+        result
+    })
+}
+
 /// Programs built for glibc before 2.33 call those that take the version of the structure first.
 macro_rules! amend {
     ($($name:ident),+: $parameters:tt -> $answer:ident $rest:tt of $place:expr) => {
@@ -192,14 +227,7 @@ macro_rules! amend {
     (@one $name:ident ($($before:ident: $kind:ty),*) $answer:ident ($($after:ident)?) $place:expr) => {
         interpose! {
             fn $name($($before: $kind,)* it: *mut $answer $(, $after: i32)?) -> i32 {
-                on_one_node(|| {
-                    let result = next!($name($($before,)* it $(, $after)?) -> i32);
-                    if result == 0 {
-                        owners::reveal(&mut (*it).owners, $place, (*it).inode);
-                        (*it).amend();
-                    }
-                    result
-                })
+                amending(it, $place, || next!($name($($before,)* it $(, $after)?) -> i32) as isize) as i32
             }
         }
     };

@@ -1,6 +1,7 @@
 //! The preloaded library finds its way to whichever C library a program has.
 
 use crate::Rig;
+use crate::callers::{STRICT, assert_as_with_bash};
 
 /// A thread is cancelled inside one of the library's functions, and a handler makes the first call of another.
 const PROGRAM: &str = r#"
@@ -129,4 +130,24 @@ fn a_lookup_clears_an_earlier_error_and_a_sanitized_program_sees_a_pipe() {
     for flags in ["", "-fsanitize=address"] {
         rig.start("", &format!("cc {flags} main.c && ./a.out")).finish().expect(0, &[]);
     }
+}
+
+/// Node.js makes its calls so.
+#[test]
+fn a_program_that_asks_by_the_number_of_the_call_sees_pipes() {
+    let rig = Rig::new();
+    let main = r#"#include <fcntl.h>
+        #include <sys/stat.h>
+        #define SHOW(mode, size, ...) printf("%ld", syscall(__VA_ARGS__)), printf(" %d %d\n", S_ISFIFO(mode), size != 0)
+        int main(void) {
+            struct stat old;
+            struct statx new;
+            for (int i = 0; i < 2; i++) {
+                SHOW(new.stx_mode, new.stx_size, SYS_statx, i, "", AT_EMPTY_PATH, STATX_BASIC_STATS, &new);
+                SHOW(old.st_mode, old.st_size, SYS_newfstatat, i, "", &old, AT_EMPTY_PATH);
+                SHOW(old.st_mode, old.st_size, SYS_fstat, i, &old);
+            }
+        }"#;
+    crate::signals::compile(&rig, "ask", main);
+    assert_as_with_bash(&rig, &STRICT, &["echo | $R ./ask"]);
 }
