@@ -36,5 +36,13 @@ It now rests for as long as the move has stopped the program. In runs in turn, o
 
 ## It came again
 
-`nor_the_file_of_a_first_process_that_has_ended` failed with "Text file busy" in one of four runs of the full checks, at `d4dfbd9d`. That has not been traced.
-The wait for the old copy ends after a second whether or not that has gone, which is the first thing to check.
+`nor_the_file_of_a_first_process_that_has_ended` failed with "Text file busy" in one of four runs of the full checks, at `d4dfbd9d`.
+
+**Wrong guesses.** The wait for the old copy ends after a second, but on crowded cores `run` ended at most 0.36 s after the move, in 110 runs. Load alone gave no failure in 73 runs. A twin that is being built has no executable yet, and the test opens the file only in a child.
+
+**Cause.** Whoever reads a process's `environ`, `cmdline` or `status` borrows its memory. If the process ends just then, the reader is left to free that, and only then does the kernel let go of the executable.
+`Sandbox::processes` read those files of every process on the machine, in a loop, in many tests at once. With 16 such readers the file was busy after 18 of the 110 runs, for up to 0.6 s, while a reader used 30 to 40 ms of processor time in one `read`.
+No node can wait for that, and it is so without one: `ways::rounds::whoever_reads_a_plain_process_in_proc_keeps_its_file_busy_past_its_end`.
+
+**Fix.** A sandbox no longer reads the processes of another. As other readers remain, the test now requires that every process which ran the file has ended by the time that `run` returns, and then that the file becomes free.
+Without the wait for the old copy it failed in 8 of 8 runs. With it, it passed 24 of 24 beside those readers.

@@ -15,13 +15,14 @@ use tempfile::TempDir;
 pub const BINARY: &str = env!(concat!("CARGO_BIN_EXE_", env!("CARGO_PKG_NAME")));
 /// For what takes moments, on a machine that may be very busy.
 const PATIENCE: Duration = Duration::from_secs(60);
+const PREFIX: &str = ".box";
 
 /// Dropping it kills whatever still runs in it.
 pub struct Sandbox(TempDir);
 
 impl Sandbox {
     pub fn new() -> Self {
-        Self(TempDir::new().unwrap())
+        Self(TempDir::with_prefix(PREFIX).unwrap())
     }
 
     pub fn with_cluster(nodes: u32) -> Self {
@@ -107,16 +108,23 @@ impl Sandbox {
     }
 
     /// Every live process that was started from here, however indirectly.
+    ///
+    /// Those that work in another sandbox are not read. A reader borrows a process's memory, and so keeps the files
+    /// that it runs or maps busy, even past its end.
     pub fn processes(&self) -> Vec<Process> {
         let mark = self.path().to_str().unwrap();
+        let any_mark = self.path().with_file_name(PREFIX).display().to_string();
         let inspect = |entry: PathBuf| {
             let pid = Pid::from_raw(entry.file_name()?.to_str()?.parse().ok()?)?;
+            let cwd = fs::read_link(entry.join("cwd")).unwrap_or_default();
+            let works_here = cwd.starts_with(mark);
+            if !works_here && cwd.to_string_lossy().starts_with(&any_mark) {
+                return None;
+            }
             let read =
                 |part| fs::read(entry.join(part)).ok().map(|bytes| text(&bytes).replace('\0', " "));
             let (command, environment) = (read("cmdline")?, read("environ")?);
             let stopped = read("status")?.contains("State:\tT");
-            let works_here =
-                fs::read_link(entry.join("cwd")).is_ok_and(|cwd| cwd.starts_with(mark));
             (works_here || environment.contains(mark)).then_some(Process { pid, command, stopped })
         };
         fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| inspect(entry.path())).collect()

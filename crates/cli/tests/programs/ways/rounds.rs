@@ -1,15 +1,22 @@
 //! Whatever a program does between the rounds in which it is copied to its twin, the twin has in the end.
 
-use std::fs::File;
-use std::os::fd::AsFd;
-use std::process::{Command, Stdio};
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
+use std::thread;
+use std::time::Duration;
 
-use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid};
 
 use crate::confinement::pid_of;
 use crate::shell::open_to_all;
 use crate::signals::{compile, compile_with};
-use crate::{Job, Rig, as_nobody, state};
+use crate::{Job, Rig, as_nobody, eventually, state};
 
 /// The program checks itself, until its input ends.
 #[track_caller]
@@ -95,22 +102,27 @@ int main(int count, char **words) {
     pread(memory, page, 1, strtol(words[2], 0, 16));
 }"#;
 
+fn start_reader(rig: &Rig, pid: Pid) -> Child {
+    compile(rig, "reader", READER);
+    let process = format!("/proc/{pid}");
+    let maps = fs::read_to_string(format!("{process}/maps")).unwrap();
+    let mut reader = Command::new(rig.path().join("reader"));
+    reader.arg(format!("{process}/mem")).arg(maps.split_once('-').unwrap().0);
+    let reader = reader.stdin(Stdio::null()).spawn().unwrap();
+    let (call, wanted) = (format!("/proc/{}/syscall", reader.id()), libc::SYS_pread64);
+    eventually("the read to begin", || {
+        fs::read_to_string(&call).unwrap().starts_with(&format!("{wanted} "))
+    });
+    reader
+}
+
 #[test]
 fn a_program_that_begins_during_a_move_has_all_its_pages_though_the_old_ones_are_being_read() {
     let rig = open_to_all();
     compile(&rig, "successor", SUCCESSOR);
-    compile(&rig, "reader", READER);
     let mut job = rig.start("", "./successor");
     job.read_line();
-    let process = format!("/proc/{}", pid_of(&rig, "./successor"));
-    let maps = std::fs::read_to_string(format!("{process}/maps")).unwrap();
-    let mut reader = Command::new(rig.path().join("reader"));
-    reader.arg(format!("{process}/mem")).arg(maps.split_once('-').unwrap().0);
-    let mut reader = reader.stdin(Stdio::null()).spawn().unwrap();
-    let (call, wanted) = (format!("/proc/{}/syscall", reader.id()), libc::SYS_pread64);
-    crate::eventually("the read to begin", || {
-        std::fs::read_to_string(&call).unwrap().starts_with(&format!("{wanted} "))
-    });
+    let mut reader = start_reader(&rig, pid_of(&rig, "./successor"));
     let moved = rig.command(&rig.move_command("./successor")).output().unwrap();
     reader.kill().and_then(|()| reader.wait()).unwrap();
     assert!(crate::text(&moved.stdout).contains("by a twin"), "{moved:?}");
@@ -150,12 +162,58 @@ int main(void) {
     let rig = open_to_all();
     compile(&rig, "program", PROGRAM);
     for _ in 0..3 {
-        rig.ok("run --churn 50 ./program");
-        // Opening it for writing could keep it busy in a child that another test has just forked.
-        let mut write = Command::new("dd");
-        write.args(["if=/dev/null", "of=program", "conv=notrunc", "status=none"]);
-        assert!(write.current_dir(rig.path()).status().unwrap().success());
+        let (program, copies) = (rig.path().join("program"), Mutex::new(BTreeMap::new()));
+        thread::scope(|scope| {
+            let run = scope.spawn(|| {
+                rig.ok("run --churn 50 ./program");
+                let copies = copies.lock().unwrap();
+                assert!(!copies.is_empty() && copies.values().all(has_ended), "{copies:?}");
+                assert!(runners_of(&program).is_empty());
+            });
+            while !run.is_finished() {
+                let found = runners_of(&program);
+                copies.lock().unwrap().extend(found);
+                thread::sleep(Duration::from_millis(10));
+            }
+        });
+        eventually("no reader of /proc has it either", || can_write_program(&rig));
     }
+}
+
+/// No node has a part in this. It is why the test above looks at the copies first, and only then at the file.
+#[test]
+fn whoever_reads_a_plain_process_in_proc_keeps_its_file_busy_past_its_end() {
+    let rig = open_to_all();
+    compile(&rig, "program", "int main(void) { write(1, \"x\", 1), getchar(); }");
+    let mut program = Command::new(rig.path().join("program"));
+    let mut program = program.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    program.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let mut reader = start_reader(&rig, Pid::from_child(&program));
+    program.wait().unwrap();
+    let is_busy = !can_write_program(&rig);
+    reader.kill().and_then(|()| reader.wait()).unwrap();
+    assert!(is_busy);
+}
+
+/// A pidfd for each process that runs this file.
+fn runners_of(program: &Path) -> BTreeMap<i32, OwnedFd> {
+    let open = |entry: fs::DirEntry| {
+        let pid = entry.file_name().to_str()?.parse().ok()?;
+        entry.path().join("exe").read_link().ok().filter(|it| it == program)?;
+        Some((pid, pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?))
+    };
+    fs::read_dir("/proc").unwrap().flatten().filter_map(open).collect()
+}
+
+fn has_ended(process: &OwnedFd) -> bool {
+    poll(&mut [PollFd::new(process, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+}
+
+/// Opening it for writing here could keep it busy in a child that another test has just forked.
+fn can_write_program(rig: &Rig) -> bool {
+    let mut write = Command::new("dd");
+    write.args(["if=/dev/null", "of=program", "conv=notrunc"]);
+    write.current_dir(rig.path()).output().unwrap().status.success()
 }
 
 /// The old copy's namespace cannot end until this test has reaped a child that it has put there.
@@ -170,7 +228,7 @@ fn the_wait_for_the_old_copy_is_reported_as_part_of_the_freeze() {
         rustix::thread::move_into_link_name_space(namespace.as_fd(), None).unwrap();
         Command::new("true").spawn().unwrap()
     };
-    let mut child = std::thread::spawn(spawn).join().unwrap();
+    let mut child = thread::spawn(spawn).join().unwrap();
     let unreaped = WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
     waitid(WaitId::Pid(Pid::from_child(&child)), unreaped).unwrap();
     rig.ok(&rig.move_command("sh -c"));
@@ -190,7 +248,7 @@ fn the_closing_of_the_witness_is_no_part_of_that_wait() {
     let job = rig.start("", "sh -c 'exec 3>file; exec cat -u'");
     rig.await_blocked("cat -u", libc::SYS_read);
     let is_init = |pid: &i32| {
-        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
         status.lines().any(|it| it.starts_with("NSpid:") && it.ends_with("\t1"))
     };
     let init =
@@ -200,15 +258,13 @@ fn the_closing_of_the_witness_is_no_part_of_that_wait() {
     let said = rig.ok(&rig.move_command("sh -c"));
     let init = || WaitId::Pid(Pid::from_raw(init).unwrap());
     waitid(init(), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
-    let tables = rig
-        .processes()
-        .into_iter()
-        .flat_map(|it| std::fs::read_dir(format!("/proc/{}/fd", it.pid)));
+    let tables =
+        rig.processes().into_iter().flat_map(|it| fs::read_dir(format!("/proc/{}/fd", it.pid)));
     let mut files = tables.flatten().flatten().flat_map(|it| it.path().read_link());
     let is_open = files.any(|it| it.ends_with("anon_inode:[perf_event]"));
     waitid(init(), WaitIdOptions::EXITED).unwrap();
     job.finish().expect(0, &[]);
-    let can_witness = std::fs::exists("/sys/bus/event_source/devices/tracepoint").unwrap();
+    let can_witness = fs::exists("/sys/bus/event_source/devices/tracepoint").unwrap();
     assert!(is_open || !can_witness, "{said}");
 }
 
