@@ -14,8 +14,10 @@
 | Keep the controller | The drain would wait for `serve`. |
 | Count the caller's polls | They stop while its stderr is not read, and under Ctrl-Z. |
 
-**What is left.** A `serve` that is stopped by Ctrl-Z cannot tie itself to a node that restarts. If all its homes do, its service is removed after 15 s. They could look for its process instead, which was not tried.
-`services::endings::known_issue_one_whose_caller_is_stopped_outlives_a_restart_of_its_homes` is expected to fail.
+**A stopped caller.** A `serve` that is stopped by Ctrl-Z cannot tie itself to a node that restarts. If all its homes did, its service was removed after 15 s.
+A node now saves the caller's process number, as the kernel gives it, with the boot's identifier and the time. At its start it looks for that process, and watches it by a pidfd.
+A helper of `serve` in another session was not built: a frozen cgroup stops that too, and its death would end the service. A node that cannot see the process, since it restarts in a new PID namespace, still waits only 15 s.
+Test: `services::endings::one_whose_caller_is_stopped_outlives_a_restart_of_its_homes`.
 
 **Tests.** In `services::drains`: `one_ends_with_its_caller_on_a_drained_node`, `its_leader_finds_a_caller_on_a_drained_node` and `and_one_whose_homes_are_off_on_another_node_of_its_machine`.
 The last two see the leader's count of those 10 minutes start again.

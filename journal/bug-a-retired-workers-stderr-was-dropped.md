@@ -12,8 +12,10 @@ That still lost what workers held beyond a full log at a removal, and all unshow
 So a worker that is killed or fails now empties its pipe, and leaves what is unshown in its own node's memory. The caller fetches that when a worker ends, after a change of leader, and after a removal.
 A process that outlives the worker would move with drains, but would hold a place in the quota for a caller that may be gone.
 
-**What remains.** Those lines are lost if that node stops too before the caller has fetched them, and the leader that had them has gone. `serve` then says so, if it had seen that worker.
-Test: `known_issue_and_though_the_crashed_workers_node_has_restarted`, which is expected to fail.
+**A restart of that node** still lost those lines, if the leader that had them had gone. The node now also writes them to `stderr` in its state directory, and `serve` asks a node that was down again when it is back.
+The files are deleted once they are shown, or when the node that sees `serve` end says so, which also frees the memory that they used to keep. If the machine of `serve` dies they stay, within `quota-memory`.
+A crash of the node in the moment before the write loses them, as it does a running worker's. `serve` then says that they may be missing.
+Tests: `and_though_the_crashed_workers_node_has_restarted`, `or_is_down_when_the_caller_resumes` and `no_disk_keeps_those_lines_once_the_caller_has_ended`.
 
 **What failed.** At first every worker waited so. A second independent test stopped `serve` and crashed a worker, which then neither reset its client nor was replaced.
 `a_crashed_worker_is_replaced_while_the_caller_is_stopped` now holds that.

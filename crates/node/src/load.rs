@@ -222,14 +222,18 @@ impl Used {
     }
 
     fn by(pid: u32) -> Option<Self> {
-        let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
-        // The second field is the program's name, which may hold anything.
-        let rest = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
-        let fields: Vec<u64> = rest.split_whitespace().map(|it| it.parse().unwrap_or(0)).collect();
+        let fields = stat_fields(pid)?;
         let (ticks, pages) = (fields.get(11..15)?.iter().sum::<u64>(), fields.get(21)?);
         let cpu_us = ticks * 1_000_000 / clock_ticks_per_second();
         Some(Self { cpu_us, memory_bytes: pages * page_size() as u64, ..Self::default() })
     }
+}
+
+/// Those after the second, which is the program's name and may hold anything.
+pub(crate) fn stat_fields(pid: u32) -> Option<Vec<u64>> {
+    let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
+    let rest = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
+    Some(rest.split_whitespace().map(|it| it.parse().unwrap_or(0)).collect())
 }
 
 pub(crate) fn daemon_cpu_us() -> u64 {

@@ -73,3 +73,9 @@ impl Drop for Listener {
         fs::remove_file(&self.path).ok();
     }
 }
+
+/// A command on another machine has none here: its socket leads to a thread of the daemon.
+pub(crate) fn peer_pid(socket: impl std::os::fd::AsFd) -> Option<u32> {
+    let pid = rustix::net::sockopt::socket_peercred(socket).ok()?.pid.as_raw_pid();
+    pid.try_into().ok().filter(|&pid| pid != std::process::id())
+}

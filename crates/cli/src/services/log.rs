@@ -11,7 +11,7 @@ use anyhow::{Result, anyhow};
 use driftline_cluster::ClusterDir;
 use driftline_core::ProcessId;
 use driftline_node::control::service::{Desired, Key, LogLine, Replica, Request, Response, Status};
-use driftline_node::control::{Client, ClientError};
+use driftline_node::control::{Client, ClientError, Refusal};
 
 use super::{ANSWER_WITHIN, COPIES_MIN, POLL, ask, listed_nodes, survey};
 use crate::output;
@@ -19,6 +19,7 @@ use crate::output;
 const MISSING: &str = "part of the log is missing, as it was written faster than it was read";
 /// Longer than a worker goes on that has missed its service's removal.
 const WORKERS_PATIENCE: Duration = Duration::from_secs(30);
+const GATHER_GAP: Duration = Duration::from_secs(5);
 
 pub struct Log<'a> {
     dir: &'a ClusterDir,
@@ -43,6 +44,8 @@ pub struct Log<'a> {
     pub caller_of: Option<u64>,
     /// The last term in which every node was asked for what workers have left there.
     gathered_in: u64,
+    /// The nodes that did not answer when they were asked for that, and when they were last tried.
+    ungathered: (BTreeSet<String>, Instant),
     /// The last poll brought lines, so more may be waiting.
     pub is_busy: bool,
 }
@@ -64,6 +67,7 @@ impl<'a> Log<'a> {
             shown: HashMap::new(),
             caller_of: None,
             gathered_in: 0,
+            ungathered: (BTreeSet::new(), Instant::now()),
             is_busy: false,
         }
     }
@@ -144,7 +148,12 @@ impl<'a> Log<'a> {
         let mut has_workers = false;
         let look = |it: &mut Client| fetch(it, None).map(|it| (it.0.is_some(), it.1));
         for asked in self.dir.visit(std::mem::take(nodes), look) {
-            let Ok((has_output, is_working)) = asked.answer else { continue };
+            let Ok((has_output, is_working)) = asked.answer else {
+                if !matches!(asked.answer, Err(ClientError::Refused(Refusal::Denied(_)))) {
+                    self.ungathered.0.insert(asked.name);
+                }
+                continue;
+            };
             let mut copy_all = || -> Result<(), ClientError> {
                 let (mut client, mut shown) = (self.dir.client(&asked.name)?, None);
                 while let Some(line @ LogLine::Output { worker, .. }) = fetch(&mut client, shown)?.0
@@ -201,9 +210,21 @@ impl<'a> Log<'a> {
         self.copy_lines(leader, is_first, sink)?;
         // Workers that ended under earlier leaders, or under none, send nothing to this one.
         if status.is_settled && std::mem::replace(&mut self.gathered_in, self.term) != self.term {
-            self.gather(&mut listed_nodes(self.dir).unwrap_or_default(), sink);
+            let members = self.dir.members(ANSWER_WITHIN).unwrap_or_default();
+            self.ungathered.0.extend(members.into_iter().map(|it| it.name));
+            self.gather_the_rest(sink);
+        } else if !self.ungathered.0.is_empty() && self.ungathered.1.elapsed() > GATHER_GAP {
+            self.gather_the_rest(sink);
         }
         Ok(Some((desired, status)))
+    }
+
+    /// A node that is down has it on its disk, and is asked once it is back in the roster.
+    fn gather_the_rest(&mut self, sink: &mut impl Write) {
+        let mut nodes = listed_nodes(self.dir).unwrap_or_default();
+        nodes.retain(|it| self.ungathered.0.remove(it));
+        self.gather(&mut nodes, sink);
+        self.ungathered.1 = Instant::now();
     }
 
     fn copy_lines(

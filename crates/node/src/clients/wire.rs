@@ -163,10 +163,8 @@ impl Wire {
         self.settle(before - self.encoder.unsent_bytes());
     }
 
-    /// A command on another machine has none here: its socket leads to a thread of the daemon.
     pub fn peer_pid(&self) -> Option<u32> {
-        let pid = rustix::net::sockopt::socket_peercred(&*self.socket).ok()?.pid.as_raw_pid();
-        pid.try_into().ok().filter(|&pid| pid != std::process::id())
+        crate::unix::peer_pid(&*self.socket)
     }
 
     /// Whether the client has taken all that it was sent.

@@ -61,6 +61,11 @@ impl Daemon {
     ) -> Result<Response, Refusal> {
         let is_admin = self.host.users().is_admin(&caller);
         let may_reach = |key: &Key| is_admin || key.owner == caller.uid;
+        if let Request::CallerEnded(key, service) = &request
+            && may_reach(key)
+        {
+            self.services.unshown.discard((key.owner, service.id));
+        }
         Ok(match request {
             Request::List(only) => {
                 let is_wanted =
@@ -70,6 +75,7 @@ impl Daemon {
             Request::Change(key, _)
             | Request::Update(key, _)
             | Request::Untie(key, _)
+            | Request::CallerEnded(key, _)
             | Request::Unshown { key, .. }
             | Request::Tie(key, _)
             | Request::Log { key, .. }
@@ -77,23 +83,25 @@ impl Daemon {
             {
                 return Err(Refusal::Denied("that is another user's service".to_owned()));
             }
-            Request::Update(key, _) | Request::Untie(key, _)
+            Request::Update(key, _) | Request::Untie(key, _) | Request::CallerEnded(key, _)
                 if self.services.known(&key).is_none() =>
             {
                 Response::Known(None)
             }
-            Request::Change(key, desired) | Request::Update(key, desired) => {
+            Request::Change(key, desired)
+            | Request::Update(key, desired)
+            | Request::CallerEnded(key, desired) => {
                 let before = self.services.known(&key);
                 self.services.check_room(&key, false)?;
                 self.services.change(&key, desired).map_err(Refusal::Failed)?;
                 Response::Known(before.and(self.services.known(&key)))
             }
             Request::Untie(key, desired) => {
-                self.services.remove_everywhere(&caller, &key, desired);
+                self.services.on_untied(&caller, &key, desired);
                 Response::Known(self.services.known(&key))
             }
             Request::Unshown { key, id, shown } => {
-                let (unshown, service) = (&self.host.tenants().unshown, (key.owner, id));
+                let (unshown, service) = (&self.services.unshown, (key.owner, id));
                 let next = unshown.next(service, shown);
                 Response::Unshown {
                     next: next.map(|(worker, offset, bytes)| LogLine::Output {
@@ -106,7 +114,10 @@ impl Daemon {
             }
             Request::Tie(key, id) => {
                 let unknown = || Refusal::Failed("this node does not know the service".to_owned());
-                let desired = self.services.on_tied(&key, id).ok_or_else(unknown)?;
+                let desired = self
+                    .services
+                    .on_tied(&key, id, self.control.pid_of(asker))
+                    .ok_or_else(unknown)?;
                 let removal = Request::Untie(key, desired);
                 self.control.tie(asker, caller, control::Request::Service(removal));
                 Response::Done

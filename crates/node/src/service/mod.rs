@@ -11,6 +11,7 @@
 //! The arbiter stores nothing of a service, since it keeps nothing on disk.
 
 mod abandonment;
+mod caller;
 mod channel;
 mod controller;
 mod election;
@@ -18,6 +19,7 @@ mod envoy;
 mod errands;
 mod followers;
 mod isolation;
+mod last_lines;
 mod leader;
 mod log;
 mod obituaries;
@@ -32,15 +34,17 @@ mod worker;
 mod worker_pool;
 
 use std::cell::{Cell, RefCell};
-use std::path::PathBuf;
+use std::path::Path;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use driftline_core::{NodeId, ProcessId};
 use mio::Waker;
 
+use self::caller::Caller;
 pub use self::channel::{Channel, Heard};
 use self::controller::Controller;
+use self::last_lines::LastLines;
 use self::protocol::Start;
 pub use self::protocol::{ToWorker, leader_name_of};
 use self::replicas::Replicas;
@@ -50,7 +54,7 @@ use crate::control::service::*;
 use crate::control::{Departing, Refusal};
 use crate::door::Doors;
 use crate::program::{Launch, Programs};
-use crate::users::{Owner, Tenants};
+use crate::users::{Owner, Tenants, Unshown};
 use crate::{Identity, RosterCache};
 
 /// A client creates a service by launching this kind on each of its homes, with [`creation`]. It gives
@@ -62,6 +66,8 @@ pub(crate) struct Services {
     doors: Rc<Doors>,
     replicas: RefCell<Replicas>,
     last_logs: RefCell<log::LastLogs>,
+    last_lines: RefCell<LastLines>,
+    pub unshown: Unshown,
     errands: RefCell<errands::Errands>,
     inquiries: RefCell<orphans::Inquiries>,
     obituaries: RefCell<obituaries::Obituaries>,
@@ -103,17 +109,22 @@ impl Dormant {
 
 impl Services {
     pub fn load(
-        directory: PathBuf,
+        state_dir: &Path,
         doors: Rc<Doors>,
         waker: Arc<Waker>,
         roster: Rc<RosterCache>,
     ) -> Rc<Self> {
-        let replicas = Replicas::load(Store::new(directory, waker)).into();
+        let replicas = Replicas::load(Store::new(state_dir.join("services"), waker.clone())).into();
+        let unshown = Unshown::default();
+        let last_lines =
+            LastLines::load(Store::new(state_dir.join("stderr"), waker), unshown.clone());
         let (is_leaving, is_restarting, unwanted_doors, has_just_been_cut_off) = Default::default();
         Rc::new(Self {
             doors,
             replicas,
             last_logs: RefCell::default(),
+            last_lines: last_lines.into(),
+            unshown,
             errands: RefCell::default(),
             inquiries: RefCell::default(),
             obituaries: RefCell::default(),
@@ -139,7 +150,12 @@ impl Services {
         self.losses.set(losses);
         self.is_isolated.set(is_isolated);
         self.replicas.borrow_mut().save();
+        self.last_lines.borrow_mut().save();
         self.roster.refresh(roster);
+    }
+
+    pub fn save_before_exit(&self) {
+        self.last_lines.borrow_mut().save_before_exit();
     }
 
     /// The tunnels that the daemon is to open now: to which node, for whom, and their near ends.
@@ -152,6 +168,14 @@ impl Services {
             obituaries.pump(&mut errands, here, &roster);
         }
         std::mem::take(&mut errands.undialled)
+    }
+
+    /// For about once a second.
+    pub fn attend_callers(&self) {
+        let untied = self.replicas.borrow_mut().untie_ended_callers();
+        for record in untied {
+            record.live.inspect(|it| self.on_untied(&it.owner, &record.key, record.desired));
+        }
     }
 
     /// For about once a second.
@@ -172,11 +196,16 @@ impl Services {
     }
 
     /// Says what is desired of the service, if this node knows of it.
-    pub fn on_tied(&self, key: &Key, id: u64) -> Option<Desired> {
-        let mut replicas = self.replicas.borrow_mut();
-        let entry = replicas.get(key).filter(|entry| entry.desired().id == id)?;
-        entry.tied = Some(id);
-        Some(entry.desired())
+    pub fn on_tied(&self, key: &Key, id: u64, pid: Option<u32>) -> Option<Desired> {
+        self.replicas.borrow_mut().tie(key, id, pid.and_then(Caller::seen_now))
+    }
+
+    /// The service's caller has ended.
+    pub fn on_untied(&self, user: &Owner, key: &Key, service: Desired) {
+        self.replicas.borrow_mut().change(key, service.removed());
+        self.unshown.discard((key.owner, service.id));
+        let news = Request::CallerEnded(key.clone(), service.removed());
+        self.obituaries.borrow_mut().add(user, key.clone(), news);
     }
 
     pub fn dormant(&self, here: &str) -> Vec<Dormant> {
@@ -222,7 +251,11 @@ impl Services {
     /// For a removal that no command will take to the other nodes.
     pub fn remove_everywhere(&self, user: &Owner, key: &Key, service: Desired) {
         self.replicas.borrow_mut().change(key, service.removed());
-        self.obituaries.borrow_mut().add(user, key.clone(), service.removed());
+        self.obituaries.borrow_mut().add(
+            user,
+            key.clone(),
+            Request::Update(key.clone(), service.removed()),
+        );
     }
 
     pub fn change(&self, key: &Key, desired: Desired) -> Result<(), String> {

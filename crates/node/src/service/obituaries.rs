@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use driftline_core::NodeId;
 
 use super::errands::{Errand, Errands};
-use super::{Desired, Key, Request};
+use super::{Key, Request};
 use crate::Identity;
 use crate::users::Owner;
 
@@ -23,13 +23,13 @@ pub(super) struct Obituaries(BTreeMap<u32, Round>);
 struct Round {
     user: Owner,
     /// Each with the last node that it was sent to. Nodes are told in the order of their identifiers.
-    removals: BTreeMap<Key, (Desired, Option<NodeId>)>,
+    removals: BTreeMap<Key, (Request, Option<NodeId>)>,
     trips: Vec<(Key, Errand)>,
     poll_at: Instant,
 }
 
 impl Obituaries {
-    pub fn add(&mut self, user: &Owner, key: Key, removal: Desired) {
+    pub fn add(&mut self, user: &Owner, key: Key, removal: Request) {
         let (removals, trips) = Default::default();
         let new = || Round { user: user.clone(), removals, trips, poll_at: Instant::now() };
         let round = self.0.entry(user.uid).or_insert_with(new);
@@ -64,10 +64,10 @@ impl Round {
         while self.trips.len() < TRIPS_MAX
             && let Some(mut removal) = self.removals.first_entry()
         {
-            let (key, (desired, last)) = (removal.key().clone(), removal.get_mut());
+            let (key, (request, last)) = (removal.key().clone(), removal.get_mut());
             *last =
                 roster.iter().map(|it| it.id).filter(|&it| it != here && Some(it) > *last).min();
-            let request = Request::Update(key.clone(), *desired);
+            let request = request.clone();
             match *last {
                 Some(to) => self.trips.push((key, errands.send(to, &self.user, request))),
                 None => _ = removal.remove(),

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use tracing::error;
 
+use super::caller::{Caller, FoundCaller};
 use super::log::Log;
 use super::store::{Live, Record, Store};
 use super::{Desired, Key, Known, Purge, Replica, Status};
@@ -23,7 +24,7 @@ const NODE_NAME_BYTES_MAX: usize = 255;
 const SAVE_RETRY: Duration = Duration::from_secs(1);
 
 pub(super) struct Replicas {
-    store: Store,
+    store: Store<Record>,
     entries: BTreeMap<Key, Entry>,
     /// Some entry may differ from its file, or the store may have an outcome.
     has_work: bool,
@@ -37,6 +38,8 @@ pub(super) struct Entry {
     pub running: Option<u64>,
     /// That of the service whose caller is a client of this node.
     pub tied: Option<u64>,
+    /// It stands for such a client, from this node's start until the caller has tied itself again.
+    found_caller: Option<FoundCaller>,
     pub cannot_run: Option<String>,
     pub lead: Option<Lead>,
 }
@@ -55,7 +58,7 @@ pub(super) struct Lead {
 }
 
 impl Replicas {
-    pub fn load(store: Store) -> Self {
+    pub fn load(store: Store<Record>) -> Self {
         let entry = |record: Record| (record.key.clone(), Entry::new(record, Saving::Done));
         Self { entries: store.load().into_iter().map(entry).collect(), store, has_work: false }
     }
@@ -105,9 +108,9 @@ impl Replicas {
             desired = desired.max(ours.desired);
             live.ports = ours.live.iter().flat_map(|it| it.ports.clone()).collect();
         }
-        let mut purges = self.purges(key, desired);
-        outlasted.iter().for_each(|it| _ = note_purge(&mut purges, it));
-        let entry = self.set(Record { key: key.clone(), desired, live: Some(live), purges });
+        let mut record = self.next_record(key, desired, Some(live));
+        outlasted.iter().for_each(|it| _ = note_purge(&mut record.purges, it));
+        let entry = self.set(record);
         (entry.running, entry.cannot_run) = (Some(desired.id), None);
         Ok(())
     }
@@ -123,8 +126,7 @@ impl Replicas {
             Some(ours) if ours.live.is_some() => (ours.desired.removed(), None),
             _ => (news, None),
         };
-        let purges = self.purges(key, desired);
-        if self.set(Record { key: key.clone(), desired, live, purges }).live().is_none() {
+        if self.set(self.next_record(key, desired, live)).live().is_none() {
             self.trim_names(key.owner, desired.is_removed);
         }
     }
@@ -148,6 +150,23 @@ impl Replicas {
         }
     }
 
+    /// Says what is desired of the service, if this node knows of it.
+    pub fn tie(&mut self, key: &Key, id: u64, caller: Option<Caller>) -> Option<Desired> {
+        let known = self.entries.get(key).filter(|entry| entry.desired().id == id)?;
+        let entry = self.set(Record { caller, ..known.record.clone() });
+        (entry.tied, entry.found_caller) = (Some(id), None);
+        Some(entry.desired())
+    }
+
+    /// Unties the services whose callers have ended without tying themselves again, and returns them.
+    pub fn untie_ended_callers(&mut self) -> Vec<Record> {
+        let untie = |entry: &mut Entry| {
+            entry.found_caller.take_if(|it| it.has_ended())?;
+            (entry.tied.take() == Some(entry.desired().id)).then(|| entry.record.clone())
+        };
+        self.entries.values_mut().filter_map(untie).collect()
+    }
+
     /// Gives up the copy. What is desired stays.
     pub fn release(&mut self, key: &Key) {
         if let Some(Entry { record, .. }) = self.entries.get(key) {
@@ -168,7 +187,7 @@ impl Replicas {
         if !self.has_work {
             return;
         }
-        while let Some(((key, written), result)) = self.store.next_outcome() {
+        while let Some(((key, written), result)) = self.store.next_outcome(Duration::ZERO) {
             let Some(entry) = self.entries.get_mut(&key) else { continue };
             entry.saving = match result {
                 Ok(()) if written.as_ref() == Some(&entry.record) => Saving::Done,
@@ -206,9 +225,13 @@ impl Replicas {
         entry
     }
 
-    fn purges(&self, key: &Key, of: Desired) -> Vec<Purge> {
-        let same = self.entries.get(key).filter(|it| it.desired().id == of.id && !of.is_removed);
-        same.map(|entry| entry.record.purges.clone()).unwrap_or_default()
+    /// With what this node has noted of that service so far.
+    fn next_record(&self, key: &Key, desired: Desired, live: Option<Live>) -> Record {
+        let ours = self.entries.get(key).map(|entry| &entry.record);
+        let same = ours.filter(|it| it.desired.id == desired.id && !desired.is_removed);
+        let (purges, caller) =
+            same.map(|it| (it.purges.clone(), it.caller.clone())).unwrap_or_default();
+        Record { key: key.clone(), desired, live, purges, caller }
     }
 
     fn of_user(&self, owner: u32) -> impl Iterator<Item = (&Key, &Entry)> + Clone {
@@ -230,12 +253,15 @@ impl Replicas {
 
 impl Entry {
     fn new(record: Record, saving: Saving) -> Self {
+        let caller = record.caller.as_ref().filter(|_| !record.desired.is_removed);
+        let found_caller = caller.and_then(Caller::find);
         Self {
+            tied: found_caller.as_ref().map(|_| record.desired.id),
+            found_caller,
             record,
             saving,
             cannot_save: None,
             running: None,
-            tied: None,
             cannot_run: None,
             lead: None,
         }

@@ -1,4 +1,4 @@
-//! Services on this node's disk: a file for each, written whole by a thread of its own.
+//! Services on this node's disk, or what their workers have left: a file for each, written whole by a thread of its own.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -7,11 +7,14 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
+use std::time::Duration;
 
 use mio::Waker;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tracing::error;
 
+use super::caller::Caller;
 use super::{Desired, Key, Purge, Spec};
 use crate::users::Owner;
 
@@ -25,6 +28,9 @@ pub(super) struct Record {
     /// Those that this node knows to have been made while this service lived, oldest first.
     #[serde(default)]
     pub purges: Vec<Purge>,
+    /// The process that has tied this service to this node.
+    #[serde(default)]
+    pub caller: Option<Caller>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,24 +51,39 @@ impl Live {
     }
 }
 
-/// No record means that the file is deleted.
-type Change = (Key, Option<Record>);
-type Outcome = (Change, io::Result<()>);
+pub(super) trait Stored: Serialize + DeserializeOwned + Send + 'static {
+    type Key: Send;
 
-pub(super) struct Store {
+    fn file_stem(key: &Self::Key) -> String;
+}
+
+impl Stored for Record {
+    type Key = Key;
+
+    fn file_stem(key: &Key) -> String {
+        format!("{}.{}", key.owner, key.name)
+    }
+}
+
+/// No record means that the file is deleted.
+type Change<T> = (<T as Stored>::Key, Option<T>);
+type Outcome<T> = (Change<T>, io::Result<()>);
+type Writer<T> = (Sender<Change<T>>, Receiver<Outcome<T>>);
+
+pub(super) struct Store<T: Stored> {
     directory: PathBuf,
     waker: Arc<Waker>,
     /// Started for the first change.
-    thread: Option<(Sender<Change>, Receiver<Outcome>)>,
+    thread: Option<Writer<T>>,
 }
 
-impl Store {
+impl<T: Stored> Store<T> {
     pub fn new(directory: PathBuf, waker: Arc<Waker>) -> Self {
         Self { directory, waker, thread: None }
     }
 
     /// A file that cannot be read is left alone. Its service has other copies.
-    pub fn load(&self) -> Vec<Record> {
+    pub fn load(&self) -> Vec<T> {
         let paths = check_private(&self.directory).and_then(|()| fs::read_dir(&self.directory));
         if let Some(error) = paths.as_ref().err().filter(|it| it.kind() != io::ErrorKind::NotFound)
         {
@@ -82,11 +103,11 @@ impl Store {
     }
 
     /// Its outcome follows. Changes are made in order.
-    pub fn change(&mut self, change: Change) -> io::Result<()> {
+    pub fn change(&mut self, change: Change<T>) -> io::Result<()> {
         if self.thread.is_none() {
             let ((changes, asked), (reporter, outcomes)) = (mpsc::channel(), mpsc::channel());
             let (directory, waker) = (self.directory.clone(), self.waker.clone());
-            let apply = move |change: Change| {
+            let apply = move |change: Change<T>| {
                 let result = write(&directory, &change);
                 reporter.send((change, result)).ok();
                 waker.wake().ok();
@@ -100,8 +121,9 @@ impl Store {
         is_sent.then_some(()).ok_or_else(|| io::Error::other("the thread that writes has ended"))
     }
 
-    pub fn next_outcome(&self) -> Option<Outcome> {
-        self.thread.as_ref()?.1.try_recv().ok()
+    pub fn next_outcome(&self, within: Duration) -> Option<Outcome<T>> {
+        let outcomes = &self.thread.as_ref()?.1;
+        if within.is_zero() { outcomes.try_recv().ok() } else { outcomes.recv_timeout(within).ok() }
     }
 }
 
@@ -114,7 +136,7 @@ fn check_private(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn write(directory: &Path, (key, record): &Change) -> io::Result<()> {
+fn write<T: Stored>(directory: &Path, (key, record): &Change<T>) -> io::Result<()> {
     if !directory.exists() {
         DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
         // Any of them may be new. One that cannot be opened is not.
@@ -122,7 +144,7 @@ fn write(directory: &Path, (key, record): &Change) -> io::Result<()> {
         parents.for_each(|parent| drop(parent.sync_all()));
     }
     check_private(directory)?;
-    let path = directory.join(format!("{}.{}.msgpack", key.owner, key.name));
+    let path = directory.join(format!("{}.msgpack", T::file_stem(key)));
     match record {
         Some(record) => {
             // It holds the user's environment.

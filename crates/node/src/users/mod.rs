@@ -25,7 +25,7 @@ pub(crate) use self::lookup::Lookups;
 pub(crate) use self::names::Use;
 pub use self::tenants::AT_THE_QUOTA;
 pub(crate) use self::tenants::{Orphan, Place, Tenants};
-pub(crate) use self::unshown::Testament;
+pub(crate) use self::unshown::{Rest, Testament, Unshown};
 pub use self::warrant::Warrant;
 use crate::cgroup::Cgroup;
 use crate::sys;

@@ -57,12 +57,12 @@ struct Tenant {
 }
 
 impl Tenants {
-    pub fn new(users: Users, processes_max: usize, bytes_max: u64) -> Self {
+    pub fn new(users: Users, processes_max: usize, bytes_max: u64, unshown: Unshown) -> Self {
         let places = Shares::of(processes_max as u64);
         Self {
             users,
             busy: Busy::default(),
-            unshown: Unshown::default(),
+            unshown,
             orphans: RefCell::default(),
             bytes: Shares::of(bytes_max),
             places,

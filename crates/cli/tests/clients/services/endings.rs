@@ -20,8 +20,10 @@ crate::tests! {
     a_crashed_worker_is_replaced_while_the_caller_is_stopped,
     a_stopped_caller_shows_all_after_a_new_leader_and_a_removal,
     and_a_crashed_workers_last_line_after_a_new_leader,
-    known_issue_and_though_the_crashed_workers_node_has_restarted,
-    known_issue_one_whose_caller_is_stopped_outlives_a_restart_of_its_homes,
+    and_though_the_crashed_workers_node_has_restarted,
+    or_is_down_when_the_caller_resumes,
+    no_disk_keeps_those_lines_once_the_caller_has_ended,
+    one_whose_caller_is_stopped_outlives_a_restart_of_its_homes,
     one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends,
     serve_dies_of_a_signal_unless_that_is_the_end_of_its_work,
 }
@@ -197,46 +199,82 @@ fn a_stopped_caller_shows_all_after_a_new_leader_and_a_removal() {
     assert_eq!(io::read_to_string(resume(&mut serve)).unwrap().matches("true last").count(), 1);
 }
 
-fn and_a_crashed_workers_last_line_after_a_new_leader() {
+/// With the node of its worker, which has crashed under an earlier leader.
+fn stopped_caller_that_has_missed_a_crash() -> (Rig, crate::rig::Running, usize) {
     let rig = start(5, ArbiterKind::Embedded);
-    let mut serve = stopped_caller(&rig);
+    let serve = stopped_caller(&rig);
+    let node = index(&list(&rig)[0]["workers"][0]["node"]);
     assert_eq!(call("eval kill -9 $$\n"), Err(ErrorKind::ConnectionReset));
     drain_leader(&rig);
-    let mut lines = BufReader::new(resume(&mut serve)).lines().map_while(Result::ok);
+    (rig, serve, node)
+}
+
+fn await_files_of_stderr(rig: &Rig, node: usize, count: usize) {
+    let directory = ClusterDir::new(rig.0.dir()).state(&format!("n{node}")).join("stderr");
+    eventually("the files of its stderr", || {
+        let files = std::fs::read_dir(&directory).ok()?.flatten();
+        let whole = files.filter(|it| it.path().extension().is_some_and(|it| it == "msgpack"));
+        (whole.count() == count).then_some(())
+    });
+}
+
+fn await_last_line(stderr: impl BufRead + Send + 'static) {
+    let mut lines = stderr.lines().map_while(Result::ok);
     let reading = std::thread::spawn(move || lines.any(|it| it == "eval kill -9 $$"));
     eventually("its last line", || reading.is_finished().then_some(()));
     assert!(reading.join().unwrap());
 }
 
-fn known_issue_and_though_the_crashed_workers_node_has_restarted() {
-    crate::rig::should_panic("a line is missing", || {
-        let rig = start(5, ArbiterKind::Embedded);
-        let mut serve = stopped_caller(&rig);
-        let node = index(&list(&rig)[0]["workers"][0]["node"]);
-        assert_eq!(call("eval kill -9 $$\n"), Err(ErrorKind::ConnectionReset));
-        drain_leader(&rig);
-        rig.0.kill(node);
-        rig.0.restart(node).unwrap();
-        ok(&rig, "service remove echo");
-        let shown = io::read_to_string(resume(&mut serve)).unwrap();
-        assert!(shown.contains("eval kill") || shown.contains("may be missing"), "{shown}");
-        assert!(shown.contains("eval kill"), "a line is missing");
-    });
+fn and_a_crashed_workers_last_line_after_a_new_leader() {
+    let (_rig, mut serve, _) = stopped_caller_that_has_missed_a_crash();
+    await_last_line(BufReader::new(resume(&mut serve)));
 }
 
-/// A stopped caller cannot tie itself again, and so looks like one that died with its nodes.
-fn known_issue_one_whose_caller_is_stopped_outlives_a_restart_of_its_homes() {
-    crate::rig::should_panic("it was removed", || {
-        let rig = start(3, ArbiterKind::Embedded);
-        let _serve = stopped_caller(&rig);
-        rig.0.kill_all();
-        (0..3).for_each(|node| rig.0.restart(node).unwrap());
-        let began = std::time::Instant::now();
-        while began.elapsed() < PATIENCE {
-            assert!(!list(&rig).is_empty(), "it was removed");
-            std::thread::sleep(Duration::from_millis(500));
-        }
-    });
+fn and_though_the_crashed_workers_node_has_restarted() {
+    let (rig, mut serve, node) = stopped_caller_that_has_missed_a_crash();
+    await_files_of_stderr(&rig, node, 1);
+    rig.0.kill(node);
+    rig.0.restart(node).unwrap();
+    ok(&rig, "service remove echo");
+    let shown = io::read_to_string(resume(&mut serve)).unwrap();
+    assert_eq!(shown.matches("eval kill").count(), 1, "{shown}");
+    await_files_of_stderr(&rig, node, 0);
+}
+
+fn or_is_down_when_the_caller_resumes() {
+    let (rig, mut serve, node) = stopped_caller_that_has_missed_a_crash();
+    await_files_of_stderr(&rig, node, 1);
+    ok(&rig, &format!("drain --close-doors n{node}"));
+    rig.0.kill(node);
+    let mut stderr = BufReader::new(resume(&mut serve));
+    // It says this just before it asks every node.
+    assert!(stderr.by_ref().lines().any(|it| it.unwrap().contains("was lost on node")));
+    rig.0.restart(node).unwrap();
+    await_last_line(stderr);
+}
+
+fn no_disk_keeps_those_lines_once_the_caller_has_ended() {
+    let (rig, serve, node) = stopped_caller_that_has_missed_a_crash();
+    await_files_of_stderr(&rig, node, 1);
+    drop(serve);
+    await_files_of_stderr(&rig, node, 0);
+}
+
+/// A stopped caller cannot tie itself again.
+fn one_whose_caller_is_stopped_outlives_a_restart_of_its_homes() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let serve = stopped_caller(&rig);
+    rig.0.kill_all();
+    (0..3).for_each(|node| rig.0.restart(node).unwrap());
+    let began = std::time::Instant::now();
+    // That is well over the 15 s for which a leader waits for a caller.
+    while began.elapsed() < PATIENCE / 3 {
+        assert!(!list(&rig).is_empty(), "it was removed");
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    assert_eq!(eventually("an answer", || call("echo on\n").ok()), "on\n");
+    drop(serve);
+    eventually("it ends", || list(&rig).is_empty().then_some(()));
 }
 
 fn one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends() {

@@ -32,6 +32,8 @@ pub enum Request {
     /// Replies `Log`, with the lines from this number on. Only the leader has any.
     /// If the asker is its caller, the earlier lines have been shown, and need be kept no longer.
     Log { key: Key, from: u64, is_caller: bool },
+    /// As `Update`. It is how a node passes an `Untie` on: what the service's workers leave need not be kept.
+    CallerEnded(Key, Desired),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
