@@ -10,3 +10,5 @@ for that node to open. The drain waited for the first process.
 **Fix.** Until it has handed its streams over, it asks through the process that it has. After that it holds nothing, and may wait. If the start fails, it leaves the node before it removes the job.
 
 **Test.** `jobs::a_drain_that_begins_while_a_job_is_being_started_on_that_machine_ends` in `crates/cli/tests/programs`, which fails without the fix.
+
+That test once failed by chance. It uncordoned the node as soon as the drain had ended, which could be before the command had seen the drain and said so. The command now goes on through another machine, so the test leaves the node drained.

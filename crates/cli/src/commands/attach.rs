@@ -5,7 +5,7 @@ use std::io;
 use anyhow::Result;
 use driftline_cluster::ClusterDir;
 use driftline_node::control::JobId;
-use driftline_stage::jobs::{Answer, Query};
+use driftline_stage::jobs::{Answer, Query, StageSummary};
 use signal_hook::consts::SIGPIPE;
 
 use super::run;
@@ -52,7 +52,7 @@ impl Attach {
         let has_bytes = |answer: &Answer| answer.outputs.iter().any(|it| it.unread > 0);
         let is_over = |answer: &Answer| {
             answer.outputs.iter().all(|it| it.has_ended)
-                && answer.stages.iter().all(|it| it.has_ended)
+                && answer.stages.iter().all(StageSummary::is_done)
         };
         let error = loop {
             let is_awaited =

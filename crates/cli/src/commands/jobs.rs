@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use driftline_cluster::ClusterDir;
 use driftline_node::control::JobId;
-use driftline_stage::jobs::{Answer, Query};
+use driftline_stage::jobs::{Answer, Query, StageSummary};
 use serde::Serialize;
 
 use crate::jobs::{self, Jobs, Outcome, Sighting};
@@ -93,7 +93,7 @@ fn cancel(jobs: &mut Jobs, id: JobId, grace: Duration) -> Result<()> {
     let job =
         jobs.ask_until(id, Query::Kill, |job| has_ended(job) || is_late() && !job.is_in_doubt)?;
     ensure!(
-        has_ended(&job),
+        job.stages.iter().all(StageSummary::is_done),
         "job {id} has had SIGKILL, but its last writes wait for a reader; `driftline attach {id}` \
          takes its output, and `driftline jobs remove --force {id}` discards that"
     );

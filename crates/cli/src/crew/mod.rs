@@ -469,7 +469,9 @@ impl Crew {
             Ok(Some(Report::Recall { label, wants_room })) => {
                 return Some(News::Recall { label, wants_room });
             }
-            Ok(Some(Report::Alive | Report::Begun | Report::Lingers)) => return None,
+            Ok(Some(
+                Report::Alive | Report::Begun | Report::Lingers | Report::StoppedLingering,
+            )) => return None,
             Ok(Some(Report::Activity(activity))) => return Some(News::Activity(index, activity)),
             Ok(Some(Report::Outlived(it))) => return Some(News::Outlived(index, it)),
             Ok(Some(Report::Exited(it))) => exit = Some(it),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use driftline_cluster::ClusterDir;
 use driftline_core::Duty;
 use driftline_node::control::{Client, ClientError, JobId, ProcessInfo, Refusal};
@@ -17,6 +17,8 @@ pub struct Census {
     /// The names of the nodes that gave no answer.
     pub silent: Vec<String>,
     answered: Vec<String>,
+    /// Those of them that do not admit this user. They list nothing, but may have what came before that, or in a drain.
+    denying: Vec<String>,
     /// These had no process left when they were last heard of.
     drained: Vec<String>,
 }
@@ -44,6 +46,7 @@ impl Census {
     /// Whether its node has answered, and no node lists it.
     pub fn lacks(&self, keeper: &Whereabouts) -> bool {
         self.answered.contains(&keeper.node.name)
+            && !self.denying.contains(&keeper.node.name)
             && self.processes.iter().all(|it| it.process.id != keeper.process)
     }
 
@@ -59,16 +62,20 @@ impl Census {
 
     /// Nothing tells such work later that its job has ended.
     pub fn check_sees_what_lingers(&self, job: &Answer) -> Result<()> {
-        let mut nodes = job.stages.iter().filter(|it| it.lingers).flat_map(|it| &it.node);
-        let Some(node) = nodes.find(|it| self.silent.contains(it) && !self.drained.contains(it))
-        else {
-            return Ok(());
-        };
-        bail!(
-            "what job {} has left running may go on, since {node} does not answer; give this command \
-             again if that node comes back without a restart",
-            job.description.id
-        )
+        let id = job.description.id;
+        for node in job.stages.iter().filter(|it| it.lingers).flat_map(|it| &it.node) {
+            ensure!(
+                !self.denying.contains(node),
+                "what job {id} has left running may go on, since {node} no longer admits you; an \
+                 administrator's `driftline kill` ends it"
+            );
+            ensure!(
+                !self.silent.contains(node) || self.drained.contains(node),
+                "what job {id} has left running may go on, since {node} does not answer; give this \
+                 command again if that node comes back without a restart"
+            );
+        }
+        Ok(())
     }
 
     fn on(
@@ -80,16 +87,19 @@ impl Census {
         let mut census = Self::default();
         let ask = |client: &mut Client| {
             departures.map_or(Ok(()), |it| it.ask(client))?;
-            match client.processes(TIMEOUT) {
-                // It does not admit this user, and has none of their keepers.
-                Err(ClientError::Refused(Refusal::Denied(_))) => Ok(Vec::new()),
-                listed => listed,
-            }
+            client.processes(TIMEOUT)
         };
         for asked in dir.visit_without_key(nodes, ask) {
-            let Ok(all) = asked.answer else {
-                census.silent.push(asked.name);
-                continue;
+            let all = match asked.answer {
+                Ok(all) => all,
+                Err(ClientError::Refused(Refusal::Denied(_))) => {
+                    census.denying.push(asked.name.clone());
+                    Vec::new()
+                }
+                Err(_) => {
+                    census.silent.push(asked.name);
+                    continue;
+                }
             };
             let its = all.into_iter().filter(|it| own_job(it) == Some(id));
             census

@@ -31,6 +31,8 @@ crate::tests! {
     cancel_and_remove_say_that_work_on_a_silent_node_may_go_on,
     and_so_does_a_removal_without_force,
     but_not_of_one_that_was_drained,
+    nor_of_work_that_had_ended_by_itself,
+    nor_of_work_that_a_cancel_had_ended_gently,
     a_wait_says_in_time_that_its_job_does_not_answer,
     known_issue_and_so_does_a_listing,
     two_pairs_of_keepers_become_one_that_knows_what_was_read,
@@ -138,12 +140,37 @@ fn its_commands_work_on_a_drained_machine() {
 
 /// With the node of the work that it has left running.
 fn start_a_job_that_lingers() -> (Rig, String, usize) {
+    start_a_job_that_leaves("sleep 600")
+}
+
+fn start_a_job_that_leaves(work: &str) -> (Rig, String, usize) {
     let rig = start(6, ArbiterKind::Embedded);
-    let id = driftline(&rig, "run --detach").arg("sleep 600 >/dev/null 2>&1 &").output().unwrap();
+    let id =
+        driftline(&rig, "run --detach").arg(format!("{work} >/dev/null 2>&1 &")).output().unwrap();
     let id = String::from_utf8(id.stdout).unwrap();
     ok(&rig, &format!("wait {id}"));
-    let node = located(&rig, "sleep")[0].0;
+    let node = located(&rig, &work[..5])[0].0;
     (rig, id, node)
+}
+
+fn nor_of_work_that_had_ended_by_itself() {
+    let flag = tempfile::NamedTempFile::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let work = format!("while [ -e {} ]; do sleep 0.1; done", flag.path().display());
+    let (rig, id, node) = start_a_job_that_leaves(&work);
+    drop(flag);
+    eventually("its end", || located(&rig, "while").is_empty().then_some(()));
+    rig.0.kill(node);
+    ok(&rig, &format!("jobs cancel {id}"));
+    ok(&rig, &format!("jobs remove {id}"));
+}
+
+fn nor_of_work_that_a_cancel_had_ended_gently() {
+    let (rig, id, node) = start_a_job_that_lingers();
+    let mut cancel = driftline(&rig, &format!("jobs cancel --grace 10m {id}"));
+    let mut cancel = crate::rig::Running(cancel.spawn().unwrap());
+    assert!(eventually("SIGTERM ends it", || cancel.0.try_wait().unwrap()).success());
+    rig.0.kill(node);
+    ok(&rig, &format!("jobs remove {id}"));
 }
 
 fn but_not_of_one_that_was_drained() {

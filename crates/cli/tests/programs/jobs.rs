@@ -352,7 +352,6 @@ fn a_drain_that_begins_while_a_job_is_being_started_on_that_machine_ends() {
 
     rig.ok("uncordon n2");
     rig.ok("drain n0 --timeout 30s");
-    rig.ok("uncordon n0");
     let id = start.finish().expect(0, &["is being drained"]);
     assert_eq!(rig.follow("attach", id.trim()).finish().expect(0, &[]), "done\n");
 }

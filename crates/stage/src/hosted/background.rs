@@ -17,6 +17,10 @@ impl Background {
         Self { leash, warden }
     }
 
+    pub fn order(&self, order: &ToWarden) {
+        self.leash.send(order, &[]).ok();
+    }
+
     pub fn is_running(&self) -> bool {
         loop {
             match self.leash.receive() {

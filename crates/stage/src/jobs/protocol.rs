@@ -156,6 +156,13 @@ pub struct StageSummary {
     pub activity: Activity,
 }
 
+impl StageSummary {
+    /// It has ended, but for any work that it has left running.
+    pub fn is_done(&self) -> bool {
+        self.has_ended || self.lingers && self.exit.is_some()
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Chunk {
     /// Of the first unread byte.

@@ -85,6 +85,7 @@ impl Record {
             }
             Ok(Report::Begun) => stage.has_begun = true,
             Ok(Report::Lingers) => stage.lingers = true,
+            Ok(Report::StoppedLingering) => stage.lingers = false,
             Ok(Report::Exited(exit)) => stage.exit = Some(exit),
             Ok(Report::Loss(why) | Report::Failed(why)) => _ = stage.failure.get_or_insert(why),
             Ok(Report::Wants { .. } | Report::WantsRange { .. }) => {

@@ -211,7 +211,14 @@ impl Keeper {
         let mut copies = Vec::from_iter(nodes.map(|it| it.name.clone()));
         copies.sort();
         copies.dedup();
-        let is_in_doubt = |index| self.agreed_position(index).is_lost && !self.replaced.is_empty();
+        let has_told_exit = |index: usize| {
+            index.checked_sub(OUTPUTS).is_some_and(|it| self.record.stages[it].exit.is_some())
+        };
+        let is_in_doubt = |index| {
+            self.agreed_position(index).is_lost
+                && !self.replaced.is_empty()
+                && !has_told_exit(index)
+        };
         let position = |index| {
             if is_in_doubt(index) { Position::default() } else { self.agreed_position(index) }
         };
