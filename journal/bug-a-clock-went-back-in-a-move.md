@@ -29,9 +29,13 @@ So a frame counts only if the thread blocks a signal that has a handler and that
 
 Test: `ways::rounds::a_move_waits_for_a_handler_that_has_interrupted_the_reading_of_a_clock`, which also moves the program with the stale frame on its stack. It costs one read of each thread's stack in the freeze.
 
+**That sign was wrong both ways.** A program that had since blocked the signal stayed for as long as the stale frame was above its stack pointer, and a handler with `SA_RESETHAND`, which is no longer installed while it runs, was missed.
+Once such a frame is found, the warden now follows the thread's calls by their `.eh_frame` (`warden/unwinding.rs`). The frame is live if a call returns to it, and stale if it lies within some function's room. Only where that fails does the blocked signal decide.
+Tests: `it_does_not_wait_for_one_that_has_returned_and_whose_signal_is_blocked` and `so_it_does_for_a_handler_that_runs_only_once`, which both failed without it.
+
 ## Open
 
-A program that has since blocked a signal with a handler stays for as long as the stale frame is above its stack pointer. Expected to fail: `ways::rounds::it_does_not_wait_for_one_that_has_returned_and_whose_signal_is_blocked`.
+Code without those tables is still kept by a stale frame while the signal is blocked. Expected to fail: `ways::rounds::nor_does_it_if_the_programs_calls_cannot_be_followed`.
 
 **The raw clock** can still jump between machines [for a program without the preloaded library](twins-on-separate-machines.md#the-raw-clock-ran-backwards). A patch to each process's vDSO, with a seccomp rule for the system call, was tried and left out.
 A program that was started after the move then had two raw clocks, which were seen 1.3 s apart, and a signal could fail the call with `EINTR`.

@@ -25,6 +25,9 @@ const ROUNDS_MAX: u32 = 12;
 const GIVEN_UP_MAX: u32 = 3;
 /// A throttled program is held for the first of these at a time, and runs for the second.
 const THROTTLE: [Duration; 2] = [Duration::from_millis(2), Duration::from_micros(250)];
+/// One that is slow to stop has run for longer. It is then held this many times as long, or most of a round would go
+/// to stopping it.
+const HELD_PER_RUN: u32 = 4;
 
 pub struct Source {
     root: i32,
@@ -183,9 +186,13 @@ impl Source {
             original.look(false)?;
         }
         let chunks = &mut if self.can_track { self.take_chunks() } else { Chunks::default() };
+        let mut released_at = Instant::now();
         while throttles && chunks.len() > 0 {
             let send = |it: &mut Self, original: &mut _| {
-                it.send_pages(original, chunks, Sender::read, THROTTLE[0])
+                let time = THROTTLE[0].max(HELD_PER_RUN * released_at.elapsed());
+                it.send_pages(original, chunks, Sender::read, time)?;
+                released_at = Instant::now();
+                Ok(())
             };
             let stop = self.stop_briefly(original, send)?;
             self.figures.throttled += stop;

@@ -41,6 +41,7 @@ impl Registers {
     const CALL: usize = 15;
     const INSTRUCTION: usize = 16;
     const FLAGS: usize = 18;
+    const BASE: usize = 4;
     const STACK: usize = 19;
     const TRAP_FLAG: u64 = 1 << 8;
 
@@ -74,6 +75,10 @@ impl Registers {
 
     pub fn stack(&self) -> u64 {
         self.0[Self::STACK]
+    }
+
+    pub fn base(&self) -> u64 {
+        self.0[Self::BASE]
     }
 
     pub fn set_call(&mut self, number: i64) {

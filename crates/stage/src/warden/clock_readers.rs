@@ -2,6 +2,7 @@
 //!
 //! A signal may have interrupted one there. Only the frame that the kernel has put on its stack shows that.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::{fs, iter};
 
@@ -10,12 +11,15 @@ use driftline_twin::{Script, args};
 use super::mapping;
 use super::threads::Threads;
 use super::trace::Thread;
+use super::unwinding::{Caller, Place, Unwinder};
 
 /// How much stack a handler is taken to use at most.
 const HANDLER_BYTES_MAX: usize = 128 << 10;
+const CALLS_MAX: usize = HANDLER_BYTES_MAX / 16;
 /// The words of a frame's `ucontext_t`.
 const OWN_STACK: usize = 2;
 const OWN_STACK_BYTES: usize = 4;
+const BASE: usize = 15;
 const STACK: usize = 20;
 const INSTRUCTION: usize = 21;
 const SEGMENTS: usize = 23;
@@ -36,29 +40,54 @@ pub(super) fn was_interrupted_reading(thread: Thread, threads: &mut Threads) -> 
     let Some((registers, mask)) = thread.registers().zip(thread.mask()) else { return false };
     let mut frames = frames_above(thread, registers.stack());
     // The outermost handler on a stack for signals may have interrupted another on the thread's own.
-    let on_own = frames.iter().filter(|it| is_on_own_stack(it, registers.stack()));
+    let on_own = frames.values().filter(|it| is_on_own_stack(it, registers.stack()));
     let outer = on_own.filter(|it| !is_on_own_stack(it, it[STACK])).map(|it| it[STACK]).next();
     frames.extend(outer.into_iter().flat_map(|it| frames_above(thread, it)));
-    // A handler that has returned leaves its frame behind. One that runs has its signal blocked.
-    frames.iter().filter(|it| is_in_vdso(thread, it[INSTRUCTION])).any(|frame| {
-        let caught = thread.signals("SigCgt:");
-        (1..=64).filter(|it| caught >> (it - 1) & 1 == 1).any(|signal| {
-            let flags = flags_of(thread, signal, threads);
-            let is_blocked = (mask & !frame[MASK]) >> (signal - 1) & 1 == 1;
-            (is_blocked || flags & libc::SA_NODEFER != 0)
+    frames.retain(|_, it| is_in_vdso(thread, it[INSTRUCTION]));
+    if frames.is_empty() {
+        return false;
+    }
+    // A handler that has returned leaves its frame behind, in what is now some function's unused room.
+    let (instruction, stack, base) = (registers.instruction(), registers.stack(), registers.base());
+    let (mut unwinder, mut place) = (Unwinder::new(thread), Place { instruction, stack, base });
+    for _ in 0..CALLS_MAX {
+        match unwinder.caller_of(place) {
+            Some(Caller::Signal) if frames.contains_key(&place.stack) => return true,
+            Some(Caller::Signal) if let Some::<Frame>(it) = thread.words(place.stack) => {
+                place = Place { instruction: it[INSTRUCTION], stack: it[STACK], base: it[BASE] };
+            }
+            Some(Caller::Function(caller)) => {
+                frames.retain(|address, _| !(place.stack..caller.stack).contains(address));
+                place = caller;
+            }
+            _ => break,
+        }
+        if frames.is_empty() {
+            return false;
+        }
+    }
+    // Where the calls cannot be followed, the sign of a handler that runs is that its signal is blocked.
+    let caught = thread.signals("SigCgt:");
+    (1..=64).any(|signal| {
+        let (flags, bit) = (flags_of(thread, signal, threads), 1 << (signal - 1));
+        let is_its = |frame: &Frame| {
+            (mask & !frame[MASK] & bit != 0 || flags & libc::SA_NODEFER != 0)
                 && (flags & libc::SA_SIGINFO == 0 || frame[SIGNAL] as i32 == signal)
-        })
+        };
+        (caught & bit != 0 || flags & libc::SA_RESETHAND != 0) && frames.values().any(is_its)
     })
 }
 
-fn frames_above(thread: Thread, stack: u64) -> Vec<Frame> {
+/// By their addresses.
+fn frames_above(thread: Thread, stack: u64) -> BTreeMap<u64, Frame> {
     let mut bytes = vec![0; HANDLER_BYTES_MAX];
     // This copies up to the end of the stack, and then fails.
     thread.gather(iter::once(stack..stack.saturating_add(bytes.len() as u64)), &mut bytes).ok();
     let frame = |offset: usize| {
         let address = stack + offset.checked_sub(8 * SEGMENTS)? as u64;
         let frame: Frame = thread.words(address)?;
-        (is_on_own_stack(&frame, address) == is_on_own_stack(&frame, stack)).then_some(frame)
+        (is_on_own_stack(&frame, address) == is_on_own_stack(&frame, stack))
+            .then_some((address, frame))
     };
     memchr::memmem::find_iter(&bytes, &USUAL_SEGMENTS.to_ne_bytes()).filter_map(frame).collect()
 }

@@ -306,35 +306,58 @@ was = lead(); pause(); assert abs(lead() - was) < 50_000, lead() - was";
 /// In the end the program waits with that handler's old frame above its stack pointer.
 #[test]
 fn a_move_waits_for_a_handler_that_has_interrupted_the_reading_of_a_clock() {
-    expect_wait_for_handler(0, libc::SIGCHLD);
-    expect_wait_for_handler(libc::SA_ONSTACK | libc::SA_NODEFER, libc::SIGCHLD);
+    expect_wait_for_handler(0, libc::SIGCHLD, &[]);
+    expect_wait_for_handler(libc::SA_ONSTACK | libc::SA_NODEFER, libc::SIGCHLD, &[]);
+}
+
+const WITHOUT_TABLES: &[&str] = &["-fno-asynchronous-unwind-tables"];
+
+#[test]
+fn so_it_does_if_the_programs_calls_cannot_be_followed() {
+    expect_wait_for_handler(0, libc::SIGCHLD, WITHOUT_TABLES);
+    expect_wait_for_handler(libc::SA_ONSTACK | libc::SA_NODEFER, libc::SIGCHLD, WITHOUT_TABLES);
+}
+
+#[test]
+fn so_it_does_for_a_handler_that_runs_only_once() {
+    expect_wait_for_handler(libc::SA_RESETHAND, libc::SIGCHLD, &[]);
+    expect_wait_for_handler(libc::SA_RESETHAND, libc::SIGCHLD, WITHOUT_TABLES);
+}
+
+#[test]
+fn it_does_not_wait_for_one_that_has_returned_and_whose_signal_is_blocked() {
+    expect_wait_for_handler(0, libc::SIGALRM, &[]);
+    expect_wait_for_handler(libc::SA_NODEFER, libc::SIGALRM, &["-O2", "-no-pie"]);
 }
 
 /// Expected to fail: with that signal blocked, the old frame looks like that of a handler which runs.
 #[test]
 #[should_panic(expected = "it stays")]
-fn it_does_not_wait_for_one_that_has_returned_and_whose_signal_is_blocked() {
-    expect_wait_for_handler(0, libc::SIGALRM);
+fn nor_does_it_if_the_programs_calls_cannot_be_followed() {
+    expect_wait_for_handler(0, libc::SIGALRM, WITHOUT_TABLES);
 }
 
-fn expect_wait_for_handler(flags: i32, blocked_later: i32) {
+fn expect_wait_for_handler(flags: i32, blocked_later: i32, options: &[&str]) {
     const PROGRAM: &str = r#"
 #include <sys/auxv.h>
 static volatile int was_caught;
+static struct sigaction action;
 static void handle(int signal, siginfo_t *info, void *context) {
     if (((ucontext_t *)context)->uc_mcontext.gregs[REG_RIP] - getauxval(AT_SYSINFO_EHDR) < 8192 && !was_caught++)
-        ualarm(0, 0), write(1, "caught\n", 7), getchar();
+        write(1, "caught\n", 7), getchar();
+    else sigaction(SIGALRM, &action, 0), ualarm(1000, 0);
 }
 int main(int count, char **words) {
     sigaltstack(&(stack_t){malloc(1 << 16), 0, 1 << 16}, 0);
-    sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = handle, .sa_flags = SA_SIGINFO | atoi(words[1])}, 0);
-    for (ualarm(1000, 1000); !was_caught;) clock_gettime(CLOCK_MONOTONIC_COARSE, &(struct timespec){0});
+    action = (struct sigaction){.sa_sigaction = handle, .sa_flags = SA_SIGINFO | atoi(words[1])};
+    sigaction(SIGALRM, &action, 0);
+    for (ualarm(1000, 0); !was_caught;) clock_gettime(CLOCK_MONOTONIC_COARSE, &(struct timespec){0});
     syscall(SYS_rt_sigprocmask, SIG_BLOCK, &(long){1L << (atoi(words[2]) - 1)}, 0, 8);
     *(volatile char *)__builtin_alloca(1 << 16) = 0, write(1, "back\n", 5), getchar();
 }"#;
     let rig = open_to_all();
     // The loader's first lookup of a function would overwrite the frame.
-    compile_with(&rig, "reader", PROGRAM, &["-Wl,-z,now"]);
+    compile_with(&rig, "reader", PROGRAM, &[&["-Wl,-z,now"], options].concat());
     let mut job = rig.start("", &format!("./reader {flags} {blocked_later}"));
     assert_eq!(job.read_line(), "caught");
     rig.fails(&rig.move_command("./reader"), 1, &["reading a clock"]);
