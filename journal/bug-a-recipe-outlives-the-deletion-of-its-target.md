@@ -92,6 +92,7 @@ Other rules that shared a word were then taken for the answer. Such a match now 
 
 **A third beginning.** The same test found an older fault. A shell with a trap finishes the command in which it was stopped, and so made its target once more. A target that make has deleted is now looked at again when the recipe has exited.
 Test: `so_is_one_that_a_shell_with_a_trap_begins_a_third_time`.
+It could also write an old target after that had been backdated, as it did in 3 of 8 interrupts. That too is now repeated at the exit. Test: `so_it_is_after_a_shell_with_a_trap_has_written_it_once_more`.
 
 ## When a paused node wakes
 
@@ -117,7 +118,6 @@ It costs each of the two machines its cached lookups on the shared mounts, once 
 - A handler without `SA_RESTART` can fail a reported call that the library does not repeat. Expected to fail: `interrupts::nor_one_of_a_static_program`.
 - `interrupts::a_stage_that_was_not_given_up_goes_on_after_a_long_pause_of_its_node` lost its stage in 2 of 3 runs on busy cores. Two nodes that were both paused for 4.2 s went on, and after 5 s they gave each other up.
   The test pauses them for 3.5 s and a scan of `/proc`, so a slow scan may be the cause. That is not proved. The test now finds its process before the pause.
-- A shell with a trap can write an old target once more after that has been backdated, since only files that were set aside are looked at again. An independent test found it, where make gave no answer. It showed in 3 of 8 interrupts. No test.
 - If both processes of `driftline sh` are killed, make deletes the target before the recipe has died, and nobody is left to judge its files. Expected to fail: `interrupts::nor_is_one_if_both_processes_of_that_are_killed`.
 - If a whole machine is suspended, warden and recipe wake together, and the recipe can write until the warden has run. Only the file server could prevent that. No test.
 

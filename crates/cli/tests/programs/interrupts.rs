@@ -550,6 +550,18 @@ fn an_old_target_is_out_of_date_again_even_if_make_cannot_be_asked() {
     assert!(said.contains("its earlier time") && !is_up_to_date(&rig), "{said}");
 }
 
+#[test]
+fn so_it_is_after_a_shell_with_a_trap_has_written_it_once_more() {
+    let rig = Rig::new();
+    for rule in [UNASKABLE, "out: source", "define UNUSED\n.PHONY: out\nendef\nout: source"] {
+        bash(&rig, "echo old >out; touch -d yesterday out").finish().expect(0, &[]);
+        let steps = "trap 'echo more >>out; exit 1' INT; echo half >out";
+        let said = interrupt_before_steps(&rig, "", rule, steps);
+        assert!(!is_up_to_date(&rig), "{rule}: {said}");
+        assert_eq!(fs::read_to_string(rig.path().join("out")).unwrap(), "half\nmore\n");
+    }
+}
+
 /// Expected to fail: the recipe would do just the same to an old target.
 #[test]
 #[should_panic(expected = "the source has its old time")]

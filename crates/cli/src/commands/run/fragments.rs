@@ -41,9 +41,19 @@ pub struct Fragments {
     make: Option<Make>,
 }
 
-/// The targets that make has deleted, and that have then been set aside.
+/// The targets that must not pass for up to date, even if the recipe writes them once more.
 #[derive(Default)]
-pub struct Deleted(Vec<PathBuf>);
+pub struct Invalidated {
+    /// Make has deleted these, and they have then been set aside.
+    deleted: Vec<PathBuf>,
+    backdated: Vec<Backdating>,
+}
+
+struct Backdating {
+    path: PathBuf,
+    time: SystemTime,
+    outcome: &'static str,
+}
 
 struct Reported {
     first_change: Change,
@@ -91,9 +101,9 @@ impl Fragments {
 
     /// Does nothing unless there was an interrupt. The recipe must be stopped or dead.
     /// If it `is_lost`, its last writes were never reported.
-    pub fn invalidate(mut self, foreground: &Foreground, is_lost: bool) -> Deleted {
+    pub fn invalidate(mut self, foreground: &Foreground, is_lost: bool) -> Invalidated {
         foreground.flush_signals();
-        let Some(interrupt) = foreground.interrupted_at() else { return Deleted::default() };
+        let Some(interrupt) = foreground.interrupted_at() else { return Invalidated::default() };
         let since = by_the_file_systems_clock(interrupt).unwrap_or(interrupt) - CLOCK_TICK;
         self.written.retain(|_, it| is_lost || it.last_at >= interrupt);
         let is_partial = self.is_partial || is_lost;
@@ -122,8 +132,7 @@ impl Fragments {
         let Some(Targets { paths: targets, are_sure }) =
             make.and_then(|it| it.targets_of(&self.recipe))
         else {
-            self.undo(fragments.values(), are_all_new, true);
-            return Deleted::among(deleted);
+            return Invalidated::new(deleted, self.undo(fragments.values(), are_all_new, true));
         };
         let unheard = Reported::now(Change::Modified);
         let unheard =
@@ -134,17 +143,20 @@ impl Fragments {
         // The recipe may have written through a link.
         let paths = targets.iter().cloned().chain(targets.iter().flat_map(fs::canonicalize));
         let found = Vec::from_iter(paths.filter_map(|path| fragments.remove(&path)));
+        let mut backdated = Vec::new();
         for it in &found {
             if it.is_new || it.is_link || it.is_made_again {
                 it.set_aside();
             } else {
-                it.backdate(SystemTime::UNIX_EPOCH + LONG_AGO, "is now marked as out of date");
+                let (time, outcome) =
+                    (SystemTime::UNIX_EPOCH + LONG_AGO, "is now marked as out of date");
+                backdated.push(Backdating { path: it.path.clone(), time, outcome });
             }
         }
         if !are_sure && found.is_empty() {
-            self.undo(fragments.values(), are_all_new, false);
+            backdated = self.undo(fragments.values(), are_all_new, false);
         }
-        Deleted::among(deleted)
+        Invalidated::new(deleted, backdated)
     }
 
     /// For when any of them may be the target, or a source. With the time that it had, a target is out of date again.
@@ -153,8 +165,8 @@ impl Fragments {
         fragments: impl Iterator<Item = &'a Fragment>,
         are_all_new: bool,
         may_be_old: bool,
-    ) {
-        let named = self.named_files();
+    ) -> Vec<Backdating> {
+        let (named, mut backdated) = (self.named_files(), Vec::new());
         let times = self.words.iter().filter(|it| !it.0.is_symlink());
         let times = BTreeMap::from_iter(
             times.filter_map(|(word, time)| word.canonicalize().ok().zip(*time)),
@@ -167,7 +179,8 @@ impl Fragments {
             } else if let Some(&time) =
                 times.get(&it.path).filter(|_| !it.is_link && (may_be_old || it.is_made_again))
             {
-                it.backdate(time, "has its earlier time again; `touch` it if it is a source");
+                let outcome = "has its earlier time again; `touch` it if it is a source";
+                backdated.push(Backdating { path: it.path.clone(), time, outcome });
             } else {
                 output::warning(format_args!(
                     "the recipe wrote {} after the interrupt; remove it if it is the target",
@@ -175,6 +188,7 @@ impl Fragments {
                 ));
             }
         }
+        backdated
     }
 
     /// A file that did not exist when the recipe began is none of its sources.
@@ -193,17 +207,29 @@ impl Fragments {
     }
 }
 
-impl Deleted {
-    fn among(mut paths: Vec<PathBuf>) -> Self {
-        paths.retain(|it| it.symlink_metadata().is_err());
-        Self(paths)
+impl Invalidated {
+    fn new(mut deleted: Vec<PathBuf>, backdated: Vec<Backdating>) -> Self {
+        deleted.retain(|it| it.symlink_metadata().is_err());
+        backdated.iter().for_each(Backdating::apply);
+        Self { deleted, backdated }
     }
 
     /// For when the recipe has exited. A shell with a trap first finishes the command in which it was stopped.
-    pub fn set_aside_again(self) {
-        for path in self.0.into_iter().filter(|it| fresh_metadata(it).is_some()) {
+    pub fn repeat(self) {
+        for path in self.deleted.into_iter().filter(|it| fresh_metadata(it).is_some()) {
             Fragment { path, ..Fragment::default() }.set_aside();
         }
+        let modified = |it: &Backdating| fresh_metadata(&it.path)?.modified().ok();
+        self.backdated.iter().filter(|it| modified(it) > Some(it.time)).for_each(Backdating::apply);
+    }
+}
+
+impl Backdating {
+    fn apply(&self) {
+        let Self { path, time, outcome } = self;
+        let note =
+            format!("the recipe wrote {} after the interrupt, so that {outcome}", path.display());
+        report(path, File::open(path).and_then(|it| it.set_modified(*time)), &note);
     }
 }
 
@@ -246,24 +272,18 @@ impl Fragment {
         let aside = names.find(|it| it.symlink_metadata().is_err()).expect("the names never end");
         let (path, name) = (self.path.display(), aside.display());
         let note = format!("{path} was begun after the interrupt, and is now {name}");
-        self.report(fs::rename(&self.path, &aside), &note);
+        report(&self.path, fs::rename(&self.path, &aside), &note);
     }
+}
 
-    fn backdate(&self, time: SystemTime, outcome: &str) {
-        let path = self.path.display();
-        let note = format!("the recipe wrote {path} after the interrupt, so that {outcome}");
-        self.report(File::open(&self.path).and_then(|it| it.set_modified(time)), &note);
-    }
-
-    fn report(&self, result: io::Result<()>, note: &str) {
-        match result {
-            Ok(()) => output::note(format_args!("driftline: {note}")),
-            // Make may have deleted it just now.
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            Err(error) => output::error(
-                &Error::new(error).context(format!("{} may be half made", self.path.display())),
-            ),
-        }
+fn report(path: &Path, result: io::Result<()>, note: &str) {
+    match result {
+        Ok(()) => output::note(format_args!("driftline: {note}")),
+        // Make may have deleted it just now.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        Err(error) => output::error(
+            &Error::new(error).context(format!("{} may be half made", path.display())),
+        ),
     }
 }
 

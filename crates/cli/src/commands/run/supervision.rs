@@ -11,7 +11,7 @@ use driftline_stage::{Activity, Exit, Order, OutputFile, remote_caches};
 use signal_hook::consts::{SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTSTP};
 
 use super::foreground::{Foreground, OUR_FAILURE, Status, die_of};
-use super::fragments::{Deleted, Fragments};
+use super::fragments::{Fragments, Invalidated};
 use super::pipes::Pipes;
 use super::stdin_file::LentFile;
 use super::temporary_names::Names;
@@ -55,7 +55,7 @@ struct Progress {
     is_interrupted: bool,
     /// The signals that a recipe is yet to get, while it is stopped.
     held_signals: Vec<i32>,
-    deleted: Deleted,
+    invalidated: Invalidated,
     used_outputs: BTreeSet<i32>,
     /// The user has been told that the result is not a shell's.
     has_diverged: bool,
@@ -158,7 +158,7 @@ impl Supervision<'_> {
     fn on_all_exited(&mut self, progress: &mut Progress) {
         if progress.exits[&0].is_some() {
             self.invalidate_fragments();
-            std::mem::take(&mut progress.deleted).set_aside_again();
+            std::mem::take(&mut progress.invalidated).repeat();
         }
         self.temporary_names.finish().unwrap_or_else(|error| progress.diverge(&error));
         // Under `run`, the caller is then left with what NFS itself promises. Make cannot work with that.
@@ -231,7 +231,7 @@ impl Supervision<'_> {
         let answered = progress.ending_outputs.len().min(activity.inspections as usize);
         progress.ending_outputs.drain(..answered);
         if activity.inspections > 0 && !progress.held_signals.is_empty() {
-            progress.deleted = self.invalidate_fragments();
+            progress.invalidated = self.invalidate_fragments();
             if progress.held_signals.contains(&SIGKILL) {
                 die_of(SIGKILL);
             }
@@ -239,7 +239,7 @@ impl Supervision<'_> {
         }
     }
 
-    fn invalidate_fragments(&mut self) -> Deleted {
+    fn invalidate_fragments(&mut self) -> Invalidated {
         self.fragments.take().map(|it| it.invalidate(self.foreground, false)).unwrap_or_default()
     }
 
