@@ -1,6 +1,6 @@
 # An idle borrower kept a message that passed an end
 
-Status: partly fixed
+Status: fixed, but for empty messages before Linux 5.15
 
 **How it showed.** In an independent test on real nodes, one of two Python workers on a datagram socket had called `select`, and never read. The first message, which passed a socket, never reached the other.
 When the idle one closed, the message was gone, and neither `status` nor `recover` showed it.
@@ -20,6 +20,9 @@ A read of the kernel's descriptor closes the ends, as the kernel's own would. A 
 
 **Cost.** One more round trip for each such write that a sharer with a `fileno()` receives.
 
-**Still open.** An empty message stays with the borrower. The kernel's descriptor cannot show one, so the library must borrow what follows, or the end, to keep `select` true. It cannot see whether a program has read past an empty message to that end.
+**An empty message** stayed with the borrower too. The descriptor showed none, so the library had to borrow what followed to keep `select` true, and a lone one woke nobody.
+Now an urgent byte stands for it: that makes a Unix socket readable, a read skips it, and its going can be seen. Nothing is read ahead of it, and it goes back as a loan of one byte.
+Linux 7.3 goes on counting a skipped urgent byte in `FIONREAD`, so the byte is sent only into an empty socket, and the count is taken anew once it has gone.
+A kernel without urgent bytes on Unix sockets behaves as before. Tests: `test_an_empty_message_goes_back_from_an_idle_sharer` and the three after it.
 
 **Tests.** `loans::`, from `a_loan_goes_back_with_its_end` on, and `test_a_datagram_that_passes_a_stream_goes_back_from_an_idle_sharer` with the two after it.

@@ -263,7 +263,7 @@ class Lane:
         slot = self.slots.setdefault((taking, None), Slot(taking, 0))
 
         def then(reply):
-            self.borrowed = len(reply.data) if borrows and reply.kind == Kind.DATA else 0
+            self.borrowed = reply.input_size if borrows else 0
             self._on_taken(slot, None, reply)
 
         self.borrowed = 0
@@ -304,7 +304,7 @@ class Lane:
     def stop_reading(self, job, counts, has_unread):
         """The node is told no more after this, so whatever the program has not had yet counts as unused."""
         self.forfeits |= has_unread or any(
-            slot.count > counts.get(key, slot.count) and slot.reply.kind == Kind.DATA and bool(slot.reply.data)
+            slot.count > counts.get(key, slot.count) and slot.reply.input_size > 0
             for key, slot in self.slots.items()
         )
         self._stopping.append(job)
@@ -336,7 +336,7 @@ class Lane:
             self.books.make(Kind.FORFEIT, (self.descriptor,))
 
     def discard(self, reply):
-        self.forfeits |= reply.kind == Kind.DATA and bool(reply.data)
+        self.forfeits |= reply.input_size > 0
         if reply.kind != Kind.OPENED:
             return self.books.discard(reply)
         # A connection that was accepted for nobody is reset, so that its maker does not take it as served.
@@ -459,7 +459,7 @@ class Lane:
             self.books.cancel(slot.call)
         for call in self._flying:
             self.books.cancel(call)
-        if any(slot.kind == Kind.READ and slot.call is not None for slot in self.slots.values()):
+        if any(slot.kind != Kind.ACCEPT and slot.call is not None for slot in self.slots.values()):
             return self.books.rest(self._abandon)
         self.report_unused()
         self.books.make(Kind.ABANDON, (self.descriptor,), then=self._on_abandoned)

@@ -5,19 +5,17 @@ The pump's thread serves them, and they are of no use to a movable program.
 
 import collections
 import contextlib
-import fcntl
 import math
 import os
 import select
 import socket
-import struct
-import termios
 import time
 
 from . import _wire
 from ._books import Job, Output, Slot
 from ._children import Children
 from ._errors import BEFORE_THE_END, EXPIRED, REFUSED, Cause
+from ._marker import Marker, has_unread, queued
 from ._wire import DONE, Kind, Reply, failed
 
 _CHUNK_BYTES = 64 << 10
@@ -138,6 +136,9 @@ class Bridge(Proxy):
         #: and say whether they are empty. Outgoing ones have their start, and what did not fit.
         self._incoming, self._outgoing = collections.deque(), collections.deque()
         self._incoming.extend([(len(unread), [], False)] if unread else [])
+        #: An empty message follows all those. Nothing is read ahead of it, so it can go back.
+        self._is_at_empty = False
+        self._marker = Marker(self._inner, self.outer)
         #: How many bytes the program has written with `send`, and not through the descriptor.
         self._sent = 0
         #: The reply that ended the input.
@@ -165,13 +166,15 @@ class Bridge(Proxy):
         self._is_withheld = isinstance(reply, (_wire.Withheld, _wire.WithheldMessage))
         self._is_redeeming &= reply.cause not in (None, Cause.WOULD_BLOCK)
         if not self._is_reading:
-            self._lane.leave_unused(len(reply.data) if reply.kind == Kind.DATA else 0)
+            self._lane.leave_unused(reply.input_size)
             self._lane.books.discard(reply)
         elif reply.kind == Kind.DATA:
             if self._lane.borrowed:
                 self._pump.set_timer(self._await_recall, time.monotonic() + _OFFER_SECONDS)
             self._unfed = bytes(self._unfed) + reply.data
-            self._incoming.append((self._fed + len(self._unfed), list(reply.numbers), not reply.data))
+            if reply.data:
+                self._incoming.append((self._fed + len(self._unfed), list(reply.numbers), False))
+            self._is_at_empty = not reply.data
         elif reply.cause in REFUSED or (self._is_redeeming and reply.cause == Cause.CUT_OFF):
             # A descriptor cannot say "try later", so to its reader the stream is only slow.
             self._refusal = reply
@@ -205,7 +208,7 @@ class Bridge(Proxy):
     def holds_unlent(self) -> bool:
         if not self._is_reading or self._lane.borrowed:
             return False
-        return bool(self._is_redeeming or self._unfed or _has_unread(self._inner))
+        return bool(self._is_redeeming or self._in_hand() or has_unread(self._inner))
 
     def shut_down(self, sharer: int, how: int) -> bool:
         """Says whether that direction is to end, as no other stream has it."""
@@ -281,7 +284,7 @@ class Bridge(Proxy):
             self._is_saving = False
             self._inner.shutdown(socket.SHUT_RD)
             # A writer that polls wakes only for room. The last byte stays, for a reset.
-            self._inner.recv(max(_queued(self._inner) - 1, 0))
+            self._inner.recv(max(queued(self._inner) - 1, 0))
         if self._is_saving and not self._lane.has_output():
             self._save()
         if self._inner.fileno() >= 0 and self._is_lost() and self._may_reset():
@@ -306,7 +309,7 @@ class Bridge(Proxy):
             # Only once, since each time wakes the pump again.
             self._is_feeding = False
             self._inner.shutdown(socket.SHUT_WR)
-        elif self._ending or self._refusal or self._call is not None:
+        elif self._ending or self._refusal or self._call is not None or self._show_empty():
             return
         elif self._is_redeeming and self._is_reading:
             self._call = self._lane.ask_ahead(Kind.REDEEM, ())
@@ -319,6 +322,30 @@ class Bridge(Proxy):
             self._pause = 0 if self._lane.borrowed else self._pause
             self._call = self._lane.ask_ahead(Kind.BORROW_BYTES, (_wire.NO_TIMEOUT, _LOAN_BYTES))
 
+    def _show_empty(self) -> bool:
+        """Says whether an empty message waits, and has it make the descriptor readable in its turn."""
+        if not self._is_at_empty:
+            return False
+        if not self._is_all_read() or (not self._marker.is_sent and self._marker.send()):
+            return True
+        # Either a read of the descriptor has gone past it, or only what follows can wake the program.
+        if not self._marker.is_sent:
+            self._incoming.append((self._fed, [], True))
+        self._part_with_empty()
+        return False
+
+    def _part_with_empty(self) -> None:
+        self._marker.forget()
+        self._is_at_empty = False
+
+    def _in_hand(self) -> int:
+        """How much input is where no read of the descriptor can take it."""
+        return len(self._unfed) + (self._is_at_empty and not self._marker.is_sent)
+
+    def _is_all_read(self) -> bool:
+        # A close empties the socket too, and says so before it does.
+        return self._is_reading and not has_unread(self._inner) and not _polled(self._inner, select.POLLERR, 0)
+
     def _retry(self):
         self._refusal = None
         self.stir()
@@ -329,9 +356,7 @@ class Bridge(Proxy):
             self._paused_until = 0
         is_paused = time.monotonic() < self._paused_until
         self._pump.set_timer(self.stir, self._paused_until if is_paused else None)
-        # A close empties the socket too, and says so before it does.
-        is_read = not _has_unread(self._inner) and not _polled(self._inner, select.POLLERR, 0)
-        return is_read and not is_paused and self._is_reading
+        return not is_paused and self._is_all_read()
 
     def _await_recall(self):
         def then(reply):
@@ -361,7 +386,7 @@ class Bridge(Proxy):
 
         self._take_out()
         # Only what follows all that the program can still read may go back.
-        count = 0 if _has_unread(self._inner) else len(self._unfed)
+        count = 0 if has_unread(self._inner) else self._in_hand()
         is_idle, self._is_giving_back = count == self._lane.borrowed, True
         self._lane.give_back(count, then)
         self._given_back = count
@@ -370,7 +395,7 @@ class Bridge(Proxy):
         """If a read of the descriptor has begun the loan, its endpoints are closed, as by the kernel."""
         self._is_withheld = False
         self._take_out()
-        if 0 < len(self._unfed) == self._lane.borrowed:
+        if 0 < self._in_hand() == self._lane.borrowed:
             self._stop_awaiting_recall()
             self._drop_unfed()
             self._is_redeeming = True
@@ -382,6 +407,8 @@ class Bridge(Proxy):
         """Takes the borrowed bytes that the program has not read out of the socket, if that is still ours."""
         with contextlib.suppress(OSError):
             if self._lane.borrowed and self.is_reached_by(os.fstat(self.outer.fileno())):
+                if self._is_at_empty:
+                    return self._marker.take_out()
                 # One call takes them all, so no other reader of the socket can come between.
                 data = self.outer.recv(self._lane.borrowed, socket.MSG_DONTWAIT)
                 self._fed, self._unfed = self._fed - len(data), data + self._unfed
@@ -393,12 +420,12 @@ class Bridge(Proxy):
             return
         self._is_reading = False
         self._stop_awaiting_recall()
-        has_left_some |= self._is_redeeming or _has_unread(self._inner) or self._was_closed_with_unread()
+        has_left_some |= self._is_redeeming or has_unread(self._inner) or self._was_closed_with_unread()
         self._lane.forfeits |= has_left_some
         if self._is_giving_back:
-            self._lane.forfeits |= len(self._unfed) > self._given_back
+            self._lane.forfeits |= self._in_hand() > self._given_back
         else:
-            self._lane.leave_unused(0 if has_left_some else len(self._unfed))
+            self._lane.leave_unused(0 if has_left_some else self._in_hand())
             self._drop_unfed()
 
     def _has_empty_message(self) -> bool:
@@ -410,6 +437,7 @@ class Bridge(Proxy):
 
     def _drop_unfed(self):
         self._unfed = b""
+        self._is_at_empty &= self._marker.is_sent
         while self._incoming and self._incoming[-1][0] > self._fed:
             for passed in map(self._lane.books.lane, self._incoming.pop()[1]):
                 # Another sharer would have served it.
@@ -424,6 +452,10 @@ class Bridge(Proxy):
         if self._is_withheld:
             self._redeem()
         position = self._forget_what_was_read()
+        if self._is_at_empty and not self._incoming and self._is_reading:
+            self._marker.take_out()
+            self._part_with_empty()
+            return _wire.Message(Kind.DATA, (), b"")
         data = b""
         if self._incoming:
             end, passed, is_empty = self._incoming[0]
@@ -453,7 +485,7 @@ class Bridge(Proxy):
 
     def _forget_what_was_read(self):
         """Returns how many bytes the program has read."""
-        position = self._fed - _queued(self.outer)
+        position = self._fed - self._marker.other_bytes()
         # An empty message waits until it is taken, or a read of the descriptor has gone past it.
         while self._incoming and self._incoming[0][0] + self._incoming[0][2] <= position:
             self._lane.discard(Reply(Kind.DATA, self._incoming.popleft()[1]))
@@ -501,7 +533,7 @@ class Bridge(Proxy):
             self._resets_at = time.monotonic() + _WAKING_SECONDS * (self._taken > self._sent)
         is_early = time.monotonic() < self._resets_at
         self._pump.set_timer(self._reset_again, self._resets_at if is_early else None)
-        return not is_early and not _has_unread(self._inner)
+        return not is_early and not has_unread(self._inner)
 
     def _reset_again(self):
         self.stir()
@@ -538,7 +570,7 @@ class Bridge(Proxy):
         self._lane.forfeits |= self._was_closed_with_unread()
         if self._ending and not self._ending.cause and is_whole:
             with contextlib.suppress(OSError):
-                self._inner.recv(_queued(self._inner))
+                self._inner.recv(queued(self._inner))
         self._ending = self._ending or failed(Cause.CANCELLED, "the endpoint is closed")
         self._is_saving = False
         self._pump.close(self._inner)
@@ -568,7 +600,7 @@ class Bridge(Proxy):
         return self._inner.fileno() < 0 or _polled(self._inner, 0)
 
     def _unsaved(self):
-        return _queued(self._inner) - 1 if self._is_saving else 0
+        return queued(self._inner) - 1 if self._is_saving else 0
 
 
 class Acceptor(Proxy):
@@ -619,18 +651,6 @@ class Acceptor(Proxy):
             with contextlib.suppress(OSError):
                 self.outer.recv(1, socket.MSG_DONTWAIT)
         return waiting
-
-
-def _queued(end):
-    try:
-        return struct.unpack("i", fcntl.ioctl(end, termios.FIONREAD, bytes(4)))[0]
-    except (OSError, ValueError):
-        return 0  # It is closed.
-
-
-def _has_unread(end):
-    """Whether its peer has yet to read all that it has sent. The kernel counts memory, and not bytes."""
-    return struct.unpack("i", fcntl.ioctl(end, termios.TIOCOUTQ, bytes(4)))[0] > 1
 
 
 def _polled(end, events, implied=select.POLLHUP):

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 from . import _children, _endings, _wire
 from ._errors import EXPIRED, NO_ROOM, Cause, cause_of, failure
+from ._pool import Pool
 from ._socketlike import SocketLike, StreamLike, check_flags
 from ._text import Text, has_unread
 from ._wire import Kind
@@ -179,7 +180,11 @@ class Endpoint:
         return self._number(session)
 
     def _identity(self):
-        return self._number(), self._sharer, dict(self._taken), self._has_unread()
+        """For a job that ends its reading."""
+        return self._number(), self._sharer, dict(self._taken), self._leave_pool() or self._has_unread()
+
+    def _leave_pool(self) -> bool:
+        return False
 
     def _has_unread(self):
         return False
@@ -219,7 +224,8 @@ class Endpoint:
 
     def _has_taken_ahead(self) -> bool:
         """A call that it holds may be another thread's, or have been interrupted before it took anything."""
-        return self._holds_something() and bool(self._session.run("find_untaken", self._identity()).numbers[0])
+        arguments = self._number(), self._sharer, dict(self._taken)
+        return self._holds_something() and bool(self._session.run("find_untaken", *arguments).numbers[0])
 
     def _peek(self, kind, count, *numbers):
         """The reply after the first `count`, which is given again until `_taken` says that it was taken.
@@ -291,11 +297,13 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     _has_lost_text = False
     #: The ways in which it has been shut down.
     _shut = frozenset()
+    #: Its bytes follow the stream's own unread ones.
+    _pool = None
 
     def __init__(self, session, descriptor, is_given=(True,)):
         #: The `vars` of its open text files, by token. The files themselves would be in a cycle with it.
         self._texts = {}
-        self._unread = _Unread()
+        self._unread, self._token = _Unread(), object()
         #: One token for each open file from `makefile`.
         self._views, self._closing = set(), False
         super().__init__(session, descriptor, is_given)
@@ -326,6 +334,9 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if self._fileno is None:
             self._check_may_have_fileno()
             while (unread := self._unread).bridged is None:
+                if self._pooled():
+                    self._draw(unread, math.inf)
+                    continue
                 bridged = _Unread(bridged=unread.first(unread.size))
                 if self._unread is unread: self._unread = bridged  # fmt: skip
             arguments = self._number(), self._sharer, unread.bridged, self._taken[_READ], self._is_shared
@@ -336,16 +347,45 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def dup(self):
         """Another sharer. After `fileno()` it shares that descriptor, and what was read into it."""
-        if not self._is_bridged():
+        is_bridged, pool = self._is_bridged(), self._pool_unread()
+        if not is_bridged:
             self._is_shared = True
-            return super().dup()
+            return super().dup()._sharing(pool) if pool else super().dup()
         is_given = [False]
         twin = Stream(self._session, self._number(), is_given)
         twin._sharer, is_given[0] = next(_sharers), True
         twin.fileno()
         for how in self._shut:
             twin.shutdown(how)
-        return twin
+        return twin._sharing(pool) if pool else twin
+
+    def _pool_unread(self) -> Pool | None:
+        """What `readline` has left, for a new duplicate. The rest of a message stays with its reader."""
+        if SHUT_RD in self._shut:
+            return None
+        while (unread := self._unread).size and not self._has_messages and not self._pooled():
+            pool, rest = Pool(not self._is_shared, unread.first(unread.size), {self._token}), unread.without(unread.size)
+            if self._unread is unread: self._pool, self._unread = pool, rest  # fmt: skip
+        return self._pool if self._pooled() else None
+
+    def _sharing(self, pool: Pool) -> "Stream":
+        self._pool = pool
+        pool.readers.add(self._token)
+        return self
+
+    def _pooled(self) -> bytes:
+        pool = self._pool
+        return pool.data if pool and (self._token in pool.readers or not pool.readers) else b""
+
+    def _draw(self, unread: _Unread, size: float) -> None:
+        """Adds up to `size` pooled bytes to `unread`, unless somebody else has changed either."""
+        pool, data = self._pool, self._pooled()
+        count = min(size, len(data))
+        filled, rest = unread.plus(data[:count]), data[count:]
+        if self._unread is unread and pool.data is data: self._unread, pool.data = filled, rest  # fmt: skip
+
+    def _leave_pool(self) -> bool:
+        return bool(self._pool) and self._pool.leave(self._token)
 
     def detach(self):
         """Gives `fileno()` to the caller. The stream ends when that descriptor is closed."""
@@ -365,6 +405,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     def receive(self, size=_READ_BYTES):
         """One whole message, or up to `size` bytes, and the streams passed along. `None` at the end."""
         _wire.check_size((size,), b"")
+        while self._pooled() and size and not (unread := self._unread).size:
+            self._draw(unread, size)
         if self._unread.size:
             return self._read(self._unread.size if self._has_messages else size), []
         self._is_bridged()
@@ -503,7 +545,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def _to_pass(self, session):
         number = self._number(session)
-        if not self._is_shared and self._has_unread():
+        if (not self._is_shared and self._has_unread()) or (self._pooled() and self._pool.was_private):
             raise failure(Cause.BUSY, "a stream has taken what nobody has read yet")
         self._is_shared = True
         if self._is_bridged():
@@ -518,7 +560,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         return self._unread.bridged is not None and self.fileno() is not None
 
     def _has_taken_ahead(self) -> bool:
-        return super()._has_taken_ahead() or bool(self._unread.size) or self._is_bridged()
+        return super()._has_taken_ahead() or bool(self._unread.size or self._pooled()) or self._is_bridged()
 
     def _check_not_shut(self) -> None:
         """The node cannot tell apart the streams that share a `fileno()`."""
@@ -564,6 +606,9 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         taken = self._taken
         count = taken[_READ]
         if self._unread is not unread:
+            return None, None
+        if self._pooled():
+            self._draw(unread, size)
             return None, None
         reply = self._peek(_READ, count, *self._read_numbers(size, False))
         if not reply or taken[_READ] != count or self._unread is not unread:

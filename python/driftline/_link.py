@@ -131,7 +131,7 @@ class Link:
             return job.finish(DONE)
         if lane.proxy:
             lane.proxy.stop_reading()
-        lane.stop_reading(job, {(Kind.READ, sharer): counts[Kind.READ]}, has_unread)
+        lane.stop_reading(job, {(kind, sharer): count for kind, count in counts.items()}, has_unread)
 
     def do_require_close(self, job: Job) -> None:
         self.books.requires_close = True
@@ -162,8 +162,8 @@ class Link:
         else:
             lane.abort(job)
 
-    def do_find_untaken(self, job: Job, endpoint: _Identity) -> None:
-        self.books.lane(endpoint[0]).find_untaken(job, *endpoint[1:3])
+    def do_find_untaken(self, job: Job, descriptor: int, sharer: int, counts: dict[int, int]) -> None:
+        self.books.lane(descriptor).find_untaken(job, sharer, counts)
 
     def do_forget(self, job, descriptors):
         """They are another process's now."""

@@ -47,6 +47,13 @@ class Reply(typing.NamedTuple):
         """The descriptors that it brings."""
         return self.numbers if self.kind in (Kind.OPENED, Kind.DATA) else ()
 
+    @property
+    def input_size(self) -> int:
+        """How much it has taken from a stream. An empty message counts as one byte, as it does to the node."""
+        if self.kind == Kind.SET_ASIDE or isinstance(self, Message):
+            return max(len(self.data), 1)
+        return len(self.data) if self.kind == Kind.DATA else 0
+
     def error(self):
         return failure(self.cause, self.data.decode(errors="replace"))
 

@@ -16,6 +16,8 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import driftline
+from driftline._books import Slot
+from driftline._wire import Kind, Reply
 
 PROLOGUE = """
 import atexit, sys
@@ -629,6 +631,18 @@ class Endings(unittest.TestCase):
             sink.close()
             self.assertEqual(self.drain(staying), (b"", driftline.WriterLost))
             self.assertEqual(staying.recover(), (b"never read", True))
+
+    def test_the_bytes_of_an_interrupted_recovery_leave_no_clean_end(self) -> None:
+        for ending in "close", "abort", "shutdown":
+            source, sink = self.node.pipe()
+            other = source.dup()
+            sink.close()
+            # Only the loss of a node sets bytes aside without telling the others anyway. This is the answer that would wait.
+            slot = Slot(Kind.RECOVER, 0)
+            slot.fill(Reply(Kind.SET_ASIDE, (1,), b"fetched"))
+            self.node._session._link.books.lane(source._descriptor).slots[Kind.RECOVER, 0] = slot
+            getattr(source, ending)(*[socket.SHUT_RD] * (ending == "shutdown"))
+            self.assertEqual(self.drain(other), (b"", driftline.WriterLost), ending)
 
     def test_a_borrower_that_loses_its_node_as_it_gives_back_does_not_use_the_bytes_too(self):
         # It hangs up once the other sharer has the bytes, and has not heard that they went back.

@@ -450,7 +450,6 @@ class Fileno(unittest.TestCase):
         busy.settimeout(3)
         self.assertEqual(busy.receive()[0], b"request")
 
-    @unittest.expectedFailure
     def test_an_empty_message_goes_back_from_an_idle_sharer(self) -> None:
         idle, far = self.near.socketpair(messages=True)
         busy = idle.dup()
@@ -460,6 +459,74 @@ class Fileno(unittest.TestCase):
         is_readable(idle)
         idle.close()
         self.assertEqual(busy.receive()[0], b"")
+
+    def test_so_it_does_while_that_sharer_stays(self) -> None:
+        idle, far = self.near.socketpair(messages=True)
+        busy = idle.dup()
+        with far:
+            far.send(b"")
+        self.assertTrue(is_readable(idle))
+        self.assertEqual((busy.receive(), busy.receive(), idle.receive()), ((b"", []), None, None))
+
+    def test_an_empty_message_makes_a_stream_readable(self) -> None:
+        for is_shared in False, True:
+            near, far = self.near.socketpair(messages=True)
+            if is_shared:
+                near.dup().close()
+            far.send(b"")
+            self.assertTrue(is_readable(near))
+            near.settimeout(0)
+            self.assertEqual((near.receive(), is_readable(near, 0)), ((b"", []), False))
+
+    def test_a_read_of_the_descriptor_goes_past_empty_messages(self) -> None:
+        for is_shared in False, True:
+            near, far = self.near.socketpair(messages=True)
+            if is_shared:
+                near.dup().close()
+            with far:
+                for message in b"", b"", b"one", b"two", b"three", b"", b"four":
+                    far.send(message)
+            self.assertEqual(os.read(near.fileno(), 3), b"one")
+            self.assertEqual([data for data, _ in iter(near.receive, None)], [b"two", b"three", b"", b"four"])
+
+    def after_a_line(self, has_fileno: bool) -> tuple[driftline.Stream, driftline.Stream]:
+        """A stream whose `readline` has left `body`, and a duplicate of it."""
+        near, far = self.near.socketpair()
+        if has_fileno:
+            near.fileno()
+        with far:
+            far.send(b"head\nbody")
+        self.assertEqual(near.readline(), b"head\n")
+        return near, near.dup()
+
+    def test_a_duplicate_gets_what_readline_has_left(self) -> None:
+        for has_fileno in False, True:
+            near, twin = self.after_a_line(has_fileno)
+            parts = twin.recv(1), near.recv(1), twin.receive(1)[0], twin.dup().read(), near.read()
+            self.assertEqual(parts, (b"b", b"o", b"d", b"y", b""))
+            for order in 1, -1:
+                leaving, staying = self.after_a_line(has_fileno)[::order]
+                leaving.close()
+                self.assertEqual(staying.read(), b"body")
+        near, twin = self.after_a_line(False)
+        self.assertEqual(os.read(twin.fileno(), 9), b"body")
+
+    def test_such_a_duplicate_is_not_handed_over_without_those_bytes(self) -> None:
+        (near, twin), (sender, _receiver) = self.after_a_line(False), self.near.socketpair()
+        self.assertRaisesRegex(OSError, "nobody has read", sender.send, b"x", passing=[twin])
+        self.assertRaisesRegex(OSError, "nobody has read", self.near.spawn, ["true"], [twin])
+        self.assertEqual(near.read(4), b"body")
+        sender.send(b"x", passing=[twin])
+
+    def test_earlier_sharers_are_told_if_neither_reads_those_bytes(self) -> None:
+        near, far = self.near.socketpair()
+        earlier = near.dup()
+        with far:
+            far.send(b"head\nbody")
+        near.readline()
+        near.dup().close()
+        near.close()
+        self.assertRaises(driftline.WriterLost, earlier.read)
 
     def test_a_passed_stream_works_for_whichever_sharer_receives_it(self) -> None:
         for messages, taker in [(True, "busy"), (True, "idle"), (False, "busy"), (False, "idle")]:
@@ -491,10 +558,8 @@ class Fileno(unittest.TestCase):
         idle.fileno()
         far.send(b"")
         far.close()
-        bridge = self.near._session._link.books.lanes[idle._descriptor].proxy
-        while not bridge._incoming:
-            time.sleep(0.01)
-        idle.close()
+        self.assertTrue(is_readable(idle))
+        os.close(idle.detach())
         self.assertRaises(driftline.WriterLost, other.receive)
 
     def test_a_write_that_was_not_saved_fails_the_flush(self):

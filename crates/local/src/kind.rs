@@ -100,6 +100,7 @@ numbered! {
         Borrow = 38,
         /// `[descriptor, bytes]`. The last so many that were borrowed go to the next reader. Replies
         /// `Done`, or fails with `WouldBlock` if they are the client's to keep, as it asks with zero.
+        /// An empty message counts as one byte.
         GiveBack = 39,
         /// `[descriptor, offset, most bytes]`. As `Read`, by a program that has had the stream up to
         /// that offset. The bytes stay in the stream until an offset past them is asked for.

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::pin;
+use std::process::Command;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -22,7 +23,8 @@ crate::tests! {
     many_tasks_share_one_connection,
     a_dead_node_fails_the_calls_in_progress,
     a_lost_sharer_leaves_bytes_to_recover,
-    known_issue_a_dropped_recovery_leaves_no_clean_end,
+    a_dropped_recovery_leaves_no_clean_end,
+    a_stream_is_not_given_away_without_a_dropped_recoverys_bytes,
 }
 
 fn on_a_cluster(test: impl AsyncFnOnce(&Rig, Node, Node)) {
@@ -236,28 +238,54 @@ fn a_lost_sharer_leaves_bytes_to_recover() {
     });
 }
 
-/// A close discards the answer of a `recover` whose future was dropped.
-fn known_issue_a_dropped_recovery_leaves_no_clean_end() {
-    crate::rig::should_panic("the gap passed for a clean end", || {
+/// Drops a `recover` that has fetched its bytes.
+async fn drop_a_recovery(rig: &Rig, from: &Stream) {
+    let (mut recovery, mut has_asked) = (pin!(from.recover()), false);
+    // The answer wakes this, which then leaves it untaken.
+    poll_fn(|cx| {
+        if std::mem::replace(&mut has_asked, true) {
+            return Poll::Ready(());
+        }
+        rig.0.pause(0);
+        assert!(recovery.as_mut().poll(cx).is_pending());
+        rig.0.resume(0);
+        Poll::Pending
+    })
+    .await;
+}
+
+fn a_dropped_recovery_leaves_no_clean_end() {
+    for ending in ["close", "drop", "abort", "half_close", "exit"] {
         on_a_cluster(async |rig, near, far| {
+            let node = Node::connect_at(rig.socket(0)).await.unwrap();
+            let listener = node.listen("other", Framing::Bytes, 1).await.unwrap();
+            let (sender, taker) = tokio::join!(near.connect_to("other", None), listener.accept());
             let from = outliving_a_sharer(rig, &near, &far).await;
-            let other = from.duplicate().await.unwrap();
-            let (mut recovery, mut has_asked) = (Box::pin(from.recover()), false);
-            // The answer wakes this, which then leaves it untaken.
-            poll_fn(|cx| {
-                if std::mem::replace(&mut has_asked, true) {
-                    return Poll::Ready(());
-                }
-                rig.0.pause(0);
-                assert!(recovery.as_mut().poll(cx).is_pending());
-                rig.0.resume(0);
-                Poll::Pending
-            })
-            .await;
+            sender.unwrap().send_with(b"x", &[from.as_ref()]).await.unwrap();
+            let other =
+                Stream::from(taker.unwrap().receive(1).await.unwrap().unwrap().passed.remove(0));
+            drop_a_recovery(rig, &from).await;
             assert_eq!(other.recover().await.unwrap(), None);
-            drop(recovery);
-            from.close().await.unwrap();
-            assert!(other.receive(3).await.is_err(), "the gap passed for a clean end");
+            match ending {
+                "close" => from.close().await.unwrap(),
+                "abort" => from.abort().await,
+                "half_close" => from.half_close(Direction::Read).await.unwrap(),
+                "exit" => near.exit().await.unwrap(),
+                _ => {
+                    drop(from);
+                    near.exit().await.unwrap();
+                }
+            }
+            assert_eq!(cause(other.receive(3).await), Cause::WriterLost, "{ending}");
         });
+    }
+}
+
+fn a_stream_is_not_given_away_without_a_dropped_recoverys_bytes() {
+    on_a_cluster(async |rig, near, far| {
+        let from = outliving_a_sharer(rig, &near, &far).await;
+        drop_a_recovery(rig, &from).await;
+        let child = near.spawn(&Command::new("true"), vec![from.into()], None).await;
+        assert_eq!(cause(child), Cause::Busy);
     });
 }

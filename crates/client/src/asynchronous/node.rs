@@ -184,7 +184,7 @@ impl Node {
         for endpoint in give {
             numbers.push(endpoint.number_in(&self.0)?);
             self.0.flush(endpoint.descriptor).await?;
-            if self.0.holds_reply(endpoint.descriptor).await {
+            if self.0.holds_anything(endpoint.descriptor).await {
                 return Err(Error::new(
                     Cause::Busy,
                     "an endpoint has taken what nobody has read yet",

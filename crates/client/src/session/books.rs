@@ -62,7 +62,7 @@ pub(crate) struct Reply {
     /// `values` are new descriptors.
     opens: bool,
     pub is_end: bool,
-    /// `data` is a message, or the rest of one.
+    /// `data` is a message or the rest of one, or has been recovered.
     is_message: bool,
 }
 
@@ -83,6 +83,11 @@ impl Reply {
         };
         let data = (self.data.len() > max).then(|| self.data.split_off(max))?;
         Some(Self { data, is_message: self.is_message, ..Self::default() })
+    }
+
+    /// Whether it has taken something from a stream, if only an empty message.
+    fn has_input(&self) -> bool {
+        self.is_message || !self.data.is_empty()
     }
 
     pub fn of(value: u64) -> Self {
@@ -244,7 +249,7 @@ impl Books {
                         "the process is exiting",
                     )));
                 }
-                if slot == Slot::Read && self.lane(descriptor).is_stopping {
+                if Slot::INPUTS.contains(&slot) && self.lane(descriptor).is_stopping {
                     return Poll::Ready(Err(Error::new(Cause::Cancelled, "reading was shut down")));
                 }
                 let kind = [Kind::Read, Kind::Recover, Kind::Accept, Kind::Shutdown][slot as usize];
@@ -286,12 +291,22 @@ impl Books {
         }
     }
 
-    /// Ends the descriptor's read and lets no other begin. Says whether bytes are left to be taken.
+    /// Ends the descriptor's read and recovery, and lets no other begin. Says whether bytes are left to be taken.
     pub fn poll_last_read(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<bool> {
         self.lane(descriptor).is_stopping = true;
-        ready!(self.poll_settled(descriptor, Slot::Read, waker));
-        let asked = &self.lane(descriptor).slots[Slot::Read as usize];
-        Poll::Ready(matches!(asked, Some(Asked::Answered(Ok(reply))) if !reply.data.is_empty()))
+        self.poll_holds_input(descriptor, waker)
+    }
+
+    /// Cancels the descriptor's read and recovery, and says whether either has taken something.
+    pub fn poll_holds_input(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<bool> {
+        // One may wait behind the other, so both are cancelled first.
+        if Slot::INPUTS.map(|it| self.poll_settled(descriptor, it, waker)).contains(&Poll::Pending)
+        {
+            return Poll::Pending;
+        }
+        let has_input = |lane: &Lane, slot: Slot| matches!(&lane.slots[slot as usize], Some(Asked::Answered(Ok(it))) if it.has_input());
+        let lane = self.lanes.get(&descriptor);
+        Poll::Ready(lane.is_some_and(|lane| Slot::INPUTS.iter().any(|&it| has_input(lane, it))))
     }
 
     /// As `poll_last_read`, for a read whose caller is there to take the reply.
@@ -404,15 +419,10 @@ impl Books {
         }
     }
 
-    /// Ends the descriptor's read. If that leaves bytes that nobody will take, other sharers are told.
+    /// Ends the descriptor's read and recovery. If that leaves bytes that nobody will take, other sharers are told.
     pub fn poll_forsaken(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<()> {
-        let is_answered = ready!(self.poll_settled(descriptor, Slot::Read, waker));
-        if is_answered
-            && let Some(Asked::Answered(reply)) =
-                self.lane(descriptor).slots[Slot::Read as usize].take()
-        {
-            self.forsake(descriptor, Slot::Read, reply);
-        }
+        ready!(self.poll_holds_input(descriptor, waker));
+        Slot::INPUTS.into_iter().for_each(|slot| self.forsake_answer(descriptor, slot));
         Poll::Ready(())
     }
 
@@ -433,14 +443,9 @@ impl Books {
         self.give_openings_up(|_| true);
         for descriptor in Vec::from_iter(self.lanes.keys().copied()) {
             self.lose_if_cut_short(descriptor);
-            for slot in [Slot::Read, Slot::Accept] {
+            for slot in [Slot::Read, Slot::Recover, Slot::Accept] {
                 self.cancel_slot(descriptor, slot);
-                let Some(lane) = self.lanes.get_mut(&descriptor) else { continue };
-                let answered =
-                    lane.slots[slot as usize].take_if(|it| matches!(it, Asked::Answered(_)));
-                if let Some(Asked::Answered(reply)) = answered {
-                    self.forsake(descriptor, slot, reply);
-                }
+                self.forsake_answer(descriptor, slot);
             }
         }
     }
@@ -492,7 +497,8 @@ impl Books {
             Err(Error::new(cause.unwrap_or(Cause::Invalid), String::from_utf8_lossy(&data)))
         } else {
             let opens = matches!(kind, Kind::Opened | Kind::Data | Kind::Message);
-            let (is_end, is_message) = (kind == Kind::End, kind == Kind::Message);
+            let (is_end, is_message) =
+                (kind == Kind::End, matches!(kind, Kind::Message | Kind::SetAside));
             Ok(Reply { values: numbers, data, opens, is_end, is_message })
         };
         self.deliver(call, result);
@@ -603,9 +609,17 @@ impl Books {
         }
     }
 
+    fn forsake_answer(&mut self, descriptor: u64, slot: Slot) {
+        let Some(lane) = self.lanes.get_mut(&descriptor) else { return };
+        let answered = lane.slots[slot as usize].take_if(|it| matches!(it, Asked::Answered(_)));
+        if let Some(Asked::Answered(reply)) = answered {
+            self.forsake(descriptor, slot, reply);
+        }
+    }
+
     /// Gives up a reply that the program will never see.
     fn forsake(&mut self, descriptor: u64, slot: Slot, reply: Result<Reply>) {
-        if self.gone.is_none() && reply.as_ref().is_ok_and(|it| !it.data.is_empty()) {
+        if self.gone.is_none() && reply.as_ref().is_ok_and(Reply::has_input) {
             self.make(Kind::Forfeit, &[descriptor], &[], Purpose::Nobody);
         }
         self.discard(reply, untaken(slot == Slot::Accept));
@@ -679,9 +693,12 @@ impl Books {
 }
 
 impl Slot {
+    /// Those that take bytes from a stream.
+    const INPUTS: [Self; 2] = [Self::Read, Self::Recover];
+
     /// Whether its reply may be something that another sharer could have had.
     fn takes(self) -> bool {
-        matches!(self, Self::Read | Self::Accept)
+        matches!(self, Self::Read | Self::Recover | Self::Accept)
     }
 }
 

@@ -126,6 +126,12 @@ impl Session {
             || self.until(|books, waker| books.poll_settled(descriptor, Slot::Accept, waker)).await
     }
 
+    /// As `holds_reply`, and for its recovery too.
+    pub async fn holds_anything(&self, descriptor: u64) -> bool {
+        self.until(|books, waker| books.poll_holds_input(descriptor, waker)).await
+            || self.holds_reply(descriptor).await
+    }
+
     pub async fn forsake_read(&self, descriptor: u64) {
         self.until(|books, waker| books.poll_forsaken(descriptor, waker)).await;
     }

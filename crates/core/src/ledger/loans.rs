@@ -30,10 +30,10 @@ impl Ledger {
         self.framing == Framing::Messages && self.has_loan(reader)
     }
 
-    /// No later byte may have been granted, and a message goes back whole or not at all.
+    /// No later byte may have been granted, and a message goes back whole or not at all. An empty one counts as one byte.
     pub fn can_take_back(&self, reader: ReferenceId, unused: u32) -> bool {
         let Some(loan) = self.loan(reader) else { return false };
-        let fits = if unused as usize == loan.grant.len() {
+        let fits = if unused as usize == loan.grant.len().max(1) {
             !loan.brought_parcels
         } else {
             (unused as usize) < loan.grant.len() && self.framing == Framing::Bytes
@@ -241,7 +241,7 @@ fn drop_used(grant: &mut Grant, unused: u32) -> usize {
     let mut left = used;
     grant.chunks.retain_mut(|chunk| {
         left -= chunk.split_to(left.min(chunk.len())).len();
-        !chunk.is_empty()
+        used == 0 || !chunk.is_empty()
     });
     used
 }
