@@ -1,5 +1,6 @@
 //! A move is invisible to a program's sleeps, signals and long calls, and no signal undoes its hold.
 
+mod closed_waits;
 mod repeated_waits;
 mod transfers;
 

@@ -35,11 +35,15 @@ pub(super) struct Sleep {
     pub entered: Option<Instant>,
 }
 
-struct Beginning {
+struct LastRun {
     processor: usize,
     milliseconds: f64,
     /// How many times it had gone to sleep, with this one.
     sleeps: f64,
+}
+
+struct Beginning {
+    last_run: LastRun,
     /// Its stack pointer and the address to which its call returns.
     frame: [u64; 2],
     /// Counts the returns.
@@ -58,16 +62,7 @@ impl Sleep {
             calls::may_be_timed(thread, number.parse().ok()?, arguments).then_some(())?;
             let frame = [stack, instruction];
             let breakpoint = set_breakpoint(thread, frame[1])?;
-            let (figures, stat) = (thread.text("sched"), thread.text("stat"));
-            let fields: Vec<_> = stat.rsplit(')').next()?.split_whitespace().collect();
-            (*fields.first()? == "S").then_some(())?;
-            Some(Beginning {
-                processor: fields.get(PROCESSOR_FIELD)?.parse().ok()?,
-                milliseconds: figure(&figures, "se.exec_start").filter(|&it| it > 0.0)?,
-                sleeps: figure(&figures, "nr_voluntary_switches")?,
-                frame,
-                breakpoint,
-            })
+            Some(Beginning { last_run: LastRun::of(thread)?, frame, breakpoint })
         };
         Self { place: thread.text("wchan"), began: began(), entered: None }
     }
@@ -82,16 +77,39 @@ impl Sleep {
             let began = self.began.as_ref()?;
             // Stopping counts as one more. After any other, this is no longer the same sleep.
             let sleeps = figure(&thread.text("sched"), "nr_voluntary_switches")?;
-            (sleeps == began.sleeps + 1.0).then_some(())?;
+            (sleeps == began.last_run.sleeps + 1.0).then_some(())?;
             (began.frame == frame).then_some(())?;
             let mut returns = [0; 8];
             (&began.breakpoint).read_exact(&mut returns).ok()?;
             (returns == [0; 8]).then_some(())?;
-            let milliseconds = clock_of(began.processor)? - began.milliseconds;
-            Duration::try_from_secs_f64(milliseconds * (1.0 - DRIFT) / 1e3).ok()
+            began.last_run.age()
         };
         self.entered.map(|it| it.elapsed()).or_else(length).unwrap_or_default()
     }
+}
+
+impl LastRun {
+    /// `None` unless the thread sleeps.
+    fn of(thread: Thread) -> Option<Self> {
+        let (figures, stat) = (thread.text("sched"), thread.text("stat"));
+        let fields: Vec<_> = stat.rsplit(')').next()?.split_whitespace().collect();
+        (*fields.first()? == "S").then_some(())?;
+        Some(Self {
+            processor: fields.get(PROCESSOR_FIELD)?.parse().ok()?,
+            milliseconds: figure(&figures, "se.exec_start").filter(|&it| it > 0.0)?,
+            sleeps: figure(&figures, "nr_voluntary_switches")?,
+        })
+    }
+
+    fn age(&self) -> Option<Duration> {
+        let milliseconds = clock_of(self.processor)? - self.milliseconds;
+        Duration::try_from_secs_f64(milliseconds * (1.0 - DRIFT) / 1e3).ok()
+    }
+}
+
+/// For a thread that sleeps, and is not to be interrupted.
+pub(super) fn since_last_run(thread: Thread) -> Option<Duration> {
+    LastRun::of(thread)?.age()
 }
 
 /// Not every machine has breakpoints, or lets a node that is not root set them.
