@@ -89,6 +89,7 @@ The search of the tree is gone. Without an answer, an old file that the line nam
 
 **A regression.** An independent test of that fix kept a fragment in 34 of 36 interrupts, where the dry run never came to the rule: it had stopped at `$(file)` or `$(error)`, or the fragment hid its own rule from `$(wildcard)`.
 Other rules that shared a word were then taken for the answer. Such a match now counts only if the dry run has succeeded, and names a file that the recipe has written. The other targets of a group are read from make's data base. So is whether a target is precious: to match the patterns of `.PRECIOUS` kept fragments of explicit rules, as a second test found. Test: `a_new_target_is_set_aside_if_the_dry_run_shows_only_other_rules`.
+A third found that a phony `out:dev` made `out` count as phony, as a name was cut at its first colon. Test: `so_is_one_whose_name_is_that_of_a_phony_target_up_to_a_colon`.
 
 **A third beginning.** The same test found an older fault. A shell with a trap finishes the command in which it was stopped, and so made its target once more. A target that make has deleted is now looked at again when the recipe has exited.
 Test: `so_is_one_that_a_shell_with_a_trap_begins_a_third_time`.

@@ -532,6 +532,15 @@ fn so_is_one_of_a_group_and_one_of_a_continued_line_that_differs_in_each_run() {
 }
 
 #[test]
+fn so_is_one_whose_name_is_that_of_a_phony_target_up_to_a_colon() {
+    let rig = Rig::new();
+    rig.write("log", "");
+    let rule = ".PHONY: out\\:dev\nout:";
+    let said = interrupt_before_steps(&rig, "", rule, "echo half >out; echo >>log");
+    assert!(!rig.path().join("out").exists(), "{said}");
+}
+
+#[test]
 fn so_is_one_that_a_shell_with_a_trap_begins_a_third_time() {
     let recipe = format!(
         "trap 'is_over=1' INT; {AWAIT_DELETION}; until [ $$is_over ]; do echo >>out; sleep 0.02; done; echo >>out"

@@ -199,10 +199,16 @@ fn names_in<'a>(output: &'a [u8], line: &[u8]) -> Option<(BTreeSet<&'a [u8]>, bo
         } else if text.starts_with(b"#  Phony target") || text.starts_with(b"#  Precious file") {
             kept.extend(name);
         } else if !text.starts_with(b"#") {
-            name = text.split(|&it| it == b':').next();
+            name = target_of_rule(text);
         }
     }
     Some((&names - &kept, is_same))
+}
+
+/// The name may have colons of its own, which make prints as they are.
+fn target_of_rule(line: &[u8]) -> Option<&[u8]> {
+    let name = memmem::find(line, b": ").map(|end| &line[..end]).or(line.strip_suffix(b":"))?;
+    Some(name.strip_suffix(b":").unwrap_or(name))
 }
 
 fn split_line(text: &[u8]) -> (&[u8], &[u8]) {
