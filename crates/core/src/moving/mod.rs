@@ -254,9 +254,7 @@ impl Moves {
 
     /// The inbox of a reference that is not on this node has moved. It may be sealed or prepared here.
     pub fn on_moved(&mut self, cx: &mut Context, inbox: InboxId, id: ReferenceId, to: Address) {
-        for cargo in self.departures.values_mut().filter_map(Departure::sealed_cargo_mut) {
-            cargo.readdress(cx, inbox, id, to);
-        }
+        self.departures.values_mut().for_each(|it| it.on_moved(cx, inbox, id, to));
         for cargo in self.arrivals.values_mut().filter_map(Arrival::cargo_mut) {
             cargo.readdress(cx, inbox, id, to).inspect(|it| it.announce_prepared(cx, to.node));
         }

@@ -30,6 +30,7 @@ mod moving;
 mod naming;
 mod narrow_networks;
 mod needless;
+mod news_in_moves;
 mod no_verdict;
 mod offsets;
 mod open_calls;
