@@ -218,6 +218,9 @@ impl Arrival {
                     .extend(Some(node).filter(|it| !self.lost_to_source.contains(it)));
                 self.tick(cx, processes)
             }
+            (Phase::Settling(_), ToTarget::StreamLost(receipt)) => {
+                receipt.deliver(cx, &mut processes.endpoints)
+            }
             (Phase::Settling(_) | Phase::Over, _) => {}
             // Were it to give way, the source's crash before it had heard so would cost the process.
             (Phase::Prepared { holding, .. }, ToTarget::Doubt) => {

@@ -23,10 +23,10 @@ use crate::id::{InboxId, ListenerId, MoveId, NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
 use crate::process::Processes;
 use crate::roster::Duty;
-use crate::stream::Address;
+use crate::stream::{Address, Party};
 use crate::time::Time;
 use crate::timing::CACHE_LIFE;
-use crate::wire::{Cargo, Message, ToSource, ToTarget};
+use crate::wire::{Cargo, LastReceipt, Message, ToSource, ToTarget};
 
 const MOVES_MAX: usize = 10_000;
 
@@ -258,6 +258,11 @@ impl Moves {
         for cargo in self.arrivals.values_mut().filter_map(Arrival::cargo_mut) {
             cargo.readdress(cx, inbox, id, to).inspect(|it| it.announce_prepared(cx, to.node));
         }
+    }
+
+    /// The writer may be sealed here, or have just left. Its holder may be gone by the time that it asks again.
+    pub fn on_stream_lost(&mut self, cx: &mut Context, writer: Party, receipt: LastReceipt) {
+        self.departures.values_mut().for_each(|it| it.on_stream_lost(cx, writer, receipt));
     }
 
     pub fn on_forerunner(&mut self, cx: &mut Context, id: MoveId, state: Bytes) {

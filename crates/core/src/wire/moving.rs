@@ -8,7 +8,7 @@ use super::mirror::Ticket;
 use crate::arbiter::Question;
 use crate::budget::Account;
 use crate::call::MoveRefusal;
-use crate::id::{NodeId, ProcessId};
+use crate::id::{NodeId, ProcessId, ReferenceId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum ToTarget {
@@ -34,6 +34,17 @@ pub(crate) enum ToTarget {
     Doubt,
     /// Follows the commit: the source has lost this node, which shares a stream with the process.
     PeerLost(NodeId),
+    /// Follows the commit.
+    StreamLost(LastReceipt),
+}
+
+/// What `holder` told a writer of the loss of its stream, while that writer was sealed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LastReceipt {
+    pub holder: NodeId,
+    pub writer: ReferenceId,
+    pub saved: u64,
+    pub released: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -82,6 +93,7 @@ impl ToTarget {
             Self::Abort => "abort",
             Self::Doubt => "doubt",
             Self::PeerLost(_) => "peer-lost",
+            Self::StreamLost(_) => "stream-lost",
         }
     }
 }

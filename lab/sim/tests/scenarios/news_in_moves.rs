@@ -43,3 +43,28 @@ fn a_writer_that_left_with_its_reader_knows_where_that_went() {
     s.strike(Fault::PowerLoss(1));
     s.within(limit - s.now(), watch).unwrap();
 }
+
+#[test]
+fn a_loss_that_is_told_to_a_sealed_writer_is_not_forgotten() {
+    // A node's deadline counts from its last heartbeat.
+    for (phase, is_refused) in (0..10).flat_map(|it| [(it, false), (it, true)]) {
+        let mut s = Scenario::new(5);
+        let (writer, reader) = s.pipe(0, 1);
+        let watch = watch_for_a_loss(&mut s, writer);
+        s.run(phase * 100 * MS);
+        s.hold(frames("seal"));
+        s.start_move(writer.process, 2);
+        s.run(50 * MS);
+        s.strike(Fault::Kill(reader.process));
+        let limit = s.now() + PROMISED;
+        s.run(900 * MS);
+        s.strike(Fault::PowerLoss(1));
+        match is_refused {
+            true => _ = s.strike(Fault::PowerLoss(2)),
+            false => s.release_all(),
+        }
+        s.within(limit - s.now(), watch).unwrap();
+        s.release_all();
+        s.finish();
+    }
+}
