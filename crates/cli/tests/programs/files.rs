@@ -203,6 +203,20 @@ fn a_stage_keeps_all_that_is_in_its_tmpdir_and_in_shared_paths() {
     assert_eq!(fs::read_to_string(apart.path().join("shared/log")).unwrap(), "before\nafter\n");
 }
 
+/// In a container, `/dev` is such a file system.
+#[test]
+fn a_stage_moves_that_has_written_to_a_device_on_a_local_tmpfs() {
+    let apart = Apart::new();
+    for node in &apart.nodes {
+        let script = format!("mknod -m 666 /proc/{}/cwd/local/null c 1 3", node.id());
+        super::builds::bash(&apart, &script).finish().expect(0, &[]);
+    }
+    let mut job = apart.start("", "echo >local/null; cat local/null; echo ready; cat");
+    assert_eq!(job.read_line(), "ready");
+    apart.ok(&apart.move_command("echo >"));
+    job.finish().expect(0, &[]);
+}
+
 #[test]
 fn a_loop_that_appends_to_a_local_file_loses_no_line() {
     let apart = Apart::new();

@@ -12,7 +12,7 @@ use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
@@ -288,6 +288,12 @@ impl Writes {
         if let Some(path) = paths.first()
             && !paths.iter().any(|path| self.is_portable(path))
         {
+            // Bytes that go through a device, such as `/dev/null`, change nothing in its file system.
+            let is_device =
+                || path.symlink_metadata().is_ok_and(|it| it.file_type().is_char_device());
+            if mask & !(WRITTEN | READ) == 0 && is_device() {
+                return;
+            }
             if is_read && !paths.iter().any(|path| self.paths.is_same(path)) {
                 self.read.insert(path.clone());
             }
