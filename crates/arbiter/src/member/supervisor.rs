@@ -125,7 +125,11 @@ impl Supervisor {
         let incarnations = statuses.iter().enumerate().map(|(seat, status)| {
             status.map_or_else(|| Incarnation::new(seat), |status| status.next)
         });
-        let founding = Founding { generation: nonce(), incarnations: incarnations.collect() };
+        let founding = Founding {
+            generation: nonce(),
+            founder: self.next.seat,
+            incarnations: incarnations.collect(),
+        };
         let others = statuses.iter().flatten().filter(|status| status.next != self.next);
         let offers = others.map(|status| {
             let offer = Request::Found(founding.clone());
@@ -133,6 +137,11 @@ impl Supervisor {
         });
         // If too few take it up, the generation stalls and is replaced like any other.
         join_all(offers).await;
+        // On a slow network offers cross. If each founder kept to its own, none would ever get a quorum.
+        let rivals = std::iter::from_fn(|| self.offered.try_recv().ok());
+        let rivals = rivals.filter(|it| it.incarnations.contains(&self.next));
+        let founding =
+            rivals.fold(founding, |best, it| std::cmp::min_by_key(best, it, |it| it.founder));
         self.consider(founding)
     }
 

@@ -40,6 +40,8 @@ pub struct Report {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Founding {
     pub generation: u64,
+    /// The seat that has offered it.
+    pub founder: usize,
     /// One for each seat. A member takes up only the one that it has announced as its `next`; those
     /// of absent members are made up, and never run.
     pub incarnations: Vec<Incarnation>,

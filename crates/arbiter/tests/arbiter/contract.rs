@@ -11,7 +11,7 @@ use driftline_core::{Answer, Binding, Duty, Era, Id, InboxId, NodeId, Query};
 use driftline_pki::Authority;
 
 use crate::named;
-use crate::rig::{Contest, Delay, Node, Rig, question};
+use crate::rig::{Contest, Delay, Node, Rig, eventually, question};
 
 type Test = fn(Rig);
 
@@ -20,6 +20,7 @@ pub const TESTS: &[(&str, Test)] = named![
     a_restart_is_a_new_generation_and_keeps_rosters_whole,
     the_first_proposal_stands,
     the_verdict_of_a_slow_arbiter_is_heard,
+    so_are_its_answers_about_names,
     other_eras_are_refused,
     a_name_lasts_as_long_as_its_keepers,
     every_node_learns_the_whole_roster,
@@ -82,6 +83,20 @@ fn the_verdict_of_a_slow_arbiter_is_heard(rig: Rig) {
     // Longer than a client waits for any member, or for the answer to one query.
     delay.set(Duration::from_millis(1300));
     assert_eq!(a.insist(question(a.era.unwrap(), 1)), Answer::Verdict(a.id()));
+}
+
+fn so_are_its_answers_about_names(rig: Rig) {
+    let delay = Delay::before(&rig.addresses);
+    let mut a = Node::start(&rig.authority, &delay.addresses, "a");
+    a.wait("it is registered", |a| a.era.is_some());
+    // Longer than a client waits for a member that has been quick.
+    delay.set(Duration::from_millis(350));
+    assert_eq!(a.insist(keep(1)), bound(1, &a));
+    let mut is_answered = |_| {
+        let query = a.ask(resolve());
+        a.answer(query) == bound(1, &a)
+    };
+    eventually("one after another is answered", || (0..4).all(&mut is_answered).then_some(()));
 }
 
 fn other_eras_are_refused(rig: Rig) {
