@@ -45,7 +45,8 @@ move bounds the chase: 16 of them made 115, 27, 17 and then 16 or 17 moves in ea
 | 72 stages on nine of 36 nodes, on three cores | One to three each after 27 s. After 39 s and 66 moves 34 nodes had two; the other two still had one and three at 52 s, **which misses 20%.** 54 moves would do. |
 
 The 36 nodes at first stalled as the hundred had, and so did a build from before this work, with no balancer. The kernel shares cores out by session; each stage has its own, and all nodes of
-a local cluster have one between them. The script now raises that session's weight, which ended the stall. The other trials were made before that, and were not repeated.
+a local cluster have one between them. The script then raised that session's weight, which ended the stall. The other trials were made before that, and were not repeated.
+`up` now gives each node a session of its own. Test: `operating::each_node_weighs_as_much_as_a_stage_with_the_scheduler`.
 
 One of the 36 got eight stages and had to pass six on. Probably it was the only idle node that had answered when that step was planned.
 

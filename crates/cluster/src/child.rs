@@ -47,10 +47,11 @@ pub fn die_with_supervisor(supervisor: u32) -> io::Result<()> {
 
 pub(crate) struct Launcher {
     orders: mpsc::Sender<Order>,
+    own_sessions: bool,
 }
 
 impl Launcher {
-    pub fn new(same_addresses: bool) -> Result<Self, ClusterError> {
+    pub fn new(same_addresses: bool, own_sessions: bool) -> Result<Self, ClusterError> {
         let (orders, received) = mpsc::channel::<Order>();
         let start_each = move || {
             if same_addresses {
@@ -63,7 +64,7 @@ impl Launcher {
             }
         };
         thread::Builder::new().name("launcher".into()).spawn(start_each).doing("start a thread")?;
-        Ok(Self { orders })
+        Ok(Self { orders, own_sessions })
     }
 
     /// The child leads a process group of its own, and appends its output to `log`.
@@ -76,7 +77,12 @@ impl Launcher {
         let doing = format!("start {name} from {}", command.get_program().display());
         let output = File::options().create(true).append(true).open(&log).doing(&doing)?;
         command.stdin(Stdio::null()).stdout(output.try_clone().doing(&doing)?).stderr(output);
-        command.process_group(0);
+        if self.own_sessions {
+            // SAFETY: the closure makes one system call and allocates nothing.
+            unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
+        } else {
+            command.process_group(0);
+        }
         command.args(["--supervisor", &process::id().to_string()]);
 
         let (reply, replied) = mpsc::channel();

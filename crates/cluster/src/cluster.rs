@@ -79,7 +79,7 @@ impl Cluster {
         let cluster = Self {
             machines: (0..layout.plan.nodes).map(|_| Mutex::default()).collect(),
             embedded,
-            launcher: Launcher::new(layout.plan.same_addresses)?,
+            launcher: Launcher::new(layout.plan.same_addresses, layout.plan.own_sessions)?,
             wiring,
             crashes: Mutex::default(),
             credentials,

@@ -40,6 +40,9 @@ pub struct Plan {
     // 2.61. Turn it on only to measure many nodes on one machine, as `bench` does: a node that has
     // its own machine gains nothing. See `journal/peak.md`.
     pub same_addresses: bool,
+    /// Each node leads a session, as each stage does. Linux shares the cores out by session, so all nodes would
+    /// otherwise weigh as much as one busy stage. Each start then takes a fork, which is slow in a large supervisor.
+    pub own_sessions: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +64,7 @@ impl Plan {
             port: PORT_DEFAULT,
             node_flags: Vec::new(),
             same_addresses: false,
+            own_sessions: false,
         }
     }
 }

@@ -79,7 +79,7 @@ impl Zone {
         let arbiter = (0..span.members()).map(|machine| span.address(machine, 1));
         let commands =
             Commands { binary: &binary, dir, arbiter: arbiter.collect::<Result<_, _>>()? };
-        let launcher = Launcher::new(false)?;
+        let launcher = Launcher::new(false, false)?;
         let launch = |name: String, command| launcher.launch(dir.log(&name), name, command);
         let member = (machine < span.members())
             .then(|| launch(Layout::member_name(machine), commands.member(machine)))

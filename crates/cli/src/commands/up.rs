@@ -60,6 +60,7 @@ impl Args {
             dir: Some(dir.path().into()),
             arbiter: self.arbiter.into(),
             port: self.port,
+            own_sessions: true,
             // On one machine, every node sees the same files.
             node_flags: [self.users.flags(), vec!["--shared-paths=/".to_owned()]].concat(),
             ..plan

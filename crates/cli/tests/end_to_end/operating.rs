@@ -103,3 +103,13 @@ fn the_demo_verifies_its_output() {
     assert!(shown.contains("Verified:") && !shown.contains('\x1b'), "{shown}");
     assert!(sandbox.processes().is_empty());
 }
+
+/// Linux shares the cores out by session, and each stage has one.
+#[test]
+fn each_node_weighs_as_much_as_a_stage_with_the_scheduler() {
+    let sandbox = Sandbox::with_cluster(3);
+    for node in sandbox.list("nodes") {
+        let pid = rustix::process::Pid::from_raw(node["pid"].as_i64().unwrap() as i32);
+        assert_eq!(rustix::process::getsid(pid).ok(), pid);
+    }
+}
