@@ -8,4 +8,3 @@ No fix has been tried for these.
 | A review of the design | A slow etcd would get each batch many times, and verdicts would come later still. | A write is made again every 80 ms, and etcd keeps the cancelled ones. A growing gap would slow every failover. | none |
 | The same | Members that are over 30 ms apart may keep losing their leader. | etcd's election timeout is fixed at 300 ms. | none |
 | The same | With `fs.fuse.max_request_timeout` or its default set, a stage's long read would fail, and count as a close. | The kernel aborts the mount. Both are off by default. | none |
-| The audit | With a keeper's node cut off or paused and the arbiter down, `jobs` takes 9 to 13 s. So did the warning of `wait` and `attach`, which now comes from a thread. | It waits for the silent node once for the ids, and again for each job. | `jobs::known_issue_and_so_does_a_listing` |

@@ -144,6 +144,11 @@ One more of those 20 runs failed otherwise, and was not explained. The stage rep
 before anything had asked them back. A patient stream now asks them once more. Other streams do not, since that would put their errors off.
 After that, 3,200 seeds of `patient::an_idle_writer_outlasts_a_cut_of_the_holder_while_the_arbiter_is_down` passed, and so did 48 runs of the test on real nodes.
 
+## A listing waited three times
+
+The audit found that `jobs` took 9 to 13 s with a keeper's node paused and the arbiter down. It waited for that node for the ids, and then for each job in turn, and for the node again.
+It now asks eight jobs at a time, each as soon as any node lists it. Test: `jobs::and_so_does_a_listing`.
+
 ## Costs
 
 - Output is read once. To keep it for replay, read output of one job would have to give way to unread output of another.

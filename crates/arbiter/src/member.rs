@@ -123,7 +123,7 @@ fn load(paths: &CredentialPaths) -> Result<Credentials, Error> {
 async fn reload_at_each(mut hangups: Signal, paths: CredentialPaths, keys: Keys) {
     while hangups.recv().await.is_some() {
         let reload = |credentials: Credentials| {
-            credentials.check_trusted()?;
+            credentials.check_trusted(&keys.revoked())?;
             keys.reload(&credentials)
         };
         match load(&paths).and_then(reload) {

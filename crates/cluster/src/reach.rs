@@ -19,6 +19,8 @@ use crate::error::ClusterError;
 const PLACES: usize = 32;
 /// ...not counting those that have kept us waiting this long, or a dead rack would hold up the rest.
 const PLACE_FOR_MAX: Duration = Duration::from_millis(125);
+/// How long a conversation waits for one of the user's connections to be free.
+const CROWDED_FOR_MAX: Duration = Duration::from_secs(2);
 const STACK_BYTES: usize = 256 << 10;
 
 type KeySource = fn() -> Result<Option<AdminKey>, driftline_pki::Error>;
@@ -112,7 +114,8 @@ impl ClusterDir {
         names: Vec<String>,
         ask: impl Fn(&mut Client) -> Result<T, ClientError> + Sync,
     ) -> Vec<Asked<T>> {
-        let converse = |name: &String| ask(&mut self.client_with(name, key)?);
+        let converse =
+            |name: &String| again_while_crowded(|| ask(&mut self.client_with(name, key)?));
         let (sender, ended) = mpsc::channel();
         let mut answers = BTreeMap::new();
         thread::scope(|scope| {
@@ -165,6 +168,23 @@ impl ClusterDir {
 
     fn not_running(&self) -> ClusterError {
         ClusterError::NotRunning(self.path().into())
+    }
+}
+
+/// A few commands at once can take all of their user's connections. Unlike a silent node's, that refusal is prompt.
+fn again_while_crowded<T>(converse: impl Fn() -> Result<T, ClientError>) -> Result<T, ClientError> {
+    let began = Instant::now();
+    loop {
+        let tried_at = Instant::now();
+        match converse() {
+            Err(ClientError::Refused(Refusal::Overloaded))
+                if tried_at.elapsed() < CROWDED_FOR_MAX / 4
+                    && began.elapsed() < CROWDED_FOR_MAX =>
+            {
+                thread::sleep(PLACE_FOR_MAX / 4)
+            }
+            outcome => return outcome,
+        }
     }
 }
 

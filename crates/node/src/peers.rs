@@ -37,6 +37,8 @@ pub(crate) struct Peers {
     /// The unlisted nodes whose entries are only a third node's word. They can be dialled, but get no
     /// key for heartbeats: the third node may have put in one of its own, to outlast its revocation.
     hearsay: FxHashSet<NodeId>,
+    /// By name, the latest of the runs that have left the roster.
+    last_runs: FxHashMap<String, NodeId>,
     /// The names of the nodes that have been forgotten, the latest first. An operator may yet declare one dead.
     forgotten: VecDeque<(NodeId, String)>,
     /// What the heartbeat thread has yet to be told: the nodes that are new, and those forgotten.
@@ -85,6 +87,9 @@ impl Peers {
     pub fn update(&mut self, joined: Vec<Entry>, left: &[NodeId]) -> Vec<NodeId> {
         let now = Instant::now();
         for entry in left.iter().filter_map(|node| self.listed.remove(node)) {
+            if self.names.find(&entry.name) == Some(entry.id) {
+                self.last_runs.insert(entry.name.clone(), entry.id);
+            }
             self.unlisted.insert(entry.id, (entry, Cell::new(now)));
         }
         let is_new = |entry: &&Entry| !self.listed.contains_key(&entry.id);
@@ -125,6 +130,7 @@ impl Peers {
             self.forgotten.push_front((node, entry.name.clone()));
         }
         self.forgotten.truncate(FORGOTTEN_MAX);
+        self.last_runs.retain(|_, node| self.unlisted.contains_key(node));
         self.never_listed.retain(|node| self.unlisted.contains_key(node));
         self.hearsay.retain(|node| self.unlisted.contains_key(node));
     }
@@ -258,7 +264,8 @@ impl Peers {
         let names: FxHashSet<_> = self.listed.values().map(|entry| &entry.name).collect();
         let recent =
             self.unlisted.values().filter(|(_, used)| used.get().elapsed() < UNLISTED_FOR_MAX);
-        recent.map(|(entry, _)| &**entry).filter(move |entry| !names.contains(&entry.name))
+        let is_last = |it: &Entry| self.last_runs.get(&it.name).is_none_or(|&last| last == it.id);
+        recent.map(|(entry, _)| &**entry).filter(move |it| !names.contains(&it.name) && is_last(it))
     }
 
     /// Whether it has left the roster, and another run there has its address.

@@ -25,7 +25,7 @@ fn revoke(directory: &Path, name: &str) {
 fn is_revoked(directory: &Path, name: &str) -> bool {
     match Credentials::load(&CredentialPaths::in_directory(directory, name)) {
         Err(Error::Revoked) => true,
-        loaded => loaded.unwrap().check_trusted().is_err(),
+        loaded => loaded.unwrap().check_trusted(&Default::default()).is_err(),
     }
 }
 

@@ -64,5 +64,5 @@ fn check(section: &Section) -> Result<()> {
         _ => unreachable!("no other command has a section"),
     };
     // A daemon would start with it, and then be turned away by every other.
-    Ok(credentials.check_trusted()?)
+    Ok(credentials.check_trusted(&Default::default())?)
 }

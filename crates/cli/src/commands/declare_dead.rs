@@ -149,11 +149,15 @@ fn check_nothing_is_at_stake(missed: &BTreeMap<NodeId, Missed>, are_all_heard: b
     const REMEDY: &str = "if you know that it is dead, --discard gives them up for good";
     ensure!(are_all_heard, "the nodes that gave no answer may keep saved bytes for it; {REMEDY}");
     let Some(run) = missed.values().max_by_key(|it| it.unread_bytes) else { return Ok(()) };
+    let at_stake = match run.unread_bytes {
+        0 => "Nobody knows how many saved bytes are in the streams that it held".to_owned(),
+        bytes => {
+            format!("{bytes} saved bytes wait for its readers, and any in the streams that it held")
+        }
+    };
     bail!(
-        "{} may only be cut off, or have handed a stream on to a node that is. {} saved bytes wait \
-         for its readers, and any in the streams that it held; {REMEDY}",
+        "{} may only be cut off, or have handed a stream on to a node that is. {at_stake}; {REMEDY}",
         run.node.as_ref().unwrap_or(&run.id),
-        run.unread_bytes
     )
 }
 
@@ -180,7 +184,10 @@ impl Row for Missed {
         vec![
             self.node.clone().unwrap_or("-".into()),
             self.id.clone(),
-            output::size(self.unread_bytes),
+            match self.unread_bytes {
+                0 => "unknown".into(),
+                bytes => format!("{} or more", output::size(bytes)),
+            },
             output::some_of(&missed_by),
         ]
     }

@@ -8,7 +8,7 @@ use driftline_node::control::JobId;
 use driftline_stage::jobs::{Answer, Query, StageSummary};
 use serde::Serialize;
 
-use crate::jobs::{self, Jobs, Outcome, Sighting};
+use crate::jobs::{self, Jobs, Outcome};
 use crate::options::Listing;
 use crate::output::{self, Row};
 use crate::survey;
@@ -75,9 +75,7 @@ impl Args {
                 jobs.remove(id, force)
             }),
             None => {
-                let show = |id| jobs.look(id).map(|it| Shown::new(id, it)).transpose();
-                let mut all: Vec<_> =
-                    jobs::ids(dir)?.into_iter().filter_map(show).collect::<Result<_>>()?;
+                let mut all = Vec::from_iter(jobs::list(dir)?.into_iter().map(Shown::new));
                 all.sort_by(|one, other| one.started.cmp(&other.started));
                 self.listing.print(&all)
             }
@@ -119,15 +117,11 @@ fn check_is_spent(jobs: &mut Jobs, id: JobId) -> Result<()> {
 }
 
 impl Shown {
-    fn new(id: JobId, sighting: Sighting) -> Option<Self> {
+    fn new((id, answer): (JobId, Option<Answer>)) -> Self {
         let id = id.to_string();
-        let job = match sighting {
-            Sighting::Answered(job) => *job,
-            Sighting::Silent => return Some(Self { id, state: "unreachable", ..Self::default() }),
-            Sighting::Gone => return None,
-        };
+        let Some(job) = answer else { return Self { id, state: "unreachable", ..Self::default() } };
         let outcome = Outcome::of(&job);
-        Some(Self {
+        Self {
             id,
             state: match &outcome {
                 None if job.is_in_doubt => "unreachable",
@@ -143,7 +137,7 @@ impl Shown {
             copies: job.copies,
             command: job.description.stages.join(" | "),
             errors: outcome.iter().flat_map(|it| &it.errors).map(ToString::to_string).collect(),
-        })
+        }
     }
 }
 

@@ -1,17 +1,19 @@
 //! `driftline kill`.
 
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
-use driftline_cluster::ClusterDir;
+use driftline_cluster::{Asked, ClusterDir};
 use driftline_node::control::service::Purge;
-use driftline_node::control::{Client, Request, Response};
+use driftline_node::control::{Client, ClientError, Refusal, Request, Response};
 
 use super::r#move::TIMEOUT;
 use crate::maintenance::POLL;
 use crate::survey::Departures;
 use crate::{output, survey};
+
+const PROBE_WITHIN: Duration = Duration::from_secs(2);
 
 /// Kill a process, so that the other ends of its streams see a loss
 #[derive(clap::Args)]
@@ -37,13 +39,35 @@ impl Args {
     }
 }
 
+/// Each tunnel has a handshake of its own.
+fn is_still_trusted(dir: &ClusterDir, node: &str) -> bool {
+    let mut others = dir.names().into_iter().filter(|it| !it.eq_ignore_ascii_case(node));
+    let tunnel = others.find_map(|it| Client::connect_through(&dir.socket(&it), node).ok());
+    tunnel.is_some_and(|mut it| it.info(PROBE_WITHIN).is_ok())
+}
+
 /// Processes move while the nodes are asked, so this goes on until a whole round finds nothing.
 fn kill_from(dir: &ClusterDir, suspect: &str) -> Result<()> {
     let (began, mut killed) = (Instant::now(), 0);
     let mut members = survey::members(dir, &[])?;
     let known = [survey::names(&members), vec![suspect.to_owned()]].concat();
     members.retain(|member| !member.name.eq_ignore_ascii_case(suspect));
-    let request = Request::KillFrom(Purge { node: suspect.to_owned(), nonce: rand::random() });
+    let purge = Purge { node: suspect.to_owned(), nonce: rand::random() };
+    // Nodes pass on what is done to services, which is not for one machine's administrator to decide.
+    let rights =
+        dir.visit(survey::names(&members), |it| it.call(Request::DrainReport, PROBE_WITHIN));
+    let is_denied =
+        |it: &Asked<_>| matches!(it.answer, Err(ClientError::Refused(Refusal::Denied(_))));
+    let request = match rights.iter().any(is_denied) {
+        true => Request::KillHereFrom(purge),
+        false => Request::KillFrom(purge),
+    };
+    if is_still_trusted(dir, suspect) {
+        output::warning(format_args!(
+            "other nodes still accept the certificate of {suspect}, so it can start more; revoke that, \
+             and give this command again"
+        ));
+    }
     loop {
         let (mut found, mut missed) = (0, Vec::new());
         let departures = Departures::default();

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use driftline_cluster::ClusterDir;
 use driftline_core::Duty;
 use driftline_node::control::service::{
@@ -85,6 +85,8 @@ struct Started<'a> {
     /// The one that has come, or 0.
     signal: Arc<AtomicUsize>,
     is_announced: bool,
+    /// When a node last answered.
+    heard_at: Instant,
 }
 
 impl Args {
@@ -122,13 +124,27 @@ impl Args {
         drop(held);
         let mut log = Log::new(dir, key.clone(), self.options.verbose, homes.clone());
         log.caller_of = (!self.detach).then_some(id);
-        let mut service = Started { key, desired, log, signal: came, is_announced: false };
+        let mut service = Started {
+            key,
+            desired,
+            log,
+            signal: came,
+            is_announced: false,
+            heard_at: Instant::now(),
+        };
         let goes_on = service.attend(dir, self.detach, self.name.is_some());
         if !matches!(goes_on, Ok(true)) {
             // SIGTERM and SIGHUP are how one that serves is asked to end. Ctrl-C must also stop its script.
             let fatal = service.signal().filter(|&it| it == SIGINT || !service.is_announced);
             let nodes = BTreeSet::from_iter(service.log.copies.into_iter().chain(homes));
-            creation::untie(dir, nodes.into_iter().collect(), &service.key, service.desired);
+            let removal =
+                creation::untie(dir, nodes.into_iter().collect(), &service.key, service.desired);
+            if removal.is_err() && self.detach {
+                let name = &service.key.name;
+                output::warning(format_args!(
+                    "`{name}` may go on; `driftline service remove {name}` ends it"
+                ));
+            }
             fatal.into_iter().for_each(die_of);
         }
         goes_on.map(drop)
@@ -188,7 +204,7 @@ impl Started<'_> {
         let (mut most, mut progress_at) = (0, Instant::now());
         let mut status = Status::default();
         while self.signal().is_none() {
-            match self.log.poll(&mut io::stderr())? {
+            match self.poll()? {
                 Some((desired, _)) if self.is_ended_by(desired) => {
                     self.log.finish(&mut io::stderr());
                     bail!("the service `{}` was removed or replaced as it started", self.key.name)
@@ -226,23 +242,26 @@ impl Started<'_> {
 
     /// Says whether it was removed. Otherwise a signal came.
     fn follow(&mut self) -> Result<bool> {
-        let mut heard_at = Instant::now();
         while self.signal().is_none() {
-            match self.log.poll(&mut io::stderr()) {
-                Ok(Some((it, _))) if self.is_ended_by(it) => return Ok(true),
-                Ok(_) => heard_at = Instant::now(),
-                Err(error) if heard_at.elapsed() > ABSENCE_PATIENCE => {
-                    return Err(
-                        error.context(format!("lost sight of the service `{}`", self.key.name))
-                    );
-                }
-                Err(_) => {}
+            if self.poll()?.is_some_and(|(it, _)| self.is_ended_by(it)) {
+                return Ok(true);
             }
             let pause = if self.log.has_leader() { POLL } else { 5 * POLL };
             thread::sleep(if self.log.is_busy { POLL / 10 } else { pause });
         }
         self.log.poll(&mut io::stderr()).ok();
         Ok(false)
+    }
+
+    /// As `Log::poll`, but it outlasts a restart of this machine's node.
+    fn poll(&mut self) -> Result<Option<(Desired, Option<Status>)>> {
+        match self.log.poll(&mut io::stderr()) {
+            Err(_) if self.heard_at.elapsed() <= ABSENCE_PATIENCE => Ok(None),
+            news => {
+                self.heard_at = Instant::now();
+                news.with_context(|| format!("lost sight of the service `{}`", self.key.name))
+            }
+        }
     }
 
     fn signal(&self) -> Option<i32> {

@@ -99,7 +99,12 @@ impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
         match self.action {
             Action::List(listing) => {
-                let all = services::survey_all(dir, None)?.0;
+                let (all, unheard) = services::survey_all(dir, None)?;
+                if !unheard.is_empty() {
+                    let nodes =
+                        output::some_of(&Vec::from_iter(unheard.iter().map(String::as_str)));
+                    output::warning(format_args!("leaving out {nodes}, from which no list came"));
+                }
                 let live = all.iter().filter(|it| it.is_shown());
                 listing.print(&Vec::from_iter(live.map(Shown::from)))
             }

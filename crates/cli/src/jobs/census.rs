@@ -1,7 +1,5 @@
 //! Which processes of a job there are, as the nodes list them.
 
-use std::collections::BTreeSet;
-
 use anyhow::{Result, ensure};
 use driftline_cluster::ClusterDir;
 use driftline_core::Duty;
@@ -17,7 +15,7 @@ pub struct Census {
     /// The names of the nodes that gave no answer.
     pub silent: Vec<String>,
     answered: Vec<String>,
-    /// Those of them that do not admit this user. They list nothing, but may have what came before that, or in a drain.
+    /// Those of this machine that do not admit this user. They turn it away unheard, where others list what it has there.
     denying: Vec<String>,
     /// These had no process left when they were last heard of.
     drained: Vec<String>,
@@ -93,7 +91,7 @@ impl Census {
             let all = match asked.answer {
                 Ok(all) => all,
                 Err(ClientError::Refused(Refusal::Denied(_))) => {
-                    census.denying.push(asked.name.clone());
+                    census.denying.extend(dir.names().into_iter().filter(|it| *it == asked.name));
                     Vec::new()
                 }
                 Err(_) => {
@@ -111,11 +109,6 @@ impl Census {
     }
 }
 
-/// Of the caller's own jobs.
-pub fn ids(dir: &ClusterDir) -> Result<BTreeSet<JobId>> {
-    Ok(survey::processes(dir)?.iter().filter_map(|it| own_job(&it.process)).collect())
-}
-
-fn own_job(process: &ProcessInfo) -> Option<JobId> {
+pub fn own_job(process: &ProcessInfo) -> Option<JobId> {
     process.job.filter(|_| process.owner == Some(rustix::process::geteuid().as_raw()))
 }

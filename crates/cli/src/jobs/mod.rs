@@ -1,6 +1,7 @@
 //! Jobs as commands see them: finding a job's keepers, and asking them through drains and failures.
 
 mod census;
+mod listing;
 mod outcome;
 mod printer;
 mod reminder;
@@ -16,7 +17,7 @@ use driftline_stage::jobs::{Answer, Handover, Query, name_of};
 use rand::seq::SliceRandom;
 
 use self::census::Census;
-pub use self::census::ids;
+pub use self::listing::list;
 pub use self::outcome::Outcome;
 pub use self::printer::Printer;
 use self::reminder::Reminder;
@@ -44,12 +45,6 @@ struct NoSuchJob(JobId);
      is back"
 )]
 struct OutOfReach(JobId);
-
-pub enum Sighting {
-    Answered(Box<Answer>),
-    Silent,
-    Gone,
-}
 
 /// This command's process on a node, with a connection to one job at a time.
 pub struct Jobs<'a> {
@@ -146,17 +141,15 @@ impl<'a> Jobs<'a> {
     }
 
     /// For a listing, which does not wait.
-    pub fn look(&mut self, id: JobId) -> Result<Sighting> {
-        let mut answer = self.ask_once(id, &Query::Status);
-        if let Ok(job @ Answer { is_in_doubt: true, .. }) = &answer {
-            self.forget_vanished_keepers(id, job, &Census::of(self.dir, id)?);
-            answer = self.ask_once(id, &Query::Status);
+    fn look(&mut self, id: JobId) -> Option<Answer> {
+        let mut answer = self.ask_once(id, &Query::Status).ok();
+        if let Some(job @ Answer { is_in_doubt: true, .. }) = &answer {
+            self.forget_vanished_keepers(id, job, &Census::of(self.dir, id).ok()?);
         }
-        Ok(match answer {
-            Ok(job) if job.tombstones == 0 => Sighting::Answered(job.into()),
-            Err(_) if self.check_exists(id).is_ok() => Sighting::Silent,
-            _ => Sighting::Gone,
-        })
+        if self.node.is_none() || answer.as_ref().is_some_and(|it| it.is_in_doubt) {
+            answer = self.ask_once(id, &Query::Status).ok();
+        }
+        answer
     }
 
     /// Returns once no keeper can revive the job. With `force`, one that gives no answer is killed, if

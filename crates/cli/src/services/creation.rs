@@ -37,7 +37,9 @@ pub fn reserve(dir: &ClusterDir, key: &Key) -> Result<(u64, Held)> {
     // than this, though that machine's clock is behind and nobody hears of this service again.
     let below = next_stamp(earlier.map_or(0, |it| it.desired.id.saturating_add(1)));
     let floor = Desired { id: below, is_removed: true, version: below, workers: 0 };
-    tell(dir, listed_nodes(dir)?, key, floor)?;
+    let told = tell(dir, listed_nodes(dir)?, key, floor)?;
+    // A node runs one controller for each name.
+    await_controllers_ends(dir, told, key, below);
     Ok((below.saturating_add(1), held))
 }
 
@@ -86,11 +88,16 @@ pub fn tie(dir: &ClusterDir, home: Option<&String>, key: &Key, desired: Desired)
 }
 
 /// Does what this command's end would, and waits until the nodes that answer have closed their doors.
-pub fn untie(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) {
-    let nodes = tell(dir, nodes, key, desired.removed()).unwrap_or_default();
+pub fn untie(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) -> Result<()> {
+    let told = tell(dir, nodes, key, desired.removed())?;
+    await_controllers_ends(dir, told, key, desired.id);
+    Ok(())
+}
+
+fn await_controllers_ends(dir: &ClusterDir, nodes: Vec<String>, key: &Key, last_id: u64) {
     let runs = || {
         let service = survey(dir, nodes.clone(), Some(key)).unwrap_or_default().pop();
-        let runs_still = |it: &Replica| it.desired.id == desired.id && it.is_running;
+        let runs_still = |it: &Replica| it.desired.id <= last_id && it.is_running;
         service.is_some_and(|it| it.replicas.iter().any(|it| runs_still(&it.1)))
     };
     let began = Instant::now();

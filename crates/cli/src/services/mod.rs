@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail};
 use driftline_cluster::ClusterDir;
 use driftline_node::control::service::{Desired, Key, Replica, Request, Response, Status};
-use driftline_node::control::{self, Client, ClientError};
+use driftline_node::control::{self, Client, ClientError, Refusal};
 
 pub use self::log::Log;
 use self::standing::{establish, next_version};
@@ -93,14 +93,14 @@ pub fn listed_nodes(dir: &ClusterDir) -> Result<Vec<String>> {
     Ok(survey::names(&members))
 }
 
-/// As `survey`, of the whole cluster. Also says whether every node that is known has answered.
-pub fn survey_all(dir: &ClusterDir, only: Option<&Key>) -> Result<(Vec<Service>, bool)> {
+/// As `survey`, of the whole cluster. Also names the known nodes that have not answered.
+pub fn survey_all(dir: &ClusterDir, only: Option<&Key>) -> Result<(Vec<Service>, Vec<String>)> {
     let (departed, listed): (Vec<_>, Vec<_>) =
         survey::members(dir, &[])?.into_iter().partition(|member| member.departed);
-    let (mut services, is_answered) = gather(dir, survey::names(&listed), only)?;
-    let is_whole = is_answered && departed.is_empty();
-    services.iter_mut().for_each(|it| it.is_whole = is_whole);
-    Ok((services, is_whole))
+    let (mut services, mut unheard) = gather(dir, survey::names(&listed), only)?;
+    unheard.extend(survey::names(&departed));
+    services.iter_mut().for_each(|it| it.is_whole = unheard.is_empty());
+    Ok((services, unheard))
 }
 
 /// Services that have been removed are listed too. Nodes that do not answer are left out.
@@ -112,13 +112,15 @@ fn gather(
     dir: &ClusterDir,
     nodes: Vec<String>,
     only: Option<&Key>,
-) -> Result<(Vec<Service>, bool)> {
+) -> Result<(Vec<Service>, Vec<String>)> {
     let list = |client: &mut Client| match ask(client, Request::List(only.cloned()))? {
         Response::Replicas(replicas) => Ok(replicas),
         _ => Err(client.unexpected()),
     };
     let (mut all, mut failure, mut has_answer) = (BTreeMap::<_, Service>::new(), None, false);
+    let mut unheard = Vec::new();
     for asked in dir.visit(nodes, list) {
+        unheard.extend(asked.answer.is_err().then(|| asked.name.clone()));
         has_answer |= asked.answer.is_ok();
         for replica in asked.answer.map_err(|it| _ = failure.get_or_insert(it)).unwrap_or_default()
         {
@@ -132,7 +134,7 @@ fn gather(
     }
     match failure {
         Some(error) if !has_answer => Err(error.into()),
-        failure => Ok((all.into_values().collect(), failure.is_none())),
+        _ => Ok((all.into_values().collect(), unheard)),
     }
 }
 
@@ -171,9 +173,29 @@ fn tell(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) -> Re
 /// Every node is told, so that those which were down or cut off can learn of it from any other.
 fn change(dir: &ClusterDir, service: &Service, desired: Desired) -> Result<()> {
     let key = &service.key;
+    if key.owner != rustix::process::geteuid().as_raw() {
+        check_may_change_anothers(dir, service).context(UNCHANGED)?;
+    }
     await_disks(dir, tell(dir, listed_nodes(dir)?, key, desired)?, key, desired)?;
     establish(dir, key, Some(desired)).context("the change is saved, but may take effect late")?;
     Ok(())
+}
+
+/// An administrator of this machine may be none elsewhere. A change that only its nodes took would fail, and yet spread later.
+fn check_may_change_anothers(dir: &ClusterDir, service: &Service) -> Result<()> {
+    let probe = |it: &mut Client| ask(it, Request::Update(service.key.clone(), Desired::NOTHING));
+    let asked = dir.visit(listed_nodes(dir)?, probe);
+    let takers = asked.iter().filter(|it| it.answer.is_ok()).count();
+    let denier =
+        asked.iter().find(|it| matches!(it.answer, Err(ClientError::Refused(Refusal::Denied(_)))));
+    match denier.filter(|_| takers < COPIES_MIN || service.leader().is_none()) {
+        Some(node) => bail!(
+            "you are no administrator on {}; to change another user's service takes the \
+             administrator's key in ~/.config/driftline, as SECURITY.md says",
+            node.name
+        ),
+        None => Ok(()),
+    }
 }
 
 /// Returns once it is on the disks of all of these nodes that answer, or of enough of them.
@@ -185,8 +207,11 @@ fn await_disks(
 ) -> Result<()> {
     let began = Instant::now();
     loop {
-        let replicas =
-            survey(dir, nodes.clone(), Some(key))?.pop().map(|it| it.replicas).unwrap_or_default();
+        let replicas = survey(dir, nodes.clone(), Some(key))
+            .unwrap_or_default()
+            .pop()
+            .map(|it| it.replicas)
+            .unwrap_or_default();
         let saved = replicas.iter().filter(|(_, it)| it.is_saved && it.desired >= desired).count();
         let is_busy = |it: &Replica| {
             (it.desired.is_removed && it.is_running) || !(it.is_saved || it.problem.is_some())

@@ -15,7 +15,7 @@ use driftline_node::control::service::{Desired, Key};
 use driftline_node::control::{Request, Response};
 use driftline_node::service::leader_name_of;
 
-use super::{ANSWER_WITHIN, POLL, Service, next_stamp, survey_all};
+use super::{ANSWER_WITHIN, POLL, Service, next_stamp, survey_all, tell};
 
 /// Longer than the names of a dead node last, and than a new arbiter holds free ones back.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -40,13 +40,18 @@ pub fn establish(
 ) -> Result<Option<Service>> {
     let began = Instant::now();
     loop {
-        let (mut services, is_whole) = survey_all(dir, Some(key))?;
+        let (mut services, unheard) = survey_all(dir, Some(key))?;
         let service = services.pop();
-        if is_whole || hold(dir, &leader_name_of(key))?.is_some() {
-            return Ok(service);
-        }
-        let mut replicas = service.iter().flat_map(|it| &it.replicas);
-        if replicas.any(|(_, it)| it.status.is_some() && Some(it.desired) >= at_least) {
+        let replicas = || service.iter().flat_map(|it| &it.replicas);
+        let behind = replicas().filter(|(_, it)| Some(it.desired) < at_least);
+        let behind = Vec::from_iter(behind.map(|it| it.0.clone()));
+        if let Some(change) = at_least.filter(|_| !behind.is_empty()) {
+            // These did not answer when they were first told.
+            tell(dir, behind, key, change).ok();
+        } else if unheard.is_empty()
+            || hold(dir, &leader_name_of(key))?.is_some()
+            || replicas().any(|(_, it)| it.status.is_some())
+        {
             return Ok(service);
         }
         if began.elapsed() > PATIENCE {

@@ -12,6 +12,7 @@ use crate::services::start;
 
 crate::tests! {
     what_is_kept_for_a_dead_sharer_is_freed_when_its_node_is_declared_dead,
+    the_bytes_that_dead_nodes_held_are_not_called_none,
     a_drain_names_the_dead_node_for_which_it_may_wait,
     a_node_that_was_wrongly_declared_dead_keeps_its_later_bytes,
 }
@@ -51,6 +52,19 @@ fn what_is_kept_for_a_dead_sharer_is_freed_when_its_node_is_declared_dead() {
     assert_eq!(list(&rig, &["declare-dead", "--discard", &name])[0]["id"], missed["id"]);
     eventually("the stream is freed", || list(&rig, &["streams"]).is_empty().then_some(()));
     assert!(list(&rig, &["declare-dead"]).is_empty());
+}
+
+fn the_bytes_that_dead_nodes_held_are_not_called_none() {
+    let rig = Rig::start();
+    let fifo = rig.shared_fifo("kept");
+    (0..3).filter(|&node| node != fifo.third).for_each(|node| rig.0.pause(node));
+    let missed = eventually("a node is missed", || list(&rig, &["declare-dead"]).pop());
+    let table = crate::services::ok(&rig, "declare-dead");
+    assert!(table.contains("unknown") && !table.contains(" 0B"), "{table}");
+    let refusal = driftline(&rig, &["declare-dead", missed["id"].as_str().unwrap()]);
+    assert!(
+        !refusal.status.success() && !String::from_utf8_lossy(&refusal.stderr).contains(" 0 saved")
+    );
 }
 
 fn a_drain_names_the_dead_node_for_which_it_may_wait() {

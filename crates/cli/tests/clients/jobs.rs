@@ -34,7 +34,7 @@ crate::tests! {
     nor_of_work_that_had_ended_by_itself,
     nor_of_work_that_a_cancel_had_ended_gently,
     a_wait_says_in_time_that_its_job_does_not_answer,
-    known_issue_and_so_does_a_listing,
+    and_so_does_a_listing,
     two_pairs_of_keepers_become_one_that_knows_what_was_read,
     a_pair_that_gives_way_hands_over_the_output_that_only_it_has,
     a_revived_keeper_does_not_repeat_what_its_successors_have_given,
@@ -226,14 +226,12 @@ fn a_wait_says_in_time_that_its_job_does_not_answer() {
     assert!(said.contains("does not answer") && began.elapsed().as_secs() < 5, "{said}");
 }
 
-/// It waits for the silent node once for the ids, and again for each job.
-fn known_issue_and_so_does_a_listing() {
-    crate::rig::should_panic("it is late", || {
-        let (rig, _, machine) = pause_a_keeper_without_the_arbiter();
-        let began = Instant::now();
-        driftline(&rig, "jobs").env("DRIFTLINE_DIR", machine.path()).output().unwrap();
-        assert!(began.elapsed() < LONG, "it is late");
-    });
+fn and_so_does_a_listing() {
+    let (rig, id, machine) = pause_a_keeper_without_the_arbiter();
+    let began = Instant::now();
+    let listing = driftline(&rig, "jobs").env("DRIFTLINE_DIR", machine.path()).output().unwrap();
+    assert!(began.elapsed() < LONG, "it is late: {:?}", began.elapsed());
+    assert!(String::from_utf8_lossy(&listing.stdout).contains(id.trim()), "{listing:?}");
 }
 
 fn cut_each_keeper_off(line: &str) {

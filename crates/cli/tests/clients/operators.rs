@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use driftline_client::{Direction, Framing};
-use driftline_cluster::{ArbiterKind, Cut, Traffic};
+use driftline_cluster::{ArbiterKind, Cluster, Cut, Network, Plan, Traffic};
 use driftline_node::control::{Client, Request, Response};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -18,6 +18,7 @@ crate::tests! {
     sigterm_waits_for_a_stage_whose_input_is_in_its_pipe,
     a_restarted_node_shows_those_that_left_before_it_started,
     its_listings_say_that_they_lack_those,
+    a_node_that_is_down_is_known_by_its_last_run,
     a_daemon_that_stops_with_saved_bytes_fails_and_says_so,
     a_name_that_two_daemons_have_is_a_problem_and_is_not_drained,
     sigterm_waits_while_a_standby_has_the_only_copy,
@@ -26,6 +27,7 @@ crate::tests! {
     a_node_that_lacks_only_the_arbiter_has_not_left,
     nor_has_it_when_the_tunnel_to_it_ends,
     a_drain_leaves_no_job_on_one_node,
+    nodes_are_drained_across_round_trips_of_160_ms,
     no_node_starts_where_its_reserved_ids_are_somebodys,
 }
 
@@ -132,8 +134,45 @@ fn a_restarted_node_shows_those_that_left_before_it_started() {
 fn its_listings_say_that_they_lack_those() {
     let rig = restart_n0_after_n2_has_left();
     let machine = rig.machine_with_only(0);
-    let ps = driftline(&rig, "ps").env("DRIFTLINE_DIR", machine.path()).output().unwrap();
-    assert!(String::from_utf8_lossy(&ps.stderr).contains("n2"), "it gave no warning");
+    for words in ["ps", "service list"] {
+        let said =
+            driftline(&rig, words).env("DRIFTLINE_DIR", machine.path()).output().unwrap().stderr;
+        assert!(String::from_utf8_lossy(&said).contains("n2"), "`{words}` gave no warning");
+    }
+}
+
+fn a_node_that_is_down_is_known_by_its_last_run() {
+    let rig = Rig::start();
+    let runs = |request| match rig.ask(0, request) {
+        Response::Roster(all) => {
+            Vec::from_iter(all.iter().filter(|it| it.name == "n2").map(|it| it.id))
+        }
+        other => panic!("{other:?}"),
+    };
+    for _ in 0..3 {
+        rig.0.kill(2);
+        rig.0.restart(2).unwrap();
+        let Response::Info(info) = rig.ask(2, Request::Info) else { panic!() };
+        eventually("it is listed", || (runs(Request::Roster) == [info.identity.id]).then_some(()));
+    }
+    let last = runs(Request::Roster);
+    rig.0.kill(2);
+    assert_eq!(
+        eventually("it has left", || Some(runs(Request::Departed)).filter(|it| !it.is_empty())),
+        last
+    );
+}
+
+fn nodes_are_drained_across_round_trips_of_160_ms() {
+    let network = Some(Network::enter(Duration::from_millis(80)).unwrap());
+    let plan = Plan { network, arbiter: ArbiterKind::Etcd, ..Plan::new(5, DRIFTLINE.into()) };
+    let rig = Rig(Cluster::start(plan).unwrap());
+    let line = "while echo a; do sleep 0.1; done | cat | cat";
+    assert!(driftline(&rig, "run --detach").arg(line).status().unwrap().success());
+    for node in 0..3 {
+        ok(&rig, &format!("drain n{node} --timeout 25s"));
+        ok(&rig, &format!("uncordon n{node}"));
+    }
 }
 
 fn a_daemon_that_stops_with_saved_bytes_fails_and_says_so() {

@@ -329,6 +329,9 @@ fn the_tombstone_of_a_job_goes_when_its_missing_keepers_node_is_declared_dead() 
     assert_eq!(rig.list("jobs"), [] as [Value; 0]);
     rig.fails(&format!("wait {id}"), 125, &["there is no job"]);
     assert_eq!(rig.list("ps").iter().filter(|it| it["job"] == *id).count(), 2);
+    eventually("it is missed", || {
+        String::from_utf8_lossy(&rig.run("declare-dead").stdout).contains(&format!("{node} "))
+    });
     let declare = || rig.command(&format!("declare-dead --discard {node}")).output().unwrap();
     eventually("its lease has ended", || declare().status.success());
     eventually("its keepers have gone", || rig.list("ps").is_empty());

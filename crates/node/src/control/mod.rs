@@ -125,6 +125,8 @@ pub enum Request {
     Namesake(SocketAddr),
     /// Replies `Load`, from what was last measured.
     Load { with_candidates: bool },
+    /// As `KillFrom`, but no other node hears of it. It is for an administrator of only this machine.
+    KillHereFrom(service::Purge),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -116,6 +116,10 @@ impl Daemon {
                 self.services.purge(&purge);
                 Response::Killed(self.host.kill_from(&purge.node))
             }
+            Request::KillHereFrom(purge) => {
+                self.services.release_copies_hit_by(&purge);
+                Response::Killed(self.host.kill_from(&purge.node))
+            }
             Request::Reach(name) => {
                 self.reach(asker, &caller, &name);
                 return Ok(None);
@@ -181,13 +185,20 @@ impl Daemon {
             Request::Uncordon => self.take_duty(Duty::Open, false)?,
             Request::Namesake(at) => self.on_namesake(&caller, at).map(|()| Response::Done)?,
             Request::Missed => {
+                let by_programs = self.host.missed_nodes().map(|it| (it.id, it.name));
+                let by_programs = std::collections::BTreeMap::from_iter(by_programs);
+                let remembered = |id| {
+                    by_programs
+                        .get(&id)
+                        .map(|it| crate::users::visible(it, crate::users::REASON_CHARS_MAX))
+                };
                 let named = |id| MissedRun {
                     id,
-                    name: self.peers.last_name(id).map(str::to_owned),
+                    name: self.peers.last_name(id).map(str::to_owned).or_else(|| remembered(id)),
                     is_superseded: self.peers.is_superseded(id),
                 };
                 let mut missed = self.core.missed_nodes();
-                missed.extend(self.host.missed_nodes());
+                missed.extend(by_programs.keys());
                 Response::Missed(missed.into_iter().map(named).collect())
             }
             Request::DeclareDead(nodes) => {

@@ -151,8 +151,9 @@ impl Running {
         let mut replicas = services.replicas.borrow_mut();
         let taken = |known| (known, format!("there is a service `{}` already", key.name));
         // Of two that are created at once, the second must not displace the first.
-        if let Some(other) =
-            replicas.get(&key).filter(|it| start == Start::New && it.live().is_some())
+        if let Some(other) = replicas
+            .get(&key)
+            .filter(|it| start == Start::New && (it.live().is_some() || it.running.is_some()))
         {
             return Err(taken(other.desired()));
         }
@@ -295,7 +296,8 @@ impl Running {
             is_saved: entry.is_saved(),
             cannot_save: entry.cannot_save().is_some(),
             is_leaving: self.info.services.is_leaving.get(),
-            has_room: cx.tenants.check_place(cx.owner, 0).is_ok(),
+            has_room: cx.tenants.users.check_admits(cx.owner).is_ok()
+                && cx.tenants.check_place(cx.owner, 0).is_ok(),
             has_caller: entry.tied == Some(entry.desired().id),
             doors,
         })

@@ -308,9 +308,11 @@ impl Leader {
             self.unsettle();
         }
         let has_enough = self.keep_copies(cx, info, own, &roster);
+        // Its user's commands must be able to ask the leader's node.
+        let is_hidden = cx.tenants.users.check_admits(cx.owner).is_err();
         self.give_way_if_cramped(
             own,
-            !has_enough || self.worker_pool.is_short_of(own.desired.workers),
+            is_hidden || !has_enough || self.worker_pool.is_short_of(own.desired.workers),
         );
         has_enough && own.is_leaving
     }

@@ -288,6 +288,13 @@ impl Services {
         }
     }
 
+    /// As `purge`, but it leaves the services' other copies alone.
+    pub fn release_copies_hit_by(&self, purge: &Purge) {
+        let mut replicas = self.replicas.borrow_mut();
+        let hit = replicas.iter().filter(|it| it.1.live().is_some_and(|it| it.is_hit_by(purge)));
+        Vec::from_iter(hit.map(|it| it.0.clone())).iter().for_each(|key| replicas.release(key));
+    }
+
     /// None until the daemon's next turn, if it has just changed or was not wanted before.
     fn roster(&self) -> Option<Rc<[Identity]>> {
         self.roster.get()

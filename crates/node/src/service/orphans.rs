@@ -13,9 +13,6 @@ use super::{Desired, Key, Request};
 use crate::Identity;
 use crate::users::Orphan;
 
-/// Every node knows more than this, so to be told it changes nothing.
-const NOTHING: Desired = Desired { id: 0, is_removed: false, version: 0, workers: 0 };
-
 #[derive(Default)]
 pub(super) struct Inquiries {
     /// One node is asked about each service in a round. A silent one is given up at the next.
@@ -45,7 +42,7 @@ impl Inquiries {
             if known.is_some_and(|it| (it.id, it.is_removed) > (orphan.id, false)) {
                 orphan.is_removed.set(true);
             } else if let Some(node) = next.filter(|_| super::check_name(&key.name).is_ok()) {
-                let request = Request::Update(key.clone(), NOTHING);
+                let request = Request::Update(key.clone(), Desired::NOTHING);
                 self.asked
                     .entry(key)
                     .or_insert_with(|| errands.send(node.id, &orphan.user, request));

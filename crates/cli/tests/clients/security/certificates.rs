@@ -18,6 +18,7 @@ crate::tests! {
     a_member_with_an_old_list_lets_no_revoked_node_in,
     a_node_of_another_cluster_is_refused,
     a_reload_refuses_an_authority_that_has_not_issued_the_certificate,
+    and_files_from_before_the_certificates_revocation,
 }
 
 const ALL: [&str; 4] = ["arbiter", "n0", "n1", "n2"];
@@ -161,12 +162,29 @@ fn a_reload_refuses_an_authority_that_has_not_issued_the_certificate() {
     let (witness, new) = (Witness::start(&rig), rig.0.dir().join("new"));
     certs(&rig, &new, &["n0"]);
     fs::copy(new.join("ca.pem"), pki(&rig).join("ca.pem")).unwrap();
+    all_refuse_a_reload(&rig, witness);
+}
+
+fn and_files_from_before_the_certificates_revocation() {
+    let rig = Rig::on_etcd(USERS);
+    let files = fs::read_dir(pki(&rig)).unwrap().flatten().map(|it| it.path());
+    let backup = Vec::from_iter(files.map(|path| (fs::read(&path).unwrap(), path)));
+    certs(&rig, &pki(&rig), &ALL);
+    reload(&rig, 1);
+    certs(&rig, &pki(&rig), &[&["--revoke-old"], &ALL[..]].concat());
+    reload(&rig, 2);
+    let witness = Witness::start(&rig);
+    backup.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    all_refuse_a_reload(&rig, witness);
+}
+
+fn all_refuse_a_reload(rig: &Rig, witness: Witness) {
     rig.0.reload().unwrap();
     for log in fs::read_dir(ClusterDir::new(rig.0.dir()).logs()).unwrap().flatten() {
         let said = || fs::read_to_string(log.path()).unwrap();
         eventually("the refusal", || said().find("from another authority"));
     }
-    is_whole(&rig, &witness);
+    is_whole(rig, &witness);
     witness.ends_whole();
 }
 

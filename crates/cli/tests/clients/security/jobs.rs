@@ -7,6 +7,7 @@ crate::tests! {
     many_users_jobs_together_stay_within_the_budget,
     a_quota_above_the_budget_leaves_a_keeper_small_enough_to_move,
     one_is_removed_though_a_keepers_node_does_not_admit_its_user,
+    work_that_lingers_on_such_a_node_is_not_taken_for_ended,
     another_user_can_neither_see_nor_read_nor_end_it,
     a_users_jobs_share_one_quota_and_each_can_still_be_read,
     jobs_at_the_quota_of_processes_keep_two_copies_and_can_be_read_after_a_crash,
@@ -77,6 +78,26 @@ fn one_is_removed_though_a_keepers_node_does_not_admit_its_user() {
     let machine = rig.machine_with_only(0);
     ANN.runs(&rig, &["--dir", machine.path().to_str().unwrap(), "jobs", "remove", &id]).unwrap();
     assert_eq!(keepers(), 0);
+}
+
+fn work_that_lingers_on_such_a_node_is_not_taken_for_ended() {
+    let rig = Rig::with(USERS);
+    let closing = Remote::start_for(&rig, "closing", ANN);
+    let id = detach(&rig, ANN, "sleep 600 >/dev/null 2>&1 &");
+    ANN.runs(&rig, &["wait", &id]).unwrap();
+    let mut node = closing.dir.client("closing").unwrap();
+    let mut lingers = || node.processes(PATIENCE).unwrap().iter().any(|it| !it.is_keeper());
+    assert!(lingers());
+    closing.turn_away(&rig, ANN);
+
+    let (machine, socket) = (rig.machine_with_only(0), closing.dir.socket("closing"));
+    std::os::unix::fs::symlink(socket, machine.path().join("sockets/closing")).unwrap();
+    let give =
+        |word| ANN.runs(&rig, &["--dir", machine.path().to_str().unwrap(), "jobs", word, &id]);
+    assert_says(give("remove").unwrap_err(), "closing no longer admits you");
+    give("cancel").unwrap();
+    eventually("its end", || (!lingers()).then_some(()));
+    give("remove").unwrap();
 }
 
 fn a_quota_above_the_budget_leaves_a_keeper_small_enough_to_move() {

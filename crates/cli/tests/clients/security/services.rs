@@ -25,6 +25,10 @@ crate::tests! {
     made_up_messages_to_its_leader_do_not_grow_a_node,
     a_full_quota_and_a_bystanders_death_reset_nobodys_connection,
     a_drained_home_keeps_its_own_word_for_the_service,
+    one_machines_administrator_is_refused_and_changes_nothing,
+    nor_does_that_ones_kill_from_end_it_on_other_machines,
+    many_removals_at_once_all_take_effect,
+    its_leader_gives_way_on_a_node_that_no_longer_admits_its_user,
 }
 
 fn serve(rig: &Rig, user: User, flags: &str) -> Result<String, String> {
@@ -65,6 +69,67 @@ fn another_user_can_neither_see_nor_change_it() {
     ADMIN.runs(&rig, &["service", "remove", "~61001/who"]).unwrap();
     TcpStream::connect(hers.trim()).unwrap_err();
     assert_eq!(answer(&his), "61002\n");
+}
+
+fn one_machines_administrator_is_refused_and_changes_nothing() {
+    let rig = Rig::with("--users everyone");
+    drop(Remote::start(&rig, "far", &[]));
+    let far = Remote::start_again(&rig, "far", &format!("--users everyone --admins {}", BOB.uid));
+    serve(&rig, ANN, "--listen n0=127.0.0.1:0").unwrap();
+    let removal = ["--dir", far.dir.path().to_str().unwrap(), "service", "remove", "~61001/who"];
+    assert_says(BOB.runs(&rig, &removal).unwrap_err(), "administrator's key");
+    ANN.runs(&rig, &["service", "scale", "who", "2"]).unwrap();
+}
+
+fn nor_does_that_ones_kill_from_end_it_on_other_machines() {
+    let rig = Rig::with("--users everyone");
+    drop(Remote::start(&rig, "far", &[]));
+    let far = Remote::start_again(&rig, "far", &format!("--users everyone --admins {}", BOB.uid));
+    serve(&rig, ANN, "--listen n0=127.0.0.1:0 --listen far=127.0.0.1:0").unwrap();
+    BOB.runs(&rig, &["--dir", far.dir.path().to_str().unwrap(), "kill", "--from", "n0"])
+        .unwrap_err();
+    let listing = far
+        .dir
+        .client("far")
+        .map(|mut it| ask(&mut it, Request::Service(service::Request::List(None))));
+    assert!(!format!("{listing:?}").contains("is_removed: true"), "{listing:?}");
+    ANN.runs(&rig, &["service", "scale", "who", "2"]).unwrap();
+}
+
+/// They take more than the user's 64 connections to the one node of their machine.
+fn many_removals_at_once_all_take_effect() {
+    let rig = Rig::with(USERS);
+    let machine = rig.machine_with_only(0);
+    let give = |words: String| {
+        let words = format!("--dir {} {words}", machine.path().display());
+        ANN.runs(&rig, &Vec::from_iter(words.split(' '))).unwrap()
+    };
+    let serve =
+        |name| give(format!("serve -d --name {name} --workers 1 --listen n1=127.0.0.1:0 -- cat"));
+    (0..8).for_each(|name| drop(serve(name)));
+    let _others = Vec::from_iter((0..48).map(|_| ANN.control(&rig, 0)));
+    thread::scope(|scope| {
+        let give = &give;
+        (0..8).for_each(|name| _ = scope.spawn(move || give(format!("service remove {name}"))));
+    });
+    let is_empty = |node| ROOT.control(&rig, node).processes(PATIENCE).unwrap().is_empty();
+    eventually("their ends", || (0..NODES).all(is_empty).then_some(()));
+}
+
+fn its_leader_gives_way_on_a_node_that_no_longer_admits_its_user() {
+    let rig = Rig::with(USERS);
+    let far = Remote::start_for(&rig, "far", ANN);
+    let flags = format!("--dir {} --listen n1=127.0.0.1:0", far.dir.path().display());
+    let door = serve(&rig, ANN, &flags).unwrap();
+    let machine = rig.machine_with_only(0);
+    let dir = ["--dir", machine.path().to_str().unwrap(), "service"];
+    let service = |words: &[&str]| ANN.runs(&rig, &[&dir, words].concat()).unwrap();
+    assert_says(service(&["show", "who"]), "led by far");
+    far.turn_away(&rig, ANN);
+    service(&["scale", "who", "6"]);
+    eventually("more workers", || service(&["list"]).find("6/6"));
+    service(&["remove", "who"]);
+    TcpStream::connect(door.trim()).unwrap_err();
 }
 
 fn it_stays_within_its_users_quotas() {

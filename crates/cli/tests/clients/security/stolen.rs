@@ -8,6 +8,7 @@ use std::fs;
 use driftline_client::{Cause, Framing};
 use driftline_cluster::ClusterDir;
 use driftline_core::{MoveOutcome, MoveRefusal};
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
 use crate::rig::{Running, cause};
@@ -21,13 +22,14 @@ crate::tests! {
     an_administrators_key_that_expires_ends_the_connection_that_showed_it,
     a_node_whose_certificate_expires_is_warned_of_and_then_cut_off,
     what_came_from_a_node_is_found_and_killed,
+    that_says_if_the_nodes_certificate_still_holds,
 }
 
 /// A node with a directory of its own, as on another machine, and without `--allow-root`.
 pub(super) struct Remote {
     pub dir: ClusterDir,
     id: NodeId,
-    _running: Running,
+    running: Running,
 }
 
 impl Remote {
@@ -42,11 +44,36 @@ impl Remote {
         let (pki, dir) =
             (ClusterDir::new(rig.0.dir()).pki(), ClusterDir::new(&rig.0.dir().join(name)));
         let flags = format!("{users} --dir {}", dir.path().display());
-        let _running = rig.run(0, by_hand(rig, name, &pki, &flags).stderr(Stdio::null()));
+        let running = rig.run(0, by_hand(rig, name, &pki, &flags).stderr(Stdio::null()));
         let id = eventually("it joins", || dir.client(name).ok()?.info(PATIENCE).ok()).identity.id;
         eventually("all know it", || (0..NODES).all(|node| lists(rig, node, id)).then_some(()));
-        Self { dir, id, _running }
+        Self { dir, id, running }
     }
+
+    /// One whose users can be changed.
+    pub fn start_for(rig: &Rig, name: &str, user: User) -> Self {
+        drop(Self::start(rig, name, &[]));
+        Self::start_again(
+            rig,
+            name,
+            &format!("--config {}", write_users(rig, name, user).display()),
+        )
+    }
+
+    /// Reloads one that was started for this user, so that it admits only another.
+    pub fn turn_away(&self, rig: &Rig, user: User) {
+        let name = &self.dir.names()[0];
+        write_users(rig, name, User { uid: user.uid + 1, ..user });
+        kill_process(Pid::from_child(&self.running.0), Signal::HUP).unwrap();
+        let connect = || Client::connect(&self.dir.socket(name)).unwrap();
+        eventually("the reload", || user.does(connect).info(PATIENCE).err());
+    }
+}
+
+fn write_users(rig: &Rig, node: &str, user: User) -> std::path::PathBuf {
+    let path = rig.0.dir().join(node).with_extension("toml");
+    fs::write(&path, format!("[node]\nusers = [\"{}\"]", user.uid)).unwrap();
+    path
 }
 
 fn lists(rig: &Rig, node: usize, id: NodeId) -> bool {
@@ -212,6 +239,19 @@ fn a_node_whose_certificate_expires_is_warned_of_and_then_cut_off() {
         by_hand(&rig, "brief", &pki, "").env("DRIFTLINE_DIR", rig.0.dir().join("again")).output();
     assert_says(String::from_utf8(again.unwrap().stderr).unwrap(), "has expired");
     witness.ends_whole();
+}
+
+fn that_says_if_the_nodes_certificate_still_holds() {
+    let rig = Rig::with(USERS);
+    let warns = || {
+        let said = ROOT.command(&rig, &["kill", "--from", "n2"]).output().unwrap().stderr;
+        String::from_utf8_lossy(&said).contains("still accept the certificate of n2")
+    };
+    assert!(warns());
+    let pki = ClusterDir::new(rig.0.dir()).pki();
+    ROOT.runs(&rig, &["certs", "--out", pki.to_str().unwrap(), "--revoke", "n2"]).unwrap();
+    rig.0.reload_arbiter().unwrap();
+    eventually("the revocation", || (!warns()).then_some(()));
 }
 
 fn what_came_from_a_node_is_found_and_killed() {

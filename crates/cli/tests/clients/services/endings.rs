@@ -26,6 +26,8 @@ crate::tests! {
     one_whose_caller_is_stopped_outlives_a_restart_of_its_homes,
     one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends,
     serve_dies_of_a_signal_unless_that_is_the_end_of_its_work,
+    one_that_is_killed_can_be_started_again_at_once,
+    one_that_is_starting_outlasts_a_restart_of_its_machines_node,
 }
 
 fn serve_script(rig: &Rig, flags: &str, script: &str) -> SocketAddr {
@@ -298,6 +300,27 @@ fn it_ends_with_its_caller_though_the_node_of_its_only_door_is_dead() {
     rig.0.kill(4);
     drop(serve);
     eventually("it ends", || (list(&rig).is_empty() && count_workers(&rig) == 0).then_some(()));
+}
+
+fn one_that_is_killed_can_be_started_again_at_once() {
+    let rig = start(3, ArbiterKind::Embedded);
+    (0..10).for_each(|_| drop(stopped_caller(&rig)));
+}
+
+fn one_that_is_starting_outlasts_a_restart_of_its_machines_node() {
+    let rig = start(4, ArbiterKind::Embedded);
+    let machine = rig.machine_with_only(0);
+    let mut serve =
+        driftline(&rig, "serve -d --workers 1 --port 8000 --listen n1=127.0.0.1:7000 -- sh -c");
+    serve.arg("until [ -e go ]; do sleep 0.1; done; exec python3 -m http.server 8000");
+    serve.env("DRIFTLINE_DIR", machine.path()).current_dir(rig.0.dir()).stdout(Stdio::piped());
+    let serve = crate::rig::Running(serve.spawn().unwrap());
+    eventually("its worker", || list(&rig).pop()?["workers"].get(0).cloned());
+    rig.0.kill(0);
+    eventually("its next leader", || list(&rig).pop()?["leader"].as_str().map(drop));
+    rig.0.restart(0).unwrap();
+    std::fs::write(rig.0.dir().join("go"), "").unwrap();
+    assert_eq!(serve.finish(), "127.0.0.1:7000\n");
 }
 
 fn serve_dies_of_a_signal_unless_that_is_the_end_of_its_work() {

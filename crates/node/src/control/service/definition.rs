@@ -94,6 +94,9 @@ impl Spec {
 }
 
 impl Desired {
+    /// Every node knows more than this, so to be told it changes nothing.
+    pub const NOTHING: Self = Self { id: 0, is_removed: false, version: 0, workers: 0 };
+
     pub fn check(&self) -> Result<(), String> {
         let too_many = || format!("a service has at most {WORKERS_MAX} workers");
         (self.workers <= WORKERS_MAX).then_some(()).ok_or_else(too_many)

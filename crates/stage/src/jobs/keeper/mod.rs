@@ -10,9 +10,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftline_core::{
-    CallError, CallId, Descriptor, MoveRefusal, NodeId, ProcessId, Reply, Request,
-};
+use driftline_core::{CallError, CallId, Descriptor, MoveRefusal, ProcessId, Reply, Request};
 use driftline_node::control::JobId;
 use driftline_node::program::{Context, Pace, Program};
 use driftline_node::service::{Channel, Heard};
@@ -343,13 +341,13 @@ impl Program for Keeper {
         self.step(cx);
     }
 
-    fn missed_nodes(&self) -> Vec<NodeId> {
-        let may_have_more = !self.is_removed && self.wants().iter().any(Option::is_some);
+    fn missed_nodes(&self) -> Vec<Identity> {
+        let may_have_more = self.wants().iter().any(Option::is_some);
         let may_have_won = matches!(self.role, Role::Alone(_));
         self.replaced
             .iter()
-            .filter(|_| may_have_more || may_have_won)
-            .map(|it| it.node.id)
+            .filter(|_| may_have_more || may_have_won || self.is_removed)
+            .map(|it| it.node.clone())
             .collect()
     }
 

@@ -1,0 +1,16 @@
+# Changes to services took effect though they had failed, or the reverse
+
+**Found by** an independent test of the operator's tools. None needed a fault, beyond a restart.
+
+| how it showed | cause | fix | test |
+| --- | --- | --- | --- |
+| One machine's administrator removed another user's service without the key. That failed, but the service went at the machine's next restart. | The local node took the change, and a leader believes any node. | The command first asks who would take it. It changes nothing unless two nodes would, and it sees the leader. | `security::services::one_machines_administrator_is_refused_and_changes_nothing` |
+| That administrator's `kill --from` did the same. | Nodes pass a purge on. | If any node denies the command, the others only drop their own copies. | `nor_does_that_ones_kill_from_end_it_on_other_machines` |
+| Of six removals at once on 40 nodes, one succeeded and its service went on. | The commands used up their user's 64 connections, and the last check did not look at what the nodes had. | It tells again each node that is behind. All commands wait for up to 2 s for a connection. | `many_removals_at_once_all_take_effect` |
+| A service could not be scaled or removed after its leader's node had dropped its user. | The leader kept its name, and its node denied the owner. | It gives way, as at a quota. | `its_leader_gives_way_on_a_node_that_no_longer_admits_its_user` |
+| A `serve` that was killed and started again at once left its name taken for good. | The node noted the new service before it refused it for the old one's controller. | The command waits for that to end, and a refusal notes nothing. | `services::endings::one_that_is_killed_can_be_started_again_at_once` |
+| `serve --detach` failed when its node restarted, and its service stayed. | It gave up at the first failed poll, and ignored that its removal had reached nobody. | It waits 30 s, as an attached one does. If it cannot remove the service, it names it. | `one_that_is_starting_outlasts_a_restart_of_its_machines_node` |
+
+An administrator may open every name, the leader's too. So the first two keep a command from doing harm, and are no barrier to such a person.
+
+**Cost.** One more question to each node for `kill --from`, for a named `serve`, and for a change to another user's service.
