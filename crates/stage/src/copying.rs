@@ -39,6 +39,22 @@ pub enum Fate {
     Closed,
 }
 
+/// A change of the `flock` on such a descriptor.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Flock {
+    /// None for the one that the client has. Any other is the program's own, as of `/dev/stdout`.
+    pub opening: Option<u64>,
+    pub hold: Hold,
+    pub waits: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hold {
+    Nothing,
+    Shared,
+    Exclusive,
+}
+
 impl Copied {
     /// The one before this descriptor's first write, if the client copies it.
     pub(crate) fn first_label(&self, number: i32) -> Option<Label> {

@@ -7,6 +7,7 @@ mod churn;
 mod failover;
 mod home;
 mod isolation;
+mod locks;
 mod outlet;
 mod places;
 mod portable;
@@ -29,7 +30,7 @@ use anyhow::{Context, Result};
 use driftline_client::{Direction, Endpoint, Framing, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
-use driftline_stage::copying::{Fate, Label};
+use driftline_stage::copying::{Fate, Flock, Label};
 use driftline_stage::{Activity, Exit, Input, Order, Plan, Report, UnixPath, Want};
 use rand::seq::SliceRandom;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
@@ -150,7 +151,7 @@ struct Member {
 
 enum Event {
     Report(usize, driftline_client::Result<Option<Report>>),
-    Fate(Label, Fate),
+    Order(usize, Order),
     CommonFate(Vec<i32>, Fate),
     News(News),
 }
@@ -188,6 +189,12 @@ pub enum News {
     Recall {
         label: Label,
         wants_room: bool,
+    },
+    /// See [`Report::Flock`].
+    Flock {
+        member: usize,
+        number: i32,
+        flock: Flock,
     },
     /// See [`Report::Tokens`].
     Tokens(Vec<u8>),
@@ -331,7 +338,9 @@ impl Crew {
     /// Tells the member that has made a write what has become of it.
     pub fn fate_announcer(&self) -> impl Fn(Label, Fate) + use<> {
         let post = self.post.clone();
-        move |label, fate| _ = post.send(Event::Fate(label, fate))
+        move |label, fate| {
+            _ = post.send(Event::Order(label.member as usize, Order::Fate(label, fate)))
+        }
     }
 
     /// Tells every member what has become of these of its descriptors.
@@ -346,6 +355,11 @@ impl Crew {
             wait();
             post.send(Event::News(news)).ok();
         });
+    }
+
+    pub fn order_after(&self, member: usize, work: impl FnOnce() -> Order + Send + 'static) {
+        let post = self.post.clone();
+        thread::spawn(move || _ = post.send(Event::Order(member, work())));
     }
 
     /// Of the first member. See [`Order::Inspect`].
@@ -394,9 +408,8 @@ impl Crew {
                 }
                 None
             }
-            Event::Fate(label, fate) => {
-                let member = self.members.get(label.member as usize);
-                member.inspect(|it| it.order(Order::Fate(label, fate)));
+            Event::Order(member, order) => {
+                self.members.get(member).inspect(|it| it.order(order));
                 None
             }
             Event::Report(index, _) if self.members[index].line.is_none() => None,
@@ -464,6 +477,9 @@ impl Crew {
             }
             Ok(Some(Report::WantsRange { offset, bytes })) => {
                 return Some(News::WantsRange { offset, bytes });
+            }
+            Ok(Some(Report::Flock { number, flock })) => {
+                return Some(News::Flock { member: index, number, flock });
             }
             Ok(Some(Report::Tokens(tokens))) => return Some(News::Tokens(tokens.into())),
             Ok(Some(Report::Recall { label, wants_room })) => {

@@ -370,3 +370,19 @@ print(b'ended\\n' in run.stderr); run.kill()";
     rig.write("caller.py", caller);
     assert_as_with_bash(&rig, &STRICT[..1], &["timeout 60 python3 caller.py $R"]);
 }
+
+/// Expected to fail: each stage has a pid namespace.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn a_line_finds_that_the_pid_of_another_lives() {
+    let script = r#"rm -f pid go; mkfifo pid go; $R 'echo $$ >pid; cat go; : first' &
+        $R "grep -c 'firs[t]' /proc/$(cat pid)/cmdline"; echo $?; : >go; wait"#;
+    assert_as_with_bash(&Rig::new(), &STRICT, &[script]);
+}
+
+/// Expected to fail: it is the root of its file system.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn the_link_of_a_stream_leads_to_no_directory() {
+    assert_as_with_bash(&Rig::new(), &STRICT, &["$R 'test -d $(realpath /dev/stderr)'; echo $?"]);
+}

@@ -23,6 +23,7 @@ mod large;
 mod likeness;
 mod loss;
 mod moves;
+mod output_locks;
 mod pipelines;
 mod preload;
 #[allow(dead_code, reason = "it is shared with the other tests of the binary")]
@@ -293,12 +294,20 @@ impl Job {
         let log = self.log.lock().unwrap();
         let is_move = |line: &&str| line.contains(") moved from ");
         let lines = || log.iter().map(|(_, line)| line.as_str());
-        let others = lines().filter(|line| !is_move(line) && !line.contains(") started on "));
+        // A note can come in the middle of a line that the program writes in pieces.
+        let others = String::from_iter(lines().flat_map(|line| {
+            let is_note = is_move(&line) || line.contains(") started on ");
+            if is_note {
+                [line.split_once("stage ").map_or("", |it| it.0), ""]
+            } else {
+                [line, "\n"]
+            }
+        }));
         let status = self.child.wait().unwrap();
         Ended {
             status: status.code().or(status.signal().map(|it| 128 + it)).unwrap(),
             stdout: self.collector.map_or_else(Vec::new, |it| it.join().unwrap()),
-            stderr: others.collect::<Vec<_>>().join("\n"),
+            stderr: others.strip_suffix('\n').unwrap_or(&others).to_owned(),
             moves: lines().filter(is_move).count(),
         }
     }

@@ -114,7 +114,7 @@ impl FileInput {
                     self.fuse = None;
                     break;
                 }
-                Event::Answered => {}
+                Event::Locking(_) | Event::Answered => {}
             }
         }
         Ok(())

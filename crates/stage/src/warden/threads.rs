@@ -550,7 +550,8 @@ impl Threads {
             return None;
         }
         let result = registers.result();
-        if result == EINTR {
+        // The kernel turns the failure of a `flock` into the second.
+        if result == EINTR || result == ERESTARTSYS {
             // Bytes may come for a read during the move, so it must be made again before a handler runs.
             let is_again = cause == Cause::Move || (is_read && self.is_holding);
             registers.set_result(if is_again { ERESTARTNOINTR } else { ERESTARTSYS });

@@ -14,8 +14,8 @@ use std::{env, io, thread};
 use anyhow::{Context, Result};
 use driftline_client::{Cause, Stream};
 use driftline_core::Direction;
-use driftline_stage::copying::{Fate, Label};
-use driftline_stage::{Exit, Inherited, NamedJobserver, Plan, Want};
+use driftline_stage::copying::{Fate, Flock, Label};
+use driftline_stage::{Exit, Inherited, NamedJobserver, Order, Plan, Want};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::{FdFlags, fcntl_getfd};
 use rustix::stdio::{dup2_stderr, dup2_stdin, dup2_stdout};
@@ -187,6 +187,19 @@ impl Pipes {
     pub fn on_recall(&self, label: Label, wants_room: bool) {
         let outlet = self.outputs.iter().find(|it| it.0.contains(&label.number));
         outlet.into_iter().for_each(|it| it.1.recall(label, wants_room));
+    }
+
+    /// An outlet that has ended has nothing left to guard.
+    pub fn on_flock(&self, crew: &Crew, stage: usize, number: i32, flock: Flock) {
+        let outlet = self.outputs.iter().find(|it| it.0.contains(&number)).map(|it| it.1.clone());
+        crew.order_after(stage, move || {
+            let error = outlet.and_then(|it| it.locks.change(stage, flock).err());
+            Order::Flocked { number, error: error.map_or(0, |it| it.raw_os_error() as u8) }
+        });
+    }
+
+    pub fn on_stage_ended(&self, stage: usize) {
+        self.outputs.iter().for_each(|it| it.1.locks.on_ended(stage));
     }
 
     /// Not for buffered writes, which may have returned and yet be to come.

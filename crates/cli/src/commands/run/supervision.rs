@@ -115,6 +115,9 @@ impl Supervision<'_> {
                 self.pipes.stdin_file.iter().for_each(|file| file.on_wanted(offset, bytes))
             }
             News::Recall { label, wants_room } => self.pipes.on_recall(label, wants_room),
+            News::Flock { member, number, flock } => {
+                self.pipes.on_flock(self.crew, member, number, flock)
+            }
             News::Tokens(tokens) => self.pipes.on_tokens(&tokens),
             News::Outlived(index, exit) => drop(progress.exits.insert(index, Some(exit))),
             News::Ended(index, exit) => {
@@ -122,11 +125,11 @@ impl Supervision<'_> {
                 checked.unwrap_or_else(|error| progress.diverge(&error));
                 progress.exits.insert(index, exit);
                 progress.ended += 1;
-                if progress.ended == self.stages
-                    && progress.exits.values().all(Option::is_some)
-                    && !self.crew.options.buffered_writes
-                {
-                    self.pipes.on_writers_ended();
+                self.pipes.on_stage_ended(index);
+                if progress.ended == self.stages && progress.exits.values().all(Option::is_some) {
+                    if !self.crew.options.buffered_writes {
+                        self.pipes.on_writers_ended();
+                    }
                 }
                 self.pipes.stdin_file.take_if(|_| index == 0);
             }

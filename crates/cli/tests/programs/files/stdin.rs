@@ -49,3 +49,14 @@ while not os.path.exists('stop'):
     apart.write("shared/stop", "");
     job.finish().expect(0, &[]);
 }
+
+#[test]
+fn it_has_its_own_mode_and_owner() {
+    let apart = Apart::new();
+    let script = format!(
+        "echo >local/secret; chmod 640 local/secret; chown 65534:7 local/secret; cd shared
+        {} run 'stat -Lc %a-%u-%g /dev/stdin' <../local/secret",
+        driftline_as_nobody(&apart)
+    );
+    assert_eq!(bash(&apart, &script).finish().expect(0, &[]), "640-65534-7\n");
+}

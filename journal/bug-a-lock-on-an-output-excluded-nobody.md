@@ -1,0 +1,24 @@
+# A lock on an output excluded no other command
+
+Status: fixed for `flock`
+
+**Found by** an independent test of `run` and make.
+
+**How it showed.** Two lines that locked their stdout around each record tore all 60 of those, with status 0.
+
+**Cause.** The kernel granted the lock on the stage's own FUSE file.
+
+**Fix.** The node hears each `flock` of an output that `run` copies, and `run` takes it on its own descriptor. That is the very opening which bash would have given the program, so a move has nothing to carry.
+For an opening of `/dev/stdout`, `run` opens its file again, and the stage stays where it is while that is locked. The first try hung after a move: the twin's openings were heard by the forerunner, and forgotten.
+
+**Tests.** `output_locks::flock_keeps_records_whole_while_their_writers_move` and `it_fails_times_out_and_is_shared_as_under_bash`, which fail without the fix.
+
+**Cost.** A round trip to `run` for each such call. One that waits is tried every 2 ms.
+
+**Open.** A lock by `fcntl` or `lockf` still binds only its own stage, as does any on an input or with `--buffered-writes`. Expected to fail: `output_locks::a_lock_by_fcntl_excludes_others_too`.
+
+| option | why it was not built |
+| --- | --- |
+| Hear them through FUSE too | Such a lock ends at any `close`, of which FUSE tells only if every `close` and exit of every program waits for the node. A killed program could then not end while its node is paused. |
+| Hear them through the seccomp filter | It cannot tell an output from a file, so each lock of a database would wait for the warden, and a signal could fail it. |
+| Fail them | Locks among one stage's processes work, as under `make -O`, and would stop. |
