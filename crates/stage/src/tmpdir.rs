@@ -17,7 +17,7 @@ pub const KEPT_PREFIX: &str = "left-by-a-stage.";
 /// path leads to the caller's.
 pub(crate) const WAY_BACK: &str = "of-a-stage";
 /// Starts its own name. Both are short, as the path of a socket there must be.
-pub(crate) const HANDED_OVER_PREFIX: &str = "stage-";
+const HANDED_OVER_PREFIX: &str = "stage-";
 /// Where callers make each [`Tmpdir::link_of`].
 pub(crate) const LINKS: &str = "/dev/shm";
 /// The node holds a report outside any quota.
@@ -108,6 +108,13 @@ impl Tmpdir {
 
     pub(crate) fn name_of(directory: u32) -> String {
         format!("{HANDED_OVER_PREFIX}{directory:08x}")
+    }
+
+    /// The number of a stage's own directory, if this is the name of one.
+    pub fn number_of(name: &OsStr) -> Option<u32> {
+        let name = name.to_str()?;
+        let digits = name.strip_prefix(HANDED_OVER_PREFIX).or(name.strip_prefix(OWN_TMPDIR_PREFIX));
+        u32::from_str_radix(digits?, 16).ok()
     }
 
     /// Whether the path is in a directory that only one stage can see.

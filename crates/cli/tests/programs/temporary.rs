@@ -473,3 +473,35 @@ fn so_does_a_stage_that_uses_a_path_of_its_neighbours() {
         driftline run 'sh -c "$START $FIRST" | sh -c "$CODE"'"#;
     ends(&with_local_tmp(), script, 125, &["has missed /dev/shm/stage-"]);
 }
+
+#[test]
+fn so_does_one_that_has_the_callers_directory_unless_that_path_was_handed_over() {
+    let rig = with_local_tmp();
+    let script = r#"export FIRST='echo $D/$NAME' DRIFTLINE_SOCKET=cluster/sockets/a.clients
+        driftline run 'sh -c "$START $FIRST" | { read it; ! test -e $it -a -d /tmp; }'"#;
+    ends(&rig, script, 125, &["has missed /dev/shm/stage-"]);
+    let script = r#"hidden ': >$D/$NAME; echo $D/$NAME' >list
+        DRIFTLINE_SOCKET=cluster/sockets/a.clients driftline run 'read it; test -e $it -a -d /tmp' <list"#;
+    ends(&rig, script, 0, &[]);
+}
+
+const USES_A_PRIVATE_PATH: &str = "driftline run 'echo $TMPDIR/file | { read it; ! test -e $it; }'";
+
+#[test]
+fn so_does_one_whose_neighbour_has_asked_for_its_own_directory() {
+    ends(&with_local_tmp(), USES_A_PRIVATE_PATH, 125, &["has missed"]);
+}
+
+/// Expected to fail: no stage that has a shared directory is watched.
+#[test]
+#[should_panic(expected = "left: 0")]
+fn it_fails_where_the_callers_directory_is_shared_too() {
+    ends(&Rig::new(), USES_A_PRIVATE_PATH, 125, &[]);
+}
+
+#[test]
+fn a_path_in_a_directory_that_has_ended_empty_only_leads_nowhere() {
+    let script = r#"hidden 'it=$(mktemp -d); echo $it; rmdir $it' >list
+        hidden 'read it; ! test -e $it && rm -f $it/file && ! mkdir -p $it' <list"#;
+    ends(&with_local_tmp(), script, 0, &[]);
+}

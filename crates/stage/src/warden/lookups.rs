@@ -29,12 +29,15 @@ use super::safekeeping::Safekeeping;
 use super::user::User;
 use crate::fuse_wire::{self, *};
 use crate::leash::{KeepSwitch, Leash};
-use crate::tmpdir::{HANDED_OVER_PREFIX, LINKS, WAY_BACK};
-use crate::{NameUse, TemporaryNames};
+use crate::tmpdir::{LINKS, WAY_BACK};
+use crate::{NameUse, TemporaryNames, Tmpdir};
 
-/// The lower layer has only its root and these.
+/// The lower layer has its root and these. Any other node is a link, and has the number of a stage's directory.
 const TMPDIR_NODE: u32 = 2;
 const WAY_BACK_NODE: u32 = 3;
+/// A link in the place of another stage's directory, which the program could otherwise make where nobody would find it.
+const DEAD_END_NODE: u32 = 4;
+const DEAD_END: &str = "/proc/another-stage";
 /// Of the log, which counts against no quota.
 const REPORT_BYTES: u64 = 128 << 10;
 const BACKLOG_BYTES_MAX: u64 = 32 << 20;
@@ -85,6 +88,39 @@ impl Lookups {
         fs::set_permissions(&upper, fs::Permissions::from_mode(0o755))?;
         let directory = open(tmpdir, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         fs::rename(top.join(name), upper.join(name))?;
+        let lookups = Self::mount_layer(&lower, tmpdir, directory, cell, user, blank)?;
+        let [lower, upper, work] = [&lower, &upper, &work].map(|it| it.display());
+        let rights = if geteuid().is_root() { "" } else { ",userxattr" };
+        // With `xino`, all files have one device, and the inode numbers of the tmpfs.
+        let options =
+            format!("lowerdir={lower},upperdir={upper},workdir={work},xino=on,index=off{rights}");
+        mount("overlay", top, "overlay", flags, &*std::ffi::CString::new(options)?)?;
+        Ok(lookups)
+    }
+
+    /// For a stage that has its caller's directory, and so can miss only those of other stages.
+    pub fn watch_way_back(
+        way_back: &Path,
+        cell: &Cell,
+        user: &User,
+        blank: TemporaryNames,
+    ) -> io::Result<Self> {
+        fs::create_dir(way_back)?;
+        let directory = open(way_back, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        // It has nothing to hand over.
+        let blank = TemporaryNames { is_asked_for: true, ..blank };
+        Self::mount_layer(way_back, way_back, directory, cell, user, blank)
+    }
+
+    /// `directory` is `tmpdir` in the upper layer.
+    fn mount_layer(
+        at: &Path,
+        tmpdir: &Path,
+        directory: OwnedFd,
+        cell: &Cell,
+        user: &User,
+        blank: TemporaryNames,
+    ) -> io::Result<Self> {
         let log = memfd_create("lookups", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
         let (device, root) = mount_fuse(libc::S_IFDIR)?;
         let keep_switch = KeepSwitch::new(&(&user.warrant, blank.directory))?;
@@ -94,13 +130,7 @@ impl Lookups {
         )?;
         // What follows waits for the server, and must fail if that dies.
         drop(device);
-        move_mount(&root, "", CWD, &lower, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
-        let [lower, upper, work] = [&lower, &upper, &work].map(|it| it.display());
-        let rights = if geteuid().is_root() { "" } else { ",userxattr" };
-        // With `xino`, all files have one device, and the inode numbers of the tmpfs.
-        let options =
-            format!("lowerdir={lower},upperdir={upper},workdir={work},xino=on,index=off{rights}");
-        mount("overlay", top, "overlay", flags, &*std::ffi::CString::new(options)?)?;
+        move_mount(&root, "", CWD, at, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
         Ok(Self { log: log.into(), read_bytes: 0, is_behind: false, blank, keep_switch })
     }
 
@@ -177,13 +207,14 @@ impl LowerLayer {
 
     fn answer(&self, Request { opcode, node, thread, body }: Request) -> Result<Vec<u8>, Errno> {
         let is_programs = node == TMPDIR_NODE && thread != cell::WARDEN;
-        let mode = libc::S_IFDIR | 0o755;
+        let mode =
+            |node| if node > WAY_BACK_NODE { libc::S_IFLNK | 0o777 } else { libc::S_IFDIR | 0o755 };
         match opcode {
             INIT => Ok(structure(64, &[(0, 7), (4, 31)])),
             LOOKUP if node != TMPDIR_NODE => {
                 let found = self.find_above(body.strip_suffix(&[0]).unwrap_or(body))?;
                 let lasting = [(0, found), (16, FOREVER_SECONDS), (24, FOREVER_SECONDS)];
-                Ok(structure(128, &[lasting, [(40, found), (100, mode), (104, 2)]].concat()))
+                Ok(structure(128, &[lasting, [(40, found), (100, mode(found)), (104, 2)]].concat()))
             }
             LOOKUP => {
                 if let (true, [name @ .., 0]) = (is_programs, body) {
@@ -194,7 +225,11 @@ impl LowerLayer {
                 }
                 Err(Errno::NOENT)
             }
-            GETATTR => Ok(structure(104, &[(0, FOREVER_SECONDS), (16, node), (76, mode), (80, 2)])),
+            GETATTR => {
+                Ok(structure(104, &[(0, FOREVER_SECONDS), (16, node), (76, mode(node)), (80, 2)]))
+            }
+            READLINK if node == DEAD_END_NODE => Ok(DEAD_END.into()),
+            READLINK => Ok(Tmpdir::link_of(node).into_os_string().into_encoded_bytes()),
             OPENDIR => {
                 if is_programs {
                     self.record(&Entry::Listed);
@@ -213,12 +248,17 @@ impl LowerLayer {
             return Ok(TMPDIR_NODE);
         } else if name == WAY_BACK.as_bytes() {
             return Ok(WAY_BACK_NODE);
-        } else if name.starts_with(HANDED_OVER_PREFIX.as_bytes()) {
-            self.record(&Entry::Absent(&[LINKS.as_bytes(), b"/", name].concat()));
-            // Or the program could make it here, where nobody would find it.
-            return Err(Errno::STALE);
         }
-        Err(Errno::NOENT)
+        let number = Tmpdir::number_of(OsStr::from_bytes(name)).ok_or(Errno::NOENT)?;
+        // Only a stage that stays on its caller's machine can follow the way back.
+        if self.name == WAY_BACK.as_bytes()
+            && number > DEAD_END_NODE
+            && Tmpdir::link_of(number).is_symlink()
+        {
+            return Ok(number);
+        }
+        self.record(&Entry::Absent(&[LINKS.as_bytes(), b"/", name].concat()));
+        Ok(DEAD_END_NODE)
     }
 
     /// This fails only once the log is closed.

@@ -6,7 +6,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{chown, statvfs, unlink};
-use rustix::mount::{MountFlags, UnmountFlags, mount, mount_bind, mount_remount, unmount};
+use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use rustix::process::geteuid;
 
 use super::cell::Cell;
@@ -48,16 +48,25 @@ impl Scratch {
             };
             let scratch = Self::mount_at(path.clone(), tmpdir, user)?;
             let blank = TemporaryNames { directory: name.tag, is_asked_for, ..Default::default() };
-            let lookups = is_watched
-                .then(|| Lookups::watch(&path, &scratch.tmpdir(), FLAGS, cell, user, blank));
-            let lookups = lookups.transpose().map_err(|error| {
+            let lookups = is_watched.then(|| {
+                Lookups::watch(&path, &scratch.tmpdir(), FLAGS, cell, user, blank.clone())
+            });
+            let mut lookups = lookups.transpose().map_err(|error| {
                 io::Error::other(format!(
                     "that takes /dev/fuse and overlayfs ({error}); a TMPDIR under the node's \
                      --shared-paths needs neither"
                 ))
             })?;
-            if !is_watched {
-                symlink(LINKS, path.join(WAY_BACK))?;
+            let way_back = path.join(WAY_BACK);
+            if plan.observe.temporary_names
+                && plan.callers_tmpdir(paths).is_some_and(|it| !paths.is_shared(it))
+            {
+                // A node that cannot do this gives no stage a directory to hand over.
+                lookups = Lookups::watch_way_back(&way_back, cell, user, blank).ok();
+            }
+            if lookups.is_none() {
+                fs::remove_dir(&way_back).ok();
+                symlink(LINKS, way_back)?;
             }
             scratch.furnish(user).map(|()| (scratch, lookups))
         };
@@ -88,24 +97,6 @@ impl Scratch {
         fs::create_dir(&adopters)?;
         fs::set_permissions(adopters, Permissions::from_mode(0o755))?;
         Ok(())
-    }
-
-    /// Gives the stage its host name. Programs look their own up, so the stage's `/etc/hosts` lists it.
-    pub fn set_host_name(&self, name: &HostName) -> io::Result<()> {
-        const HOSTS: &str = "/etc/hosts";
-        rustix::system::sethostname(name.to_string().as_bytes())?;
-        let mut hosts = match fs::read(HOSTS) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-            read => read?,
-        };
-        hosts.pop_if(|last| *last == b'\n');
-        hosts.extend(format!("\n127.0.0.1 {name}\n").bytes());
-        let copy = self.path.join("hosts");
-        fs::write(&copy, hosts)?;
-        fs::set_permissions(&copy, Permissions::from_mode(0o644))?;
-        mount_bind(&copy, HOSTS)?;
-        let flags = MountFlags::BIND | MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV;
-        Ok(mount_remount(HOSTS, flags, "")?)
     }
 
     pub fn path(&self) -> &Path {

@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use rustix::process::{FlockType, Resource, fcntl_getlk, geteuid, getrlimit};
 use serde::{Deserialize, Serialize};
 
-const DIRECTORY: &str = "/dev/shm";
+pub const DIRECTORY: &str = "/dev/shm";
 /// The rest is random, so that nobody can take another's name first.
 const PREFIX: &str = "driftline-names.";
 /// Ends the name of a log that only one command writes.

@@ -127,6 +127,7 @@ impl Supervision<'_> {
                 progress.ended += 1;
                 self.pipes.on_stage_ended(index);
                 if progress.ended == self.stages && progress.exits.values().all(Option::is_some) {
+                    self.temporary_names.on_all_ended();
                     if !self.crew.options.buffered_writes {
                         self.pipes.on_writers_ended();
                     }

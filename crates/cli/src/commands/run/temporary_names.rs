@@ -22,6 +22,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::process::geteuid;
 
+use super::emptied;
 use super::leftovers::Leftovers;
 use super::name_register::{Record, Register, contested_among, hash, hash_of_path};
 use crate::output;
@@ -40,7 +41,9 @@ pub struct Names {
     left: HashMap<OsString, u32>,
     /// What stages that asked for their directories have looked for, and have not made.
     unanswered: HashSet<(u32, OsString)>,
-    /// The stages that have listed their directories.
+    /// The stages that have used their directories.
+    users: HashSet<u32>,
+    /// Those that have listed them.
     listers: HashSet<u32>,
     /// Where files are kept that could not be put in place.
     told_of: HashSet<String>,
@@ -65,6 +68,7 @@ impl Names {
             leftovers: HashMap::new(),
             left: HashMap::new(),
             unanswered: HashSet::new(),
+            users: HashSet::new(),
             listers: HashSet::new(),
             told_of: HashSet::new(),
         }
@@ -73,6 +77,7 @@ impl Names {
     /// Fails if it has mattered that these names are not in the caller's directory. What the stage has left
     /// is taken all the same, and `answer` is told at the end of each round whether that is on this machine.
     pub fn check(&mut self, report: &TemporaryNames, answer: impl Fn(bool)) -> Result<()> {
+        self.users.insert(report.directory);
         let mut outcome = self.judge(report);
         for piece in &report.leftovers {
             let was_unchanged = self.modified == modified(&self.callers);
@@ -203,6 +208,12 @@ impl Names {
         Ok(())
     }
 
+    /// No stage was lost, and all that they have left has come.
+    pub fn on_all_ended(&self) {
+        let empty = self.users.iter().filter(|it| !self.leftovers.contains_key(it));
+        empty.for_each(|&it| _ = emptied::add(it));
+    }
+
     /// Fails if the caller's directory has had one of these at any time.
     fn check_unmet<'a>(&self, mut names: impl Iterator<Item = &'a OsString>) -> Result<()> {
         let changed = self.watch.as_ref().ok().map(|it| it.catch_up());
@@ -227,7 +238,10 @@ impl Names {
 }
 
 fn check_no_others_directory(report: &TemporaryNames) -> Result<()> {
-    let path = report.names.iter().map(|it| Path::new(&it.0)).find(|it| it.is_absolute());
+    let was_emptied =
+        |it: &Path| it.file_name().and_then(Tmpdir::number_of).is_some_and(emptied::includes);
+    let mut paths = report.names.iter().map(|it| Path::new(&it.0));
+    let path = paths.find(|it| it.is_absolute() && !was_emptied(it));
     path.map_or(Ok(()), |it| Err(fault("has missed", it)))
 }
 

@@ -1,0 +1,15 @@
+# A stage kept an old `/etc/hosts`
+
+Status: fixed
+
+**Found by** an independent test of `run` and make.
+
+**How it showed.** After a name was pointed at another server, a running stage went on connecting to the old one. After `sed -i`, it could not look up its own host name.
+
+**Cause.** A stage has a copy of the file with its own name added, which was made once. The kernel unmounts that if the file under it is replaced.
+
+**Fix.** The warden looks twice a second, and renews the copy or mounts it again.
+
+**Test.** `habits::a_stage_follows_changes_of_its_machines_hosts_file_and_still_moves`, which fails without the fix.
+
+**Cost.** Two `stat`s for each look. A change takes up to a second to show.
