@@ -106,6 +106,10 @@ fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write)
     let was_sharer = |other: &Hold| {
         other.process != reader.process && attracting(case, other).to > write.during.from
     };
+    let was_sound = |other: &Hold| {
+        other.opened < write.during.from
+            && other.closing.min(other.told_lost).min(other.stranded) > write.during.to
+    };
     // A reader that is out of reach of the bytes may be put off for that long, but never for good.
     let is_in_the_way = |fault: Span| {
         loss.got == Got::Failed(Failure::CutOff)
@@ -119,6 +123,8 @@ fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write)
         // As for a rival: one that was given up in its message has no claim to later writes.
         || readers.clone().any(was_sharer)
             && hit_adrift(case, reader, window.within(span(0, write.during.from)))
+        // Nor has one whose message had failed as unknown, if another reader was there for them.
+        || reader.stranded < write.during.from && readers.clone().any(was_sound)
         || readers.any(|hold| hit_adrift(case, hold, lately))
         || lasts(&in_doubt(case, owner, lately))
         || copies::may_have_died(
