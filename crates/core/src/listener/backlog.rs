@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 
 use crate::budget::Account;
-use crate::call::CallError;
 use crate::context::{Caller, Context, Event};
 use crate::id::{InboxId, NodeId};
 use crate::limits::DESKS;
@@ -94,16 +93,17 @@ impl Backlog {
         }
     }
 
+    pub fn is_full(&self) -> bool {
+        self.waiting.len() >= self.listener.backlog.max(1) as usize
+    }
+
     pub fn connect(
         &mut self,
         cx: &mut Context,
         (caller, account): (Caller, Account),
         started: Time,
         doubtful: bool,
-    ) -> Result<(), CallError> {
-        if self.waiting.len() >= self.listener.backlog.max(1) as usize {
-            return Err(CallError::BacklogFull);
-        }
+    ) {
         self.waiting.push_back(Waiting {
             caller,
             account,
@@ -125,7 +125,6 @@ impl Backlog {
             }
             None => self.canvass(cx),
         }
-        Ok(())
     }
 
     pub fn withdraw(&mut self, caller: Caller) {

@@ -16,7 +16,6 @@ use self::backlog::Backlog;
 use self::desk::Desk;
 use self::station::Station;
 use crate::budget::Account;
-use crate::call::CallError;
 use crate::context::{Caller, Context, Event, Parting};
 use crate::id::{InboxId, ListenerId, NodeId, ProcessId, ReferenceId};
 use crate::marks::Mark;
@@ -138,6 +137,10 @@ impl Listeners {
         self.station(id).is_some_and(|station| station.poll(process))
     }
 
+    pub fn is_backlog_full(&self, id: ListenerId) -> bool {
+        self.backlogs.get(&id).is_some_and(Backlog::is_full)
+    }
+
     pub fn connect(
         &mut self,
         cx: &mut Context,
@@ -145,7 +148,7 @@ impl Listeners {
         caller: (Caller, Account),
         started: Time,
         doubtful: bool,
-    ) -> Result<(), CallError> {
+    ) {
         self.backlogs
             .entry(listener.id)
             .or_insert_with(|| Backlog::new(cx, listener))
@@ -181,6 +184,7 @@ impl Listeners {
                     ToStation::HandedOn => reply(Matching::Station(ToStation::TakenOver)),
                     ToStation::Answer { .. }
                     | ToStation::Withdrawn { .. }
+                    | ToStation::Waiting(_)
                     | ToStation::TakenOver => {}
                 }
             }
@@ -188,6 +192,11 @@ impl Listeners {
             Matching::Withdraw { inbox } => {
                 cx.raise(Event::Declined(inbox));
                 let body = Matching::Station(ToStation::Withdrawn { claim: inbox });
+                cx.send(from, Message::Listener { id, body });
+            }
+            Matching::AskWaiting => {
+                let is_waiting = self.backlogs.get(&id).is_some_and(Backlog::has_waiting);
+                let body = Matching::Station(ToStation::Waiting(is_waiting));
                 cx.send(from, Message::Listener { id, body });
             }
             Matching::Report(report) => {

@@ -1,6 +1,7 @@
 //! A listener on a node that has sharers of it. It signs in once for them all, and claims for them.
 
 use std::collections::VecDeque;
+use std::mem::replace;
 
 use super::sign_ins::SignIns;
 use crate::context::{Caller, Context, Event, Parting};
@@ -27,13 +28,27 @@ pub(super) struct Station {
     idle: VecDeque<Caller>,
     /// Each waits for its connector's answer, or for that node's loss.
     claims: VecMap<InboxId, Claim>,
-    /// Nodes on which a connection is believed to wait, and when that was heard. Each stays until it
+    /// Nodes on which a connection is believed to wait. Each stays until it
     /// is tried: an accept that cannot wait is over before any desk could answer it.
-    leads: VecDeque<(NodeId, Time)>,
+    leads: VecDeque<Lead>,
     /// Processes that wait for the listener to become readable.
     watchers: Vec<ProcessId>,
     /// Processes that wait for a desk to know of it.
     openers: Vec<ProcessId>,
+}
+
+struct Lead {
+    connector: NodeId,
+    heard: Time,
+    word: Word,
+}
+
+/// A desk's wake may come after its connection has been accepted, so only the connector's own word is sure.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Word {
+    Hearsay,
+    Asked,
+    Sure,
 }
 
 struct Claim {
@@ -63,7 +78,7 @@ impl Station {
     /// The nodes from which an answer or a loss is awaited.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         let connectors = self.claims.values().map(|claim| claim.connector);
-        let connectors = connectors.chain(self.leads.iter().map(|&(node, _)| node));
+        let connectors = connectors.chain(self.leads.iter().map(|lead| lead.connector));
         self.sign_ins.nodes().chain(connectors).chain(self.successors.iter().copied())
     }
 
@@ -120,10 +135,11 @@ impl Station {
 
     /// Whether a connection seems to wait. If not, `process` is stirred when one does.
     pub fn poll(&mut self, process: ProcessId) -> bool {
-        if self.leads.is_empty() && !self.watchers.contains(&process) {
+        let is_ready = self.leads.iter().any(|lead| lead.word == Word::Sure);
+        if !is_ready && !self.watchers.contains(&process) {
             self.watchers.push(process);
         }
-        !self.leads.is_empty()
+        is_ready
     }
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, body: ToStation) {
@@ -135,9 +151,15 @@ impl Station {
                 if let Some(caller) = self.idle.pop_front() {
                     return self.claim(cx, caller, connector);
                 }
-                self.note_lead(cx, connector);
-                self.sign_ins.engaged(cx, from, connector);
+                self.note_lead(cx, connector, Word::Hearsay);
+                if self.watchers.is_empty() {
+                    self.sign_ins.engaged(cx, from, connector);
+                }
             }
+            // That claim may take the connection, and its answer will say if another waits.
+            ToStation::Waiting(true) if self.has_claim_at(from, u64::MAX) => {}
+            ToStation::Waiting(true) => self.note_lead(cx, from, Word::Sure),
+            ToStation::Waiting(false) => self.note_none_waits(from),
             ToStation::Answer { claim: reads, granted, more } => {
                 let Some(caller) = self.claims.get(reads).and_then(|it| it.caller) else { return };
                 self.claims.remove(reads);
@@ -149,7 +171,9 @@ impl Station {
                     None => Event::Unclaimed(caller),
                 });
                 if more {
-                    self.note_lead(cx, from);
+                    self.note_lead(cx, from, Word::Sure);
+                } else {
+                    self.note_none_waits(from);
                 }
             }
             ToStation::Withdrawn { claim } => {
@@ -167,7 +191,7 @@ impl Station {
     }
 
     pub fn on_reset(&mut self, cx: &mut Context, node: NodeId) {
-        self.leads.retain(|&(connector, _)| connector != node);
+        self.leads.retain(|lead| lead.connector != node);
         self.sign_ins.on_reset(cx, node);
         for (inbox, claim) in self.claims.iter().filter(|(_, claim)| claim.connector == node) {
             let body = match claim.caller {
@@ -183,7 +207,7 @@ impl Station {
 
     /// If a claim there was granted, its connector is told of the loss too.
     pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) {
-        self.leads.retain(|&(connector, _)| connector != node);
+        self.leads.retain(|lead| lead.connector != node);
         self.sign_ins.on_lost(cx.now, node);
         self.successors.retain(|&successor| successor != node);
         let lost = self.claims.values().filter(|claim| claim.connector == node);
@@ -194,7 +218,7 @@ impl Station {
     /// Frees the accepts that wait for a suspected node. Its caller has not been told that it is
     /// connected, and goes back to the backlog if it lives.
     pub fn tick(&mut self, cx: &mut Context) {
-        self.leads.retain(|&(node, _)| !cx.suspects(node));
+        self.leads.retain(|lead| !cx.suspects(lead.connector));
         for (inbox, claim) in self.claims.iter_mut() {
             if let Some(caller) = claim.caller.take_if(|_| cx.suspects(claim.connector)) {
                 cx.raise(Event::Unclaimed(caller));
@@ -207,16 +231,25 @@ impl Station {
     /// For an accept that will wait. It hears of such a connection anew, and so need not risk a
     /// claim at a node that may have died since.
     pub fn drop_old_leads(&mut self, now: Time) {
-        self.leads.retain(|&(_, heard)| now.since(heard) < LEAD_LIFE);
+        self.leads.retain(|lead| now.since(lead.heard) < LEAD_LIFE);
     }
 
     /// Follows up leads and keeps the desks informed. Returns false once the station is not needed.
     pub fn pump(&mut self, cx: &mut Context) -> bool {
         while !self.idle.is_empty()
-            && let Some((connector, _)) = self.leads.pop_front()
+            && let Some(Lead { connector, .. }) = self.leads.pop_front()
             && let Some(caller) = self.idle.pop_front()
         {
             self.claim(cx, caller, connector);
+        }
+        for lead in self.leads.iter_mut().take_while(|_| !self.watchers.is_empty()) {
+            if lead.word == Word::Hearsay {
+                lead.word = Word::Asked;
+                cx.send(
+                    lead.connector,
+                    Message::Listener { id: self.listener.id, body: Matching::AskWaiting },
+                );
+            }
         }
         let is_needed = self.shares > 0 || !self.successors.is_empty();
         let present =
@@ -238,13 +271,23 @@ impl Station {
         self.send(cx, connector, Matching::Claim { inbox });
     }
 
-    fn note_lead(&mut self, cx: &mut Context, connector: NodeId) {
+    fn note_lead(&mut self, cx: &mut Context, connector: NodeId, word: Word) {
         cx.watch(connector);
-        match self.leads.iter_mut().find(|(known, _)| *known == connector) {
-            Some((_, heard)) => *heard = cx.now,
-            None => self.leads.push_back((connector, cx.now)),
+        match self.leads.iter_mut().find(|lead| lead.connector == connector) {
+            Some(lead) if lead.word == Word::Sure => lead.heard = cx.now,
+            Some(lead) => (lead.heard, lead.word) = (cx.now, word),
+            None => self.leads.push_back(Lead { connector, heard: cx.now, word }),
         }
-        self.watchers.drain(..).for_each(|watcher| cx.stir(watcher));
+        if word == Word::Sure {
+            self.watchers.drain(..).for_each(|watcher| cx.stir(watcher));
+        }
+    }
+
+    /// A wake that has come since the question may be for a later connection, so its lead stays.
+    fn note_none_waits(&mut self, connector: NodeId) {
+        self.leads.retain_mut(|lead| {
+            lead.connector != connector || replace(&mut lead.word, Word::Hearsay) != Word::Asked
+        });
     }
 
     fn send(&self, cx: &mut Context, to: NodeId, body: Matching) {

@@ -458,20 +458,17 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
 
 fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) {
     let Some(opening) = opening(calls, call) else { return };
-    opening.known = Some(listener.clone());
+    // One that was taken out of a backlog for a move has had its place already.
+    let is_new = opening.known.replace(listener.clone()).is_none_or(|it| it.id != listener.id);
     opening.is_remembered |= doubtful;
     let started = opening.started;
     let (stage, caller) = (Stage::Connecting(listener.id), calls.caller(call));
-    match calls.endpoints.listeners.connect(
-        calls.cx,
-        listener,
-        (caller, calls.process.account),
-        started,
-        doubtful,
-    ) {
-        Ok(()) => advance(calls, call, stage),
-        Err(error) => calls.complete(call, Err(error)),
+    if is_new && calls.endpoints.listeners.is_backlog_full(listener.id) {
+        return calls.complete(call, Err(CallError::BacklogFull));
     }
+    let caller = (caller, calls.process.account);
+    calls.endpoints.listeners.connect(calls.cx, listener, caller, started, doubtful);
+    advance(calls, call, stage);
 }
 
 fn retry(calls: &mut Calls, call: CallId, patience: Duration, error: CallError) {

@@ -18,6 +18,8 @@ pub(crate) enum Matching {
         inbox: InboxId,
     },
     Report(Report),
+    /// Answered by `Waiting`.
+    AskWaiting,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -55,6 +57,8 @@ pub(crate) enum ToStation {
     Withdrawn {
         claim: InboxId,
     },
+    /// Whether a connection waits on the sender.
+    Waiting(bool),
     /// A sharer has left the sender for the receiver. The sender stays signed in until `TakenOver`.
     HandedOn,
     TakenOver,
@@ -92,6 +96,8 @@ impl Matching {
             Self::Claim { .. } => "connection-claim",
             Self::Withdraw { .. } => "connection-withdraw",
             Self::Station(ToStation::Withdrawn { .. }) => "connection-withdrawn",
+            Self::AskWaiting => "connection-question",
+            Self::Station(ToStation::Waiting(_)) => "connection-waiting",
             Self::Report(_) => "report",
         }
     }

@@ -261,3 +261,45 @@ fn a_listener_on_a_draining_node_is_found_just_after_a_brief_silence() {
         s.finish();
     }
 }
+
+#[test]
+fn a_listener_is_readable_only_while_a_connection_waits() {
+    for (callers, delay) in [(1, 0), (1, SECOND), (3, 0), (3, 60 * MS)] {
+        let mut s = Scenario::new(5);
+        let worker = s.listen(0, 8);
+        let readable = Request::Wait(vec![(worker.descriptor, Interest::Readable)]);
+        let mut wait = s.start(worker.process, readable.clone());
+        for round in 0..10 {
+            (0..callers).for_each(|it| _ = s.start_connect((round + it / 2) % 5));
+            for _ in 0..callers {
+                s.within(PROMPT, wait).unwrap();
+                s.run(delay);
+                let accept = s.start_accept(worker);
+                s.within(PROMPT, accept).unwrap();
+                wait = s.start(worker.process, readable.clone());
+            }
+            s.assert_waits(SECOND, wait);
+        }
+        let wakes = s.delivered(frames("wake-sharer"));
+        s.run(LONG);
+        assert_eq!(s.delivered(frames("wake-sharer")), wakes);
+    }
+}
+
+#[test]
+fn a_waiting_connection_moves_to_a_node_whose_backlog_is_full() {
+    let mut s = lossless(4);
+    let worker = s.listen(0, 1);
+    let [moving, staying, surplus] = [1, 2, 2].map(|on| {
+        let connect = s.start_connect(on);
+        s.run(PROMPT);
+        connect
+    });
+    assert_eq!(s.result(surplus.1), Err(CallError::BacklogFull));
+    assert_eq!(s.move_to(moving.0, 2), MoveOutcome::Completed);
+    for (client, connect) in [staying, moving] {
+        s.start_accept(worker);
+        s.opened(client, connect);
+    }
+    s.finish();
+}
