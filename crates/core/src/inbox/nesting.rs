@@ -19,8 +19,10 @@ use crate::timing::FAST_TICK;
 use crate::wire::ToReference;
 
 /// A change of depth is passed on at once for this many steps, and after that by one step in each
-/// sweep. That bounds the work which a long chain can cause.
-const PROMPT_STEPS_MAX: u32 = 32;
+/// sweep. That bounds the work which a long chain can cause. It is enough for a tangle of 32 inboxes.
+const PROMPT_STEPS_MAX: u32 = 128;
+/// No shorter way is taken for a cycle.
+const CYCLE_STEPS_MIN: u32 = 33;
 /// While messages are read and sent again, old news can make a way seem to have a lap or two.
 const LAPS_MAX: u8 = 2;
 
@@ -90,7 +92,7 @@ impl Holder {
             (seat.depth, seat.knows) = (depth, seat.knows.max(knows));
         }
         let depth = self.depth();
-        if depth.steps > PROMPT_STEPS_MAX && depth.laps > LAPS_MAX {
+        if depth.steps >= CYCLE_STEPS_MIN && depth.laps > LAPS_MAX {
             cx.mark(Mark::CycleCollected);
             let lost = self.ledger.lost_latest_reader;
             for id in Vec::from_iter(self.ways_in().map(|(id, _)| id)) {

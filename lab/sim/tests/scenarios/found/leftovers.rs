@@ -154,7 +154,6 @@ fn a_holder_that_was_outbid_does_not_call_its_reader_back_from_the_winner() {
 
 /// The readers lie in each other's messages, in several rings, so nobody can ever read any of the pipes.
 #[test]
-#[should_panic(expected = "is not broken")]
 fn a_tangle_of_pipes_that_carry_each_others_readers_is_soon_broken() {
     // How long it takes depends on the pipes' identifiers.
     (0..32).for_each(tangle_pipes_after);
