@@ -11,6 +11,6 @@ In the simulator's seed 5000000103, `recover` offered such bytes as maybe delive
 
 **Fix.** Such bytes have reached nobody, so they are kept for the sharers on the borrower's node, as those of a refused read are (limit H).
 
-**What went wrong.** At first the rest of a message was kept too, and was read as a whole one (seed 5811001188). That is left to `recover` again.
+**What went wrong.** At first the rest of a message was kept too, and was read as a whole one (seed 5811001188). That is left to `recover` again. So is a write whose ends the borrower has had, which was read again without them (seed 5820000288).
 
 **Tests.** `loans::a_borrower_that_is_cut_off_as_it_gives_back_reads_those_bytes_afterwards`, `open_calls::a_loan_that_its_borrower_returns_in_a_cut_is_read_there_or_recovered_but_not_both`.

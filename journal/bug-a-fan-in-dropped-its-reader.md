@@ -20,7 +20,10 @@ To shrink the claim instead would have cut a sharer's records, and a message com
 A third independent test stopped 80 readers, each in one blocking read, and lost 18 of them: their queues had come to their node, where no read waited for a turn. Nor had a read that does not wait, or a straggler's.
 Now every read of a user asks for room. Past 1.5 quotas of untaken replies none is served, and one that may not wait is refused as `Overloaded`. So no user's client is dropped for its replies any more.
 At first nothing bounded the sum, and 250 users made a node hold 2,489 MiB. Once all users' replies pass the budget, a user who has any now gets no more.
-An administrator's still is, at the budget plus one largest reply for each descriptor, which takes more reads at once on one stream than any library makes.
+That rule also stopped the user's healthy programs from reading bytes that were on their own node already, though such a read adds nothing to the books. What made the replies grow was the queues that came to the node.
+So it now declines those, and local reads wait only past three quotas (`quotas::untaken_replies_keep_further_queues_away_and_hold_up_no_read_of_those_that_are_here`).
+
+An administrator's client is still dropped, at the budget plus one largest reply for each descriptor, which takes more reads at once on one stream than any library makes.
 
 **Tests.** The first two of `security::fan_in`. With 9078b33a the writers got `Lost`. The next two have the streams elsewhere. `quotas::no_read_brings_more_while_replies_lie_untaken_far_beyond_the_quota` has the reads that do not wait.
 

@@ -21,6 +21,9 @@ A cluster with no third node takes the write at once: no reader outlives both co
 
 **Checked.** The merge ends on real nodes. With every exposed stream forced to be overdrawn, 10,000 stories from 960000000 passed.
 
+**What went wrong.** An independent test could not drain the idle node of three, since its third copies waited for a successor. They now go if no node could be one (`a_third_copy_that_no_node_can_replace_holds_up_no_drain`).
+Third copies also filled the node that was to take its other standbys, so only exposed bytes now count against those.
+
 **Cost.** Such a write waits two more round trips, and crosses the network once more. After a holder's death on a slow link, an overdrawn stream can wait over 5 s for its turn.
 
 **Tests.** In `recopying::`: `nor_do_they_if_each_has_a_sharer_elsewhere`, `a_merge_beyond_the_budget_ends_in_any_cluster_and_leaves_no_third_copy` and `writes_beyond_the_budget_outlive_any_second_death_five_seconds_after_the_first`.

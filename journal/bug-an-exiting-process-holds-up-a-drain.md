@@ -1,14 +1,17 @@
-# A process that is exiting holds up a drain
+# A process that was exiting held up a drain
 
-Status: open
+Status: fixed
 
-**How it shows.** A process exits with writes that its stalled reader has no room for. The drain of its node names it, and waits for that reader.
+**How it showed.** A process exited with writes that its stalled reader had no room for. The drain of its node named it, and waited for that reader.
 
 **Cause.** Its exit waits until those writes are saved, and a process that is exiting is refused a move, since its program no longer saves any state.
 
-**Fix.** None keeps the other promises. The core could move the writes without their program, but the program is still waiting, on this node's socket, to learn whether they are saved.
-Once the node has stopped, nobody can tell it. To report success beforehand would call a write saved that the reader's node does not hold. To report a failure would make a drain break
-a healthy program. To start the program again on the target, only to hear the answer, would run its exit twice. So the drain waits, as it does for any client that cannot move, and names
-the process. The wait ends when the reader reads or leaves, and `driftline kill` ends it with a loss.
+| option | why not |
+| --- | --- |
+| Move the writes without their program | It waits on this node's socket to learn whether they are saved. |
+| Report success, or failure, beforehand | The first calls a write saved that the reader's node does not hold. The second lets a drain break a healthy program. |
+| **Save the writes** | Chosen. Only the window and the queue's length kept them out, and neither is a bound on memory. |
 
-**Test.** `a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain`, in `lab/sim/tests/scenarios/draining.rs`, is expected to fail.
+**Fix.** On a draining node a closing writer has no window, and an inbox grows past its length for a writer on such a node. The budgets and quotas still hold, so a reader's node that is full makes the drain wait, as it would for a move.
+
+**Tests.** In `draining::`, `a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain`, which was expected to fail, and the one after it.

@@ -20,9 +20,11 @@ Two rounds must find the same trails, or a stream could have dodged the question
 
 **What went wrong.** The first round never ended if a dead node was still on the roster beside its successor, as it can be in the simulator. The dead are not asked now.
 
-**What it assumes.** Some node on the roster, or one that the straggler has been on, has seen each node that has a copy. That fails only if every node with a copy has been off the roster since before all of those started, and reaches none of them.
-`so_they_may_if_they_came_and_went_while_the_sharers_node_was_cut_off` plays that, with two machines that are new to the cluster, and is expected to fail. The nodes that answer then know just what they would if the paused ones had never started, so no rule of theirs can be right in both cases.
-A cure needs a lasting register of machines at the arbiter, and has not been tried.
+**Nodes that nobody had seen.** Two machines could join while the sharer's node was cut off, take the stream and be paused. Once all others had restarted, no node knew of them, and the sharer got `Lost` beside saved bytes.
+So the arbiter now remembers each node whose lease has run out undrained, until its name or address is taken or it is declared dead. It names up to 16 of them with each roster, and `declare-dead` lists those that hold a census up.
+
+**What it still assumes.** The arbiter keeps nothing across the loss of most of its members. If that comes on top, nothing that runs has heard of the paused nodes: `so_they_may_if_the_arbiter_has_forgotten_them_too` is expected to fail.
+The nodes then know just what they would if those had never started. The only safe rule is never to end a sharer after the arbiter has forgotten, which is the bug that this entry began with.
 
 **What is left is limit J.** While any machine is off, even one that never had the stream, its node may only be paused, and the sharers get `CutOff`.
 

@@ -20,7 +20,7 @@ use crate::background::{Background, client_runtime};
 use crate::keys::Keys;
 use crate::survey::{MemberHealth, take_rolls};
 use crate::tls::{Dialer, require_name};
-use crate::wire::Entry;
+use crate::wire::{Entry, Missing};
 use crate::{Error, Mismatch};
 use conversation::Conversation;
 
@@ -42,6 +42,8 @@ pub enum Event {
         joined: Vec<Entry>,
         left: Vec<NodeId>,
     },
+    /// Replaces the last such list. It comes before the roster that lacks those nodes.
+    Missing(Missing),
     /// The first comes after the first roster, and means that the node is registered.
     Era(Era),
     /// This node has entered the roster anew, and is no longer any name's keeper.

@@ -70,9 +70,9 @@ impl Service {
 
     pub fn apply(&self, commands: Vec<Command>) -> Vec<ToNode> {
         let mut ledger = self.ledger();
-        let before = (ledger.era(), ledger.version());
+        let before = (ledger.era(), ledger.version(), ledger.missing_count());
         let replies = ledger.apply(commands);
-        if before != (ledger.era(), ledger.version()) {
+        if before != (ledger.era(), ledger.version(), ledger.missing_count()) {
             self.news.send_replace(());
         }
         replies

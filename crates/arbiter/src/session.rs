@@ -85,7 +85,7 @@ impl Told {
         let (version, roster) = (ledger.version(), ledger.update_since(self.version));
         self.version = Some(version);
         self.quiet_until = Instant::now() + NEWS_GAP_PER_NODE * ledger.node_count() as u32;
-        ToNode::News { era: ledger.era(), version, roster }
+        ToNode::News { era: ledger.era(), version, roster, missing: ledger.missing() }
     }
 }
 

@@ -26,6 +26,9 @@ pub struct Entry {
     pub duty: Duty,
 }
 
+/// Some of the nodes whose leases have run out, and that are not back, replaced or declared dead, with their names.
+pub type Missing = Vec<(NodeId, String)>;
+
 /// What the arbiter knew at some instant after it was asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Survey {
@@ -93,6 +96,7 @@ pub enum ToNode {
         era: Era,
         version: Version,
         roster: Update,
+        missing: Missing,
     },
     /// All that this member knows to be revoked.
     Revoked(Revoked),

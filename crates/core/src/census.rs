@@ -3,6 +3,7 @@
 //! The death of the copies that a straggler knows proves nothing, since they may have handed the stream
 //! on. So its node asks every node on the roster. An answer counts only if the node that gives it has
 //! the same roster, and knows of no node off it that may be alive: a paused node could have a copy.
+//! The arbiter tells it of those that left before it could see them.
 //!
 //! A stream could dodge one round of questions by moving to a node that has answered. That leaves a
 //! trail, so it has ended only if two rounds in a row find no copy, and find the same trails.
@@ -132,9 +133,15 @@ pub(crate) fn answer(
     endpoints.inboxes.without_a_copy(inboxes).map(|inbox| (inbox, digest(inbox))).collect()
 }
 
+/// The nodes that have left the roster, and hold every census up until they are back or dead.
+pub(crate) fn unaccounted(cx: &Context) -> impl Iterator<Item = NodeId> {
+    let gone = cx.peers.departed.iter().chain(cx.roster.missing());
+    gone.copied().filter(|&node| !cx.peers.is_dead(node))
+}
+
 /// A digest of the roster, unless this node knows of one that is not on it and may be alive.
 fn whole_roster(cx: &Context) -> Option<u64> {
-    let mut known = cx.peers.departed.iter().copied().chain(cx.peers.answering()).chain([cx.id]);
+    let mut known = unaccounted(cx).chain(cx.peers.answering()).chain([cx.id]);
     known
         .all(|node| cx.roster.contains(node) || cx.peers.is_dead(node))
         .then(|| cx.roster.nodes().fold(0, |digest, node| digest ^ affinity(Id::MIN, node)))

@@ -47,11 +47,12 @@ pub struct Roster {
     zones: BTreeMap<NodeId, Zone>,
     /// Of the few that are not open.
     duties: BTreeMap<NodeId, Duty>,
+    missing: Vec<NodeId>,
 }
 
 impl FromIterator<(NodeId, Zone)> for Roster {
     fn from_iter<I: IntoIterator<Item = (NodeId, Zone)>>(nodes: I) -> Self {
-        Self { zones: nodes.into_iter().collect(), duties: BTreeMap::new() }
+        Self { zones: nodes.into_iter().collect(), ..Self::default() }
     }
 }
 
@@ -62,8 +63,21 @@ impl Roster {
         self
     }
 
+    /// Adds some of the nodes whose leases have run out, and that may be alive for all that the arbiter knows.
+    pub fn with_missing(self, nodes: impl IntoIterator<Item = NodeId>) -> Self {
+        Self { missing: nodes.into_iter().collect(), ..self }
+    }
+
+    pub(crate) fn missing(&self) -> &[NodeId] {
+        &self.missing
+    }
+
     pub fn duty(&self, node: NodeId) -> Duty {
         self.duties.get(&node).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn has_a_drain(&self) -> bool {
+        self.duties.values().any(|&duty| duty == Duty::Draining)
     }
 
     pub(crate) fn is_leaving(&self, node: NodeId) -> bool {

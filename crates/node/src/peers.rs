@@ -41,6 +41,8 @@ pub(crate) struct Peers {
     last_runs: FxHashMap<String, NodeId>,
     /// The names of the nodes that have been forgotten, the latest first. An operator may yet declare one dead.
     forgotten: VecDeque<(NodeId, String)>,
+    /// Those that the arbiter misses. This node may never have seen them.
+    pub missing: Vec<(NodeId, String)>,
     /// What the heartbeat thread has yet to be told: the nodes that are new, and those forgotten.
     pub changes: Vec<(NodeId, Option<Arc<Entry>>)>,
     pub names: Names,
@@ -137,7 +139,8 @@ impl Peers {
 
     /// The node's name, though it may have left long ago.
     pub fn last_name(&self, node: NodeId) -> Option<&str> {
-        let forgotten = || self.forgotten.iter().find(|it| it.0 == node).map(|it| it.1.as_str());
+        let mut gone = self.forgotten.iter().chain(&self.missing);
+        let forgotten = || gone.find(|it| it.0 == node).map(|it| it.1.as_str());
         self.find(node).map(|entry| entry.name.as_str()).or_else(forgotten)
     }
 
@@ -291,6 +294,7 @@ impl Peers {
 
     pub fn roster(&self) -> Roster {
         let roster: Roster = self.listed.values().map(|entry| (entry.id, zone(entry))).collect();
+        let roster = roster.with_missing(self.missing.iter().map(|it| it.0));
         roster.with_duties(self.names.0.borrow().duties.iter().map(|(&node, &duty)| (node, duty)))
     }
 

@@ -1,15 +1,18 @@
-//! The nodes that hold a lease, and the latest changes among them.
+//! The nodes that hold a lease, the latest changes among them, and those that have lost theirs and may be alive.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 
 use driftline_core::{Duty, NodeId};
 use driftline_pki::Certificate;
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{Change, Entry, Serial};
+use crate::wire::{Change, Entry, Missing, Serial};
 
 /// A node that has missed more changes than this is sent the whole roster.
 pub const CHANGES_KEPT: usize = 4096;
+/// One is enough to keep a sharer waiting. The others are named once these are accounted for.
+const MISSING_NAMED: usize = 16;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
@@ -17,6 +20,8 @@ pub struct Roster {
     by_name: BTreeMap<String, NodeId>,
     changes: u64,
     latest: VecDeque<Change>,
+    /// By name, so there are no more of them than of certificates.
+    missing: BTreeMap<String, (NodeId, SocketAddr)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,8 +64,29 @@ impl Roster {
         expired.map(|lease| lease.entry.id).collect()
     }
 
+    /// A node that was drained has no copy of any stream.
+    pub fn on_expired(&mut self, node: NodeId) {
+        let entry = self.leases.get(&node).map(|lease| &lease.entry);
+        if let Some(entry) = entry.filter(|entry| entry.duty != Duty::Drained) {
+            self.missing.insert(entry.name.clone(), (node, entry.address));
+        }
+    }
+
+    pub fn on_dead(&mut self, node: NodeId) {
+        self.missing.retain(|_, (id, _)| *id != node);
+    }
+
+    pub fn missing_count(&self) -> usize {
+        self.missing.len()
+    }
+
+    pub fn missing(&self) -> Missing {
+        self.missing.iter().take(MISSING_NAMED).map(|(name, &(id, _))| (id, name.clone())).collect()
+    }
+
     /// Neither the node nor its name may be listed yet. It stays only if it is renewed.
     pub fn insert(&mut self, entry: Entry) {
+        self.missing.retain(|name, (_, address)| *name != entry.name && *address != entry.address);
         self.record(Change::Joined(entry.clone()));
         self.by_name.insert(entry.name.clone(), entry.id);
         let lease = Lease { entry, since: self.changes, last_tick: 0, serial: Serial(0) };

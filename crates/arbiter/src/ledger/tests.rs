@@ -218,3 +218,18 @@ fn a_node_that_missed_too_much_gets_the_whole_roster() {
     register(&mut ledger, u64::MAX, 1, false);
     assert!(matches!(ledger.update_since(seen), Update::Whole(all) if all.len() > CHANGES_KEPT));
 }
+
+#[test]
+fn a_node_is_missing_from_the_end_of_its_lease_until_it_is_back_replaced_or_dead() {
+    let mut ledger = first();
+    register(&mut ledger, 1, 1, false);
+    register(&mut ledger, 2, 1, false);
+    ledger.obey(Command::Leave(NodeId(2)));
+    pass(&mut ledger, 100 * LEASE_TICKS);
+    assert_eq!(ledger.missing(), [(NodeId(1), NodeId(1).to_string())]);
+    let [mut back, mut replaced, mut dead] = [(); 3].map(|()| ledger.clone());
+    register(&mut back, 1, 2, true);
+    register(&mut replaced, 3, 1, false);
+    dead.obey(Command::DeclareDead(NodeId(1)));
+    assert!([back, replaced, dead].iter().all(|it| it.missing().is_empty()));
+}

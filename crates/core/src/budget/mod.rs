@@ -249,14 +249,25 @@ impl Budget {
                 false => coming == 0 || coming + bytes <= allowed.saturating_add(allowed / 4),
             }
         };
-        !self.is_backed_up(account) && (bytes == 0 || self.held(account).is_none_or(fits))
+        match bytes {
+            0 => !self.is_flooded(account),
+            _ => !self.is_backed_up(account) && self.held(account).is_none_or(fits),
+        }
     }
 
-    /// Whether the account's programs have left so many replies untaken that none of its reads may bring more.
+    /// Whether the account's programs have left so many replies untaken that no read or queue may bring more to this node.
     pub fn is_backed_up(&self, account: Account) -> bool {
         self.held(account).is_some_and(|held| {
             held.reply_bytes / 3 * 2 > self.bytes_allowed(held).max(FLOOR_BYTES_MIN)
                 || held.reply_bytes > 0 && self.accounted.reply_bytes > self.bytes_max
+        })
+    }
+
+    /// A read of a queue that is here adds nothing to the books. It waits only if the small writes and the urgent
+    /// copies, which nothing else holds back, have doubled what is backed up.
+    fn is_flooded(&self, account: Account) -> bool {
+        self.held(account).is_some_and(|held| {
+            held.reply_bytes / 3 > self.bytes_allowed(held).max(FLOOR_BYTES_MIN)
         })
     }
 

@@ -149,7 +149,14 @@ impl Holder {
 
     pub(super) fn has_room(&self, cx: &Context, size: u64) -> bool {
         let taken = self.ledger.queued_bytes().saturating_add(self.declined.promised());
-        taken < cx.limits.inbox_bytes && self.can_hold(cx, size, taken)
+        (taken < cx.limits.inbox_bytes || self.holds_a_drain_up(cx))
+            && self.can_hold(cx, size, taken)
+    }
+
+    /// A declined writer is on a draining node, and may be unable to move. The queue then grows within the budget.
+    fn holds_a_drain_up(&self, cx: &Context) -> bool {
+        let mut seats = self.declined.waiting().filter_map(|it| self.ledger.seats.get(it));
+        cx.roster.has_a_drain() && seats.any(|seat| cx.roster.is_leaving(seat.node))
     }
 
     fn is_within_budget(&self, cx: &Context, size: u64, taken: u64) -> bool {

@@ -35,9 +35,14 @@ impl Holder {
     }
 
     pub(super) fn tick_recall(&mut self, cx: &mut Context) {
-        if self.recall.as_ref().is_some_and(|it| cx.now.since(it.since) >= RECALL_PATIENCE) {
-            self.apply(cx, Command::PassLoan);
+        let Some(due) = self.recall.as_ref().map(|it| it.since + RECALL_PATIENCE) else { return };
+        if cx.now < due {
+            return cx.tick_by(due);
         }
+        self.apply(cx, Command::PassLoan);
+        // The next borrower may have stalled too, so the readers that cannot stall go first.
+        self.borrowers.sort_unstable();
+        self.turned_down.put_last(|it| self.borrowers.binary_search(&it).is_ok());
     }
 
     /// Does what a claim says of its reader's loan. Returns whether that has answered the claim.

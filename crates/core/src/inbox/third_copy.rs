@@ -13,15 +13,19 @@ use crate::id::NodeId;
 use crate::ledger::Command;
 
 impl Holder {
-    /// It has two standbys, or the cluster has no node for a second, and so none for a new copy either.
+    /// It has two standbys, or no node is in reach for a second, and so none for a new copy either.
     pub(super) fn may_overdraw(&self, cx: &Context) -> bool {
-        let has_copy = |node| node == cx.id || self.sound_standbys().any(|it| it == node);
-        let is_unfit = |node| cx.peers.is_dead(node) || cx.roster.is_leaving(node);
         match self.sound_standbys().count() {
             0 => false,
-            1 => cx.roster.nodes().all(|node| has_copy(node) || is_unfit(node)),
+            1 => self.is_on_every_fit_node(cx),
             _ => true,
         }
+    }
+
+    fn is_on_every_fit_node(&self, cx: &Context) -> bool {
+        let has_copy = |node| node == cx.id || self.sound_standbys().any(|it| it == node);
+        let is_unfit = |node| cx.peers.is_dead(node) || cx.roster.is_leaving(node);
+        cx.roster.nodes().all(|node| has_copy(node) || is_unfit(node))
     }
 
     /// Tells the standbys of each other.
@@ -44,7 +48,10 @@ impl Holder {
         if !self.ledger.is_overdrawn() && !self.has_write_beyond_reserve(cx) {
             return;
         }
-        let spare = self.sound_standbys().find(|node| !plan.keep.contains(node));
+        // One on a draining node stays only until it is replaced, and not if no node could replace it.
+        let may_stay = |node| !cx.roster.is_leaving(node) || !self.is_on_every_fit_node(cx);
+        let spare =
+            self.sound_standbys().find(|&node| !plan.keep.contains(&node) && may_stay(node));
         if self.sound_standbys().filter(|node| plan.keep.contains(node)).count() < 2 {
             plan.keep.extend(spare);
         }

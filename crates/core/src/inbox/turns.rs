@@ -44,6 +44,10 @@ impl Turns {
         self.waiting.push_front((reference, size));
     }
 
+    pub fn waiting(&self) -> impl Iterator<Item = ReferenceId> {
+        self.waiting.iter().map(|&(waiter, _)| waiter)
+    }
+
     pub fn next_size(&self) -> Option<u64> {
         self.waiting.front().map(|&(_, size)| size)
     }
@@ -57,6 +61,11 @@ impl Turns {
         let (reference, size) = self.waiting.pop_front()?;
         self.called.push((reference, size, now));
         Some(reference)
+    }
+
+    /// Lets all others go before `these`.
+    pub fn put_last(&mut self, these: impl Fn(ReferenceId) -> bool) {
+        self.waiting.make_contiguous().sort_by_key(|&(waiter, _)| these(waiter));
     }
 
     /// Removes the first of those that wait and are `wanted`.

@@ -117,6 +117,7 @@ impl Ledger {
         after: &mut Aftermath,
     ) {
         self.return_parcels_to_grant(reader);
+        let brought_parcels = self.has_lent_parcels(reader);
         let Some(grant) = self.take_loan(reader) else { return };
         if gap.is_none() {
             return after.note(grant.parcels, Custody::Ends);
@@ -131,7 +132,9 @@ impl Ledger {
             let lent = Unconfirmed { grant, place: None, offset: 0, node: seat.node };
             self.take_back(lent, true, may_redeem.then_some(reader), after);
             let latest = self.rare.as_mut().and_then(|rare| rare.set_aside.back_mut());
-            latest.into_iter().for_each(|it| it.borrower = Some(reader));
+            latest
+                .into_iter()
+                .for_each(|it| (it.borrower, it.brought_parcels) = (Some(reader), brought_parcels));
         } else {
             after.note(grant.parcels, Custody::Lost);
         }
@@ -157,7 +160,14 @@ impl Ledger {
         self.hold(grant.len() as u64, false);
         let claim =
             Some(Claim { reader, node, parcels: take(&mut grant.parcels), is_reported: true });
-        let loan = SetAside { grant, place: None, offset: 0, claim, borrower: Some(reader) };
+        let loan = SetAside {
+            grant,
+            place: None,
+            offset: 0,
+            claim,
+            borrower: Some(reader),
+            brought_parcels: false,
+        };
         self.rare.get_or_insert_default().set_aside.push_back(loan);
     }
 
@@ -180,6 +190,7 @@ impl Ledger {
         }
         let Some(seat) = self.seats.get(reader) else { return };
         let (node, latest) = (seat.node, seat.reading().map_or(0, |it| it.latest));
+        let lacks_ends = self.has_lent_parcels(reader);
         let set_aside = self.take_loan_set_aside(reader);
         self.free(set_aside.as_ref().map_or(0, |it| it.len() as u64), false);
         let is_reported = set_aside.is_some();
@@ -196,8 +207,8 @@ impl Ledger {
             );
         }
         let offset = latest.saturating_add(used);
-        // A read would take the rest of a message for a whole one.
-        if used > 0 && self.framing == Framing::Messages {
+        // A read would take the rest of a message, or a write without its ends, for a whole one.
+        if used > 0 && self.framing == Framing::Messages || used == 0 && lacks_ends {
             self.rare.get_or_insert_default().gap = Some(Gap::Forfeited);
             let counted = self.losses.set_aside;
             self.take_back(Unconfirmed { grant, place: None, offset, node }, true, None, after);
@@ -210,6 +221,11 @@ impl Ledger {
     /// Whether the reader's loan was set aside when it was given up, and still is.
     pub fn has_loan_set_aside(&self, reader: ReferenceId) -> bool {
         self.rare.iter().flat_map(|rare| &rare.set_aside).any(|it| it.borrower == Some(reader))
+    }
+
+    fn has_lent_parcels(&self, reader: ReferenceId) -> bool {
+        self.loan(reader).is_some_and(|it| it.brought_parcels)
+            || self.set_aside().any(|it| it.borrower == Some(reader) && it.brought_parcels)
     }
 
     /// With the ends that were withheld. Its bytes stay on the books.

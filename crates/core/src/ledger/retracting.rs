@@ -55,7 +55,7 @@ impl Ledger {
         neighbours.filter_map(Seat::reading_mut).for_each(|it| it.refused_on = Some(node));
         self.hold(grant.len() as u64, false);
         let claim = Some(Claim { reader, node, parcels: take(&mut grant.parcels), is_reported });
-        let kept = SetAside { grant, place, offset, claim, borrower: None };
+        let kept = SetAside { grant, place, offset, claim, borrower: None, brought_parcels: false };
         self.rare.get_or_insert_default().set_aside.push_back(kept);
     }
 

@@ -25,6 +25,8 @@ pub(super) struct SetAside {
     pub claim: Option<Claim>,
     /// The straggler whose loan it was, which may yet say that it has used it.
     pub borrower: Option<ReferenceId>,
+    /// That one has had the ends that came with it.
+    pub brought_parcels: bool,
 }
 
 /// Says which reader may yet claim the grant again. Once that has retracted it, the grant is no longer
@@ -168,7 +170,14 @@ impl Ledger {
         self.hold(grant.len() as u64, false);
         let claim = claimant.map(|reader| Claim { reader, node, parcels, is_reported: true });
         let set_aside = &mut self.rare.get_or_insert_default().set_aside;
-        set_aside.push_back(SetAside { grant, place, offset, claim, borrower: None });
+        set_aside.push_back(SetAside {
+            grant,
+            place,
+            offset,
+            claim,
+            borrower: None,
+            brought_parcels: false,
+        });
     }
 
     /// Leaves to `Recover` the grants that no reader can claim any more.

@@ -35,6 +35,8 @@ pub(super) struct Arbiter {
     reclaiming_until: Micros,
     /// When each member of the roster was last heard.
     leases: BTreeMap<HostId, Micros>,
+    /// The hosts whose leases have run out undrained, until their machines are back.
+    missing: BTreeMap<Machine, NodeId>,
     roster_version: u64,
     /// What each host has announced, and what of that the roster shows.
     duties: BTreeMap<HostId, (Duty, Duty)>,
@@ -61,6 +63,7 @@ impl Arbiter {
             latest: BTreeMap::new(),
             reclaiming_until: 0,
             leases: BTreeMap::new(),
+            missing: BTreeMap::new(),
             roster_version: 0,
             duties: BTreeMap::new(),
             told: Vec::new(),
@@ -107,6 +110,7 @@ impl Arbiter {
     /// Enters a host that is about to start.
     pub fn enrol(&mut self, env: &Env, host: HostId) {
         self.leases.insert(host, env.now);
+        self.missing.remove(&env.hosts[host].machine);
         self.roster_version += 1;
         self.told.push((self.era, 0, 0));
     }
@@ -214,6 +218,7 @@ impl Arbiter {
         self.names.clear();
         self.reclaiming_until = env.now + env.conditions.lease;
         self.leases.clear();
+        self.missing.clear();
         self.roster_version += 1;
     }
 
@@ -243,6 +248,7 @@ impl Arbiter {
             self.roster_version += u64::from(std::mem::replace(shown, *announced) != *announced);
         }
         if stranger {
+            self.missing.remove(&env.hosts[host].machine);
             self.roster_version += 1;
             self.tell(env, host, Input::Reregistered);
         }
@@ -250,6 +256,12 @@ impl Arbiter {
 
     fn expel(&mut self, env: &Env, host: HostId) {
         self.leases.remove(&host);
+        let machine = env.hosts[host].machine;
+        if self.duties.get(&host).is_none_or(|&(_, shown)| shown != Duty::Drained)
+            && self.leases.keys().all(|&other| env.hosts[other].machine != machine)
+        {
+            self.missing.insert(machine, env.hosts[host].id);
+        }
         self.roster_version += 1;
         self.names.retain(|_, (binding, keepers)| {
             if keepers.contains(&env.hosts[host].id) {
@@ -270,6 +282,7 @@ impl Arbiter {
     fn roster(&self, env: &Env) -> Roster {
         let members = self.leases.keys().map(|&host| &env.hosts[host]);
         let roster: Roster = members.map(|it| (it.id, Zone(self.zones[it.machine]))).collect();
+        let roster = roster.with_missing(self.missing.values().copied());
         let listed = self.duties.iter().filter(|(host, _)| self.leases.contains_key(host));
         roster.with_duties(listed.map(|(&host, &(_, shown))| (env.hosts[host].id, shown)))
     }

@@ -139,10 +139,30 @@ fn in_a_cluster_of_two_the_loser_keeps_its_bytes_for_recovery() {
     }
 }
 
-/// An open defect, asserted to fail: no node that is left on the roster has ever seen the paused ones.
+#[test]
+fn so_they_may_if_they_came_and_went_while_the_sharers_node_was_cut_off() {
+    let (mut s, sharer, pauses) = handed_to_strangers(None);
+    pauses.into_iter().for_each(|pause| s.heal(pause));
+    s.run(LONG);
+    assert_eq!(s.read(sharer, 64), Ok(24));
+}
+
+#[test]
+fn the_operator_is_told_which_nodes_such_a_sharer_waits_for() {
+    let (s, sharer, _) = handed_to_strangers(None);
+    let missed = s.node(s.machine_of(sharer.process)).missed_nodes();
+    assert!([5, 6].iter().all(|&it| missed.contains(&s.node(it).id())));
+}
+
+/// An open defect, asserted to fail: nothing that runs has ever heard of the paused nodes.
 #[test]
 #[should_panic(expected = "it is lost too soon")]
-fn so_they_may_if_they_came_and_went_while_the_sharers_node_was_cut_off() {
+fn so_they_may_if_the_arbiter_has_forgotten_them_too() {
+    handed_to_strangers(Some(Fault::ArbiterForgets));
+}
+
+/// No node that is left on the roster has ever seen the paused ones that have the stream.
+fn handed_to_strangers(further: Option<Fault>) -> (Scenario, End, [FaultId; 2]) {
     let mut s = Scenario::new(7);
     let unknown = [5, 6].map(|it| s.strike(Fault::PowerLoss(it)));
     s.run(4 * LONG);
@@ -165,7 +185,8 @@ fn so_they_may_if_they_came_and_went_while_the_sharers_node_was_cut_off() {
         assert!(s.drains_within(60 * SECOND, &[machine]));
     }
     let paused = [s.holder().0, s.mirrors()[0]];
-    paused.into_iter().for_each(|it| _ = s.strike(Fault::Pause(it)));
+    let pauses = paused.map(|it| s.strike(Fault::Pause(it)));
+    further.into_iter().for_each(|it| _ = s.strike(it));
     s.run(4 * LONG);
     restart(&mut s, &all_but(&paused));
     s.heal(cut);
@@ -173,4 +194,5 @@ fn so_they_may_if_they_came_and_went_while_the_sharers_node_was_cut_off() {
         s.run(LONG);
         assert_eq!(s.read(sharer, 64), Err(CallError::CutOff), "it is lost too soon");
     }
+    (s, sharer, pauses)
 }

@@ -282,7 +282,6 @@ fn a_detour_leaves_its_draining_relay_for_another() {
 }
 
 #[test]
-#[should_panic(expected = "the drain ends")]
 fn a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain() {
     let mut s = lossless(3);
     let (writer, _) = s.pipe(0, 1);
@@ -292,6 +291,24 @@ fn a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain() {
     s.set_duty(0, Duty::Draining);
     s.start_move(writer.process, 2);
     assert!(s.drains_within(4 * DRAINED_WITHIN, &[0]), "the drain ends");
+}
+
+#[test]
+fn nor_do_its_writes_to_a_full_queue_which_then_outlive_its_node() {
+    for is_shared in [false, true] {
+        let mut s = lossless(3);
+        let (writer, reader) = s.pipe(0, 1);
+        if is_shared {
+            s.share(reader, 2);
+        }
+        (0..3).for_each(|_| _ = s.start_write(writer, 1_000_000));
+        let exit = s.start(writer.process, Request::Exit);
+        s.assert_waits(SECOND, exit);
+        assert!(s.drains_within(4 * DRAINED_WITHIN, &[0]), "the drain ends");
+        s.strike(Fault::PowerLoss(0));
+        s.run(LONG);
+        assert_eq!(s.drain(reader), "3000000 bytes, end");
+    }
 }
 
 /// A standby in the holder's own zone is no replacement for it.
@@ -413,14 +430,16 @@ fn either_node_of_a_move_is_drained_once_the_other_is_declared_dead() {
 }
 
 #[test]
-fn an_exiting_process_holds_up_a_drain_only_until_its_reader_reads() {
-    let mut s = lossless(3);
-    let (writer, reader) = s.pipe(0, 1);
+fn writes_that_no_budget_holds_keep_a_drain_waiting_only_until_their_reader_reads() {
+    let limits = Limits { budget_bytes: 1 << 20, ..Limits::default() };
+    let mut s = Scenario::with(Setup { limits, lossless: true, ..Setup::plain(3) });
+    let [(writer, reader), (other, _)] = [0, 2].map(|on| s.pipe(on, 1));
+    s.write(other, 600_000).unwrap();
     s.write(writer, 300_000).unwrap();
-    s.start_write(writer, 24);
+    s.start_write(writer, 200_000);
     s.start(writer.process, Request::Exit);
     assert!(!s.drains_within(DRAINED_WITHIN, &[0]));
-    assert_eq!(s.drain(reader), "300024 bytes, end");
+    assert_eq!(s.drain(reader), "500000 bytes, end");
     retire(&mut s, &[0]);
     s.finish();
 }

@@ -195,10 +195,19 @@ fn a_borrower_that_was_given_up_learns_that_its_bytes_are_still_its_own() {
     assert_eq!(s.within(PROMISED, back), Err(CallError::WouldBlock));
 }
 
+#[test]
+fn a_read_does_not_wait_for_each_of_several_stalled_borrowers() {
+    read_behind_stalled_borrowers(|from| Request::Read { from, max: 8 });
+}
+
 /// An open defect, asserted to fail: each borrower that was waiting first has its own two seconds.
 #[test]
 #[should_panic(expected = "the read waits for one borrower after another")]
-fn a_read_does_not_wait_for_each_of_several_stalled_borrowers() {
+fn nor_does_another_borrower() {
+    read_behind_stalled_borrowers(|from| Request::Borrow { from, max: 8 });
+}
+
+fn read_behind_stalled_borrowers(read: impl Fn(Descriptor) -> Request) {
     let mut s = Scenario::new(3);
     let (writer, reader) = s.pipe(1, 0);
     for _ in 0..3 {
@@ -206,7 +215,7 @@ fn a_read_does_not_wait_for_each_of_several_stalled_borrowers() {
         s.start(process, Request::Borrow { from: descriptor, max: 8 });
         s.run(PROMPT);
     }
-    let read = s.start_read(reader, 8);
+    let read = s.start(reader.process, read(reader.descriptor));
     s.run(PROMPT);
     for _ in 0..4 {
         s.write(writer, 8).unwrap();
@@ -382,6 +391,21 @@ fn a_borrower_that_is_cut_off_as_it_gives_back_reads_those_bytes_afterwards() {
         s.run(PROMISED);
         assert_eq!(s.read(pipe.elsewhere, 64), Ok(8));
     }
+}
+
+#[test]
+fn but_not_without_the_ends_that_came_with_them() {
+    let mut s = Scenario::new(5);
+    let sharer = lent_without_its_end(&mut s).elsewhere;
+    assert_brings_the_end(&mut s, sharer.process, Request::Redeem(sharer.descriptor));
+    s.run(PROMPT);
+    let cut = s.strike(isolation(s.machine_of(sharer.process), 5));
+    let back = give_back(&mut s, sharer, 24);
+    assert_eq!(s.within(PROMISED, back), Err(CallError::Unknown));
+    s.run(LONG);
+    s.heal(cut);
+    s.run(PROMISED);
+    assert_eq!(s.read(sharer, 64), Err(CallError::Lost));
 }
 
 #[test]

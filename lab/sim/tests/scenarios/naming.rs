@@ -539,3 +539,18 @@ fn a_listener_that_has_moved_in_an_outage_keeps_its_name_in_the_next_generation(
     s.result(connect).unwrap();
     s.finish();
 }
+
+/// An open defect, asserted to fail: the FIFO goes with its only end, and the reader makes a new one.
+#[test]
+#[should_panic(expected = "the reader gets no end")]
+fn a_fifo_ends_though_its_writer_closed_before_its_reader_opened() {
+    let mut s = Scenario::new(3);
+    let open = |end| Request::OpenFifo { name: "empty".to_owned(), end };
+    let writer = s.open(0, open(Direction::Write));
+    s.start_close(writer);
+    s.run(SECOND);
+    let reader = s.open(1, open(Direction::Read));
+    let read = s.start_read(reader, 8);
+    s.run(PROMISED);
+    assert!(s.poll(read).is_some(), "the reader gets no end");
+}

@@ -446,18 +446,40 @@ fn claims_on_a_silent_node_hold_up_no_read_of_another_stream() {
 
 #[test]
 fn no_read_brings_more_while_replies_lie_untaken_far_beyond_the_quota() {
-    for holder in [0, 1] {
+    for (holder, untaken) in [(0, 49 << 20), (1, 25 << 20)] {
         let mut s = Scenario::new(3);
         s.set_quota(0, Quota { bytes: 16 << 20, ..SCALED });
         let (writer, reader) = pipe_of(&mut s, GREEDY, 2, holder);
         let End { process, descriptor: from } = s.share(reader, 0);
         s.write(writer, 24).unwrap();
-        s.record_untaken(process, GREEDY, 0, 25 << 20);
+        s.record_untaken(process, GREEDY, 0, untaken);
         let brief = s.start_timed(process, Request::Read { from, max: 64 }, Some(0));
         assert_eq!(s.within(PROMPT, brief), Err(CallError::Overloaded));
         let patient = s.start(process, Request::Read { from, max: 64 });
         s.assert_waits(LONG, patient);
-        s.record_untaken(process, GREEDY, 25 << 20, 0);
+        s.record_untaken(process, GREEDY, untaken, 0);
         assert_eq!(bytes(s.within(SECOND, patient)), 24);
     }
+}
+
+#[test]
+fn untaken_replies_keep_further_queues_away_and_hold_up_no_read_of_those_that_are_here() {
+    let mut s = Scenario::new(5);
+    let (distant_writer, distant) = pipe_of(&mut s, GREEDY, 2, 1);
+    let sharer = s.share(distant, 1);
+    s.write(distant_writer, 24).unwrap();
+    let full = s.other_than(&[1, s.mirrors()[0]]);
+    s.set_quota(full, Quota { bytes: 16 << 20, ..SCALED });
+    let (writer, reader) = pipe_of(&mut s, GREEDY, 2, full);
+    s.write(writer, 24).unwrap();
+    s.record_untaken(reader.process, GREEDY, 0, 25 << 20);
+    let read = s.start_read(reader, 64);
+    assert_eq!(bytes(s.within(PROMPT, read)), 24);
+
+    s.close(distant).unwrap();
+    s.start_move(sharer.process, full);
+    s.run(LONG);
+    assert_eq!(s.usage(full).inboxes, 1, "the queue has followed its reader");
+    s.record_untaken(reader.process, GREEDY, 25 << 20, 0);
+    assert_eq!(s.read(sharer, 64), Ok(24));
 }

@@ -285,19 +285,31 @@ fn a_merge_beyond_the_budget_ends_in_any_cluster_and_leaves_no_third_copy() {
     }
 }
 
+#[test]
+fn a_third_copy_that_no_node_can_replace_holds_up_no_drain() {
+    let mut s = limited(3, Limits { shared_bytes: SHARED_BYTES, ..Limits::default() });
+    let readers = stall_in_writes_of(&mut s, Some(1));
+    assert!(s.drains_within(LONG, &[2]), "left: {:?}", s.node(2).holdings());
+    s.strike(Fault::PowerLoss(2));
+    readers.into_iter().for_each(|it| assert_eq!(s.read(it, 1 << 20), Ok(WRITE - 64)));
+}
+
 fn stall_in_writes(sharers_on: Option<Machine>) {
-    let mut s = scaled();
-    for number in 0..60 {
-        let [reader, writer] =
-            [Direction::Read, Direction::Write].map(|it| fifo(&mut s, 0, number, it));
+    stall_in_writes_of(&mut scaled(), sharers_on);
+}
+
+fn stall_in_writes_of(s: &mut Scenario, sharers_on: Option<Machine>) -> Vec<End> {
+    Vec::from_iter((0..60).map(|number| {
+        let [reader, writer] = [Direction::Read, Direction::Write].map(|it| fifo(s, 0, number, it));
         if let Some(away) = sharers_on {
-            fifo(&mut s, away, number, Direction::Read);
+            fifo(s, away, number, Direction::Read);
         }
         let read = s.start_read(reader, 64);
         s.start_write(writer, WRITE);
         s.run(PROMPT);
         assert!(s.poll(read).is_some(), "a waiting reader got nothing");
-    }
+        reader
+    }))
 }
 
 /// Each reader takes the first few bytes of its write, and stalls. No node takes a third copy.

@@ -95,7 +95,7 @@ impl Node {
 
     fn note(&mut self, event: Event) {
         match event {
-            Event::Roll(_) | Event::Revoked(_) => {}
+            Event::Roll(_) | Event::Revoked(_) | Event::Missing(_) => {}
             Event::Mismatch(mismatch) => panic!("{mismatch}"),
             Event::Roster { joined, left } => {
                 for node in left {
