@@ -23,4 +23,4 @@ A node that is root maps every id to itself, and needs none of this.
 
 ## Open
 
-A static program, or one in Go, still sees 65534, for the reasons in the table. `chgrp` to a second group fails with `EINVAL`. Expected to fail: `carried::so_does_a_static_program_there`.
+A static program, or one in Go, still sees 65534, for the reasons in the table. Expected to fail: `carried::so_does_a_static_program_there`.

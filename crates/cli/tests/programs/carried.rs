@@ -258,6 +258,15 @@ fn a_stage_of_a_node_that_is_not_root_sees_who_owns_a_file() {
     );
 }
 
+#[test]
+fn it_gives_a_file_to_any_of_its_users_groups() {
+    expect_true_owners(
+        "mkdir d; cd d; echo a >f; ln -s f l; chgrp 34 l; chgrp -h 12 l; sed -i s/a/b/ f; cp -p f g; \
+         perl -e 'chown -1, 12, q(.)'; stat -c %g f g l .; chgrp 56 f 2>&1; chown 5 f 2>&1; \
+         chgrp 12 absent '' 2>&1; cd ..; rm -r d",
+    );
+}
+
 /// Expected to fail: the kernel lets such a node map no id but its own, and only the preloaded library asks for more.
 #[test]
 #[should_panic(expected = "the owner is hidden")]

@@ -52,7 +52,7 @@ pub(super) enum When {
 }
 
 /// Where the calls are heard.
-pub(super) struct Listener(OwnedFd);
+pub(super) struct Listener(pub OwnedFd);
 
 /// Gives the `Listener`, once the command has been spawned.
 pub(super) struct Promise(Leash);
@@ -60,7 +60,7 @@ pub(super) struct Promise(Leash);
 /// A call, in which a thread waits for the answer.
 #[derive(Clone)]
 pub(super) struct Call {
-    id: u64,
+    pub id: u64,
     pub thread: Thread,
     pub is_32_bit: bool,
     pub number: i64,
@@ -196,8 +196,8 @@ impl Warden {
         let (mut rules, is_needed) = self.sockets.rules();
         rules.extend(self.observer.file_calls.iter().flat_map(|_| file_calls::rules()));
         let is_harmless = |_: &_| !rules.is_empty() || criu::overlooks_filter();
-        let of_owners = self.cell.owners.as_ref().filter(is_harmless).map(|_| owners::RULE);
-        rules.extend(of_owners);
+        let of_owners = self.cell.owners.as_ref().filter(is_harmless).map(|_| owners::rules());
+        rules.extend(of_owners.into_iter().flatten());
         (rules, is_needed)
     }
 
@@ -224,9 +224,9 @@ impl Warden {
             }
             Some(call)
                 if let Some(owners) =
-                    self.cell.owners.as_ref().filter(|_| call.number == owners::RULE.0) =>
+                    self.cell.owners.as_ref().filter(|_| owners::includes(&call)) =>
             {
-                calls.answer_with(&call, Some(owners.answer(&call, &self.user)));
+                owners.answer(&call, &calls, &self.user);
             }
             Some(call) => calls.answer(&call, self.answer_for_sockets(&call, &calls)),
             None => {}
@@ -259,11 +259,11 @@ impl Listener {
 
     /// With `None` the kernel makes the call as usual.
     pub fn answer(&self, call: &Call, result: Option<io::Result<()>>) {
-        self.answer_with(call, result.map(|it| it.map(|()| 0)));
+        self.answer_with(call.id, result.map(|it| it.map(|()| 0)));
     }
 
-    fn answer_with(&self, call: &Call, result: Option<io::Result<i64>>) {
-        let mut answer = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags: 0 };
+    pub fn answer_with(&self, id: u64, result: Option<io::Result<i64>>) {
+        let mut answer = libc::seccomp_notif_resp { id, val: 0, error: 0, flags: 0 };
         match result {
             None => answer.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
             Some(Err(error)) => answer.error = -error.raw_os_error().unwrap_or(libc::EIO),
