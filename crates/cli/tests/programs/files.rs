@@ -203,6 +203,19 @@ fn a_stage_keeps_all_that_is_in_its_tmpdir_and_in_shared_paths() {
     assert_eq!(fs::read_to_string(apart.path().join("shared/log")).unwrap(), "before\nafter\n");
 }
 
+/// Expected to fail. The C library maps SSSD's cache so, and keeps it.
+#[test]
+#[should_panic(expected = "it stays")]
+fn a_program_moves_that_has_mapped_its_machines_cache_of_users() {
+    let apart = Apart::new();
+    apart.write("shared/lookup.py", "import mmap, os; cache = mmap.mmap(os.open('local/data', 0), 0, prot=1); print(flush=True); os.read(0, 1)");
+    let mut job = apart.start("", "/usr/bin/python3 shared/lookup.py");
+    job.read_line();
+    let moved = apart.run(&apart.move_command("/usr/bin/python3"));
+    job.finish().expect(0, &[]);
+    assert!(moved.status.success(), "it stays: {moved:?}");
+}
+
 /// In a container, `/dev` is such a file system.
 #[test]
 fn a_stage_moves_that_has_written_to_a_device_on_a_local_tmpfs() {

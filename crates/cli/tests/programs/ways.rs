@@ -1,5 +1,6 @@
 //! The two ways in which a stage moves: by a twin, and by CRIU when that fails.
 
+mod known_issues;
 mod rounds;
 
 use std::fs;
@@ -127,12 +128,7 @@ fn move_waits_for_a_copy_that_takes_over_a_minute() {
         let to = if stage["node"] == "n1" { "n2" } else { "n1" };
         rig.write("wishes", &serde_json::json!({"id": stage["id"], "to": to}).to_string());
         let single = rig.move_command(crate::state::COMMAND);
-        let shape = |how: &str| {
-            assert!(
-                std::process::Command::new("tc").args(how.split(' ')).status().unwrap().success()
-            );
-        };
-        shape("qdisc add dev lo root tbf rate 20mbit burst 200k limit 50m");
+        slow_down_network();
         rig.ok(if is_batch { "move --batch wishes" } else { &single });
         job.finish().expect(0, &[]);
     };
@@ -140,4 +136,9 @@ fn move_waits_for_a_copy_that_takes_over_a_minute() {
         scope.spawn(|| moves_slowly(true));
         moves_slowly(false);
     });
+}
+
+fn slow_down_network() {
+    let how = "qdisc add dev lo root tbf rate 20mbit burst 200k limit 50m";
+    assert!(std::process::Command::new("tc").args(how.split(' ')).status().unwrap().success());
 }

@@ -1,7 +1,7 @@
 //! A write of up to 1 MiB is saved whole, however the kernel brings it to the node.
 
 use super::builds::bash;
-use super::signals::compile_with;
+use super::signals::{around_criu, compile_with};
 use super::{Job, Rig, numbers};
 
 /// `writer LETTER RECORDS PIECES BYTES` writes records of so many pieces of so many bytes, none of which
@@ -175,4 +175,24 @@ fn a_write_that_is_about_to_start_again_is_not_taken_for_one_of_one_byte() {
     crate::sandbox::eventually("the old copy has gone", || pids().len() == 1);
     run("kill -CONT");
     assert!(job.finish().expect(0, &[]) == "a".repeat(5_000 * 3_000), "its output differs");
+}
+
+/// The first writer is killed in a move, which has taken its write along.
+#[test]
+fn a_write_is_not_taken_for_that_of_a_dead_thread_with_the_same_id() {
+    const PARENT: &str = "
+import os
+def write_in_child():
+    if child := os.fork(): return os.wait()[0]
+    open('pid', 'w').write(str(os.getpid()))
+    os.execvp('dd', 'dd if=/dev/zero bs=512K count=64 status=none'.split())
+first = write_in_child(); os.write(1, b'x')
+open('/proc/sys/kernel/ns_last_pid', 'w').write(str(first - 1))
+assert write_in_child() == first";
+    let rig = around_criu("criu \"$@\" || exit; [ $1 = restore ] || kill -TERM $(cat pid)");
+    rig.write("parent.py", PARENT);
+    let job = rig.start("", "/usr/bin/python3 parent.py");
+    rig.await_blocked("dd if=/dev/zero bs=512K count=64 status=none", libc::SYS_write);
+    rig.ok(&rig.move_command("/usr/bin/python3"));
+    assert_eq!(job.finish().expect(0, &[]).split_once('x').unwrap().1.len(), 32 << 20);
 }

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use super::fuse::Caller;
 use crate::copying::Label;
 
+/// In place of a thread that will never claim its write.
+pub(super) const DEAD: i32 = -1;
+
 #[derive(Serialize, Deserialize)]
 pub(super) struct Write {
     pub data: Bytes,

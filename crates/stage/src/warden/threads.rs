@@ -54,6 +54,8 @@ pub(super) struct Threads {
     /// A parked thread was found somewhere else, so the program may have run when it must not.
     has_strayed: bool,
     expects_strays: bool,
+    /// Those that have died while they may have had a call to make again. The node has yet to hear of them.
+    pub dead: Vec<i32>,
 }
 
 /// The parked threads. It moves with the program.
@@ -312,6 +314,7 @@ impl Threads {
     /// All that are left of the parked threads have been held again. Says whether that was all of them.
     pub fn close_lot(&mut self) -> bool {
         self.expects_strays = false;
+        self.dead.extend(self.parked.0.keys().map(|it| it.0));
         std::mem::take(&mut self.parked).0.is_empty()
     }
 
@@ -421,8 +424,13 @@ impl Threads {
     /// What this returns must reach the node, and the thread waits until `on_mended`.
     pub fn on_change(&mut self, thread: Pid, status: WaitStatus) -> Option<Mend> {
         let thread = Thread(thread.as_raw_pid());
-        let (traced, signal) = (self.traced.remove(&thread), status.stopping_signal()?);
-        let (event, is_paused) = (status.as_raw() >> 16, signal != libc::SIGTRAP);
+        let (traced, event) = (self.traced.remove(&thread), status.as_raw() >> 16);
+        let has_died = !status.stopped() || event == libc::PTRACE_EVENT_EXEC;
+        if has_died && !matches!(traced, None | Some(Traced::Escorted(..))) {
+            self.dead.push(thread.0);
+        }
+        let signal = status.stopping_signal()?;
+        let is_paused = signal != libc::SIGTRAP;
         match (traced, event) {
             (Some(Traced::Stopping(sleep, failure)), libc::PTRACE_EVENT_STOP) => {
                 let (context, mend) = self.on_stop(thread, &sleep, failure).unzip();
@@ -781,6 +789,7 @@ impl Threads {
         let Ok(reaper) = Reaper::start(self.traced.keys().chain(processes.keys())) else { return };
         new.retain(|(thread, _)| thread.seize());
         let dead = reaper.finish();
+        self.dead.extend(dead.iter().map(|it| it.0));
         self.traced.retain(|thread, _| !dead.contains(thread));
         for (thread, sleep) in new.into_iter().filter(|(thread, _)| !dead.contains(thread)) {
             if thread.interrupt() {
