@@ -15,6 +15,7 @@ crate::tests! {
     a_stalled_write_is_refused_whole_to_let_another_in,
     so_is_a_call_that_has_stalled_among_its_numbers,
     the_death_of_one_that_waits_behind_them_is_noticed,
+    known_issue_a_call_that_waits_behind_them_keeps_to_its_timeout,
     a_users_reader_that_takes_no_replies_for_a_while_gets_every_byte,
     so_does_an_administrators_whose_replies_pass_the_budget,
     so_does_one_whose_streams_are_kept_on_other_nodes,
@@ -90,15 +91,31 @@ fn stalled_calls_make_way(call: &[u8], clients: usize, chained: Kind) {
     assert!(refused > 0);
 }
 
+fn begin_large_write(rig: &Rig) -> UnixStream {
+    let write = frame(Kind::Write, &[1, u64::MAX, 0], &vec![1; DATA_BYTES_MAX]);
+    let mut writer = BOB.does(|| UnixStream::connect(rig.socket(0))).unwrap();
+    writer.write_all(&[&hello(), &write[..1000]].concat()).unwrap();
+    assert!(writer.read(&mut [0; 4096]).unwrap() > 0);
+    writer
+}
+
+/// Expected to fail: a timeout begins when the node has read the whole call.
+fn known_issue_a_call_that_waits_behind_them_keeps_to_its_timeout() {
+    crate::rig::should_panic("it overran its timeout", || {
+        let rig = Rig::with(USERS);
+        let bob = BOB.node(&rig, 0);
+        let (_from, mut to) = bob.pipe().unwrap();
+        to.set_write_timeout(Some(Duration::from_millis(100)));
+        let _paused = [(); 28].map(|()| begin_large_write(&rig));
+        let began = std::time::Instant::now();
+        to.send(&vec![2; DATA_BYTES_MAX]).ok();
+        assert!(began.elapsed() < Duration::from_secs(1), "it overran its timeout");
+    });
+}
+
 fn the_death_of_one_that_waits_behind_them_is_noticed() {
     let rig = Rig::with(USERS);
-    let write = frame(Kind::Write, &[1, u64::MAX, 0], &vec![1; DATA_BYTES_MAX]);
-    let begin = || {
-        let mut writer = BOB.does(|| UnixStream::connect(rig.socket(0))).unwrap();
-        writer.write_all(&[&hello(), &write[..1000]].concat()).unwrap();
-        assert!(writer.read(&mut [0; 4096]).unwrap() > 0);
-        writer
-    };
+    let begin = || begin_large_write(&rig);
     let paused = [(); 7].map(|()| begin());
     let held = || ROOT.control(&rig, 0).usage(PATIENCE).unwrap().clients.frame_bytes as usize;
     eventually("they have the room", || (held() >= paused.len() * DATA_BYTES_MAX).then_some(()));
