@@ -1,6 +1,6 @@
 # `/dev/stdin` differed from its file
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of `run` and make.
 
@@ -8,6 +8,8 @@ Status: partly fixed
 
 **Cause.** A served file had only its true size and time. Each FUSE file is the root of a mount that is attached nowhere, and that is how the kernel names such a one.
 
-**Fix.** It has its mode and owner too: `files::stdin::it_has_its_own_mode_and_owner`, which fails without the fix.
+**Fix.** It has its mode and owner too. A FUSE file now lies two levels down, so its link reads `/proc/driftline-stream`. Like a pipe's or a removed file's, that leads to nothing, and not even root can make it.
 
-**Open.** The link. Expected to fail: `callers::the_link_of_a_stream_leads_to_no_directory`.
+**Tests.** `files::stdin::it_has_its_own_mode_and_owner` and `callers::the_link_of_a_stream_leads_to_no_directory`, which fail without the fix.
+
+**Cost.** Two more requests to the node for each stream, when a stage starts or arrives.

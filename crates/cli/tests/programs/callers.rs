@@ -380,9 +380,7 @@ fn a_line_finds_that_the_pid_of_another_lives() {
     assert_as_with_bash(&Rig::new(), &STRICT, &[script]);
 }
 
-/// Expected to fail: it is the root of its file system.
 #[test]
-#[should_panic(expected = "driftline run: ")]
 fn the_link_of_a_stream_leads_to_no_directory() {
     assert_as_with_bash(&Rig::new(), &STRICT, &["$R 'test -d $(realpath /dev/stderr)'; echo $?"]);
 }
