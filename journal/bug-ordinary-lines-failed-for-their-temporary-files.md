@@ -21,6 +21,8 @@ To wait ten seconds for the other processes was tried first. A slower `sort` sti
 An independent test then found three faults in this fix. One archive for all early files held a small report back, for as long as a helper wrote its log beside it.
 A job waited for ever for a daemon that had a temporary file; it now ends, and excuses what the daemon has open. And to demand six random characters in a job's names failed `mktemp -t build-XXXXX`.
 
+`gcc -flto=2` failed if its user had any file in `/tmp`, since it runs a make that lists the directory. Such a link now has the caller's: `temporary::gcc_links_in_parallel_though_the_caller_has_temporary_files`.
+
 That handover [was later rebuilt](bug-what-a-stage-left-was-destroyed.md).
 
 **Open.** A listing fails its line even if it would have matched none of the caller's files. Expected to fail: `temporary::a_listing_that_would_match_none_of_the_callers_files_does_no_harm`.

@@ -159,15 +159,11 @@ impl Args {
             if !self.detach || doors.iter().any(|door| door.fails_over) { HOMES_MIN } else { 1 };
         homes.truncate(homes.iter().filter(|home| has_door(home)).count().max(fewest));
         let input = self.port.map_or(Input::Listener, |port| Input::Server { port });
-        let plan = self.options.plan(program.into(), self.command[1..].to_vec(), input)?;
+        let mut plan = self.options.plan(program.into(), self.command[1..].to_vec(), input)?;
+        let command = self.command.join(" ".as_ref());
+        super::run::temporary::arrange_for_worker(&mut plan, &command);
         Ok(Spec {
-            title: self
-                .command
-                .join(" ".as_ref())
-                .to_string_lossy()
-                .chars()
-                .take(TITLE_CHARS_MAX)
-                .collect(),
+            title: command.to_string_lossy().chars().take(TITLE_CHARS_MAX).collect(),
             plan: plan.to_stored(),
             is_server: self.port.is_some(),
             doors,

@@ -378,3 +378,36 @@ fn with_buffered_writes_serve_reports_an_upload_that_is_cut_short() {
 fn reset(socket: TcpStream) {
     rustix::net::sockopt::set_socket_linger(&socket, Some(Duration::ZERO)).unwrap();
 }
+
+#[test]
+fn a_workers_temporary_files_are_in_the_callers_directory_or_else_are_kept() {
+    let store = "import tempfile; it = tempfile.NamedTemporaryFile('w', delete=False); it.write(input()); print(it.name)";
+    let local = super::temporary::with_local_tmp as fn() -> Rig;
+    for (start, place) in [(local, "/var/tmp/left-by-a-stage.*"), (Rig::new, "/tmp")] {
+        let rig = start();
+        let mut command = rig.command("serve --listen 127.0.0.1:0 --workers 1 -- python3 -c");
+        let mut server = Job::start(command.arg(store).env_remove("TMPDIR"));
+        let path = exchange(&server.read_line(), "stored\n");
+        let name = path.trim().rsplit('/').next().unwrap();
+        let take = format!(
+            "it=$(grep -lx stored {place}/{name}) && rm $it && {{ [ ${{it%/*}} = /tmp ] || rmdir ${{it%/*}}; }}"
+        );
+        eventually(place, || super::builds::bash(&rig, &take).finish().status == 0);
+        stop(server);
+    }
+}
+
+/// Expected to fail: where `/tmp` is not shared, each run of a worker has a directory of its own.
+#[test]
+#[should_panic(expected = "it is gone")]
+fn a_later_connection_finds_them() {
+    let rig = super::temporary::with_local_tmp();
+    let mut command = rig.command("serve --listen 127.0.0.1:0 --workers 1 -- sh -c");
+    // A cache is not kept, so the test leaves nothing in `/var/tmp`.
+    let count = "cd ${TMPDIR:-/tmp}; echo >>pytest-of-it; wc -l <pytest-of-it";
+    let mut server = Job::start(command.arg(count).env_remove("TMPDIR"));
+    let address = server.read_line();
+    let counts = [(); 2].map(|()| exchange(&address, ""));
+    stop(server);
+    assert_eq!(counts, ["1\n", "2\n"], "it is gone");
+}

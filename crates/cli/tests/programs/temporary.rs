@@ -505,3 +505,9 @@ fn a_path_in_a_directory_that_has_ended_empty_only_leads_nowhere() {
         hidden 'read it; ! test -e $it && rm -f $it/file && ! mkdir -p $it' <list"#;
     ends(&with_local_tmp(), script, 0, &[]);
 }
+
+#[test]
+fn gcc_links_in_parallel_though_the_caller_has_temporary_files() {
+    let script = ": >/tmp/$NAME; echo 'int main() {}' >main.c; driftline run 'gcc -flto=2 main.c'";
+    ends(&with_local_tmp(), script, 0, &[]);
+}

@@ -138,8 +138,9 @@ impl Cell {
         if files.is_empty() { Ok(()) } else { self.to_keeper.send_now(&0_u8, files) }
     }
 
-    pub fn serve_lower_layer(&self, name: &[u8], files: [BorrowedFd; 4]) -> io::Result<()> {
-        self.to_lower_layer.as_ref().ok_or(Errno::NOTCONN)?.send_now(&name, &files)
+    /// With only the first two `files`, there is `safekeeping` and no layer.
+    pub fn serve_lower_layer(&self, name: &[u8], files: &[BorrowedFd]) -> io::Result<()> {
+        self.to_lower_layer.as_ref().ok_or(Errno::NOTCONN)?.send_now(&name, files)
     }
 
     pub fn check_movable(&self) -> io::Result<()> {

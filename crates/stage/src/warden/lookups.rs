@@ -126,7 +126,7 @@ impl Lookups {
         let keep_switch = KeepSwitch::new(&(&user.warrant, blank.directory))?;
         cell.serve_lower_layer(
             tmpdir.file_name().ok_or(Errno::INVAL)?.as_bytes(),
-            [device.as_fd(), directory.as_fd(), log.as_fd(), keep_switch.0.as_fd()],
+            &[directory.as_fd(), keep_switch.0.as_fd(), device.as_fd(), log.as_fd()],
         )?;
         // What follows waits for the server, and must fail if that dies.
         drop(device);
@@ -196,11 +196,12 @@ impl LowerLayer {
                 });
             } else {
                 let (name, files) = warden.await_message()?;
-                let [device, upper, log, switch]: [OwnedFd; 4] =
-                    files.try_into().map_err(|_| Errno::MFILE)?;
+                let mut files = files.into_iter();
+                let (upper, switch) = files.next().zip(files.next()).ok_or(Errno::MFILE)?;
                 *safekeeping =
                     Some(Safekeeping { tmpdir: upper.try_clone()?, switch: switch.into() });
-                *layer = Some(Self { device, name, upper, log: log.into() });
+                let rest = files.next().zip(files.next());
+                *layer = rest.map(|(device, log)| Self { device, name, upper, log: log.into() });
             }
         }
     }

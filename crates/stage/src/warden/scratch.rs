@@ -2,6 +2,7 @@
 
 use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, ErrorKind};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
@@ -13,6 +14,7 @@ use super::cell::Cell;
 use super::lookups::Lookups;
 use super::user::User;
 use crate::host_name::HostName;
+use crate::leash::KeepSwitch;
 use crate::tmpdir::{CAN_WATCH, LINKS, WAY_BACK};
 use crate::{OWN_TMPDIR_PREFIX, Paths, Plan, TemporaryNames, Tmpdir};
 
@@ -97,6 +99,12 @@ impl Scratch {
         fs::create_dir(&adopters)?;
         fs::set_permissions(adopters, Permissions::from_mode(0o755))?;
         Ok(())
+    }
+
+    /// For a directory that is not watched, and whose files are to have `safekeeping` all the same.
+    pub fn keep_switch(&self, user: &User, name: &HostName, cell: &Cell) -> io::Result<KeepSwitch> {
+        let switch = KeepSwitch::new(&(&user.warrant, name.tag))?;
+        cell.serve_lower_layer(&[], &[self.tmpfs.as_fd(), switch.0.as_fd()]).map(|()| switch)
     }
 
     pub fn path(&self) -> &Path {

@@ -20,7 +20,7 @@ mod shell;
 mod stdin_file;
 mod supervision;
 mod targets;
-mod temporary;
+pub mod temporary;
 pub mod temporary_names;
 mod words;
 

@@ -54,7 +54,8 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
     let wants_own = !has_default && (says_own || usages.contains(&Usage::Unclear));
     // Such a line means nothing to a shell, so it is not held to what it would do there.
     let asks_for_own = wants_own && says_own && !usages.contains(&Usage::FixedNames);
-    let passes_names_on = usages.contains(&Usage::FixedNames) || (is_recipe && has_mktemp);
+    let passes_names_on =
+        usages.contains(&Usage::FixedNames) || (is_recipe && has_mktemp) || links_with_lto(line);
     files.iter().try_for_each(|it| check_reachable(it, wants_own))?;
     if (has_default || (!wants_own && passes_names_on)) && !Tmpdir::is_a_stages(&tmpdir) {
         files.push(tmpdir.clone());
@@ -72,6 +73,21 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
     };
     plan.callers_files.extend(files.into_iter().map(Into::into));
     Ok(())
+}
+
+/// A worker has no caller's node to stay on, so it has the caller's directory only where that is shared.
+pub fn arrange_for_worker(plan: &mut Plan, command: &OsStr) {
+    let mut as_a_stage = Plan::default();
+    arrange(&mut as_a_stage, command, &scripts::named_in(command.as_bytes()), false).ok();
+    if let Tmpdir::CallersIfHere(callers) = as_a_stage.tmpdir {
+        plan.tmpdir = Tmpdir::CallersIfShared(callers);
+    }
+}
+
+/// GCC then runs make on a file in the directory, and that lists it.
+fn links_with_lto(line: &[u8]) -> bool {
+    let words = || line.split(u8::is_ascii_whitespace);
+    words().any(|it| it.starts_with(b"-flto=")) && !words().any(|it| it == b"-c")
 }
 
 /// The caller's temporary files that the line names outright.
