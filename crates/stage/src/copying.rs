@@ -39,20 +39,21 @@ pub enum Fate {
     Closed,
 }
 
-/// A change of the `flock` on such a descriptor.
+/// An `flock` or `fsync` of such a descriptor.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Flock {
+pub struct OutputCall {
     /// None for the one that the client has. Any other is the program's own, as of `/dev/stdout`.
     pub opening: Option<u64>,
-    pub hold: Hold,
+    pub operation: Operation,
     pub waits: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Hold {
-    Nothing,
-    Shared,
-    Exclusive,
+pub enum Operation {
+    Unlock,
+    LockShared,
+    LockExclusive,
+    Sync,
 }
 
 impl Copied {

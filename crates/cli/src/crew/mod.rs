@@ -7,8 +7,8 @@ mod churn;
 mod failover;
 mod home;
 mod isolation;
-mod locks;
 mod outlet;
+mod output_calls;
 mod places;
 mod portable;
 mod sockets;
@@ -30,7 +30,7 @@ use anyhow::{Context, Result};
 use driftline_client::{Direction, Endpoint, Framing, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
-use driftline_stage::copying::{Fate, Flock, Label};
+use driftline_stage::copying::{Fate, Label, OutputCall};
 use driftline_stage::{Activity, Exit, Input, Order, Plan, Report, UnixPath, Want};
 use rand::seq::SliceRandom;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
@@ -190,11 +190,11 @@ pub enum News {
         label: Label,
         wants_room: bool,
     },
-    /// See [`Report::Flock`].
-    Flock {
+    /// See [`Report::OutputCall`].
+    OutputCall {
         member: usize,
         number: i32,
-        flock: Flock,
+        call: OutputCall,
     },
     /// See [`Report::Tokens`].
     Tokens(Vec<u8>),
@@ -478,8 +478,8 @@ impl Crew {
             Ok(Some(Report::WantsRange { offset, bytes })) => {
                 return Some(News::WantsRange { offset, bytes });
             }
-            Ok(Some(Report::Flock { number, flock })) => {
-                return Some(News::Flock { member: index, number, flock });
+            Ok(Some(Report::OutputCall { number, call })) => {
+                return Some(News::OutputCall { member: index, number, call });
             }
             Ok(Some(Report::Tokens(tokens))) => return Some(News::Tokens(tokens.into())),
             Ok(Some(Report::Recall { label, wants_room })) => {

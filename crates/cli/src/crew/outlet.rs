@@ -20,7 +20,7 @@ use rustix::pipe::{PIPE_BUF, fcntl_getpipe_size, fcntl_setpipe_size};
 use rustix::thread::{Pid, gettid};
 
 use super::Portable;
-use super::locks::Locks;
+use super::output_calls::Openings;
 use super::stdio::{CHUNK_BYTES, nonblocking_pipe, write_all};
 
 const PIPEFS_MAGIC: FsWord = 0x5049_5045;
@@ -34,7 +34,7 @@ pub struct Outlet {
     is_nonblocking: bool,
     /// It is a FIFO that another reader may open after the last has left.
     has_name: bool,
-    pub locks: Locks,
+    pub openings: Openings,
     recalls: Mutex<Recalls>,
     /// Readable once a write has been dropped.
     bell: OwnedFd,
@@ -84,7 +84,7 @@ impl Outlet {
             kind,
             is_nonblocking: own.is_some(),
             has_name: kind == FileType::Fifo && fstatfs(&file)?.f_type != PIPEFS_MAGIC,
-            locks: Locks::new(file.try_clone()?),
+            openings: Openings::new(file.try_clone()?),
             file: own.unwrap_or(file),
             recalls: Mutex::default(),
             bell,

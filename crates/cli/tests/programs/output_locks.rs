@@ -55,3 +55,12 @@ fcntl.lockf(1, fcntl.LOCK_EX | fcntl.LOCK_NB); os.system(sys.argv[1])";
         r#"R=$R python3 lock.py '$R "python3 lock.py true"; echo $? >status' >>log; cat status"#;
     assert_as_with_bash(&rig, &STRICT, &[script]);
 }
+
+#[test]
+fn fsync_reaches_the_callers_file_too() {
+    let rig = Rig::new();
+    let line = "$R 'echo one; sync /dev/stdout'";
+    let script = format!("strace -fy -e fsync -o calls {line} >log; grep -c 'fsync.*/log>' calls");
+    assert_as_with_bash(&rig, &STRICT, &[&script]);
+    assert_eq!(rig.start("", "sync /dev/stdout").finish().expect(0, &[]), "");
+}

@@ -114,7 +114,7 @@ impl FileInput {
                     self.fuse = None;
                     break;
                 }
-                Event::Locking(_) | Event::Answered => {}
+                Event::Usage(_) | Event::Answered => {}
             }
         }
         Ok(())

@@ -14,7 +14,7 @@ use std::{env, io, thread};
 use anyhow::{Context, Result};
 use driftline_client::{Cause, Stream};
 use driftline_core::Direction;
-use driftline_stage::copying::{Fate, Flock, Label};
+use driftline_stage::copying::{Fate, Label, OutputCall};
 use driftline_stage::{Exit, Inherited, NamedJobserver, Order, Plan, Want};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::{FdFlags, fcntl_getfd};
@@ -190,16 +190,16 @@ impl Pipes {
     }
 
     /// An outlet that has ended has nothing left to guard.
-    pub fn on_flock(&self, crew: &Crew, stage: usize, number: i32, flock: Flock) {
+    pub fn on_call(&self, crew: &Crew, stage: usize, number: i32, call: OutputCall) {
         let outlet = self.outputs.iter().find(|it| it.0.contains(&number)).map(|it| it.1.clone());
         crew.order_after(stage, move || {
-            let error = outlet.and_then(|it| it.locks.change(stage, flock).err());
-            Order::Flocked { number, error: error.map_or(0, |it| it.raw_os_error() as u8) }
+            let error = outlet.and_then(|it| it.openings.call(stage, call).err());
+            Order::Returned { number, error: error.map_or(0, |it| it.raw_os_error() as u8) }
         });
     }
 
     pub fn on_stage_ended(&self, stage: usize) {
-        self.outputs.iter().for_each(|it| it.1.locks.on_ended(stage));
+        self.outputs.iter().for_each(|it| it.1.openings.on_ended(stage));
     }
 
     /// Not for buffered writes, which may have returned and yet be to come.

@@ -115,8 +115,8 @@ impl Supervision<'_> {
                 self.pipes.stdin_file.iter().for_each(|file| file.on_wanted(offset, bytes))
             }
             News::Recall { label, wants_room } => self.pipes.on_recall(label, wants_room),
-            News::Flock { member, number, flock } => {
-                self.pipes.on_flock(self.crew, member, number, flock)
+            News::OutputCall { member, number, call } => {
+                self.pipes.on_call(self.crew, member, number, call)
             }
             News::Tokens(tokens) => self.pipes.on_tokens(&tokens),
             News::Outlived(index, exit) => drop(progress.exits.insert(index, Some(exit))),

@@ -1,4 +1,4 @@
-//! Taking the members' locks on one of this command's own outputs. See [`Flock`].
+//! Making the members' calls on one of this command's own outputs. See [`OutputCall`].
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -7,49 +7,57 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
-use driftline_stage::copying::{Flock, Hold};
-use rustix::fs::{FlockOperation, Mode, OFlags, flock, open};
+use driftline_stage::copying::{Operation, OutputCall};
+use rustix::fs::{FlockOperation, Mode, OFlags, flock, fsync, open};
 use rustix::io::{Errno, Result};
 
 /// A wait in the kernel could not be ended for the program's signal.
 const TRIES: usize = 20;
 const TRY_EVERY: Duration = Duration::from_millis(2);
 
-pub struct Locks {
+pub struct Openings {
     /// The opening that this command has inherited.
     file: OwnedFd,
     /// By member and its name for each.
     others: Mutex<BTreeMap<(usize, u64), OwnedFd>>,
 }
 
-impl Locks {
+impl Openings {
     pub fn new(file: OwnedFd) -> Self {
         Self { file, others: Mutex::default() }
     }
 
-    pub fn change(&self, member: usize, wanted: Flock) -> Result<()> {
+    pub fn call(&self, member: usize, wanted: OutputCall) -> Result<()> {
         for _ in 0..if wanted.waits { TRIES } else { 0 } {
-            match self.try_to_change(member, wanted) {
+            match self.try_call(member, wanted) {
                 Err(Errno::AGAIN) => thread::sleep(TRY_EVERY),
                 done => return done,
             }
         }
-        self.try_to_change(member, wanted)
+        self.try_call(member, wanted)
     }
 
     pub fn on_ended(&self, member: usize) {
         self.others().retain(|it, _| it.0 != member);
     }
 
-    fn try_to_change(&self, member: usize, Flock { opening, hold, .. }: Flock) -> Result<()> {
-        let operation = match hold {
-            Hold::Nothing => FlockOperation::Unlock,
-            Hold::Shared => FlockOperation::NonBlockingLockShared,
-            Hold::Exclusive => FlockOperation::NonBlockingLockExclusive,
+    fn try_call(
+        &self,
+        member: usize,
+        OutputCall { opening, operation, .. }: OutputCall,
+    ) -> Result<()> {
+        let lock = match operation {
+            // What has gone into a pipe is saved.
+            Operation::Sync => {
+                return fsync(&self.file).or_else(|it| (it == Errno::INVAL).then_some(()).ok_or(it));
+            }
+            Operation::Unlock => FlockOperation::Unlock,
+            Operation::LockShared => FlockOperation::NonBlockingLockShared,
+            Operation::LockExclusive => FlockOperation::NonBlockingLockExclusive,
         };
-        let Some(opening) = opening else { return flock(&self.file, operation) };
+        let Some(opening) = opening else { return flock(&self.file, lock) };
         let mut others = self.others();
-        if hold == Hold::Nothing {
+        if operation == Operation::Unlock {
             others.remove(&(member, opening));
             return Ok(());
         }
@@ -57,7 +65,7 @@ impl Locks {
             Entry::Occupied(it) => it.into_mut(),
             Entry::Vacant(it) => it.insert(self.open_again()?),
         };
-        flock(file, operation)
+        flock(file, lock)
     }
 
     fn open_again(&self) -> Result<OwnedFd> {

@@ -1,4 +1,4 @@
-//! A program's `flock` of an output that the client copies. Other commands lock the client's file, so the client does too.
+//! A program's `flock` and `fsync` of an output that the client copies. They are meant for the client's file, so the client makes them.
 //!
 //! The opening that the program began with stands for the client's own, and its lock needs no carrying in a move.
 //! For any other the client opens its file again. The client never waits long, so a call that waits asks again.
@@ -9,16 +9,16 @@ use std::io;
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::fuse::{Caller, Fuse, Locking};
+use super::fuse::{Caller, Fuse, Usage};
 use super::turn::Turn;
 use crate::Report;
-use crate::copying::{Flock, Hold};
+use crate::copying::{Operation, OutputCall};
 use crate::leash::Cause;
 
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Flocks {
+pub(super) struct OutputCalls {
     is_asking: bool,
-    /// Those openings that have a lock, or may be about to get one. See [`Flock::opening`].
+    /// Those openings that have a lock, or may be about to get one. See [`OutputCall::opening`].
     holders: BTreeSet<Option<u64>>,
     /// The kernel's handles, and whether each was made before the program ran here.
     #[serde(skip)]
@@ -32,11 +32,11 @@ pub(super) struct Flocks {
 struct Question {
     /// None for an opening that was closed.
     caller: Option<Caller>,
-    flock: Flock,
+    call: OutputCall,
     is_interrupted: bool,
 }
 
-impl Flocks {
+impl OutputCalls {
     /// A move makes all openings anew, and could mistake one for another.
     pub fn forbid_a_move(&self) -> bool {
         self.holders.iter().any(|it| it.is_some() || self.open.len() > 1)
@@ -46,26 +46,33 @@ impl Flocks {
         self.open = forerunner.open;
     }
 
-    pub fn on_event(&mut self, event: Locking, is_frozen: bool) {
-        let (caller, flock) = match event {
-            Locking::Opened(handle) => {
+    pub fn on_event(&mut self, event: Usage, is_frozen: bool) {
+        let (caller, call) = match event {
+            Usage::Opened(handle) => {
                 self.open.insert(handle, is_frozen || handle == 1);
                 return;
             }
-            Locking::Released(handle) => {
+            Usage::Released(handle) => {
                 self.open.remove(&handle);
                 if !self.holders.contains(&Some(handle)) {
                     return;
                 }
-                (None, Flock { opening: Some(handle), hold: Hold::Nothing, waits: false })
+                (
+                    None,
+                    OutputCall {
+                        opening: Some(handle),
+                        operation: Operation::Unlock,
+                        waits: false,
+                    },
+                )
             }
-            Locking::Flock(caller, handle, hold) => {
+            Usage::Call(caller, handle, operation) => {
                 let first = self.open.iter().find(|it| *it.1).map(|it| *it.0);
                 let opening = Some(handle).filter(|&it| Some(it) != first);
-                (Some(caller), Flock { opening, hold, waits: !caller.is_nonblocking })
+                (Some(caller), OutputCall { opening, operation, waits: !caller.is_nonblocking })
             }
         };
-        self.waiting.push_back(Question { caller, flock, is_interrupted: false });
+        self.waiting.push_back(Question { caller, call, is_interrupted: false });
     }
 
     pub fn on_interrupt(&mut self, request: u64) {
@@ -78,15 +85,15 @@ impl Flocks {
     pub fn on_answer(&mut self, fuse: Option<&Fuse>, error: u8) {
         self.is_asking = false;
         let Some(question) = self.asked.take() else { return };
-        let Question { caller, flock, is_interrupted } = question;
-        if error != 0 && flock.opening.is_none() {
+        let Question { caller, call, is_interrupted } = question;
+        if i32::from(error) == libc::EAGAIN && call.opening.is_none() {
             self.holders.remove(&None);
         }
         let Some((fuse, Caller { request, .. })) = fuse.zip(caller) else { return };
         match i32::from(error) {
             0 => fuse.reply(request, &[]),
-            libc::EAGAIN if flock.waits && is_interrupted => fuse.fail(request, Errno::INTR),
-            libc::EAGAIN if flock.waits => self.waiting.push_back(question),
+            libc::EAGAIN if call.waits && is_interrupted => fuse.fail(request, Errno::INTR),
+            libc::EAGAIN if call.waits => self.waiting.push_back(question),
             error => fuse.fail(request, Errno::from_raw_os_error(error)),
         }
     }
@@ -94,7 +101,7 @@ impl Flocks {
     /// The kernel may not tell of the last openings.
     pub fn on_closed(&mut self) {
         let open = std::mem::take(&mut self.open);
-        open.into_keys().for_each(|it| self.on_event(Locking::Released(it), false));
+        open.into_keys().for_each(|it| self.on_event(Usage::Released(it), false));
     }
 
     /// `number` is that of the program's descriptor.
@@ -110,17 +117,20 @@ impl Flocks {
         });
         leavers.into_iter().try_for_each(|it| turn.fail(stream, it, Cause::Move, 0))?;
         // Those who wait may be waiting for one that does not.
-        let next = self.waiting.iter().position(|it| !it.flock.waits || it.is_interrupted);
+        let next = self.waiting.iter().position(|it| !it.call.waits || it.is_interrupted);
         if turn.may_call
             && !self.is_asking
             && let Some(question) = self.waiting.remove(next.unwrap_or(0))
         {
-            let flock = question.flock;
-            match flock.hold {
-                Hold::Nothing => self.holders.remove(&flock.opening),
-                Hold::Shared | Hold::Exclusive => self.holders.insert(flock.opening),
+            let call = question.call;
+            match call.operation {
+                Operation::Unlock => self.holders.remove(&call.opening),
+                Operation::LockShared | Operation::LockExclusive => {
+                    self.holders.insert(call.opening)
+                }
+                Operation::Sync => false,
             };
-            turn.line.tell(Report::Flock { number, flock });
+            turn.line.tell(Report::OutputCall { number, call });
             (self.is_asking, self.asked) = (true, Some(question));
         }
         Ok(())
