@@ -49,7 +49,8 @@ impl Openings {
         let lock = match operation {
             // What has gone into a pipe is saved.
             Operation::Sync => {
-                return fsync(&self.file).or_else(|it| (it == Errno::INVAL).then_some(()).ok_or(it));
+                return fsync(&self.file)
+                    .or_else(|it| (it == Errno::INVAL).then_some(()).ok_or(it));
             }
             Operation::Unlock => FlockOperation::Unlock,
             Operation::LockShared => FlockOperation::NonBlockingLockShared,

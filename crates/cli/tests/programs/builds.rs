@@ -246,3 +246,12 @@ fn every_line_of_a_recipe_for_one_shell_runs() {
         assert_eq!(bash(&rig, script).finish().expect(0, &[]), "a\n  -b\n");
     }
 }
+
+#[test]
+fn under_fakeroot_a_recipe_runs_here_and_a_line_is_refused() {
+    let rig = Rig::new();
+    rig.write("Makefile", "all:\n\t@touch file; chown 7 file\n\t@stat -c %u file");
+    let script =
+        "f='fakeroot-sysv timeout -s KILL 60'; $f make SHELL=driftline && $f driftline run ls";
+    assert_eq!(bash(&rig, script).finish().expect(125, &["inside the line"]), "7\n");
+}

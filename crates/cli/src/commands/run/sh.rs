@@ -48,7 +48,8 @@ impl Args {
         let program = Shell::find().program;
         // A connection to a node would keep the stage that holds it from moving.
         let is_inside = env::var_os(INSIDE_VARIABLE).is_some();
-        let Some(line) = line.filter(|it| !is_inside && !names_make(it)) else {
+        let stays = is_inside || pipeline::is_under_fakeroot();
+        let Some(line) = line.filter(|it| !stays && !names_make(it)) else {
             let mut shell = process::Command::new(program);
             // SAFETY: no fork comes between, so the closure may do anything.
             let error =
