@@ -11,6 +11,7 @@ stands still for 3 s before it ends. To keep a connection for as long as its iss
 The renewal also tells the command of later revocations, and its day now counts from its node's stop.
 
 **What is left.** A node that is off renews nothing, nor does a command that is stopped by Ctrl-Z. To revoke its certificate then ends the command, as it must if that node was stolen.
+All that such a command has is what a thief of the old key could make. To let its connections stand still until it runs again would let a thief keep streams open past a revocation.
 
 **Test.** `routines::a_run_whose_node_is_drained_outlives_the_rotation_of_that_nodes_certificate`. `routines::known_issue_so_does_one_whose_node_is_off` is expected to fail.
 

@@ -28,9 +28,9 @@ impl RosterCache {
     }
 
     /// Whether that run of a node has given way to another, or an operator has declared it dead.
-    pub fn is_dead(&self, node: &Identity) -> bool {
-        let succeeds = |it: &Identity| it.name == node.name && it.id != node.id;
-        self.declared_dead.borrow().contains(&node.id)
+    pub fn is_dead(&self, node: NodeId, name: &str) -> bool {
+        let succeeds = |it: &Identity| it.name == name && it.id != node;
+        self.declared_dead.borrow().contains(&node)
             || self.get().is_some_and(|all| all.iter().any(succeeds))
     }
 

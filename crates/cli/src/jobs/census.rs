@@ -70,7 +70,7 @@ impl Census {
             ensure!(
                 !self.silent.contains(node) || self.drained.contains(node),
                 "what job {id} has left running may go on, since {node} does not answer; give this \
-                 command again if that node comes back without a restart"
+                 command again if that node comes back, or is declared dead"
             );
         }
         Ok(())

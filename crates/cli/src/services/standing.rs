@@ -1,7 +1,7 @@
 //! What is true of a service's name, though some nodes are silent.
 //!
 //! Silence is not absence. A command may act on what it has heard if every node has answered. Otherwise
-//! it needs the arbiter's word that this machine is still in the cluster, and that no leader is among the
+//! it needs the arbiter's word, through this machine, that no leader is among the
 //! silent. A later leader then asks the nodes which the command has told.
 
 use std::thread;
@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, bail};
 use driftline_client::{Cause, Error, Framing, Listener, Node};
 use driftline_cluster::ClusterDir;
 use driftline_local::socket_beside;
-use driftline_node::control::service::{Desired, Key};
+use driftline_node::control::service::{self, Desired, Key};
 use driftline_node::control::{Request, Response};
 use driftline_node::service::leader_name_of;
 
@@ -19,6 +19,8 @@ use super::{ANSWER_WITHIN, POLL, Service, next_stamp, survey_all, tell};
 
 /// Longer than the names of a dead node last, and than a new arbiter holds free ones back.
 const PATIENCE: Duration = Duration::from_secs(20);
+
+const BLIND: &str = "this machine cannot tell what the rest of the cluster runs";
 
 /// A name at the arbiter, which is free again when this is dropped.
 pub struct Held {
@@ -49,7 +51,7 @@ pub fn establish(
             // These did not answer when they were first told.
             tell(dir, behind, key, change).ok();
         } else if unheard.is_empty()
-            || hold(dir, &leader_name_of(key))?.is_some()
+            || !has_leader(dir, key)?
             || replicas().any(|(_, it)| it.status.is_some())
         {
             return Ok(service);
@@ -96,6 +98,21 @@ pub fn exclude_others(dir: &ClusterDir, key: &Key) -> Result<Held> {
     }
 }
 
+fn has_leader(dir: &ClusterDir, key: &Key) -> Result<bool> {
+    let (began, mut failure) = (Instant::now(), anyhow!("no node of this machine answers"));
+    let nodes = dir.live_here(ANSWER_WITHIN)?;
+    for here in nodes.iter().cycle().take_while(|_| began.elapsed() < 2 * ANSWER_WITHIN) {
+        let request = Request::HasLeader(key.clone());
+        match dir.client(here).and_then(|mut it| it.call(request, ANSWER_WITHIN)) {
+            Ok(Response::Service(service::Response::HasLeader(it))) => return Ok(it),
+            Ok(other) => bail!("{here} answered with {other:?}; do versions match?"),
+            Err(error) => failure = error.into(),
+        }
+        thread::sleep(POLL);
+    }
+    Err(failure.context(BLIND))
+}
+
 /// None if the name is in use. The arbiter gives a name only to a node that is in its roster.
 fn hold(dir: &ClusterDir, name: &str) -> Result<Option<Held>> {
     let mut failure = anyhow!("no node of this machine answers");
@@ -108,5 +125,5 @@ fn hold(dir: &ClusterDir, name: &str) -> Result<Option<Held>> {
             Err(error) => failure = error.into(),
         }
     }
-    Err(failure.context("this machine cannot tell what the rest of the cluster runs"))
+    Err(failure.context(BLIND))
 }

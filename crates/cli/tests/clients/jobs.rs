@@ -32,6 +32,8 @@ crate::tests! {
     and_so_does_a_removal_without_force,
     but_not_of_one_that_was_drained,
     nor_of_work_that_had_ended_by_itself,
+    nor_of_work_on_a_node_that_is_declared_dead,
+    known_issue_nor_of_work_that_was_killed_by_its_id,
     nor_of_work_that_a_cancel_had_ended_gently,
     a_wait_says_in_time_that_its_job_does_not_answer,
     and_so_does_a_listing,
@@ -162,6 +164,24 @@ fn nor_of_work_that_had_ended_by_itself() {
     rig.0.kill(node);
     ok(&rig, &format!("jobs cancel {id}"));
     ok(&rig, &format!("jobs remove {id}"));
+}
+
+fn nor_of_work_on_a_node_that_is_declared_dead() {
+    let (rig, id, node) = start_a_job_that_lingers();
+    rig.0.kill(node);
+    let declare = || driftline(&rig, &format!("declare-dead --discard n{node}")).output().unwrap();
+    eventually("the end of its lease", || declare().status.success().then_some(()));
+    ok(&rig, &format!("jobs remove {id}"));
+}
+
+/// To the keepers that looks like the loss of its node.
+fn known_issue_nor_of_work_that_was_killed_by_its_id() {
+    crate::rig::should_panic("may go on", || {
+        let (rig, id, node) = start_a_job_that_lingers();
+        ok(&rig, &format!("kill {}", located(&rig, "sleep")[0].1.id));
+        rig.0.kill(node);
+        ok(&rig, &format!("jobs remove {id}"));
+    });
 }
 
 fn nor_of_work_that_a_cancel_had_ended_gently() {

@@ -127,6 +127,8 @@ pub enum Request {
     Load { with_candidates: bool },
     /// As `KillFrom`, but no other node hears of it. It is for an administrator of only this machine.
     KillHereFrom(service::Purge),
+    /// Replies `HasLeader` among the services' answers, on the arbiter's word.
+    HasLeader(service::Key),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -169,6 +169,7 @@ impl Daemon {
                 self.open_outbound_door(asker, caller, &name, allow)?;
                 return Ok(None);
             }
+            Request::HasLeader(key) => return self.ask_for_leader(asker, &caller, &key).map(|()| None),
             Request::Service(request) => {
                 Response::Service(self.on_service_request(asker, caller, request)?)
             }

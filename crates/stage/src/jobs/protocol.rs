@@ -143,6 +143,8 @@ impl Answer {
 pub struct StageSummary {
     /// None until it has been placed.
     pub node: Option<String>,
+    /// That node's.
+    pub(super) run: Option<NodeId>,
     /// See [`crate::Report::Begun`].
     pub has_begun: bool,
     /// See [`crate::Report::Lingers`].

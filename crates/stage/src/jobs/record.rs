@@ -79,8 +79,8 @@ impl Record {
         };
         let stage = &mut self.stages[stage];
         match postcard::from_bytes(&bytes) {
-            Ok(Report::Here { name, frozen, .. }) => {
-                stage.node = Some(name);
+            Ok(Report::Here { node, name, frozen, .. }) => {
+                (stage.node, stage.run) = (Some(name), Some(node));
                 stage.has_begun |= frozen.is_some();
             }
             Ok(Report::Begun) => stage.has_begun = true,

@@ -28,6 +28,7 @@ crate::tests! {
     one_machines_administrator_is_refused_and_changes_nothing,
     nor_does_that_ones_kill_from_end_it_on_other_machines,
     many_removals_at_once_all_take_effect,
+    root_with_the_key_removes_one_while_a_node_is_down,
     its_leader_gives_way_on_a_node_that_no_longer_admits_its_user,
 }
 
@@ -94,6 +95,20 @@ fn nor_does_that_ones_kill_from_end_it_on_other_machines() {
         .map(|mut it| ask(&mut it, Request::Service(service::Request::List(None))));
     assert!(!format!("{listing:?}").contains("is_removed: true"), "{listing:?}");
     ANN.runs(&rig, &["service", "scale", "who", "2"]).unwrap();
+}
+
+/// On a node without `--allow-root`, root can have no process.
+fn root_with_the_key_removes_one_while_a_node_is_down() {
+    let rig = Rig::with(USERS);
+    let (far, pki) = (Remote::start(&rig, "far", &[]), ClusterDir::new(rig.0.dir()).pki());
+    ROOT.runs(&rig, &["certs", "--out", pki.to_str().unwrap(), "administrator"]).unwrap();
+    let door = serve(&rig, ANN, "--listen n0=127.0.0.1:0").unwrap();
+    rig.0.kill(2);
+    let mut removal = ROOT.command(&rig, &["service", "remove", "~61001/who"]);
+    removal.env("DRIFTLINE_DIR", far.dir.path()).env("DRIFTLINE_ADMIN_DIR", pki);
+    let output = removal.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    TcpStream::connect(door.trim()).unwrap_err();
 }
 
 /// They take more than the user's 64 connections to the one node of their machine.

@@ -49,6 +49,7 @@ pub enum Response {
         next: Option<LogLine>,
         has_workers: bool,
     },
+    HasLeader(bool),
 }
 
 /// What a leader can learn from any node.

@@ -72,12 +72,17 @@ impl Keeper {
         }
     }
 
-    /// Forgets the replaced keepers whose nodes have restarted, or were declared dead.
+    /// Forgets the replaced keepers and the lingering work whose nodes have restarted, or were declared dead.
     pub(super) fn forget_the_dead(&mut self, cx: &mut Context) {
-        if !self.replaced.is_empty() && self.site.roster.get().is_none() {
+        let awaits_any = !self.replaced.is_empty() || self.record.stages.iter().any(|it| it.lingers);
+        if awaits_any && self.site.roster.get().is_none() {
             wake_later(cx);
         }
-        self.replaced.retain(|it| !self.site.roster.is_dead(&it.node));
+        for stage in self.record.stages.iter_mut().filter(|it| it.lingers) {
+            let run = stage.run.zip(stage.node.as_deref());
+            stage.lingers = !run.is_some_and(|(id, name)| self.site.roster.is_dead(id, name));
+        }
+        self.replaced.retain(|it| !self.site.roster.is_dead(it.node.id, &it.node.name));
     }
 
     /// The stages are killed once both keepers have closed their sockets.
