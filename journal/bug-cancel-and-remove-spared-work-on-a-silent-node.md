@@ -15,6 +15,7 @@ A second independent test found that a plain `remove` could not be given again, 
 Both also failed for work that had long ended, since the stage had closed its socket and could not say so. It now keeps the socket, and reports the end. So `cancel` also reaches that work with SIGTERM, where it used to wait out the grace and kill.
 The keepers also take a restart of its node, or `declare-dead`, for its end (`jobs::nor_of_work_on_a_node_that_is_declared_dead`).
 Work that `driftline kill` has ended, or that ended after its node was given up, is still not known to have ended. `jobs::known_issue_nor_of_work_that_was_killed_by_its_id` is expected to fail.
+By reading, both commands spared work on a node that the listings had forgotten, after 15 minutes. They now need its answer, and `declare-dead` lists it.
 By reading, a node that no longer admits the user was taken to have none of the job's processes. That is so through a tunnel, but a node of the command's own machine turns the user away unheard. Such a refusal now proves nothing about lingering work, or about a replaced keeper.
 
 **Tests.** `jobs::nor_of_work_that_had_ended_by_itself`, `jobs::nor_of_work_that_a_cancel_had_ended_gently`, `jobs::and_so_does_a_removal_without_force`, `jobs::but_not_of_one_that_was_drained` and `jobs::cancel_and_remove_say_that_work_on_a_silent_node_may_go_on`.

@@ -1,6 +1,6 @@
 # Changes to services took effect though they had failed, or the reverse
 
-**Found by** an independent test of the operator's tools. None needed a fault, beyond a restart.
+**Found by** an independent test of the operator's tools.
 
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
@@ -11,6 +11,7 @@
 | A `serve` that was killed and started again at once left its name taken for good. | The node noted the new service before it refused it for the old one's controller. | The command waits for that to end, and a refusal notes nothing. | `services::endings::one_that_is_killed_can_be_started_again_at_once` |
 | `serve --detach` failed when its node restarted, and its service stayed. | It gave up at the first failed poll, and ignored that its removal had reached nobody. | It waits 30 s, as an attached one does. If it cannot remove the service, it names it. | `one_that_is_starting_outlasts_a_restart_of_its_machines_node` |
 | Without `--allow-root`, root could change no service while any node was down. | The command tried the leader's name as a process, which root may not have. | The node asks the arbiter for it. | `security::services::root_with_the_key_removes_one_while_a_node_is_down` |
+| A node that could not write its state directory refused every new service after 16. | Failed writes counted against the bound on writes that wait. | They no longer do. | `services::drains::names_that_cannot_be_saved_keep_no_new_service_out` |
 
 An administrator may open every name, the leader's too. So the first two keep a command from doing harm, and are no barrier to such a person.
 

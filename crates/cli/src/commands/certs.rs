@@ -44,15 +44,23 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        let out = &self.out;
+        let out = &self.out.clone();
         fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
         // Two at once would each write the register without the other's entries.
-        let _lock = File::open(out).and_then(|directory| directory.lock().map(|()| directory))?;
+        let directory =
+            File::open(out).and_then(|directory| directory.lock().map(|()| directory))?;
         match (self.revoke, self.revoke_old) {
             (true, _) => self.revoke(Which::All),
             (_, true) => self.revoke(Which::AllButLatest),
             _ => self.issue(),
-        }
+        }?;
+        // The register must not lose a certificate that has been handed out.
+        let files =
+            fs::read_dir(out)?.flatten().filter(|it| it.file_type().is_ok_and(|it| it.is_file()));
+        let mut files = files.flat_map(|it| File::open(it.path())).chain([directory]);
+        files
+            .try_for_each(|it| it.sync_all())
+            .with_context(|| format!("cannot save {}", out.display()))
     }
 
     fn issue(self) -> Result<()> {

@@ -7,7 +7,7 @@ use anyhow::Result;
 use driftline_cluster::ClusterDir;
 use driftline_core::{NodeId, ProcessId};
 use driftline_node::Identity;
-use driftline_node::control::{Event, Incoming, Request, Response};
+use driftline_node::control::{ClientError, Event, Incoming, Request, Response};
 use serde::Serialize;
 
 use crate::options::Format;
@@ -55,6 +55,8 @@ struct Feed<'a> {
     board: Switchboard<'a>,
     roster: BTreeMap<NodeId, Identity>,
     watched: BTreeSet<String>,
+    /// Those whose refusal has been reported.
+    denying: BTreeSet<String>,
     /// Those that the roster has dropped while they were watched, by name. They stay in `roster` while they answer.
     dropped: BTreeMap<String, Dropped>,
 }
@@ -72,6 +74,7 @@ impl Args {
             board: Switchboard::new(dir)?,
             roster: roster(dir)?,
             watched: BTreeSet::new(),
+            denying: BTreeSet::new(),
             dropped: BTreeMap::new(),
         };
         let print = |line: Line| match self.format.json {
@@ -134,7 +137,12 @@ impl Feed<'_> {
             Ok(Incoming::Event(Event::Exited(process))) => Some(of("exited", process)),
             Ok(Incoming::Event(Event::Killed(process))) => Some(of("killed", process)),
             Ok(Incoming::Event(Event::Emitted { .. } | Event::Placed { .. })) => None,
-            Err(_) => self.watched.remove(&node).then(|| Line::new("lost_touch", &node)),
+            Err(error) => {
+                if matches!(error, ClientError::Refused(_)) && self.denying.insert(node.clone()) {
+                    output::warning(format_args!("cannot watch {node}: {error}"));
+                }
+                self.watched.remove(&node).then(|| Line::new("lost_touch", &node))
+            }
         })
     }
 

@@ -68,7 +68,7 @@ impl Census {
                  administrator's `driftline kill` ends it"
             );
             ensure!(
-                !self.silent.contains(node) || self.drained.contains(node),
+                self.answered.contains(node) || self.drained.contains(node),
                 "what job {id} has left running may go on, since {node} does not answer; give this \
                  command again if that node comes back, or is declared dead"
             );

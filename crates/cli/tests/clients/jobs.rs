@@ -169,6 +169,7 @@ fn nor_of_work_that_had_ended_by_itself() {
 fn nor_of_work_on_a_node_that_is_declared_dead() {
     let (rig, id, node) = start_a_job_that_lingers();
     rig.0.kill(node);
+    eventually("it is missed", || ok(&rig, "declare-dead").find(&format!("\nn{node} ")));
     let declare = || driftline(&rig, &format!("declare-dead --discard n{node}")).output().unwrap();
     eventually("the end of its lease", || declare().status.success().then_some(()));
     ok(&rig, &format!("jobs remove {id}"));

@@ -23,7 +23,12 @@ pub(super) struct LeaderQueries {
 }
 
 impl Daemon {
-    pub(super) fn ask_for_leader(&mut self, asker: Asker, user: &Owner, key: &Key) -> Result<(), Refusal> {
+    pub(super) fn ask_for_leader(
+        &mut self,
+        asker: Asker,
+        user: &Owner,
+        key: &Key,
+    ) -> Result<(), Refusal> {
         service::check_name(&key.name).map_err(Refusal::Failed)?;
         let named = self.host.users().resolve(user, &leader_name_of(key), Use::Make);
         let name = named.map_err(Refusal::Denied)?.name;
@@ -35,7 +40,7 @@ impl Daemon {
         *asked += 1;
         let id = QueryId(!*asked);
         open.insert(id, (asker, user.uid));
-        self.arbiter.ask(id, Query::Resolve { name });
+        self.arbiter.query(id, Query::Resolve { name });
         Ok(())
     }
 

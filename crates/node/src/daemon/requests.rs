@@ -169,7 +169,9 @@ impl Daemon {
                 self.open_outbound_door(asker, caller, &name, allow)?;
                 return Ok(None);
             }
-            Request::HasLeader(key) => return self.ask_for_leader(asker, &caller, &key).map(|()| None),
+            Request::HasLeader(key) => {
+                return self.ask_for_leader(asker, &caller, &key).map(|()| None);
+            }
             Request::Service(request) => {
                 Response::Service(self.on_service_request(asker, caller, request)?)
             }
@@ -186,7 +188,10 @@ impl Daemon {
             Request::Uncordon => self.take_duty(Duty::Open, false)?,
             Request::Namesake(at) => self.on_namesake(&caller, at).map(|()| Response::Done)?,
             Request::Missed => {
-                let by_programs = self.host.missed_nodes().map(|it| (it.id, it.name));
+                let by_programs = self
+                    .host
+                    .missed_nodes()
+                    .filter(|(id, name)| self.peers.names.find(name) != Some(*id));
                 let by_programs = std::collections::BTreeMap::from_iter(by_programs);
                 let remembered = |id| {
                     by_programs

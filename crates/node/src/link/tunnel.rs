@@ -128,7 +128,7 @@ impl Tunnels {
         is_admin: bool,
     ) {
         if !is_admin && !self.may_dial(user.uid, to.id) {
-            return client.turn_back_with(Refusal::Overloaded);
+            return client.put_off();
         }
         let ready = |through: &Entry| Spare::Ready {
             to: to.clone().into(),

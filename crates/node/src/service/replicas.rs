@@ -80,7 +80,8 @@ impl Replicas {
                 key.owner
             )))
         } else if !self.entries.contains_key(key)
-            && others().filter(|it| !it.is_saved()).count() >= UNSAVED_MAX
+            && others().filter(|it| !it.is_saved() && it.cannot_save().is_none()).count()
+                >= UNSAVED_MAX
         {
             Err(Refusal::Overloaded)
         } else {

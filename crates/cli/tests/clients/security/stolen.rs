@@ -4,6 +4,7 @@
 //! groups on one node makes just the claims that a thief could make with that node's key.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 
 use driftline_client::{Cause, Framing};
 use driftline_cluster::ClusterDir;
@@ -198,6 +199,11 @@ fn an_administrators_key_manages_other_nodes_until_it_is_revoked() {
         assert_says(cordon(&forged).unwrap_err(), "not accepted");
     }
     cordon(&pki).unwrap();
+    let mut events = ROOT.command(&rig, &["events", "far"]);
+    events.env("DRIFTLINE_DIR", near.dir.path()).env("DRIFTLINE_ADMIN_DIR", &forged);
+    let mut events = Running(events.stderr(Stdio::piped()).spawn().unwrap());
+    let said = BufReader::new(events.0.stderr.take().unwrap()).lines().next();
+    assert_says(said.unwrap().unwrap(), "cannot watch far");
 
     let output = by_hand(&rig, "administrator", &pki, "").env("DRIFTLINE_DIR", &forged).output();
     assert_says(String::from_utf8(output.unwrap().stderr).unwrap(), "no node");

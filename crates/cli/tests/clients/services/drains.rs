@@ -12,6 +12,7 @@ crate::tests! {
     a_drain_closes_the_door_and_waits_and_the_door_comes_back,
     a_drain_waits_for_a_node_that_cannot_save_its_copy,
     a_copy_that_cannot_be_saved_stands_for_no_zone,
+    names_that_cannot_be_saved_keep_no_new_service_out,
     one_ends_with_its_caller_on_a_drained_node,
     its_leader_finds_a_caller_on_a_drained_node,
     and_one_whose_homes_are_off_on_another_node_of_its_machine,
@@ -68,6 +69,16 @@ fn a_drain_waits_for_a_node_that_cannot_save_its_copy() {
     set_mode(0o700);
     ok(&rig, "drain --close-doors n0 n1");
     assert!(places.iter().all(|it| it.join("0.echo.msgpack").exists()));
+}
+
+fn names_that_cannot_be_saved_keep_no_new_service_out() {
+    let rig = start(4, ArbiterKind::Embedded);
+    let place = ClusterDir::new(rig.0.dir()).state("n0").join("services");
+    fs::create_dir_all(&place).unwrap();
+    fs::set_permissions(place, Permissions::from_mode(0o755)).unwrap();
+    for name in 0..18 {
+        ok(&rig, &format!("serve --name {name} --detach --listen 127.0.0.1:0 --workers 1 -- cat"));
+    }
 }
 
 fn a_copy_that_cannot_be_saved_stands_for_no_zone() {

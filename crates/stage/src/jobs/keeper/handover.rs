@@ -74,7 +74,8 @@ impl Keeper {
 
     /// Forgets the replaced keepers and the lingering work whose nodes have restarted, or were declared dead.
     pub(super) fn forget_the_dead(&mut self, cx: &mut Context) {
-        let awaits_any = !self.replaced.is_empty() || self.record.stages.iter().any(|it| it.lingers);
+        let awaits_any =
+            !self.replaced.is_empty() || self.record.stages.iter().any(|it| it.lingers);
         if awaits_any && self.site.roster.get().is_none() {
             wake_later(cx);
         }

@@ -10,7 +10,9 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, MoveRefusal, ProcessId, Reply, Request};
+use driftline_core::{
+    CallError, CallId, Descriptor, MoveRefusal, NodeId, ProcessId, Reply, Request,
+};
 use driftline_node::control::JobId;
 use driftline_node::program::{Context, Pace, Program};
 use driftline_node::service::{Channel, Heard};
@@ -341,14 +343,14 @@ impl Program for Keeper {
         self.step(cx);
     }
 
-    fn missed_nodes(&self) -> Vec<Identity> {
+    fn missed_nodes(&self) -> Vec<(NodeId, String)> {
         let may_have_more = self.wants().iter().any(Option::is_some);
         let may_have_won = matches!(self.role, Role::Alone(_));
-        self.replaced
-            .iter()
-            .filter(|_| may_have_more || may_have_won || self.is_removed)
-            .map(|it| it.node.clone())
-            .collect()
+        let awaited =
+            self.replaced.iter().filter(|_| may_have_more || may_have_won || self.is_removed);
+        let lingering = self.record.stages.iter().filter(|it| it.lingers && !self.is_removed);
+        let lingering = lingering.filter_map(|it| it.run.zip(it.node.clone()));
+        awaited.map(|it| (it.node.id, it.node.name.clone())).chain(lingering).collect()
     }
 
     fn may_have_unread_input(&self) -> bool {
