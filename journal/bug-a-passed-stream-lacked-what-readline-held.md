@@ -6,7 +6,7 @@ Status: fixed. Test: `test_a_stream_is_not_passed_while_readline_holds_its_bytes
 
 **Cause.** A pass asked only the socket behind `fileno()` for unread bytes, and not the stream's own buffer, as `spawn` does.
 
-**Fix.** It fails with `EBUSY` while a stream that was not shared holds any. One that is shared already is left alone: its first holder may go on reading, as that of a buffered kernel socket may.
+**Fix.** It fails with `EBUSY` while the stream holds any. At first one that might be shared was left alone, which missed every stream that had itself been passed or inherited.
 
 **A `dup`** had the same gap, and a pass of the duplicate escaped the check. To refuse it would break programs that duplicate a connection only to write to it. So the bytes go into a pool, from which each of the two takes what it reads.
 The last to leave forfeits the rest, and neither is passed while any remain. Tests: `test_a_duplicate_gets_what_readline_has_left` and the two after it.

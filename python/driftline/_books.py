@@ -9,6 +9,7 @@ import threading
 
 from . import _wire
 from ._errors import BEFORE_THE_END, EXPIRED, NO_ROOM, Cause
+from ._openings import Openings
 from ._wire import DONE, Kind, failed
 
 #: How far writes may run ahead of being saved.
@@ -36,6 +37,7 @@ class Job:
         self.thread = threading.get_ident()
         #: The call that is in progress for it.
         self.call = None
+        self.opening = None
         #: Its caller was interrupted, and will never see the reply.
         self.is_withdrawn = False
         self.woken = threading.Lock()
@@ -65,6 +67,7 @@ class Books:
         #: Why there is no node any more.
         self.gone = None
         self.lanes = {}
+        self.openings = Openings(self)
         #: See `Node.require_close`.
         self.requires_close = False
         self.calls_made = 0
@@ -108,18 +111,23 @@ class Books:
         return self.lanes[descriptor]
 
     def call(self, job, kind, numbers, data):
-        job.call = self.make(kind, numbers, data, functools.partial(self._on_answer, job))
+        if kind == Kind.OPEN_FIFO:
+            job.opening = self.openings.begin(job, numbers, data)
+        else:
+            job.call = self.make(kind, numbers, data, functools.partial(self._on_answer, job))
 
     def withdraw(self, job):
         job.is_withdrawn = True
         self.cancel(job.call)
-        if job.action == "call" and job.reply:
+        if job.opening:
+            self.openings.keep(job.opening)
+        elif job.action == "call" and job.reply:
             self.discard(job.reply)
 
-    def discard(self, reply):
+    def discard(self, reply, is_lost=False):
         """Gives up the descriptors of a reply that nobody will see."""
-        for descriptor in reply.opened:
-            self.lane(descriptor).close(Job(None, ()))
+        for lane in map(self.lane, reply.opened):
+            (lane.abort if is_lost else lane.close)(Job(None, ()))
 
     def on_reply(self, call, reply):
         then, _ = self._pending.pop(call, (None, False))
@@ -204,6 +212,10 @@ class Lane:
 
     def __init__(self, books, descriptor):
         self.books, self.descriptor = books, descriptor
+        #: As an `Opening` has it, if the program has opened it by name.
+        self.fifo = None
+        #: Its program has failed, so ends that came for it and that it never took are lost too.
+        self.has_failed = False
         #: By the kind of call, and by which of the streams that share a `fileno()` asks.
         self.slots = {}
         #: The bridge or the acceptor that serves its `fileno()`, and so its reads or accepts.
@@ -312,12 +324,12 @@ class Lane:
             self.books.cancel(call)
         self._advance()
 
-    def forsake(self, sharer, counts, has_unread):
+    def forsake(self, sharer, counts, has_unread, has_failed=False):
         """Gives up what was taken for an endpoint that has had only `counts` of its replies. Says whether that has bytes."""
         had_forfeited, self.forfeits = self.forfeits, has_unread
         for kind, count in counts.items():
             if (slot := self.slots.get((kind, sharer))) and (reply := slot.untaken(count)):
-                self.discard(reply)
+                self.discard(reply, has_failed)
         has_bytes, self.forfeits = self.forfeits, self.forfeits or had_forfeited
         return has_bytes
 
@@ -335,12 +347,10 @@ class Lane:
             self.forfeits = False
             self.books.make(Kind.FORFEIT, (self.descriptor,))
 
-    def discard(self, reply):
+    def discard(self, reply, is_lost=False):
         self.forfeits |= reply.input_size > 0
-        if reply.kind != Kind.OPENED:
-            return self.books.discard(reply)
         # A connection that was accepted for nobody is reset, so that its maker does not take it as served.
-        self.books.lane(reply.numbers[0]).abort(Job(None, ()))
+        self.books.discard(reply, is_lost or self.has_failed or reply.kind == Kind.OPENED)
 
     def _is_proxied(self, slot):
         return bool(self.proxy) and self.proxy.serves(slot)
@@ -376,12 +386,22 @@ class Lane:
             self.proxy.save_all()
         self.append(output)
 
+    def save_ahead(self, job: Job, timeout: int) -> None:
+        """Waits for the writes that have returned, which a new sharer's could overtake."""
+        if self.proxy:
+            self.proxy.save_all()
+        if self._ahead_writes or any(it.is_ahead for it in self._waiting):
+            self.append(Output(job, None, (timeout,)))
+        else:
+            job.finish(DONE)
+
     def append(self, output):
         if self._mourners is not None:
             return output.job.finish(_CLOSED)
         self._waiting.append(output)
         self._advance()
-        is_held_up = output.is_awaited_write and output.call is None and output.job.reply is None
+        is_timed = output.is_awaited_write or (output.kind is None and output.numbers)
+        is_held_up = is_timed and output.call is None and output.job.reply is None
         if is_held_up and output.numbers[0] != _wire.NO_TIMEOUT:
             then = functools.partial(self._on_alarm, output)
             output.alarm = self.books.make(Kind.WAIT, output.numbers[:1], then=then)
@@ -428,7 +448,7 @@ class Lane:
     def abort(self, job, reply=DONE):
         if self._mourners is not None:
             return self._mourners.append((job, reply))
-        self.is_ending, self._mourners = True, [(job, reply)]
+        self.is_ending, self.has_failed, self._mourners = True, True, [(job, reply)]
         if self.proxy:
             forfeits = self.forfeits or self.proxy.holds_unlent()
             self.proxy.abort()

@@ -167,7 +167,7 @@ class Bridge(Proxy):
         self._is_redeeming &= reply.cause not in (None, Cause.WOULD_BLOCK)
         if not self._is_reading:
             self._lane.leave_unused(reply.input_size)
-            self._lane.books.discard(reply)
+            self._lane.books.discard(reply, self._lane.has_failed)
         elif reply.kind == Kind.DATA:
             if self._lane.borrowed:
                 self._pump.set_timer(self._await_recall, time.monotonic() + _OFFER_SECONDS)
@@ -270,6 +270,11 @@ class Bridge(Proxy):
 
     def abort(self):
         self._is_over, self._lane.borrowed = True, 0
+        if self.outer.fileno() >= 0:
+            self._forget_what_was_read()
+        for _, passed, _ in self._incoming:
+            self._lane.discard(Reply(Kind.DATA, tuple(passed)))
+            passed.clear()
         self._close_outer()
         self._close_inner()
 
@@ -493,7 +498,13 @@ class Bridge(Proxy):
 
     def _save(self):
         """Hands the lane one message or chunk, and says whether there was one."""
-        end, start, _ = self._outgoing[0] if self._outgoing else (self._taken + _CHUNK_BYTES, 0, b"")
+        has_ended = _polled(self._inner, select.POLLRDHUP)
+        # The kernel queues a small write whole. So to take all that is queued tears none, and no other writer's comes between.
+        end, start, _ = self._outgoing[0] if self._outgoing else (self._taken + self._unsaved(), 0, b"")
+        if not self._outgoing and end == self._taken:
+            if not has_ended:
+                return False
+            end += 1
         is_before = self._taken < start
         size = (start if is_before else end) - self._taken
         try:

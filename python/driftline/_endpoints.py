@@ -47,6 +47,8 @@ class _Unread(NamedTuple):
     end: int = 0
     #: Once `fileno()` has been called: what was unread then, and so comes first out of that descriptor.
     bridged: bytes | None = None
+    #: For messages, as long as the buffer, with a 1 at the last byte of each.
+    marks: bytes = b""
 
     @property
     def size(self):
@@ -58,16 +60,24 @@ class _Unread(NamedTuple):
     def without(self, count):
         if count == self.size:
             return _Unread(bridged=self.bridged)
-        return _Unread(self.buffer, self.start + count, self.end, self.bridged)
+        return _Unread(self.buffer, self.start + count, self.end, self.bridged, self.marks)
 
-    def plus(self, data):
+    def rest_of_message(self) -> int:
+        return self.marks.index(1, self.start) + 1 - self.start
+
+    def plus(self, data, is_message=False):
+        marks = bytes(len(data) - 1) + b"\1" if is_message and data else b""
         if not self.size:
-            return _Unread(data, 0, len(data), self.bridged)
-        is_shared = self.start == 0 and isinstance(self.buffer, bytearray)
-        buffer = self.buffer if is_shared else bytearray(self.buffer[self.start : self.end])
+            return _Unread(data, 0, len(data), self.bridged, marks)
+        marks = self.marks and self._extended(self.marks, marks)
+        return _Unread(self._extended(self.buffer, data), 0, self.size + len(data), self.bridged, marks)
+
+    def _extended(self, buffer: bytes, data: bytes) -> bytearray:
+        is_shared = self.start == 0 and isinstance(buffer, bytearray)
+        buffer = buffer if is_shared else bytearray(buffer[self.start : self.end])
         # Whoever else does this from the same state puts the same bytes in the same place.
         buffer[self.size : self.size + len(data)] = data
-        return _Unread(buffer, 0, self.size + len(data), self.bridged)
+        return buffer
 
 
 class Endpoint:
@@ -176,7 +186,7 @@ class Endpoint:
             raise failure(Cause.BAD_DESCRIPTOR, "the endpoint is another Node's")
         return self._descriptor
 
-    def _to_pass(self, session):
+    def _to_pass(self, session, _timeout):
         return self._number(session)
 
     def _identity(self):
@@ -272,6 +282,12 @@ class Listener(Endpoint, SocketLike):
             self._fileno = self._session.run("acceptor", self._number(), self._taken[_ACCEPT]).numbers[0]
         return -1 if self.closed else self._fileno
 
+    def _has_taken_ahead(self) -> bool:
+        return super()._has_taken_ahead() or self._is_bridged()
+
+    def _is_bridged(self) -> bool:
+        return self._fileno is not None
+
     def listen(self, backlog=None):
         """It listens already."""
 
@@ -289,8 +305,6 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     #: Whether it may have other readers. A new pipe or connection has none until it is duplicated or passed.
     _is_shared = True
-    #: Whether its unread bytes are the rest of a message.
-    _has_messages = False
     #: `None` until the node has been asked.
     _sends_messages = None
     #: A text file from `makefile` was closed with bytes that it had read ahead.
@@ -309,8 +323,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         super().__init__(session, descriptor, is_given)
 
     @classmethod
-    def _private(cls, session, descriptor):
-        return cls(session, descriptor)._as_private()
+    def _private(cls, session, descriptor, is_given):
+        return cls(session, descriptor, is_given)._as_private()
 
     def _as_private(self):
         self._is_shared = False
@@ -349,6 +363,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         """Another sharer. After `fileno()` it shares that descriptor, and what was read into it."""
         is_bridged, pool = self._is_bridged(), self._pool_unread()
         if not is_bridged:
+            self._session.run("save_ahead", self._number(), _wire.NO_TIMEOUT)
             self._is_shared = True
             return super().dup()._sharing(pool) if pool else super().dup()
         is_given = [False]
@@ -363,8 +378,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         """What `readline` has left, for a new duplicate. The rest of a message stays with its reader."""
         if SHUT_RD in self._shut:
             return None
-        while (unread := self._unread).size and not self._has_messages and not self._pooled():
-            pool, rest = Pool(not self._is_shared, unread.first(unread.size), {self._token}), unread.without(unread.size)
+        while (unread := self._unread).size and not unread.marks and not self._pooled():
+            pool, rest = Pool(unread.first(unread.size), {self._token}), unread.without(unread.size)
             if self._unread is unread: self._pool, self._unread = pool, rest  # fmt: skip
         return self._pool if self._pooled() else None
 
@@ -407,8 +422,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         _wire.check_size((size,), b"")
         while self._pooled() and size and not (unread := self._unread).size:
             self._draw(unread, size)
-        if self._unread.size:
-            return self._read(self._unread.size if self._has_messages else size), []
+        if (unread := self._unread).size:
+            return self._read(unread.rest_of_message() if unread.marks else size), []
         self._is_bridged()
         return self._take(_READ, _message, self._read_numbers(size, True))
 
@@ -419,7 +434,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         with memoryview(data) as given, given.cast("B") as data:
             if self._is_bridged() and self._timeout == 0 and not passing:
                 return self._send_now(data)
-            passed = [endpoint._to_pass(self._session) for endpoint in passing]
+            passed = [endpoint._to_pass(self._session, self._timeout) for endpoint in passing]
             self._write((_wire.timeout(self._timeout), *passed), False, data)
             return len(data)
 
@@ -445,7 +460,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def sendall(self, data, flags=0):
         check_flags(flags)
-        self.write(data)
+        if not self.write(data) and self._may_be_a_message(0):
+            self.send(b"")
 
     def shutdown(self, how):
         """Affects this endpoint, and not its duplicates."""
@@ -543,10 +559,11 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if not self.closed:
             self._session.attempt("spoil", self._number())
 
-    def _to_pass(self, session):
+    def _to_pass(self, session, timeout):
         number = self._number(session)
-        if (not self._is_shared and self._has_unread()) or (self._pooled() and self._pool.was_private):
+        if self._has_unread() or self._pooled():
             raise failure(Cause.BUSY, "a stream has taken what nobody has read yet")
+        self._session.run("save_ahead", number, _wire.timeout(timeout))
         self._is_shared = True
         if self._is_bridged():
             self._session.run("share", number)
@@ -615,8 +632,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
             return None, None
         for descriptor in reply.opened:
             self._session.attempt("close", (descriptor, 0, {}, False), True)
-        self._has_messages |= isinstance(reply, _wire.Message)
-        filled = unread.plus(reply.data)
+        filled = unread.plus(reply.data, isinstance(reply, _wire.Message))
         if self._unread is unread and taken[_READ] == count: self._unread, taken[_READ] = filled, count + 1  # fmt: skip
         return reply, filled
 

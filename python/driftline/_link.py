@@ -114,8 +114,12 @@ class Link:
     def do_flush(self, job, descriptor):
         self.books.lane(descriptor).send(Output(job, None))
 
+    def do_save_ahead(self, job: Job, descriptor: int, timeout: int) -> None:
+        self.books.lane(descriptor).save_ahead(job, timeout)
+
     def do_stop_writing(self, job, descriptor, sharer):
         lane = self.books.lane(descriptor)
+        lane.fifo = None
         if lane.proxy:
             if lane.proxy.shut_down(sharer, socket.SHUT_WR):
                 lane.proxy.outer.shutdown(socket.SHUT_WR)
@@ -155,7 +159,7 @@ class Link:
 
     def do_abort(self, job, endpoint):
         lane = self.books.lane(endpoint[0])
-        if self._forsake(endpoint) and not self.is_leaving:
+        if self._forsake(endpoint, has_failed=True) and not self.is_leaving:
             lane.lose_one_sharer()
             lane.proxy.close(Job(None, ()), endpoint[1])
             job.finish(DONE)
@@ -207,6 +211,7 @@ class Link:
     def do_leave(self, job, endpoints):
         """Replies with the descriptors that have yet to be settled."""
         self.is_leaving = True
+        self.books.openings.give_all_up()
         for endpoint, drop in self.dropped.values():
             self.books.lane(endpoint[0]).is_spoiled |= drop.is_lost
         for descriptor, *left in (*endpoints, *(it for it, _ in self.dropped.values())):
@@ -237,7 +242,7 @@ class Link:
     def do_hang_up(self, job, reason, endpoints):
         if self._socket.fileno() >= 0:
             for endpoint in (*endpoints, *(it for it, _ in self.dropped.values())):
-                self._forsake(endpoint)
+                self._forsake(endpoint, has_failed=True)
             for lane in list(self.books.lanes.values()):
                 lane.report_unused()
             self._flush()
@@ -247,11 +252,11 @@ class Link:
         self._flush()
         job.finish(DONE)
 
-    def _forsake(self, endpoint: _Identity, last_word: Reply = _CLOSED) -> bool:
+    def _forsake(self, endpoint: _Identity, last_word: Reply = _CLOSED, has_failed: bool = False) -> bool:
         """Says whether other streams still have its `fileno()`."""
         descriptor, sharer, counts, has_unread = endpoint
         lane = self.books.lane(descriptor)
-        has_unused = lane.forsake(sharer, counts, has_unread)
+        has_unused = lane.forsake(sharer, counts, has_unread, has_failed)
         if has_twins := isinstance(lane.proxy, Bridge) and bool(lane.proxy.sharers - {sharer}):
             lane.proxy.part_with(sharer, counts[Kind.READ], last_word, has_unused)
         return has_twins

@@ -5,6 +5,7 @@ with the replies that the step has had so far. The target runs the step again on
 the move commits only once it is back where it was.
 """
 
+import contextlib
 import gc
 import io
 import os
@@ -13,7 +14,7 @@ import sys
 import threading
 import zlib
 
-from . import _endings
+from . import _endings, _wire
 from ._books import Job
 from ._endpoints import Endpoint
 from ._errors import Cause, failure
@@ -205,6 +206,7 @@ class _MovableSession(Session):
         self._saved = None
         #: How many descriptors it had yet to take from its parent then.
         self._inherited_then = 0
+        self._directory_then = None
         #: The step's jobs so far: each one's fingerprint, and its reply or else the job.
         self._journal, self._journal_bytes = [], 0
         #: What is left of the journal that it arrived with, last first.
@@ -213,13 +215,17 @@ class _MovableSession(Session):
 
     def restore(self, program_class):
         state = self._run_aside("expect", Kind.RESTORE).data
-        books, dropped, self._saved, self._inherited_then, journal, idle = pickle.loads(state)
+        books, dropped, self._saved, self._inherited_then, journal, idle, self._directory_then, umask = pickle.loads(state)
         self._replay = journal[::-1]
         drop = _endings.drop(_endings.handled())
         dropped = [(endpoint, drop._replace(is_lost=is_lost)) for endpoint, is_lost in dropped]
         self._run_aside("adopt", books, dropped, [it for _, it in journal if isinstance(it, Job)])
         if self._saved is None:
             return None
+        if self._directory_then:
+            os.chdir(self._directory_then)
+        for word in umask:
+            os.umask(int(word, 8))
         self.inherited, Endpoint.restoring = self._inherited_then, self
         try:
             program = program_class.restore(self._saved)
@@ -241,6 +247,8 @@ class _MovableSession(Session):
         except Exception as error:
             self._saved = f"{type(error).__name__}: {error}"
         self._thread, self._inherited_then = thread, self.inherited
+        with contextlib.suppress(OSError):
+            self._directory_then = os.getcwd()
         # The step has succeeded, so what it dropped is to be closed.
         if caller := self._caller():
             self._pump.post(self._link.begin, Job("nothing", ()), caller)
@@ -300,7 +308,8 @@ class _MovableSession(Session):
         # The target would never hear of an endpoint that the collector has yet to find.
         gc.collect()
         problem = problem or _unfinished_archive() or _flush_files()
-        self._hold("save", freeze, (self._saved, self._inherited_then, list(self._journal), idle), problem)
+        program = self._saved, self._inherited_then, list(self._journal), idle, self._directory_then, _wire.umask()
+        self._hold("save", freeze, program, problem)
 
     def _hold(self, action, *arguments):
         """Gives the node its answer, and returns only if the process is to go on here.

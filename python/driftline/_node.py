@@ -129,15 +129,15 @@ class Node:
     def wait(self, interests, timeout=None):
         """Those of the `(endpoint, Interest)` pairs that are ready, once one is or time is up."""
         interests = list(interests)
-        if any(isinstance(it, Stream) and it._is_bridged() for it, _ in interests):
-            raise failure(Cause.INVALID, "a stream that has a `fileno()` is waited for with `select`")
+        if any(it._is_bridged() for it, _ in interests):
+            raise failure(Cause.INVALID, "a stream or a listener that has a `fileno()` is waited for with `select`")
         pairs = {(it._number(self._session), Interest(interest)): it for it, interest in interests}
         ready = [key for key, it in pairs.items() if not key[1] and it._has_taken_ahead()]
-        if not ready:
+        asked = [number for key in pairs if key not in ready for number in key]
+        if asked or not ready:
             with contextlib.suppress(TimeoutError, BlockingIOError):
-                asked = (_wire.timeout(timeout), *(number for key in pairs for number in key))
-                _, numbers, _ = self._session.call(Kind.WAIT, asked)
-                ready = zip(numbers[::2], numbers[1::2])
+                _, numbers, _ = self._session.call(Kind.WAIT, (0 if ready else _wire.timeout(timeout), *asked))
+                ready += zip(numbers[::2], numbers[1::2])
         return [(pairs[key], Interest(key[1])) for key in ready]
 
     def sleep(self, seconds):

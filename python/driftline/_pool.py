@@ -5,8 +5,6 @@ import dataclasses
 
 @dataclasses.dataclass
 class Pool:
-    #: The stream had no other reader then, so one that it is passed to would count on these bytes.
-    was_private: bool
     data: bytes = b""
     #: A token for each stream that may yet read them.
     readers: set[object] = dataclasses.field(default_factory=set)

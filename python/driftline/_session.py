@@ -67,7 +67,9 @@ class Session:
         _wire.check_size(numbers, data)
 
         def shape(reply):
-            return tuple([wrap(self, descriptor) for descriptor in _checked(reply).numbers])
+            is_given = [False]
+            opened = tuple([wrap(self, descriptor, is_given) for descriptor in _checked(reply).numbers])
+            is_given[0] = True; return opened  # fmt: skip
 
         return self.attempt("call", kind, tuple(numbers), data, shape=shape)
 

@@ -118,14 +118,14 @@ def command(argv, cwd, env):
     # A step that starts a child must make the same call on a move's target, whose node sets these two anew.
     pairs = (f"{name}={value}" for name, value in env.items() if name not in ("DRIFTLINE_SOCKET", "DRIFTLINE_STARTED_BY"))
     words = [os.path.abspath(cwd), *argv, *sorted(pairs)]
-    words += _umask()
+    words += umask()
     data = b"".join(os.fsencode(word) + b"\0" for word in words)
     if not argv or data.count(0) != len(words) or len(data) > 256 << 10:
         raise ValueError("a command needs a program, no zero bytes, and under 256 KiB in all")
     return len(argv) - 1, data
 
 
-def _umask():
+def umask():
     """As a list of one word, or of none. `os.umask` can read it only by changing it."""
     try:
         with open("/proc/thread-self/status", "rb") as status:

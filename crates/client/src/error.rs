@@ -18,6 +18,10 @@ pub struct Error {
 }
 
 impl Error {
+    pub(crate) fn untaken() -> Self {
+        Self::new(Cause::Busy, "an endpoint has taken what nobody has read yet")
+    }
+
     pub(crate) fn new(cause: Cause, message: impl Into<String>) -> Self {
         Self { cause, message: message.into() }
     }

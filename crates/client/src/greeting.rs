@@ -116,7 +116,7 @@ pub(crate) fn describe(command: &process::Command) -> Command {
 }
 
 /// The system call can read it only by changing it, which other threads would feel.
-fn umask() -> Option<u16> {
+pub(crate) fn umask() -> Option<u16> {
     let status = std::fs::read("/proc/thread-self/status").ok()?;
     let status = String::from_utf8_lossy(&status);
     let octal = status.lines().find_map(|line| line.strip_prefix("Umask:"))?;

@@ -20,6 +20,10 @@ crate::tests! {
     a_dropped_read_leaves_later_bytes_to_other_sharers,
     an_aborted_sharer_tells_the_others_of_a_dropped_reads_bytes,
     receive_cuts_the_bytes_of_a_larger_dropped_read_and_no_message,
+    a_dropped_async_read_takes_nothing_from_a_stream_that_is_passed,
+    its_timeout_hides_no_bytes_from_a_later_read,
+    known_issue_it_leaves_later_bytes_to_other_sharers,
+    a_new_sharer_writes_behind_what_was_written_ahead,
     many_tasks_share_one_connection,
     a_dead_node_fails_the_calls_in_progress,
     a_lost_sharer_leaves_bytes_to_recover,
@@ -287,5 +291,65 @@ fn a_stream_is_not_given_away_without_a_dropped_recoverys_bytes() {
         drop_a_recovery(rig, &from).await;
         let child = near.spawn(&Command::new("true"), vec![from.into()], None).await;
         assert_eq!(cause(child), Cause::Busy);
+    });
+}
+
+async fn drop_an_async_read(from: &mut Stream) {
+    tokio::time::timeout(Duration::from_millis(1), from.read(&mut [0; 9])).await.unwrap_err();
+}
+
+fn a_dropped_async_read_takes_nothing_from_a_stream_that_is_passed() {
+    on_a_cluster(async |_, node, _| {
+        let (mut from, to) = node.pipe().await.unwrap();
+        let (sender, receiver) = node.socket_pair(Framing::Messages).await.unwrap();
+        drop_an_async_read(&mut from).await;
+        sender.send_with(b"x", &[from.as_ref()]).await.unwrap();
+        to.send("request").await.unwrap();
+        to.close().await.unwrap();
+        let worker = Stream::from(receiver.receive(1).await.unwrap().unwrap().passed.remove(0));
+        assert_eq!(worker.receive(9).await.unwrap().unwrap().data, "request");
+    });
+}
+
+fn its_timeout_hides_no_bytes_from_a_later_read() {
+    on_a_cluster(async |_, node, _| {
+        let (mut from, to) = node.pipe().await.unwrap();
+        from.set_read_timeout(Some(Duration::from_millis(50)));
+        impatiently(0, from.read(&mut [0])).await;
+        // The node's later alarm shows that the read's has rung.
+        node.wait(&[], Some(Duration::from_millis(100))).await.unwrap();
+        to.send("x").await.unwrap();
+        assert_eq!(from.read_u8().await.unwrap(), b'x');
+    });
+}
+
+/// `AsyncRead` is not told when its caller gives up.
+fn known_issue_it_leaves_later_bytes_to_other_sharers() {
+    crate::rig::should_panic("the dropped read has it", || {
+        on_a_cluster(async |_, node, _| {
+            let (mut from, to) = node.pipe().await.unwrap();
+            let other = from.duplicate().await.unwrap();
+            drop_an_async_read(&mut from).await;
+            to.send("job").await.unwrap();
+            to.close().await.unwrap();
+            other.receive(9).await.unwrap().expect("the dropped read has it");
+        });
+    });
+}
+
+fn a_new_sharer_writes_behind_what_was_written_ahead() {
+    const BYTES: usize = 100 << 10;
+    on_a_cluster(async |_, node, _| {
+        let (mut from, to) = node.pipe().await.unwrap();
+        let (mut sender, _receiver) = node.socket_pair(Framing::Messages).await.unwrap();
+        for _ in 0..6 {
+            to.write_ahead(vec![0; BYTES]).await.unwrap();
+        }
+        sender.set_write_timeout(Some(Duration::from_millis(100)));
+        assert_eq!(cause(sender.send_with(b"x", &[to.as_ref()]).await), Cause::TimedOut);
+        let mut all = vec![0; 6 * BYTES + 4];
+        let body = async { to.duplicate().await.unwrap().send("body").await.unwrap() };
+        tokio::join!(body, from.read_exact(&mut all)).1.unwrap();
+        assert!(all.ends_with(b"body"));
     });
 }

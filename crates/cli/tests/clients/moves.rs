@@ -21,6 +21,7 @@ use crate::programs::RECORD_BYTES;
 use crate::rig::{PATIENCE, ROLE, Rig, cause, eventually, pattern, role};
 
 crate::tests! {
+    a_program_keeps_the_directory_and_the_umask_that_it_has_set,
     no_byte_is_lost_or_repeated_while_bytes_flow,
     it_moves_while_blocked_in_a_read_or_a_write,
     it_moves_while_blocked_in_an_accept_and_runs_as_its_owner,
@@ -402,4 +403,20 @@ pub fn late(latecomer: &Command) {
     rig.move_around(id, 2);
     node.open_fifo("go", Direction::Write).unwrap().send(b"!").unwrap();
     assert_eq!(io::read_to_string(from).unwrap(), "hello");
+}
+
+fn a_program_keeps_the_directory_and_the_umask_that_it_has_set() {
+    settled(&role("settler"));
+}
+
+pub fn settled(settler: &Command) {
+    let rig = Rig::start();
+    let node = rig.node(0);
+    let (ours, theirs) = node.socket_pair(Framing::Messages).unwrap();
+    let id = node.spawn(settler, vec![theirs.into()], None).unwrap();
+    for _ in 0..2 {
+        ours.send(b"?").unwrap();
+        assert_eq!(ours.receive(99).unwrap().unwrap().data, "/usr 77");
+        rig.move_around(id, 1);
+    }
 }

@@ -18,6 +18,7 @@ pub fn run(role: &str) -> io::Result<()> {
         "tokio scatterer" => scatter_on_tokio(),
         "strict" => driftline_client::run::<Strict>(),
         "latecomer" => driftline_client::run::<Latecomer>(),
+        "settler" => driftline_client::run::<Settler>(),
         "forgetful" => forgetful(),
         "preoccupied" => preoccupied(),
         "by name" => {
@@ -80,6 +81,37 @@ async fn preoccupied() -> io::Result<()> {
     peer.send("2").await?;
     request.hand_over(&peer);
     Ok(node.exit().await?)
+}
+
+/// Changes its directory and its umask as it starts, and answers each byte with what they are.
+#[derive(Serialize, Deserialize)]
+struct Settler(Stream);
+
+fn keep_files_private() -> u32 {
+    rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077)).as_raw_mode()
+}
+
+impl Movable for Settler {
+    type Outcome = bool;
+
+    fn start(node: &Node) -> io::Result<Self> {
+        env::set_current_dir("/usr")?;
+        keep_files_private();
+        Ok(Self(node.inherited().remove(0).into()))
+    }
+
+    fn step(&self, _: &Node) -> io::Result<bool> {
+        let is_asked = self.0.receive(1)?.is_some();
+        if is_asked {
+            let answer = format!("{} {:o}", env::current_dir()?.display(), keep_files_private());
+            self.0.send(answer.as_bytes())?;
+        }
+        Ok(is_asked)
+    }
+
+    fn apply(&mut self, goes_on: bool) -> ControlFlow<()> {
+        if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    }
 }
 
 /// Starts a child, and takes its inherited stream only once the FIFO "go" has a byte.

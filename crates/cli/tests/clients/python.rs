@@ -17,6 +17,8 @@ crate::tests! {
     it_does_not_wait_for_ever_to_join_a_paused_node,
     select_asyncio_ssl_and_subprocess_take_its_streams,
     cpythons_tests_of_sockets,
+    nothing_that_it_holds_is_lost_or_overtaken,
+    it_keeps_the_directory_and_the_umask_that_it_has_set,
     it_survives_exceptions_handlers_and_finalizers,
     only_an_end_in_good_order_is_a_clean_close,
     its_numbers_are_the_protocols,
@@ -71,6 +73,14 @@ fn its_own_tests() {
 
 fn select_asyncio_ssl_and_subprocess_take_its_streams() {
     Rig::start().run(0, &mut python("tests/test_fileno.py")).finish();
+}
+
+fn nothing_that_it_holds_is_lost_or_overtaken() {
+    Rig::start().run(0, &mut python("tests/test_sharing.py")).finish();
+}
+
+fn it_keeps_the_directory_and_the_umask_that_it_has_set() {
+    moves::settled(&python("tests/settler.py"));
 }
 
 fn cpythons_tests_of_sockets() {

@@ -185,10 +185,7 @@ impl Node {
             numbers.push(endpoint.number_in(&self.0)?);
             self.0.flush(endpoint.descriptor).await?;
             if self.0.holds_anything(endpoint.descriptor).await {
-                return Err(Error::new(
-                    Cause::Busy,
-                    "an endpoint has taken what nobody has read yet",
-                ));
+                return Err(Error::untaken());
             }
         }
         let [birth, serial] = values(self.0.call(kind, &numbers, data).await?)?;

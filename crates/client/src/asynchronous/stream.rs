@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use crate::endpoint::{is_an_endpoint, values};
-use crate::session::{Portion, RETRY_MICROS, Reply, Slot};
-use crate::{Direction, Endpoint, Message, Result, SetAside, Status};
+use crate::session::{Books, Portion, RETRY_MICROS, Reply, Slot};
+use crate::{Direction, Endpoint, Error, Message, Result, SetAside, Status};
 
 /// As an `AsyncWrite` it writes ahead: what it has taken is saved once `flush` returns.
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,17 +59,14 @@ impl Stream {
     pub async fn send_with(&self, data: &[u8], pass: &[&Endpoint]) -> Result<()> {
         let Endpoint { session, descriptor, .. } = &self.endpoint;
         let mut numbers = vec![*descriptor, encode_timeout(self.write_timeout), 0];
+        let mut left = self.write_timeout;
         for endpoint in pass {
             numbers.push(endpoint.number_in(session)?);
+            left = session.settle(endpoint.descriptor, Books::poll_may_pass, left).await?;
         }
         loop {
-            match self.write_timeout {
-                Some(timeout) => {
-                    let left = session.flush_within(*descriptor, timeout).await?;
-                    numbers[1] = encode_timeout(Some(left));
-                }
-                None => self.saved().await?,
-            }
+            numbers[1] =
+                encode_timeout(session.settle(*descriptor, Books::poll_flush, left).await?);
             match session.call(Kind::Write, &numbers, data).await {
                 Err(error) if error.is_for_lack_of_room() && self.write_timeout.is_none() => {
                     session.wait(&[RETRY_MICROS]).await.ok();
@@ -173,7 +170,20 @@ impl AsyncRead for Stream {
         if max > 0 {
             let (session, call) = (&self.endpoint.session, self.read_call(max));
             let read = session.poll(cx, |books, waker| {
-                books.poll_slot(Slot::Read, &call, Portion::UpTo(max), waker)
+                books.set_polled(call[0], true);
+                match books.poll_slot(Slot::Read, &call, Portion::UpTo(max), waker) {
+                    // That may have been a dropped read's time, and bytes may have come since.
+                    Poll::Ready(Err(error)) if error.cause() == Cause::TimedOut => {
+                        let at_once = [call[0], 0, call[2], call[3]];
+                        books.poll_slot(Slot::Read, &at_once, Portion::UpTo(max), waker)
+                    }
+                    Poll::Ready(Err(error))
+                        if error.cause() == Cause::WouldBlock && call[1] > 0 =>
+                    {
+                        Poll::Ready(Err(Error::new(Cause::TimedOut, "nothing has come in time")))
+                    }
+                    read => read,
+                }
             });
             if let Some(Message { data, passed }) = self.message(ready!(read)?) {
                 into.put_slice(&data);

@@ -161,6 +161,10 @@ struct Lane {
     /// How many writes ahead there have been, and how many of those have been saved.
     written: u64,
     saved: u64,
+    /// The number of the latest that has returned without waiting to be saved.
+    returned: u64,
+    /// Its latest read was an `AsyncRead`'s, of whose dropping the library hears nothing.
+    is_polled: bool,
     fate: Option<Fate>,
     /// The call that carries out its fate has been made.
     parting: bool,
@@ -336,6 +340,17 @@ impl Books {
         data: impl FnOnce() -> Bytes,
         waker: Option<&Waker>,
     ) -> Poll<Result<()>> {
+        self.poll_send(descriptor, data, waker)
+            .map_ok(|write| self.lane(descriptor).returned = write)
+    }
+
+    /// The same for a write that is to be awaited, by the number that this gives.
+    pub fn poll_send(
+        &mut self,
+        descriptor: u64,
+        data: impl FnOnce() -> Bytes,
+        waker: Option<&Waker>,
+    ) -> Poll<Result<u64>> {
         self.lane(descriptor).check()?;
         self.check()?;
         let is_crowded = self.pending.len() >= CALLS_MAX;
@@ -355,12 +370,30 @@ impl Books {
         lane.ahead_bytes += data.len();
         lane.written += 1;
         lane.ahead.push_back((data, Some(call)));
-        Poll::Ready(Ok(()))
+        Poll::Ready(Ok(lane.written))
     }
 
-    /// The number of the descriptor's latest write ahead.
-    pub fn last_write(&mut self, descriptor: u64) -> u64 {
-        self.lane(descriptor).written
+    /// Waits for the writes that have returned, which a new sharer's could overtake, and ends a read that nobody awaits.
+    pub fn poll_may_share(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<Result<()>> {
+        match self.lanes.get_mut(&descriptor) {
+            Some(lane) if !lane.ahead.is_empty() && lane.saved < lane.returned => lane.wait(waker),
+            Some(lane) if lane.is_polled => {
+                self.poll_holds_input(descriptor, waker).map(|_| Ok(()))
+            }
+            _ => Poll::Ready(Ok(())),
+        }
+    }
+
+    /// The same for a sharer in another process, which could not come by what that read has taken.
+    pub fn poll_may_pass(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<Result<()>> {
+        ready!(self.poll_may_share(descriptor, waker))?;
+        let is_polled = self.lanes.get(&descriptor).is_some_and(|lane| lane.is_polled);
+        let is_busy = is_polled && ready!(self.poll_holds_input(descriptor, waker));
+        Poll::Ready(if is_busy { Err(Error::untaken()) } else { Ok(()) })
+    }
+
+    pub fn set_polled(&mut self, descriptor: u64, is_polled: bool) {
+        self.lane(descriptor).is_polled = is_polled;
     }
 
     /// How the write with this number has ended, whatever becomes of later ones. If it was refused
@@ -622,7 +655,8 @@ impl Books {
         if self.gone.is_none() && reply.as_ref().is_ok_and(Reply::has_input) {
             self.make(Kind::Forfeit, &[descriptor], &[], Purpose::Nobody);
         }
-        self.discard(reply, untaken(slot == Slot::Accept));
+        let is_lost = self.lanes.get(&descriptor).is_some_and(|it| it.fate == Some(Fate::Lost));
+        self.discard(reply, untaken(is_lost || slot == Slot::Accept));
     }
 
     /// A call that has to end first: a write ahead, a read, an accept, an opening, or a part of losing a descriptor.
@@ -760,7 +794,8 @@ impl Lane {
     }
 }
 
-/// A connection that was accepted for nobody is reset, so that its maker does not take it as served.
-fn untaken(accepted: bool) -> Fate {
-    if accepted { Fate::Lost } else { Fate::Closed }
+/// A connection that was accepted for nobody is reset, so that its maker does not take it as served. So
+/// is an end that was passed to a stream which is lost.
+fn untaken(is_lost: bool) -> Fate {
+    if is_lost { Fate::Lost } else { Fate::Closed }
 }

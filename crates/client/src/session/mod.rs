@@ -10,6 +10,7 @@ mod journal;
 mod link;
 mod moving;
 mod pump;
+mod surroundings;
 
 use std::future::poll_fn;
 use std::hash::{Hash, Hasher};
@@ -25,8 +26,7 @@ use bytes::Bytes;
 use driftline_local::{Cause, DATA_BYTES_MAX, Frame, Kind, encode_timeout};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use self::books::Books;
-pub(crate) use self::books::{Fate, Portion, RETRY_MICROS, Reply, Slot};
+pub(crate) use self::books::{Books, Fate, Portion, RETRY_MICROS, Reply, Slot};
 pub(crate) use self::drive::Landing;
 use self::failing::Main;
 use self::journal::Turn;
@@ -93,17 +93,18 @@ impl Session {
     /// As `call` of `Wait`. A reply that this process holds already makes its descriptor readable.
     pub async fn wait(&self, numbers: &[u64]) -> Result<Reply> {
         let wait = async {
-            let mut ready = Reply::default();
-            for pair in numbers[1..].chunks(2).filter(|pair| pair[1] == 0) {
-                if self.holds_reply(pair[0]).await {
-                    ready.values.extend(pair);
-                }
+            let (mut ready, mut at_once) = (Reply::default(), vec![0]);
+            for pair in numbers[1..].chunks(2) {
+                let is_held = pair[1] == 0 && self.holds_reply(pair[0]).await;
+                if is_held { &mut ready.values } else { &mut at_once }.extend(pair);
             }
             if ready.values.is_empty() {
-                self.unrecorded_call(Kind::Wait, numbers, &[]).await
-            } else {
-                Ok(ready)
+                return self.unrecorded_call(Kind::Wait, numbers, &[]).await;
+            } else if at_once.len() > 1 {
+                let others = self.unrecorded_call(Kind::Wait, &at_once, &[]).await;
+                ready.values.extend(others.into_iter().flat_map(|it| it.values));
             }
+            Ok(ready)
         };
         self.recorded(numbers, wait).await
     }
@@ -111,6 +112,9 @@ impl Session {
     /// `numbers` are those of the slot's call. At most `max` bytes are taken.
     pub async fn take(&self, slot: Slot, numbers: &[u64], portion: Portion) -> Result<Reply> {
         let take = async {
+            if slot == Slot::Read && matches!(self.mode, Mode::Tokio(_)) {
+                self.with(|books| books.set_polled(numbers[0], false));
+            }
             let unfinished = Unless(Some(|| self.with(|it| it.cancel_slot(numbers[0], slot))));
             let reply =
                 self.until(|books, waker| books.poll_slot(slot, numbers, portion, waker)).await;
@@ -161,32 +165,33 @@ impl Session {
     /// A write ahead that is awaited. If it is refused, the stream is as it was.
     pub async fn send(&self, descriptor: u64, data: Bytes) -> Result<()> {
         check_size(&[], &data)?;
-        let write = self.until(|books, waker| {
-            let written = books.poll_write_ahead(descriptor, || data.clone(), waker);
-            written.map_ok(|()| books.last_write(descriptor))
-        });
+        let write = self.until(|books, waker| books.poll_send(descriptor, || data.clone(), waker));
         let write = write.await?;
         self.until(|books, waker| books.poll_sent(descriptor, write, waker)).await
     }
 
     pub async fn flush(&self, descriptor: u64) -> Result<()> {
-        let flush = self.until(|books, waker| {
-            books.poll_flush(descriptor, waker).map_ok(|()| Reply::default())
-        });
-        self.recorded(descriptor, flush).await.map(drop)
+        self.settle(descriptor, Books::poll_flush, None).await.map(drop)
     }
 
-    /// As `flush`, for a write that has only so long. Returns what is left of that time.
-    pub async fn flush_within(&self, descriptor: u64, timeout: Duration) -> Result<Duration> {
+    /// Waits for those of the descriptor's writes that `poll` waits for. Returns what is left of the time.
+    pub async fn settle(
+        &self,
+        descriptor: u64,
+        poll: fn(&mut Books, u64, Option<&Waker>) -> Poll<Result<()>>,
+        timeout: Option<Duration>,
+    ) -> Result<Option<Duration>> {
         let flush = async {
             let mut waited = Duration::ZERO;
-            if self.with(|books| books.has_writes_ahead(descriptor)) {
+            if let Some(timeout) = timeout
+                && self.with(|books| books.has_writes_ahead(descriptor))
+            {
                 // The node keeps the time, so that this too moves with the process.
                 let (began, numbers) = (Instant::now(), [encode_timeout(Some(timeout))]);
                 let mut alarm = pin!(self.unrecorded_call(Kind::Wait, &numbers, &[]));
                 poll_fn(|cx| {
                     let rung = alarm.as_mut().poll(cx);
-                    match self.poll(cx, |books, waker| books.poll_flush(descriptor, waker)) {
+                    match self.poll(cx, |books, waker| poll(books, descriptor, waker)) {
                         Poll::Pending => rung.map(|rung| Err(overdue(timeout, rung))),
                         flushed => flushed,
                     }
@@ -194,13 +199,13 @@ impl Session {
                 .await?;
                 waited = began.elapsed();
             }
-            self.until(|books, waker| books.poll_flush(descriptor, waker)).await?;
+            self.until(|books, waker| poll(books, descriptor, waker)).await?;
             Ok(Reply::of(waited.as_micros() as u64))
         };
         let waited = self.recorded(descriptor, flush).await?.values[0];
         // Zero would turn it into a write that does not block.
-        let least = timeout.min(Duration::from_micros(1));
-        Ok(timeout.saturating_sub(Duration::from_micros(waited)).max(least))
+        let (waited, least) = (Duration::from_micros(waited), Duration::from_micros(1));
+        Ok(timeout.map(|it| it.saturating_sub(waited).max(it.min(least))))
     }
 
     /// Closes once the writes ahead have ended, and does not wait for the node's answer.

@@ -17,6 +17,7 @@ use tokio::task;
 use super::books::Books;
 use super::journal::{Journal, Turn};
 use super::link::{Stage, State};
+use super::surroundings::Surroundings;
 use super::{Mode, Session};
 use crate::{Error, Result};
 
@@ -58,9 +59,12 @@ impl Session {
         ours.journal = Some(Journal::default());
         let Some(state) = state else { return Ok(None) };
         ours.stage = Stage::Held;
-        let ((books, journal, started), program): ((Books, Journal, bool), _) =
-            postcard::take_from_bytes(state).map_err(other_version)?;
+        let ((books, journal, started, surroundings), program): (
+            (Books, Journal, bool, Surroundings),
+            _,
+        ) = postcard::take_from_bytes(state).map_err(other_version)?;
         if started {
+            surroundings.enter()?;
             self.inherited.store(journal.inherited, Ordering::Relaxed);
         }
         (ours.books, ours.journal) = (books, Some(journal));
@@ -164,7 +168,9 @@ impl Session {
     pub fn restore_books(&self, state: &Bytes) -> Result<Bytes> {
         let mut ours = self.link.lock();
         ours.stage = Stage::Held;
-        let (books, program) = postcard::take_from_bytes(state).map_err(other_version)?;
+        let ((books, surroundings), program) =
+            postcard::take_from_bytes(state).map_err(other_version)?;
+        Surroundings::enter(surroundings)?;
         ours.books = books;
         self.inherited.store(0, Ordering::Relaxed);
         Ok(state.slice_ref(program))
@@ -216,7 +222,8 @@ impl Session {
             } else if state.books.has_callers() {
                 return Err("one of its tasks is still waiting in a call".into());
             }
-            let ours = postcard::to_stdvec(&state.books).map_err(|error| error.to_string())?;
+            let ours = postcard::to_stdvec(&(&state.books, Surroundings::current()))
+                .map_err(|error| error.to_string())?;
             within([ours.into(), program], bytes_max)
         });
         match packed {
@@ -229,7 +236,12 @@ impl Session {
         let state = self.link.lock();
         let journal = state.journal.as_ref().ok_or("it is not movable")?;
         journal.check_size()?;
-        let ours = postcard::to_stdvec(&(&state.books, journal, program.is_some()));
+        let ours = postcard::to_stdvec(&(
+            &state.books,
+            journal,
+            program.is_some(),
+            Surroundings::current(),
+        ));
         let parts = [ours.map_err(|error| error.to_string())?.into(), program.unwrap_or_default()];
         within(parts, max)
     }

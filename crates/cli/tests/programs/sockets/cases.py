@@ -682,6 +682,46 @@ def peeks_on() -> None:
 peeks_on_peer = peeks_peer
 
 
+def slow_writer() -> None:
+    connection = connect()
+    assert connection.recv(1) == b""
+    ask("move 1")
+    connection.send(b"in vain")
+    assert await_hang_up(connection)
+    ask("move 1")
+    with contextlib.suppress(ConnectionError):
+        connection.send(b"again")
+        raise AssertionError("the move has revived it")
+
+
+def slow_writer_peer(listener: socket.socket) -> None:
+    listener.accept()[0].close()
+
+
+def await_hang_up(connection: socket.socket) -> bool:
+    poll = select.poll()
+    poll.register(connection, 0)
+    return bool(poll.poll(20_000))
+
+
+def unread_after_end() -> None:
+    connection = connect()
+    connection.send(b"request")
+    ask("move 1")
+    os.mkdir("moved")
+    assert connection.recv(1) == b""
+    os.mkdir("ended")
+    assert await_hang_up(connection)
+    assert read_to_end(connection) == (b"", "reset")
+
+
+def unread_after_end_peer(listener: socket.socket) -> None:
+    with listener.accept()[0] as connection:
+        await_word("moved")
+        connection.shutdown(socket.SHUT_WR)
+        await_word("ended")
+
+
 def bystander() -> None:
     connection = connect()
     ask("move 1")

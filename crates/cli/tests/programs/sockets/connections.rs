@@ -74,6 +74,16 @@ fn so_does_one_with_a_timeout_and_one_that_a_handler_ends_keeps_its_count() {
 }
 
 #[test]
+fn a_send_to_a_peer_that_has_closed_is_answered_by_a_reset_which_no_move_undoes() {
+    holds(&rig(), "slow_writer", "tcp");
+}
+
+#[test]
+fn a_close_with_bytes_unread_is_a_reset_also_after_a_half_close() {
+    holds(&rig(), "unread_after_end", "unix");
+}
+
+#[test]
 fn the_crash_of_another_process_leaves_an_open_connection_alone() {
     holds(&rig(), "bystander", "tcp unix");
 }

@@ -267,6 +267,7 @@ impl Relay {
         let Some(socket) = self.socket.take() else { return Next::Event };
         let ready = readiness(&socket);
         self.send(&socket, ready);
+        self.note_reset_after_end(ready);
         let is_readable = ready.intersects(PollFlags::IN | PollFlags::HUP | PollFlags::ERR);
         if self.to_stream.writes.is_empty() {
             if is_readable {
@@ -287,7 +288,7 @@ impl Relay {
         let is_spent = to_socket.is_refused
             || to_socket.is_shut
             || (to_socket.has_ended && to_socket.pieces.is_empty());
-        let is_over = is_spent && (to_stream.ending.is_some() || to_stream.is_refused);
+        let is_over = is_spent && (to_stream.ending.is_some() || to_stream.is_refused && !self.awaits_anchors_end());
         if is_over && self.must_hold_reset_back(&socket) {
             let next = self.hold_reset_back(&socket);
             self.socket = Some(socket);
@@ -440,7 +441,14 @@ impl Relay {
         }
         // Only a reset tells a program that it has written in vain.
         let is_short = self.to_stream.has_discarded || self.is_short() && !self.awaits_receipt();
-        let is_reset = self.is_lost || is_short && (!is_unix || self.role == Role::Caller);
+        // An anchor or a door stops reading only if its own TCP socket has been reset.
+        let was_reset = !is_unix
+            && self.role != Role::Anchor
+            && self.to_stream.is_refused
+            && self.to_stream.ending.is_none()
+            && self.delivery.is_short();
+        let is_reset =
+            self.is_lost || was_reset || is_short && (!is_unix || self.role == Role::Caller);
         self.note_if_told(&socket);
         (self.is_closed, self.to_socket.is_refused) = (true, true);
         if self.role == Role::Anchor {

@@ -41,6 +41,21 @@ impl Relay {
             && !(self.to_socket.has_ended || self.is_lost)
     }
 
+    /// A server that has shut down for writing can still close with bytes unread. No read of its anchor's would show that.
+    pub(super) fn note_reset_after_end(&mut self, ready: PollFlags) {
+        let is_reset = self.to_stream.was_reset || ready.contains(PollFlags::ERR);
+        if self.is_unix && self.role == Role::Anchor && is_reset && self.to_stream.ending.is_some()
+        {
+            (self.to_stream.ending, self.to_socket.is_refused) = (Some(Ending::Reset), true);
+        }
+    }
+
+    /// Only the end of the stream says whether such a server's close was a reset.
+    pub(super) fn awaits_anchors_end(&self) -> bool {
+        let ToSocket { is_shut, is_refused, has_ended, .. } = self.to_socket;
+        self.hears_receipts() && is_shut && !is_refused && !has_ended
+    }
+
     pub(super) fn note_if_told(&mut self, socket: &Socket) {
         let is_listening =
             !readiness(socket).contains(PollFlags::HUP) && !self.to_stream.has_passed_refusal;

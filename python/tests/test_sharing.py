@@ -1,0 +1,128 @@
+"""What the library holds for a stream, as that is shared, waited for or given up. It needs what test_streams.py does."""
+
+import contextlib
+import faulthandler
+import select
+import subprocess
+import sys
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
+
+import driftline
+from driftline import Interest
+from driftline._books import Job
+
+HEAD = b"h" * (100 << 10)
+
+
+class Sharing(unittest.TestCase):
+    def setUp(self) -> None:
+        faulthandler.dump_traceback_later(120, exit=True)
+        self.near, self.far = driftline.connect(name="n0"), driftline.connect(name="n1")
+        self.pool = ThreadPoolExecutor()
+        for clean_up in self.pool.shutdown, self.near.abort, self.far.abort:
+            self.addCleanup(clean_up)
+
+    def connected(self) -> tuple[driftline.Stream, driftline.Stream]:
+        with self.far.listen(self.id()) as listener:
+            accepted = self.pool.submit(listener.accept)
+            return self.near.connect(self.id()), accepted.result()[0]
+
+    def interrupt_an_opening(self, name: str, is_answered: bool) -> None:
+        def wait(job: Job, *_: object) -> None:
+            session._pump.post(session._link.begin, job, None)
+            while is_answered and job.reply is None:
+                job.woken.acquire()
+            session._pump.post(session._link.withdraw, job)
+            raise KeyboardInterrupt
+
+        session = self.near._session
+        with mock.patch.object(session, "_await", wait):
+            self.assertRaises(KeyboardInterrupt, self.near.open, name, "w")
+
+    def test_an_interrupted_opening_goes_to_the_next(self) -> None:
+        for is_answered in False, True:
+            source = self.far.open(name := f"again {is_answered}")
+            self.interrupt_an_opening(name, is_answered)
+            with self.near.open(name, "w") as sink:
+                sink.write(b"all")
+            # If this program has stood still for 3 s, the first opening is lost.
+            with contextlib.suppress(driftline.WriterLost):
+                self.assertEqual(source.read(), b"all")
+
+    def test_or_else_is_lost(self) -> None:
+        source = self.far.open("never")
+        self.interrupt_an_opening("never", True)
+        self.assertRaises(driftline.WriterLost, source.read)
+
+    def test_a_new_sharer_writes_behind_what_was_written_ahead(self) -> None:
+        (near, far), (sender, _receiver) = self.connected(), self.near.socketpair()
+        for _ in range(9):
+            near.write_ahead(HEAD)
+        sender.settimeout(0.1)
+        self.assertRaises(TimeoutError, sender.send, b"x", passing=[near])
+        writing = self.pool.submit(lambda: near.dup().write(b"body"))
+        self.assertTrue(far.read(9 * len(HEAD) + 4).endswith(b"body"))
+        writing.result()
+
+    def test_a_stream_that_was_received_is_not_passed_on_with_a_gap(self) -> None:
+        (source, sink), (sender, receiver) = self.near.pipe(), self.near.socketpair()
+        sender.send(b"x", passing=[source])
+        (received,) = receiver.receive()[1]
+        sink.write(b"head\nbody")
+        received.readline()
+        self.assertRaisesRegex(OSError, "nobody has read", sender.send, b"x", passing=[received])
+
+    def test_a_listener_that_has_accepted_ahead_is_not_given_away(self) -> None:
+        listener = self.near.listen(self.id())
+        listener.fileno()
+        with self.far.connect(self.id()) as caller:
+            caller.write(b"request")
+        self.assertRaisesRegex(OSError, "nobody has read", self.near.spawn, ["true"], [listener])
+        self.assertRaisesRegex(OSError, "with `select`", self.near.wait, [(listener, Interest.READABLE)], 0)
+        self.assertEqual(listener.accept()[0].read(), b"request")
+
+    def test_half_a_line_hides_no_other_stream_from_a_wait(self) -> None:
+        (slow, half), (quick, whole) = self.near.pipe(), self.near.pipe()
+        half.write(b"ha")
+        whole.write(b"whole\n")
+        slow.settimeout(0)
+        self.assertRaises(BlockingIOError, slow.readline)
+        both = [(slow, Interest.READABLE), (quick, Interest.READABLE)]
+        self.assertEqual(self.near.wait(both), both)
+
+    def test_sendall_sends_an_empty_message(self) -> None:
+        one, other = self.near.socketpair(messages=True)
+        with one:
+            one.sendall(b"")
+        self.assertEqual(other.receive(), (b"", []))
+
+    def test_a_read_that_runs_out_of_time_joins_no_messages(self) -> None:
+        one, other = self.near.socketpair(messages=True)
+        for message in b"one", b"two", b"three":
+            one.send(message)
+        other.settimeout(0)
+        self.assertEqual(other.recv(1), b"o")
+        self.assertRaises(BlockingIOError, other.read, 100)
+        self.assertEqual([other.receive()[0] for _ in range(3)], [b"ne", b"two", b"three"])
+
+    def test_an_abort_loses_the_ends_that_were_read_ahead(self) -> None:
+        (near, far), (answers, passed) = self.connected(), self.far.pipe()
+        with passed:
+            far.send(b"request", passing=[passed])
+        select.select([near], [], [])
+        near.abort()
+        self.assertRaises(driftline.WriterLost, answers.read)
+
+    def test_the_lines_of_two_children_are_not_torn(self) -> None:
+        program = "import os, sys\nfor _ in range(20_000): os.write(1, sys.argv[1].encode() * 998 + b'\\n')"
+        source, sinks = self.far.open("log"), [node.open("log", "w") for node in (self.near, self.far)]
+        for sink, letter in zip(sinks, "ab", strict=True):
+            self.addCleanup(subprocess.Popen([sys.executable, "-c", program, letter], stdout=sink).wait)
+            self.pool.submit(sink.close)
+        self.assertEqual(len(set(source.readlines())), 2)
+
+
+if __name__ == "__main__":
+    unittest.main()
