@@ -51,7 +51,7 @@ Three independent readers, who wrote none of the changes, judged each at `e1e818
 
 **Not read by anyone else:** what changed after `e1e818c8`. That includes `faults::a_dead_writers_reader_gets_every_saved_byte_then_the_loss_then_the_end`, which expects the history's narrower word, `LostWriter`.
 
-**Not traced:** `a_peek_that_waits_for_all_gets_all` failed once, when its lane ran on four overloaded cores. It is unchanged.
+`a_peek_that_waits_for_all_gets_all` failed once, when its lane ran on four overloaded cores. That was [a bug](bug-a-move-cut-a-peek-short.md). Since its fix, the test has passed 286 runs of 286 on overloaded cores.
 
 ## Three outside scripts that can no longer set their case up
 

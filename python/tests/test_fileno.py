@@ -19,6 +19,7 @@ import warnings
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from test import test_ssl
+from unittest import mock
 
 import driftline
 
@@ -477,6 +478,13 @@ class Fileno(unittest.TestCase):
             self.assertTrue(is_readable(near))
             near.settimeout(0)
             self.assertEqual((near.receive(), is_readable(near, 0)), ((b"", []), False))
+
+    @unittest.expectedFailure
+    def test_so_it_does_on_a_kernel_without_urgent_bytes(self) -> None:
+        near, far = self.near.socketpair(messages=True)
+        far.send(b"")
+        with mock.patch("driftline._marker.Marker.send", return_value=False):
+            self.assertTrue(is_readable(near, 1))
 
     def test_a_read_of_the_descriptor_goes_past_empty_messages(self) -> None:
         for is_shared in False, True:

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use driftline_core::{Descriptor, Request};
+use driftline_node::program::Context;
 use serde::{Deserialize, Serialize};
 
 use super::deadline::Deadline;
@@ -12,7 +14,13 @@ const FINISHING_TIME: Duration = Duration::from_secs(30);
 const TERMINATION_TIME: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) enum Retirement {
+pub(super) struct Retirement {
+    phase: Phase,
+    has_left: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Phase {
     Finishing { until: Deadline },
     Terminating { until: Deadline },
 }
@@ -25,20 +33,27 @@ pub(super) enum Step {
 
 impl Retirement {
     pub fn begin() -> Self {
-        Self::Finishing { until: FINISHING_TIME.into() }
+        Self { phase: Phase::Finishing { until: FINISHING_TIME.into() }, has_left: false }
+    }
+
+    /// No connection is to wait for a worker that will accept none.
+    pub fn leave(&mut self, cx: &mut Context, listener: Descriptor) {
+        if !std::mem::replace(&mut self.has_left, true) {
+            cx.call(Request::Close(listener));
+        }
     }
 
     /// For a worker whose program runs. One that runs for a single connection gets no SIGTERM, since
     /// its client would take the end of its output for a clean close.
     pub fn next_step(&mut self, is_server: bool, has_connections: bool) -> Step {
-        match *self {
-            Self::Finishing { until } if !until.has_passed() && has_connections => Step::Wait,
-            Self::Finishing { .. } if is_server => {
-                *self = Self::Terminating { until: TERMINATION_TIME.into() };
+        match self.phase {
+            Phase::Finishing { until } if !until.has_passed() && has_connections => Step::Wait,
+            Phase::Finishing { .. } if is_server => {
+                self.phase = Phase::Terminating { until: TERMINATION_TIME.into() };
                 Step::Terminate
             }
-            Self::Terminating { until } if !until.has_passed() => Step::Wait,
-            Self::Finishing { .. } | Self::Terminating { .. } => Step::Kill,
+            Phase::Terminating { until } if !until.has_passed() => Step::Wait,
+            Phase::Finishing { .. } | Phase::Terminating { .. } => Step::Kill,
         }
     }
 }

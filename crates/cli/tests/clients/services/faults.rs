@@ -16,6 +16,7 @@ crate::tests! {
     it_survives_a_crash_of_every_node_and_of_the_arbiter,
     a_node_that_was_down_undoes_neither_a_scaling_nor_a_removal,
     it_is_scaled_and_a_worker_too_many_finishes_its_connection,
+    no_connection_waits_for_a_worker_that_retires,
 }
 
 fn it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk() {
@@ -127,6 +128,17 @@ fn a_node_that_was_down_undoes_neither_a_scaling_nor_a_removal() {
     eventually("its door closes", || connect(doors[leader]).err());
 
     serve(&rig, &[0, 1], 1).into_iter().for_each(serves);
+}
+
+fn no_connection_waits_for_a_worker_that_retires() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let door = serve(&rig, &[0], 1)[0];
+    let open = connect(door).unwrap();
+    echo(&open, b"busy").unwrap();
+    ok(&rig, "service scale echo 0");
+    let late = connect(door).and_then(|it| echo(&it, b"too late"));
+    assert_eq!(late.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    echo(&open, b"its worker's time is not over").unwrap();
 }
 
 fn it_is_scaled_and_a_worker_too_many_finishes_its_connection() {

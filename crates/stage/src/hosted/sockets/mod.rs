@@ -94,6 +94,10 @@ impl Sockets {
         self.server.is_some()
     }
 
+    pub fn is_accepting(&self) -> bool {
+        self.server.as_ref().is_some_and(Server::is_accepting)
+    }
+
     /// Leaves all further connections to the listener's other sharers.
     pub fn stop_accepting(&mut self) {
         self.server.iter_mut().for_each(|server| server.is_stopped = true);

@@ -99,6 +99,10 @@ impl Server {
         }
     }
 
+    pub fn is_accepting(&self) -> bool {
+        self.accepting.is_some()
+    }
+
     /// Whether a connection may be on its way to the program.
     pub fn is_busy(&self) -> bool {
         self.accepting.is_some() || !self.arrivals.is_empty()
