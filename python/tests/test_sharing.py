@@ -1,6 +1,5 @@
 """What the library holds for a stream, as that is shared, waited for or given up. It needs what test_streams.py does."""
 
-import contextlib
 import faulthandler
 import select
 import subprocess
@@ -41,15 +40,15 @@ class Sharing(unittest.TestCase):
         with mock.patch.object(session, "_await", wait):
             self.assertRaises(KeyboardInterrupt, self.near.open, name, "w")
 
+    @mock.patch("driftline._openings._KEPT_MICROS", 600_000_000)
     def test_an_interrupted_opening_goes_to_the_next(self) -> None:
         for is_answered in False, True:
             source = self.far.open(name := f"again {is_answered}")
             self.interrupt_an_opening(name, is_answered)
+            self.assertEqual(self.far.wait([(source, Interest.READABLE)], 0.3), [])
             with self.near.open(name, "w") as sink:
                 sink.write(b"all")
-            # If this program has stood still for 3 s, the first opening is lost.
-            with contextlib.suppress(driftline.WriterLost):
-                self.assertEqual(source.read(), b"all")
+            self.assertEqual(source.read(), b"all")
 
     def test_or_else_is_lost(self) -> None:
         source = self.far.open("never")
