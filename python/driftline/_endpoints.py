@@ -348,7 +348,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if self._fileno is None:
             self._check_may_have_fileno()
             while (unread := self._unread).bridged is None:
-                if self._pooled():
+                if self._pooled() and self._pool.may_go_whole_to(self._token):
                     self._draw(unread, math.inf)
                     continue
                 bridged = _Unread(bridged=unread.first(unread.size))
@@ -379,7 +379,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if SHUT_RD in self._shut:
             return None
         while (unread := self._unread).size and not unread.marks and not self._pooled():
-            pool, rest = Pool(unread.first(unread.size), {self._token}), unread.without(unread.size)
+            pool, rest = Pool(self._token, unread.first(unread.size), {self._token}), unread.without(unread.size)
             if self._unread is unread: self._pool, self._unread = pool, rest  # fmt: skip
         return self._pool if self._pooled() else None
 

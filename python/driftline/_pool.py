@@ -5,9 +5,15 @@ import dataclasses
 
 @dataclasses.dataclass
 class Pool:
+    #: The token of the stream that has read them.
+    origin: object
     data: bytes = b""
     #: A token for each stream that may yet read them.
     readers: set[object] = dataclasses.field(default_factory=set)
+
+    def may_go_whole_to(self, reader: object) -> bool:
+        """As they must for a `fileno()`, which a duplicate may want only for writing."""
+        return reader is self.origin or self.readers == {reader}
 
     def leave(self, reader: object) -> bool:
         """Says whether that leaves bytes unused."""

@@ -517,6 +517,10 @@ class Fileno(unittest.TestCase):
                 leaving.close()
                 self.assertEqual(staying.read(), b"body")
         near, twin = self.after_a_line(False)
+        twin.fileno()
+        self.assertEqual(near.read(), b"body")
+        near, twin = self.after_a_line(False)
+        near.close()
         self.assertEqual(os.read(twin.fileno(), 9), b"body")
 
     def test_such_a_duplicate_is_not_handed_over_without_those_bytes(self) -> None:
