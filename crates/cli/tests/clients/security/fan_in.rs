@@ -99,6 +99,13 @@ fn begin_large_write(rig: &Rig) -> UnixStream {
     writer
 }
 
+fn take_all_the_room(rig: &Rig) -> [UnixStream; 7] {
+    let paused = [(); 7].map(|()| begin_large_write(rig));
+    let held = || ROOT.control(rig, 0).usage(PATIENCE).unwrap().clients.frame_bytes as usize;
+    eventually("they have the room", || (held() >= paused.len() * DATA_BYTES_MAX).then_some(()));
+    paused
+}
+
 /// Expected to fail: a timeout begins when the node has read the whole call.
 fn known_issue_a_call_that_waits_behind_them_keeps_to_its_timeout() {
     crate::rig::should_panic("it overran its timeout", || {
@@ -106,8 +113,8 @@ fn known_issue_a_call_that_waits_behind_them_keeps_to_its_timeout() {
         let bob = BOB.node(&rig, 0);
         let (_from, mut to) = bob.pipe().unwrap();
         to.set_write_timeout(Some(Duration::from_millis(100)));
-        let _paused = [(); 28].map(|()| begin_large_write(&rig));
         let began = std::time::Instant::now();
+        let _paused = take_all_the_room(&rig);
         to.send(&vec![2; DATA_BYTES_MAX]).ok();
         assert!(began.elapsed() < Duration::from_secs(1), "it overran its timeout");
     });
@@ -115,11 +122,8 @@ fn known_issue_a_call_that_waits_behind_them_keeps_to_its_timeout() {
 
 fn the_death_of_one_that_waits_behind_them_is_noticed() {
     let rig = Rig::with(USERS);
-    let begin = || begin_large_write(&rig);
-    let paused = [(); 7].map(|()| begin());
-    let held = || ROOT.control(&rig, 0).usage(PATIENCE).unwrap().clients.frame_bytes as usize;
-    eventually("they have the room", || (held() >= paused.len() * DATA_BYTES_MAX).then_some(()));
-    drop(begin());
+    let paused = take_all_the_room(&rig);
+    drop(begin_large_write(&rig));
     let listed = || ROOT.control(&rig, 0).processes(PATIENCE).unwrap().len();
     eventually("its end", || (listed() == paused.len()).then_some(()));
 }
