@@ -23,6 +23,8 @@ A cluster with no third node takes the write at once: no reader outlives both co
 
 **What went wrong.** An independent test could not drain the idle node of three, since its third copies waited for a successor. They now go if no node could be one (`a_third_copy_that_no_node_can_replace_holds_up_no_drain`).
 Third copies also filled the node that was to take its other standbys, so only exposed bytes now count against those.
+The same test had a merge wait for a third node that reached only the arbiter. A node that is suspected now counts as none, and gets its copy when it is back.
+That showed that an idle overdrawn stream with one standby came to rest, and never looked for a second again. It no longer rests.
 
 **Cost.** Such a write waits two more round trips, and crosses the network once more. After a holder's death on a slow link, an overdrawn stream can wait over 5 s for its turn.
 

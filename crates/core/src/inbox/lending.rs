@@ -1,22 +1,26 @@
 //! The holder's part in a loan: it asks for the bytes when another reader waits, and goes on without
 //! them if the borrower has stalled.
 
+use std::mem::take;
+
 use super::holder::{Holder, Recall};
 use crate::context::Context;
 use crate::id::ReferenceId;
 use crate::ledger::{Command, Seat};
 use crate::stream::{Grant, Want};
-use crate::timing::RECALL_PATIENCE;
+use crate::timing::{READINESS_PATIENCE, RECALL_PATIENCE};
 use crate::wire::ToReference;
 
 impl Holder {
     /// Recalls the loan that holds the readers up, if any wait. Returns whether there is such a loan.
     pub(super) fn recall_loan(&mut self, cx: &mut Context) -> bool {
         let loan = self.ledger.borrower().and_then(|it| Some((it, self.granted(it)?)));
-        self.recall.take_if(|recall| Some((recall.borrower, recall.number)) != loan);
+        let ended = self.recall.take_if(|recall| Some((recall.borrower, recall.number)) != loan);
+        self.wake_pollers(cx, ended.map(|it| it.pollers));
         let Some((borrower, number)) = loan else { return false };
         if self.recall.is_none() && self.turned_down.has_waiting() {
-            self.recall = Some(Box::new(Recall { borrower, number, since: cx.now }));
+            self.recall =
+                Some(Box::new(Recall { borrower, number, since: cx.now, pollers: Vec::new() }));
             self.recall_again(cx, borrower);
         }
         true
@@ -34,7 +38,22 @@ impl Holder {
         }
     }
 
+    pub(super) fn await_recall(&mut self, cx: &mut Context, reader: ReferenceId) {
+        self.recall_loan(cx);
+        match self.recall.as_mut().filter(|it| cx.now.since(it.since) < READINESS_PATIENCE) {
+            Some(recall) => recall.pollers.push(reader),
+            None => self.tell(cx, reader, ToReference::Wake),
+        }
+    }
+
+    fn wake_pollers(&self, cx: &mut Context, pollers: Option<Vec<ReferenceId>>) {
+        pollers.into_iter().flatten().for_each(|it| self.tell(cx, it, ToReference::Wake));
+    }
+
     pub(super) fn tick_recall(&mut self, cx: &mut Context) {
+        let slow = self.recall.as_mut().filter(|it| cx.now.since(it.since) >= READINESS_PATIENCE);
+        let pollers = slow.map(|it| take(&mut it.pollers));
+        self.wake_pollers(cx, pollers);
         let Some(due) = self.recall.as_ref().map(|it| it.since + RECALL_PATIENCE) else { return };
         if cx.now < due {
             return cx.tick_by(due);

@@ -24,7 +24,8 @@ impl Holder {
 
     fn is_on_every_fit_node(&self, cx: &Context) -> bool {
         let has_copy = |node| node == cx.id || self.sound_standbys().any(|it| it == node);
-        let is_unfit = |node| cx.peers.is_dead(node) || cx.roster.is_leaving(node);
+        let is_unfit =
+            |node| cx.peers.is_dead(node) || cx.suspects(node) || cx.roster.is_leaving(node);
         cx.roster.nodes().all(|node| has_copy(node) || is_unfit(node))
     }
 

@@ -428,3 +428,35 @@ fn but_the_rest_of_a_message_is_never_read_as_a_message() {
     let recovered = s.call(reader.process, Request::Recover(reader.descriptor));
     assert!(matches!(recovered, Ok(Reply::SetAside { chunks, .. }) if chunks.concat().len() == 8));
 }
+
+#[test]
+fn a_read_that_does_not_wait_gets_a_loan_that_comes_back_at_once_and_waits_for_no_other() {
+    let mut s = Scenario::new(5);
+    let pipe = lent(&mut s);
+    let poll = |s: &mut Scenario, End { process, descriptor: from }| {
+        s.start_timed(process, Request::Read { from, max: 8 }, Some(0))
+    };
+    let End { process, descriptor: from } = pipe.elsewhere;
+    for (reader, lent, next) in [(pipe.at_holder, 24, 16), (pipe.at_standby, 16, 24)] {
+        let read = poll(&mut s, reader);
+        s.call(process, Request::Wait(vec![(from, Interest::Recalled)])).unwrap();
+        give_back(&mut s, pipe.elsewhere, lent);
+        assert_eq!(bytes(s.within(PROMPT, read)), 8);
+        assert_eq!(bytes(s.call(process, Request::Borrow { from, max: 24 })), next);
+    }
+    for patience in [SECOND * 6 / 10, MS] {
+        let read = poll(&mut s, pipe.at_holder);
+        assert_eq!(s.within(patience, read), Err(CallError::WouldBlock));
+    }
+}
+
+#[test]
+fn a_readers_own_loan_does_not_hide_later_bytes_from_its_poll() {
+    let mut s = Scenario::new(3);
+    let (writer, End { process, descriptor: from }) = s.pipe(0, 1);
+    s.write(writer, 24).unwrap();
+    s.call(process, Request::Borrow { from, max: 64 }).unwrap();
+    s.write(writer, 16).unwrap();
+    let poll = s.start_timed(process, Request::Wait(vec![(from, Interest::Readable)]), Some(0));
+    s.within(PROMPT, poll).unwrap();
+}

@@ -294,6 +294,27 @@ fn a_third_copy_that_no_node_can_replace_holds_up_no_drain() {
     readers.into_iter().for_each(|it| assert_eq!(s.read(it, 1 << 20), Ok(WRITE - 64)));
 }
 
+#[test]
+fn a_merge_goes_on_while_the_only_third_node_is_cut_off_and_gets_its_copies_afterwards() {
+    let mut s = limited(3, Limits { shared_bytes: SHARED_BYTES, ..Limits::default() });
+    let cut = s.strike(isolation(2, 3));
+    let began = s.now();
+    let pipes = Vec::from_iter((0..60).map(|number| {
+        let ends = [Direction::Read, Direction::Write].map(|it| fifo(&mut s, 0, number, it));
+        fifo(&mut s, 1, number, Direction::Read);
+        ends
+    }));
+    for [reader, writer] in pipes {
+        s.start_write(writer, WRITE);
+        let read = s.start_read(reader, 64);
+        s.within(PROMISED, read).unwrap();
+    }
+    assert!(s.now() - began < LONG);
+    s.heal(cut);
+    s.run(LONG);
+    assert!(s.node(0).inboxes().iter().filter(|it| it.mirrors.len() == 2).count() > 30);
+}
+
 fn stall_in_writes(sharers_on: Option<Machine>) {
     stall_in_writes_of(&mut scaled(), sharers_on);
 }
