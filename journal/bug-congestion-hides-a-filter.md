@@ -20,6 +20,8 @@ and small packets keep a queue that counts bytes so full, for 6 s, that no large
 So every node, relays included, receives the same packets at the same times, whatever it sends, and must decide the same after 5 s. The first run is owed an error by then. The second is overload, which may lose no stream.
 One of the two promises must give way, and a late error can be borne where a lost stream cannot. The tests `a_wrong_mtu_on_a_congested_path_is_reported_in_time` and `frames_that_wait_behind_a_full_queue_lose_nobody` are those two runs.
 
+Seed 3000000643 is pinned for that. Its paths lose a tenth of their packets and count as congested, so a holder behind a wrong MTU takes its standbys for slow, and a read waits for 7.8 s.
+
 The second run is no invention. On twelve real nodes at 1 Mbit/s behind queues of 9,000 and 12,500 bytes, 18 knocks of full size failed in a row while nearly every small probe was answered, and a rule that went by them lost healthy streams within 9 s.
 Packets of middling size do not tell the two apart either, since the room in such a queue may be just that of the small packet that has left it. A long path whose round trip varies may have such a queue too.
 

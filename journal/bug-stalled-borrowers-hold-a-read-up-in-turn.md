@@ -7,7 +7,7 @@ About 1 in 1,000 of the simulator's runs with borrowers meets it, such as seeds 
 
 **Cause.** Each loan has its own 2 s to come back, and a swap of the holder starts them anew.
 
-**Fix.** Once a loan has been passed over, the readers that do not borrow go first. The 2 s also end on time, where they ran on to the next tick.
+**Fix.** Once a loan has been passed over, the readers that do not borrow go first. Nothing is lent until they have come, or a borrower beside the holder would win the race (seed 5000000053). The 2 s also end on time, where they ran on to the next tick.
 
 **Still open.** A borrower behind stalled borrowers waits as before. To count the 2 s from when its read began, or to halve them each time, would leave a healthy borrower too little time to give its bytes back.
 Its idle program would then keep them from the others, which is worse than the wait.

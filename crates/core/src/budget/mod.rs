@@ -264,10 +264,10 @@ impl Budget {
     }
 
     /// A read of a queue that is here adds nothing to the books. It waits only if the small writes and the urgent
-    /// copies, which nothing else holds back, have doubled what is backed up.
+    /// copies, which nothing else holds back, have added a quota to what is backed up.
     fn is_flooded(&self, account: Account) -> bool {
         self.held(account).is_some_and(|held| {
-            held.reply_bytes / 3 > self.bytes_allowed(held).max(FLOOR_BYTES_MIN)
+            held.reply_bytes / 5 * 2 > self.bytes_allowed(held).max(FLOOR_BYTES_MIN)
         })
     }
 

@@ -61,7 +61,14 @@ impl Holder {
         self.apply(cx, Command::PassLoan);
         // The next borrower may have stalled too, so the readers that cannot stall go first.
         self.borrowers.sort_unstable();
-        self.turned_down.put_last(|it| self.borrowers.binary_search(&it).is_ok());
+        let borrows = |it| self.borrowers.binary_search(&it).is_ok();
+        self.turned_down.put_last(borrows);
+        self.overdue = self.turned_down.waiting().filter(|&it| !borrows(it)).collect();
+    }
+
+    pub(super) fn has_overdue_readers(&mut self) -> bool {
+        self.overdue.retain(|&it| self.turned_down.has(it));
+        !self.overdue.is_empty()
     }
 
     /// Does what a claim says of its reader's loan. Returns whether that has answered the claim.

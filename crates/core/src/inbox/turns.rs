@@ -48,6 +48,10 @@ impl Turns {
         self.waiting.iter().map(|&(waiter, _)| waiter)
     }
 
+    pub fn has(&self, reference: ReferenceId) -> bool {
+        self.called.iter().map(|it| it.0).chain(self.waiting()).any(|it| it == reference)
+    }
+
     pub fn next_size(&self) -> Option<u64> {
         self.waiting.front().map(|&(_, size)| size)
     }
