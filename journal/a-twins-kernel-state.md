@@ -33,7 +33,7 @@ Only taking the signal tells the count. So `Overruns` takes it, and sets the tim
 A move is refused while such a signal cannot be taken alone. No call sets what `timer_getoverrun` says of a signal that was taken before the move, so that begins anew.
 
 **CRIU empties a pipe that has no reader, and resets its size.** In a first run of 1,832 moves, three of six seeded programs differed in their descriptors, and three moves had gone by CRIU.
-Runs by CRIU alone then showed this difference within four moves. It is now refused, and a twin carries it.
+Runs by CRIU alone then showed this difference within four moves. A twin carries it. By CRIU it was first refused; the wardens now carry its size and bytes themselves (`carried::a_pipe_without_a_reader_moves_by_criu`).
 
 **CRIU's end looked like the parent's death** if a later thread had used `PR_SET_PDEATHSIG`, as only the first was looked at. One seeded run differed in a single digest, which matched once that signal was added to the pending ones.
 

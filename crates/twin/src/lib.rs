@@ -23,7 +23,7 @@ use std::io::{self, Read, Write};
 pub use self::injection::Injector;
 pub use self::script::{Outcome, Script};
 pub use self::source::{Figures, Source, Stop};
-pub use self::state::{Overruns, Portrait};
+pub use self::state::{Overruns, Portrait, ReaderlessPipes};
 pub use self::target::Twin;
 pub use self::trace::Thread;
 

@@ -224,14 +224,16 @@ pause()";
     moves(&open_to_all(), code);
 }
 
-/// Expected to fail: CRIU saves a pipe's bytes only through its reading end.
+pub const READERLESS_PIPE: &str = "
+reader, writer = os.pipe(); fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1 << 17); bytes = os.urandom(1 << 17)
+os.write(writer, bytes); os.close(reader); os.dup(writer); pause()
+poll = select.poll(); poll.register(writer); assert poll.poll() == [(writer, select.POLLERR)]
+assert fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ) == 1 << 17
+assert os.read(os.open(f'/proc/self/fd/{writer}', os.O_NONBLOCK), 1 << 18) == bytes";
+
 #[test]
-#[should_panic(expected = "a pipe without a reader")]
 fn a_pipe_without_a_reader_moves_by_criu() {
-    moves(
-        &Rig::by_criu(),
-        "reader, writer = os.pipe(); os.write(writer, b'x'); os.close(reader); pause()",
-    );
+    moves(&Rig::by_criu(), READERLESS_PIPE);
 }
 
 /// Runs it with and without a node that is not root, and has further groups.

@@ -8,7 +8,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use super::shell::open_to_all;
 use super::signals::{compile, compile_with, up_around_criu};
-use super::state::{COMMAND, start, stays};
+use super::state::{COMMAND, start};
 use super::{Job, MODES, Rig, as_nobody};
 use crate::sandbox::eventually;
 
@@ -125,9 +125,9 @@ fn what_a_twin_would_lack_goes_by_criu_with_the_reason() {
 }
 
 #[test]
-fn a_pipe_without_a_reader_is_not_left_to_criu() {
-    let code = "os.memfd_create('x'); reader, writer = os.pipe(); os.write(writer, b'x'); os.close(reader)";
-    stays(&open_to_all(), code, &["a pipe without a reader"]);
+fn a_pipe_without_a_reader_outlasts_a_fallback_to_criu() {
+    let code = format!("os.memfd_create('x'){}", crate::carried::READERLESS_PIPE);
+    moves_saying(&open_to_all(), &code, "by CRIU");
 }
 
 #[test]

@@ -80,6 +80,7 @@ impl Warden {
         }
         tree.splits.restore(&mut self.threads)?;
         tree.fork_wiped.restore(&mut self.threads)?;
+        tree.readerless_pipes.restore(&mut |it, script| self.threads.ask(it, script))?;
         tree.guards.clone().remove(&mut self.threads)?;
         let threads = Vec::from_iter(self.cell.threads()?);
         portrait.restore(&threads, &mut |it, script| self.threads.ask(it, script))?;

@@ -9,9 +9,7 @@ use std::path::Path;
 use std::sync::LazyLock;
 use std::{fs, io};
 
-use rustix::event::PollFlags;
 use rustix::fs::{Dir, Mode, OFlags, openat};
-use rustix::pipe::fcntl_getpipe_size;
 
 use super::holdings::{Holdings, Objection, Rules, USES_A_SEMAPHORE, duplicate, field};
 use super::lock_table::LockTable;
@@ -20,11 +18,9 @@ use super::plumbing::mount_detached;
 use super::trace::Thread;
 use super::{ForkWiped, Splits};
 use crate::preload;
-use crate::socket_calls::readiness;
 
 /// The kernel follows a list of robust mutexes no further than this.
 const ROBUST_LIST_MAX: usize = 2048;
-const NEW_PIPE_BYTES: usize = 64 << 10;
 
 /// Each thread comes after its process. `mounts` is what `own_mounts` said before the program began.
 pub(super) fn check(
@@ -79,35 +75,6 @@ pub(super) fn areas(processes: impl Iterator<Item = i32>) -> io::Result<(Splits,
         }
     }
     Ok((splits, fork_wiped))
-}
-
-/// CRIU takes a pipe's size and its bytes from a reader. The writer can still ask for both, or open another reader.
-pub(super) fn check_pipes(
-    processes: impl Iterator<Item = i32>,
-    streams: &[String],
-) -> io::Result<()> {
-    for pid in processes {
-        let numbers =
-            fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flat_map(super::cell::numbers);
-        for number in numbers {
-            let name = fs::read_link(format!("/proc/{pid}/fd/{number}"))?.display().to_string();
-            if !name.starts_with("pipe:") || streams.contains(&name) {
-                continue;
-            }
-            let pipe = duplicate(pid, number)?;
-            if readiness(&pipe).contains(PollFlags::ERR)
-                && (rustix::io::ioctl_fionread(&pipe)? > 0
-                    || fcntl_getpipe_size(&pipe)? != NEW_PIPE_BYTES)
-            {
-                return Err(io::Error::other(format!(
-                    "`{}` has a pipe without a reader, whose bytes or size a move would drop; it can \
-                     move once it has closed that",
-                    Thread(pid).text("comm").trim_end()
-                )));
-            }
-        }
-    }
-    Ok(())
 }
 
 /// Where something is mounted that does not follow a mount of the machine's.

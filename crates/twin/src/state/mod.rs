@@ -36,6 +36,7 @@ use self::descriptors::Tables;
 use self::family::Family;
 use self::openings::Openings;
 pub use self::overruns::Overruns;
+pub use self::pipes::ReaderlessPipes;
 pub use self::portrait::Portrait;
 use self::process::{Process, ProcessMoment};
 use self::processor::Processor;

@@ -1,6 +1,7 @@
 //! The pipes that have all their ends in the stage.
 
-use std::fs::File;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 
@@ -14,7 +15,7 @@ use crate::Site;
 use crate::args;
 use crate::procfs::duplicate;
 use crate::puppets::Puppets;
-use crate::script::Script;
+use crate::script::{Outcome, Script};
 use crate::trace::Thread;
 
 #[derive(Serialize, Deserialize)]
@@ -60,6 +61,50 @@ impl Pipe {
             contents.truncate(count);
         }
         Ok(Self { size, contents })
+    }
+}
+
+/// The pipes without a reader, whose sizes and bytes CRIU drops. A writer can still ask for both, or open another reader.
+#[derive(Default, Serialize, Deserialize)]
+pub struct ReaderlessPipes(Vec<((Thread, i32), Pipe)>);
+
+impl ReaderlessPipes {
+    /// The processes must be held. The target has other files for the `external` names.
+    pub fn of(processes: impl Iterator<Item = i32>, external: &[String]) -> io::Result<Self> {
+        let (mut pipes, mut seen) = (Vec::new(), BTreeSet::from_iter(external.iter().cloned()));
+        for pid in processes {
+            for entry in fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
+                let Ok(number) = entry.file_name().to_string_lossy().parse() else { continue };
+                let name = entry.path().read_link()?.display().to_string();
+                if name.starts_with("pipe:")
+                    && seen.insert(name)
+                    && readiness(&duplicate(pid, number)?)?.contains(PollFlags::ERR)
+                {
+                    let holder = (Thread(pid), number);
+                    pipes.push((holder, Pipe::read(&[End { holder, access: libc::O_WRONLY }])?));
+                }
+            }
+        }
+        Ok(Self(pipes))
+    }
+
+    /// Each process sets the size itself, which so is bounded as its user's are.
+    pub fn restore(
+        &self,
+        ask: &mut dyn FnMut(Thread, &Script) -> io::Result<Outcome>,
+    ) -> io::Result<()> {
+        for &((process, number), Pipe { size, ref contents }) in &self.0 {
+            let mut script = Script::default();
+            script.call(libc::SYS_fcntl, args![number, libc::F_SETPIPE_SZ, size]);
+            ask(process, &script)?;
+            let link = format!("/proc/{}/fd/{number}", process.0);
+            let is_pipe = fs::read_link(&link)?.to_string_lossy().starts_with("pipe:");
+            require(is_pipe, process, "has lost a pipe")?;
+            let both =
+                open(link, OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+            File::from(both).write_all(contents)?;
+        }
+        Ok(())
     }
 }
 
