@@ -248,9 +248,12 @@ impl<'a> Jobs<'a> {
         let receive =
             |keeper: &Stream| keeper.receive(usize::MAX)?.context("its keeper has hung up");
         let connect = || {
+            let began = Instant::now();
             let mut keeper = node.connect_to(&name_of(id), Some(TIMEOUT))?;
+            keeper.set_read_timeout(Some(TIMEOUT.saturating_sub(began.elapsed()).max(POLL_MAX)));
+            receive(&keeper)?;
             keeper.set_read_timeout(Some(TIMEOUT));
-            receive(&keeper).map(|_term| (id, keeper))
+            anyhow::Ok((id, keeper))
         };
         let answer = kept.map_or_else(connect, Ok).and_then(|(_, keeper)| {
             keeper.send(&postcard::to_stdvec(query)?)?;
