@@ -1,6 +1,6 @@
 # A stage kept an old `/etc/hosts`
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of `run` and make.
 
@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** The warden looks twice a second, and renews the copy or mounts it again.
 
-**Test.** `habits::a_stage_follows_changes_of_its_machines_hosts_file_and_still_moves`, which fails without the fix.
+**Test.** `hosts::a_stage_follows_changes_of_its_machines_hosts_file_and_still_moves`, which fails without the fix.
 
-**Cost.** Two `stat`s for each look. A change takes up to a second to show.
+**Cost.** Two `stat`s for each look.
+
+**Open.** A change takes up to a second to show: `hosts::it_does_at_once` is expected to fail. No copy can be exact, and nothing can keep a mount on a file that is replaced.

@@ -1,6 +1,6 @@
 # `/dev/stdin` differed from its file
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of `run` and make.
 
@@ -13,3 +13,5 @@ Status: fixed
 **Tests.** `files::stdin::it_has_its_own_mode_and_owner` and `callers::the_link_of_a_stream_leads_to_no_directory`, which fail without the fix.
 
 **Cost.** Two more requests to the node for each stream, when a stage starts or arrives.
+
+**Open.** A program that resolves the link of a served file finds nothing, since its machine has no path to that. Expected to fail: `files::stdin::its_link_leads_to_it`.

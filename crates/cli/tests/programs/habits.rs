@@ -240,31 +240,3 @@ fn a_stage_keeps_its_host_name_and_its_callers_limits_as_it_moves() {
     job.await_moves(job.said(&[") moved from "]).len() + 2);
     assert_eq!(job.finish().expect(0, &[]), before.join("\n") + "\n");
 }
-
-#[test]
-fn a_stage_follows_changes_of_its_machines_hosts_file_and_still_moves() {
-    let rig = Rig::with(|sandbox| {
-        let (up, mut private) = (sandbox.command(""), std::process::Command::new("unshare"));
-        let script = "mkdir etc; mount -t tmpfs none etc; mkdir etc/upper etc/work
-            mount -t overlay none -o lowerdir=/etc,upperdir=etc/upper,workdir=etc/work /etc
-            echo 127.0.0.2 db >/etc/hosts; exec $0 up --detach --nodes 3";
-        private.envs(up.get_envs().map(|(name, value)| (name, value.unwrap())));
-        private.args(["-m", "sh", "-ec", script]).arg(up.get_program()).current_dir(sandbox.path());
-        private
-    });
-    let node = rig.processes().into_iter().find(|it| it.command.contains(" node ")).unwrap().pid;
-    let line = "while read it; do until getent hosts db | grep -q $it && getent hosts $(uname -n) >&2; do sleep 0.05; done; echo seen; done";
-    let mut job = rig.start("", &format!("timeout 60 sh -c '{line}'"));
-    for (change, address) in [
-        ("true", "127.0.0.2\n"),
-        ("echo 127.0.0.3 db >/etc/hosts", "127.0.0.3\n"),
-        ("sed -i s/3/4/ /etc/hosts", "127.0.0.4\n"),
-        ("echo 127.0.0.5 db >/etc/hosts", "127.0.0.5\n"),
-    ] {
-        bash(&rig, &format!("nsenter -m -t {node} sh -c '{change}'")).finish().expect(0, &[]);
-        job.feed(address.as_bytes());
-        assert_eq!(job.read_line(), "seen", "{change}");
-    }
-    rig.ok(&rig.move_command("timeout"));
-    job.finish().expect(0, &[]);
-}

@@ -15,6 +15,7 @@ mod drains;
 mod fifos;
 mod files;
 mod habits;
+mod hosts;
 mod interrupted_calls;
 mod interrupted_writes;
 mod interrupts;
