@@ -1,6 +1,6 @@
 # Under `.ONESHELL`, a later line that begins with `@` or `-` does not run
 
-Status: fixed.
+Status: partly fixed.
 
 **Who found it.** An independent test of make's interrupts.
 
@@ -9,6 +9,9 @@ Status: fixed.
 **Cause.** Make takes those characters off the later lines only if `SHELL` has the name of a shell that it knows.
 
 **Fix.** `driftline sh` takes them off if its parent is make, with the blanks, as make does for bash. Only under `.ONESHELL` does make pass on a command of several lines, and it then treats one of `$(shell)` alike.
-A recipe's bash that turns into `driftline -c "$SCRIPT"` has make for its parent too, and is told apart by `_`. An explicit `exec` of that is not.
+A recipe's bash that turns into `driftline -c "$SCRIPT"` has make for its parent too. At first `_` was to tell it apart. An independent test put `nice` in front, and `-25` became `25`.
+So it must now be make's `SHELL`, by the arguments, `MAKEFLAGS` or the makefile. To ask a dry run for each recipe would run the makefile's commands again.
+
+**Open.** A `SHELL` that only an included file sets is missed. Expected to fail: `builds::so_it_does_if_only_an_included_file_names_it`.
 
 **Test.** `builds::every_line_of_a_recipe_for_one_shell_runs`, which fails without the fix.

@@ -241,8 +241,12 @@ fn every_line_of_a_recipe_for_one_shell_runs() {
             .map(|it| bash(&rig, &format!("make SHELL={it} 2>&1")).finish().expect(0, &[]));
         assert_eq!(ours, theirs, "{makefile}");
     }
-    rig.write("Makefile", &format!("export {lines}all:\n\t@driftline -c \"$$LINES\""));
-    for script in ["make SHELL=bash", "sh -c 'driftline -c \"$0\"' \"echo 'a\n  -b'\""] {
+    rig.write("Makefile", &format!("export {lines}all:\n\t@nice driftline -c \"$$LINES\""));
+    for script in [
+        "make SHELL=bash",
+        "DRIFTLINE_IN_RECIPE=1 make SHELL=driftline",
+        "sh -c 'driftline -c \"$0\"' \"echo 'a\n  -b'\"",
+    ] {
         assert_eq!(bash(&rig, script).finish().expect(0, &[]), "a\n  -b\n");
     }
 }
@@ -254,4 +258,23 @@ fn under_fakeroot_a_recipe_runs_here_and_a_line_is_refused() {
     let script =
         "f='fakeroot-sysv timeout -s KILL 60'; $f make SHELL=driftline && $f driftline run ls";
     assert_eq!(bash(&rig, script).finish().expect(125, &["inside the line"]), "7\n");
+}
+
+fn run_in_one_shell(start: &str, script: &str) {
+    let rig = Rig::new();
+    rig.write("common", "SHELL := driftline");
+    rig.write("rules", &format!("{start}\n.ONESHELL:\nall:\n\t@echo 1\n\t@echo 2\n\techo 3"));
+    assert_eq!(bash(&rig, script).finish().expect(0, &[]), "1\n2\n3\n", "a line was skipped");
+}
+
+#[test]
+fn one_shell_runs_every_line_if_the_makefile_names_it() {
+    run_in_one_shell("SHELL := driftline", "driftline run 'exec make -sf rules'");
+}
+
+/// Expected to fail: nothing then shows that make has started this command as its shell.
+#[test]
+#[should_panic(expected = "a line was skipped")]
+fn so_it_does_if_only_an_included_file_names_it() {
+    run_in_one_shell("include common", "make -f rules");
 }

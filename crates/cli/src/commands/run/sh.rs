@@ -51,6 +51,7 @@ impl Args {
         let stays = is_inside || pipeline::is_under_fakeroot();
         let Some(line) = line.filter(|it| !stays && !names_make(it)) else {
             let mut shell = process::Command::new(program);
+            shell.envs([one_shell::note_for_shell()]);
             // SAFETY: no fork comes between, so the closure may do anything.
             let error =
                 unsafe { shell.args(arguments).pre_exec(|| crew::ATTRIBUTES.apply()) }.exec();
