@@ -11,6 +11,8 @@ Status: fixed for `flock`
 **Fix.** The node hears each `flock` of an output that `run` copies, and `run` takes it on its own descriptor. That is the very opening which bash would have given the program, so a move has nothing to carry.
 For an opening of `/dev/stdout`, `run` opens its file again, and the stage stays where it is while that is locked. The first try hung after a move: the twin's openings were heard by the forerunner, and forgotten.
 
+An independent test found that a move made the program's only opening the caller's: `a_lines_own_opening_stays_its_own_in_a_move`. If it has both, the one with the lower number counts as that afterwards.
+
 By reading, `fsync` succeeded without reaching the caller's disk. It now goes the same way: `output_locks::fsync_reaches_the_callers_file_too`.
 
 **Tests.** `output_locks::flock_keeps_records_whole_while_their_writers_move` and `it_fails_times_out_and_is_shared_as_under_bash`, which fail without the fix.

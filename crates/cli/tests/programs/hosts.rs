@@ -28,6 +28,7 @@ fn a_stage_follows_changes_of_its_machines_hosts_file_and_still_moves() {
         ("echo 127.0.0.3 db >/etc/hosts", "127.0.0.3\n"),
         ("sed -i s/3/4/ /etc/hosts", "127.0.0.4\n"),
         ("echo 127.0.0.5 db >/etc/hosts", "127.0.0.5\n"),
+        ("sed -i.old s/5/6/ /etc/hosts", "127.0.0.6\n"),
     ] {
         bash(&rig, &format!("nsenter -m -t {node} sh -c '{change}'")).finish().expect(0, &[]);
         job.feed(address.as_bytes());

@@ -64,3 +64,13 @@ fn fsync_reaches_the_callers_file_too() {
     assert_as_with_bash(&rig, &STRICT, &[&script]);
     assert_eq!(rig.start("", "sync /dev/stdout").finish().expect(0, &[]), "");
 }
+
+#[test]
+fn a_lines_own_opening_stays_its_own_in_a_move() {
+    let rig = Rig::new();
+    let run = "driftline run 'exec >>/dev/stdout; echo opened >&2; read; flock 1'";
+    let job = super::builds::bash(&rig, &format!("exec >>log; {run}; flock -n log true"));
+    job.await_said(&["opened"], 1);
+    rig.ok(&rig.move_command("exec"));
+    job.finish().expect(0, &[]);
+}

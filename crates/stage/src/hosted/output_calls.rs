@@ -18,6 +18,8 @@ use crate::leash::Cause;
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct OutputCalls {
     is_asking: bool,
+    /// The program has closed the opening that it began with.
+    has_only_its_own: bool,
     /// Those openings that have a lock, or may be about to get one. See [`OutputCall::opening`].
     holders: BTreeSet<Option<u64>>,
     /// The kernel's handles, and whether each was made before the program ran here.
@@ -54,6 +56,7 @@ impl OutputCalls {
             }
             Usage::Released(handle) => {
                 self.open.remove(&handle);
+                self.has_only_its_own |= !self.open.values().any(|&it| it);
                 if !self.holders.contains(&Some(handle)) {
                     return;
                 }
@@ -68,7 +71,7 @@ impl OutputCalls {
             }
             Usage::Call(caller, handle, operation) => {
                 let first = self.open.iter().find(|it| *it.1).map(|it| *it.0);
-                let opening = Some(handle).filter(|&it| Some(it) != first);
+                let opening = Some(handle).filter(|&it| Some(it) != first || self.has_only_its_own);
                 (Some(caller), OutputCall { opening, operation, waits: !caller.is_nonblocking })
             }
         };

@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
-use rustix::mount::{MountFlags, mount_bind, mount_remount};
+use rustix::mount::{MountFlags, UnmountFlags, mount_bind, mount_remount, unmount};
 
+use super::fanotify::link_to;
 use crate::host_name::HostName;
 
 const HOSTS: &str = "/etc/hosts";
@@ -21,7 +22,9 @@ pub(super) struct Hosts {
     copy: File,
     /// The machine's file under the copy, unless it has none.
     covered: Option<File>,
-    /// The `ctime` and size of that, when it was read.
+    /// The copy, by way of its mount.
+    mount: Option<File>,
+    /// The `ctime` and size of the machine's file, when it was read.
     version: (i64, i64, u64),
     looked_at: Instant,
 }
@@ -33,8 +36,9 @@ impl Hosts {
         rustix::system::sethostname(name.as_bytes())?;
         let copy = File::create(&path)?;
         copy.set_permissions(Permissions::from_mode(0o644))?;
-        let (covered, version) = Default::default();
-        let mut hosts = Self { name, path, copy, covered, version, looked_at: Instant::now() };
+        let (covered, mount, version) = Default::default();
+        let mut hosts =
+            Self { name, path, copy, covered, mount, version, looked_at: Instant::now() };
         hosts.cover().map(|_| hosts)
     }
 
@@ -54,6 +58,8 @@ impl Hosts {
     }
 
     fn cover(&mut self) -> io::Result<Option<PathBuf>> {
+        // It has gone along if the old file was kept under another name.
+        self.mount.take().inspect(|it| _ = unmount(link_to(it), UnmountFlags::DETACH));
         self.covered = match File::open(HOSTS) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             opened => Some(opened?),
@@ -62,6 +68,7 @@ impl Hosts {
         mount_bind(&self.path, HOSTS)?;
         let flags = MountFlags::BIND | MountFlags::RDONLY | MountFlags::NOSUID | MountFlags::NODEV;
         mount_remount(HOSTS, flags, "")?;
+        self.mount = Some(File::open(HOSTS)?);
         fs::canonicalize(HOSTS).map(Some)
     }
 
