@@ -12,6 +12,6 @@ Status: fixed
 | Report success, or failure, beforehand | The first calls a write saved that the reader's node does not hold. The second lets a drain break a healthy program. |
 | **Save the writes** | Chosen. Only the window and the queue's length kept them out, and neither is a bound on memory. |
 
-**Fix.** On a draining node a closing writer has no window, and an inbox grows past its length for a writer on such a node. The budgets and quotas still hold, so a reader's node that is full makes the drain wait, as it would for a move.
+**Fix.** On a draining node a closing writer has no window, and an inbox grows past its length for such a writer. At first it did so for any writer on that node, and an independent test had one stalled FIFO take the whole `shared-budget`. The budgets and quotas still hold, so a reader's node that is full makes the drain wait, as it would for a move.
 
 **Tests.** In `draining::`, `a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain`, which was expected to fail, and the one after it.

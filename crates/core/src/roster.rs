@@ -76,10 +76,6 @@ impl Roster {
         self.duties.get(&node).copied().unwrap_or_default()
     }
 
-    pub(crate) fn has_a_drain(&self) -> bool {
-        self.duties.values().any(|&duty| duty == Duty::Draining)
-    }
-
     pub(crate) fn is_leaving(&self, node: NodeId) -> bool {
         self.duty(node).is_leaving()
     }

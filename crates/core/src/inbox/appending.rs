@@ -39,13 +39,17 @@ impl Holder {
         }
         let is_close = matches!(item, Item::Close);
         let called = self.declined.has_come(writer);
-        let tight = pressure != Pressure::None;
+        let tight = matches!(pressure, Pressure::Tight | Pressure::Standstill);
         let size = item.size_to_admit() + shed_bytes + if tight { BEYOND_ANY_BUDGET } else { 0 };
         // An invitation keeps a writer's turn, but no memory: other inboxes may have used that up,
         // and this write may be larger than the one that was declined.
         let invited = called && self.can_hold(cx, size, self.ledger.queued_bytes());
         let fits = || !self.declined.has_waiting() && self.has_room(cx, size);
-        let relieves = || pressure == Pressure::Standstill && self.can_relieve(cx, item.cost());
+        let relieves = || match pressure {
+            Pressure::Standstill => self.can_relieve(cx, item.cost()),
+            Pressure::Drain => self.can_hold(cx, size, self.ledger.queued_bytes()),
+            Pressure::None | Pressure::Tight => false,
+        };
         if shed_bytes > 0 || !(is_close || invited || fits() || relieves()) {
             cx.mark(Mark::WriteDeclined);
             if called {
@@ -149,14 +153,7 @@ impl Holder {
 
     pub(super) fn has_room(&self, cx: &Context, size: u64) -> bool {
         let taken = self.ledger.queued_bytes().saturating_add(self.declined.promised());
-        (taken < cx.limits.inbox_bytes || self.holds_a_drain_up(cx))
-            && self.can_hold(cx, size, taken)
-    }
-
-    /// A declined writer is on a draining node, and may be unable to move. The queue then grows within the budget.
-    fn holds_a_drain_up(&self, cx: &Context) -> bool {
-        let mut seats = self.declined.waiting().filter_map(|it| self.ledger.seats.get(it));
-        cx.roster.has_a_drain() && seats.any(|seat| cx.roster.is_leaving(seat.node))
+        taken < cx.limits.inbox_bytes && self.can_hold(cx, size, taken)
     }
 
     fn is_within_budget(&self, cx: &Context, size: u64, taken: u64) -> bool {

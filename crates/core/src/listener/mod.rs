@@ -137,6 +137,10 @@ impl Listeners {
         self.station(id).is_some_and(|station| station.poll(process))
     }
 
+    pub fn is_asking(&self, id: ListenerId) -> bool {
+        self.stations.get(&id).is_some_and(Station::is_asking)
+    }
+
     pub fn is_backlog_full(&self, id: ListenerId) -> bool {
         self.backlogs.get(&id).is_some_and(Backlog::is_full)
     }

@@ -8,7 +8,7 @@ use crate::context::{Caller, Context, Event, Parting};
 use crate::id::{InboxId, NodeId, ProcessId};
 use crate::stream::Listener;
 use crate::time::Time;
-use crate::timing::LEAD_LIFE;
+use crate::timing::{LEAD_LIFE, RETRY};
 use crate::vec_map::VecMap;
 use crate::wire::{Matching, Message, ToStation};
 
@@ -49,6 +49,14 @@ enum Word {
     Hearsay,
     Asked,
     Sure,
+    /// It was sure, and has been asked for again, since its caller may have gone.
+    Rechecked,
+}
+
+impl Lead {
+    fn is_sure(&self) -> bool {
+        matches!(self.word, Word::Sure | Word::Rechecked)
+    }
 }
 
 struct Claim {
@@ -135,11 +143,16 @@ impl Station {
 
     /// Whether a connection seems to wait. If not, `process` is stirred when one does.
     pub fn poll(&mut self, process: ProcessId) -> bool {
-        let is_ready = self.leads.iter().any(|lead| lead.word == Word::Sure);
+        let is_ready = self.leads.iter().any(Lead::is_sure);
         if !is_ready && !self.watchers.contains(&process) {
             self.watchers.push(process);
         }
         is_ready
+    }
+
+    /// It has heard of a connection, and has yet to learn whether that still waits.
+    pub fn is_asking(&self) -> bool {
+        self.leads.iter().any(|lead| !lead.is_sure())
     }
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, body: ToStation) {
@@ -159,7 +172,7 @@ impl Station {
             // That claim may take the connection, and its answer will say if another waits.
             ToStation::Waiting(true) if self.has_claim_at(from, u64::MAX) => {}
             ToStation::Waiting(true) => self.note_lead(cx, from, Word::Sure),
-            ToStation::Waiting(false) => self.note_none_waits(from),
+            ToStation::Waiting(false) => self.note_none_waits(cx, from),
             ToStation::Answer { claim: reads, granted, more } => {
                 let Some(caller) = self.claims.get(reads).and_then(|it| it.caller) else { return };
                 self.claims.remove(reads);
@@ -173,7 +186,7 @@ impl Station {
                 if more {
                     self.note_lead(cx, from, Word::Sure);
                 } else {
-                    self.note_none_waits(from);
+                    self.note_none_waits(cx, from);
                 }
             }
             ToStation::Withdrawn { claim } => {
@@ -237,19 +250,22 @@ impl Station {
     /// Follows up leads and keeps the desks informed. Returns false once the station is not needed.
     pub fn pump(&mut self, cx: &mut Context) -> bool {
         while !self.idle.is_empty()
-            && let Some(Lead { connector, .. }) = self.leads.pop_front()
+            && let Some(Lead { connector, .. }) =
+                self.leads.remove(self.leads.iter().position(Lead::is_sure).unwrap_or(0))
             && let Some(caller) = self.idle.pop_front()
         {
             self.claim(cx, caller, connector);
         }
-        for lead in self.leads.iter_mut().take_while(|_| !self.watchers.is_empty()) {
-            if lead.word == Word::Hearsay {
-                lead.word = Word::Asked;
-                cx.send(
-                    lead.connector,
-                    Message::Listener { id: self.listener.id, body: Matching::AskWaiting },
-                );
-            }
+        for lead in &mut self.leads {
+            lead.word = match lead.word {
+                Word::Hearsay => Word::Asked,
+                Word::Sure if cx.now.since(lead.heard) >= RETRY => Word::Rechecked,
+                _ => continue,
+            };
+            cx.send(
+                lead.connector,
+                Message::Listener { id: self.listener.id, body: Matching::AskWaiting },
+            );
         }
         let is_needed = self.shares > 0 || !self.successors.is_empty();
         let present =
@@ -274,7 +290,7 @@ impl Station {
     fn note_lead(&mut self, cx: &mut Context, connector: NodeId, word: Word) {
         cx.watch(connector);
         match self.leads.iter_mut().find(|lead| lead.connector == connector) {
-            Some(lead) if lead.word == Word::Sure => lead.heard = cx.now,
+            Some(lead) if lead.is_sure() && word == Word::Hearsay => lead.heard = cx.now,
             Some(lead) => (lead.heard, lead.word) = (cx.now, word),
             None => self.leads.push_back(Lead { connector, heard: cx.now, word }),
         }
@@ -284,7 +300,8 @@ impl Station {
     }
 
     /// A wake that has come since the question may be for a later connection, so its lead stays.
-    fn note_none_waits(&mut self, connector: NodeId) {
+    fn note_none_waits(&mut self, cx: &mut Context, connector: NodeId) {
+        self.watchers.iter().for_each(|&watcher| cx.stir(watcher));
         self.leads.retain_mut(|lead| {
             lead.connector != connector || replace(&mut lead.word, Word::Hearsay) != Word::Asked
         });

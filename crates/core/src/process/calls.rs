@@ -120,7 +120,9 @@ impl Calls<'_> {
                     let asks = |id| {
                         self.endpoints.references.get(id).is_some_and(Reference::asks_if_readable)
                     };
-                    if !self.polled_readers(call).into_iter().any(asks) {
+                    if !self.polled_readers(call).into_iter().any(asks)
+                        && !self.polls_an_asking_listener(call)
+                    {
                         self.complete(call, Err(*error));
                     }
                 }
@@ -184,7 +186,7 @@ impl Calls<'_> {
 
     /// A wait with no time must not call an inbox empty that has not said so. Only the first one asks.
     fn end_poll(&mut self, call: CallId) {
-        let mut has_asked = false;
+        let mut has_asked = self.polls_an_asking_listener(call);
         for id in self.polled_readers(call) {
             has_asked |= self.endpoints.references.update(self.cx, id, Reference::ask_if_readable)
                 == Some(true);
@@ -192,12 +194,21 @@ impl Calls<'_> {
         if has_asked { self.arm(call) } else { self.complete(call, Err(CallError::WouldBlock)) }
     }
 
-    fn polled_readers(&self, call: CallId) -> Vec<ReferenceId> {
-        let Some(Pending { task: Task::Wait(interests), .. }) = self.process.calls.get(call) else {
-            return Vec::new();
+    fn polls_an_asking_listener(&self, call: CallId) -> bool {
+        self.polled(call).any(|it| matches!(it, Description::Listener(it) if self.endpoints.listeners.is_asking(it.id)))
+    }
+
+    fn polled(&self, call: CallId) -> impl Iterator<Item = &Description> {
+        let interests = match self.process.calls.get(call) {
+            Some(Pending { task: Task::Wait(interests), .. }) => &interests[..],
+            _ => &[],
         };
         let polled = interests.iter().filter(|it| it.1 == Interest::Readable);
-        polled.filter_map(|it| self.process.descriptors.get(it.0)?.half(Direction::Read)).collect()
+        polled.filter_map(|it| self.process.descriptors.get(it.0))
+    }
+
+    fn polled_readers(&self, call: CallId) -> Vec<ReferenceId> {
+        self.polled(call).filter_map(|it| it.half(Direction::Read)).collect()
     }
 
     /// Ends the process's shares of a listener whose name has gone to another.

@@ -443,3 +443,15 @@ fn writes_that_no_budget_holds_keep_a_drain_waiting_only_until_their_reader_read
     retire(&mut s, &[0]);
     s.finish();
 }
+
+#[test]
+fn a_queue_does_not_grow_for_writers_that_could_move() {
+    let mut s = lossless(3);
+    let (writer, _) = s.pipe(0, 1);
+    for writer in [(); 4].map(|()| s.share(writer, 0)) {
+        s.start_write(writer, 1 << 20);
+    }
+    s.set_duty(0, Duty::Draining);
+    s.run(LONG);
+    assert!(s.holder().1.queued_bytes < 2 << 20);
+}

@@ -303,3 +303,19 @@ fn a_waiting_connection_moves_to_a_node_whose_backlog_is_full() {
     }
     s.finish();
 }
+
+#[test]
+fn a_first_poll_finds_an_old_connection_unless_its_caller_has_gone() {
+    let mut s = Scenario::new(5);
+    let worker = s.listen(0, 8);
+    let readable = Request::Wait(vec![(worker.descriptor, Interest::Readable)]);
+    let (caller, _) = s.start_connect(2);
+    for is_waiting in [true, false] {
+        s.run(SECOND);
+        let poll = s.start_timed(worker.process, readable.clone(), Some(0));
+        assert_eq!(s.result(poll).is_ok(), is_waiting);
+        if is_waiting {
+            s.call(caller, Request::Exit).unwrap();
+        }
+    }
+}
