@@ -17,6 +17,10 @@ The files are deleted once they are shown, or when the node that sees `serve` en
 A crash of the node in the moment before the write loses them, as it does a running worker's. `serve` then says that they may be missing.
 Tests: `and_though_the_crashed_workers_node_has_restarted`, `or_is_down_when_the_caller_resumes` and `no_disk_keeps_those_lines_once_the_caller_has_ended`.
 
+A test of that found the files staying when a leader gave its caller up, and two losses in silence: the worker's node had left, or all nodes had restarted, while `serve` was stopped.
+A leader that misses the caller at a running home now deletes the files too. `serve` checks its workers' nodes at each change of leader, and not only at the removal.
+Tests: `nor_if_that_ended_while_its_nodes_were_down` and `a_stopped_caller_says_that_a_restart_may_have_cost_lines`.
+
 **What failed.** At first every worker waited so. A second independent test stopped `serve` and crashed a worker, which then neither reset its client nor was replaced.
 `a_crashed_worker_is_replaced_while_the_caller_is_stopped` now holds that.
 

@@ -148,6 +148,7 @@ After that, 3,200 seeds of `patient::an_idle_writer_outlasts_a_cut_of_the_holder
 
 The audit found that `jobs` took 9 to 13 s with a keeper's node paused and the arbiter down. It waited for that node for the ids, and then for each job in turn, and for the node again.
 It now asks eight jobs at a time, each as soon as any node lists it. Test: `jobs::and_so_does_a_listing`.
+It also says so if it could ask no job, as at the quota of processes.
 
 ## Costs
 

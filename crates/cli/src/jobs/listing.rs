@@ -27,7 +27,7 @@ pub fn list(dir: &ClusterDir) -> Result<BTreeMap<JobId, Option<Answer>>> {
         unasked.iter().find(|&id| seen.insert(id))
     };
     let look = |id| {
-        let node = shared_node.get_or_init(|| Jobs::new(dir).join().ok()).clone();
+        let node = shared_node.get_or_init(|| Jobs::new(dir).join()).as_ref().ok().cloned();
         (id, node.and_then(|node| Jobs::new(dir).through(node).look(id)))
     };
     let (answered, mut jobs) = thread::scope(|scope| {
@@ -39,6 +39,9 @@ pub fn list(dir: &ClusterDir) -> Result<BTreeMap<JobId, Option<Answer>>> {
         let jobs = askers.into_iter().flat_map(|it| it.join().expect("no asker panics"));
         (survey::answered(asked), BTreeMap::from_iter(jobs))
     });
+    if let Some(Err(error)) = shared_node.get() {
+        crate::output::warning(format_args!("no job could be asked: {error:#}"));
+    }
     if jobs.values().any(Option::is_none) {
         // It may have been removed meanwhile. One look can miss a keeper that is moving.
         let nodes = Vec::from_iter(answered.into_iter().map(|it| it.0));

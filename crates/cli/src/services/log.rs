@@ -123,6 +123,11 @@ impl<'a> Log<'a> {
                 true => thread::sleep(POLL),
             }
         }
+        self.warn_of_restarts(nodes, heard_at);
+    }
+
+    /// What a running worker keeps is only in its node's memory. Only these `nodes` may answer.
+    fn warn_of_restarts(&self, mut nodes: Vec<String>, heard_at: Instant) {
         let workers = || self.workers.iter().chain(&self.awaited);
         nodes.retain(|node| workers().any(|it| it.1 == node));
         let mut sound = self.dir.visit(nodes, |it| it.usage(ANSWER_WITHIN));
@@ -202,6 +207,9 @@ impl<'a> Log<'a> {
             self.gathered_in = status.term;
         }
         let is_first = std::mem::replace(&mut self.term, status.term) != status.term;
+        if is_first && self.caller_of.is_some() && !self.workers.is_empty() {
+            self.warn_of_restarts(listed_nodes(self.dir).unwrap_or_default(), self.heard_at);
+        }
         self.heard_at = asked_at;
         self.report_missing(&status, is_first, &command);
         if status.copies.len() >= COPIES_MIN {

@@ -35,6 +35,7 @@ crate::tests! {
     nor_of_work_on_a_node_that_is_declared_dead,
     known_issue_nor_of_work_that_was_killed_by_its_id,
     nor_of_work_that_a_cancel_had_ended_gently,
+    a_daemon_gets_that_sigterm_too,
     a_wait_says_in_time_that_its_job_does_not_answer,
     and_so_does_a_listing,
     two_pairs_of_keepers_become_one_that_knows_what_was_read,
@@ -186,7 +187,15 @@ fn known_issue_nor_of_work_that_was_killed_by_its_id() {
 }
 
 fn nor_of_work_that_a_cancel_had_ended_gently() {
-    let (rig, id, node) = start_a_job_that_lingers();
+    cancel_gently_and_remove("sleep 600");
+}
+
+fn a_daemon_gets_that_sigterm_too() {
+    cancel_gently_and_remove("setsid sleep 600");
+}
+
+fn cancel_gently_and_remove(work: &str) {
+    let (rig, id, node) = start_a_job_that_leaves(work);
     let mut cancel = driftline(&rig, &format!("jobs cancel --grace 10m {id}"));
     let mut cancel = crate::rig::Running(cancel.spawn().unwrap());
     assert!(eventually("SIGTERM ends it", || cancel.0.try_wait().unwrap()).success());

@@ -451,7 +451,11 @@ impl Leader {
         let has_home = reports().any(|it| spec.is_home(&it.name));
         self.abandoned.take_if(|it| it.has_home != has_home);
         if self.abandoned.get_or_insert_with(|| Abandonment::new(has_home)).is_final() {
-            info.services.remove_everywhere(cx.owner, &info.key, own.desired);
+            match has_home {
+                true => info.services.on_untied(cx.owner, &info.key, own.desired),
+                // It may only be cut off, and yet fetch what its workers leave.
+                false => info.services.remove_everywhere(cx.owner, &info.key, own.desired),
+            }
         }
     }
 

@@ -266,6 +266,20 @@ impl Cell {
         }
     }
 
+    /// Each process gets one SIGTERM: with its group if that is among these, and otherwise by itself.
+    pub fn terminate_program(&self, groups: &[Pid]) {
+        let (mut left, mut strays) = (children_of(getpid().as_raw_pid()), BTreeSet::new());
+        while let Some(pid) = left.pop().and_then(Pid::from_raw) {
+            if Some(pid) != self.keeper && !self.helpers.contains(&pid) {
+                let is_stray = getpgid(Some(pid)).is_ok_and(|it| !groups.contains(&it));
+                strays.extend(is_stray.then_some(pid.as_raw_pid()));
+                left.extend(children_of(pid.as_raw_pid()));
+            }
+        }
+        groups.iter().for_each(|&group| self.signal(group, libc::SIGTERM));
+        strays.into_iter().for_each(|pid| send(pid, libc::SIGTERM));
+    }
+
     pub fn kill_all(&self) {
         if self.has_namespaces() {
             return send(-1, libc::SIGKILL);

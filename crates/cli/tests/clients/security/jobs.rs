@@ -9,6 +9,7 @@ crate::tests! {
     one_is_removed_though_a_keepers_node_does_not_admit_its_user,
     work_that_lingers_on_such_a_node_is_not_taken_for_ended,
     another_user_can_neither_see_nor_read_nor_end_it,
+    a_listing_at_the_quota_of_processes_says_so,
     a_users_jobs_share_one_quota_and_each_can_still_be_read,
     jobs_at_the_quota_of_processes_keep_two_copies_and_can_be_read_after_a_crash,
 }
@@ -28,6 +29,16 @@ fn another_user_can_neither_see_nor_read_nor_end_it() {
     let by_name = BOB.node(&rig, 0).connect_to(&format!("~{}/job/{id}", ANN.uid), None);
     assert_eq!(by_name.unwrap_err().cause(), driftline_client::Cause::Denied);
     assert_eq!(ANN.runs(&rig, &["attach", &id]).unwrap(), "61001\n");
+}
+
+fn a_listing_at_the_quota_of_processes_says_so() {
+    let rig = Rig::with(&format!("{USERS} --quota-processes 8"));
+    ANN.runs(&rig, &["attach", &detach(&rig, ANN, "true")]).unwrap();
+    eventually("its end", || rig.look_for(|it| !it.is_keeper()).is_none().then_some(()));
+    let join = || ANN.does(|| driftline_client::Node::connect_at(rig.socket(0))).ok();
+    let (_all, machine) = (Vec::from_iter(std::iter::from_fn(join)), rig.machine_with_only(0));
+    let listing = ANN.command(&rig, &["jobs"]).env("DRIFTLINE_DIR", machine.path()).output();
+    assert_says(String::from_utf8(listing.unwrap().stderr).unwrap(), "quota");
 }
 
 fn a_users_jobs_share_one_quota_and_each_can_still_be_read() {

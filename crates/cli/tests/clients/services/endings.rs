@@ -23,6 +23,8 @@ crate::tests! {
     and_though_the_crashed_workers_node_has_restarted,
     or_is_down_when_the_caller_resumes,
     no_disk_keeps_those_lines_once_the_caller_has_ended,
+    nor_if_that_ended_while_its_nodes_were_down,
+    a_stopped_caller_says_that_a_restart_may_have_cost_lines,
     one_whose_caller_is_stopped_outlives_a_restart_of_its_homes,
     one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends,
     serve_dies_of_a_signal_unless_that_is_the_end_of_its_work,
@@ -260,6 +262,26 @@ fn no_disk_keeps_those_lines_once_the_caller_has_ended() {
     await_files_of_stderr(&rig, node, 1);
     drop(serve);
     await_files_of_stderr(&rig, node, 0);
+}
+
+fn nor_if_that_ended_while_its_nodes_were_down() {
+    let (rig, serve, node) = stopped_caller_that_has_missed_a_crash();
+    await_files_of_stderr(&rig, node, 1);
+    rig.0.kill_all();
+    drop(serve);
+    (0..rig.0.size()).for_each(|node| rig.0.restart(node).unwrap());
+    await_files_of_stderr(&rig, node, 0);
+}
+
+fn a_stopped_caller_says_that_a_restart_may_have_cost_lines() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let mut serve = stopped_caller(&rig);
+    call("true last\n").unwrap();
+    rig.0.kill_all();
+    (0..3).for_each(|node| rig.0.restart(node).unwrap());
+    eventually("its next worker", || list(&rig).pop().filter(|it| it["ready"] == 1));
+    let said = BufReader::new(resume(&mut serve)).lines().next().unwrap().unwrap();
+    assert!(said.contains("may be missing"), "{said}");
 }
 
 /// A stopped caller cannot tie itself again.
