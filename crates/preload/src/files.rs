@@ -159,6 +159,10 @@ macro_rules! repeat {
 }
 
 repeat! {
+    chown(path, user, group);
+    lchown(path, user, group);
+    fchown(file, user, group);
+    fchownat(directory, path, user, group, flags);
     truncate(path, size);
     truncate64(path, size);
     mkdirat(at, path, mode);

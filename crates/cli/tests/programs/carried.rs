@@ -242,6 +242,7 @@ fn expect_true_owners(line: &str) {
         let (model, mut command) = (as_nobody(sandbox, ""), Command::new("setpriv"));
         command.args(["--reuid=65534", "--regid=65534", "--groups=12,34"]).args(program.split(' '));
         command.envs(model.get_envs().map(|it| (it.0, it.1.unwrap()))).current_dir(sandbox.path());
+        command.env_remove("TMPDIR");
         command
     };
     let rig = Rig::with(|sandbox| as_member(sandbox, "./driftline up --detach --nodes 3"));
@@ -266,6 +267,46 @@ fn it_gives_a_file_to_any_of_its_users_groups() {
         "mkdir d; cd d; echo a >f; ln -s f l; chgrp 34 l; chgrp -h 12 l; sed -i s/a/b/ f; cp -p f g; \
          perl -e 'chown -1, 12, q(.)'; stat -c %g f g l .; chgrp 56 f 2>&1; chown 5 f 2>&1; \
          chgrp 12 absent '' 2>&1; cd ..; rm -r d",
+    );
+}
+
+#[test]
+fn it_copies_anothers_file_into_its_temporary_directory() {
+    expect_true_owners("t=$(mktemp -p \"$TMPDIR\"); cp -p f $t 2>&1; echo $?; rm $t");
+}
+
+#[test]
+fn a_change_of_group_by_a_link_into_proc_does_not_succeed_in_vain() {
+    expect_true_owners(
+        "touch g; chgrp 34 /dev/stdin <g 2>/dev/null || chgrp 34 /dev/fd/0 <g; stat -c %g g; rm g",
+    );
+}
+
+#[test]
+fn no_signal_fails_a_change_of_group() {
+    expect_true_owners(
+        r#"touch g; /usr/bin/python3 -c "import os, signal
+signal.signal(signal.SIGALRM, lambda *_: 0); signal.setitimer(0, 0.0005, 0.0005)
+for _ in range(1000): os.chown('g', -1, 34)
+signal.setitimer(0, 0)" 2>&1; rm g"#,
+    );
+}
+
+/// Expected to fail: that file system belongs to the stage's user namespace.
+#[test]
+#[should_panic(expected = "the owner is hidden")]
+fn a_file_keeps_its_group_in_that_directory() {
+    expect_true_owners("t=$(mktemp -p \"$TMPDIR\"); cp -p f $t; stat -c %g $t; rm $t");
+}
+
+/// Expected to fail: the kernel takes no list that names a hidden id.
+#[test]
+#[should_panic(expected = "the owner is hidden")]
+fn it_can_name_another_user_in_an_access_control_list() {
+    expect_true_owners(
+        r#"touch g; /usr/bin/python3 -c "import os, struct
+entries = 1,6,-1, 2,6,1234, 4,0,-1, 16,6,-1, 32,0,-1
+os.setxattr('g', 'system.posix_acl_access', struct.pack('<I' + 'HHi' * 5, 2, *entries))" 2>&1; rm g"#,
     );
 }
 

@@ -7,7 +7,9 @@
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::{io, thread};
 
-use rustix::fs::{AtFlags, Gid, Mode, OFlags, StatxFlags, Uid, chownat, open, statx};
+use rustix::fs::{
+    AtFlags, CWD, Gid, Mode, OFlags, ResolveFlags, StatxFlags, Uid, chownat, open, openat2, statx,
+};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, getegid, geteuid, getgroups, set_parent_process_death_signal};
 use serde::{Deserialize, Serialize};
@@ -129,7 +131,10 @@ fn file_to_change(call: &Call) -> Option<OwnedFd> {
         (Some(_), libc::AT_FDCWD) => "/proc/self/cwd".into(),
         (_, number) => format!("/dev/fd/{number}").into(),
     };
-    open(file_calls::as_seen_by(call.thread, path), how, Mode::empty()).ok()
+    let seen = file_calls::as_seen_by(call.thread, path.clone());
+    // A link such as `/dev/stdin` would lead to the warden's own file.
+    let ways = if seen == path { ResolveFlags::NO_MAGICLINKS } else { ResolveFlags::empty() };
+    openat2(CWD, seen, how, Mode::empty(), ways).ok()
 }
 
 /// In a thread of its own, since one of the stage's FUSE files may wait for the warden.
@@ -140,7 +145,9 @@ fn change(call: u64, ids: [u32; 2], passed: Vec<OwnedFd>) -> io::Result<()> {
     let (user, group) = (user.map(Uid::from_raw), group.map(Gid::from_raw));
     let begun = thread::Builder::new().spawn(move || {
         let result = chownat(file, "", user, group, AtFlags::EMPTY_PATH);
-        calls.answer_with(call, Some(result.map(|()| 0).map_err(io::Error::from)));
+        // The stage's own file systems have no such id, and the kernel says so in the usual words.
+        let result = Some(result).filter(|it| *it != Err(Errno::OVERFLOW));
+        calls.answer_with(call, result.map(|it| it.map(|()| 0).map_err(io::Error::from)));
     });
     if let Err(error) = begun {
         spare.answer_with(call, Some(Err(error)));
