@@ -20,5 +20,6 @@ Tests: `closings::so_does_standard_error` and `a_loss_is_still_told_on_a_standar
 **Cost.** A reader that has left at the end of stderr misses a later complaint, and has only the status. So does one whose pipe is another user's.
 An independent test found that under `exec >log 2>&1`. No pipe can both end and carry a later word, and the hang was worse.
 An error then goes to the caller's own stderr too, where a shell would say that its child was killed, or else to the terminal: `closings::it_does_on_its_own_standard_error`.
+At first that could be a data file of a caller that had closed its stderr: `but_not_in_a_file_of_its_own_that_has_that_number`.
 To keep the pipe until stdout has closed too would hang a caller that reads one after the other. So what the caller has captured still lacks the reason.
 Expected to fail: `closings::a_caller_that_has_read_a_closed_standard_error_to_its_end_hears_of_a_loss`.

@@ -3,7 +3,7 @@
 //! The reader of that may have stopped at its end. So an error then goes to the caller's own stderr too, where a
 //! shell would say that its child was killed.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::sync::OnceLock;
@@ -17,6 +17,7 @@ static RELEASED: OnceLock<OwnedFd> = OnceLock::new();
 static CALLER: OnceLock<Caller> = OnceLock::new();
 
 struct Caller {
+    pid: Pid,
     process: OwnedFd,
     /// A path to its stderr, if that is a pipe. It serves where the kernel lends no process's descriptors.
     pipe: Option<OwnedFd>,
@@ -26,7 +27,8 @@ struct Caller {
 pub fn remember_caller() {
     let find = |pid: Pid| {
         let process = pidfd_open(pid, PidfdFlags::empty()).ok()?;
-        Some(Caller { process, pipe: path_to_pipe(&format!("/proc/{pid}/fd/2")) })
+        let pipe = path_to_pipe(&format!("/proc/{pid}/fd/2")).filter(|_| has_stderr(pid));
+        Some(Caller { pid, process, pipe })
     };
     getppid().and_then(find).into_iter().for_each(|it| _ = CALLER.set(it));
 }
@@ -52,7 +54,17 @@ fn callers() -> Option<OwnedFd> {
     let caller = CALLER.get()?;
     let lent = pidfd_getfd(&caller.process, 2, PidfdGetfdFlags::empty()).ok();
     let terminal = || File::options().write(true).open("/dev/tty").ok().map(Into::into);
-    lent.or_else(|| reopen(caller.pipe.as_ref()?)).or_else(terminal)
+    lent.filter(|_| has_stderr(caller.pid))
+        .or_else(|| reopen(caller.pipe.as_ref()?))
+        .or_else(terminal)
+}
+
+/// A process that has closed its stderr may have a file of its own under that number, which no child would inherit.
+fn has_stderr(pid: Pid) -> bool {
+    let info = fs::read_to_string(format!("/proc/{pid}/fdinfo/2")).unwrap_or_default();
+    let flags =
+        info.lines().find_map(|it| u32::from_str_radix(it.strip_prefix("flags:")?.trim(), 8).ok());
+    flags.is_some_and(|it| it & OFlags::CLOEXEC.bits() == 0)
 }
 
 fn identity(file: impl AsFd) -> Option<(u64, u64)> {

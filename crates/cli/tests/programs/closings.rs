@@ -99,6 +99,20 @@ fn it_does_on_its_own_standard_error() {
 }
 
 #[test]
+fn but_not_in_a_file_of_its_own_that_has_that_number() {
+    let rig = Rig::new();
+    let caller = "import os, subprocess
+os.close(2); data = open('data', 'w+')
+run = subprocess.Popen(['driftline', 'run', 'exec &>/dev/null; sleep 600'], stderr=subprocess.PIPE)
+run.stderr.read(); print('ended', flush=True); print(run.wait(), os.path.getsize('data'))";
+    rig.write("caller.py", caller);
+    let mut job = bash(&rig, "python3 caller.py");
+    assert_eq!(job.read_line(), "ended");
+    rig.kill_left_running("exec &>");
+    assert_eq!(job.finish().expect(0, &[]), "125 0\n");
+}
+
+#[test]
 fn a_loss_is_still_told_on_a_standard_error_that_the_line_has_closed() {
     let rig = Rig::new();
     let script = "mkfifo go; driftline run 'exec &>/dev/null; sleep 600' 2>&1 | { cat; echo ended; cat go; cat; } &
