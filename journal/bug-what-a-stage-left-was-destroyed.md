@@ -35,7 +35,7 @@ Independent tests of that found more.
 | The new path was 25 bytes longer, too long for some sockets. | It has its old length. | `its_own_directory_leaves_room_for_the_name_of_a_socket` |
 | A later line that read a printed path from its input missed the file, with status 0. | The lookup is reported, and fails the line. | `a_line_that_gets_such_a_path_unseen_fails` |
 | That missed a directory that had not been handed over, and let root's stage make such a path and lose its files. | Any lookup of another stage's directory fails, and fails the line. | `so_does_a_stage_that_uses_a_path_of_its_neighbours` |
-| That failed every later line that looked at a stored path, as `git gc` does, though its directory had ended empty. | `run` notes such directories, and a path into one only leads nowhere. To excuse all that are not known to live would miss a job's. | `a_path_in_a_directory_that_has_ended_empty_only_leads_nowhere` |
+| That failed every later line that looked at a stored path, as `git gc` does, though its directory had ended empty. | `run` notes such directories, and a path into one leads to the stage's own. At first it led nowhere, which failed a write to a name from `mktemp -u`. To excuse all that are not known to live would miss a job's. | `a_path_in_a_directory_that_has_ended_empty_acts_as_one_in_the_callers` |
 | It still missed a stage that has the caller's directory, and a directory that was asked for. | Both are watched, unless the caller's is shared. To watch there would cost every stage a FUSE mount. | `so_does_one_that_has_the_callers_directory_unless_that_path_was_handed_over`, `so_does_one_whose_neighbour_has_asked_for_its_own_directory`. Expected to fail: `it_fails_where_the_callers_directory_is_shared_too` |
 | Ctrl-C during a handover went to a program that had ended, and its script went on. | `run` dies of it once it has the files. | `an_interrupt_during_the_handover_ends_run_after_that` |
 

@@ -500,9 +500,9 @@ fn it_fails_where_the_callers_directory_is_shared_too() {
 }
 
 #[test]
-fn a_path_in_a_directory_that_has_ended_empty_only_leads_nowhere() {
+fn a_path_in_a_directory_that_has_ended_empty_acts_as_one_in_the_callers() {
     let script = r#"hidden 'it=$(mktemp -d); echo $it; rmdir $it' >list
-        hidden 'read it; ! test -e $it && rm -f $it/file && ! mkdir -p $it' <list"#;
+        hidden 'read it; ! test -e $it && rm -f $it/file && echo one >$it' <list && rm $(grep -lx one $(<list))"#;
     ends(&with_local_tmp(), script, 0, &[]);
 }
 

@@ -36,7 +36,8 @@ use crate::{NameUse, TemporaryNames, Tmpdir};
 const TMPDIR_NODE: u32 = 2;
 const WAY_BACK_NODE: u32 = 3;
 /// A link in the place of another stage's directory, which the program could otherwise make where nobody would find it.
-const DEAD_END_NODE: u32 = 4;
+const OTHERS_NODE: u32 = 4;
+/// Where it leads for a stage whose directory does not stand for the caller's.
 const DEAD_END: &str = "/proc/another-stage";
 /// Of the log, which counts against no quota.
 const REPORT_BYTES: u64 = 128 << 10;
@@ -59,6 +60,8 @@ pub(super) struct LowerLayer {
     device: OwnedFd,
     /// Of the stage's directory.
     name: Vec<u8>,
+    /// Where the path of another stage's leads. Each stands for the caller's.
+    for_others: Vec<u8>,
     /// The same directory in the upper layer.
     upper: OwnedFd,
     log: File,
@@ -88,7 +91,8 @@ impl Lookups {
         fs::set_permissions(&upper, fs::Permissions::from_mode(0o755))?;
         let directory = open(tmpdir, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         fs::rename(top.join(name), upper.join(name))?;
-        let lookups = Self::mount_layer(&lower, tmpdir, directory, cell, user, blank)?;
+        let places = [tmpdir, if blank.is_asked_for { DEAD_END.as_ref() } else { tmpdir }];
+        let lookups = Self::mount_layer(&lower, places, directory, cell, user, blank)?;
         let [lower, upper, work] = [&lower, &upper, &work].map(|it| it.display());
         let rights = if geteuid().is_root() { "" } else { ",userxattr" };
         // With `xino`, all files have one device, and the inode numbers of the tmpfs.
@@ -101,6 +105,7 @@ impl Lookups {
     /// For a stage that has its caller's directory, and so can miss only those of other stages.
     pub fn watch_way_back(
         way_back: &Path,
+        callers: &Path,
         cell: &Cell,
         user: &User,
         blank: TemporaryNames,
@@ -109,13 +114,13 @@ impl Lookups {
         let directory = open(way_back, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         // It has nothing to hand over.
         let blank = TemporaryNames { is_asked_for: true, ..blank };
-        Self::mount_layer(way_back, way_back, directory, cell, user, blank)
+        Self::mount_layer(way_back, [way_back, callers], directory, cell, user, blank)
     }
 
     /// `directory` is `tmpdir` in the upper layer.
     fn mount_layer(
         at: &Path,
-        tmpdir: &Path,
+        [tmpdir, for_others]: [&Path; 2],
         directory: OwnedFd,
         cell: &Cell,
         user: &User,
@@ -125,7 +130,7 @@ impl Lookups {
         let (device, root) = mount_fuse(libc::S_IFDIR)?;
         let keep_switch = KeepSwitch::new(&(&user.warrant, blank.directory))?;
         cell.serve_lower_layer(
-            tmpdir.file_name().ok_or(Errno::INVAL)?.as_bytes(),
+            [tmpdir.file_name().ok_or(Errno::INVAL)?, for_others.as_os_str()].map(OsStr::as_bytes),
             &[directory.as_fd(), keep_switch.0.as_fd(), device.as_fd(), log.as_fd()],
         )?;
         // What follows waits for the server, and must fail if that dies.
@@ -195,13 +200,19 @@ impl LowerLayer {
                     fuse_wire::serve_one(&it.device, |asked| it.answer(asked)).is_err()
                 });
             } else {
-                let (name, files) = warden.await_message()?;
+                let ([name, for_others], files) = warden.await_message()?;
                 let mut files = files.into_iter();
                 let (upper, switch) = files.next().zip(files.next()).ok_or(Errno::MFILE)?;
                 *safekeeping =
                     Some(Safekeeping { tmpdir: upper.try_clone()?, switch: switch.into() });
                 let rest = files.next().zip(files.next());
-                *layer = rest.map(|(device, log)| Self { device, name, upper, log: log.into() });
+                *layer = rest.map(|(device, log)| Self {
+                    device,
+                    name,
+                    for_others,
+                    upper,
+                    log: log.into(),
+                });
             }
         }
     }
@@ -229,7 +240,7 @@ impl LowerLayer {
             GETATTR => {
                 Ok(structure(104, &[(0, FOREVER_SECONDS), (16, node), (76, mode(node)), (80, 2)]))
             }
-            READLINK if node == DEAD_END_NODE => Ok(DEAD_END.into()),
+            READLINK if node == OTHERS_NODE => Ok(self.for_others.clone()),
             READLINK => Ok(Tmpdir::link_of(node).into_os_string().into_encoded_bytes()),
             OPENDIR => {
                 if is_programs {
@@ -253,13 +264,16 @@ impl LowerLayer {
         let number = Tmpdir::number_of(OsStr::from_bytes(name)).ok_or(Errno::NOENT)?;
         // Only a stage that stays on its caller's machine can follow the way back.
         if self.name == WAY_BACK.as_bytes()
-            && number > DEAD_END_NODE
+            && number > OTHERS_NODE
             && Tmpdir::link_of(number).is_symlink()
         {
             return Ok(number);
         }
-        self.record(&Entry::Absent(&[LINKS.as_bytes(), b"/", name].concat()));
-        Ok(DEAD_END_NODE)
+        // A program that meets a dead end may have meant to make a file.
+        let entry =
+            if self.for_others == DEAD_END.as_bytes() { Entry::Present } else { Entry::Absent };
+        self.record(&entry(&[LINKS.as_bytes(), b"/", name].concat()));
+        Ok(OTHERS_NODE)
     }
 
     /// This fails only once the log is closed.

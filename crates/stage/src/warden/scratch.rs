@@ -61,10 +61,17 @@ impl Scratch {
             })?;
             let way_back = path.join(WAY_BACK);
             if plan.observe.temporary_names
-                && plan.callers_tmpdir(paths).is_some_and(|it| !paths.is_shared(it))
+                && let Some(callers) = plan.callers_tmpdir(paths).filter(|it| !paths.is_shared(it))
             {
                 // A node that cannot do this gives no stage a directory to hand over.
-                lookups = Lookups::watch_way_back(&way_back, cell, user, blank).ok();
+                lookups = Lookups::watch_way_back(
+                    &way_back,
+                    &Path::new(&plan.directory).join(callers),
+                    cell,
+                    user,
+                    blank,
+                )
+                .ok();
             }
             if lookups.is_none() {
                 fs::remove_dir(&way_back).ok();
@@ -104,7 +111,7 @@ impl Scratch {
     /// For a directory that is not watched, and whose files are to have `safekeeping` all the same.
     pub fn keep_switch(&self, user: &User, name: &HostName, cell: &Cell) -> io::Result<KeepSwitch> {
         let switch = KeepSwitch::new(&(&user.warrant, name.tag))?;
-        cell.serve_lower_layer(&[], &[self.tmpfs.as_fd(), switch.0.as_fd()]).map(|()| switch)
+        cell.serve_lower_layer([&[]; 2], &[self.tmpfs.as_fd(), switch.0.as_fd()]).map(|()| switch)
     }
 
     pub fn path(&self) -> &Path {

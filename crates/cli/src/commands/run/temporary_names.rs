@@ -43,7 +43,9 @@ pub struct Names {
     unanswered: HashSet<(u32, OsString)>,
     /// The stages that have used their directories.
     users: HashSet<u32>,
-    /// Those that have listed them.
+    /// The directories of other stages, by whose paths they have done so.
+    others: HashSet<u32>,
+    /// The stages that have listed their directories.
     listers: HashSet<u32>,
     /// Where files are kept that could not be put in place.
     told_of: HashSet<String>,
@@ -69,6 +71,7 @@ impl Names {
             left: HashMap::new(),
             unanswered: HashSet::new(),
             users: HashSet::new(),
+            others: HashSet::new(),
             listers: HashSet::new(),
             told_of: HashSet::new(),
         }
@@ -78,6 +81,8 @@ impl Names {
     /// is taken all the same, and `answer` is told at the end of each round whether that is on this machine.
     pub fn check(&mut self, report: &TemporaryNames, answer: impl Fn(bool)) -> Result<()> {
         self.users.insert(report.directory);
+        let links = report.names.iter().map(|it| Path::new(&it.0)).filter(|it| it.is_absolute());
+        self.others.extend(links.filter_map(|it| Tmpdir::number_of(it.file_name()?)));
         let mut outcome = self.judge(report);
         for piece in &report.leftovers {
             let was_unchanged = self.modified == modified(&self.callers);
@@ -121,9 +126,11 @@ impl Names {
         let judged = judged.and_then(|()| self.check_unmet(new.iter()));
         self.left.extend(new.into_iter().map(|it| (it, directory)));
         // For the paths that the stage has printed or stored. A later round finds the link made.
-        std::path::absolute(&self.callers)
-            .and_then(|it| symlink(it, Tmpdir::link_of(directory)))
-            .ok();
+        for &number in self.others.iter().chain([&directory]) {
+            std::path::absolute(&self.callers)
+                .and_then(|it| symlink(it, Tmpdir::link_of(number)))
+                .ok();
+        }
         let placed = leftovers.end_archive(manifest).map(|()| leftovers.place(manifest));
         let placed =
             placed.and_then(|it| is_whole.then_some(it).context("its node cannot read it"));
@@ -146,7 +153,7 @@ impl Names {
             .names
             .iter()
             .filter(|it| !is_a_cache(&it.0) && self.left.get(&it.0) != Some(&directory));
-        let names = Vec::from_iter(names);
+        let names = Vec::from_iter(names.filter(|it| Path::new(&it.0).is_relative()));
         if is_asked_for {
             for (name, how) in names {
                 match how {
@@ -240,9 +247,10 @@ impl Names {
 fn check_no_others_directory(report: &TemporaryNames) -> Result<()> {
     let was_emptied =
         |it: &Path| it.file_name().and_then(Tmpdir::number_of).is_some_and(emptied::includes);
-    let mut paths = report.names.iter().map(|it| Path::new(&it.0));
-    let path = paths.find(|it| it.is_absolute() && !was_emptied(it));
-    path.map_or(Ok(()), |it| Err(fault("has missed", it)))
+    let mut paths = report.names.iter().map(|it| (Path::new(&it.0), it.1));
+    let path =
+        paths.find(|&(it, how)| it.is_absolute() && !(how == NameUse::Sought && was_emptied(it)));
+    path.map_or(Ok(()), |it| Err(fault("has missed", it.0)))
 }
 
 fn modified(directory: &Path) -> Option<SystemTime> {
