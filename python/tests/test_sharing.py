@@ -1,6 +1,7 @@
 """What the library holds for a stream, as that is shared, waited for or given up. It needs what test_streams.py does."""
 
 import faulthandler
+import os
 import select
 import subprocess
 import sys
@@ -105,6 +106,23 @@ class Sharing(unittest.TestCase):
         self.assertEqual(other.recv(1), b"o")
         self.assertRaises(BlockingIOError, other.read, 100)
         self.assertEqual([other.receive()[0] for _ in range(3)], [b"ne", b"two", b"three"])
+
+    @unittest.expectedFailure
+    def test_nor_does_it_close_the_ends_that_came_with_them(self) -> None:
+        (one, other), (_answers, passed) = self.near.socketpair(messages=True), self.near.pipe()
+        one.send(b"one", passing=[passed])
+        other.settimeout(0)
+        self.assertRaises(BlockingIOError, other.read, 100)
+        self.assertEqual(len(other.receive()[1]), 1)
+
+    @unittest.expectedFailure
+    def test_a_descriptor_shows_what_a_later_readline_has_left(self) -> None:
+        source, sink = self.near.pipe()
+        descriptor = source.fileno()
+        with sink:
+            sink.write(b"head\nbody")
+        source.readline()
+        self.assertEqual(os.read(descriptor, 9), b"body")
 
     def test_an_abort_loses_the_ends_that_were_read_ahead(self) -> None:
         (near, far), (answers, passed) = self.connected(), self.far.pipe()
