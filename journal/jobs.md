@@ -144,10 +144,15 @@ One more of those 20 runs failed otherwise, and was not explained. The stage rep
 before anything had asked them back. A patient stream now asks them once more. Other streams do not, since that would put their errors off.
 After that, 3,200 seeds of `patient::an_idle_writer_outlasts_a_cut_of_the_holder_while_the_arbiter_is_down` passed, and so did 48 runs of the test on real nodes.
 
+**Once more,** that test failed in 1 of 3 runs among 14 at once on three cores. The holder had its standby back, and lost its ends a second later. We infer that its link to the stage's node came later, and that asking once was not enough.
+In the simulator, a healing that gives the holder its standby 1 to 2 s before the other nodes lost the writer in 64 of 64 seeds. The holder of a patient stream now goes on asking for 3 s, which leaves 16.
+Those were not traced. `patient::and_a_healing_that_gives_the_holder_its_standby_before_the_other_nodes` is expected to fail.
+
 ## A listing waited three times
 
 The audit found that `jobs` took 9 to 13 s with a keeper's node paused and the arbiter down. It waited for that node for the ids, and then for each job in turn, and for the node again.
 It now asks eight jobs at a time, each as soon as any node lists it. Test: `jobs::and_so_does_a_listing`.
+With 60 jobs an independent test still saw 24 to 29 s, which a test of the same steps did not reproduce.
 It also says so if it could ask no job, as at the quota of processes.
 
 ## Costs

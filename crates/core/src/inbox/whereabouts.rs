@@ -20,7 +20,7 @@ use crate::ledger::{Command, Presence, Seat};
 use crate::limits::SUSPECTS_MAX;
 use crate::marks::Mark;
 use crate::stream::{Address, Epoch, Keeper, Party, Successor, Suspects};
-use crate::timing::{FAST_TICK, TICK};
+use crate::timing::{FAST_TICK, HEALING_PATIENCE, TICK};
 use crate::wire::ToReference;
 
 impl Holder {
@@ -56,7 +56,9 @@ impl Holder {
 
     pub(super) fn evict_all_on(&mut self, cx: &mut Context, node: NodeId) {
         // A node that wakes hears of its losses one by one, and this one is from before the copies met.
-        if self.replication.reunited.is_some_and(|at| cx.now.since(at) <= FAST_TICK) {
+        let may_heal = self.ledger.is_patient() && !cx.peers.has_crashed(node);
+        let patience = if may_heal { HEALING_PATIENCE } else { FAST_TICK };
+        if self.replication.reunited.is_some_and(|at| cx.now.since(at) <= patience) {
             return self.ask_again(cx, node);
         }
         let mut lost = self.seats_on(node);

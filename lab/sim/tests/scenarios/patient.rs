@@ -175,6 +175,40 @@ fn an_idle_writer_outlasts_a_cut_of_the_holder_while_the_arbiter_is_down() {
     assert_eq!(failed, [], "the writer is lost");
 }
 
+/// Known issue: some of these seeds still lose the writer.
+#[test]
+#[should_panic = "the writer is lost"]
+fn and_a_healing_that_gives_the_holder_its_standby_before_the_other_nodes() {
+    assert_eq!(losses_in_64_uneven_healings(), [], "the writer is lost");
+}
+
+#[test]
+fn it_outlasts_most_such_healings() {
+    assert!(losses_in_64_uneven_healings().len() < 32);
+}
+
+fn losses_in_64_uneven_healings() -> Vec<(u64, CallError)> {
+    let mut failed = Vec::new();
+    for seed in 0..64 {
+        let mut s = with_seed(seed, 8);
+        let (pipe, _) = patient_pipe(&mut s, false);
+        let (from, to) = (vec![0, pipe.standby], (1..8).filter(|&it| it != pipe.standby).collect());
+        let (first, outage) = (s.strike(isolation(0, 8)), s.strike(Fault::ArbiterDown));
+        s.run(7 * SECOND + SECOND * seed / 400);
+        s.heal(first);
+        s.endure(
+            Fault::Cut { from, to, one_way: false, traffic: Traffic::All },
+            SECOND + SECOND * seed / 64,
+        );
+        s.heal(outage);
+        s.run(LONG);
+        let (to, data) = (pipe.writer.descriptor, s.payload(24));
+        let write = Request::Write { to, data, pass: Vec::new(), chained: false };
+        failed.extend(s.call(pipe.writer.process, write).err().map(|it| (seed, it)));
+    }
+    failed
+}
+
 #[test]
 fn an_idle_writer_outlasts_a_crash_of_either_copy_while_the_arbiter_is_down() {
     let mut failed = Vec::new();
