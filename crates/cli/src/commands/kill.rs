@@ -58,7 +58,9 @@ fn kill_from(dir: &ClusterDir, suspect: &str) -> Result<()> {
         dir.visit(survey::names(&members), |it| it.call(Request::DrainReport, PROBE_WITHIN));
     let is_denied =
         |it: &Asked<_>| matches!(it.answer, Err(ClientError::Refused(Refusal::Denied(_))));
-    let request = match rights.iter().any(is_denied) {
+    let here = dir.names();
+    let is_admin_elsewhere = rights.iter().any(|it| it.answer.is_ok() && !here.contains(&it.name));
+    let request = match rights.iter().any(is_denied) && !is_admin_elsewhere {
         true => Request::KillHereFrom(purge),
         false => Request::KillFrom(purge),
     };

@@ -85,8 +85,8 @@ struct Started<'a> {
     /// The one that has come, or 0.
     signal: Arc<AtomicUsize>,
     is_announced: bool,
-    /// When a node last answered.
-    heard_at: Instant,
+    /// When the first of the latest polls failed. The command may have been stopped before that.
+    blind_since: Option<Instant>,
 }
 
 impl Args {
@@ -124,14 +124,8 @@ impl Args {
         drop(held);
         let mut log = Log::new(dir, key.clone(), self.options.verbose, homes.clone());
         log.caller_of = (!self.detach).then_some(id);
-        let mut service = Started {
-            key,
-            desired,
-            log,
-            signal: came,
-            is_announced: false,
-            heard_at: Instant::now(),
-        };
+        let mut service =
+            Started { key, desired, log, signal: came, is_announced: false, blind_since: None };
         let goes_on = service.attend(dir, self.detach, self.name.is_some());
         if !matches!(goes_on, Ok(true)) {
             // SIGTERM and SIGHUP are how one that serves is asked to end. Ctrl-C must also stop its script.
@@ -252,9 +246,14 @@ impl Started<'_> {
     /// As `Log::poll`, but it outlasts a restart of this machine's node.
     fn poll(&mut self) -> Result<Option<(Desired, Option<Status>)>> {
         match self.log.poll(&mut io::stderr()) {
-            Err(_) if self.heard_at.elapsed() <= ABSENCE_PATIENCE => Ok(None),
+            Err(_)
+                if self.blind_since.get_or_insert_with(Instant::now).elapsed()
+                    <= ABSENCE_PATIENCE =>
+            {
+                Ok(None)
+            }
             news => {
-                self.heard_at = Instant::now();
+                self.blind_since = None;
                 news.with_context(|| format!("lost sight of the service `{}`", self.key.name))
             }
         }

@@ -203,6 +203,9 @@ impl<'a> Log<'a> {
         let Some(Replica { desired, status: Some(status), command, .. }) = replicas.pop() else {
             return Ok(None);
         };
+        if self.caller_of.is_some_and(|id| id != desired.id) {
+            return Ok(None);
+        }
         if self.term == 0 {
             self.gathered_in = status.term;
         }
@@ -243,11 +246,8 @@ impl<'a> Log<'a> {
     ) -> Result<(), ClientError> {
         let wanted = if is_first { 0 } else { self.next_line };
         self.next_line = wanted;
-        let request = Request::Log {
-            key: self.key.clone(),
-            from: wanted,
-            is_caller: self.caller_of.is_some(),
-        };
+        let request =
+            Request::Log { key: self.key.clone(), from: wanted, caller_of: self.caller_of };
         let Response::Log(first, lines) = ask(leader, request)? else {
             return Err(leader.unexpected());
         };

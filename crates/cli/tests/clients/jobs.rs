@@ -38,6 +38,7 @@ crate::tests! {
     a_daemon_gets_that_sigterm_too,
     a_wait_says_in_time_that_its_job_does_not_answer,
     and_so_does_a_listing,
+    known_issue_work_whose_node_was_once_given_up_gets_sigterm,
     two_pairs_of_keepers_become_one_that_knows_what_was_read,
     a_pair_that_gives_way_hands_over_the_output_that_only_it_has,
     a_revived_keeper_does_not_repeat_what_its_successors_have_given,
@@ -264,6 +265,25 @@ fn and_so_does_a_listing() {
     assert!(String::from_utf8_lossy(&listing.stdout).contains(id.trim()), "{listing:?}");
 }
 
+/// It has lost its socket to the keepers, and a command can only kill it.
+fn known_issue_work_whose_node_was_once_given_up_gets_sigterm() {
+    crate::rig::should_panic("it took the whole grace", || {
+        let (rig, id, node) = start_a_job_that_lingers();
+        let others = || (0..rig.0.size()).filter(|&it| it != node);
+        for (_, keeper) in located(&rig, "job ").into_iter().filter(|it| it.0 == node) {
+            let free = others().find(|it| !keepers(&rig).contains(it)).unwrap();
+            ok(&rig, &format!("move {} --to n{free}", keeper.id));
+        }
+        rig.0.pause(node);
+        let has_left = |other| client(&rig, other).info(PATIENCE).unwrap().roster_size == 5;
+        eventually("it is given up", || others().all(has_left).then_some(()));
+        rig.0.resume(node);
+        let began = Instant::now();
+        ok(&rig, &format!("jobs cancel --grace 10s {id}"));
+        assert!(began.elapsed().as_secs() < 10, "it took the whole grace");
+    });
+}
+
 fn cut_each_keeper_off(line: &str) {
     let rig = start(5, ArbiterKind::Etcd);
     let id = start_job(&rig, line);
@@ -478,7 +498,15 @@ fn start_and_fill_the_quota(dir: &Path) -> (Rig, String, [usize; 2]) {
         ..Plan::new(8, env!("CARGO_BIN_EXE_driftline").into())
     };
     let (rig, id, nodes) = run_apart_from_the_arbiter(Rig(Cluster::start(plan).unwrap()), &line);
-    eventually("the quota", || ok(&rig, "jobs").contains("blocked").then_some(()));
+    // That takes thousands of writes, so only a lack of progress is a failure.
+    let mut copied = 0;
+    while !eventually("the quota, or more output", || {
+        sleep(Duration::from_millis(200));
+        let before = std::mem::replace(&mut copied, copy.metadata().ok()?.len());
+        (copied > before)
+            .then_some(false)
+            .or_else(|| ok(&rig, "jobs").contains("blocked").then_some(true))
+    }) {}
     sleep(Duration::from_secs(1));
     (rig, id, nodes)
 }

@@ -122,10 +122,10 @@ impl Daemon {
                 self.control.tie(asker, caller, control::Request::Service(removal));
                 Response::Done
             }
-            Request::Log { key, from, is_caller } => {
+            Request::Log { key, from, caller_of } => {
                 let not_led = || Refusal::Failed("this node does not lead the service".to_owned());
                 let (first, lines) =
-                    self.services.log(&key, from, is_caller).ok_or_else(not_led)?;
+                    self.services.log(&key, from, caller_of).ok_or_else(not_led)?;
                 Response::Log(first, lines)
             }
         })

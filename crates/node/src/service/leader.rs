@@ -163,7 +163,7 @@ impl Leader {
         is_first: bool,
         last_number: u64,
     ) -> Self {
-        let log = Log::new(info.definition.spec.is_tied);
+        let log = Log::new(info.definition.spec.is_tied.then_some(info.definition.desired.id));
         info.set_lead(Some(Lead { status: Status::default(), log }));
         let now = Instant::now();
         let mut placement =

@@ -14,8 +14,8 @@ pub(super) struct Log {
     bytes: usize,
     /// The number of the first line that is kept.
     start: u64,
-    /// A line is kept until the service's caller has shown it. Otherwise the oldest make room.
-    has_caller: bool,
+    /// A line is kept until the caller of the service with this identifier has shown it. Otherwise the oldest make room.
+    pub is_for: Option<u64>,
 }
 
 /// The logs of removed services, until their callers have shown the rest.
@@ -27,24 +27,29 @@ impl LastLogs {
         let mut count = 0;
         self.0.retain(|(other, _)| {
             count += usize::from(other.owner == key.owner);
-            other.owner != key.owner || (other != key && count < LAST_LOGS_MAX)
+            other.owner != key.owner || count < LAST_LOGS_MAX
         });
-        if log.has_caller && !log.lines.is_empty() {
+        if log.is_for.is_some() && !log.lines.is_empty() {
             self.0.insert(0, (key.clone(), log));
         }
     }
 
     /// As `Log::read`, by the caller.
-    pub fn read(&mut self, key: &Key, from: u64) -> Option<(u64, Vec<LogLine>)> {
-        let read = self.0.iter_mut().find(|it| it.0 == *key)?.1.read(from, true);
+    pub fn read(&mut self, key: &Key, id: u64, from: u64) -> Option<(u64, Vec<LogLine>)> {
+        let read = self
+            .0
+            .iter_mut()
+            .find(|it| it.0 == *key && it.1.is_for == Some(id))?
+            .1
+            .read(from, true);
         self.0.retain(|it| !it.1.lines.is_empty());
         Some(read)
     }
 }
 
 impl Log {
-    pub fn new(has_caller: bool) -> Self {
-        Self { lines: VecDeque::new(), bytes: 0, start: 0, has_caller }
+    pub fn new(is_for: Option<u64>) -> Self {
+        Self { lines: VecDeque::new(), bytes: 0, start: 0, is_for }
     }
 
     /// Returns the line's number.
@@ -52,7 +57,7 @@ impl Log {
         let number = self.start + self.lines.len() as u64;
         self.bytes += line.bytes();
         self.lines.push_back(line);
-        while self.is_full() && !self.has_caller {
+        while self.is_full() && self.is_for.is_none() {
             self.drop_oldest();
         }
         number
@@ -68,7 +73,7 @@ impl Log {
 
     /// The lines from this number on, and the number of the first.
     pub fn read(&mut self, from: u64, is_caller: bool) -> (u64, Vec<LogLine>) {
-        while is_caller && self.has_caller && self.start < from && !self.lines.is_empty() {
+        while is_caller && self.start < from && !self.lines.is_empty() {
             self.drop_oldest();
         }
         let skipped = from.saturating_sub(self.start).min(self.lines.len() as u64);

@@ -264,10 +264,12 @@ impl Services {
         Ok(())
     }
 
-    pub fn log(&self, key: &Key, from: u64, is_caller: bool) -> Option<(u64, Vec<LogLine>)> {
-        match &mut self.replicas.borrow_mut().get(key)?.lead {
-            Some(lead) => Some(lead.log.read(from, is_caller)),
-            None => is_caller.then(|| self.last_logs.borrow_mut().read(key, from))?,
+    pub fn log(&self, key: &Key, from: u64, caller_of: Option<u64>) -> Option<(u64, Vec<LogLine>)> {
+        let mut replicas = self.replicas.borrow_mut();
+        let log = replicas.get(key)?.lead.as_mut().map(|lead| &mut lead.log);
+        match log.filter(|it| caller_of.is_none() || it.is_for == caller_of) {
+            Some(log) => Some(log.read(from, caller_of.is_some())),
+            None => self.last_logs.borrow_mut().read(key, caller_of?, from),
         }
     }
 

@@ -28,6 +28,7 @@ crate::tests! {
     one_machines_administrator_is_refused_and_changes_nothing,
     nor_does_that_ones_kill_from_end_it_on_other_machines,
     many_removals_at_once_all_take_effect,
+    known_issue_so_it_does_if_no_node_with_a_copy_admits_that,
     root_with_the_key_removes_one_while_a_node_is_down,
     its_leader_gives_way_on_a_node_that_no_longer_admits_its_user,
 }
@@ -53,7 +54,7 @@ fn another_user_can_neither_see_nor_change_it() {
     for request in [
         service::Request::Change(key.clone(), removal),
         service::Request::Tie(key.clone(), 0),
-        service::Request::Log { key, from: 0, is_caller: true },
+        service::Request::Log { key, from: 0, caller_of: Some(0) },
     ] {
         let refusal = ask(&mut BOB.control(&rig, 1), Request::Service(request));
         assert!(matches!(refusal, Err(Refusal::Denied(_))), "{refusal:?}");
@@ -76,7 +77,10 @@ fn one_machines_administrator_is_refused_and_changes_nothing() {
     let rig = Rig::with("--users everyone");
     drop(Remote::start(&rig, "far", &[]));
     let far = Remote::start_again(&rig, "far", &format!("--users everyone --admins {}", BOB.uid));
-    serve(&rig, ANN, "--listen n0=127.0.0.1:0").unwrap();
+    // From the cluster's own directory no command reaches `far`, which must know the name.
+    let machine = rig.machine_with_only(0);
+    serve(&rig, ANN, &format!("--dir {} --listen n0=127.0.0.1:0", machine.path().display()))
+        .unwrap();
     let removal = ["--dir", far.dir.path().to_str().unwrap(), "service", "remove", "~61001/who"];
     assert_says(BOB.runs(&rig, &removal).unwrap_err(), "administrator's key");
     ANN.runs(&rig, &["service", "scale", "who", "2"]).unwrap();
@@ -95,6 +99,21 @@ fn nor_does_that_ones_kill_from_end_it_on_other_machines() {
         .map(|mut it| ask(&mut it, Request::Service(service::Request::List(None))));
     assert!(!format!("{listing:?}").contains("is_removed: true"), "{listing:?}");
     ANN.runs(&rig, &["service", "scale", "who", "2"]).unwrap();
+}
+
+/// No follower could lead in its place, and none is made on another node.
+fn known_issue_so_it_does_if_no_node_with_a_copy_admits_that() {
+    crate::rig::should_panic("the node that leads the service `who` does not answer", || {
+        let rig = Rig::with(USERS);
+        let far = ["one", "two", "three"].map(|name| Remote::start_for(&rig, name, ANN));
+        ROOT.runs(&rig, &["cordon", "n0", "n1", "n2"]).unwrap();
+        let doors = "--listen two=127.0.0.1:0 --listen three=127.0.0.1:0";
+        serve(&rig, ANN, &format!("--dir {} {doors}", far[0].dir.path().display())).unwrap();
+        far.iter().for_each(|it| it.turn_away(&rig, ANN));
+        let machine = rig.machine_with_only(0);
+        ANN.runs(&rig, &["--dir", machine.path().to_str().unwrap(), "service", "remove", "who"])
+            .unwrap();
+    });
 }
 
 /// On a node without `--allow-root`, root can have no process.

@@ -22,6 +22,7 @@ crate::tests! {
     and_a_crashed_workers_last_line_after_a_new_leader,
     and_though_the_crashed_workers_node_has_restarted,
     or_is_down_when_the_caller_resumes,
+    it_says_so_if_that_node_had_not_saved_the_line,
     no_disk_keeps_those_lines_once_the_caller_has_ended,
     nor_if_that_ended_while_its_nodes_were_down,
     a_stopped_caller_says_that_a_restart_may_have_cost_lines,
@@ -29,6 +30,8 @@ crate::tests! {
     one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends,
     serve_dies_of_a_signal_unless_that_is_the_end_of_its_work,
     one_that_is_killed_can_be_started_again_at_once,
+    a_removed_ones_caller_takes_none_of_its_successors_stderr,
+    a_caller_that_resumes_while_its_nodes_are_down_waits_for_them,
     one_that_is_starting_outlasts_a_restart_of_its_machines_node,
 }
 
@@ -245,6 +248,17 @@ fn and_though_the_crashed_workers_node_has_restarted() {
     await_files_of_stderr(&rig, node, 0);
 }
 
+fn it_says_so_if_that_node_had_not_saved_the_line() {
+    let (rig, mut serve, node) = stopped_caller_that_has_missed_a_crash();
+    rig.0.kill(node);
+    std::fs::remove_dir_all(ClusterDir::new(rig.0.dir()).state(&format!("n{node}")).join("stderr"))
+        .ok();
+    rig.0.restart(node).unwrap();
+    ok(&rig, "service remove echo");
+    let shown = io::read_to_string(resume(&mut serve)).unwrap();
+    assert!(shown.contains("eval kill") || shown.contains("may be missing"), "{shown}");
+}
+
 fn or_is_down_when_the_caller_resumes() {
     let (rig, mut serve, node) = stopped_caller_that_has_missed_a_crash();
     await_files_of_stderr(&rig, node, 1);
@@ -322,6 +336,36 @@ fn it_ends_with_its_caller_though_the_node_of_its_only_door_is_dead() {
     rig.0.kill(4);
     drop(serve);
     eventually("it ends", || (list(&rig).is_empty() && count_workers(&rig) == 0).then_some(()));
+}
+
+fn a_removed_ones_caller_takes_none_of_its_successors_stderr() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let mut first = stopped_caller(&rig);
+    call("true first\n").unwrap();
+    ok(&rig, "service remove echo");
+    let mut second = stopped_caller(&rig);
+    call("true second\n").unwrap();
+    eventually("its line", || ok(&rig, "service logs echo").find("second"));
+    let counts = |serve| {
+        let shown = io::read_to_string(resume(serve)).unwrap();
+        ["true first", "true second"].map(|it| shown.matches(it).count())
+    };
+    assert_eq!(counts(&mut first), [1, 0]);
+    ok(&rig, "service remove echo");
+    assert_eq!(counts(&mut second), [0, 1]);
+}
+
+fn a_caller_that_resumes_while_its_nodes_are_down_waits_for_them() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let mut serve = stopped_caller(&rig);
+    rig.0.kill_all();
+    // Longer than it waits for a node while it runs.
+    std::thread::sleep(Duration::from_secs(31));
+    let _stderr = resume(&mut serve);
+    std::thread::sleep(Duration::from_secs(1));
+    (0..3).for_each(|node| rig.0.restart(node).unwrap());
+    assert_eq!(serve.0.try_wait().unwrap(), None);
+    eventually("its door", || TcpStream::connect("127.0.0.1:7000").ok());
 }
 
 fn one_that_is_killed_can_be_started_again_at_once() {

@@ -30,8 +30,8 @@ pub enum Request {
     /// Replies `Unshown`, for the service with this identifier. What that worker has left need be kept no longer.
     Unshown { key: Key, id: u64, shown: Option<ProcessId> },
     /// Replies `Log`, with the lines from this number on. Only the leader has any.
-    /// If the asker is its caller, the earlier lines have been shown, and need be kept no longer.
-    Log { key: Key, from: u64, is_caller: bool },
+    /// If the asker is the caller of the service with that identifier, the earlier lines have been shown, and need be kept no longer.
+    Log { key: Key, from: u64, caller_of: Option<u64> },
     /// As `Update`. It is how a node passes an `Untie` on: what the service's workers leave need not be kept.
     CallerEnded(Key, Desired),
 }
