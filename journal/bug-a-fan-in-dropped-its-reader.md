@@ -22,6 +22,7 @@ Now every read of a user asks for room. Past 1.5 quotas of untaken replies none 
 At first nothing bounded the sum, and 250 users made a node hold 2,489 MiB. Once all users' replies pass the budget, a user who has any now gets no more.
 That rule also stopped the user's healthy programs from reading bytes that were on their own node already, though such a read adds nothing to the books. What made the replies grow was the queues that came to the node.
 So it now declines those. A read whose queue comes all the same, by a swap, still counts as distant, and other local reads wait only past 2.5 quotas (`quotas::untaken_replies_keep_further_queues_away_and_hold_up_no_read_of_those_that_are_here`).
+That change at first exempted local reads by offset, which do add to the books, and left out the sum of all users. An independent test made a node hold 3,143 MiB.
 
 An administrator's client is still dropped, at the budget plus one largest reply for each descriptor, which takes more reads at once on one stream than any library makes.
 

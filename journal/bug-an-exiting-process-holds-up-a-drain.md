@@ -1,6 +1,6 @@
 # A process that was exiting held up a drain
 
-Status: fixed
+Status: partly fixed
 
 **How it showed.** A process exited with writes that its stalled reader had no room for. The drain of its node named it, and waited for that reader.
 
@@ -13,5 +13,8 @@ Status: fixed
 | **Save the writes** | Chosen. Only the window and the queue's length kept them out, and neither is a bound on memory. |
 
 **Fix.** On a draining node a closing writer has no window, and an inbox grows past its length for such a writer. At first it did so for any writer on that node, and an independent test had one stalled FIFO take the whole `shared-budget`. The budgets and quotas still hold, so a reader's node that is full makes the drain wait, as it would for a move.
+
+**Still open.** An independent test showed that real programs mostly do not get that far. Both libraries send a close or an exit only once their writes ahead are saved, since a refused one must be sent again first.
+So the node does not know that those writes are the last. The libraries would have to tell it. `declaring::known_issue_a_program_that_ends_with_a_write_ahead_holds_up_no_drain` is expected to fail.
 
 **Tests.** In `draining::`, `a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain`, which was expected to fail, and the one after it.

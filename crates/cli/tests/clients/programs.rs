@@ -16,6 +16,7 @@ pub fn run(role: &str) -> io::Result<()> {
         "large writer" => driftline_client::run::<LargeWriter>(),
         "scatterer" => driftline_client::run::<Scatterer>(),
         "tokio scatterer" => scatter_on_tokio(),
+        "leaver" => driftline_client::run::<Leaver>(),
         "strict" => driftline_client::run::<Strict>(),
         "latecomer" => driftline_client::run::<Latecomer>(),
         "settler" => driftline_client::run::<Settler>(),
@@ -361,5 +362,27 @@ impl Movable for Server {
     fn apply(&mut self, (): ()) -> ControlFlow<()> {
         self.served += 1;
         ControlFlow::Continue(())
+    }
+}
+
+/// Fills its output's window, writes a little more ahead, and ends.
+#[derive(Serialize, Deserialize)]
+struct Leaver(Stream);
+
+impl Movable for Leaver {
+    type Outcome = ();
+
+    fn start(node: &Node) -> io::Result<Self> {
+        let output = Stream::from(node.inherited().remove(0));
+        output.send(&vec![0; 300_000])?;
+        Ok(Self(output))
+    }
+
+    fn step(&self, _: &Node) -> io::Result<()> {
+        Ok(self.0.write_ahead("last words")?)
+    }
+
+    fn apply(&mut self, (): ()) -> ControlFlow<()> {
+        ControlFlow::Break(())
     }
 }

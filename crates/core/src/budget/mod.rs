@@ -257,17 +257,20 @@ impl Budget {
 
     /// Whether the account's programs have left so many replies untaken that no read or queue may bring more to this node.
     pub fn is_backed_up(&self, account: Account) -> bool {
-        self.held(account).is_some_and(|held| {
-            held.reply_bytes / 3 * 2 > self.bytes_allowed(held).max(FLOOR_BYTES_MIN)
-                || held.reply_bytes > 0 && self.accounted.reply_bytes > self.bytes_max
-        })
+        self.has_untaken_beyond(account, 3)
     }
 
-    /// A read of a queue that is here adds nothing to the books. It waits only if the small writes and the urgent
-    /// copies, which nothing else holds back, have added a quota to what is backed up.
+    /// A read that takes bytes out of a queue here adds nothing to the books. It waits only if the small writes and
+    /// the urgent copies, which nothing else holds back, have added a quota to what is backed up.
     fn is_flooded(&self, account: Account) -> bool {
+        self.has_untaken_beyond(account, 5)
+    }
+
+    /// Once all accounts' replies pass the node's budget, any is too much.
+    fn has_untaken_beyond(&self, account: Account, half_quotas: u64) -> bool {
         self.held(account).is_some_and(|held| {
-            held.reply_bytes / 5 * 2 > self.bytes_allowed(held).max(FLOOR_BYTES_MIN)
+            held.reply_bytes / half_quotas * 2 > self.bytes_allowed(held).max(FLOOR_BYTES_MIN)
+                || held.reply_bytes > 0 && self.accounted.reply_bytes > self.bytes_max
         })
     }
 

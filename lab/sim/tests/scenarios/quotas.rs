@@ -483,3 +483,25 @@ fn untaken_replies_keep_further_queues_away_and_hold_up_no_read_of_those_that_ar
     s.record_untaken(reader.process, GREEDY, 25 << 20, 0);
     assert_eq!(s.read(sharer, 64), Ok(24));
 }
+
+#[test]
+fn but_they_hold_up_a_read_by_offset_and_any_read_once_all_users_replies_pass_the_budget() {
+    for (own, others) in [(25 << 20, 0), (1, 257 << 20)] {
+        let mut s = Scenario::new(3);
+        s.set_quota(0, Quota { bytes: 16 << 20, ..SCALED });
+        let (writer, End { process, descriptor: from }) = pipe_of(&mut s, GREEDY, 2, 0);
+        s.write(writer, 24).unwrap();
+        s.record_untaken(process, GREEDY, 0, own);
+        s.record_untaken(process, Account(99), 0, others);
+        let read = s.start(
+            process,
+            match others {
+                0 => Request::ReadAt { from, offset: 0, max: 64, is_patient: false },
+                _ => Request::Read { from, max: 64 },
+            },
+        );
+        s.assert_waits(LONG, read);
+        s.record_untaken(process, GREEDY, own, 0);
+        s.within(SECOND, read).unwrap();
+    }
+}
