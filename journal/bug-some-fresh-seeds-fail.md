@@ -251,7 +251,7 @@ The checker knew that a sharer which was given up has no claim to later writes, 
 | what showed | seeds | what is known |
 | --- | --- | --- |
 | Part of a message was read as a message | 5811001188, 5813000368 | [Fixed](bug-a-cut-destroyed-a-loan-on-its-way-back.md). |
-| An error in place of saved bytes | 5811000588 | No byte was owed. The end was given up in its message at 5.2 s, when its write failed as unknown. The bytes were written at 15.95 s, for another reader. A second reading of the trace agrees: that reader had read all that was saved before 5.2 s, and closed with the later write unread. The checker had the rule only for a reader in another process. The seed passes with it mended, and `strictness.rs` has both sides. |
+| An error in place of saved bytes | 5811000588 | No byte was owed. The end was given up in its message at 5.2 s, when its write failed as unknown. The bytes were written at 15.95 s, for another reader. A second reading of the trace agrees: that reader had read all that was saved before 5.2 s, and closed with the later write unread. The checker had the rule only for a reader in another process. The seed passes with it mended, and `strictness.rs` has both sides. An independent check narrowed it to a reader that was alive. An older rule is still too wide: it excuses earlier bytes too, for any fault that struck an end in its message. |
 | A read that waits | 5812000550, 5812001097, 5812001287, 5813002525, 5813003212, 5813004292, 5813005792 | Six wait 2 s for each of two [stalled borrowers](bug-stalled-borrowers-hold-a-read-up-in-turn.md), and for the swaps between. In 5813004292 an error waits for one. |
 | A late error | 3811000165, 3811000914, 5813003743 | Not traced. |
 | `NoSecondNode` with no cause | 1811001351 | Not traced. |

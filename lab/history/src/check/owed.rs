@@ -108,6 +108,7 @@ fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write)
     };
     let was_sound = |other: &Hold| {
         other.opened < write.during.from
+            && case.owner(other).died > write.during.from
             && other.closing.min(other.told_lost).min(other.stranded) > write.during.to
     };
     // A reader that is out of reach of the bytes may be put off for that long, but never for good.

@@ -1030,33 +1030,43 @@ mod after_one_fault_or_none {
 
     #[test]
     fn a_reader_whose_message_failed_as_unknown_loses_bytes_that_were_saved_for_it_alone() {
-        caught(|s, bug| {
-            let (writer, sender) = s.pipe(0, 4);
-            let [near, far] = s.socket().map(|it| s.new_end(sender.process, it));
-            let pair = Reply::Pair(near.opened(), far.opened());
-            s.call(sender.process, Request::SocketPair { messages: true }, Ok(pair));
-            let message = s.record();
-            s.share(far, 1);
-            [near, far].into_iter().for_each(|it| s.copies(it, 4, 3));
-            s.copies(sender, 4, 2);
-            let send = s.begin_write(near, message, &[sender]);
-            let faults = [s.crash(3), s.strike(Fault::ArbiterOut(Nodes::All))];
-            s.wait(4_000);
-            s.end(send, Err(Failure::Unknown));
-            faults.into_iter().for_each(|it| s.heal(it));
-            if bug {
-                s.close(sender);
-            }
-            s.wait(60_000);
-            s.write(writer);
-            if !bug {
-                s.close(sender);
-            }
-            let reader = s.new_end(far.process, sender.endpoint);
-            let (pieces, passed) = (vec![message.whole()], vec![reader.opened()]);
-            s.gets(far, Ok(Reply::Data { len: message.len, pieces, passed }));
-            s.gets(reader, Err(Failure::Lost));
-        });
+        for other_dies in [false, true] {
+            caught(|s, bug| {
+                let (writer, sender) = s.pipe(0, 4);
+                let [near, far] = s.socket().map(|it| s.new_end(sender.process, it));
+                let pair = Reply::Pair(near.opened(), far.opened());
+                s.call(sender.process, Request::SocketPair { messages: true }, Ok(pair));
+                let message = s.record();
+                s.share(far, 1);
+                [near, far].into_iter().for_each(|it| s.copies(it, 4, 3));
+                s.copies(sender, 4, 2);
+                let send = s.begin_write(near, message, &[sender]);
+                let faults = [s.crash(3), s.strike(Fault::ArbiterOut(Nodes::All))];
+                s.wait(4_000);
+                s.end(send, Err(Failure::Unknown));
+                faults.into_iter().for_each(|it| s.heal(it));
+                let other = if other_dies { s.share(sender, 6) } else { sender };
+                if other_dies {
+                    s.close(sender);
+                }
+                if bug && other_dies {
+                    let crash = s.crash(6);
+                    s.wait(1_000);
+                    s.heal(crash);
+                } else if bug {
+                    s.close(other);
+                }
+                s.wait(60_000);
+                s.write(writer);
+                if !bug {
+                    s.close(other);
+                }
+                let reader = s.new_end(far.process, sender.endpoint);
+                let (pieces, passed) = (vec![message.whole()], vec![reader.opened()]);
+                s.gets(far, Ok(Reply::Data { len: message.len, pieces, passed }));
+                s.gets(reader, Err(Failure::Lost));
+            });
+        }
     }
 
     #[test]

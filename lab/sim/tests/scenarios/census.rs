@@ -92,6 +92,16 @@ fn nodes_that_have_left_the_roster_may_still_have_the_stream() {
 }
 
 #[test]
+fn so_they_may_when_only_the_arbiter_has_forgotten_them() {
+    let (mut s, reader, ..) = handed_to_paused_nodes();
+    s.strike(Fault::ArbiterForgets);
+    for _ in 0..4 {
+        s.run(LONG);
+        assert_eq!(s.read(reader, 64), Err(CallError::CutOff));
+    }
+}
+
+#[test]
 fn so_they_may_when_every_node_that_knew_them_has_restarted() {
     let (mut s, reader, pauses, paused) = handed_to_paused_nodes();
     let source = s.machine_of(reader.process);

@@ -159,6 +159,22 @@ fn a_tangle_of_pipes_that_carry_each_others_readers_is_soon_broken() {
     (0..32).for_each(tangle_pipes_after);
 }
 
+/// An open defect, asserted to fail: a long way grows by only one step a second.
+#[test]
+#[should_panic(expected = "the ring is not broken")]
+fn so_is_a_ring_of_hundreds() {
+    let mut s = Scenario::new(2);
+    let (_, owner) = s.pipe(0, 0);
+    let pipes = [(); 200].map(|()| pipe_beside(&mut s, owner));
+    for (&(carrier, _), (_, carried)) in pipes.iter().zip(pipes.iter().cycle().skip(1)) {
+        let pass = s.start_pass(carrier, 8, vec![carried.descriptor]);
+        s.result(pass).unwrap();
+    }
+    pipes.iter().for_each(|it| s.close(it.1).unwrap());
+    s.run(2 * PROMISED);
+    assert!(s.status(pipes[0].0).broken, "the ring is not broken");
+}
+
 fn tangle_pipes_after(others: usize) {
     let mut s = Scenario::new(2);
     let (_, owner) = s.pipe(0, 0);
