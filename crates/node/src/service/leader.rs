@@ -228,15 +228,13 @@ impl Leader {
             (Some(Purpose::CheckLease), &[proof]) => {
                 cx.call(Request::Close(proof));
                 let name = info.listener_name.clone();
+                self.call(cx, Request::JoinListener { name }, Purpose::Join);
+            }
+            // In this order, since a `Listen` waits up to seconds for a name in use to come free.
+            (Some(Purpose::Join), []) => {
+                let name = info.listener_name.clone();
                 let listen = Request::Listen { name, framing: Framing::Bytes, backlog: BACKLOG };
                 self.call(cx, listen, Purpose::Listen);
-            }
-            (Some(Purpose::Listen), []) => {
-                self.call(
-                    cx,
-                    Request::JoinListener { name: info.listener_name.clone() },
-                    Purpose::Join,
-                );
             }
             (Some(Purpose::Listen | Purpose::Join), &[listener]) => {
                 for _ in 0..info.desired().map_or(0, |it| self.vacancies(it.workers)) {
