@@ -5,7 +5,5 @@ Status: open
 **A door stays down with its first nodes.** A door given as `IP:PORT` fails over only among the nodes on which its service was made, since no others are known to share their machine.
 `services::faults::known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made` is expected to fail.
 
-**One late return.** On three busy cores a service was once back 5.9 s after its nodes had restarted. That has not been traced.
-
 **A worker that dies with its leader.** An independent test saw resets for 7 to 11.5 s. The next leader waits for the dead one's name to lapse, and then for workers to report. To take over sooner would give a leader that is only cut off a rival.
 `services::faults::known_issue_a_worker_that_dies_with_its_leader_is_replaced_in_time` is expected to fail.
