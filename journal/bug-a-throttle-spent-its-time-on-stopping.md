@@ -6,7 +6,7 @@ Status: partly fixed.
 
 **Cause.** A throttled program was held for 2 ms of sending at a time, however long it had taken to stop. One that reads 8 MiB of a served stdin stops only when that read is over.
 
-**Fix.** Each hold now sends for four times as long as the program has run since the last, and for at least 2 ms.
+**Fix.** Each hold now sends for as long as the program has run since the last, and for at least 2 ms. At first it was four times as long, with these results:
 
 | that test, in a debug build on four cores | before | after |
 | --- | --- | --- |
@@ -14,4 +14,13 @@ Status: partly fixed.
 | Three at once, beside three other tests and eight busy loops: moves in a minute | 5, 7, 5 | 7, 7, 9 |
 | There, the longest throttle of a move | 7.3 s | 2.7 s |
 
-**Open.** Under that last load the test still fails, as every stop before the last waits for the end of such a read.
+An independent test then saw longer stops of ordinary programs. On a busier machine, in one run each:
+
+| | 2 ms | four times as long | as long |
+| --- | --- | --- | --- |
+| That test, four at once | 20.8 to 23.5 s | 13.9 to 15.7 s | 14.6 to 16.2 s |
+| The longest early stop in each move of a `dd` with 64 MiB blocks | 15 to 31 ms | 25 to 70 ms | 14 to 31 ms |
+
+In an earlier run those stops were 15 to 39 ms with 2 ms, and 24 to 81 with as long.
+
+**Open.** Beside the eight busy loops the test still failed, as every stop before the last waits for the end of such a read.

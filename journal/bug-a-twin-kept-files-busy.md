@@ -44,5 +44,8 @@ It now rests for as long as the move has stopped the program. In runs in turn, o
 `Sandbox::processes` read those files of every process on the machine, in a loop, in many tests at once. With 16 such readers the file was busy after 18 of the 110 runs, for up to 0.6 s, while a reader used 30 to 40 ms of processor time in one `read`.
 No node can wait for that, and it is so without one: `ways::rounds::whoever_reads_a_plain_process_in_proc_keeps_its_file_busy_past_its_end`.
 
-**Fix.** A sandbox no longer reads the processes of another. As other readers remain, the test now requires that every process which ran the file has ended by the time that `run` returns, and then that the file becomes free.
-Without the wait for the old copy it failed in 8 of 8 runs. With it, it passed 24 of 24 beside those readers.
+**Fix.** A sandbox no longer reads the processes of another. The test also requires that every process which ran the file has ended by the time that `run` returns. Without the wait for the old copy, that failed in 8 of 8 runs.
+At first the test then gave the file time to become free. An independent review found that less strict, so it must again be free at once. Rarer readers remain, such as a warden's search for removed files, and no namespace hides a process from them.
+
+**Open.** By reading, an old copy that takes over a second to end, as one of many GiB or on a paused node would, keeps its files busy after the wait for it.
+A test that kept the old copy's leash open did not show that.

@@ -25,9 +25,6 @@ const ROUNDS_MAX: u32 = 12;
 const GIVEN_UP_MAX: u32 = 3;
 /// A throttled program is held for the first of these at a time, and runs for the second.
 const THROTTLE: [Duration; 2] = [Duration::from_millis(2), Duration::from_micros(250)];
-/// One that is slow to stop has run for longer. It is then held this many times as long, or most of a round would go
-/// to stopping it.
-const HELD_PER_RUN: u32 = 4;
 
 pub struct Source {
     root: i32,
@@ -189,7 +186,8 @@ impl Source {
         let mut released_at = Instant::now();
         while throttles && chunks.len() > 0 {
             let send = |it: &mut Self, original: &mut _| {
-                let time = THROTTLE[0].max(HELD_PER_RUN * released_at.elapsed());
+                // Else most of a round could go to waiting for a program that is slow to stop.
+                let time = THROTTLE[0].max(released_at.elapsed());
                 it.send_pages(original, chunks, Sender::read, time)?;
                 released_at = Instant::now();
                 Ok(())

@@ -168,7 +168,7 @@ int main(void) {
                 rig.ok("run --churn 50 ./program");
                 let copies = copies.lock().unwrap();
                 assert!(!copies.is_empty() && copies.values().all(has_ended), "{copies:?}");
-                assert!(runners_of(&program).is_empty());
+                assert!(can_write_program(&rig));
             });
             while !run.is_finished() {
                 let found = runners_of(&program);
@@ -176,11 +176,10 @@ int main(void) {
                 thread::sleep(Duration::from_millis(10));
             }
         });
-        eventually("no reader of /proc has it either", || can_write_program(&rig));
     }
 }
 
-/// No node has a part in this. It is why the test above looks at the copies first, and only then at the file.
+/// No node has a part in this. It is why no sandbox reads the processes of another.
 #[test]
 fn whoever_reads_a_plain_process_in_proc_keeps_its_file_busy_past_its_end() {
     let rig = open_to_all();
