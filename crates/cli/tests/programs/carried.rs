@@ -224,6 +224,14 @@ pause()";
     moves(&open_to_all(), code);
 }
 
+#[test]
+fn a_fifo_keeps_its_bytes_between_two_readers() {
+    let code = "
+os.mkfifo(fifo := tmp + '/f'); reader = os.open(fifo, os.O_NONBLOCK); writer = os.open(fifo, os.O_WRONLY)
+os.write(writer, b'kept'); os.close(reader); pause(); assert os.read(os.open(fifo, os.O_NONBLOCK), 9) == b'kept'";
+    moves(&open_to_all(), code);
+}
+
 pub const READERLESS_PIPE: &str = "
 reader, writer = os.pipe(); fcntl.fcntl(writer, fcntl.F_SETPIPE_SZ, 1 << 17); bytes = os.urandom(1 << 17)
 os.write(writer, bytes); os.close(reader); os.dup(writer); pause()

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
+use std::path::Path;
 
 use rustix::event::PollFlags;
-use rustix::fs::{Mode, OFlags, fcntl_setfl, open};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fcntl_setfl, open, statx};
 use rustix::pipe::{SpliceFlags, fcntl_getpipe_size, fcntl_setpipe_size, tee};
 use serde::{Deserialize, Serialize};
 
@@ -71,13 +72,13 @@ pub struct ReaderlessPipes(Vec<((Thread, i32), Pipe)>);
 impl ReaderlessPipes {
     /// The processes must be held. The target has other files for the `external` names.
     pub fn of(processes: impl Iterator<Item = i32>, external: &[String]) -> io::Result<Self> {
-        let (mut pipes, mut seen) = (Vec::new(), BTreeSet::from_iter(external.iter().cloned()));
+        let (mut pipes, mut seen) = (Vec::new(), BTreeSet::new());
         for pid in processes {
             for entry in fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten() {
                 let Ok(number) = entry.file_name().to_string_lossy().parse() else { continue };
                 let name = entry.path().read_link()?.display().to_string();
-                if name.starts_with("pipe:")
-                    && seen.insert(name)
+                if !external.contains(&name)
+                    && identity_of_pipe(&entry.path()).is_some_and(|it| seen.insert(it))
                     && readiness(&duplicate(pid, number)?)?.contains(PollFlags::ERR)
                 {
                     let holder = (Thread(pid), number);
@@ -98,14 +99,25 @@ impl ReaderlessPipes {
             script.call(libc::SYS_fcntl, args![number, libc::F_SETPIPE_SZ, size]);
             ask(process, &script)?;
             let link = format!("/proc/{}/fd/{number}", process.0);
-            let is_pipe = fs::read_link(&link)?.to_string_lossy().starts_with("pipe:");
-            require(is_pipe, process, "has lost a pipe")?;
+            require(identity_of_pipe(link.as_ref()).is_some(), process, "has lost a pipe")?;
             let both =
                 open(link, OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+            require(
+                rustix::io::ioctl_fionread(&both)? == 0,
+                process,
+                "has a FIFO that others use",
+            )?;
             File::from(both).write_all(contents)?;
         }
         Ok(())
     }
+}
+
+/// With or without a name. From the cache, since asking a FUSE file would wait for its server.
+fn identity_of_pipe(link: &Path) -> Option<(u32, u32, u64)> {
+    let it = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::BASIC_STATS).ok()?;
+    let is_pipe = FileType::from_raw_mode(it.stx_mode.into()) == FileType::Fifo;
+    is_pipe.then_some((it.stx_dev_major, it.stx_dev_minor, it.stx_ino))
 }
 
 /// The twin makes them, so that they count against its user. Returns the numbers of its ends of each.
