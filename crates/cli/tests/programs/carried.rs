@@ -286,7 +286,8 @@ fn it_copies_anothers_file_into_its_temporary_directory() {
 #[test]
 fn a_change_of_group_by_a_link_into_proc_does_not_succeed_in_vain() {
     expect_true_owners(
-        "touch g; chgrp 34 /dev/stdin <g 2>/dev/null || chgrp 34 /dev/fd/0 <g; stat -c %g g; rm g",
+        "touch g; chgrp 34 /dev/stdin <g 2>/dev/null || chgrp 34 /dev/fd/0 <g; stat -c %g g; \
+         exec 3<g; chgrp 12 /proc/$$/fd/3 2>&1; stat -c %g g; rm g",
     );
 }
 

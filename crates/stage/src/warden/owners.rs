@@ -131,9 +131,10 @@ fn file_to_change(call: &Call) -> Option<OwnedFd> {
         (Some(_), libc::AT_FDCWD) => "/proc/self/cwd".into(),
         (_, number) => format!("/dev/fd/{number}").into(),
     };
-    let seen = file_calls::as_seen_by(call.thread, path.clone());
+    let seen = file_calls::as_seen_by(call.thread, path);
     // A link such as `/dev/stdin` would lead to the warden's own file.
-    let ways = if seen == path { ResolveFlags::NO_MAGICLINKS } else { ResolveFlags::empty() };
+    let ways =
+        if seen.starts_with("/proc") { ResolveFlags::empty() } else { ResolveFlags::NO_MAGICLINKS };
     openat2(CWD, seen, how, Mode::empty(), ways).ok()
 }
 
