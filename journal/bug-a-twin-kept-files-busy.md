@@ -49,3 +49,6 @@ At first the test then gave the file time to become free. An independent review 
 
 **Open.** By reading, an old copy that takes over a second to end, as one of many GiB or on a paused node would, keeps its files busy after the wait for it.
 A test that kept the old copy's leash open did not show that.
+
+`no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of` failed once on a busy machine, where its program could not open for writing a file that it had just run. The error itself was not kept, and 36 more runs did not repeat it.
+The warden reads each process's memory during the rounds, and the node reads its `stat`, so either can be such a reader. That is not proved to be the cause.
