@@ -67,6 +67,13 @@ A late copy costs bytes only if a reader outlives the holder's node. A pinned st
 and its standby 5.0 s later. None was lost, in one run with 500 bytes in each and one with empty FIFOs. Merges of 10 and 40 FIFOs with writes of 4 MiB, and of 48 with 1 MiB, ended with the right bytes, in 1.2, 5.4 and 1.5 s.
 The simulator's first run failed `small_writes_for_waiting_readers_stay_within_the_reserve`, whose streams were all pinned. It now gives each a reader elsewhere.
 
+## A third copy for every exposed stream
+
+No budget can keep 5 s on a link that slows down after the bytes were saved. Only a copy that is there beforehand helps, so `plan_third_copy` was tried with one more condition: the stream is exposed, and has bytes.
+
+With every link at half the speed and two deaths 5 s apart, the simulator then delivered every saved byte, where it had not. But 32 of 832 scenarios failed, many at a step that expects one standby.
+They were not traced, and the cost of a second standby for each shared write and read was not measured, so it was taken back. It remains the fix to finish. Three deaths would still lose such bytes.
+
 ## What is left
 
 - The defaults suit 100 Mbit/s. No bound keeps 5 s on a link or a processor that slows down after the bytes were saved.

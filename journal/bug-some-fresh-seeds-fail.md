@@ -255,3 +255,14 @@ The checker knew that a sharer which was given up has no claim to later writes, 
 | A read that waits | 5812000550, 5812001097, 5812001287, 5813002525, 5813003212, 5813004292, 5813005792 | Six wait 2 s for each of two [stalled borrowers](bug-stalled-borrowers-hold-a-read-up-in-turn.md), and for the swaps between. In 5813004292 an error waits for one. |
 | A late error | 3811000165, 3811000914, 5813003743 | Not traced. |
 | `NoSecondNode` with no cause | 1811001351 | Not traced. |
+
+## A later sweep
+
+Of 7,500 fresh seeds, at offsets from 830,000,000, five failed. None names a lost or repeated byte, and none was traced.
+
+| what showed | seeds |
+| --- | --- |
+| An error with no cause | 830003809, 3830000384 |
+| `NoSecondNode` with no cause | 830004656 |
+| A late error | 3830000122 |
+| A read that waits, among borrowers | 5830000398 |
