@@ -500,7 +500,8 @@ class Bridge(Proxy):
         """Hands the lane one message or chunk, and says whether there was one."""
         has_ended = _polled(self._inner, select.POLLRDHUP)
         # The kernel queues a small write whole. So to take all that is queued tears none, and no other writer's comes between.
-        end, start, _ = self._outgoing[0] if self._outgoing else (self._taken + self._unsaved(), 0, b"")
+        whole = min(self._unsaved(), _wire.DATA_BYTES_MAX)
+        end, start, _ = self._outgoing[0] if self._outgoing else (self._taken + whole, 0, b"")
         if not self._outgoing and end == self._taken:
             if not has_ended:
                 return False

@@ -206,7 +206,7 @@ class _MovableSession(Session):
         self._saved = None
         #: How many descriptors it had yet to take from its parent then.
         self._inherited_then = 0
-        self._directory_then = None
+        self._directory_then, self._umask_then = None, []
         #: The step's jobs so far: each one's fingerprint, and its reply or else the job.
         self._journal, self._journal_bytes = [], 0
         #: What is left of the journal that it arrived with, last first.
@@ -215,7 +215,7 @@ class _MovableSession(Session):
 
     def restore(self, program_class):
         state = self._run_aside("expect", Kind.RESTORE).data
-        books, dropped, self._saved, self._inherited_then, journal, idle, self._directory_then, umask = pickle.loads(state)
+        books, dropped, self._saved, self._inherited_then, journal, idle, self._directory_then, self._umask_then = pickle.loads(state)
         self._replay = journal[::-1]
         drop = _endings.drop(_endings.handled())
         dropped = [(endpoint, drop._replace(is_lost=is_lost)) for endpoint, is_lost in dropped]
@@ -224,7 +224,7 @@ class _MovableSession(Session):
             return None
         if self._directory_then:
             os.chdir(self._directory_then)
-        for word in umask:
+        for word in self._umask_then:
             os.umask(int(word, 8))
         self.inherited, Endpoint.restoring = self._inherited_then, self
         try:
@@ -247,6 +247,7 @@ class _MovableSession(Session):
         except Exception as error:
             self._saved = f"{type(error).__name__}: {error}"
         self._thread, self._inherited_then = thread, self.inherited
+        self._umask_then = _wire.umask()
         with contextlib.suppress(OSError):
             self._directory_then = os.getcwd()
         # The step has succeeded, so what it dropped is to be closed.
@@ -308,7 +309,7 @@ class _MovableSession(Session):
         # The target would never hear of an endpoint that the collector has yet to find.
         gc.collect()
         problem = problem or _unfinished_archive() or _flush_files()
-        program = self._saved, self._inherited_then, list(self._journal), idle, self._directory_then, _wire.umask()
+        program = self._saved, self._inherited_then, list(self._journal), idle, self._directory_then, self._umask_then
         self._hold("save", freeze, program, problem)
 
     def _hold(self, action, *arguments):
