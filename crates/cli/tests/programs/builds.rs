@@ -272,9 +272,17 @@ fn one_shell_runs_every_line_if_the_makefile_names_it() {
     run_in_one_shell("SHELL := driftline", "driftline run 'exec make -sf rules'");
 }
 
-/// Expected to fail: nothing then shows that make has started this command as its shell.
 #[test]
-#[should_panic(expected = "a line was skipped")]
 fn so_it_does_if_only_an_included_file_names_it() {
     run_in_one_shell("include common", "make -f rules");
+}
+
+/// Expected to fail: that looks like a script which a recipe's shell passes on.
+#[test]
+#[should_panic(expected = "a line was skipped")]
+fn so_it_does_if_an_exported_variable_has_those_lines() {
+    run_in_one_shell(
+        "include common\nexport define LINES\n@echo 2\necho 3\nendef",
+        "make -f rules",
+    );
 }

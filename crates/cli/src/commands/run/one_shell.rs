@@ -5,10 +5,10 @@
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::parent_id;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::{env, fs, process};
 
-use regex::bytes::Regex;
+use memchr::memmem;
 
 use super::targets::is_make;
 
@@ -17,7 +17,11 @@ const TURNED_VARIABLE: &str = "DRIFTLINE_SHELL_PID";
 
 /// What make would have given to bash in place of this command. Only under `.ONESHELL` does it pass on several lines.
 pub fn as_for_bash(command: &[u8]) -> Vec<u8> {
-    if lines_in(command).count() > 1 && is_from_make() { unmarked(command) } else { command.into() }
+    if lines_in(command).count() > 1 && is_from_make(command) {
+        unmarked(command)
+    } else {
+        command.into()
+    }
 }
 
 pub fn unmarked(text: &[u8]) -> Vec<u8> {
@@ -41,24 +45,27 @@ pub fn note_for_shell() -> (&'static str, String) {
 }
 
 /// Make is also the parent if a recipe's shell has turned into this command, whose script must stay as it is.
-fn is_from_make() -> bool {
+fn is_from_make(command: &[u8]) -> bool {
     let parent = PathBuf::from(format!("/proc/{}", parent_id()));
     parent.join("exe").read_link().is_ok_and(|it| is_make(it.as_os_str().as_bytes()))
         && env::var(TURNED_VARIABLE) != Ok(note_for_shell().1)
-        && is_its_shell(&fs::read(parent.join("cmdline")).unwrap_or_default())
+        && (is_shell_by_argument() || !has_traces_of_a_shell(&parent, command))
 }
 
-/// By its arguments, those of the makes above it, or its makefile.
-fn is_its_shell(arguments: &[u8]) -> bool {
-    let pattern = |text| Regex::new(text).expect("the pattern is sound");
-    let setting = pattern(r"(?m-u)^[^#\n]*\bSHELL[ \t]*[:?]*=[^\x00\n]*(?i:driftline)");
-    let option = pattern(r"(?-u)\x00(?:-[a-zA-Z]*?f|--(?:make)?file=?)\x00?([^\x00]+)");
-    let named = option.captures_iter(arguments).map(|it| PathBuf::from(OsStr::from_bytes(&it[1])));
-    let mut files = Vec::from_iter(named);
-    if files.is_empty() {
-        files.extend(["GNUmakefile", "makefile", "Makefile"].map(PathBuf::from));
-    }
-    let flags = env::var_os("MAKEFLAGS").unwrap_or_default().into_encoded_bytes();
-    let texts = files.iter().filter(|it| it.is_file()).flat_map(fs::read);
-    [flags, arguments.into()].into_iter().chain(texts).any(|it| setting.is_match(&it))
+fn is_shell_by_argument() -> bool {
+    let flags = env::var("MAKEFLAGS").unwrap_or_default();
+    flags.split(' ').any(|it| it.starts_with("SHELL=") && it.contains("driftline"))
+}
+
+/// Bash changes `_`. And a shell gets lines that make has not seen only from a variable or from a child.
+fn has_traces_of_a_shell(make: &Path, command: &[u8]) -> bool {
+    let variables = fs::read(make.join("environ")).unwrap_or_default();
+    let makes = variables.split(|&it| it == 0).find_map(|it| it.strip_prefix(b"_="));
+    let is_in_it =
+        |value: &[u8]| lines_in(value).count() > 1 && memmem::find(command, value).is_some();
+    let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    let childrens_faults = stat.rsplit(')').next().and_then(|it| it.split_whitespace().nth(8));
+    makes != env::var_os("_").as_deref().map(OsStr::as_bytes)
+        || env::vars_os().any(|it| is_in_it(it.1.as_bytes()))
+        || childrens_faults != Some("0")
 }
