@@ -26,3 +26,11 @@ By reading, `fsync` succeeded without reaching the caller's disk. It now goes th
 | Hear them through FUSE too | Such a lock ends at any `close`, of which FUSE tells only if every `close` and exit of every program waits for the node. A killed program could then not end while its node is paused. |
 | Hear them through the seccomp filter | It cannot tell an output from a file, so each lock of a database would wait for the warden, and a signal could fail it. |
 | Fail them | Locks among one stage's processes work, as under `make -O`, and would stop. |
+
+Independent tests of the fix found these, for which no fix has been tried. Each test is in `output_locks::`, and is expected to fail.
+
+| what happens | a fix to try | test |
+| --- | --- | --- |
+| An `fsync` that meets a move is made again, and the first one's error is dropped. | Keep that error for the next. | `an_fsync_that_meets_a_move_is_made_once` |
+| `O_DSYNC` and `syncfs` do not reach the caller's file. | Put the flag in the write's label. | `a_synchronous_write_syncs_the_callers_file` |
+| A move can swap the caller's opening and the program's own. By reading, `>>log 2>>log` counts as one. | Carry which descriptor has the caller's. | `so_it_does_if_the_line_has_kept_the_callers_too` |

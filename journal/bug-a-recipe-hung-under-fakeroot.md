@@ -1,6 +1,6 @@
 # A recipe hung under `fakeroot`
 
-Status: fixed
+Status: fixed, but for `serve`
 
 **Found by** an independent test of `run` and make.
 
@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `builds::under_fakeroot_a_recipe_runs_here_and_a_line_is_refused`, which fails without the fix.
 
 **Cost.** That part of a build is not spread.
+
+**Open.** `serve` lacks that check, and its workers hang. Expected to fail: `serve::it_is_refused_under_fakeroot`.

@@ -15,3 +15,4 @@ Status: partly fixed
 **Cost.** Two `stat`s for each look.
 
 **Open.** A change takes up to a second to show: `hosts::it_does_at_once` is expected to fail. No copy can be exact, and nothing can keep a mount on a file that is replaced.
+If the file is renamed and a link to it takes its place, the warden takes its own mount for the program's. No fix has been tried. Expected to fail: `hosts::a_stage_moves_after_that_file_has_become_a_link`.

@@ -16,3 +16,6 @@ Status: partly fixed
 
 **Open.** Where `/tmp` is not shared, a later connection does not find such a file, and nothing says so. It may be served on another machine, so no directory of one would do.
 Expected to fail: `serve::a_later_connection_finds_them`.
+
+A second independent test found that a worker which names `TMPDIR` in some other way, as by `os.environ.get`, still counts as having asked for its own, and loses its files. No fix has been tried.
+Expected to fail: `serve::a_worker_that_only_looks_for_tmpdir_has_the_callers`.

@@ -51,3 +51,21 @@ fn it_does_at_once() {
     }
     job.finish();
 }
+
+/// Expected to fail: the warden does not note where its mount has gone.
+#[test]
+#[should_panic(expected = "mounted something")]
+fn a_stage_moves_after_that_file_has_become_a_link() {
+    let (rig, node) = with_own_etc();
+    let job = rig.start("", "exec cat -u");
+    rig.await_blocked("cat -u", libc::SYS_read);
+    let change = "mv /etc/hosts /etc/real; ln -s real /etc/hosts";
+    let warden = super::warden_of(
+        rig.processes().into_iter().find(|it| it.command.trim() == "cat -u").unwrap().pid,
+    );
+    let script =
+        format!("kill -STOP {warden}; nsenter -m -t {node} sh -c '{change}'; kill -CONT {warden}");
+    bash(&rig, &script).finish().expect(0, &[]);
+    rig.ok(&rig.move_command("exec cat"));
+    job.finish();
+}

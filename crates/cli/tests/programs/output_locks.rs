@@ -74,3 +74,48 @@ fn a_lines_own_opening_stays_its_own_in_a_move() {
     rig.ok(&rig.move_command("exec"));
     job.finish().expect(0, &[]);
 }
+
+/// Expected to fail: of the two, the one with the lower number counts as the caller's after a move.
+#[test]
+#[should_panic(expected = "the lock has outlived it")]
+fn so_it_does_if_the_line_has_kept_the_callers_too() {
+    let rig = Rig::new();
+    let run = "driftline run 'exec 9>&1 >>/dev/stdout; echo opened >&2; read; flock 1'";
+    let job = super::builds::bash(&rig, &format!("exec >>log; {run}; flock -n log true"));
+    job.await_said(&["opened"], 1);
+    rig.ok(&rig.move_command("exec"));
+    assert_eq!(job.finish().status, 0, "the lock has outlived it");
+}
+
+/// Expected to fail: a disk reports its error to one call only, and the program gets the second's result.
+#[test]
+#[should_panic(expected = "it was made twice")]
+fn an_fsync_that_meets_a_move_is_made_once() {
+    use rustix::process::{Signal, kill_process};
+    let rig = Rig::new();
+    let line = "echo up >&2; until [ -e go ]; do sleep 0.05; done; exec sync /dev/stdout";
+    let script =
+        format!("strace -fo calls -e fsync driftline run '{line}' >log; grep -c 'fsync(' calls");
+    let job = super::builds::bash(&rig, &script);
+    crate::sandbox::eventually("it waits", || !rig.calls("sleep 0.05").is_empty());
+    let order = rig.move_command("echo up");
+    // `run` makes no call while its tracer is stopped.
+    let tracer =
+        rig.processes().into_iter().find(|it| it.command.starts_with("strace")).unwrap().pid;
+    kill_process(tracer, Signal::STOP).unwrap();
+    rig.write("go", "");
+    rig.await_blocked("sync /dev/stdout", libc::SYS_fsync);
+    rig.ok(&order);
+    kill_process(tracer, Signal::CONT).unwrap();
+    assert_eq!(job.finish().expect(0, &[]), "1\n", "it was made twice");
+}
+
+/// Expected to fail: only `fsync` and `fdatasync` are passed on.
+#[test]
+#[should_panic(expected = "nothing was synced")]
+fn a_synchronous_write_syncs_the_callers_file() {
+    let rig = Rig::new();
+    let script = "strace -fo calls -e fsync,fdatasync driftline run 'echo | dd oflag=dsync of=/dev/stdout' >log; cat calls";
+    let calls = super::builds::bash(&rig, script).finish().expect(0, &[]);
+    assert!(calls.contains("sync("), "nothing was synced");
+}

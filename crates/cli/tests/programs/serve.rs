@@ -411,3 +411,24 @@ fn a_later_connection_finds_them() {
     stop(server);
     assert_eq!(counts, ["1\n", "2\n"], "it is gone");
 }
+
+/// Expected to fail: it counts as having asked for a directory of its own.
+#[test]
+#[should_panic(expected = "it has its own")]
+fn a_worker_that_only_looks_for_tmpdir_has_the_callers() {
+    let rig = Rig::new();
+    let mut command = rig.command("serve --listen 127.0.0.1:0 --workers 1 -- python3 -c");
+    let show = "import os; print(os.environ.get('TMPDIR'))";
+    let mut server = Job::start(command.arg(show).env_remove("TMPDIR"));
+    let shown = exchange(&server.read_line(), "");
+    stop(server);
+    assert_eq!(shown, "/tmp\n", "it has its own");
+}
+
+/// Expected to fail: it starts workers that will wait for ever.
+#[test]
+#[should_panic(expected = "left: 0")]
+fn it_is_refused_under_fakeroot() {
+    let script = "fakeroot-sysv driftline serve --detach --name it --workers 1 --listen 127.0.0.1:8080 -- ls";
+    assert_ne!(super::builds::bash(&Rig::new(), script).finish().status, 0);
+}
