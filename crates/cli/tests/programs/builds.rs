@@ -241,13 +241,18 @@ fn every_line_of_a_recipe_for_one_shell_runs() {
             .map(|it| bash(&rig, &format!("make SHELL={it} 2>&1")).finish().expect(0, &[]));
         assert_eq!(ours, theirs, "{makefile}");
     }
-    rig.write("Makefile", &format!("export {lines}all:\n\t@nice driftline -c \"$$LINES\""));
+    rig.write(
+        "Makefile",
+        &format!(
+            "export {lines}all:\n\t@driftline -c \"$$LINES\"\n\t@nice driftline -c \"$$LINES\""
+        ),
+    );
     for script in [
         "make SHELL=bash",
         "DRIFTLINE_IN_RECIPE=1 make SHELL=driftline",
-        "sh -c 'driftline -c \"$0\"' \"echo 'a\n  -b'\"",
+        "sh -c 'driftline -c \"$0\"; nice driftline -c \"$0\"' \"echo 'a\n  -b'\"",
     ] {
-        assert_eq!(bash(&rig, script).finish().expect(0, &[]), "a\n  -b\n");
+        assert_eq!(bash(&rig, script).finish().expect(0, &[]), "a\n  -b\n".repeat(2));
     }
 }
 
