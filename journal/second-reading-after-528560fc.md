@@ -1,0 +1,13 @@
+# A second reading of the tests that changed after 528560fc
+
+Independent testers read each older test that the fixes up to `c22b1a3e` changed, apart from those of the operator's tools after `a7ecf076`. They found most as strict as before, or stricter. These were not.
+
+| test | verdict | what followed |
+| --- | --- | --- |
+| The checker's rule for the ends in a failed message | The old rule was wrong, and the new one too wide: a reader that had long been dead excused an error. | Narrowed. |
+| `quotas::no_read_brings_more_while_replies_lie_untaken_far_beyond_the_quota` | Weaker, which hid a regression: all users' replies had lost their bound. | The bound is back. |
+| `ways::rounds::nor_the_file_of_a_first_process_that_has_ended` | Other tests could fail the old form, but the new one let a node keep the file busy. | The immediate check is back. |
+| The test of a crashed worker's lines | Stricter on delivery, but without the case of a crash before the write. | See [its bug](bug-a-retired-workers-stderr-was-dropped.md). |
+| `test_a_duplicate_gets_what_readline_has_left` | Weaker, which hid a regression. | See [its bug](bug-python-hid-bytes-that-it-had-read-ahead.md). |
+| The test of `.ONESHELL` | Harder, but without its simplest case. | See [its bug](bug-oneshell-skipped-lines.md). |
+| Seed 3000000643 | It began to fail in `sieges_pass` after changes to the core, and was pinned as an expected failure. That is less strict. | It counts as the known late error of a wrong MTU on a congested path. Nobody else has confirmed that cause. |
