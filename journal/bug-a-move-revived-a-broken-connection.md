@@ -1,6 +1,6 @@
 # Two resets were lost on their way from an anchor
 
-Status: fixed. Tests: `sockets::connections::a_send_to_a_peer_that_has_closed_is_answered_by_a_reset_which_no_move_undoes` and the one after it.
+Status: fixed, unless both sides of a Unix connection have shut down for writing. Tests: `sockets::connections::a_send_to_a_peer_that_has_closed_is_answered_by_a_reset_which_no_move_undoes` and the one after it.
 
 **How it showed.** In an independent test of the sockets, a slow writer that moved between its sends never heard that its TCP peer had closed. And a Unix server that shut down for writing, and then closed with the request unread, gave its moved client a clean end.
 

@@ -8,4 +8,4 @@ Status: fixed. Tests: `a_new_sharer_writes_behind_what_was_written_ahead`, in Ru
 
 **Fix.** A pass and a duplicate wait for the writes that have returned. They do not wait for a write that another thread still awaits.
 
-**Cost.** Either now waits for a slow reader if writes are ahead; a pass only for as long as its timeout.
+**Cost.** Either now waits for a slow reader if writes are ahead, for as long as a write's timeout. Without one it deadlocks if the reader waits for this very thread, as an independent test found.

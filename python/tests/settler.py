@@ -12,8 +12,10 @@ class Settler(driftline.Movable):
         os.umask(0o077)
 
     def step(self, node: driftline.Node) -> bool:
+        umask = os.umask(0)
         if asked := self.peer.recv(1):
-            self.peer.send(f"{os.getcwd()} {os.umask(0o077):o}".encode())
+            self.peer.send(f"{os.getcwd()} {umask:o}".encode())
+        os.umask(umask)
         return bool(asked)
 
 

@@ -8,7 +8,7 @@ use std::{fmt, thread};
 use driftline_local::{Cause, Kind};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::session::{Books, Fate, Mode, Reply, Session};
+use crate::session::{Fate, Mode, Reply, Session};
 use crate::{Error, Result};
 
 /// A stream or a listener that was passed or inherited. Turn it into whichever it is with `into`.
@@ -66,7 +66,6 @@ impl Endpoint {
     }
 
     pub(crate) async fn duplicate(&self) -> Result<Self> {
-        self.session.settle(self.descriptor, Books::poll_may_share, None).await?;
         let reply = self.session.call(Kind::Duplicate, &[self.descriptor], &[]).await?;
         Self::opened(&self.session, reply).map(|[duplicate]| duplicate)
     }

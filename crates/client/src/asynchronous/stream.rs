@@ -129,6 +129,9 @@ impl Stream {
 
     /// Another reader or writer of the same streams, with no timeouts.
     pub async fn duplicate(&self) -> Result<Self> {
+        let Endpoint { session, descriptor, .. } = &self.endpoint;
+        let timeout = self.write_timeout.filter(|it| !it.is_zero());
+        session.settle(*descriptor, Books::poll_may_share, timeout).await?;
         self.endpoint.duplicate().await.map(Self::from)
     }
 

@@ -47,6 +47,8 @@ thread_local! {
     /// Only on the thread that runs the steps, and not while it is in use.
     static SAVER: RefCell<Option<Saver>> = const { RefCell::new(None) };
     static DROPPED: RefCell<Vec<u64>> = const { RefCell::new(Vec::new()) };
+    /// As the step began, since the target runs it again from there.
+    static SURROUNDINGS: RefCell<Surroundings> = RefCell::new(Surroundings::current());
     static IS_IN_STEP: Cell<bool> = const { Cell::new(false) };
     static NEWS_SEEN: Cell<u64> = const { Cell::new(0) };
 }
@@ -64,6 +66,7 @@ impl Session {
             _,
         ) = postcard::take_from_bytes(state).map_err(other_version)?;
         if started {
+            SURROUNDINGS.set(surroundings.clone());
             surroundings.enter()?;
             self.inherited.store(journal.inherited, Ordering::Relaxed);
         }
@@ -95,6 +98,7 @@ impl Session {
     }
 
     pub fn between_steps(&self) {
+        SURROUNDINGS.set(Surroundings::current());
         let inherited = self.inherited.load(Ordering::Relaxed);
         self.link.lock().journal.iter_mut().for_each(|journal| journal.begin_step(inherited));
         self.heed_move();
@@ -240,7 +244,7 @@ impl Session {
             &state.books,
             journal,
             program.is_some(),
-            Surroundings::current(),
+            SURROUNDINGS.with_borrow(Clone::clone),
         ));
         let parts = [ours.map_err(|error| error.to_string())?.into(), program.unwrap_or_default()];
         within(parts, max)
