@@ -7,17 +7,14 @@ What is left of those that are open or partly fixed is in the [known issues](../
 ## Open
 
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
-- [A dropped `recover` loses its bytes](bug-a-dropped-recovery-loses-its-bytes.md)
+- [A descriptor lacks what `readline` holds](bug-a-descriptor-lacks-what-readline-holds.md)
+- [A FIFO forgets a writer that ends before its reader opens](bug-a-fifo-forgets-an-early-writer.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
+- [A lock that names a pid excludes no other stage](bug-a-pid-file-excludes-no-other-stage.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
-- [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
-- [An error waits for a move's dead source](bug-an-error-waits-for-a-moves-dead-source.md)
-- [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
 - [Some fixed seeds fail on channels](bug-fixed-seeds-fail-on-channels.md)
 - [New names wait for a lease after the arbiter has forgotten](bug-new-names-wait-for-a-lease.md)
-- [Under `.ONESHELL`, a later line that begins with `@` or `-` does not run](bug-oneshell-skipped-lines.md)
 - [Open bugs of services and doors](bug-services-have-open-bugs.md)
-- [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
 - [The test of a program that holds its pipe's lock failed once](bug-the-test-of-a-pipes-lock-failed-once.md)
 
 ## Partly fixed
@@ -26,8 +23,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [One client's close killed a whole Unix server](bug-a-clients-close-killed-a-unix-server.md)
 - [The monotonic clock went back in a move](bug-a-clock-went-back-in-a-move.md)
 - [A pipe that a line had closed did not end](bug-a-closed-pipe-did-not-end.md)
-- [A `serve` on a drained node was out of its service's sight](bug-a-drained-caller-was-out-of-its-services-sight.md)
 - [A drained `run` lost its pipeline for want of the arbiter](bug-a-drained-run-died-without-the-arbiter.md)
+- [A dropped `AsyncRead` goes on taking bytes](bug-a-dropped-async-read-goes-on-taking-bytes.md)
 - [A server's failed child ended its connection cleanly](bug-a-failed-child-ended-its-connection-cleanly.md)
 - [A failed dump killed the program on a processor without `XSAVE`](bug-a-failed-dump-killed-the-program-without-xsave.md)
 - [A `serve` that failed on a cut-off machine ended a running service](bug-a-failed-serve-ended-a-running-service.md)
@@ -38,45 +35,61 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A job that lost a background writer succeeded](bug-a-job-that-lost-a-background-writer-succeeded.md)
 - [Under `ulimit -f` a stage's output was repeated](bug-a-limit-on-file-size-repeated-output.md)
 - [A line still differs from bash's in small ways](bug-a-line-still-differs-from-bash-in-small-ways.md)
+- [A lock on an output excluded no other command](bug-a-lock-on-an-output-excluded-nobody.md)
 - [A merge of shared FIFOs deadlocked](bug-a-merge-of-shared-fifos-deadlocked.md)
+- [A move gave a waiting thread another file](bug-a-move-gave-a-wait-another-file.md)
+- [Two resets were lost on their way from an anchor](bug-a-move-revived-a-broken-connection.md)
 - [A move parted a removed file from its writer](bug-a-move-split-a-removed-file.md)
 - [A new copy took far longer than five seconds](bug-a-new-copy-took-too-long.md)
+- [A new sharer overtook earlier writes](bug-a-new-sharer-overtook-earlier-writes.md)
+- [A node that is not root changed a file's group](bug-a-node-that-is-not-root-changed-a-files-group.md)
 - [On a node that is not root, files of other owners look like nobody's](bug-a-node-that-is-not-root-hides-owners.md)
 - [A program waited for processes that were not its own](bug-a-program-waited-for-processes-that-were-not-its-own.md)
+- [A recipe hung under `fakeroot`](bug-a-recipe-hung-under-fakeroot.md)
 - [Make took a stale or half-made target for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md)
 - [A restored disk brought back a service that `kill --from` had ended](bug-a-restored-disk-brought-a-planted-service-back.md)
 - [A retired worker's stderr was dropped](bug-a-retired-workers-stderr-was-dropped.md)
 - [A rotated certificate killed a `run` whose node was drained](bug-a-rotation-killed-a-drained-run.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
 - [A signal failed calls that the seccomp filter reports](bug-a-signal-failed-calls-that-the-filter-reports.md)
+- [A stage kept an old `/etc/hosts`](bug-a-stage-kept-an-old-hosts-file.md)
 - [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
 - [A starved heartbeat thread lost living peers](bug-a-starved-heartbeat-thread-lost-living-peers.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
+- [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
+- [A throttle spent its time on stopping the program](bug-a-throttle-spent-its-time-on-stopping.md)
+- [Another copy of a program kept its files busy](bug-a-twin-kept-files-busy.md)
 - [A Unix client's sends succeeded in vain](bug-a-unix-clients-sends-succeeded-in-vain.md)
+- [A worker's temporary files were destroyed](bug-a-workers-temporary-files-were-destroyed.md)
 - [An earlier scaling won by a fast clock](bug-an-earlier-scaling-won-by-a-fast-clock.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
+- [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
 - [An idle borrower keeps a message that passes an end](bug-an-idle-borrower-keeps-a-message-with-an-end.md)
 - [An output was no pipe to some programs](bug-an-output-was-no-pipe-to-some-programs.md)
 - [The benches of the end-to-end tests starved each other](bug-benches-of-the-tests-starved-each-other.md)
 - [Calls wait on a node that is cut off](bug-calls-wait-on-a-node-that-is-cut-off.md)
 - [`jobs cancel` and `remove` spared work on a silent node](bug-cancel-and-remove-spared-work-on-a-silent-node.md)
+- [Changes to services took effect though they had failed, or the reverse](bug-changes-to-services-went-astray.md)
 - [Both checkers passed lost bytes](bug-checkers-passed-lost-bytes.md)
 - [Commands mixed their output in a shared pipe](bug-commands-mixed-their-output-in-a-shared-pipe.md)
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
+- [`/dev/stdin` differed from its file](bug-dev-stdin-differed-from-its-file.md)
 - [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [epoll never heard of a declared connection](bug-epoll-never-heard-of-a-declared-connection.md)
 - [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A path that passes only heartbeats went unnoticed while it was idle](bug-idle-path-goes-unnoticed.md)
 - [After a move, `localhost` was another machine's server](bug-localhost-became-another-machines-server.md)
 - [Errors beside a wrong MTU are needless or late](bug-needless-errors-beside-a-wrong-mtu.md)
+- [Under `.ONESHELL`, a later line that begins with `@` or `-` does not run](bug-oneshell-skipped-lines.md)
 - [Ordinary lines failed for their temporary files](bug-ordinary-lines-failed-for-their-temporary-files.md)
 - [Ordinary programs never moved](bug-ordinary-programs-never-moved.md)
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
-- [Python hid bytes that it had read ahead](bug-python-hid-bytes-that-it-had-read-ahead.md)
+- [Python dropped an empty message, and joined others](bug-python-dropped-or-joined-messages.md)
 - [Sharers were cut off for ever from a stream that had ended](bug-sharers-were-cut-off-from-a-stream-that-had-ended.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
 - [Stages lost each other's temporary files](bug-stages-lost-each-others-temporary-files.md)
+- [Stalled borrowers hold a read up one after another](bug-stalled-borrowers-hold-a-read-up-in-turn.md)
 - [Suspicion fed the overload, and living nodes were given up](bug-suspicion-fed-the-overload.md)
 - [TCP between nodes did not cross a wrong MTU](bug-tcp-did-not-cross-a-wrong-mtu.md)
 - [Open bugs of the operator's tools](bug-the-operators-tools-have-open-bugs.md)
@@ -124,9 +137,11 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A drain succeeded though no other disk had the service](bug-a-drain-left-a-service-on-no-disk.md)
 - [A drain left both copies of a shared stream in one zone](bug-a-drain-left-both-copies-in-one-zone.md)
 - [A drain offered each process to the same node for ever](bug-a-drain-offered-a-process-to-one-node-for-ever.md)
+- [A `serve` on a drained node was out of its service's sight](bug-a-drained-caller-was-out-of-its-services-sight.md)
 - [A standby that drained took the saved bytes from a holder with readers](bug-a-draining-standby-outbids-a-living-holder.md)
 - [On tokio, a dropped `abort` or `spawn` closed its streams cleanly](bug-a-dropped-abort-or-spawn-closed-cleanly.md)
 - [A dropped opening ended a FIFO cleanly](bug-a-dropped-opening-ended-a-fifo.md)
+- [A dropped `recover` loses its bytes](bug-a-dropped-recovery-loses-its-bytes.md)
 - [A reader that was being duplicated waited for a verdict on its own node](bug-a-duplicate-at-home-needs-a-verdict.md)
 - [A duplicate or a passed end could not recover the bytes of a salvage](bug-a-duplicate-cannot-recover-a-salvage.md)
 - [A duplicate reads past the bytes that are kept for its original](bug-a-duplicate-reads-past-kept-bytes.md)
@@ -159,6 +174,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A large job never got its second copy back](bug-a-large-job-never-got-its-second-copy-back.md)
 - [A late feed took a waiting reader's saved bytes](bug-a-late-feed-evicts-a-waiting-reader.md)
 - [A leader left its service short of workers or zones](bug-a-leader-left-its-service-short.md)
+- [A listener was given away without its connection](bug-a-listener-was-given-away-without-its-connection.md)
+- [A listener was called readable with no connection](bug-a-listener-was-ready-with-no-connection.md)
 - [A live listener was known to no desk](bug-a-live-listener-was-known-to-no-desk.md)
 - [A local write found no mirror, or found one late, beside a healthy node](bug-a-local-write-found-no-mirror.md)
 - [A long chain of passed pipes was taken for a cycle](bug-a-long-chain-is-taken-for-a-cycle.md)
@@ -172,6 +189,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A move changed the attributes of files without a name](bug-a-move-changed-files-without-a-name.md)
 - [A move cut a compressed file short](bug-a-move-cut-a-compressed-file-short.md)
 - [A move cut short a peek that waits for all](bug-a-move-cut-a-peek-short.md)
+- [A move emptied a FIFO between two readers](bug-a-move-emptied-a-fifo.md)
+- [A move failed a waiting connect](bug-a-move-failed-a-waiting-connect.md)
 - [A move gave a client's bytes to an earlier connection](bug-a-move-gave-a-clients-bytes-to-an-earlier-connection.md)
 - [A move took a process to a node that was cut off from its peer](bug-a-move-goes-into-a-cut.md)
 - [A move in doubt dropped its reader's saved bytes](bug-a-move-in-doubt-drops-a-readers-bytes.md)
@@ -184,6 +203,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A move reset the clients that waited at a second listener](bug-a-move-reset-the-clients-of-a-second-listener.md)
 - [A move took a stream to a node that was about to lose one of its ends](bug-a-move-takes-a-stream-out-of-reach.md)
 - [A move took inherited streams away, and a step with a child never moved](bug-a-move-took-inherited-streams-away.md)
+- [A move undid a program's `chdir` and `umask`](bug-a-move-undid-a-programs-chdir.md)
 - [A move waited for as long as a stream of its process waited for a verdict](bug-a-move-waited-for-a-verdict.md)
 - [A move zeroed part of a file in `$TMPDIR`](bug-a-move-zeroed-part-of-a-file.md)
 - [A reader that moved while it waited at a standby forgot its holder](bug-a-moved-reader-forgets-its-holder.md)
@@ -197,12 +217,14 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A node did not know what its server had closed](bug-a-node-did-not-know-what-a-server-had-closed.md)
 - [A node that admits nobody held up drains and removals](bug-a-node-that-admits-nobody-held-up-drains-and-removals.md)
 - [A living node that was declared dead stayed so](bug-a-node-that-was-declared-dead-stayed-so.md)
+- [A node that was down was known by any of its earlier runs](bug-a-node-was-known-by-an-earlier-run.md)
 - [A node with two copies of a stream took it over twice](bug-a-node-with-two-copies-takes-over-twice.md)
 - [A node that was out of descriptors kept its callers waiting](bug-a-node-without-descriptors-kept-callers-waiting.md)
 - [A passed end was sought on the wrong node, and lost with no fault](bug-a-passed-end-is-sought-on-the-wrong-node.md)
 - [A passed end waited for a verdict beside its holder](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md)
 - [A passed stream lacked the bytes that `readline` held](bug-a-passed-stream-lacked-what-readline-held.md)
 - [A poll calls a pipe empty that has just been passed](bug-a-poll-calls-a-passed-pipe-empty.md)
+- [A polling sharer got nothing beside an idle borrower](bug-a-polling-sharer-got-nothing.md)
 - [A worker that polled `accept` starved, and a connection was never refused](bug-a-polling-worker-starved.md)
 - [A program that used up the memory had its node killed](bug-a-program-had-its-node-killed-for-memory.md)
 - [A Python duplicate ended its original](bug-a-python-duplicate-ended-its-original.md)
@@ -229,8 +251,10 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A process that resumed on its source waited anew for a lost peer](bug-a-resumed-process-waits-anew-for-a-lost-peer.md)
 - [A revocation was void if `ca.pem` lacked its last newline](bug-a-revocation-was-void-after-a-missing-newline.md)
 - [A standby made a salvage while a swap was unanswered](bug-a-salvage-beside-an-unanswered-swap.md)
+- [A sealed writer missed its stream's end](bug-a-sealed-writer-missed-its-streams-end.md)
 - [A second `attach` repeated output in silence](bug-a-second-attach-repeated-output.md)
 - [A file on stdin was not always the caller's](bug-a-served-stdin-was-not-the-callers-file.md)
+- [A service waited for its own name](bug-a-service-waited-for-its-own-name.md)
 - [A user's messages to a service's leader grew the daemon past the quota](bug-a-services-log-grew-a-daemon.md)
 - [A sharer that moved to a door's node swamped it](bug-a-sharer-beside-a-door-swamped-its-node.md)
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
@@ -264,10 +288,10 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A writer in a straggler's message closed cleanly](bug-a-stragglers-parcel-closes-cleanly.md)
 - [A mirror behind a filter was not replaced](bug-a-stuck-mirror-is-not-replaced.md)
 - [The target of a move gave up a peer that only its source had lost](bug-a-target-inherits-its-sources-loss.md)
+- [A move's target missed the move of a peer](bug-a-target-missed-the-move-of-a-peer.md)
 - [A target that gave way never ran the process, and a drain said "safe"](bug-a-target-that-gave-way-never-ran.md)
 - [A test took a node's peak of memory never to fall](bug-a-test-took-peak-memory-never-to-fall.md)
 - [On tokio, a refused `send` could never be made again, and a saved one could fail](bug-a-tokio-send-shared-the-fate-of-other-writes.md)
-- [Another copy of a program kept its files busy](bug-a-twin-kept-files-busy.md)
 - [A twin lacked pages after an `execve`](bug-a-twin-lacked-pages-after-execve.md)
 - [A user can stall the move of their own stage](bug-a-user-can-stall-a-move.md)
 - [A wait got the registers of an earlier one](bug-a-wait-got-an-earlier-ones-registers.md)
@@ -279,11 +303,13 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A worker's deadline travelled as a time of day](bug-a-workers-deadline-travelled-as-a-time-of-day.md)
 - [A write that waited behind others ignored its timeout](bug-a-write-behind-others-ignored-its-timeout.md)
 - [A write that was read in part held its stream's window](bug-a-write-that-was-read-in-part-held-the-window.md)
+- [A write was taken for that of a dead thread](bug-a-write-was-taken-for-a-dead-threads.md)
 - [A writer was lost with a holder that had only just got its queue](bug-a-writer-forgets-the-node-that-swapped.md)
 - [A writer behind a wrong MTU was told late if its reader moved](bug-a-writer-is-not-told-of-its-eviction.md)
 - [A writer waited twice for the loss of its reader's new node](bug-a-writer-waited-twice-for-a-lost-target.md)
 - [Aborting one endpoint took the whole process off its node](bug-abort-of-one-stream-loses-all.md)
 - [An administrator of one node had no quota on the others](bug-administrator-elsewhere-had-no-quota.md)
+- [An abort closed unread ends cleanly](bug-an-abort-closed-unread-ends-cleanly.md)
 - [An anchor got two endings wrong as it began](bug-an-anchor-got-two-endings-wrong.md)
 - [An answer that outlasted a one-way cut put an error off](bug-an-answer-outlasts-a-one-way-cut.md)
 - [A passed end died with its sender](bug-an-end-died-with-its-sender.md)
@@ -294,12 +320,14 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [An end that was sent to a killed reader closed cleanly](bug-an-end-sent-to-a-killed-reader-closes-cleanly.md)
 - [An end that moved back returned to a dead keeper](bug-an-end-that-moves-back-returns-to-its-first-guess.md)
 - [An ending was timed from a fault that had nothing to do with it](bug-an-ending-was-timed-from-the-wrong-fault.md)
+- [An error waits for a move's dead source](bug-an-error-waits-for-a-moves-dead-source.md)
 - [An exit hid a write that had failed](bug-an-exit-hid-a-failed-write.md)
 - [An idle end of a shared stream was lost to a wrong MTU at its holder](bug-an-idle-end-is-lost-to-its-holders-mtu.md)
 - [An idle holder that received only small packets evicted its healthy ends](bug-an-idle-holder-evicted-its-healthy-ends.md)
 - [An idle job stayed in one zone](bug-an-idle-job-stayed-in-one-zone.md)
 - [An inbox was never freed, and the arbiter was asked with no fault](bug-an-inbox-is-never-freed.md)
 - [An inbox swapped to a node that had just got a wrong MTU, and stayed there](bug-an-inbox-swaps-to-a-node-with-a-wrong-mtu.md)
+- [An interrupted Python opening ended a FIFO](bug-an-interrupted-python-opening-ended-a-fifo.md)
 - [An interrupted read of a stage dropped bytes of a shared FIFO](bug-an-interrupted-read-drops-bytes.md)
 - [An interrupted read made an empty stream readable](bug-an-interrupted-read-made-a-stream-readable.md)
 - [An interrupted `serve` exited with 0](bug-an-interrupted-serve-succeeded.md)
@@ -331,6 +359,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Commands and the guide said what was not so](bug-commands-say-what-is-not-so.md)
 - [`config check` passed a key that was not its certificate's](bug-config-check-passed-a-wrong-key.md)
 - [`connect` gave a socket that nobody had accepted](bug-connect-gave-a-socket-that-nobody-had-accepted.md)
+- [Connections waited for a retiring worker](bug-connections-waited-for-a-retiring-worker.md)
 - [Copies were offered to earlier runs of nodes that had restarted](bug-copies-were-offered-to-dead-nodes.md)
 - [A library program's crash looked like a clean close](bug-crash-looks-like-a-clean-close.md)
 - [CRIU dropped what a twin had refused](bug-criu-dropped-what-a-twin-refused.md)
@@ -352,6 +381,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A peer's forged simulated process could panic a node](bug-forged-simulated-process-panicked-a-node.md)
 - [A question that the arbiter has forgotten costs a shared stream its saved bytes](bug-forgotten-question-loses-saved-bytes.md)
 - [A sharer that was given up missed the bytes that the last other sharer left](bug-given-up-sharer-misses-the-last-bytes.md)
+- [Half a line hid every other stream from a wait](bug-half-a-line-hid-other-streams.md)
 - [A holder waited for the arbiter, though its standby had heard the verdict](bug-holder-waits-though-its-standby-has-lost.md)
 - [Commands for jobs hung on a drained machine](bug-job-commands-hung-on-a-drained-machine.md)
 - [Jobs' output was outside the budget](bug-jobs-output-was-outside-the-budget.md)
@@ -387,6 +417,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Moving the arbiter as documented lost every job](bug-moving-the-arbiter-lost-every-job.md)
 - [NFS hid from a moved stage what it had done itself](bug-nfs-hid-a-moved-stages-own-changes.md)
 - [A copy that could get no verdict gave the saved bytes up](bug-no-verdict-loses-saved-bytes.md)
+- [Node.js took a stream for a file of 4 EiB](bug-node-took-a-stream-for-a-file.md)
 - [Nothing checked the reserved user ids](bug-nothing-checked-the-reserved-ids.md)
 - [What a node remembered of an inbox misled references, or stayed for ever](bug-old-memories-mislead-and-leak.md)
 - [One death lost saved bytes in a cluster of two](bug-one-death-lost-bytes-in-a-cluster-of-two.md)
@@ -406,7 +437,9 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Users' programs shared the node's keyring](bug-programs-shared-the-nodes-keyring.md)
 - [The Python library hung in a signal handler, in the collector and after a fork](bug-python-deadlocks-when-re-entered.md)
 - [Python dropped buffered output at an exit or a move](bug-python-drops-buffered-output.md)
+- [Python hid bytes that it had read ahead](bug-python-hid-bytes-that-it-had-read-ahead.md)
 - [An exception in the Python library gave a reader another stream's bytes](bug-python-interrupted-call-misroutes-bytes.md)
+- [Python's `fileno()` tore the lines of two writers](bug-pythons-fileno-tore-lines.md)
 - [Bytes that one sharer took and never used did not reach the others](bug-read-ahead-bytes-miss-the-other-sharers.md)
 - [`receive` returns more of a byte stream than was asked for](bug-receive-returns-more-than-was-asked.md)
 - [`recover` gave bytes that their borrower had used](bug-recover-gave-bytes-that-had-been-used.md)
@@ -417,6 +450,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A member could end the session of two other nodes](bug-relayed-probe-could-be-forged.md)
 - [Renewing certificates silenced heartbeats](bug-renewed-certificates-silenced-heartbeats.md)
 - [A restarted node was taken for dead for good](bug-restarted-node-taken-for-dead.md)
+- [Certificates from a backup did harm in silence](bug-restored-certificates-were-taken-in-silence.md)
 - [`run` changed the meaning of a line](bug-run-changes-the-meaning-of-a-line.md)
 - [`run` gave up a stand-in whose name had lapsed](bug-run-gave-up-a-stand-in-whose-name-had-lapsed.md)
 - [`run` waits in silence on a node that reaches no other](bug-run-waits-in-silence-on-an-isolated-node.md)
@@ -439,6 +473,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Strangers could have work done at a raised priority](bug-strangers-ran-at-a-raised-priority.md)
 - [Five tests failed with no defect behind them](bug-tests-failed-by-chance.md)
 - [The arbiter's tests of partitions failed on a crowded machine](bug-tests-in-namespaces-were-starved.md)
+- [The arbiter failed across round trips of 160 ms](bug-the-arbiter-failed-across-a-slow-network.md)
 - [The audit struck a move before the phase that it recorded](bug-the-audit-struck-a-move-too-early.md)
 - [The audit took a mailbox's slow poll for a late error](bug-the-audit-took-a-slow-poll-for-a-late-error.md)
 - [The keepers' tests failed by chance](bug-the-keepers-tests-failed-by-chance.md)
@@ -459,6 +494,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The watchdog aborted a node that was only starved](bug-watchdog-aborted-a-starved-node.md)
 - [The watchdogs could end a daemon that was only slow](bug-watchdogs-ended-a-slow-daemon.md)
 - [What a stage left running was killed](bug-what-a-stage-left-running-was-killed.md)
+- [Writing to `/dev/null` kept a stage where it was](bug-writing-dev-null-pinned-a-stage.md)
 
 ## No defect
 

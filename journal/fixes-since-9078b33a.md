@@ -7,6 +7,20 @@ What is left of them, and every bug that there was no time to try, is in the [kn
 
 | bug | state | test | file |
 | --- | --- | --- | --- |
+| A cut-off sharer got `Lost` too soon | partly (left: the arbiter forgets too) | `census::so_they_may_if_they_came_and_went_while_the_sharers_node_was_cut_off` | [journal](bug-sharers-were-cut-off-from-a-stream-that-had-ended.md) |
+| Seed 5811000588 | a false alarm; the checker is mended | `a_reader_whose_message_failed_as_unknown_loses_bytes_that_were_saved_for_it_alone` | [journal](bug-some-fresh-seeds-fail.md) |
+| Untaken replies held up local reads | fixed below 2.5 quotas | `quotas::untaken_replies_keep_further_queues_away_and_hold_up_no_read_of_those_that_are_here` | [journal](bug-a-fan-in-dropped-its-reader.md) |
+| An exiting process held up a drain | partly (the core only; not writes ahead) | `draining::a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain` | [journal](bug-an-exiting-process-holds-up-a-drain.md) |
+| A tangle of pipes | fixed up to 32 pipes | `found::leftovers::a_tangle_of_pipes_that_carry_each_others_readers_is_soon_broken` | [journal](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md) |
+| Stalled borrowers | partly | `loans::a_read_does_not_wait_for_each_of_several_stalled_borrowers` | [journal](bug-stalled-borrowers-hold-a-read-up-in-turn.md) |
+| A kept loan was read without its ends | fixed | `loans::but_not_without_the_ends_that_came_with_them` | [journal](bug-a-cut-destroyed-a-loan-on-its-way-back.md) |
+| A sole listener was called ready | fixed | `listening::a_listener_is_readable_only_while_a_connection_waits` | [journal](bug-a-listener-was-ready-with-no-connection.md) |
+| A move failed a waiting connect | fixed | `listening::a_waiting_connection_moves_to_a_node_whose_backlog_is_full` | [journal](bug-a-move-failed-a-waiting-connect.md) |
+| A third copy held up a drain | fixed | `recopying::a_third_copy_that_no_node_can_replace_holds_up_no_drain` | [journal](bug-a-merge-of-shared-fifos-deadlocked.md) |
+| A merge hung while a third node reached only the arbiter | fixed | `recopying::a_merge_goes_on_while_the_only_third_node_is_cut_off_and_gets_its_copies_afterwards` | [journal](bug-a-merge-of-shared-fifos-deadlocked.md) |
+| A polling sharer never got bytes | fixed | `loans::a_read_that_does_not_wait_gets_a_loan_that_comes_back_at_once_and_waits_for_no_other` | [journal](bug-a-polling-sharer-got-nothing.md) |
+| Regressions: a first poll missed a connection; a drain let one FIFO grow; all users' replies lost their bound | fixed | `listening::a_first_poll_finds…`, `draining::a_queue_does_not_grow…`, `quotas::but_they_hold_up…` | those of their fixes |
+| A FIFO forgets an early writer | open | `naming::a_fifo_ends_though_its_writer_closed_before_its_reader_opened` | [journal](bug-a-fifo-forgets-an-early-writer.md) |
 | Stopped readers were dropped when their FIFOs came to their node | fixed | `security::fan_in::so_does_one_whose_streams_then_come_to_its_node` | [journal](bug-a-fan-in-dropped-its-reader.md) |
 | Paused threads caused `EDQUOT` | partly | `shut_out::nor_does_a_reader_whose_other_threads_pause` | [journal](bug-writes-waited-in-silence-for-memory.md) |
 | A merge of shared FIFOs deadlocked | fixed | `recopying::a_merge_beyond_the_budget_ends_in_any_cluster_and_leaves_no_third_copy` | [journal](bug-a-merge-of-shared-fifos-deadlocked.md) |
@@ -16,7 +30,7 @@ What is left of them, and every bug that there was no time to try, is in the [kn
 | One death lost saved bytes in a cluster of two | fixed | `census::in_a_cluster_of_two_the_loser_keeps_its_bytes_for_recovery` | [journal](bug-one-death-lost-bytes-in-a-cluster-of-two.md) |
 | A standby without readers outbid one with them | fixed | `rival_standbys::` | [journal](bug-a-standby-without-readers-outbids-one-with-them.md) |
 | Rare orders of faults lost a shared stream's bytes | fixed | `stories_that_have_failed_pass` | [journal](bug-some-varied-stories-lose-their-bytes.md) |
-| A new copy can take over 5 s | open | | [journal](bug-a-new-copy-took-too-long.md) |
+| A new copy can take over 5 s | open; a third copy for every exposed stream cured its case in the simulator, but broke 32 scenarios and was not landed | `recopying::so_it_does_on_a_link_of_half_the_speed` | [journal](bug-a-new-copy-took-too-long.md) |
 | `connect` gave a socket that nobody had accepted | fixed | `late::a_caller_gets_no_socket_that_nobody_has_accepted` | [journal](bug-connect-gave-a-socket-that-nobody-had-accepted.md) |
 | A paused reader of streams that other nodes hold was dropped | fixed | `security::fan_in::so_does_one_whose_streams_are_kept_on_other_nodes` | [journal](bug-a-fan-in-dropped-its-reader.md) |
 | A read by offset after a loan aborted the daemon | fixed | `loans::a_read_by_offset_ends_its_readers_loan` | [journal](bug-a-read-by-offset-after-a-loan-aborted-the-daemon.md) |
@@ -43,6 +57,11 @@ What is left of them, and every bug that there was no time to try, is in the [kn
 
 Older tests that were changed:
 
+- The checker (`owed.rs`) excuses `Lost` for an end whose message failed as unknown before the write began, if another sound reader was there for that write (seed 5811000588). It had that rule only for a reader in another process. A second reader checked it, and it was narrowed as advised: that reader must have been alive.
+- `draining::an_exiting_process_holds_up_a_drain_only_until_its_reader_reads` expected the wait that was the bug. It is now `writes_that_no_budget_holds_keep_a_drain_waiting_only_until_their_reader_reads`, with a full node.
+- `quotas::no_read_brings_more_while_replies_lie_untaken_far_beyond_the_quota` expected a local read to wait at 1.5 quotas, which was the regression. Its local case now has three quotas; `but_they_hold_up_a_read_by_offset…` keeps 1.5 for reads by offset, and the sum of all users.
+- Seed 3000000643 is newly pinned as expected to fail (the known wrong MTU on a congested path), with no cure.
+- Four expected failures became ordinary tests: the census (it also reads the bytes now), the exiting process, the tangle and the stalled borrowers.
 - `shut_out::nor_does_a_reader_whose_other_threads_pause` (was expected to fail) now names its threads, as the libraries do. `quotas::pipelines_on_one_node…` passes unchanged, and has a new expected failure beside it.
 - `recopying::small_writes_for_waiting_readers_stay_within_the_reserve` and `shut_out::nor_do_sharers_elsewhere_that_pause_at_the_shared_budget` expected awaited writes to wait at the budget, which was the deadlock. They now lose the offers of a third copy, and assert what they did. New beside them: `writes_beyond_the_budget_outlive_any_second_death_five_seconds_after_the_first`.
 - `open_calls::a_borrower_that_is_cut_off_as_it_returns_a_loan_reads_on_and_leaves_that_for_recovery` expected the borrower to miss its bytes, which was the bug. It is now `a_loan_that_its_borrower_returns_in_a_cut_is_read_there_or_recovered_but_not_both`.
@@ -72,7 +91,7 @@ Older tests that were changed:
 | Timers and the raw clock | partly: the raw clock and `timer_getoverrun` are open | `carried::by_criu::a_timerfd_keeps_its_deadline_and_its_ticks_by_either_way`, `signals::transfers::` | [journal](bug-timers-rang-early-after-a-move.md), [journal](bug-a-clock-went-back-in-a-move.md) |
 | Socket timeouts and short reads | fixed | `signals::transfers::` | [journal](bug-the-rest-of-a-call-lost-its-error-deadline-or-count.md) |
 | A twin lacked pages; two outputs were no prefix of bash's | partly: `execve` is fixed; the two outputs were never explained | `ways::rounds::a_program_that_begins_during_a_move_has_all_its_pages_though_the_old_ones_are_being_read` | [journal](bug-a-twin-lacked-pages-after-execve.md) |
-| `Text file busy` | fixed | `ways::rounds::no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of` | [journal](bug-a-twin-kept-files-busy.md) |
+| `Text file busy` | partly: one untraced failure | `ways::rounds::no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of` | [journal](bug-a-twin-kept-files-busy.md) |
 | `EFAULT` from `mremap` | open | `known_issue_a_mapping_made_during_a_move_does_not_join_an_older_one` | [journal](twins.md) |
 | The monotonic clock went back | fixed | `ways::rounds::a_clock_that_is_being_read_as_the_program_stops_does_not_go_back` | [journal](bug-a-clock-went-back-in-a-move.md) |
 | Files without a name lost attributes | fixed | `carried::so_do_files_without_a_name_anywhere` | [journal](bug-a-move-changed-files-without-a-name.md) |
@@ -92,11 +111,25 @@ Older tests that were changed:
 | `cargo` moved too seldom for `scripts/real-programs` | fixed | that script | [journal](bug-a-twin-kept-files-busy.md) |
 | A fragment stayed if the dry run missed its rule | fixed | `interrupts::a_new_target_is_set_aside_if_the_dry_run_shows_only_other_rules` | [journal](bug-a-recipe-outlives-the-deletion-of-its-target.md) |
 | A recipe with a trap began its target again | fixed | `interrupts::so_is_one_that_a_shell_with_a_trap_begins_a_third_time` | [journal](bug-a-recipe-outlives-the-deletion-of-its-target.md) |
-| `.ONESHELL` skips lines with `@` | open | `builds::every_line_of_a_recipe_for_one_shell_runs` | [journal](bug-oneshell-skipped-lines.md) |
 | Starved daemons held up every move | fixed | `moves::a_daemon_does_not_keep_reading_the_table_of_mounts` | [journal](bug-starved-daemons-held-up-every-move.md) |
+| `Text file busy` by chance in a test | fixed in the tests: a reader of `/proc` does that to any process | `ways::rounds::whoever_reads_a_plain_process_in_proc_keeps_its_file_busy_past_its_end` | [journal](bug-a-twin-kept-files-busy.md) |
+| A stale signal frame pinned a stage | partly: open for code without unwinding tables | `ways::rounds::it_does_not_wait_for_one_that_has_returned_and_whose_signal_is_blocked` | [journal](bug-a-clock-went-back-in-a-move.md) |
+| A handler with `SA_RESETHAND` was missed | fixed | `ways::rounds::so_it_does_for_a_handler_that_runs_only_once` | [journal](bug-a-clock-went-back-in-a-move.md) |
+| A throttle spent its time on stopping | partly: measured only, and the test still times out under heavy overload | `files::stdin::a_move_cuts_no_long_read_short` | [journal](bug-a-throttle-spent-its-time-on-stopping.md) |
+| A trap wrote a backdated target once more | fixed | `interrupts::so_it_is_after_a_shell_with_a_trap_has_written_it_once_more` | [journal](bug-a-recipe-outlives-the-deletion-of-its-target.md) |
+| A phony name with a colon hid a fragment | fixed | `interrupts::so_is_one_whose_name_is_that_of_a_phony_target_up_to_a_colon` | [journal](bug-a-recipe-outlives-the-deletion-of-its-target.md) |
+| A move gave a blocked read another connection | partly, by a refusal | `signals::closed_waits::` | [journal](bug-a-move-gave-a-wait-another-file.md) |
+| Writing `/dev/null` pinned a stage | fixed | `files::a_stage_moves_that_has_written_to_a_device_on_a_local_tmpfs` | [journal](bug-writing-dev-null-pinned-a-stage.md) |
+| A write was taken for a dead thread's | fixed | `whole_writes::a_write_is_not_taken_for_that_of_a_dead_thread_with_the_same_id` | [journal](bug-a-write-was-taken-for-a-dead-threads.md) |
+| A pipe without a reader kept a stage from CRIU | fixed | `carried::a_pipe_without_a_reader_moves_by_criu` | [journal](a-twins-kernel-state.md) |
+| A move emptied a FIFO between two readers | fixed | `carried::a_fifo_keeps_its_bytes_between_two_readers` | [journal](bug-a-move-emptied-a-fifo.md) |
 
 Older tests that were changed:
 
+- `ways::rounds::nor_the_file_of_a_first_process_that_has_ended`: same workload. It still writes the file at once, and first asserts by pidfd that every process that ran it has ended. It fails 8 of 8 without the product's wait.
+- `carried::a_pipe_without_a_reader_moves_by_criu` is no longer expected to fail, and also checks the size and bytes. `likeness::a_pipe_without_a_reader_is_not_left_to_criu` demanded the refusal; as `…_outlasts_a_fallback_to_criu` it demands the same size and bytes after a move.
+- `Sandbox::processes` skips processes that work in another sandbox.
+- `ways::rounds::it_does_not_wait_for_one_that_has_returned_and_whose_signal_is_blocked` is no longer expected to fail. Its program, which `a_move_waits_for_a_handler_…` shares, sets its handler and its alarm anew at each signal, so that it also works with `SA_RESETHAND`.
 - No longer expected to fail, and as strict or stricter: `callers::run_exits_if_its_line_has_handled_an_interrupt_and_exited_with_130`, `callers::a_stage_moves_with_an_orphan_in_a_session_of_its_own`, `interrupts::so_is_one_that_the_recipe_itself_rewrites_meanwhile`, `carried::a_stage_of_a_node_that_is_not_root_sees_who_owns_a_file`, `ways::rounds::a_move_waits_for_a_handler_…`, `signals::a_moved_sendfile_lets_handlers_run_…`.
 - `interrupts::a_new_file_that_stays_in_place_is_no_target_without_prerequisites` and `an_unheard_fragment_is_found_outside_the_working_directory` (both were expected to fail) were rewritten: they demanded that a file be invalidated which was not the rule's target. Now that same file, with the same steps, is the target.
 - `state::nor_that_of_a_signalfd_…` has its form of 9078b33a again (a move), now by both ways. `state::such_a_program_moves` was the same test, and is gone.
@@ -140,11 +173,34 @@ Older tests that were changed:
 | A longer `$TMPDIR` broke Unix sockets (a regression) | fixed | `temporary::its_own_directory_leaves_room_for_the_name_of_a_socket` | [journal](bug-what-a-stage-left-was-destroyed.md) |
 | A later stage missed a handed-over file in silence | fixed | `temporary::a_line_that_gets_such_a_path_unseen_fails`, `temporary::a_later_stage_fails_for_a_name_that_an_earlier_one_has_left` | [journal](bug-what-a-stage-left-was-destroyed.md) |
 | Ctrl-C was swallowed during a handover | fixed | `temporary::an_interrupt_during_the_handover_ends_run_after_that` | [journal](bug-what-a-stage-left-was-destroyed.md) |
-| A loss goes unexplained once a line's stderr has ended (the cost of fixing that hang) | open | `closings::a_caller_that_has_read_a_closed_standard_error_to_its_end_hears_of_a_loss` | [journal](bug-a-closed-pipe-did-not-end.md) |
+| A loss goes unexplained once a line's stderr has ended (the cost of fixing that hang) | partly | `closings::it_does_on_its_own_standard_error` | [journal](bug-a-closed-pipe-did-not-end.md) |
 | A stage missed its neighbour's temporary file, or lost one that it made there (a regression) | fixed | `temporary::so_does_a_stage_that_uses_a_path_of_its_neighbours` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| `.ONESHELL` skipped lines with `@` | partly | `builds::every_line_of_a_recipe_for_one_shell_runs` | [journal](bug-oneshell-skipped-lines.md) |
+| Node.js took a stream for a file | fixed | `preload::a_program_that_asks_by_the_number_of_the_call_sees_pipes` | [journal](bug-node-took-a-stream-for-a-file.md) |
+| `run` outlived a signal if its socket was full | fixed | `short_writes::so_it_does_if_that_was_to_a_socket` | [journal](bug-commands-mixed-their-output-in-a-shared-pipe.md) |
+| A lock on stdout excluded nobody | fixed for `flock` | `output_locks::` | [journal](bug-a-lock-on-an-output-excluded-nobody.md) |
+| A stage kept an old `/etc/hosts` | partly | `hosts::a_stage_follows_changes_of_its_machines_hosts_file_and_still_moves` | [journal](bug-a-stage-kept-an-old-hosts-file.md) |
+| `/dev/stdin` had mode 666, and led to `/` | partly | `files::stdin::it_has_its_own_mode_and_owner` | [journal](bug-dev-stdin-differed-from-its-file.md) |
+| A stage with the caller's `/tmp` missed its neighbour's file | partly | `temporary::so_does_one_that_has_the_callers_directory_unless_that_path_was_handed_over` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| A dead temporary path failed every later line (a regression) | fixed | `temporary::a_path_in_a_directory_that_has_ended_empty_acts_as_one_in_the_callers` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| Two stages open one PostgreSQL directory | open | `callers::a_line_finds_that_the_pid_of_another_lives` | [journal](bug-a-pid-file-excludes-no-other-stage.md) |
+| A worker's temporary files were destroyed | partly | `serve::a_workers_temporary_files_are_in_the_callers_directory_or_else_are_kept` | [journal](bug-a-workers-temporary-files-were-destroyed.md) |
+| `gcc -flto=2` failed | fixed | `temporary::gcc_links_in_parallel_though_the_caller_has_temporary_files` | [journal](bug-ordinary-lines-failed-for-their-temporary-files.md) |
+| A recipe hung under `fakeroot` | fixed | `builds::under_fakeroot_a_recipe_runs_here_and_a_line_is_refused` | [journal](bug-a-recipe-hung-under-fakeroot.md) |
+| A script that a recipe passed on lost its minus signs (a regression) | fixed | `builds::every_line_of_a_recipe_for_one_shell_runs` | [journal](bug-oneshell-skipped-lines.md) |
+| A move made a reopened stdout the caller's for `flock` (a regression) | fixed | `output_locks::a_lines_own_opening_stays_its_own_in_a_move` | [journal](bug-a-lock-on-an-output-excluded-nobody.md) |
+| A backup of `/etc/hosts` pinned every stage | fixed | `hosts::a_stage_follows_changes_of_its_machines_hosts_file_and_still_moves` | [journal](bug-a-stage-kept-an-old-hosts-file.md) |
+| A name from `mktemp -u` failed a later line with status 0 (a regression) | fixed | `temporary::a_path_in_a_directory_that_has_ended_empty_acts_as_one_in_the_callers` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| A loss was written into the caller's data file (a regression) | fixed | `closings::but_not_in_a_file_of_its_own_that_has_that_number` | [journal](bug-a-closed-pipe-did-not-end.md) |
+| `.ONESHELL` was guessed from the makefile, wrongly both ways (two regressions) | fixed | `builds::so_it_does_if_only_an_included_file_names_it` | [journal](bug-oneshell-skipped-lines.md) |
+| A move drops a failed `fsync`; `O_DSYNC` stays in the cache; a move swaps two openings | open | `output_locks::` | [journal](bug-a-lock-on-an-output-excluded-nobody.md) |
+| A worker that looks for `TMPDIR` loses its files | open | `serve::a_worker_that_only_looks_for_tmpdir_has_the_callers` | [journal](bug-a-workers-temporary-files-were-destroyed.md) |
+| A worker hangs under `fakeroot` | open | `serve::it_is_refused_under_fakeroot` | [journal](bug-a-recipe-hung-under-fakeroot.md) |
+| A hosts file that becomes a link pins stages | open | `hosts::a_stage_moves_after_that_file_has_become_a_link` | [journal](bug-a-stage-kept-an-old-hosts-file.md) |
 
 Older tests that were changed:
 
+- (newest) `Job::finish` in programs/main.rs dropped a whole line that had a note of `--verbose` in it, with the start of the program's own line. `shell::stages_run_as_the_caller_and_gain_nothing_by_moving` failed so under load. It now takes out only the note.
 - (new) `temporary::a_large_file_is_judged_only_when_the_last_process_has_ended` took a large file's arrival for the daemon's end. It is now `a_large_file_is_there_at_once_and_ends_as_the_last_process_leaves_it`, which compares contents at both times.
 - (new) `temporary::a_file_that_comes_again_stays_the_one_that_the_caller_has_open` and `a_name_that_the_daemon_has_removed_goes_too` wait for the lock to go: removals are now applied last, so that a lock never goes before what it guards has come.
 - (new) `temporary::it_does_while_the_daemon_lives` waits for each change, and passes; its old demand, no lag at all, is `it_does_at_once`, expected to fail.
@@ -188,7 +244,7 @@ Older tests that were changed:
 | A worker's deadline is a time of day | fixed | `a_workers_state_has_the_time_that_is_left_and_no_reading_of_a_clock` | [journal](bug-a-workers-deadline-travelled-as-a-time-of-day.md) |
 | An interrupted `serve` succeeds | fixed | `services::endings::serve_dies_of_a_signal_unless_that_is_the_end_of_its_work` | [journal](bug-an-interrupted-serve-succeeded.md) |
 | A Python duplicate takes a loss for a close | fixed | `test_each_duplicate_after_fileno_hears_of_a_loss_once` | [journal](bug-a-python-duplicate-took-a-loss-for-a-close.md) |
-| Python hides bytes that it has read ahead | partly | `test_other_sharers_hear_of_lines_that_a_text_file_has_read_ahead` | [journal](bug-python-hid-bytes-that-it-had-read-ahead.md) |
+| Python hides bytes that it has read ahead | fixed | `test_other_sharers_hear_of_lines_that_a_text_file_has_read_ahead` | [journal](bug-python-hid-bytes-that-it-had-read-ahead.md) |
 | A refused write ahead says to try again for ever | fixed | `endings::a_write_ahead_that_was_refused_says_only_once_to_try_again` | [journal](bug-a-refused-write-ahead-said-to-try-again-for-ever.md) |
 | A move takes inherited streams away | fixed | `moves::a_step_that_has_started_a_child_moves_and_still_gets_what_it_has_inherited` | [journal](bug-a-move-took-inherited-streams-away.md) |
 | A move kills a program that writes ahead | fixed | `security::fan_in::a_program_that_writes_ahead_to_many_streams_outlives_a_move` | [journal](bug-a-move-killed-a-program-that-wrote-ahead.md) |
@@ -200,10 +256,10 @@ Older tests that were changed:
 | A Python duplicate's shutdown ends its original | fixed | `test_a_duplicates_shutdown_for_reading_leaves_its_original_every_byte` | [journal](bug-a-python-duplicate-ended-its-original.md) |
 | Regression: a transport hangs in a `send` that fails | fixed | `test_a_transport_that_joins_its_writes_sends_every_byte` | [journal](bug-asyncio-tore-messages.md) |
 | A stream passed after `readline` has a gap | fixed | `test_a_stream_is_not_passed_while_readline_holds_its_bytes` | [journal](bug-a-passed-stream-lacked-what-readline-held.md) |
-| A dropped `recover` loses its bytes | open | `asynchronous::known_issue_a_dropped_recovery_leaves_no_clean_end` | [journal](bug-a-dropped-recovery-loses-its-bytes.md) |
+| A dropped `recover` loses its bytes | fixed | `asynchronous::a_dropped_recovery_leaves_no_clean_end` | [journal](bug-a-dropped-recovery-loses-its-bytes.md) |
 | Messages that asyncio sends are torn | fixed | `test_a_large_message_that_asyncio_sends_first_stays_whole` | [journal](bug-asyncio-tore-messages.md) |
 | An interrupted read makes an empty stream readable | fixed | `test_an_interrupted_read_does_not_make_a_stream_readable` | [journal](bug-an-interrupted-read-made-a-stream-readable.md) |
-| An idle Python sharer closes passed streams cleanly | partly | `test_a_message_that_an_idle_sharer_cannot_give_back_ends_nothing_cleanly` | [journal](bug-python-hid-bytes-that-it-had-read-ahead.md) |
+| An idle Python sharer closes passed streams cleanly | fixed | `test_a_message_that_an_idle_sharer_cannot_give_back_ends_nothing_cleanly` | [journal](bug-python-hid-bytes-that-it-had-read-ahead.md) |
 | A move kills a tokio program that writes ahead | fixed | `security::fan_in::so_does_one_on_tokio` | [journal](bug-a-move-killed-a-program-that-wrote-ahead.md) |
 | A drain or a removal drops a retired worker's stderr | partly | `services::endings::and_though_the_service_is_removed` | [journal](bug-a-retired-workers-stderr-was-dropped.md) |
 | A failed `serve` on a node that joined later deletes a service | fixed | `services::partitions::and_on_nodes_that_no_command_has_told` | [journal](bug-a-failed-serve-ended-a-running-service.md) |
@@ -219,9 +275,32 @@ Older tests that were changed:
 | Regression: a failed `exec` stalls a server for 2 s | fixed | `sockets::servers::a_failed_exec_holds_no_server_up` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
 | Regression: a failed background task resets a whole answer | open | `sockets::servers::nor_does_the_failure_of_a_task_that_has_only_inherited_the_connection` | [journal](bug-a-failed-child-ended-its-connection-cleanly.md) |
 | A removal after a change of leader drops stderr | fixed | `services::endings::a_stopped_caller_shows_all_after_a_new_leader_and_a_removal` | [journal](bug-a-retired-workers-stderr-was-dropped.md) |
+| An empty message stays with an idle sharer, or wakes nobody | fixed from Linux 5.15 on | `test_an_empty_message_goes_back_from_an_idle_sharer` | [journal](bug-an-idle-borrower-keeps-a-message-with-an-end.md) |
+| A duplicate or a second pass after `readline` has a gap | partly | `test_a_duplicate_gets_what_readline_has_left` | [journal](bug-a-passed-stream-lacked-what-readline-held.md) |
+| An interrupted Python `open` ends a FIFO | fixed | `test_or_else_is_lost` | [journal](bug-an-interrupted-python-opening-ended-a-fifo.md) |
+| A passed stream overtakes its earlier writes | fixed | `asynchronous::a_new_sharer_writes_behind_what_was_written_ahead` | [journal](bug-a-new-sharer-overtook-earlier-writes.md) |
+| A listener given away after `select` loses a connection | fixed | `test_a_listener_that_has_accepted_ahead_is_not_given_away` | [journal](bug-a-listener-was-given-away-without-its-connection.md) |
+| Half a line hides other streams from `wait` | fixed | `test_half_a_line_hides_no_other_stream_from_a_wait` | [journal](bug-half-a-line-hid-other-streams.md) |
+| Python drops an empty datagram, or joins messages | partly | `test_a_read_that_runs_out_of_time_joins_no_messages` | [journal](bug-python-dropped-or-joined-messages.md) |
+| A dropped tokio read goes on taking bytes | partly | `asynchronous::a_dropped_async_read_takes_nothing_from_a_stream_that_is_passed` | [journal](bug-a-dropped-async-read-goes-on-taking-bytes.md) |
+| A failed Python server ends an unread passed pipe cleanly | fixed | `test_an_abort_loses_the_ends_that_were_read_ahead` | [journal](bug-an-abort-closed-unread-ends-cleanly.md) |
+| A move undoes `chdir` and `umask` | fixed | `moves::a_program_keeps_the_directory_and_the_umask_that_it_has_set` | [journal](bug-a-move-undid-a-programs-chdir.md) |
+| `fileno()` tears two writers' lines | fixed | `test_the_lines_of_two_children_are_not_torn` | [journal](bug-pythons-fileno-tore-lines.md) |
+| A move revives a broken TCP connection | fixed | `sockets::connections::a_send_to_a_peer_that_has_closed_is_answered_by_a_reset_which_no_move_undoes` | [journal](bug-a-move-revived-a-broken-connection.md) |
+| A Unix server's reset after a half-close is a clean end | partly | `sockets::connections::a_close_with_bytes_unread_is_a_reset_also_after_a_half_close` | [journal](bug-a-move-revived-a-broken-connection.md) |
+| A retiring worker leaves new connections unanswered | fixed | `services::faults::no_connection_waits_for_a_worker_that_retires` | [journal](bug-connections-waited-for-a-retiring-worker.md) |
+| Regression: a duplicate for writing swallows what `readline` left | fixed | `test_a_duplicate_gets_what_readline_has_left` | [journal](bug-a-passed-stream-lacked-what-readline-held.md) |
+| A child misses what `readline` left after a `select` | open | `test_a_descriptor_shows_what_a_later_readline_has_left` | [journal](bug-a-descriptor-lacks-what-readline-holds.md) |
+| Regression: a large send buffer drops a Python process | fixed; script not rerun | none | [journal](bug-pythons-fileno-tore-lines.md) |
+| Regression: a step's temporary umask becomes permanent | fixed; script not rerun | `python::it_keeps_the_directory_and_the_umask_that_it_has_set` | [journal](bug-a-move-undid-a-programs-chdir.md) |
+| Regression: `dup` after writes ahead hangs | partly: it obeys the timeout | `test_a_new_sharer_writes_behind_what_was_written_ahead` | [journal](bug-a-new-sharer-overtook-earlier-writes.md) |
+| A duplicate's descriptor skips what `readline` left | open, as at 528560fc | none of its own | [journal](bug-a-passed-stream-lacked-what-readline-held.md) |
 
 Older tests that were changed:
 
+- `test_a_duplicate_gets_what_readline_has_left` (new since 528560fc) was weakened: a duplicate's descriptor must show the bytes only once the original is closed. Its first form made a duplicate for writing swallow them.
+- `asynchronous::known_issue_a_dropped_recovery_leaves_no_clean_end` and `test_an_empty_message_goes_back_from_an_idle_sharer` must now pass; the first has lost its prefix and tries five endings.
+- `test_a_message_that_an_idle_sharer_cannot_give_back_ends_nothing_cleanly` closes a detached descriptor, since a plain close now gives the message back. It demands the same `WriterLost`.
 - Removed `sockets::differences::a_child_that_fails_or_is_terminated_ends_its_connection_as_under_a_shell`: it demanded the false clean end. `so_is_its_failure_also_on_a_node_that_is_not_root` and `so_is_the_termination_of_such_a_child` demand a reset.
 - `a_program_that_could_only_read_a_lost_unix_peer_as_a_clean_end_is_killed` is now in `sockets::endings`, and has a program with a sandbox: any other gets its reset, which `a_unix_socket_shows_…` and `a_socket_for_messages_shows_it_…` demand.
 - `services::restarts::a_daemon_that_stays_away_is_a_reset_and_a_loss` is unchanged, but shares its body with the new `known_issue_that_reset_comes_within_five_seconds`.
@@ -256,7 +335,7 @@ Older tests that were changed:
 | A restored disk brought a planted service back | partly | `restoring::a_restored_disk_learns_what_kill_from_has_ended` | [journal](bug-a-restored-disk-brought-a-planted-service-back.md) |
 | An attached service's name was free in a partition | partly: nodes that were never told | `services::partitions::a_tied_ones_name_*` | [journal](bug-a-failed-serve-ended-a-running-service.md) |
 | A `serve` on drained nodes was out of sight; its ended service returned | fixed | `services::drains::` | [journal](bug-a-drained-caller-was-out-of-its-services-sight.md) |
-| Workers' stderr was lost at a removal or a change of leader | partly: if the worker's node restarts too | `services::endings::` | [journal](bug-a-retired-workers-stderr-was-dropped.md) |
+| Workers' stderr was lost at a removal or a change of leader | partly: if the worker's node leaves, or crashes while it runs | `services::endings::` | [journal](bug-a-retired-workers-stderr-was-dropped.md) |
 | Copies missed a removal that cordoned nodes, or nodes at a quota, had | fixed | `services::partitions::a_removal_that_only_cordoned_*` | [journal](bug-a-removed-service-ran-on.md) |
 | Commands for jobs hung on a drained machine | fixed | `jobs::its_commands_work_on_a_drained_machine` | [journal](bug-job-commands-hung-on-a-drained-machine.md) |
 | A node that admits nobody held up a drain and `jobs remove` | fixed | two, in the journal | [journal](bug-a-node-that-admits-nobody-held-up-drains-and-removals.md) |
@@ -270,9 +349,23 @@ Older tests that were changed:
 | Moving the arbiter as documented lost every job | fixed in the guide | none in CI | [journal](bug-moving-the-arbiter-lost-every-job.md) |
 | Regressions of this work: a scaling undone after restarts; `remove` failing for a drained node or when given again; work spared by a cut just after a job's end | fixed | `services::partitions::nor_does_one_win_*`, `jobs::but_not_of_one_that_was_drained`, `jobs::and_so_does_a_removal_without_force`, `jobs::cancel_and_remove_say_*` | [journal](bug-an-earlier-scaling-won-by-a-fast-clock.md), [journal](bug-cancel-and-remove-spared-work-on-a-silent-node.md) |
 | A worker that dies with its leader is replaced late | open | `services::faults::known_issue_a_worker_that_dies_*` | [journal](bug-services-have-open-bugs.md) |
+| An attached service was removed under Ctrl-Z | fixed | `services::endings::one_whose_caller_is_stopped_*` | [journal](bug-a-drained-caller-was-out-of-its-services-sight.md) |
+| `jobs cancel` failed for work that had ended, sent it no SIGTERM, and took a denial for emptiness | partly: not after `driftline kill` | `jobs::nor_of_work_*`, `security::jobs::work_that_lingers_*` | [journal](bug-cancel-and-remove-spared-work-on-a-silent-node.md) |
+| `jobs` took 9 to 13 s | partly: not with many silent jobs | `jobs::and_so_does_a_listing` | [journal](jobs.md) |
+| The arbiter failed at round trips of 160 ms | fixed | `operators::nodes_are_drained_across_round_trips_of_160_ms` | [journal](bug-the-arbiter-failed-across-a-slow-network.md) |
+| A local cluster's nodes shared one session | fixed | `operating::each_node_weighs_*` | [journal](balancing-by-demand.md) |
+| An uneven healing lost a job's stage | partly: 16 of 64 seeds, from 64 | `patient::it_outlasts_most_such_healings` | [journal](jobs.md) |
+| Twelve finds and leads about changes to services | ten fixed, two open | in the journal | [journal](bug-changes-to-services-went-astray.md) |
+| A node was known by an earlier run; a tombstone hid its node | fixed | in the journal | [journal](bug-a-node-was-known-by-an-earlier-run.md) |
+| Certificates from a backup | fixed; a stale register is now reported by `kill --from` | in the journal | [journal](bug-restored-certificates-were-taken-in-silence.md) |
 
 Older tests that were changed:
 
+- (since 528560fc) The set-up `start_and_fill_the_quota` of five `jobs::` tests failed on crowded cores, where 32 MiB took over 60 s beside its own polling. It now fails after 60 s without progress; each test's 120 s stands. No other helper has read this.
+- (since 528560fc) The old "shown or warned" check is `services::endings::it_says_so_if_that_node_had_not_saved_the_line`.
+- (since 528560fc) `jobs::a_drain_that_begins_while_a_job_is_being_started_*` no longer uncordons the drained node, which raced with the note that it expects. The job must now start without that node.
+- (since 528560fc) Three expected failures now demand success: `jobs::and_so_does_a_listing`, and in `services::endings` `and_though_the_crashed_workers_node_has_restarted` (it waits for the file before the kill) and `one_whose_caller_is_stopped_*` (it watches for 40 s, since 120 s was the whole limit of a test, and then checks the door and the end).
+- (since 528560fc) `operators::its_listings_say_*` and `jobs::the_tombstone_of_a_job_goes_*` have one more assertion each.
 - (since 23e238cc) `services::partitions::a_removal_that_only_cordoned_nodes_would_have_is_refused` and the expected failure `..._from_nodes_that_were_cordoned_since` are now one test, `a_removal_that_only_cordoned_nodes_have_reaches_its_copies`: the refusal is needless now, and the removal must arrive within 5 s.
 - (since 23e238cc) `jobs::two_pairs_of_keepers_*` and `a_pair_that_gives_way_*` stage their second pair by declaring the successors dead, since a lease's end alone no longer frees the name. Their assertions are the same.
 - (since 23e238cc) The revived keeper's test heals the second cut after 15 s, since `attach` now waits. `security::services::made_up_messages_*` has one more field in its made-up report.
@@ -303,6 +396,11 @@ Older tests that were changed:
 | The last reader was away from both copies | fixed | | [journal](bug-last-reader-away-from-both-copies.md) |
 | Seven planted bugs escaped | fixed | `cargo xtask planted` | [journal](planted-bugs.md) |
 | The test of a pipe's lock failed once | open | | [journal](bug-the-test-of-a-pipes-lock-failed-once.md) |
+| An error waited for a move's dead source | fixed | `late::a_moved_writer_hears_of_its_moved_readers_death_though_the_old_node_dies_too` | [journal](bug-an-error-waits-for-a-moves-dead-source.md) |
+| A move's target missed the move of a peer | fixed | `news_in_moves::a_writer_that_left_with_its_reader_knows_where_that_went` | [journal](bug-a-target-missed-the-move-of-a-peer.md) |
+| A sealed writer missed its stream's end | fixed | `news_in_moves::a_loss_that_is_told_to_a_sealed_writer_is_not_forgotten` | [journal](bug-a-sealed-writer-missed-its-streams-end.md) |
+| A node that is not root changed a file's group | partly | `carried::it_gives_a_file_to_any_of_its_users_groups` | [journal](bug-a-node-that-is-not-root-changed-a-files-group.md) |
+| A service waited for its own name | fixed | `security::services::one_that_a_stolen_node_planted_is_deleted` | [journal](bug-a-service-waited-for-its-own-name.md) |
 
 Older tests that were changed:
 
