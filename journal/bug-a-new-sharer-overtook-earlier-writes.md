@@ -9,3 +9,6 @@ Status: fixed. Tests: `a_new_sharer_writes_behind_what_was_written_ahead`, in Ru
 **Fix.** A pass and a duplicate wait for the writes that have returned. They do not wait for a write that another thread still awaits.
 
 **Cost.** Either now waits for a slow reader if writes are ahead, for as long as a write's timeout. Without one it deadlocks if the reader waits for this very thread, as an independent test found.
+
+**Two more regressions of the same commit** were found by an independent test, and repaired. A large `SO_SNDBUF` on Python's `fileno()` made a frame for which the node dropped the process; writes from it are now bounded, with no test yet.
+And a move made a step's temporary umask or directory permanent.

@@ -290,6 +290,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [The target of a move gave up a peer that only its source had lost](bug-a-target-inherits-its-sources-loss.md)
 - [A move's target missed the move of a peer](bug-a-target-missed-the-move-of-a-peer.md)
 - [A target that gave way never ran the process, and a drain said "safe"](bug-a-target-that-gave-way-never-ran.md)
+- [A test missed the twin that it was to kill](bug-a-test-missed-the-twin.md)
 - [A test took a node's peak of memory never to fall](bug-a-test-took-peak-memory-never-to-fall.md)
 - [On tokio, a refused `send` could never be made again, and a saved one could fail](bug-a-tokio-send-shared-the-fate-of-other-writes.md)
 - [A twin lacked pages after an `execve`](bug-a-twin-lacked-pages-after-execve.md)

@@ -53,11 +53,21 @@ fn a_move_that_falls_back_says_why() {
     }
 }
 
+fn descendants(pid: i32) -> Vec<i32> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let lists: String =
+        threads.flat_map(|it| fs::read_to_string(it.path().join("children"))).collect();
+    let children = lists.split_whitespace().flat_map(str::parse);
+    children.flat_map(|it| [vec![it], descendants(it)].concat()).collect()
+}
+
 #[test]
 fn a_program_runs_while_its_twin_is_built_and_moves_by_criu_if_that_dies() {
     let rig = Rig::new();
     let mut job = large::start(&rig);
     let (command, original) = (rig.move_command(large::COMMAND), pid_of(&rig, large::COMMAND));
+    let nodes =
+        Vec::from_iter(rig.list("nodes").iter().map(|it| it["pid"].as_i64().unwrap() as i32));
     let mut mover = rig.0.start(&command);
     // Other tests' processes can have the same number, but not the same network.
     let name = |pid: Pid| {
@@ -68,10 +78,9 @@ fn a_program_runs_while_its_twin_is_built_and_moves_by_criu_if_that_dies() {
     };
     let (wanted, mut twin) = (name(original), None);
     while twin.is_none() {
-        assert!(mover.try_wait().unwrap().is_none());
-        let entries = fs::read_dir("/proc").unwrap().flatten();
-        let mut all =
-            entries.filter_map(|it| Pid::from_raw(it.file_name().to_str()?.parse().ok()?));
+        assert!(mover.try_wait().unwrap().is_none(), "{:?}", mover.wait_with_output());
+        // A search of the whole machine's processes can outlast the move.
+        let mut all = nodes.iter().flat_map(|&it| descendants(it)).filter_map(Pid::from_raw);
         twin = all.find(|&it| it != original && name(it) == wanted);
     }
     let warden = super::warden_of(twin.unwrap());
