@@ -51,6 +51,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A retired worker's stderr was dropped](bug-a-retired-workers-stderr-was-dropped.md)
 - [A rotated certificate killed a `run` whose node was drained](bug-a-rotation-killed-a-drained-run.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
+- [A service waited for its own name](bug-a-service-waited-for-its-own-name.md)
 - [A signal failed calls that the seccomp filter reports](bug-a-signal-failed-calls-that-the-filter-reports.md)
 - [A stage kept an old `/etc/hosts`](bug-a-stage-kept-an-old-hosts-file.md)
 - [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
@@ -254,7 +255,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A sealed writer missed its stream's end](bug-a-sealed-writer-missed-its-streams-end.md)
 - [A second `attach` repeated output in silence](bug-a-second-attach-repeated-output.md)
 - [A file on stdin was not always the caller's](bug-a-served-stdin-was-not-the-callers-file.md)
-- [A service waited for its own name](bug-a-service-waited-for-its-own-name.md)
 - [A user's messages to a service's leader grew the daemon past the quota](bug-a-services-log-grew-a-daemon.md)
 - [A sharer that moved to a door's node swamped it](bug-a-sharer-beside-a-door-swamped-its-node.md)
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)

@@ -400,7 +400,7 @@ Older tests that were changed:
 | A move's target missed the move of a peer | fixed | `news_in_moves::a_writer_that_left_with_its_reader_knows_where_that_went` | [journal](bug-a-target-missed-the-move-of-a-peer.md) |
 | A sealed writer missed its stream's end | fixed | `news_in_moves::a_loss_that_is_told_to_a_sealed_writer_is_not_forgotten` | [journal](bug-a-sealed-writer-missed-its-streams-end.md) |
 | A node that is not root changed a file's group | partly | `carried::it_gives_a_file_to_any_of_its_users_groups` | [journal](bug-a-node-that-is-not-root-changed-a-files-group.md) |
-| A service waited for its own name | fixed | `security::services::one_that_a_stolen_node_planted_is_deleted` | [journal](bug-a-service-waited-for-its-own-name.md) |
+| A service waited for its own name | partly | `security::services::one_that_a_stolen_node_planted_is_deleted` | [journal](bug-a-service-waited-for-its-own-name.md) |
 
 Older tests that were changed:
 

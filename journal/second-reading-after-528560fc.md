@@ -1,6 +1,6 @@
 # A second reading of the tests that changed after 528560fc
 
-Independent testers read each older test that the fixes up to `c22b1a3e` changed, apart from those of the operator's tools after `a7ecf076`. They found most as strict as before, or stricter. These were not.
+Independent testers read each older test that the fixes up to `c22b1a3e` changed. They found most as strict as before, or stricter. These were not.
 
 | test | verdict | what followed |
 | --- | --- | --- |
@@ -12,4 +12,4 @@ Independent testers read each older test that the fixes up to `c22b1a3e` changed
 | The test of `.ONESHELL` | Harder, but without its simplest case. | That case is back. |
 | Seed 3000000643 | It began to fail in `sieges_pass` after changes to the core, and was pinned as an expected failure. That is less strict. | It counts as the known late error of a wrong MTU on a congested path. Nobody else has confirmed that cause. |
 
-Nobody else has read what followed, or the changes to tests after `c22b1a3e`.
+Another reader took the later changes, up to `c1530d27`. `start_and_fill_the_quota` is looser, since its limit now counts from the last progress, and the test of an emptied temporary directory has lost its case of `mkdir -p`. Neither is mended yet.

@@ -22,6 +22,8 @@ pub(super) struct Envoys {
     /// Apart from the leader's own, so that a node which fails an envoy still gets workers.
     placement: Placement,
     trips: Vec<Errand>,
+    /// They count as heard, so catching up does not wait for them. They may well be dead.
+    asked_again: HashSet<NodeId>,
 }
 
 #[derive(PartialEq)]
@@ -35,16 +37,24 @@ impl Envoys {
     /// Those that are `heard` need no envoy.
     pub fn new(heard: impl IntoIterator<Item = NodeId>, seed: u64) -> Self {
         let heard = heard.into_iter().map(|it| (it, Answer::Knew)).collect();
-        Self { heard, placement: Placement::new(seed), trips: Vec::new() }
+        Self {
+            heard,
+            placement: Placement::new(seed),
+            trips: Vec::new(),
+            asked_again: HashSet::new(),
+        }
     }
 
     /// Every other node is to be asked again.
     pub fn start_over(&mut self, here: NodeId) {
         self.heard.retain(|node, _| *node == here);
+        self.asked_again.clear();
     }
 
     pub fn ask_again(&mut self, node: NodeId) {
-        self.heard.remove(&node);
+        if self.heard.remove(&node).is_some() {
+            self.asked_again.insert(node);
+        }
     }
 
     /// It has said that it does not admit the service's user.
@@ -65,8 +75,11 @@ impl Envoys {
         mut send: impl FnMut(NodeId) -> Errand,
     ) -> bool {
         let others = || roster.iter().filter(|it| may_know_more(it));
-        let is_due =
-            |it: &Identity| !self.heard.contains_key(&it.id) && !self.placement.avoids(it.id);
+        let is_due = |it: &Identity| {
+            !self.heard.contains_key(&it.id)
+                && !self.asked_again.contains(&it.id)
+                && !self.placement.avoids(it.id)
+        };
         let has_caught_up = others().any(|it| self.heard.get(&it.id) == Some(&Answer::Knew))
             || !others().any(is_due);
         while self.trips.len() < if has_caught_up { TRIPS } else { URGENT_TRIPS } {
@@ -82,6 +95,7 @@ impl Envoys {
         if self.heard.len() > 2 * roster.len() {
             let listed = HashSet::<_>::from_iter(roster.iter().map(|it| it.id));
             self.heard.retain(|node, _| listed.contains(node));
+            self.asked_again.retain(|node| listed.contains(node));
         }
         has_caught_up
     }
