@@ -30,6 +30,7 @@ mod sockets;
 mod splice;
 mod stat;
 mod symbols;
+mod syncs;
 mod system;
 mod tables;
 mod text;

@@ -22,6 +22,13 @@ pub struct Label {
     pub ordinal: u64,
 }
 
+pub struct Labelled<'a> {
+    pub label: Label,
+    pub data: &'a [u8],
+    /// It may return only once it is on the disk, as with `O_DSYNC`.
+    pub is_synchronous: bool,
+}
+
 /// What the client says of a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
@@ -31,6 +38,8 @@ pub enum Fate {
     Dropped { copied_bytes: u32, tells_of_room: bool },
     /// The descriptor has refused the rest, with this `errno`.
     Failed { copied_bytes: u32, error: u8 },
+    /// It was synchronous, and the descriptor's file could not be synced, for this `errno`.
+    Unsynced { error: u8 },
     /// The descriptor is no longer full.
     Room,
     /// Whether it has no reader, for now.
@@ -64,21 +73,22 @@ impl Copied {
 }
 
 impl Label {
-    /// With the size of the write.
-    const BYTES: usize = 20;
+    /// With the size of the write, and whether that is synchronous.
+    const BYTES: usize = 21;
 
-    pub(crate) fn put_before(self, data: &[u8]) -> Bytes {
+    pub(crate) fn put_before(self, data: &[u8], is_synchronous: bool) -> Bytes {
         let mut all = Vec::with_capacity(Self::BYTES + data.len());
         all.put_u32_le(self.member);
         all.put_i32_le(self.number);
         all.put_u64_le(self.ordinal);
         all.put_u32_le(data.len() as u32);
+        all.put_u8(is_synchronous.into());
         all.put_slice(data);
         all.into()
     }
 
     /// The first write in these bytes, if they have all of it, and the bytes after it.
-    pub fn split(bytes: &[u8]) -> Option<(Self, &[u8], &[u8])> {
+    pub fn split(bytes: &[u8]) -> Option<(Labelled<'_>, &[u8])> {
         let (mut head, rest) = bytes.split_at_checked(Self::BYTES)?;
         let label = Self {
             member: head.get_u32_le(),
@@ -86,6 +96,6 @@ impl Label {
             ordinal: head.get_u64_le(),
         };
         let (data, rest) = rest.split_at_checked(head.get_u32_le() as usize)?;
-        Some((label, data, rest))
+        Some((Labelled { label, data, is_synchronous: head.get_u8() != 0 }, rest))
     }
 }

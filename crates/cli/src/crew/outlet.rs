@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use driftline_client::Cause;
-use driftline_stage::copying::{Fate, Label};
+use driftline_stage::copying::{Fate, Label, Labelled};
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::fs::{FileType, FsWord, fstat, fstatfs};
 use rustix::io::{Errno, retry_on_intr};
@@ -216,13 +216,19 @@ impl Outlet {
         on_copied: impl Fn(usize),
     ) -> io::Result<()> {
         let mut left = &pending[..];
-        while let Some((label, data, rest)) = Label::split(left) {
+        while let Some((Labelled { label, data, is_synchronous }, rest)) = Label::split(left) {
             let copied = self.copy(label, data);
             let copied_bytes = self.recalls().current.take().map_or(0, |it| it.1);
             if copied_bytes > 0 {
                 on_copied(copied_bytes as usize);
             }
             match copied {
+                _ if is_synchronous
+                    && copied_bytes > 0
+                    && let Err(it) = self.openings.sync() =>
+                {
+                    (self.announce)(label, Fate::Unsynced { error: it.raw_os_error() as u8 })
+                }
                 Ok(true) => (self.announce)(label, Fate::Copied),
                 Ok(false) => {}
                 Err(Errno::PIPE) if !self.has_name => return Err(Errno::PIPE.into()),

@@ -37,6 +37,11 @@ impl Openings {
         self.try_call(member, wanted)
     }
 
+    /// What has gone into a pipe is saved.
+    pub fn sync(&self) -> Result<()> {
+        fsync(&self.file).or_else(|it| (it == Errno::INVAL).then_some(()).ok_or(it))
+    }
+
     pub fn on_ended(&self, member: usize) {
         self.others().retain(|it, _| it.0 != member);
     }
@@ -47,11 +52,7 @@ impl Openings {
         OutputCall { opening, operation, .. }: OutputCall,
     ) -> Result<()> {
         let lock = match operation {
-            // What has gone into a pipe is saved.
-            Operation::Sync => {
-                return fsync(&self.file)
-                    .or_else(|it| (it == Errno::INVAL).then_some(()).ok_or(it));
-            }
+            Operation::Sync => return self.sync(),
             Operation::Unlock => FlockOperation::Unlock,
             Operation::LockShared => FlockOperation::NonBlockingLockShared,
             Operation::LockExclusive => FlockOperation::NonBlockingLockExclusive,

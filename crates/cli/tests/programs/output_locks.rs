@@ -11,6 +11,8 @@ for _ in range(30):
 /// The first line holds the lock on `log` while the second tries.
 const CONTEST: &str = r#"rm -f began go; mkfifo began go; $R "$HOLD; : >began; cat go" >>log &
     cat began; $R "$TRY" >>log; echo $?; : >go; wait $!; $R "$TRY" >>log; echo $?"#;
+/// For `strace`.
+const FAILING_DISK: &str = "-e inject=fsync:error=EIO";
 
 #[test]
 fn flock_keeps_records_whole_while_their_writers_move() {
@@ -87,16 +89,14 @@ fn so_it_does_if_the_line_has_kept_the_callers_too() {
     assert_eq!(job.finish().status, 0, "the lock has outlived it");
 }
 
-/// Expected to fail: a disk reports its error to one call only, and the program gets the second's result.
-#[test]
-#[should_panic(expected = "it was made twice")]
-fn an_fsync_that_meets_a_move_is_made_once() {
+/// The `command` is moved in its `call`, which waits for `run`. Returns its status, and how often `run` has synced.
+fn sync_in_a_move(rig: &Rig, tracing: &str, command: &str, call: i64) -> String {
     use rustix::process::{Signal, kill_process};
-    let rig = Rig::new();
-    let line = "echo up >&2; until [ -e go ]; do sleep 0.05; done; exec sync /dev/stdout";
-    let script =
-        format!("strace -fo calls -e fsync driftline run '{line}' >log; grep -c 'fsync(' calls");
-    let job = super::builds::bash(&rig, &script);
+    let line = format!("echo up >&2; until [ -e go ]; do sleep 0.05; done; exec {command}");
+    let script = format!(
+        "strace -fo calls -e fsync {tracing} driftline run '{line}' >log; echo $?; grep -c 'fsync(' calls; rm go"
+    );
+    let job = super::builds::bash(rig, &script);
     crate::sandbox::eventually("it waits", || !rig.calls("sleep 0.05").is_empty());
     let order = rig.move_command("echo up");
     // `run` makes no call while its tracer is stopped.
@@ -104,18 +104,56 @@ fn an_fsync_that_meets_a_move_is_made_once() {
         rig.processes().into_iter().find(|it| it.command.starts_with("strace")).unwrap().pid;
     kill_process(tracer, Signal::STOP).unwrap();
     rig.write("go", "");
-    rig.await_blocked("sync /dev/stdout", libc::SYS_fsync);
+    rig.await_blocked(command, call);
     rig.ok(&order);
     kill_process(tracer, Signal::CONT).unwrap();
-    assert_eq!(job.finish().expect(0, &[]), "1\n", "it was made twice");
+    job.finish().expect(0, &[])
 }
 
-/// Expected to fail: only `fsync` and `fdatasync` are passed on.
 #[test]
-#[should_panic(expected = "nothing was synced")]
+fn an_fsync_that_meets_a_move_is_made_once() {
+    let seen = sync_in_a_move(&Rig::new(), "", "sync /dev/stdout", libc::SYS_fsync);
+    assert_eq!(seen, "0\n1\n", "it was made twice");
+}
+
+#[test]
+fn a_move_hides_no_failure_of_a_sync() {
+    let write = "dd if=/dev/zero count=1 oflag=dsync of=/dev/stdout";
+    for start in [Rig::new, Rig::by_criu] {
+        for (command, call) in [("sync /dev/stdout", libc::SYS_fsync), (write, libc::SYS_write)] {
+            assert_eq!(
+                sync_in_a_move(&start(), FAILING_DISK, command, call),
+                "1\n1\n",
+                "{command}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_synchronous_write_syncs_the_callers_file() {
     let rig = Rig::new();
     let script = "strace -fo calls -e fsync,fdatasync driftline run 'echo | dd oflag=dsync of=/dev/stdout' >log; cat calls";
     let calls = super::builds::bash(&rig, script).finish().expect(0, &[]);
     assert!(calls.contains("sync("), "nothing was synced");
+}
+
+#[test]
+fn each_kind_of_sync_fails_with_the_callers_disk_and_a_plain_write_does_not() {
+    let rig = Rig::new();
+    for (line, status) in [
+        ("echo one", 0),
+        ("echo one | dd oflag=dsync of=/dev/stdout", 1),
+        ("echo one | dd oflag=sync of=/dev/stdout", 1),
+        (r#"python3 -c "import os; os.pwritev(1, [b\"one\n\"], -1, os.RWF_DSYNC)""#, 1),
+        ("echo one; sync -f /dev/stdout", 1),
+    ] {
+        let run = format!("driftline run '{line}'");
+        let script = format!(
+            "set -o pipefail; strace -fo calls -e fsync {FAILING_DISK} {run} >log; echo $?
+            {run} >>log && {run} | cat log - && {run} >/dev/null"
+        );
+        let seen = super::builds::bash(&rig, &script).finish().expect(0, &[]);
+        assert_eq!(seen, format!("{status}\none\none\none\n"), "{line}");
+    }
 }

@@ -18,6 +18,11 @@ use crate::leash::Cause;
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct OutputCalls {
     is_asking: bool,
+    /// The thread whose `fsync` the client is making.
+    syncer: Option<i32>,
+    /// By thread, the result of an `fsync` that it has left for a move, and is to make again.
+    /// A disk tells of its error only once, so that call gets this.
+    unclaimed_syncs: BTreeMap<i32, u8>,
     /// The program has closed the opening that it began with.
     has_only_its_own: bool,
     /// Those openings that have a lock, or may be about to get one. See [`OutputCall::opening`].
@@ -87,7 +92,10 @@ impl OutputCalls {
     /// The kernel makes an interrupted call again, unless a handler is to end it.
     pub fn on_answer(&mut self, fuse: Option<&Fuse>, error: u8) {
         self.is_asking = false;
-        let Some(question) = self.asked.take() else { return };
+        let syncer = self.syncer.take();
+        let Some(question) = self.asked.take() else {
+            return self.unclaimed_syncs.extend(syncer.map(|it| (it, error)));
+        };
         let Question { caller, call, is_interrupted } = question;
         if i32::from(error) == libc::EAGAIN && call.opening.is_none() {
             self.holders.remove(&None);
@@ -101,6 +109,30 @@ impl OutputCalls {
         }
     }
 
+    pub fn on_died(&mut self, threads: &[i32]) {
+        self.syncer.take_if(|it| threads.contains(it));
+        self.unclaimed_syncs.retain(|it, _| !threads.contains(it));
+    }
+
+    /// No result may stand for a write that was made after it.
+    pub fn on_write(&mut self) {
+        self.unclaimed_syncs.retain(|_, error| *error != 0);
+    }
+
+    /// Answers those that are made again.
+    fn repeat_syncs(&mut self, fuse: &Fuse) {
+        self.waiting.retain(|it| {
+            let caller = it.caller.filter(|_| it.call.operation == Operation::Sync);
+            let Some(Caller { request, thread, .. }) = caller else { return true };
+            match self.unclaimed_syncs.remove(&thread) {
+                None => return true,
+                Some(0) => fuse.reply(request, &[]),
+                Some(error) => fuse.fail(request, Errno::from_raw_os_error(error.into())),
+            }
+            false
+        });
+    }
+
     /// The kernel may not tell of the last openings.
     pub fn on_closed(&mut self) {
         let open = std::mem::take(&mut self.open);
@@ -108,8 +140,15 @@ impl OutputCalls {
     }
 
     /// `number` is that of the program's descriptor.
-    pub fn pump(&mut self, turn: &mut Turn, stream: usize, number: i32) -> io::Result<()> {
-        // A thread cannot be dumped inside its call. To make that twice does no harm.
+    pub fn pump(
+        &mut self,
+        turn: &mut Turn,
+        fuse: Option<&Fuse>,
+        stream: usize,
+        number: i32,
+    ) -> io::Result<()> {
+        fuse.into_iter().for_each(|it| self.repeat_syncs(it));
+        // A thread cannot be dumped inside its call. To take a lock twice does no harm.
         let must_leave = |it: &mut Question| turn.frozen && it.is_interrupted;
         let mut leavers = Vec::from_iter(self.asked.take_if(must_leave).and_then(|it| it.caller));
         self.waiting.retain_mut(|it| {
@@ -133,6 +172,8 @@ impl OutputCalls {
                 }
                 Operation::Sync => false,
             };
+            let syncer = question.caller.filter(|_| call.operation == Operation::Sync);
+            self.syncer = syncer.map(|it| it.thread);
             turn.line.tell(Report::OutputCall { number, call });
             (self.is_asking, self.asked) = (true, Some(question));
         }

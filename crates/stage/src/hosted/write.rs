@@ -21,6 +21,9 @@ pub(super) struct Write {
     pub done: usize,
     /// See [`Call::Limited`].
     pub is_limited: bool,
+    pub is_synchronous: bool,
+    /// See [`crate::copying::Fate::Unsynced`].
+    pub sync_error: Option<u8>,
     pub progress: Progress,
     pub copying: Copying,
     #[serde(skip)]
@@ -70,8 +73,20 @@ pub(super) struct Waiter {
 
 impl Write {
     pub fn new(data: Bytes, thread: i32, waiter: Option<Waiter>) -> Self {
-        let (done, is_limited, copying, leaver) = Default::default();
-        Self { data, thread, done, is_limited, progress: Progress::Unsent, copying, waiter, leaver }
+        let (done, is_limited, sync_error, copying, leaver) = Default::default();
+        let is_synchronous = waiter.is_some_and(|it| it.caller.is_synchronous);
+        Self {
+            data,
+            thread,
+            done,
+            is_limited,
+            is_synchronous,
+            sync_error,
+            progress: Progress::Unsent,
+            copying,
+            waiter,
+            leaver,
+        }
     }
 
     pub fn rest(&self) -> Bytes {
