@@ -37,6 +37,8 @@ pub enum Tmpdir {
     CallersIfShared(OsString),
     /// The caller's if that is shared, or if the stage is bound to the caller's node anyway.
     CallersIfHere(OsString),
+    /// For a worker that may have meant either. It could ruin the caller's, so it has its own, whose files are kept.
+    OwnAndKept,
 }
 
 /// The names that a program has used at the top of its own directory since the last report.

@@ -412,7 +412,24 @@ fn a_later_connection_finds_them() {
     assert_eq!(counts, ["1\n", "2\n"], "it is gone");
 }
 
-/// Expected to fail: it counts as having asked for a directory of its own.
+#[test]
+fn the_files_of_a_worker_that_only_looks_for_tmpdir_are_kept() {
+    let rig = Rig::new();
+    let store = "import os, tempfile
+it = tempfile.NamedTemporaryFile('w', delete=False, dir=os.environ.get('TMPDIR'))
+it.write(input()); print(os.path.basename(it.name))";
+    let mut command = rig.command("serve --listen 127.0.0.1:0 --workers 1 -- python3 -c");
+    let mut server = Job::start(command.arg(store).env_remove("TMPDIR"));
+    let name = exchange(&server.read_line(), "stored\n");
+    let take = format!(
+        "it=$(grep -lx stored /var/tmp/left-by-a-stage.*/{}) && rm $it && rmdir ${{it%/*}}",
+        name.trim()
+    );
+    eventually("it is kept", || super::builds::bash(&rig, &take).finish().status == 0);
+    stop(server);
+}
+
+/// Expected to fail: it might empty that directory, and so gets one of its own.
 #[test]
 #[should_panic(expected = "it has its own")]
 fn a_worker_that_only_looks_for_tmpdir_has_the_callers() {

@@ -79,9 +79,11 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
 pub fn arrange_for_worker(plan: &mut Plan, command: &OsStr) {
     let mut as_a_stage = Plan::default();
     arrange(&mut as_a_stage, command, &scripts::named_in(command.as_bytes()), false).ok();
-    if let Tmpdir::CallersIfHere(callers) = as_a_stage.tmpdir {
-        plan.tmpdir = Tmpdir::CallersIfShared(callers);
-    }
+    plan.tmpdir = match as_a_stage.tmpdir {
+        Tmpdir::CallersIfHere(callers) => Tmpdir::CallersIfShared(callers),
+        Tmpdir::OwnIfWatched(_) => Tmpdir::OwnAndKept,
+        _ => return,
+    };
 }
 
 /// GCC then runs make on a file in the directory, and that lists it.
