@@ -91,6 +91,9 @@ struct Started<'a> {
 
 impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
+        if super::run::is_under_fakeroot() {
+            bail!("a worker cannot reach the daemon of `fakeroot`; put `fakeroot` after the `--`");
+        }
         let program = locate(&self.command[0]);
         let name = self.name.clone().unwrap_or_else(|| invent_name(&program));
         check_name(&name).map_err(anyhow::Error::msg)?;

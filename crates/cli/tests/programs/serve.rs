@@ -442,10 +442,8 @@ fn a_worker_that_only_looks_for_tmpdir_has_the_callers() {
     assert_eq!(shown, "/tmp\n", "it has its own");
 }
 
-/// Expected to fail: it starts workers that will wait for ever.
 #[test]
-#[should_panic(expected = "left: 0")]
 fn it_is_refused_under_fakeroot() {
     let script = "fakeroot-sysv driftline serve --detach --name it --workers 1 --listen 127.0.0.1:8080 -- ls";
-    assert_ne!(super::builds::bash(&Rig::new(), script).finish().status, 0);
+    super::builds::bash(&Rig::new(), script).finish().expect(1, &["after the `--`"]);
 }

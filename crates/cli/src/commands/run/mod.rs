@@ -31,8 +31,8 @@ use driftline_client::Direction;
 use driftline_cluster::ClusterDir;
 
 pub use self::foreground::{OUR_FAILURE, die_of};
-pub use self::pipeline::exit;
 use self::pipeline::{Pipeline, Stage, Stdin};
+pub use self::pipeline::{exit, is_under_fakeroot};
 use self::shell::{Parsed, Shell};
 pub use self::supervision::pipefail;
 use crate::{crew, output};
