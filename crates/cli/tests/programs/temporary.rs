@@ -506,6 +506,18 @@ fn a_path_in_a_directory_that_has_ended_empty_acts_as_one_in_the_callers() {
     ends(&with_local_tmp(), script, 0, &[]);
 }
 
+/// The second line has its own directory, and the third the caller's.
+#[test]
+fn so_does_one_that_is_made_with_its_parents() {
+    let script = r#"set -e; hidden 'it=$(mktemp -d); echo $it; rmdir $it' >list; it=$(<list)
+        export MAKE='read it; mkdir -p $it/below && echo one >$it/below/file'
+        hidden "$MAKE" <list; grep -x one $it/below/file; rm -r /tmp/${it##*/}
+        hidden 'it=$(mktemp -d); echo $it; rmdir $it' >list; it=$(<list)
+        DRIFTLINE_SOCKET=cluster/sockets/a.clients driftline run 'test -d /tmp && sh -c "$MAKE"' <list
+        grep -x one $it/below/file; rm -r /tmp/${it##*/}"#;
+    ends(&with_local_tmp(), script, 0, &[]);
+}
+
 #[test]
 fn gcc_links_in_parallel_though_the_caller_has_temporary_files() {
     let script = ": >/tmp/$NAME; echo 'int main() {}' >main.c; driftline run 'gcc -flto=2 main.c'";
