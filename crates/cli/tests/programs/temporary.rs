@@ -506,7 +506,15 @@ fn a_path_in_a_directory_that_has_ended_empty_acts_as_one_in_the_callers() {
     ends(&with_local_tmp(), script, 0, &[]);
 }
 
-/// The second line has its own directory, and the third the caller's.
+/// Expected to fail: only a line's use of it makes the link, or nearly every line would leave one.
+#[test]
+#[should_panic(expected = "No such file")]
+fn so_it_does_for_the_caller() {
+    let script = "it=$(hidden 'mktemp -u') && echo one >$it && rm $it";
+    ends(&with_local_tmp(), script, 0, &[]);
+}
+
+/// The second line has its own directory, and the fourth the caller's.
 #[test]
 fn so_does_one_that_is_made_with_its_parents() {
     let script = r#"set -e; hidden 'it=$(mktemp -d); echo $it; rmdir $it' >list; it=$(<list)

@@ -82,7 +82,13 @@ impl Names {
     pub fn check(&mut self, report: &TemporaryNames, answer: impl Fn(bool)) -> Result<()> {
         self.users.insert(report.directory);
         let links = report.names.iter().map(|it| Path::new(&it.0)).filter(|it| it.is_absolute());
-        self.others.extend(links.filter_map(|it| Tmpdir::number_of(it.file_name()?)));
+        for number in links.filter_map(|it| Tmpdir::number_of(it.file_name()?)) {
+            self.others.insert(number);
+            // A stage that has the caller's directory hands nothing over, but may have made a file by that path.
+            if report.is_asked_for && emptied::includes(number) {
+                self.lead_to_callers(number);
+            }
+        }
         let mut outcome = self.judge(report);
         for piece in &report.leftovers {
             let was_unchanged = self.modified == modified(&self.callers);
@@ -110,6 +116,12 @@ impl Names {
         outcome
     }
 
+    /// From now on the path of this directory of a stage's does so on this machine.
+    fn lead_to_callers(&self, directory: u32) {
+        let link = Tmpdir::link_of(directory);
+        std::path::absolute(&self.callers).and_then(|it| symlink(it, link)).ok();
+    }
+
     /// The outer error is for files that have not reached this machine.
     fn end_round(
         &mut self,
@@ -126,11 +138,7 @@ impl Names {
         let judged = judged.and_then(|()| self.check_unmet(new.iter()));
         self.left.extend(new.into_iter().map(|it| (it, directory)));
         // For the paths that the stage has printed or stored. A later round finds the link made.
-        for &number in self.others.iter().chain([&directory]) {
-            std::path::absolute(&self.callers)
-                .and_then(|it| symlink(it, Tmpdir::link_of(number)))
-                .ok();
-        }
+        self.others.iter().chain([&directory]).for_each(|&it| self.lead_to_callers(it));
         let placed = leftovers.end_archive(manifest).map(|()| leftovers.place(manifest));
         let placed =
             placed.and_then(|it| is_whole.then_some(it).context("its node cannot read it"));
