@@ -28,10 +28,16 @@ pub const RELEASEDIR: u32 = 29;
 pub const SETLK: u32 = 32;
 pub const SETLKW: u32 = 33;
 pub const INTERRUPT: u32 = 36;
+pub const IOCTL: u32 = 39;
 pub const POLL: u32 = 40;
 pub const BATCH_FORGET: u32 = 42;
 pub const FALLOCATE: u32 = 43;
 pub const NOTIFY_POLL: i32 = 1;
+
+/// Our own `ioctl` of an output. It succeeds if the opening stands for the client's.
+pub const IS_CLIENTS_OPENING: u32 = 0xd701;
+/// After this one it does.
+pub const BE_CLIENTS_OPENING: u32 = 0xd702;
 
 pub struct Request<'a> {
     pub opcode: u32,

@@ -77,9 +77,7 @@ fn a_lines_own_opening_stays_its_own_in_a_move() {
     job.finish().expect(0, &[]);
 }
 
-/// Expected to fail: of the two, the one with the lower number counts as the caller's after a move.
 #[test]
-#[should_panic(expected = "the lock has outlived it")]
 fn so_it_does_if_the_line_has_kept_the_callers_too() {
     let rig = Rig::new();
     let run = "driftline run 'exec 9>&1 >>/dev/stdout; echo opened >&2; read; flock 1'";
@@ -87,6 +85,35 @@ fn so_it_does_if_the_line_has_kept_the_callers_too() {
     job.await_said(&["opened"], 1);
     rig.ok(&rig.move_command("exec"));
     assert_eq!(job.finish().status, 0, "the lock has outlived it");
+}
+
+/// Only a lock on the caller's opening outlives the line.
+#[test]
+fn each_opening_stays_what_it_was_in_moves_of_either_way() {
+    for start in [Rig::new, Rig::by_criu] {
+        let rig = start();
+        for (opening, number, status) in [
+            ("9>&1 >/dev/stdout", 1, 0),
+            ("9>&1 >/dev/stdout", 9, 1),
+            ("9>/dev/stdout", 1, 1),
+            ("9>/dev/stdout", 9, 0),
+        ] {
+            let run =
+                format!("driftline run 'exec {opening}; echo opened >&2; read; flock {number}'");
+            let job = super::builds::bash(&rig, &format!("exec >>log; {run} && flock -n log true"));
+            job.await_said(&["opened"], 1);
+            (0..2).for_each(|_| _ = rig.ok(&rig.move_command("exec")));
+            assert_eq!(job.finish().status, status, "{opening} {number}");
+        }
+    }
+}
+
+/// Expected to fail: one stream carries both outputs, and has only the first one's opening.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn two_openings_of_one_log_have_a_lock_each() {
+    let script = "$R 'flock 1; flock -n 2' >>log 2>>log; echo $?";
+    assert_as_with_bash(&Rig::new(), &STRICT, &[script]);
 }
 
 /// The `command` is moved in its `call`, which waits for `run`. Returns its status, and how often `run` has synced.

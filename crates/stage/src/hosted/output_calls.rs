@@ -27,7 +27,10 @@ pub(super) struct OutputCalls {
     has_only_its_own: bool,
     /// Those openings that have a lock, or may be about to get one. See [`OutputCall::opening`].
     holders: BTreeSet<Option<u64>>,
-    /// The kernel's handles, and whether each was made before the program ran here.
+    /// The program has run on this node.
+    #[serde(skip)]
+    has_run: bool,
+    /// The kernel's handles, and whether each may stand for the client's opening. The first such one does.
     #[serde(skip)]
     open: BTreeMap<u64, bool>,
     #[serde(skip)]
@@ -49,15 +52,33 @@ impl OutputCalls {
         self.holders.iter().any(|it| it.is_some() || self.open.len() > 1)
     }
 
+    /// Whether a move must find out which descriptor has the client's opening.
+    pub fn has_several_openings(&self) -> bool {
+        self.open.len() > 1 && !self.has_only_its_own
+    }
+
+    fn is_clients(&self, handle: u64) -> bool {
+        !self.has_only_its_own
+            && self.open.iter().find(|it| *it.1).is_some_and(|it| *it.0 == handle)
+    }
+
     pub fn succeed(&mut self, forerunner: Self) {
         self.open = forerunner.open;
     }
 
-    pub fn on_event(&mut self, event: Usage, is_frozen: bool) {
+    pub fn on_event(&mut self, event: Usage, fuse: Option<&Fuse>) {
         let (caller, call) = match event {
             Usage::Opened(handle) => {
-                self.open.insert(handle, is_frozen || handle == 1);
+                self.open.insert(handle, !self.has_run || handle == 1);
                 return;
+            }
+            Usage::Asked { request, handle } => {
+                return fuse
+                    .iter()
+                    .for_each(|it| it.answer_ioctl(request, self.is_clients(handle)));
+            }
+            Usage::Marked(handle) => {
+                return self.open.iter_mut().for_each(|(&it, may)| *may = it == handle);
             }
             Usage::Released(handle) => {
                 self.open.remove(&handle);
@@ -75,8 +96,7 @@ impl OutputCalls {
                 )
             }
             Usage::Call(caller, handle, operation) => {
-                let first = self.open.iter().find(|it| *it.1).map(|it| *it.0);
-                let opening = Some(handle).filter(|&it| Some(it) != first || self.has_only_its_own);
+                let opening = Some(handle).filter(|&it| !self.is_clients(it));
                 (Some(caller), OutputCall { opening, operation, waits: !caller.is_nonblocking })
             }
         };
@@ -136,7 +156,7 @@ impl OutputCalls {
     /// The kernel may not tell of the last openings.
     pub fn on_closed(&mut self) {
         let open = std::mem::take(&mut self.open);
-        open.into_keys().for_each(|it| self.on_event(Usage::Released(it), false));
+        open.into_keys().for_each(|it| self.on_event(Usage::Released(it), None));
     }
 
     /// `number` is that of the program's descriptor.
@@ -147,6 +167,7 @@ impl OutputCalls {
         stream: usize,
         number: i32,
     ) -> io::Result<()> {
+        self.has_run |= !turn.frozen;
         fuse.into_iter().for_each(|it| self.repeat_syncs(it));
         // A thread cannot be dumped inside its call. To take a lock twice does no harm.
         let must_leave = |it: &mut Question| turn.frozen && it.is_interrupted;
