@@ -53,7 +53,7 @@ impl Attributes {
             scheduling_policy,
             disk_priority,
             processors: chosen_processors(),
-            ignored_signals: SIGNALS.filter(|&signal| is_ignored(signal)).collect(),
+            ignored_signals: SIGNALS.filter(|&signal| swap_ignoring(signal, None)).collect(),
             blocked_signals: blocked_signals(),
             personality,
             has_no_new_privileges: no_new_privs().unwrap_or(false),
@@ -79,12 +79,11 @@ impl Attributes {
     }
 
     fn apply_signals(&self) {
-        // SAFETY: neither action is code of ours, and zeroes are an empty set of signals.
+        for signal in SIGNALS {
+            swap_ignoring(signal, Some(self.ignores(signal)));
+        }
+        // SAFETY: zeroes are an empty set of signals.
         unsafe {
-            for signal in SIGNALS {
-                let action = if self.ignores(signal) { libc::SIG_IGN } else { libc::SIG_DFL };
-                libc::signal(signal, action);
-            }
             let mut blocked = std::mem::zeroed();
             self.blocked_signals.iter().for_each(|&it| _ = libc::sigaddset(&raw mut blocked, it));
             libc::sigprocmask(libc::SIG_SETMASK, &raw const blocked, std::ptr::null_mut());
@@ -147,13 +146,13 @@ fn chosen_processors() -> Vec<u16> {
     Some(processors()).filter(|it| (it.len() as i64) < online).unwrap_or_default()
 }
 
-fn is_ignored(signal: i32) -> bool {
-    // SAFETY: zeroes are a valid `sigaction`, and the call only writes one.
-    unsafe {
-        let mut action: libc::sigaction = std::mem::zeroed();
-        libc::sigaction(signal, std::ptr::null(), &raw mut action);
-        action.sa_sigaction == libc::SIG_IGN
-    }
+/// Says whether the signal was ignored. The C library would do neither for its own two, which its `posix_spawn` ignores.
+fn swap_ignoring(signal: i32, wanted: Option<bool>) -> bool {
+    let new = wanted.map(|it| [if it { libc::SIG_IGN } else { libc::SIG_DFL }, 0, 0, 0]);
+    let (new, mut old) = (new.as_ref().map_or(std::ptr::null(), |it| it.as_ptr()), [0_usize; 4]);
+    // SAFETY: each is the kernel's `sigaction`, which begins with its handler. The new one is no code of ours.
+    unsafe { libc::syscall(libc::SYS_rt_sigaction, signal, new, &raw mut old, size_of::<u64>()) };
+    old[0] == libc::SIG_IGN
 }
 
 fn blocked_signals() -> Vec<i32> {

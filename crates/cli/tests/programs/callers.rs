@@ -384,3 +384,20 @@ fn a_line_finds_that_the_pid_of_another_lives() {
 fn the_link_of_a_stream_leads_to_no_directory() {
     assert_as_with_bash(&Rig::new(), &STRICT, &["$R 'test -d $(realpath /dev/stderr)'; echo $?"]);
 }
+
+#[test]
+fn the_c_librarys_own_signals_are_ignored_only_if_the_caller_ignores_them() {
+    let rig = Rig::new();
+    let setter = r#"#include <stdlib.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int main(int count, char **words) {
+            long action[4] = {atoi(words[1])};
+            for (int it = 32; it < 34; it++) syscall(SYS_rt_sigaction, it, action, 0L, 8L);
+            return execvp(words[2], words + 2);
+        }"#;
+    rig.write("with.c", setter);
+    let script =
+        "cc -o with with.c; for it in 0 1; do ./with $it $R 'grep SigIgn /proc/self/status'; done";
+    assert_as_with_bash(&rig, &RUNNERS, &[script]);
+}
