@@ -16,6 +16,9 @@ pub struct Observe {
     pub writes: bool,
     /// The names that the program uses in its own `TMPDIR`, if it is given one.
     pub temporary_names: bool,
+    /// Another stage of its line may have its own directory even where the caller's is shared, and pass it a path in that.
+    #[serde(default)]
+    pub others_directories: bool,
     pub output_files: Vec<OutputFile>,
     /// Nothing can be on its way to those before this program's first write, so earlier uses do not count.
     pub from_first_write: bool,

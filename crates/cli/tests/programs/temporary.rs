@@ -492,11 +492,33 @@ fn so_does_one_whose_neighbour_has_asked_for_its_own_directory() {
     ends(&with_local_tmp(), USES_A_PRIVATE_PATH, 125, &["has missed"]);
 }
 
-/// Expected to fail: no stage that has a shared directory is watched.
+#[test]
+fn it_fails_where_the_callers_directory_is_shared_too() {
+    ends(&Rig::new(), USES_A_PRIVATE_PATH, 125, &["has missed"]);
+}
+
+#[test]
+fn such_a_neighbour_still_has_the_callers_directory_and_moves() {
+    for start in [Rig::new, Rig::by_criu] {
+        let rig = start();
+        let line = r#"{ : >$TMPDIR/it; ls $TMPDIR/it; read; true; } | sh -c "$START $CODE""#;
+        let script = format!(
+            "{PRELUDE}\nCODE='echo up >&2; it=$(wc -l); echo $it >$D/$NAME' driftline run '{line}' && cat /tmp/$NAME"
+        );
+        let job = bash(&rig, &script);
+        job.await_said(&["up"], 1);
+        rig.ok(&rig.move_command("sh -c"));
+        assert_eq!(job.finish().expect(0, &[]), "1\n");
+    }
+}
+
+/// Expected to fail: to watch for that would cost every stage two more mounts.
 #[test]
 #[should_panic(expected = "left: 0")]
-fn it_fails_where_the_callers_directory_is_shared_too() {
-    ends(&Rig::new(), USES_A_PRIVATE_PATH, 125, &[]);
+fn it_fails_there_in_a_stage_of_another_command_too() {
+    let script = ": >$TMPDIR/it; echo $TMPDIR/it; cat go";
+    let script = format!("driftline run '{script}' | driftline run 'read it; test -e $it; : >go'");
+    ends(&Rig::new(), &script, 125, &[]);
 }
 
 #[test]

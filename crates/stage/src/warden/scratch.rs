@@ -37,9 +37,12 @@ impl Scratch {
         paths: &Paths,
         cell: &Cell,
     ) -> io::Result<(Self, Option<Lookups>)> {
-        let is_asked_for = plan.tmpdir == Tmpdir::Own;
+        let callers = plan.callers_tmpdir(paths);
+        let watches_others = callers.is_some() && plan.observe.others_directories;
+        // Neither has anything to hand over.
+        let is_asked_for = plan.tmpdir == Tmpdir::Own || watches_others;
         let is_watched = plan.observe.temporary_names
-            && plan.callers_tmpdir(paths).is_none()
+            && (callers.is_none() || watches_others)
             && (*CAN_WATCH || !is_asked_for);
         let path = mount_point(is_watched);
         let mount = || {
@@ -61,7 +64,8 @@ impl Scratch {
             })?;
             let way_back = path.join(WAY_BACK);
             if plan.observe.temporary_names
-                && let Some(callers) = plan.callers_tmpdir(paths).filter(|it| !paths.is_shared(it))
+                && !is_watched
+                && let Some(callers) = callers.filter(|it| !paths.is_shared(it))
             {
                 // A node that cannot do this gives no stage a directory to hand over.
                 lookups = Lookups::watch_way_back(

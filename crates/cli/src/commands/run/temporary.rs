@@ -75,6 +75,13 @@ pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bo
     Ok(())
 }
 
+/// For all the stages of one line, once each is arranged.
+pub fn watch_neighbours<'a>(plans: impl Iterator<Item = &'a mut Plan>) {
+    let plans = Vec::from_iter(plans);
+    let has_own = plans.iter().any(|it| it.tmpdir == Tmpdir::Own);
+    plans.into_iter().for_each(|it| it.observe.others_directories = has_own);
+}
+
 /// A worker has no caller's node to stay on, so it has the caller's directory only where that is shared.
 pub fn arrange_for_worker(plan: &mut Plan, command: &OsStr) {
     let mut as_a_stage = Plan::default();
