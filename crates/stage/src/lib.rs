@@ -8,6 +8,7 @@
 mod activity;
 mod attributes;
 pub mod copying;
+pub mod emptied;
 mod files_in_use;
 mod fuse_wire;
 mod host_name;

@@ -536,6 +536,21 @@ fn so_it_does_for_the_caller() {
     ends(&with_local_tmp(), script, 0, &[]);
 }
 
+#[test]
+fn but_it_never_leads_to_another_directory_than_it_stood_for() {
+    let rig = with_local_tmp();
+    let store = r#"mkdir /tmp/$NAME; echo one >/tmp/$NAME/file
+        TMPDIR=/tmp/$NAME hidden 'rm $(mktemp); echo $D' >list"#;
+    for line in [
+        "hidden 'read it; rm -rf $it/$NAME'",
+        "DRIFTLINE_SOCKET=cluster/sockets/a.clients driftline run 'read it; rm -rf $it/$NAME; test -d /tmp'",
+    ] {
+        let script =
+            format!("{store}\n{line} <list; was=$?; grep -x one /tmp/$NAME/file && exit $was");
+        ends(&rig, &script, 125, &["has missed /dev/shm/stage-"]);
+    }
+}
+
 /// The second line has its own directory, and the fourth the caller's.
 #[test]
 fn so_does_one_that_is_made_with_its_parents() {

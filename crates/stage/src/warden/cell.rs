@@ -139,8 +139,13 @@ impl Cell {
     }
 
     /// With only the first two `files`, there is `safekeeping` and no layer.
-    pub fn serve_lower_layer(&self, names: [&[u8]; 2], files: &[BorrowedFd]) -> io::Result<()> {
-        self.to_lower_layer.as_ref().ok_or(Errno::NOTCONN)?.send_now(&names, files)
+    pub fn serve_lower_layer(
+        &self,
+        names: [&[u8]; 2],
+        uid: u32,
+        files: &[BorrowedFd],
+    ) -> io::Result<()> {
+        self.to_lower_layer.as_ref().ok_or(Errno::NOTCONN)?.send_now(&(names, uid), files)
     }
 
     pub fn check_movable(&self) -> io::Result<()> {

@@ -30,14 +30,15 @@ use super::user::User;
 use crate::fuse_wire::{self, *};
 use crate::leash::{KeepSwitch, Leash};
 use crate::tmpdir::{LINKS, WAY_BACK};
-use crate::{NameUse, TemporaryNames, Tmpdir};
+use crate::{NameUse, TemporaryNames, Tmpdir, emptied};
 
 /// The lower layer has its root and these. Any other node is a link, and has the number of a stage's directory.
 const TMPDIR_NODE: u32 = 2;
 const WAY_BACK_NODE: u32 = 3;
 /// A link in the place of another stage's directory, which the program could otherwise make where nobody would find it.
 const OTHERS_NODE: u32 = 4;
-/// Where it leads for a stage whose directory does not stand for the caller's.
+/// The same, if that directory or this stage's does not stand for this stage's caller's.
+const DEAD_END_NODE: u32 = 5;
 const DEAD_END: &str = "/proc/another-stage";
 /// Of the log, which counts against no quota.
 const REPORT_BYTES: u64 = 128 << 10;
@@ -62,6 +63,7 @@ pub(super) struct LowerLayer {
     name: Vec<u8>,
     /// Where the path of another stage's leads. Each stands for the caller's.
     for_others: Vec<u8>,
+    uid: u32,
     /// The same directory in the upper layer.
     upper: OwnedFd,
     log: File,
@@ -131,6 +133,7 @@ impl Lookups {
         let keep_switch = KeepSwitch::new(&(&user.warrant, blank.directory))?;
         cell.serve_lower_layer(
             [tmpdir.file_name().ok_or(Errno::INVAL)?, for_others.as_os_str()].map(OsStr::as_bytes),
+            user.warrant.owner.uid,
             &[directory.as_fd(), keep_switch.0.as_fd(), device.as_fd(), log.as_fd()],
         )?;
         // What follows waits for the server, and must fail if that dies.
@@ -200,7 +203,7 @@ impl LowerLayer {
                     fuse_wire::serve_one(&it.device, |asked| it.answer(asked)).is_err()
                 });
             } else {
-                let ([name, for_others], files) = warden.await_message()?;
+                let (([name, for_others], uid), files) = warden.await_message()?;
                 let mut files = files.into_iter();
                 let (upper, switch) = files.next().zip(files.next()).ok_or(Errno::MFILE)?;
                 *safekeeping =
@@ -210,6 +213,7 @@ impl LowerLayer {
                     device,
                     name,
                     for_others,
+                    uid,
                     upper,
                     log: log.into(),
                 });
@@ -241,6 +245,7 @@ impl LowerLayer {
                 Ok(structure(104, &[(0, FOREVER_SECONDS), (16, node), (76, mode(node)), (80, 2)]))
             }
             READLINK if node == OTHERS_NODE => Ok(self.for_others.clone()),
+            READLINK if node == DEAD_END_NODE => Ok(DEAD_END.into()),
             READLINK => Ok(Tmpdir::link_of(node).into_os_string().into_encoded_bytes()),
             OPENDIR => {
                 if is_programs {
@@ -263,17 +268,18 @@ impl LowerLayer {
         }
         let number = Tmpdir::number_of(OsStr::from_bytes(name)).ok_or(Errno::NOENT)?;
         // Only a stage that stays on its caller's machine can follow the way back.
-        if self.name == WAY_BACK.as_bytes()
-            && number > OTHERS_NODE
-            && Tmpdir::link_of(number).is_symlink()
-        {
+        let has_callers = self.name == WAY_BACK.as_bytes();
+        if has_callers && number > DEAD_END_NODE && Tmpdir::link_of(number).is_symlink() {
             return Ok(number);
         }
+        // The client's verdict would come too late for what the program does to the caller's own files.
+        let for_others = Path::new(OsStr::from_bytes(&self.for_others));
+        let is_dead_end = for_others == Path::new(DEAD_END)
+            || has_callers && !emptied::includes(self.uid, number, for_others);
         // A program that meets a dead end may have meant to make a file.
-        let entry =
-            if self.for_others == DEAD_END.as_bytes() { Entry::Present } else { Entry::Absent };
+        let entry = if is_dead_end { Entry::Present } else { Entry::Absent };
         self.record(&entry(&[LINKS.as_bytes(), b"/", name].concat()));
-        Ok(OTHERS_NODE)
+        Ok(if is_dead_end { DEAD_END_NODE } else { OTHERS_NODE })
     }
 
     /// This fails only once the log is closed.

@@ -115,7 +115,12 @@ impl Scratch {
     /// For a directory that is not watched, and whose files are to have `safekeeping` all the same.
     pub fn keep_switch(&self, user: &User, name: &HostName, cell: &Cell) -> io::Result<KeepSwitch> {
         let switch = KeepSwitch::new(&(&user.warrant, name.tag))?;
-        cell.serve_lower_layer([&[]; 2], &[self.tmpfs.as_fd(), switch.0.as_fd()]).map(|()| switch)
+        cell.serve_lower_layer(
+            [&[]; 2],
+            user.warrant.owner.uid,
+            &[self.tmpfs.as_fd(), switch.0.as_fd()],
+        )
+        .map(|()| switch)
     }
 
     pub fn path(&self) -> &Path {

@@ -3,7 +3,6 @@
 mod calling_shell;
 mod demand;
 mod detached;
-mod emptied;
 mod foreground;
 mod fragments;
 mod jobserver;

@@ -17,12 +17,11 @@ use std::{env, fs, io, thread};
 
 use anyhow::{Context, Error, Result, anyhow, bail};
 use driftline_stage::jobs::TmpdirSnapshot;
-use driftline_stage::{KEPT_PREFIX, Manifest, NameUse, Piece, TemporaryNames, Tmpdir};
+use driftline_stage::{KEPT_PREFIX, Manifest, NameUse, Piece, TemporaryNames, Tmpdir, emptied};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use rustix::process::geteuid;
 
-use super::emptied;
 use super::leftovers::Leftovers;
 use super::name_register::{Record, Register, contested_among, hash, hash_of_path};
 use crate::output;
@@ -82,10 +81,10 @@ impl Names {
     pub fn check(&mut self, report: &TemporaryNames, answer: impl Fn(bool)) -> Result<()> {
         self.users.insert(report.directory);
         let links = report.names.iter().map(|it| Path::new(&it.0)).filter(|it| it.is_absolute());
-        for number in links.filter_map(|it| Tmpdir::number_of(it.file_name()?)) {
+        for number in links.filter_map(|it| number_if_emptied(it, &self.callers)) {
             self.others.insert(number);
             // A stage that has the caller's directory hands nothing over, but may have made a file by that path.
-            if report.is_asked_for && emptied::includes(number) {
+            if report.is_asked_for {
                 self.lead_to_callers(number);
             }
         }
@@ -155,7 +154,7 @@ impl Names {
     }
 
     fn judge(&mut self, report: &TemporaryNames) -> Result<()> {
-        check_no_others_directory(report)?;
+        check_no_others_directory(report, &self.callers)?;
         let TemporaryNames { directory, is_asked_for, is_listed, is_partial, .. } = *report;
         let names = report
             .names
@@ -226,7 +225,7 @@ impl Names {
     /// No stage was lost, and all that they have left has come.
     pub fn on_all_ended(&self) {
         let empty = self.users.iter().filter(|it| !self.leftovers.contains_key(it));
-        empty.for_each(|&it| _ = emptied::add(it));
+        empty.for_each(|&it| _ = emptied::add(it, &self.callers));
     }
 
     /// Fails if the caller's directory has had one of these at any time.
@@ -252,9 +251,14 @@ impl Names {
     }
 }
 
-fn check_no_others_directory(report: &TemporaryNames) -> Result<()> {
-    let was_emptied =
-        |it: &Path| it.file_name().and_then(Tmpdir::number_of).is_some_and(emptied::includes);
+/// That of another stage's directory, if it has stood for `callers` and has ended empty.
+fn number_if_emptied(link: &Path, callers: &Path) -> Option<u32> {
+    Tmpdir::number_of(link.file_name()?)
+        .filter(|&it| emptied::includes(geteuid().as_raw(), it, callers))
+}
+
+fn check_no_others_directory(report: &TemporaryNames, callers: &Path) -> Result<()> {
+    let was_emptied = |it: &Path| number_if_emptied(it, callers).is_some();
     let mut paths = report.names.iter().map(|it| (Path::new(&it.0), it.1));
     let path =
         paths.find(|&(it, how)| it.is_absolute() && !(how == NameUse::Sought && was_emptied(it)));
@@ -295,7 +299,7 @@ pub fn check_job<'a>(
     let (directory, mut records, mut paths) =
         (Path::new(&callers.path), Vec::new(), HashMap::new());
     for stage in stages {
-        check_no_others_directory(stage)?;
+        check_no_others_directory(stage, directory)?;
         if stage.is_asked_for {
             continue;
         } else if stage.is_partial || stage.is_listed {
