@@ -282,12 +282,18 @@ fn so_it_does_if_only_an_included_file_names_it() {
     run_in_one_shell("include common", "make -f rules");
 }
 
-/// Expected to fail: that looks like a script which a recipe's shell passes on.
 #[test]
-#[should_panic(expected = "a line was skipped")]
 fn so_it_does_if_an_exported_variable_has_those_lines() {
     run_in_one_shell(
         "include common\nexport define LINES\n@echo 2\necho 3\nendef",
         "make -f rules",
     );
+}
+
+#[test]
+fn so_it_does_if_the_makefile_sets_the_underscore() {
+    for script in ["make -f rules", "driftline run 'make -sf rules'", "fakeroot-sysv make -f rules"]
+    {
+        run_in_one_shell("include common\nexport _ := $(shell true)", script);
+    }
 }

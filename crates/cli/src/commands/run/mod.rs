@@ -3,6 +3,7 @@
 mod calling_shell;
 mod demand;
 mod detached;
+mod first_program;
 mod foreground;
 mod fragments;
 mod jobserver;

@@ -10,6 +10,7 @@ use std::{env, fs, process};
 
 use memchr::memmem;
 
+use super::first_program;
 use super::targets::is_make;
 
 /// Has the pid of a process that was this command before.
@@ -49,7 +50,9 @@ fn is_from_make(command: &[u8]) -> bool {
     let parent = PathBuf::from(format!("/proc/{}", parent_id()));
     parent.join("exe").read_link().is_ok_and(|it| is_make(it.as_os_str().as_bytes()))
         && env::var(TURNED_VARIABLE) != Ok(note_for_shell().1)
-        && (is_shell_by_argument() || !has_traces_of_a_shell(&parent, command))
+        && (is_shell_by_argument()
+            || !has_traces_of_a_shell(&parent, command)
+            || first_program::is_this_one())
 }
 
 fn is_shell_by_argument() -> bool {
@@ -57,6 +60,8 @@ fn is_shell_by_argument() -> bool {
     flags.split(' ').any(|it| it.starts_with("SHELL=") && it.contains("driftline"))
 }
 
+/// These tell a recipe's shell from a wrapper that make has run as its `SHELL`.
+///
 /// Bash changes `_`. And a shell gets lines that make has not seen only from a variable or from a child.
 fn has_traces_of_a_shell(make: &Path, command: &[u8]) -> bool {
     let variables = fs::read(make.join("environ")).unwrap_or_default();
