@@ -11,7 +11,7 @@ Status: fixed for `flock`
 **Fix.** The node hears each `flock` of an output that `run` copies, and `run` takes it on its own descriptor. That is the very opening which bash would have given the program, so a move has nothing to carry.
 For an opening of `/dev/stdout`, `run` opens its file again, and the stage stays where it is while that is locked. The first try hung after a move: the twin's openings were heard by the forerunner, and forgotten.
 
-An independent test found that a move made the program's only opening the caller's: `a_lines_own_opening_stays_its_own_in_a_move`. If it has both, the one with the lower number counts as that afterwards.
+An independent test found that a move made the program's only opening the caller's: `a_lines_own_opening_stays_its_own_in_a_move`.
 
 By reading, `fsync` succeeded without reaching the caller's disk. It now goes the same way: `output_locks::fsync_reaches_the_callers_file_too`.
 
@@ -27,10 +27,16 @@ By reading, `fsync` succeeded without reaching the caller's disk. It now goes th
 | Hear them through the seccomp filter | It cannot tell an output from a file, so each lock of a database would wait for the warden, and a signal could fail it. |
 | Fail them | Locks among one stage's processes work, as under `make -O`, and would stop. |
 
-Independent tests of the fix found these, for which no fix has been tried. Each test is in `output_locks::`, and is expected to fail.
+Independent tests of the fix found these. Each test is in `output_locks::`, and fails without its fix.
 
-| what happens | a fix to try | test |
+| how it showed | fix | test |
 | --- | --- | --- |
-| An `fsync` that meets a move is made again, and the first one's error is dropped. | Keep that error for the next. | `an_fsync_that_meets_a_move_is_made_once` |
-| `O_DSYNC` and `syncfs` do not reach the caller's file. | Put the flag in the write's label. | `a_synchronous_write_syncs_the_callers_file` |
-| A move can swap the caller's opening and the program's own. By reading, `>>log 2>>log` counts as one. | Carry which descriptor has the caller's. | `so_it_does_if_the_line_has_kept_the_callers_too` |
+| An `fsync` that met a move was made again, and the first one's error was dropped. | The first one's result travels, and the thread's repeated call gets that. | `an_fsync_that_meets_a_move_is_made_once`, `a_move_hides_no_failure_of_a_sync` |
+| `O_SYNC`, `O_DSYNC` and `RWF_DSYNC` did not reach the caller's file. | The write's label says so, and `run` syncs before it answers. | `a_synchronous_write_syncs_the_callers_file` |
+| Nor did `syncfs`, of which the kernel does not tell the node. | The preloaded library follows it with an `fsync`. | `each_kind_of_sync_fails_with_the_callers_disk_and_a_plain_write_does_not` |
+| A move could swap the caller's opening and the program's own. | If there are several, the warden finds a descriptor of the caller's by an `ioctl`, and marks that on the target. | `so_it_does_if_the_line_has_kept_the_callers_too`, `each_opening_stays_what_it_was_in_moves_of_either_way` |
+
+A synchronous write now waits for the caller's disk. A stage with several openings of one output stays frozen for a search of its descriptors.
+
+**Still open.** `sync`, and a static program's `syncfs`, sync only the stage's own machine. Expected to fail: `a_static_programs_syncfs_reaches_the_callers_file`.
+`>>log 2>>log` counts as one opening. To carry them apart would make stdout and stderr two files to the program, which `make -O` and others compare. Expected to fail: `two_openings_of_one_log_have_a_lock_each`.

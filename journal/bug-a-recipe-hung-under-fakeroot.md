@@ -1,6 +1,6 @@
 # A recipe hung under `fakeroot`
 
-Status: fixed, but for `serve`
+Status: fixed
 
 **Found by** an independent test of `run` and make.
 
@@ -14,4 +14,4 @@ Status: fixed, but for `serve`
 
 **Cost.** That part of a build is not spread.
 
-**Open.** `serve` lacks that check, and its workers hang. Expected to fail: `serve::it_is_refused_under_fakeroot`.
+At first `serve` lacked that check, and its workers hung. Test: `serve::it_is_refused_under_fakeroot`.

@@ -17,5 +17,7 @@ Status: partly fixed
 **Open.** Where `/tmp` is not shared, a later connection does not find such a file, and nothing says so. It may be served on another machine, so no directory of one would do.
 Expected to fail: `serve::a_later_connection_finds_them`.
 
-A second independent test found that a worker which names `TMPDIR` in some other way, as by `os.environ.get`, still counts as having asked for its own, and loses its files. No fix has been tried.
+A second independent test found that a worker which names `TMPDIR` in some other way, as by `os.environ.get`, still counted as having asked for its own, and lost its files.
+They are now kept in `/var/tmp` too: `serve::the_files_of_a_worker_that_only_looks_for_tmpdir_are_kept`, which fails without the fix.
+It does not get the caller's directory, since such a program may count on its own, as earlier releases promised, and empty that.
 Expected to fail: `serve::a_worker_that_only_looks_for_tmpdir_has_the_callers`.

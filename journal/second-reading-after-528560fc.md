@@ -12,4 +12,6 @@ Independent testers read each older test that the fixes up to `c22b1a3e` changed
 | The test of `.ONESHELL` | Harder, but without its simplest case. | That case is back. |
 | Seed 3000000643 | It began to fail in `sieges_pass` after changes to the core, and was pinned as an expected failure. That is less strict. | It counts as the known late error of a wrong MTU on a congested path. Nobody else has confirmed that cause. |
 
-Another reader took the later changes, up to `c1530d27`. `start_and_fill_the_quota` is looser, since its limit now counts from the last progress, and the test of an emptied temporary directory has lost its case of `mkdir -p`. Neither is mended yet.
+Another reader took the later changes, up to `c1530d27`. `start_and_fill_the_quota` is looser, since its limit now counts from the last progress. That is not mended yet.
+
+The test of an emptied temporary directory had lost its case of `mkdir -p`, which demanded a failure where bash succeeds. It is back as `temporary::so_does_one_that_is_made_with_its_parents`, which demands bash's result, and [found a bug](bug-what-a-stage-left-was-destroyed.md).

@@ -184,3 +184,13 @@ fn each_kind_of_sync_fails_with_the_callers_disk_and_a_plain_write_does_not() {
         assert_eq!(seen, format!("{status}\none\none\none\n"), "{line}");
     }
 }
+
+/// Expected to fail: only the preloaded library passes that call on.
+#[test]
+#[should_panic(expected = "nothing was synced")]
+fn a_static_programs_syncfs_reaches_the_callers_file() {
+    let line = "echo; LD_PRELOAD= sync -f /dev/stdout";
+    let script = format!("strace -fo calls -e fsync,syncfs driftline run '{line}' >log; cat calls");
+    let calls = super::builds::bash(&Rig::new(), &script).finish().expect(0, &[]);
+    assert!(calls.contains("sync"), "nothing was synced");
+}
