@@ -22,6 +22,7 @@ mod file_log;
 mod files;
 mod layout;
 mod lookups;
+mod others_names;
 mod owners;
 mod raw_calls;
 mod semaphores;
@@ -45,6 +46,7 @@ use core::ffi::c_char;
 #[unsafe(link_section = ".init_array")]
 static CONSTRUCTOR: extern "C" fn() = {
     extern "C" fn begin() {
+        others_names::give_back();
         clocks::follow_forks();
         exits::begin();
         file_log::read_settings();

@@ -9,9 +9,15 @@ use core::ops::Range;
 
 use crate::system::PAGE_BYTES;
 
+const AT_PHDR: usize = 3;
+const AT_PHNUM: usize = 5;
+const DT_PLTRELSZ: usize = 2;
 const DT_HASH: usize = 4;
 const DT_STRTAB: usize = 5;
 const DT_SYMTAB: usize = 6;
+const DT_RELA: usize = 7;
+const DT_RELASZ: usize = 8;
+const DT_JMPREL: usize = 23;
 const DT_GNU_HASH: usize = 0x6fff_fef5;
 const DT_VERSYM: usize = 0x6fff_fff0;
 const PT_GNU_RELRO: u32 = 0x6474_e552;
@@ -42,6 +48,14 @@ struct Symbol {
     section: u16,
     value: usize,
     size: usize,
+}
+
+#[repr(C)]
+pub struct Relocation {
+    pub offset: usize,
+    pub kind: u32,
+    symbol: u32,
+    pub addend: usize,
 }
 
 #[repr(C)]
@@ -82,12 +96,17 @@ core::arch::global_asm!(
 unsafe extern "C" {
     safe static driftline_loaders: Loaders;
     safe static _DYNAMIC: [usize; 2];
+    safe fn getauxval(kind: usize) -> usize;
 }
 
 /// In the order in which the loader searches them.
 pub fn objects() -> impl Iterator<Item = &'static Object> {
     let loader = driftline_loaders.glibc.or(driftline_loaders.musl.copied());
     successors(loader.and_then(|it| it.first), |it| it.next)
+}
+
+pub fn is_under_musl() -> bool {
+    driftline_loaders.glibc.is_none() && driftline_loaders.musl.is_some()
 }
 
 /// The first definition after this library's.
@@ -101,23 +120,48 @@ impl Object {
         self.dynamic == &raw const _DYNAMIC
     }
 
-    /// The pages of a shared library that the loader has made read-only after writing to them.
+    /// The pages that the loader has made read-only after writing to them.
     pub fn sealed_pages(&self) -> Option<Range<usize>> {
-        // SAFETY: a shared library is mapped with its headers, from its base on.
+        // SAFETY: a shared library is mapped with its headers, from its base on. Only the program can lack a base.
         let segments = unsafe {
-            let header = (self.base as *const FileHeader).as_ref()?;
-            let first = (self.base + header.segments_at) as *const Segment;
-            core::slice::from_raw_parts(first, header.segments.into())
+            let (first, count) = match (self.base as *const FileHeader).as_ref() {
+                Some(header) => (self.base + header.segments_at, header.segments.into()),
+                None => (getauxval(AT_PHDR), getauxval(AT_PHNUM)),
+            };
+            core::slice::from_raw_parts(first as *const Segment, count)
         };
         let it = segments.iter().find(|it| it.kind == PT_GNU_RELRO)?;
         let page = |offset: usize| (self.base + offset) / PAGE_BYTES * PAGE_BYTES;
         Some(page(it.address)..page(it.address + it.size))
     }
 
-    fn table<T>(&self, wanted: usize) -> Option<*const T> {
+    /// Those that have a symbol, each with its name and size.
+    pub fn relocations(&self) -> impl Iterator<Item = (&Relocation, &[u8], usize)> {
+        let list = |(table, size)| {
+            let count = self.entry(size)? / size_of::<Relocation>();
+            // SAFETY: the object says so.
+            Some(unsafe { core::slice::from_raw_parts(self.table::<Relocation>(table)?, count) })
+        };
+        let all = [(DT_RELA, DT_RELASZ), (DT_JMPREL, DT_PLTRELSZ)].into_iter().filter_map(list);
+        let tables = self.table::<Symbol>(DT_SYMTAB).zip(self.table::<c_char>(DT_STRTAB));
+        all.flatten().filter(|it| it.symbol != 0).filter_map(move |it| {
+            let (symbols, names) = tables?;
+            // SAFETY: the index is from the object's own relocation.
+            unsafe {
+                let symbol = &*symbols.add(it.symbol as usize);
+                Some((it, CStr::from_ptr(names.add(symbol.name as usize)).to_bytes(), symbol.size))
+            }
+        })
+    }
+
+    fn entry(&self, wanted: usize) -> Option<usize> {
         // SAFETY: the section ends with a tag of zero.
         let entries = (0..).map(|index| unsafe { *self.dynamic.add(index) });
-        let [_, at] = entries.take_while(|&[tag, _]| tag != 0).find(|&[tag, _]| tag == wanted)?;
+        entries.take_while(|&[tag, _]| tag != 0).find(|&[tag, _]| tag == wanted).map(|it| it[1])
+    }
+
+    fn table<T>(&self, wanted: usize) -> Option<*const T> {
+        let at = self.entry(wanted)?;
         // glibc has added the base to these, and musl has not.
         Some((if at < self.base { at + self.base } else { at }) as *const T)
     }

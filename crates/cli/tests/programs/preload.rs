@@ -69,15 +69,30 @@ fn it_leaves_a_library_its_own_names() {
     rig.start("", line).finish().expect(31, &[]);
 }
 
-/// Expected to fail: musl's loader knows no versions.
 #[test]
-#[should_panic(expected = "left: 139")]
 fn so_it_does_under_musl() {
     let rig = Rig::new();
     rig.write("own.c", "int times; int count(void) { return ++times; }");
     rig.write("main.c", "int count(); int main(void) { return count() + 30; }");
     let line = "ulimit -c 0; musl-gcc -shared -fPIC -o own.so own.c && musl-gcc main.c ./own.so && ./a.out; exit $?";
     rig.start("", line).finish().expect(31, &[]);
+}
+
+fn use_a_librarys_names_under_musl(flags: &str) {
+    let rig = Rig::new();
+    rig.write("own.c", "int times = 5, clock = 6, *at = &clock; int link(long one, long two, long three) { return *at + three; }");
+    rig.write("main.c", "extern int times; int link(long, long, long); int main(void) { return times != 5 ? 1 : 5 + link(1, 2, 20); }");
+    let line = format!(
+        "ulimit -c 0; musl-gcc -w -shared -fPIC -o own.so own.c && musl-gcc -w {flags} main.c ./own.so && ./a.out; exit $?"
+    );
+    rig.start("", &line).finish().expect(31, &[]);
+}
+
+#[test]
+fn and_to_its_program() {
+    ["-pie", "-no-pie", "-no-pie -Wl,-z,now", "-pie -Wl,-z,now", "-pie -Wl,-z,norelro"]
+        .into_iter()
+        .for_each(use_a_librarys_names_under_musl);
 }
 
 #[test]
