@@ -68,6 +68,8 @@ fn a_program_runs_while_its_twin_is_built_and_moves_by_criu_if_that_dies() {
     let (command, original) = (rig.move_command(large::COMMAND), pid_of(&rig, large::COMMAND));
     let nodes =
         Vec::from_iter(rig.list("nodes").iter().map(|it| it["pid"].as_i64().unwrap() as i32));
+    // Until the twin has been killed, its heap would need over two minutes.
+    slow_down_network();
     let mut mover = rig.0.start(&command);
     // Other tests' processes can have the same number, but not the same network.
     let name = |pid: Pid| {
@@ -79,7 +81,6 @@ fn a_program_runs_while_its_twin_is_built_and_moves_by_criu_if_that_dies() {
     let (wanted, mut twin) = (name(original), None);
     while twin.is_none() {
         assert!(mover.try_wait().unwrap().is_none(), "{:?}", mover.wait_with_output());
-        // A search of the whole machine's processes can outlast the move.
         let mut all = nodes.iter().flat_map(|&it| descendants(it)).filter_map(Pid::from_raw);
         twin = all.find(|&it| it != original && name(it) == wanted);
     }
@@ -87,6 +88,7 @@ fn a_program_runs_while_its_twin_is_built_and_moves_by_criu_if_that_dies() {
     kill_process(warden, Signal::STOP).unwrap();
     eventually("the original to be free", || figure(original, "status", "TracerPid:") == 0);
     kill_process(twin.unwrap(), Signal::KILL).unwrap();
+    speed_up_network();
     kill_process(warden, Signal::CONT).unwrap();
     assert!(mover.wait().unwrap().success());
     job.await_said(&["moved from", "by CRIU: "], 1);
@@ -147,7 +149,15 @@ fn move_waits_for_a_copy_that_takes_over_a_minute() {
     });
 }
 
-fn slow_down_network() {
-    let how = "qdisc add dev lo root tbf rate 20mbit burst 200k limit 50m";
+pub fn slow_down_network() {
+    shape_network("add", "20mbit burst 200k");
+}
+
+pub fn speed_up_network() {
+    shape_network("change", "100gbit burst 50m");
+}
+
+fn shape_network(verb: &str, rate: &str) {
+    let how = format!("qdisc {verb} dev lo root tbf rate {rate} limit 50m");
     assert!(std::process::Command::new("tc").args(how.split(' ')).status().unwrap().success());
 }
