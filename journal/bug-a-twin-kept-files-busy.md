@@ -50,5 +50,22 @@ At first the test then gave the file time to become free. An independent review 
 **Open.** By reading, an old copy that takes over a second to end, as one of many GiB or on a paused node would, keeps its files busy after the wait for it.
 A test that kept the old copy's leash open did not show that.
 
-`no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of` failed once on a busy machine, where its program could not open for writing a file that it had just run. The error itself was not kept, and 36 more runs did not repeat it.
-The warden reads each process's memory during the rounds, and the node reads its `stat`, so either can be such a reader. That is not proved to be the cause.
+## The warden was such a reader
+
+`no_other_copy_of_a_program_keeps_a_file_busy_that_it_has_let_go_of` failed once on a busy machine, where its program could not open for writing a file that it had just run.
+A faster loop of that kind got "Text file busy" once in 418 moves, for 0.3 ms, which is too short for another copy. With a child of 8 MiB it did twice in 309 moves.
+
+**Cause.** The warden surveys and reads each process's memory in the rounds, while it runs. If a child ends just then, the warden is left to free that memory, and the parent has already heard of the end.
+
+**Fix.** A process after the first is surveyed and read only in stops, if it runs a file that is neither the first's nor in `--same-paths`, or has a file mapped for writing. Each stop reads at most 4 MiB, which are sent while it runs again.
+The loop with the larger child then had no error in 303 moves. Side by side on four busy cores, with a child that lived longer, there were 11 errors in 662 moves before, and none in 587 after.
+
+To keep the child traced, so that its parent hears of its end only after the read, was not built: a signal that it ignores would then interrupt its calls.
+
+**Test.** `ways::rounds::a_child_whose_file_may_be_written_is_read_only_while_it_cannot_end`, which failed without the fix.
+
+**Cost.** Such a program has two more brief stops in each round, and one for each 4 MiB of those processes.
+A child of 1 GiB was so held for 1.5 to 1.7 s in all, in place of 8 to 12 ms, in three moves each of a debug build. So only 32 MiB of a stage are now read that way.
+
+**Open.** A larger child is still read while it runs. Expected to fail: `ways::rounds::so_is_a_large_one`.
+The warden and the node also read the `stat`, `status` and `maps` of running processes, as `ps` does. That takes microseconds, and has not been seen to do this.

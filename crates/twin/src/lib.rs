@@ -46,6 +46,12 @@ pub trait Original: Read + Write {
     /// Whether a signal has stopped the process of this held thread.
     fn is_paused(&self, thread: Thread) -> bool;
 
+    /// Whether another process may wait for the end of this held one, and then write what it runs or run what it
+    /// has mapped. Whoever reads a process's memory as it ends keeps those files busy, so a small one is read only in stops.
+    fn keeps_file_busy(&self, _process: Thread) -> bool {
+        false
+    }
+
     /// The inode of the peer of the Unix socket with this inode, unless that has been closed.
     fn peer_of(&self, _socket: u64) -> io::Result<Option<u64>> {
         Err(io::Error::other("it has a pair of sockets"))

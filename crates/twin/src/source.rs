@@ -1,7 +1,7 @@
 //! The source's side of a move: rounds of copying while the program runs, and a last stop that is kept short.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::{Duration, Instant};
 
@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Original;
 use crate::memory::{self, PAGE, Ranges, Sender, Tracker};
+use crate::procfs::field;
 use crate::state::{Moment, State};
 use crate::trace::Thread;
 use crate::wire::{self, Answer, CHUNK_PAGES, Order, Outbox};
@@ -20,6 +21,8 @@ const FEW_PAGES: u64 = 96;
 const LAST_PAGES_MAX: u64 = 1024;
 /// Reading `smaps` for so many pages costs about as much as sending one.
 const WALKED_PER_SENT: u64 = 64;
+/// To read more than this only in stops would hold a program up for too long: 1.5 s for each GiB.
+const SHY_BYTES_MAX: u64 = 32 << 20;
 const ROUNDS_MAX: u32 = 12;
 /// After this many, a last stop takes as long as it must.
 const GIVEN_UP_MAX: u32 = 3;
@@ -35,6 +38,8 @@ pub struct Source {
     /// As of the last stop.
     threads: Vec<(i32, i32)>,
     memories: BTreeMap<i32, Sender>,
+    /// The processes that are read only in stops. See `Original::keeps_file_busy`.
+    shy: BTreeSet<i32>,
     state: Option<State>,
     /// `Original::look` has yet to see the latest change.
     is_look_due: bool,
@@ -84,6 +89,7 @@ impl Source {
             witness: Witness::new().ok(),
             threads: Vec::new(),
             memories: BTreeMap::new(),
+            shy: BTreeSet::new(),
             state: None,
             is_look_due: true,
             outbox: Outbox::default(),
@@ -108,6 +114,7 @@ impl Source {
                 .for_each(|it| it.watch(Thread(self.root).siblings().into_iter()));
             self.stop_briefly(original, |it, original| {
                 it.learn_changes(original)?;
+                it.find_shy(original);
                 it.cover();
                 it.watch();
                 Ok(())
@@ -116,7 +123,7 @@ impl Source {
         let mut throttles = false;
         for _ in 0..ROUNDS_MAX {
             let sent = self.round(original, throttles)?;
-            self.expected_pages = self.survey_running(false)?;
+            self.expected_pages = self.survey_running(original, false)?;
             let is_stuck = self.expected_pages * 2 > sent;
             let is_hopeless = throttles || !self.can_track || self.expected_pages <= LAST_PAGES_MAX;
             if self.expected_pages <= FEW_PAGES || is_stuck && is_hopeless {
@@ -165,13 +172,14 @@ impl Source {
     /// Returns how many pages it has sent, once the twin has them.
     fn round(&mut self, original: &mut impl Original, throttles: bool) -> io::Result<u64> {
         self.figures.rounds += 1;
-        if self.memories.values().any(Sender::has_uncovered_area) {
+        if self.memories.iter().any(|(pid, it)| !self.shy.contains(pid) && it.has_uncovered_area())
+        {
             self.stop_briefly(original, |it, _| {
                 it.cover();
                 Ok(())
             })?;
         }
-        let due = self.survey_running(true)?;
+        let due = self.survey_running(original, true)?;
         self.outbox.flush(original)?;
         // A direct read pins its pages first and fills them later, unseen. No thread stops until its read
         // is over, so after this stop every pin that is older than the protection has gone.
@@ -197,7 +205,14 @@ impl Source {
             // Nothing is sent meanwhile, as on a slow link that would let it run for far longer.
             std::thread::sleep(THROTTLE[1]);
         }
-        self.send_pages(original, chunks, Sender::read, Duration::MAX)?;
+        let (shy, others): (Vec<_>, Vec<_>) = chunks.partition(|it| self.shy.contains(&it.0));
+        for batch in shy.chunks((LAST_PAGES_MAX / CHUNK_PAGES) as usize) {
+            self.stop_briefly(original, |it, _| {
+                batch.iter().try_for_each(|(pid, pages)| it.post_pages(*pid, pages, Sender::read))
+            })?;
+            self.outbox.flush(original)?;
+        }
+        self.send_pages(original, &mut others.into_iter(), Sender::read, Duration::MAX)?;
         self.outbox.post(&Order::Confirm)?;
         self.outbox.flush(original)?;
         wire::receive::<Answer>(original)?.map(|()| due).map_err(io::Error::other)
@@ -220,9 +235,21 @@ impl Source {
     fn prepare_release(&mut self, original: &mut impl Original) -> io::Result<()> {
         if self.is_look_due {
             original.look(true)?;
+            self.find_shy(original);
         }
         self.watch();
         Ok(())
+    }
+
+    fn find_shy(&mut self, original: &impl Original) {
+        let mut room = SHY_BYTES_MAX;
+        let fits = |&pid: &i32| {
+            let status = Thread(pid).text("status");
+            let size = field(&status, "RssAnon:").and_then(|it| it.parse::<u64>().ok());
+            room.checked_sub(size.unwrap_or(0) << 10).inspect(|&left| room = left).is_some()
+        };
+        let all = self.memories.keys().copied();
+        self.shy = all.filter(|&it| original.keeps_file_busy(Thread(it))).filter(fits).collect();
     }
 
     fn cover(&mut self) {
@@ -277,21 +304,35 @@ impl Source {
     }
 
     /// Returns how many pages are due. A process that has just ended is left for the next stop to notice.
-    fn survey_running(&mut self, protects: bool) -> io::Result<u64> {
-        self.survey(|it| {
+    fn survey_running(&mut self, original: &mut impl Original, protects: bool) -> io::Result<u64> {
+        let survey = |it: &mut Sender| {
             it.survey(protects).or_else(|why| it.is_ending().then_some(None).ok_or(why))
-        })
+        };
+        let shy = self.shy.clone();
+        if !shy.is_empty() {
+            let survey = |it: &mut Sender| {
+                if protects {
+                    it.cover();
+                }
+                survey(it)
+            };
+            self.stop_briefly(original, |it, _| {
+                it.survey(|pid| shy.contains(pid), survey).map(drop)
+            })?;
+        }
+        self.survey(|pid| !shy.contains(pid), survey)
     }
 
     fn survey_held(&mut self) -> io::Result<u64> {
-        self.survey(|it| it.survey(false))
+        self.survey(|_| true, |it| it.survey(false))
     }
 
     fn survey(
         &mut self,
+        is_wanted: impl Fn(&i32) -> bool,
         survey: impl Fn(&mut Sender) -> io::Result<Option<memory::Layout>>,
     ) -> io::Result<u64> {
-        for (&pid, memory) in &mut self.memories {
+        for (&pid, memory) in self.memories.iter_mut().filter(|it| is_wanted(it.0)) {
             if let Some(layout) = survey(memory)? {
                 self.outbox.post(&Order::Layout(pid, layout.into()))?;
             }
@@ -316,24 +357,30 @@ impl Source {
         &mut self,
         original: &mut impl Original,
         chunks: &mut Chunks,
-        read: fn(&mut Sender, &Ranges, &mut [u8]) -> Ranges,
+        read: Reader,
         time: Duration,
     ) -> io::Result<()> {
         let began = Instant::now();
         while began.elapsed() < time
             && let Some((pid, wanted)) = chunks.next()
         {
-            let memory = self.memories.get_mut(&pid).expect("no change was learnt since");
-            let pages = read(memory, &wanted, &mut self.chunk);
-            let count = pages.pages();
-            self.figures.pages += count;
-            self.outbox.post(&Order::Pages(pid, pages))?;
-            self.outbox.append(&self.chunk[..(count * PAGE) as usize]);
+            self.post_pages(pid, &wanted, read)?;
             self.outbox.flush(original)?;
         }
         Ok(())
     }
+
+    fn post_pages(&mut self, pid: i32, wanted: &Ranges, read: Reader) -> io::Result<()> {
+        let memory = self.memories.get_mut(&pid).expect("no change was learnt since");
+        let pages = read(memory, wanted, &mut self.chunk);
+        let count = pages.pages();
+        self.figures.pages += count;
+        self.outbox.post(&Order::Pages(pid, pages))?;
+        self.outbox.append(&self.chunk[..(count * PAGE) as usize]);
+        Ok(())
+    }
 }
 
+type Reader = fn(&mut Sender, &Ranges, &mut [u8]) -> Ranges;
 /// Pages that are to be sent, with their processes.
 type Chunks = std::vec::IntoIter<(i32, Ranges)>;

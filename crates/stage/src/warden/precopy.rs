@@ -4,6 +4,7 @@
 //! leaves the program as it was, and the same move goes on by CRIU.
 
 use std::ffi::OsString;
+use std::fs;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use driftline_twin::{Injector, Original, Source, Stop};
 use rustix::event::PollFlags;
+use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
 use super::departure::{Attempt, Stopped};
@@ -22,7 +24,7 @@ use super::scratch::Scratch;
 use super::scratch_copy::Packer;
 use super::trace::Thread;
 use super::transfer::{Part, Tunnel, Wait};
-use super::{Devices, Settings, Warden};
+use super::{Devices, Mapping, Settings, Warden};
 use crate::Paths;
 use crate::leash::{FromWarden, ToWarden};
 use crate::socket_calls::readiness;
@@ -352,6 +354,21 @@ impl Original for Sitter<'_> {
 
     fn is_paused(&self, thread: Thread) -> bool {
         self.duty.attempt.0.threads.is_paused(thread)
+    }
+
+    /// The end of the first process is reported by the warden itself, which is then in no read.
+    fn keeps_file_busy(&self, process: Thread) -> bool {
+        let warden = &*self.duty.attempt.0;
+        let Some(root) = warden.root else { return false };
+        let firsts @ [_, first] = [root.pid, warden.first_process(root)].map(Pid::as_raw_pid);
+        let program = |pid| fs::read_link(format!("/proc/{pid}/exe")).ok();
+        let may_be_written = |it: PathBuf| !warden.paths.is_same(&it) && Some(it) != program(first);
+        let maps_for_writing = || {
+            let maps = fs::read(format!("/proc/{}/maps", process.0)).unwrap_or_default();
+            Mapping::all_in(&maps).any(|it| it.access == "rw-s" && !it.is_deleted)
+        };
+        !firsts.contains(&process.0)
+            && (program(process.0).is_some_and(may_be_written) || maps_for_writing())
     }
 
     fn peer_of(&self, socket: u64) -> io::Result<Option<u64>> {

@@ -14,6 +14,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, PidfdFlags, WaitId, WaitIdOptions, pidfd_open, waitid};
 
 use crate::confinement::pid_of;
+use crate::large::figure;
 use crate::shell::open_to_all;
 use crate::signals::{compile, compile_with};
 use crate::{Job, Rig, as_nobody, eventually, state};
@@ -192,6 +193,51 @@ fn whoever_reads_a_plain_process_in_proc_keeps_its_file_busy_past_its_end() {
     let is_busy = !can_write_program(&rig);
     reader.kill().and_then(|()| reader.wait()).unwrap();
     assert!(is_busy);
+}
+
+#[test]
+fn a_child_whose_file_may_be_written_is_read_only_while_it_cannot_end() {
+    is_read_only_in_stops(24 << 20);
+}
+
+/// Expected to fail: that would take too many stops.
+#[test]
+#[should_panic(expected = "were read while it was free")]
+fn so_is_a_large_one() {
+    is_read_only_in_stops(128 << 20);
+}
+
+/// The child only waits, so each of its stops shows in its count of sleeps.
+fn is_read_only_in_stops(size: usize) {
+    const OTHER_BYTES_MAX: i64 = 12 << 20;
+    let rig = open_to_all();
+    let main = format!("memset(malloc({size}), 1, {size}), write(1, \"\\n\", 1), getchar();");
+    compile(&rig, "program", &format!("int main(void) {{ {main} }}"));
+    let mut job = rig.start("", "./program; exit");
+    job.read_line();
+    let child = pid_of(&rig, "./program");
+    let warden = crate::warden_of(figure(child, "status", "PPid:"));
+    let number = |pid, file, name| {
+        let text = fs::read_to_string(format!("/proc/{pid}/{file}")).ok()?;
+        let line = text.lines().find_map(|it| it.strip_prefix(name))?;
+        line.trim().parse::<i64>().ok().filter(|_| !text.contains("State:\tt"))
+    };
+    let sleeps = || number(child, "status", "voluntary_ctxt_switches:");
+    let read_while_free = || {
+        let (before, first) = (sleeps()?, number(warden, "io", "rchar:")?);
+        thread::sleep(Duration::from_millis(1));
+        Some(number(warden, "io", "rchar:")? - first).filter(|_| sleeps() == Some(before))
+    };
+    super::slow_down_network();
+    let (mut mover, mut bytes) = (rig.0.start(&rig.move_command("./program")), 0);
+    while mover.try_wait().unwrap().is_none() && bytes < OTHER_BYTES_MAX {
+        bytes += read_while_free().unwrap_or(0);
+    }
+    super::speed_up_network();
+    assert!(mover.wait().unwrap().success());
+    job.await_said(&["by a twin"], 1);
+    job.finish().expect(0, &[]);
+    assert!(bytes < OTHER_BYTES_MAX, "{bytes} bytes were read while it was free");
 }
 
 /// A pidfd for each process that runs this file.
