@@ -16,6 +16,7 @@ To use the ids themselves was rejected: those of a build are neighbours, so the 
 ## Open
 
 A later process of one stage can still have the pid of a process of another. Each namespace counts on by itself, and nothing bounds how many processes a stage starts, so no division of the numbers keeps them apart.
+A range for each stage would not hold either: the kernel begins again at 300, whatever a namespace's `pid_max`.
 To choose each pid, the node would have to hear every `fork`, which a signal could then fail with `EINTR`. A job has no caller that lives on, so its first pid is still random.
 Shells on several machines that share a directory have the same problem, and `mktemp` has none.
 

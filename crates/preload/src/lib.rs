@@ -24,6 +24,7 @@ mod layout;
 mod lookups;
 mod others_names;
 mod owners;
+mod pids;
 mod raw_calls;
 mod semaphores;
 mod size_limit;

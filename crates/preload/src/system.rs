@@ -48,13 +48,18 @@ pub unsafe fn text<'a>(start: *const c_char) -> Option<&'a [u8]> {
 }
 
 /// By a `close` that the filter reports, of a number which no file has. Says whether a warden has heard it.
-pub fn tell_warden(descriptor: u32, [one, two, three]: [usize; 3]) -> bool {
+pub fn tell_warden(descriptor: u32, words: [usize; 3]) -> bool {
+    ask_warden(descriptor, words) == 0
+}
+
+/// The same, with the answer. That is the negative of `EBADF` if no warden listens.
+pub fn ask_warden(descriptor: u32, [one, two, three]: [usize; 3]) -> isize {
     const CLOSE: usize = number(3, 57);
     loop {
         // SAFETY: the call takes only a number.
         let result = unsafe { call(CLOSE, [descriptor as usize, one, two, three]) };
         if result != -EINTR as isize {
-            return result == 0;
+            return result;
         }
     }
 }

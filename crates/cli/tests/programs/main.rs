@@ -25,6 +25,7 @@ mod likeness;
 mod loss;
 mod moves;
 mod output_locks;
+mod pids;
 mod pipelines;
 mod preload;
 #[allow(dead_code, reason = "it is shared with the other tests of the binary")]

@@ -38,6 +38,8 @@ const LAST_PID: &str = "/proc/sys/kernel/ns_last_pid";
 pub(super) const WARDEN: i32 = 2;
 /// The number of every program's process group, after those of the init and the warden.
 const GROUP: i32 = 3;
+/// No process of a program has a lower one.
+pub(super) const LOWEST_PID: i32 = 300;
 const KINDS: Kinds = (Kinds::PROCESS_ID.union(Kinds::MOUNT))
     .union(Kinds::INTER_PROCESS_COMMUNICATION)
     .union(Kinds::HOST_NAME_AND_NIS_DOMAIN_NAME);
@@ -303,7 +305,7 @@ impl Cell {
 /// A permutation of the pids that the kernel uses again and again, which leaves the lowest for CRIU. It steps by the
 /// golden ratio, so that neighbours end up far apart, with room for their children.
 fn first_pid(key: u64, max: u64) -> u64 {
-    const LOWEST: u64 = 300;
+    const LOWEST: u64 = LOWEST_PID as u64;
     let count = max - LOWEST;
     let is_coprime = |&step: &u64| {
         let euclid = |&(one, other): &(u64, u64)| Some((other, one.checked_rem(other)?));

@@ -21,7 +21,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use super::holdings::{duplicate, field};
 use super::sockets::Name;
 use super::trace::Thread;
-use super::{Warden, criu, file_calls, owners};
+use super::{Warden, criu, file_calls, neighbours, owners};
 use crate::leash::Leash;
 use crate::socket_calls::readiness;
 
@@ -198,6 +198,7 @@ impl Warden {
         let is_harmless = |_: &_| !rules.is_empty() || criu::overlooks_filter();
         let of_owners = self.cell.owners.as_ref().filter(is_harmless).map(|_| owners::rules());
         rules.extend(of_owners.into_iter().flatten());
+        rules.extend((!rules.is_empty() && self.cell.has_namespaces()).then_some(neighbours::RULE));
         (rules, is_needed)
     }
 
@@ -227,6 +228,9 @@ impl Warden {
                     self.cell.owners.as_ref().filter(|_| owners::includes(&call)) =>
             {
                 owners.answer(&call, &calls, &self.user);
+            }
+            Some(call) if neighbours::includes(&call) => {
+                calls.answer(&call, Some(self.answer_for_neighbours(&call)));
             }
             Some(call) => calls.answer(&call, self.answer_for_sockets(&call, &calls)),
             None => {}

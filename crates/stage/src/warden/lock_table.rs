@@ -11,6 +11,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::AsRawFd;
 use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ const REREAD_AFTER: Duration = Duration::from_millis(2);
 /// The node's `/proc`, which the stage's own covers.
 pub(super) struct NodesProc {
     directory: File,
+    /// The name of the node's pid namespace.
+    pub namespace: Option<PathBuf>,
     is_machines: bool,
     is_roots: bool,
 }
@@ -46,9 +49,9 @@ pub(super) struct LockTable<'a> {
 impl NodesProc {
     /// The caller must not have entered the stage's namespaces yet.
     pub fn open() -> io::Result<Self> {
-        let is_machines =
-            fs::read_link("/proc/self/ns/pid").is_ok_and(|it| it == *FIRST_PID_NAMESPACE);
-        Ok(Self { directory: File::open("/proc")?, is_machines, is_roots: geteuid().is_root() })
+        let (namespace, is_roots) = (fs::read_link("/proc/self/ns/pid").ok(), geteuid().is_root());
+        let is_machines = namespace.as_ref().is_some_and(|it| it == FIRST_PID_NAMESPACE);
+        Ok(Self { directory: File::open("/proc")?, namespace, is_machines, is_roots })
     }
 
     /// Whether it has every process of the machine, with their files.
