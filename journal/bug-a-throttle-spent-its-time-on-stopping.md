@@ -1,6 +1,6 @@
 # A throttle spent its time on stopping the program
 
-Status: partly fixed.
+Status: fixed.
 
 **Who found it.** A run of the tests on crowded cores, in which `files::stdin::a_move_cuts_no_long_read_short` saw four moves in a minute, and not ten. Three had throttled the program for 3 to 7 s each.
 
@@ -23,4 +23,16 @@ An independent test then saw longer stops of ordinary programs. On a busier mach
 
 In an earlier run those stops were 15 to 39 ms with 2 ms, and 24 to 81 with as long.
 
-**Open.** Beside the eight busy loops the test still failed, as every stop before the last waits for the end of such a read.
+## Every early stop waited for a whole read
+
+Beside the eight busy loops the test still failed. Each stop before the last waited for the end of such a read, with the program's other threads held, and a read of over 7 s made the twin give up.
+
+**Cause.** The node let an interrupted read end only once the stage was frozen, since no signal may cut the read of a file short, and FUSE does not say what has interrupted it.
+
+**Fix.** The node asks the warden about each interrupted part that it has yet to fetch. If the thread is to be held, the read ends there, and the thread reads the rest afterwards, as after the last stop. Otherwise the part is served.
+
+Three of that test at once, beside eight busy loops on four cores, took 64 to 78 s before, and two failed. They took 40 to 46 s after, and passed. That is one run each.
+
+**Test.** `files::stdin::nor_does_it_wait_for_the_end_of_one_or_let_a_handler_cut_it_short`, which failed without the fix.
+
+**Cost.** A round trip to the warden for each megabyte that is read while a signal waits.

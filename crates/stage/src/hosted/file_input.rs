@@ -34,6 +34,9 @@ pub(super) struct FileInput {
     pub fuse: Option<Fuse>,
     #[serde(skip)]
     questions: VecDeque<Question>,
+    /// Interrupted reads, of which the warden has yet to say whether they are to end.
+    #[serde(skip)]
+    referred: Vec<Question>,
 }
 
 struct Question {
@@ -43,12 +46,13 @@ struct Question {
     /// An answer that was asked for before it came may be out of date.
     is_asked: bool,
     is_interrupted: bool,
+    may_be_referred: bool,
 }
 
 impl FileInput {
     pub fn new(from: Descriptor, state: FileState) -> Self {
-        let (asked, reading, sequence, has_failed, fuse, questions) = Default::default();
-        Self { from, state, asked, reading, sequence, has_failed, fuse, questions }
+        let (asked, reading, sequence, has_failed, fuse, questions, referred) = Default::default();
+        Self { from, state, asked, reading, sequence, has_failed, fuse, questions, referred }
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
@@ -80,6 +84,15 @@ impl FileInput {
                 Some((caller, _)) if question.is_interrupted && turn.frozen => {
                     turn.fail(0, caller, Cause::Signal, 0)?;
                 }
+                // Nor must a move's earlier stops wait for all the parts of a long read.
+                Some((caller, _))
+                    if question.is_interrupted
+                        && !question.is_asked
+                        && question.may_be_referred =>
+                {
+                    turn.fail(0, caller, Cause::Unknown, 0)?;
+                    self.referred.push(Question { may_be_referred: false, ..question });
+                }
                 _ => self.questions.push_back(question),
             }
         }
@@ -89,15 +102,33 @@ impl FileInput {
         Ok(())
     }
 
+    /// See `FromWarden::Ready`.
+    pub fn on_ready(&mut self, request: u64, cause: Cause) {
+        let question = self.referred.extract_if(.., |it| it.request == request).next();
+        match &self.fuse {
+            Some(fuse) if cause != Cause::Unknown => fuse.fail(request, Errno::INTR),
+            _ => self.questions.extend(question),
+        }
+    }
+
     fn take_requests(&mut self, turn: &mut Turn) -> io::Result<()> {
         let Some(fuse) = &mut self.fuse else { return Ok(()) };
         fuse.file = Some(self.state);
         fuse.set_readiness(PollFlags::IN | PollFlags::RDNORM);
-        let question =
-            |request, reader| Question { request, reader, is_asked: false, is_interrupted: false };
+        let question = |request, reader| Question {
+            request,
+            reader,
+            is_asked: false,
+            is_interrupted: false,
+            may_be_referred: false,
+        };
         for event in turn.events(fuse)? {
             match event {
-                Event::Read(caller, bytes) | Event::ReadOrCopy(caller, bytes) => {
+                Event::Read(caller, bytes) => {
+                    let question = question(caller.request, Some((caller, bytes)));
+                    self.questions.push_back(Question { may_be_referred: true, ..question });
+                }
+                Event::ReadOrCopy(caller, bytes) => {
                     self.questions.push_back(question(caller.request, Some((caller, bytes))));
                 }
                 Event::Write(caller, _) => fuse.fail(caller.request, Errno::BADF),

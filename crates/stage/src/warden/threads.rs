@@ -129,6 +129,12 @@ impl Threads {
             thread.send(libc::SIGPIPE);
             return failure;
         }
+        if failure.cause == Cause::Unknown {
+            if !self.is_holding || !self.traced.contains_key(&thread) {
+                return failure;
+            }
+            failure.cause = Cause::Move;
+        }
         // Even a signal that it ignores interrupts a thread that is traced, and that must not show. Nor
         // must a hold, which may be given up before the thread has stopped.
         let has_handler = || match self.traced.get(&thread) {
@@ -626,6 +632,9 @@ impl Threads {
                 // Unless the node has taken its bytes back for a signal, no handler may end the call yet.
                 let is_owed = goes_on && failure.is_none_or(|it| it.cause == Cause::Move);
                 thread.set_mask(context.mask | if is_owed { thread.signals("SigCgt:") } else { 0 });
+            } else if goes_on && failure.is_some_and(|it| it.is_read) {
+                // No handler cuts the read of a file short.
+                thread.set_mask(context.mask | thread.signals("SigCgt:"));
             }
             if !goes_on {
                 end(&mut context, result);

@@ -50,6 +50,28 @@ while not os.path.exists('stop'):
     job.finish().expect(0, &[]);
 }
 
+/// The read needs 27 s of this network, and a stop is given up after about 7.
+#[test]
+fn nor_does_it_wait_for_the_end_of_one_or_let_a_handler_cut_it_short() {
+    let apart = Apart::new();
+    let reader = r#"
+void tick(int it) {}
+int main(void) {
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, 0), write(1, "\n", 1), ualarm(5000, 5000);
+    return read(0, malloc(64 << 20), 64 << 20) != 64 << 20;
+}"#;
+    crate::signals::compile(&apart, "shared/reader", reader);
+    fs::File::create(apart.path().join("local/image")).unwrap().set_len(64 << 20).unwrap();
+    crate::ways::slow_down_network();
+    let driftline = driftline_as_nobody(&apart);
+    let mut job = bash(&apart, &format!("cd shared; {driftline} run ./reader <../local/image"));
+    job.read_line();
+    let moved = apart.json(&apart.move_command("./reader"));
+    crate::ways::speed_up_network();
+    job.finish().expect(0, &[]);
+    assert_eq!(moved["way"], "twin", "{moved}");
+}
+
 #[test]
 fn it_has_its_own_mode_and_owner() {
     let apart = Apart::new();
