@@ -324,9 +324,10 @@ class Lane:
             self.books.cancel(call)
         self._advance()
 
-    def forsake(self, sharer, counts, has_unread, has_failed=False):
+    def forsake(self, sharer, counts, has_unread, ends, has_failed=False):
         """Gives up what was taken for an endpoint that has had only `counts` of its replies. Says whether that has bytes."""
         had_forfeited, self.forfeits = self.forfeits, has_unread
+        self.discard(_wire.Reply(Kind.DATA, ends), has_failed)
         for kind, count in counts.items():
             if (slot := self.slots.get((kind, sharer))) and (reply := slot.untaken(count)):
                 self.discard(reply, has_failed)

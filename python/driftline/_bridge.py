@@ -5,6 +5,7 @@ The pump's thread serves them, and they are of no use to a movable program.
 
 import collections
 import contextlib
+import itertools
 import math
 import os
 import select
@@ -131,11 +132,12 @@ class Bridge(Proxy):
         #: How many bytes have been put into the socket pair for the program, and taken from it.
         self._fed = self._taken = 0
         #: What has been read from the stream, and has not fitted into the socket pair yet.
-        self._unfed = unread
+        self._unfed = b"".join(it.data for it in unread)
         #: Where each message ends in those two counts. Incoming ones have the descriptors that came along,
         #: and say whether they are empty. Outgoing ones have their start, and what did not fit.
         self._incoming, self._outgoing = collections.deque(), collections.deque()
-        self._incoming.extend([(len(unread), [], False)] if unread else [])
+        ends = itertools.accumulate(len(it.data) for it in unread)
+        self._incoming.extend((end, list(it.opened), False) for end, it in zip(ends, unread, strict=True))
         #: An empty message follows all those. Nothing is read ahead of it, so it can go back.
         self._is_at_empty = False
         self._marker = Marker(self._inner, self.outer)

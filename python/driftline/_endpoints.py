@@ -46,9 +46,11 @@ class _Unread(NamedTuple):
     start: int = 0
     end: int = 0
     #: Once `fileno()` has been called: what was unread then, and so comes first out of that descriptor.
-    bridged: bytes | None = None
+    bridged: tuple[_wire.Reply, ...] | None = None
     #: For messages, as long as the buffer, with a 1 at the last byte of each.
     marks: bytes = b""
+    #: The descriptors that were passed with them, each lot with how far from `start` its first byte is.
+    passed: tuple[tuple[int, tuple[int, ...]], ...] = ()
 
     @property
     def size(self):
@@ -60,17 +62,35 @@ class _Unread(NamedTuple):
     def without(self, count):
         if count == self.size:
             return _Unread(bridged=self.bridged)
-        return _Unread(self.buffer, self.start + count, self.end, self.bridged, self.marks)
+        passed = self.passed and tuple([(at - count, ends) for at, ends in self.passed if at >= count])
+        return _Unread(self.buffer, self.start + count, self.end, self.bridged, self.marks, passed)
 
-    def rest_of_message(self) -> int:
-        return self.marks.index(1, self.start) + 1 - self.start
+    def passed_with(self, count: float) -> tuple[int, ...]:
+        """The descriptors that came with the first `count` bytes."""
+        return tuple([end for at, ends in self.passed if at < count for end in ends])
 
-    def plus(self, data, is_message=False):
+    def first_reply(self, size: int) -> _wire.Reply:
+        """What the node would have answered: the rest of one message, or up to `size` bytes."""
+        if self.marks:
+            kind, count = _wire.Message, self.marks.index(1, self.start) + 1 - self.start
+        else:
+            kind, count = _wire.Reply, min([size, self.size] + [at for at, _ in self.passed if at])
+        return kind(Kind.DATA, self.passed_with(count), self.first(count))
+
+    def replies(self) -> tuple[_wire.Reply, ...]:
+        replies, rest = [], self
+        while rest.size:
+            replies.append(rest.first_reply(rest.size))
+            rest = rest.without(len(replies[-1].data))
+        return tuple(replies)
+
+    def plus(self, data, is_message=False, ends=()):
         marks = bytes(len(data) - 1) + b"\1" if is_message and data else b""
+        passed = (*self.passed, (self.size, ends)) if ends else self.passed
         if not self.size:
-            return _Unread(data, 0, len(data), self.bridged, marks)
+            return _Unread(data, 0, len(data), self.bridged, marks, passed)
         marks = self.marks and self._extended(self.marks, marks)
-        return _Unread(self._extended(self.buffer, data), 0, self.size + len(data), self.bridged, marks)
+        return _Unread(self._extended(self.buffer, data), 0, self.size + len(data), self.bridged, marks, passed)
 
     def _extended(self, buffer: bytes, data: bytes) -> bytearray:
         is_shared = self.start == 0 and isinstance(buffer, bytearray)
@@ -191,7 +211,10 @@ class Endpoint:
 
     def _identity(self):
         """For a job that ends its reading."""
-        return self._number(), self._sharer, dict(self._taken), self._leave_pool() or self._has_unread()
+        return self._number(), self._sharer, dict(self._taken), self._leave_pool() or self._has_unread(), self._kept_ends()
+
+    def _kept_ends(self) -> tuple[int, ...]:
+        return ()
 
     def _leave_pool(self) -> bool:
         return False
@@ -351,7 +374,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
                 if self._pooled() and self._pool.may_go_whole_to(self._token):
                     self._draw(unread, math.inf)
                     continue
-                bridged = _Unread(bridged=unread.first(unread.size))
+                bridged = _Unread(bridged=unread.replies())
                 if self._unread is unread: self._unread = bridged  # fmt: skip
             arguments = self._number(), self._sharer, unread.bridged, self._taken[_READ], self._is_shared
             _children.watch(self._session)
@@ -422,8 +445,11 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         _wire.check_size((size,), b"")
         while self._pooled() and size and not (unread := self._unread).size:
             self._draw(unread, size)
-        if (unread := self._unread).size:
-            return self._read(unread.rest_of_message() if unread.marks else size), []
+        while (unread := self._unread).size:
+            reply, is_given = unread.first_reply(size), [False]
+            result = reply.data, [Stream(self._session, it, is_given) for it in reply.opened]
+            rest = unread.without(len(reply.data))
+            if self._unread is unread: self._unread = rest; is_given[0] = True; return result  # fmt: skip
         self._is_bridged()
         return self._take(_READ, _message, self._read_numbers(size, True))
 
@@ -572,6 +598,13 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     def _has_unread(self):
         return bool(self._unread.size) or self._has_lost_text or any(map(has_unread, list(self._texts.values())))
 
+    def _kept_ends(self) -> tuple[int, ...]:
+        return self._unread.passed_with(math.inf)
+
+    def _close_ends(self, ends: tuple[int, ...]) -> None:
+        for descriptor in ends:
+            self._session.attempt("close", (descriptor, 0, {}, False, ()), True)
+
     def _is_bridged(self):
         """Also finishes a `fileno()` that was interrupted."""
         return self._unread.bridged is not None and self.fileno() is not None
@@ -608,6 +641,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
                 end = unread.buffer.find(b"\n", unread.start + max(searched, skipped), unread.start + count) + 1
                 count, is_enough = (end - unread.start, True) if end else (count, is_enough)
             if is_enough:
+                if unread.passed:
+                    self._close_ends(unread.passed_with(count))
                 result, rest = shape(unread.first(count)), unread.without(count)
                 if self._unread is unread: self._unread = rest; return result  # fmt: skip
             else:
@@ -630,9 +665,12 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         reply = self._peek(_READ, count, *self._read_numbers(size, False))
         if not reply or taken[_READ] != count or self._unread is not unread:
             return None, None
-        for descriptor in reply.opened:
-            self._session.attempt("close", (descriptor, 0, {}, False), True)
-        filled = unread.plus(reply.data, isinstance(reply, _wire.Message))
+        ends = reply.opened
+        # Their sender may wait for their close before it sends the rest, and nothing else would end this read.
+        if self._timeout is None:
+            self._close_ends(ends)
+            ends = ()
+        filled = unread.plus(reply.data, isinstance(reply, _wire.Message), ends)
         if self._unread is unread and taken[_READ] == count: self._unread, taken[_READ] = filled, count + 1  # fmt: skip
         return reply, filled
 

@@ -19,7 +19,7 @@ _STOPPED = "the node has stopped, or has ended this process"
 _CLOSED = _wire.failed(Cause.CANCELLED, "the endpoint is closed")
 
 #: A descriptor, a sharer of it, and the other arguments of `Lane.forsake`.
-_Identity = tuple[int, int, dict[int, int], bool]
+_Identity = tuple[int, int, dict[int, int], bool, tuple[int, ...]]
 
 
 class Link:
@@ -128,7 +128,7 @@ class Link:
             lane.send(Output(job, Kind.SHUTDOWN, (1,)))
 
     def do_stop_reading(self, job, endpoint):
-        descriptor, sharer, counts, has_unread = endpoint
+        descriptor, sharer, counts, has_unread, _ = endpoint
         lane = self.books.lane(descriptor)
         if lane.proxy and not lane.proxy.shut_down(sharer, socket.SHUT_RD):
             self._forsake(endpoint, Reply(Kind.END))
@@ -254,9 +254,9 @@ class Link:
 
     def _forsake(self, endpoint: _Identity, last_word: Reply = _CLOSED, has_failed: bool = False) -> bool:
         """Says whether other streams still have its `fileno()`."""
-        descriptor, sharer, counts, has_unread = endpoint
+        descriptor, sharer, counts, has_unread, ends = endpoint
         lane = self.books.lane(descriptor)
-        has_unused = lane.forsake(sharer, counts, has_unread, has_failed)
+        has_unused = lane.forsake(sharer, counts, has_unread, ends, has_failed)
         if has_twins := isinstance(lane.proxy, Bridge) and bool(lane.proxy.sharers - {sharer}):
             lane.proxy.part_with(sharer, counts[Kind.READ], last_word, has_unused)
         return has_twins

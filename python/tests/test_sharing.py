@@ -1,8 +1,10 @@
 """What the library holds for a stream, as that is shared, waited for or given up. It needs what test_streams.py does."""
 
 import faulthandler
+import itertools
 import os
 import select
+import socket
 import subprocess
 import sys
 import unittest
@@ -14,6 +16,7 @@ from driftline import Interest
 from driftline._books import Job
 
 HEAD = b"h" * (100 << 10)
+SO_SNDBUFFORCE = 32
 
 
 class Sharing(unittest.TestCase):
@@ -110,13 +113,61 @@ class Sharing(unittest.TestCase):
         self.assertRaises(BlockingIOError, other.read, 100)
         self.assertEqual([other.receive()[0] for _ in range(3)], [b"ne", b"two", b"three"])
 
-    @unittest.expectedFailure
     def test_nor_does_it_close_the_ends_that_came_with_them(self) -> None:
         (one, other), (_answers, passed) = self.near.socketpair(messages=True), self.near.pipe()
         one.send(b"one", passing=[passed])
         other.settimeout(0)
         self.assertRaises(BlockingIOError, other.read, 100)
         self.assertEqual(len(other.receive()[1]), 1)
+
+    def timed_out(self, messages: bool = False, has_fileno: bool = False) -> list[driftline.Stream]:
+        """A stream that keeps `zero`, `one` and `two`, and the readers of the ends that came with the last two."""
+        (one, other), readers = self.near.socketpair(messages=messages), []
+        other.settimeout(0.1)
+        for data in b"zero", b"one", b"two":
+            reader, passed = self.near.pipe()
+            with passed:
+                one.send(data, passing=[passed] if readers else [])
+            readers.append(reader)
+            if has_fileno:
+                select.select([other], [], [])
+            self.assertRaises(TimeoutError, other.readline)
+        one.close()
+        other.settimeout(None)
+        return [other, *readers[1:]]
+
+    def test_each_of_those_ends_is_received_with_its_own_bytes(self) -> None:
+        for messages, fileno in itertools.product((False, True), ("never", "before", "after")):
+            with self.subTest(messages=messages, fileno=fileno):
+                stream, *readers = self.timed_out(messages, fileno == "before")
+                if fileno == "after":
+                    stream.fileno()
+                self.assertEqual((stream.recv(1), stream.receive()), (b"z", (b"ero", [])))
+                for data, (end,) in iter(stream.receive, None):
+                    with end:
+                        end.write(data)
+                self.assertEqual([it.read() for it in readers], [b"one", b"two"])
+
+    def test_or_else_fares_as_those_bytes_do(self) -> None:
+        for is_aborted in False, True:
+            stream, first, second = self.timed_out()
+            self.assertEqual((stream.read(5), first.read()), (b"zeroo", b""))
+            if is_aborted:
+                stream.abort()
+                self.assertRaises(driftline.WriterLost, second.read)
+            else:
+                stream.close()
+                self.assertEqual(second.read(), b"")
+
+    def test_a_descriptor_may_hold_more_than_one_write_can(self) -> None:
+        (source, sink), data = self.near.pipe(), os.urandom(12 << 20)
+        with socket.socket(fileno=os.dup(sink.fileno())) as descriptor:
+            descriptor.setsockopt(socket.SOL_SOCKET, SO_SNDBUFFORCE, 2 * len(data))
+            # The library's thread finds it all at once.
+            with driftline._pump._working:
+                descriptor.sendall(data)
+        self.pool.submit(sink.close)
+        self.assertTrue(source.read() == data)
 
     @unittest.expectedFailure
     def test_a_descriptor_shows_what_a_later_readline_has_left(self) -> None:
