@@ -263,7 +263,7 @@ class Lane:
             self.proxy.stir()
         elif job and slot.call is None:
             then = functools.partial(self._on_taken, slot, job)
-            # Only a proxy needs to be told whether a message is wanted whole.
+            # Only a proxy needs to be told whether a whole message or only a line is wanted.
             numbers = (self.descriptor, *numbers[:2], *_marking(slot.kind))
             self.books.speak_for(job.thread)
             job.call = slot.call = self.books.make(slot.kind, numbers, then=then)
@@ -451,6 +451,7 @@ class Lane:
             return self._mourners.append((job, reply))
         self.is_ending, self.has_failed, self._mourners = True, True, [(job, reply)]
         if self.proxy:
+            self.proxy.part_with_pool()
             forfeits = self.forfeits or self.proxy.holds_unlent()
             self.proxy.abort()
             # The node sets a lost borrower's loan aside, where the others can recover it.

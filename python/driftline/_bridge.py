@@ -17,6 +17,7 @@ from ._books import Job, Output, Slot
 from ._children import Children
 from ._errors import BEFORE_THE_END, EXPIRED, REFUSED, Cause
 from ._marker import Marker, has_unread, queued
+from ._pool import Pool
 from ._wire import DONE, Kind, Reply, failed
 
 _CHUNK_BYTES = 64 << 10
@@ -71,6 +72,9 @@ class Proxy:
 
     def save_all(self):
         """Hands the lane all that has been written to `outer`."""
+
+    def part_with_pool(self) -> None:
+        """Leaves to its stream's duplicates the bytes that it only shows for them."""
 
     def holds_unlent(self) -> bool:
         """Whether it has unread bytes that could not go back to the stream."""
@@ -162,6 +166,33 @@ class Bridge(Proxy):
         self._refusal = None
         #: The loan came without its endpoints. Once the program wants it, it is dropped and fetched with them.
         self._is_withheld = self._is_redeeming = False
+        #: Its first so many bytes are that pool's, whose other readers may come for them.
+        self._pool, self._pool_bytes = None, 0
+
+    def borrow_pool(self, pool: Pool, reader: object) -> None:
+        """Before it has any other input."""
+        if data := pool.lend(self, reader):
+            self._pool, self._pool_bytes, self._unfed = pool, len(data), data
+            self._incoming.append((len(data), [], False))
+
+    def return_to_pool(self, size: float) -> None:
+        """Up to `size` of those that nobody has read."""
+        pool, position = self._pool, self._forget_what_was_read()
+        count = min(size, self._pool_bytes - position)
+        data = self._receive(position, count) if count > 0 else b""
+        pool.data += data
+        # Its last reader may have left just now, and found it empty.
+        self._lane.forfeits |= bool(data) and not pool.readers
+        if position + len(data) >= self._pool_bytes or len(data) < count:
+            self._pool = pool.borrower = None
+        self.stir()
+
+    def part_with_pool(self) -> None:
+        """While the outer end can still be read from here."""
+        if self._pool and self._pool.readers:
+            self.return_to_pool(math.inf)
+        elif self._pool:
+            self._pool.borrower, self._pool = None, None
 
     def adopt(self, reply):
         self._call = None
@@ -234,6 +265,7 @@ class Bridge(Proxy):
         self.stir()
 
     def stop_reading(self):
+        self.part_with_pool()
         if self._is_reading:
             self._take_out()
             self._leave_input()
@@ -450,8 +482,8 @@ class Bridge(Proxy):
                 # Another sharer would have served it.
                 (passed.abort if self._is_shared else passed.close)(Job(None, ()))
 
-    def _take(self, slot, size, is_whole):
-        """Up to `size` bytes of one message, or all its rest, and the descriptors passed along."""
+    def _take(self, slot, size, is_whole, is_line):
+        """Up to `size` bytes of one message or line, or all the message's rest, and the descriptors passed along."""
         if self.outer.fileno() < 0:
             return failed(Cause.BAD_DESCRIPTOR, "the endpoint is closed")
         if self._is_giving_back:
@@ -470,12 +502,7 @@ class Bridge(Proxy):
                 self._incoming.popleft()
                 return _wire.Message(Kind.DATA, (), b"")
             count = min(end - position, math.inf if is_whole and self._lane.has_messages else size)
-            with contextlib.suppress(OSError):
-                data = self.outer.recv(count, socket.MSG_DONTWAIT)
-            if position + len(data) == self._fed:
-                more = bytes(self._unfed[: count - len(data)])
-                self._fed, self._unfed = self._fed + len(more), self._unfed[len(more) :]
-                data += more
+            data = self._receive(position, self._line_size(count) if is_line else count)
         if data:
             reply = _wire.Message if self._lane.has_messages else Reply
             return reply(Kind.DATA, tuple(passed.pop(0) for _ in range(len(passed))), data)
@@ -489,6 +516,24 @@ class Bridge(Proxy):
         if ending and self._lane.loss:
             return self._ending if slot.has_had_loss else self._lane.loss
         return ending or self._refusal
+
+    def _receive(self, position: int, count: int) -> bytes:
+        """Takes up to `count` bytes, of which the first is at `position`."""
+        data = b""
+        with contextlib.suppress(OSError):
+            data = self.outer.recv(count, socket.MSG_DONTWAIT)
+        if position + len(data) == self._fed:
+            more = bytes(self._unfed[: count - len(data)])
+            self._fed, self._unfed = self._fed + len(more), self._unfed[len(more) :]
+            data += more
+        return data
+
+    def _line_size(self, count: int) -> int:
+        """Of the first line in the next `count` bytes. What follows it stays for whoever reads the descriptor."""
+        data = b""
+        with contextlib.suppress(OSError):
+            data = self.outer.recv(count, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        return data.find(b"\n") + 1 or (data + self._unfed[: count - len(data)]).find(b"\n") + 1 or count
 
     def _forget_what_was_read(self):
         """Returns how many bytes the program has read."""
@@ -594,6 +639,7 @@ class Bridge(Proxy):
         self.stir()
 
     def _close_outer(self):
+        self.part_with_pool()
         self._take_out()
         super()._close_outer()
 

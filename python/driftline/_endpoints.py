@@ -322,8 +322,8 @@ class Listener(Endpoint, SocketLike):
 class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     """One end of a pipe, a FIFO or a socket: both a binary file and a socket-like object.
 
-    A write is saved when it returns. `readline` and iteration read ahead, so on a stream that others
-    read too, use `read` or `recv`. One thread may read while others write.
+    A write is saved when it returns. Without a `fileno()`, `readline` and iteration read ahead, so on a stream
+    that others read too, use `read` or `recv`. One thread may read while others write.
     """
 
     #: Whether it may have other readers. A new pipe or connection has none until it is duplicated or passed.
@@ -376,7 +376,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
                     continue
                 bridged = _Unread(bridged=unread.replies())
                 if self._unread is unread: self._unread = bridged  # fmt: skip
-            arguments = self._number(), self._sharer, unread.bridged, self._taken[_READ], self._is_shared
+            arguments = self._number(), self._sharer, unread.bridged, self._taken[_READ], self._is_shared, self._pool, self._token
             _children.watch(self._session)
             self._may_have_children = True
             self._fileno = self._session.run("bridge", *arguments).numbers[0]
@@ -411,13 +411,20 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         pool.readers.add(self._token)
         return self
 
-    def _pooled(self) -> bytes:
+    def _pooled(self, wanted: float = 0) -> bool:
+        """Whether pooled bytes come next. If a duplicate's descriptor has them, the `wanted` ones are fetched back."""
         pool = self._pool
-        return pool.data if pool and (self._token in pool.readers or not pool.readers) else b""
+        if not pool or not pool.is_open_to(self._token):
+            return False
+        if pool.borrower and not pool.data:
+            self._session.run("reclaim", pool, wanted)
+        return bool(pool.borrower or pool.data)
 
     def _draw(self, unread: _Unread, size: float) -> None:
         """Adds up to `size` pooled bytes to `unread`, unless somebody else has changed either."""
-        pool, data = self._pool, self._pooled()
+        if not self._pooled(size):
+            return
+        pool, data = self._pool, self._pool.data
         count = min(size, len(data))
         filled, rest = unread.plus(data[:count]), data[count:]
         if self._unread is unread and pool.data is data: self._unread, pool.data = filled, rest  # fmt: skip
@@ -623,8 +630,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         self._note_work()
         self._session.run("write", self._number(), numbers, is_ahead, _copied(data))
 
-    def _read_numbers(self, size, is_whole):
-        numbers = _wire.timeout(self._timeout), size, is_whole
+    def _read_numbers(self, size, is_whole, is_line=False):
+        numbers = _wire.timeout(self._timeout), size, is_whole, is_line
         _wire.check_size(numbers, b"")
         return numbers
 
@@ -647,12 +654,12 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
                 if self._unread is unread: self._unread = rest; return result  # fmt: skip
             else:
                 size = _READ_BYTES if until == "line" or limit == math.inf else limit - count
-                reply, filled = self._fill(unread, size)
+                reply, filled = self._fill(unread, size, until == "line")
                 # An empty message ends a `recv` too.
                 is_over = reply is not None and (reply.kind == Kind.END or until == "any")
                 searched = count
 
-    def _fill(self, unread, size):
+    def _fill(self, unread, size, is_line):
         """Adds one reply to `unread`, unless somebody else has changed that. Returns it, and the sum."""
         self._is_bridged()
         taken = self._taken
@@ -662,7 +669,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if self._pooled():
             self._draw(unread, size)
             return None, None
-        reply = self._peek(_READ, count, *self._read_numbers(size, False))
+        reply = self._peek(_READ, count, *self._read_numbers(size, False, is_line))
         if not reply or taken[_READ] != count or self._unread is not unread:
             return None, None
         ends = reply.opened

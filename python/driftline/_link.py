@@ -10,6 +10,7 @@ from . import _endings, _wire
 from ._books import Books, Job, Output
 from ._bridge import Acceptor, Bridge
 from ._errors import Cause
+from ._pool import Pool
 from ._wire import DONE, Kind, Reply
 
 _PARTS_MAX = 256
@@ -175,12 +176,20 @@ class Link:
             self.books.lanes.pop(descriptor, None)
         job.finish(DONE)
 
-    def do_bridge(self, job, descriptor, sharer, unread, count, is_shared):
+    def do_bridge(self, job, descriptor, sharer, unread, count, is_shared, pool, token):
         lane = self.books.lane(descriptor)
         if not lane.proxy:
-            Bridge(self._pump, self._flush, lane, unread, count, is_shared).start()
+            bridge = Bridge(self._pump, self._flush, lane, unread, count, is_shared)
+            if pool and not unread:
+                bridge.borrow_pool(pool, token)
+            bridge.start()
         lane.proxy.sharers.add(sharer)
         job.finish(Reply(Kind.DONE, (lane.proxy.outer.fileno(),)))
+
+    def do_reclaim(self, job: Job, pool: Pool, size: float) -> None:
+        if isinstance(pool.borrower, Bridge):
+            pool.borrower.return_to_pool(size)
+        job.finish(DONE)
 
     def do_await_child(self, job, child, sockets):
         for lane in self.books.lanes.values():
@@ -203,6 +212,7 @@ class Link:
 
     def do_detach(self, job, descriptor, sharer):
         bridge = self._proxy(descriptor)
+        bridge.part_with_pool()
         outer = bridge.outer.dup() if bridge.sharers - {sharer} else bridge.outer
         bridge.sharers.discard(sharer)
         job.finish(Reply(Kind.DONE, (outer.detach(),)))

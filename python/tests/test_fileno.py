@@ -340,8 +340,12 @@ class Fileno(unittest.TestCase):
 
     def test_its_original_hears_of_lines_that_it_leaves_unused(self) -> None:
         for first, second, peer in self.twins():
-            peer.send(b"one\ntwo\n")
+            peer.send(b"one\ntw")
             self.assertEqual(second.readline(), b"one\n")
+            # With a `fileno()` only a read that runs out of time keeps anything.
+            if first._fileno is not None:
+                second.settimeout(0)
+                self.assertRaises(BlockingIOError, second.readline)
             second.close()
             peer.close()
             self.assertRaises(driftline.WriterLost, first.recv, 9)
@@ -517,11 +521,28 @@ class Fileno(unittest.TestCase):
                 leaving.close()
                 self.assertEqual(staying.read(), b"body")
         near, twin = self.after_a_line(False)
+        self.assertEqual(os.read(twin.fileno(), 9), b"body")
+        near, twin = self.after_a_line(False)
         twin.fileno()
         self.assertEqual(near.read(), b"body")
         near, twin = self.after_a_line(False)
         near.close()
         self.assertEqual(os.read(twin.fileno(), 9), b"body")
+
+    def test_each_of_those_bytes_goes_to_the_first_that_reads_it(self) -> None:
+        near, twin = self.after_a_line(False)
+        parts = os.read(twin.fileno(), 1), near.recv(1), twin.recv(1), near.dup().read(), near.read(), twin.read()
+        self.assertEqual(parts, (b"b", b"o", b"d", b"y", b"", b""))
+
+    def test_a_duplicate_that_has_only_shown_them_leaves_them_to_its_original(self) -> None:
+        def detach(stream: driftline.Stream) -> None:
+            os.close(stream.detach())
+
+        for leave in driftline.Stream.close, driftline.Stream.abort, detach, lambda it: it.shutdown(socket.SHUT_RD):
+            near, twin = self.after_a_line(False)
+            self.assertEqual(os.read(twin.fileno(), 1), b"b")
+            leave(twin)
+            self.assertEqual(near.read(), b"ody")
 
     def test_such_a_duplicate_is_not_handed_over_without_those_bytes(self) -> None:
         (near, twin), (sender, _receiver) = self.after_a_line(False), self.near.socketpair()

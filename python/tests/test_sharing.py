@@ -169,7 +169,6 @@ class Sharing(unittest.TestCase):
         self.pool.submit(sink.close)
         self.assertTrue(source.read() == data)
 
-    @unittest.expectedFailure
     def test_a_descriptor_shows_what_a_later_readline_has_left(self) -> None:
         source, sink = self.near.pipe()
         descriptor = source.fileno()
@@ -177,6 +176,24 @@ class Sharing(unittest.TestCase):
             sink.write(b"head\nbody")
         source.readline()
         self.assertEqual(os.read(descriptor, 9), b"body")
+
+    def test_so_a_child_gets_all_that_follows_the_line(self) -> None:
+        for source, sink in self.near.pipe(), (self.near.open("lines"), self.far.open("lines", "w")):
+            with sink:
+                sink.write(HEAD + b"\n" + b"body\n" * 100_000)
+            select.select([source], [], [])
+            self.assertEqual((len(source.readline()), source.readlines(7)), (len(HEAD) + 1, [b"body\n"] * 2))
+            self.assertEqual(subprocess.check_output(["wc", "-c"], stdin=source), b"499990\n")
+
+    @unittest.expectedFailure
+    def test_a_descriptor_shows_what_a_read_that_ran_out_of_time_has_kept(self) -> None:
+        source, sink = self.near.pipe()
+        with sink:
+            sink.write(b"half")
+            select.select([source], [], [])
+            source.settimeout(0)
+            self.assertRaises(BlockingIOError, source.readline)
+        self.assertEqual(os.read(source.fileno(), 9), b"half")
 
     def test_an_abort_loses_the_ends_that_were_read_ahead(self) -> None:
         (near, far), (answers, passed) = self.connected(), self.far.pipe()
