@@ -113,6 +113,8 @@ class Books:
     def call(self, job, kind, numbers, data):
         if kind == Kind.OPEN_FIFO:
             job.opening = self.openings.begin(job, numbers, data)
+        elif kind == Kind.DUPLICATE:
+            job.call = self.make(kind, numbers, data, functools.partial(self._on_duplicated, self.lanes.get(numbers[0]), job))
         else:
             job.call = self.make(kind, numbers, data, functools.partial(self._on_answer, job))
 
@@ -141,6 +143,11 @@ class Books:
             call, (_, delivers) = next(iter(self._pending.items()))
             unknown = failed(Cause.UNKNOWN, f"{self.gone}; the write may have been delivered")
             self.on_reply(call, unknown if delivers else failed(Cause.DISCONNECTED, self.gone))
+
+    def _on_duplicated(self, original: "Lane | None", job: Job, reply: _wire.Reply) -> None:
+        if original and not reply.cause:
+            original.lead(reply.numbers[0])
+        self._on_answer(job, reply)
 
     def _on_answer(self, job, reply):
         if job.is_withdrawn:
@@ -206,6 +213,15 @@ class Output:
     def is_awaited_write(self):
         return self.kind == Kind.WRITE and not self.is_ahead
 
+    @property
+    def has_timeout(self) -> bool:
+        """As its first number. So has the flush before a stream is handed on."""
+        return self.is_awaited_write or (self.kind is None and bool(self.numbers))
+
+    @property
+    def could_overtake(self) -> bool:
+        return self.is_ahead or (self.has_timeout and not self.job.is_withdrawn)
+
 
 class Lane:
     """All that one descriptor has in progress."""
@@ -240,6 +256,11 @@ class Lane:
         self._waiting, self._queue, self._flying = collections.deque(), collections.deque(), {}
         self._refused, self._is_resting, self._is_chaining = [], False, False
         self._ahead_bytes = self._ahead_writes = 0
+        #: How many writes ahead have returned.
+        self._returned = 0
+        #: A duplicate has a window of its own. So its writes wait for so many writes ahead of each of these lanes.
+        self._leaders = []
+        self._followers = []
         #: Who waits for it to be abandoned, and what they are to be told. `None` unless it is to be.
         self._mourners = None
 
@@ -391,18 +412,36 @@ class Lane:
         """Waits for the writes that have returned, which a new sharer's could overtake."""
         if self.proxy:
             self.proxy.save_all()
-        if self._ahead_writes or any(it.is_ahead for it in self._waiting):
+        if self._ahead_writes or self._leaders or any(it.is_ahead for it in self._waiting):
             self.append(Output(job, None, (timeout,)))
         else:
             job.finish(DONE)
+
+    def lead(self, duplicate: int) -> None:
+        """Puts the writes of a new descriptor behind all that this one's would follow."""
+        for leader, count in (*self._leaders, (self, self._returned)):
+            if leader._owes(count):
+                follower = self.books.lane(duplicate)
+                follower._leaders.append((leader, count))
+                leader._followers.append((follower, count))
+
+    def _owes(self, count: int) -> bool:
+        """Whether one of its first `count` writes ahead may yet be delivered. They end in their order, unless they fail."""
+        return self.has_output() and (bool(self.failure) or self._returned - self._ahead_writes < count)
+
+    def _release_followers(self) -> None:
+        released = [it for it in self._followers if not self._owes(it[1])]
+        self._followers = [it for it in self._followers if self._owes(it[1])]
+        for follower, count in released:
+            follower._leaders.remove((self, count))
+            follower._advance()
 
     def append(self, output):
         if self._mourners is not None:
             return output.job.finish(_CLOSED)
         self._waiting.append(output)
         self._advance()
-        is_timed = output.is_awaited_write or (output.kind is None and output.numbers)
-        is_held_up = is_timed and output.call is None and output.job.reply is None
+        is_held_up = output.has_timeout and output.call is None and output.job.reply is None
         if is_held_up and output.numbers[0] != _wire.NO_TIMEOUT:
             then = functools.partial(self._on_alarm, output)
             output.alarm = self.books.make(Kind.WAIT, output.numbers[:1], then=then)
@@ -461,6 +500,7 @@ class Lane:
             output.job.finish(_CANCELLED)
         for outputs in self._refused, self._queue, self._waiting:
             outputs.clear()
+        self._release_followers()
         self._abandon()
 
     def lose_one_sharer(self) -> None:
@@ -512,6 +552,8 @@ class Lane:
             if not self._queue or not self._may_begin(self._queue[0]):
                 break
             self._begin(self._queue.popleft())
+        if self._followers:
+            self._release_followers()
         if self.proxy:
             self.proxy.stir()
 
@@ -530,6 +572,7 @@ class Lane:
                     self._waiting.popleft()
                     continue
                 self._count(output, 1)
+                self._returned += 1
             self._queue.append(self._waiting.popleft())
 
     def _count(self, output, sign):
@@ -539,6 +582,8 @@ class Lane:
     def _may_begin(self, output):
         # A write that is sent while earlier ones wait to go again would overtake them.
         if self._is_resting or self._refused:
+            return False
+        if self._leaders and output.could_overtake:
             return False
         if output.kind in (Kind.CLOSE, Kind.EXIT) and self._is_still_taking():
             return False

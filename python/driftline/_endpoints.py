@@ -386,7 +386,6 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         """Another sharer. After `fileno()` it shares that descriptor, and what was read into it."""
         is_bridged, pool = self._is_bridged(), self._pool_unread()
         if not is_bridged:
-            self._session.run("save_ahead", self._number(), _wire.timeout(self._timeout or None))
             self._is_shared = True
             return super().dup()._sharing(pool) if pool else super().dup()
         is_given = [False]

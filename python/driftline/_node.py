@@ -116,6 +116,7 @@ class Node:
         numbers = [endpoint._number(self._session) for endpoint in give]
         for endpoint in give:
             if isinstance(endpoint, Stream):
+                self._session.run("save_ahead", endpoint._number(), _wire.NO_TIMEOUT)
                 endpoint.flush()
             if endpoint._has_taken_ahead() or endpoint._has_unread():
                 raise failure(Cause.BUSY, "an endpoint has taken what nobody has read yet")

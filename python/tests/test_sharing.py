@@ -66,11 +66,53 @@ class Sharing(unittest.TestCase):
         sender.settimeout(0.1)
         self.assertRaises(TimeoutError, sender.send, b"x", passing=[near])
         near.settimeout(0.1)
-        self.assertRaises(TimeoutError, near.dup)
+        with near.dup() as between:
+            twin = between.dup()
         near.settimeout(None)
+        twin.settimeout(0.1)
+        self.assertRaises(TimeoutError, twin.send, b"never")
+        self.assertRaises(TimeoutError, sender.send, b"x", passing=[twin])
         writing = self.pool.submit(lambda: near.dup().write(b"body"))
         self.assertTrue(far.read(9 * len(HEAD) + 4).endswith(b"body"))
         writing.result()
+
+    def echoing(self) -> tuple[driftline.Stream, bytes]:
+        """A stream whose writes ahead are saved only once their echo is read, and what those hold."""
+
+        def echo() -> None:
+            with far:
+                while data := far.recv(len(HEAD)):
+                    far.write(data)
+
+        near, far = self.connected()
+        self.pool.submit(echo)
+        for _ in range(11):
+            near.write_ahead(HEAD)
+        return near, 11 * HEAD
+
+    def test_a_duplicate_can_read_the_echo_that_writes_ahead_wait_for(self) -> None:
+        near, sent = self.echoing()
+        near.settimeout(20)
+        twin = near.dup()
+        twin.write_ahead(b"body")
+        self.assertTrue(twin.read(len(sent) + 4) == sent + b"body")
+
+    @unittest.expectedFailure
+    def test_so_can_whoever_the_stream_is_passed_to(self) -> None:
+        (near, sent), (sender, receiver) = self.echoing(), self.near.socketpair()
+        sender.settimeout(1)
+        sender.send(b"x", passing=[near])
+        self.assertTrue(receiver.receive()[1][0].read(len(sent)) == sent)
+
+    def test_a_duplicate_writes_on_once_its_original_is_aborted(self) -> None:
+        near, far = self.connected()
+        for _ in range(9):
+            near.write_ahead(HEAD)
+        with near.dup() as twin:
+            twin.write_ahead(b"body\n")
+            near.abort()
+        self.assertEqual(far.readline().lstrip(b"h"), b"body\n")
+        self.assertRaises(driftline.WriterLost, far.recv, 1)
 
     def test_a_stream_that_was_received_is_not_passed_on_with_a_gap(self) -> None:
         (source, sink), (sender, receiver) = self.near.pipe(), self.near.socketpair()

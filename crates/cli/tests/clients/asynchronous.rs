@@ -24,6 +24,8 @@ crate::tests! {
     its_timeout_hides_no_bytes_from_a_later_read,
     known_issue_it_leaves_later_bytes_to_other_sharers,
     a_new_sharer_writes_behind_what_was_written_ahead,
+    so_does_a_duplicate_of_a_duplicate_however_it_writes,
+    a_duplicate_can_read_the_echo_that_writes_ahead_wait_for,
     many_tasks_share_one_connection,
     a_dead_node_fails_the_calls_in_progress,
     a_lost_sharer_leaves_bytes_to_recover,
@@ -351,5 +353,48 @@ fn a_new_sharer_writes_behind_what_was_written_ahead() {
         let body = async { to.duplicate().await.unwrap().send("body").await.unwrap() };
         tokio::join!(body, from.read_exact(&mut all)).1.unwrap();
         assert!(all.ends_with(b"body"));
+    });
+}
+
+fn so_does_a_duplicate_of_a_duplicate_however_it_writes() {
+    const BYTES: usize = 100 << 10;
+    on_a_cluster(async |_, node, _| {
+        let (mut from, to) = node.pipe().await.unwrap();
+        let (mut sender, _receiver) = node.socket_pair(Framing::Messages).await.unwrap();
+        for _ in 0..6 {
+            to.write_ahead(vec![0; BYTES]).await.unwrap();
+        }
+        let mut last = promptly(to.duplicate()).await.unwrap().duplicate().await.unwrap();
+        for stream in [&mut last, &mut sender] {
+            stream.set_write_timeout(Some(Duration::from_millis(100)));
+        }
+        assert_eq!(cause(last.send("never").await), Cause::TimedOut);
+        assert_eq!(cause(sender.send_with(b"x", &[last.as_ref()]).await), Cause::TimedOut);
+        drop(to);
+        let mut all = vec![0; 6 * BYTES + 4];
+        let body = async { last.write_ahead("body").await.unwrap() };
+        tokio::join!(body, from.read_exact(&mut all)).1.unwrap();
+        assert!(all.ends_with(b"body"));
+    });
+}
+
+async fn promptly<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(30), future).await.expect("it waits for no reader")
+}
+
+fn a_duplicate_can_read_the_echo_that_writes_ahead_wait_for() {
+    on_a_cluster(async |_, node, _| {
+        let (near, far) = node.socket_pair(Framing::Bytes).await.unwrap();
+        tokio::spawn(async move {
+            while let Ok(Some(message)) = far.receive(64 << 10).await {
+                far.send(message.data).await.ok();
+            }
+        });
+        let (sent, mut echoed) = (pattern(3 << 20), vec![0; 3 << 20]);
+        for part in sent.chunks(1 << 20) {
+            near.write_ahead(part.to_vec()).await.unwrap();
+        }
+        promptly(near.duplicate()).await.unwrap().read_exact(&mut echoed).await.unwrap();
+        assert!(echoed == sent);
     });
 }

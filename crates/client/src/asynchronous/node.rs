@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use super::{Listener, Stream};
 use crate::endpoint::values;
 use crate::greeting::{Greeting, Which, describe};
-use crate::session::{Mode, Session};
+use crate::session::{Books, Mode, Session};
 use crate::{Direction, Endpoint, Error, Framing, Interest, ProcessId, Result};
 
 /// One Driftline process. It exits when its last clone and its last endpoint are dropped; if the
@@ -183,7 +183,7 @@ impl Node {
         let mut numbers = vec![first];
         for endpoint in give {
             numbers.push(endpoint.number_in(&self.0)?);
-            self.0.flush(endpoint.descriptor).await?;
+            self.0.settle(endpoint.descriptor, Books::poll_turn, None).await?;
             if self.0.holds_anything(endpoint.descriptor).await {
                 return Err(Error::untaken());
             }

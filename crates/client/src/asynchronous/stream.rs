@@ -65,8 +65,7 @@ impl Stream {
             left = session.settle(endpoint.descriptor, Books::poll_may_pass, left).await?;
         }
         loop {
-            numbers[1] =
-                encode_timeout(session.settle(*descriptor, Books::poll_flush, left).await?);
+            numbers[1] = encode_timeout(session.settle(*descriptor, Books::poll_turn, left).await?);
             match session.call(Kind::Write, &numbers, data).await {
                 Err(error) if error.is_for_lack_of_room() && self.write_timeout.is_none() => {
                     session.wait(&[RETRY_MICROS]).await.ok();
@@ -127,12 +126,14 @@ impl Stream {
         self.write_timeout = timeout;
     }
 
-    /// Another reader or writer of the same streams, with no timeouts.
+    /// Another reader or writer of the same streams, with no timeouts. Its writes wait for those
+    /// that this one has ahead.
     pub async fn duplicate(&self) -> Result<Self> {
         let Endpoint { session, descriptor, .. } = &self.endpoint;
-        let timeout = self.write_timeout.filter(|it| !it.is_zero());
-        session.settle(*descriptor, Books::poll_may_share, timeout).await?;
-        self.endpoint.duplicate().await.map(Self::from)
+        session.settle(*descriptor, Books::poll_may_share, None).await?;
+        let duplicate = self.endpoint.duplicate().await?;
+        session.follow(duplicate.descriptor, *descriptor).await?;
+        Ok(duplicate.into())
     }
 
     /// Returns once all that was written, and the close, are saved.

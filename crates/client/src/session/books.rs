@@ -163,6 +163,8 @@ struct Lane {
     saved: u64,
     /// The number of the latest that has returned without waiting to be saved.
     returned: u64,
+    /// A duplicate has a window of its own. So its writes wait for so many of each of these descriptors'.
+    leaders: Vec<(u64, u64)>,
     /// Its latest read was an `AsyncRead`'s, of whose dropping the library hears nothing.
     is_polled: bool,
     fate: Option<Fate>,
@@ -353,6 +355,7 @@ impl Books {
     ) -> Poll<Result<u64>> {
         self.lane(descriptor).check()?;
         self.check()?;
+        ready!(self.poll_leaders(descriptor, waker));
         let is_crowded = self.pending.len() >= CALLS_MAX;
         let lane = self.lane(descriptor);
         let writes_max = match lane.ahead_bytes {
@@ -373,10 +376,39 @@ impl Books {
         Poll::Ready(Ok(lane.written))
     }
 
-    /// Waits for the writes that have returned, which a new sharer's could overtake, and ends a read that nobody awaits.
+    /// Puts the writes of a new duplicate behind all that its original's would follow.
+    pub fn follow(&mut self, duplicate: u64, original: u64) {
+        let Some(lane) = self.lanes.get(&original) else { return };
+        let leaders = lane.leaders.iter().copied().chain([(original, lane.returned)]);
+        self.lane(duplicate).leaders = leaders.filter(|&it| self.is_owed(it)).collect();
+    }
+
+    /// Whether one of the descriptor's first so many writes may yet be delivered.
+    fn is_owed(&self, (descriptor, count): (u64, u64)) -> bool {
+        self.lanes.get(&descriptor).is_some_and(|it| !it.ahead.is_empty() && it.saved < count)
+    }
+
+    fn leader_of(&self, descriptor: u64) -> Option<u64> {
+        Some(self.lanes.get(&descriptor)?.leaders.iter().find(|&&it| self.is_owed(it))?.0)
+    }
+
+    fn poll_leaders(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<()> {
+        self.leader_of(descriptor).map_or(Poll::Ready(()), |it| self.lane(it).wait(waker))
+    }
+
+    /// Waits for all that a write on the descriptor must follow.
+    pub fn poll_turn(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<Result<()>> {
+        ready!(self.poll_leaders(descriptor, waker));
+        self.poll_flush(descriptor, waker)
+    }
+
+    pub fn is_behind_writes(&self, descriptor: u64) -> bool {
+        self.has_writes_ahead(descriptor) || self.leader_of(descriptor).is_some()
+    }
+
+    /// Ends a read that nobody awaits.
     pub fn poll_may_share(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<Result<()>> {
-        match self.lanes.get_mut(&descriptor) {
-            Some(lane) if !lane.ahead.is_empty() && lane.saved < lane.returned => lane.wait(waker),
+        match self.lanes.get(&descriptor) {
             Some(lane) if lane.is_polled => {
                 self.poll_holds_input(descriptor, waker).map(|_| Ok(()))
             }
@@ -385,7 +417,12 @@ impl Books {
     }
 
     /// The same for a sharer in another process, which could not come by what that read has taken.
+    /// Nothing could hold its writes back either, so this waits for those that have returned.
     pub fn poll_may_pass(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<Result<()>> {
+        ready!(self.poll_leaders(descriptor, waker));
+        if self.lanes.get(&descriptor).is_some_and(|it| self.is_owed((descriptor, it.returned))) {
+            return self.lane(descriptor).wait(waker);
+        }
         ready!(self.poll_may_share(descriptor, waker))?;
         let is_polled = self.lanes.get(&descriptor).is_some_and(|lane| lane.is_polled);
         let is_busy = is_polled && ready!(self.poll_holds_input(descriptor, waker));
@@ -512,7 +549,7 @@ impl Books {
             || self.pending.values().any(|it| matches!(it, Purpose::Caller { .. }))
     }
 
-    pub fn has_writes_ahead(&self, descriptor: u64) -> bool {
+    fn has_writes_ahead(&self, descriptor: u64) -> bool {
         self.lanes.get(&descriptor).is_some_and(|lane| !lane.ahead.is_empty())
     }
 

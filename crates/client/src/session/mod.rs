@@ -174,6 +174,15 @@ impl Session {
         self.settle(descriptor, Books::poll_flush, None).await.map(drop)
     }
 
+    /// See [`Books::follow`]. A step that is run again must not add the writes that have returned since.
+    pub async fn follow(&self, duplicate: u64, original: u64) -> Result<()> {
+        let follow = async {
+            self.with(|books| books.follow(duplicate, original));
+            Ok(Reply::default())
+        };
+        self.recorded((Kind::Duplicate as u16, duplicate), follow).await.map(drop)
+    }
+
     /// Waits for those of the descriptor's writes that `poll` waits for. Returns what is left of the time.
     pub async fn settle(
         &self,
@@ -184,7 +193,7 @@ impl Session {
         let flush = async {
             let mut waited = Duration::ZERO;
             if let Some(timeout) = timeout
-                && self.with(|books| books.has_writes_ahead(descriptor))
+                && self.with(|books| books.is_behind_writes(descriptor))
             {
                 // The node keeps the time, so that this too moves with the process.
                 let (began, numbers) = (Instant::now(), [encode_timeout(Some(timeout))]);
