@@ -8,7 +8,7 @@ Independent testers read each older test that the fixes up to `c22b1a3e` changed
 | `quotas::no_read_brings_more_while_replies_lie_untaken_far_beyond_the_quota` | Weaker, which hid a regression: all users' replies had lost their bound. | The bound is back. |
 | `ways::rounds::nor_the_file_of_a_first_process_that_has_ended` | Other tests could fail the old form, but the new one let a node keep the file busy. | The immediate check is back. |
 | The test of a crashed worker's lines | Stricter on delivery, but without the case of a crash before the write. | See [its bug](bug-a-retired-workers-stderr-was-dropped.md). |
-| `test_a_duplicate_gets_what_readline_has_left` | Weaker, which hid a regression. | It stays weaker: its author holds that the old form demanded what lost bytes. [The gap](bug-python-hid-bytes-that-it-had-read-ahead.md) is a known issue. |
+| `test_a_duplicate_gets_what_readline_has_left` | Weaker, which hid a regression. | [The gap](bug-a-descriptor-lacks-what-readline-holds.md) is mended, and the test has both forms. |
 | The test of `.ONESHELL` | Harder, but without its simplest case. | That case is back. |
 | Seed 3000000643 | It began to fail in `sieges_pass` after changes to the core, and was pinned as an expected failure. That is less strict. | It counts as the known late error of a wrong MTU on a congested path. Nobody else has confirmed that cause. |
 

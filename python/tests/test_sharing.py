@@ -201,6 +201,15 @@ class Sharing(unittest.TestCase):
                 stream.close()
                 self.assertEqual(second.read(), b"")
 
+    @unittest.expectedFailure
+    def test_a_read_that_runs_out_of_time_keeps_an_empty_message(self) -> None:
+        one, other = self.near.socketpair(messages=True)
+        with one:
+            one.send(b"")
+            other.settimeout(0)
+            self.assertRaises(BlockingIOError, other.read, 100)
+        self.assertEqual(other.receive(), (b"", []))
+
     def test_a_descriptor_may_hold_more_than_one_write_can(self) -> None:
         (source, sink), data = self.near.pipe(), os.urandom(12 << 20)
         with socket.socket(fileno=os.dup(sink.fileno())) as descriptor:
