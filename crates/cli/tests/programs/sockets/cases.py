@@ -8,6 +8,7 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import functools
 import hashlib
 import multiprocessing
 import os
@@ -720,6 +721,52 @@ def unread_after_end_peer(listener: socket.socket) -> None:
         await_word("moved")
         connection.shutdown(socket.SHUT_WR)
         await_word("ended")
+
+
+def both_ended(moment: str = "between", ending: str = "reset") -> None:
+    """The client shuts down before its move, between that and its server's shutdown, or after both."""
+    connection = connect()
+    connection.send(b"request")
+    steps: list[Callable[[], object]] = [lambda: ask("move 1"), lambda: os.mkdir("moved"), lambda: connection.recv(1)]
+    steps.insert({"before": 0, "between": 1, "after": 3}[moment], lambda: connection.shutdown(socket.SHUT_WR))
+    for step in steps:
+        step()
+    ask("move 2")
+    os.mkdir("ended")
+    await_word("closed")
+    deadline, errors = time.monotonic() + (20 if ending == "reset" else 1), select.poll()
+    errors.register(connection, 0)
+    while not errors.poll()[0][1] & select.POLLERR and time.monotonic() < deadline:
+        time.sleep(0.01)
+    assert read_to_end(connection) == (b"", ending)
+
+
+def both_ended_peer(listener: socket.socket, reads: bool = False) -> None:
+    with listener.accept()[0] as connection:
+        await_word("moved")
+        connection.shutdown(socket.SHUT_WR)
+        await_word("ended")
+        assert not reads or read_to_end(connection) == (b"request", "clean")
+    os.mkdir("closed")
+
+
+both_ended_early, both_ended_late = (functools.partial(both_ended, it) for it in ("before", "after"))
+both_ended_early_peer = both_ended_late_peer = both_ended_at_home_peer = both_ended_peer
+both_ended_and_read = functools.partial(both_ended, ending="clean")
+both_ended_and_read_peer = functools.partial(both_ended_peer, reads=True)
+
+
+def both_ended_at_home() -> None:
+    with connect() as connection:
+        connection.send(b"request")
+        connection.shutdown(socket.SHUT_WR)
+        os.mkdir("moved")
+        assert connection.recv(1) == b""
+        ask("stay has yet to read")
+        os.mkdir("ended")
+        await_word("closed")
+        assert read_to_end(connection) == (b"", "reset")
+        ask("move 1")
 
 
 def bystander() -> None:

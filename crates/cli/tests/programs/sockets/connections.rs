@@ -84,6 +84,18 @@ fn a_close_with_bytes_unread_is_a_reset_also_after_a_half_close() {
 }
 
 #[test]
+fn and_after_a_half_close_of_both_sides() {
+    for case in ["both_ended", "both_ended_early", "both_ended_late", "both_ended_and_read"] {
+        holds(&rig(), case, "unix");
+    }
+}
+
+#[test]
+fn a_stage_stays_while_its_own_connection_may_yet_be_reset_in_that_way() {
+    holds(&rig(), "both_ended_at_home", "unix");
+}
+
+#[test]
 fn the_crash_of_another_process_leaves_an_open_connection_alone() {
     holds(&rig(), "bystander", "tcp unix");
 }

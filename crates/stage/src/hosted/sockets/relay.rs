@@ -289,7 +289,8 @@ impl Relay {
             || to_socket.is_shut
             || (to_socket.has_ended && to_socket.pieces.is_empty());
         let is_over = is_spent
-            && (to_stream.ending.is_some() || to_stream.is_refused && !self.awaits_anchors_end());
+            && (to_stream.ending.is_some() || to_stream.is_refused && !self.awaits_anchors_end())
+            && !self.may_yet_be_reset(&socket);
         if is_over && self.must_hold_reset_back(&socket) {
             let next = self.hold_reset_back(&socket);
             self.socket = Some(socket);

@@ -31,6 +31,8 @@ pub(super) struct Socket {
     file: OwnedFd,
     pub is_unix: bool,
     pub has_messages: bool,
+    /// An anchor's Unix socket, which could send nothing more when it was taken over.
+    pub was_shut: bool,
     /// A Unix server may ask who has sent each message, and must not be told that it was the node.
     sender: Option<UCred>,
     /// Only an anchor's Unix socket has it.
@@ -60,14 +62,22 @@ impl Socket {
             }
         }
         let has_messages = socket_type(&file)? != SocketType::STREAM;
-        Ok(Self { file, is_unix, has_messages, sender: sender.filter(|_| is_unix), unread: None })
+        Ok(Self {
+            file,
+            is_unix,
+            has_messages,
+            was_shut: false,
+            sender: sender.filter(|_| is_unix),
+            unread: None,
+        })
     }
 
     /// Makes it an anchor's. Its first `copied` bytes have gone along with the program.
     pub fn anchor(&mut self, copied: usize) -> Result<()> {
         self.unread = self.is_unix.then(Unread::default);
+        self.was_shut = self.is_unix && refuses_bytes(&self.file);
         // After a half-close the server reads a clean end, whatever is left unread.
-        if let Some(unread) = self.unread.as_ref().filter(|_| refuses_bytes(&self.file)) {
+        if let Some(unread) = self.unread.as_ref().filter(|_| self.was_shut) {
             unread.on_receipt(self.as_fd(), u64::MAX);
         }
         let mut skipped = vec![0; copied];

@@ -55,7 +55,7 @@ pub(super) use self::survey::Listing;
 use self::survey::{Found, Survey};
 use super::{Warden, cell, filter};
 use crate::leash::{FromWarden, RelayId, SocketNews, SocketOrder, Unanchored};
-use crate::socket_calls::{Ends, is_unix, readiness, state, tcp_info};
+use crate::socket_calls::{Ends, is_unix, readiness, state, tcp_info, unacknowledged_bytes};
 use crate::{Plan, parcel};
 
 /// How many sockets the node is given at a time, with which to dial a server.
@@ -428,6 +428,17 @@ impl Warden {
             return Err(io::Error::other(
                 "it has a connection to a Unix server whose send buffer is too small to be relayed; it \
                  can move once it has closed that",
+            ));
+        }
+        // Its stand-in would be over before it began, and could not show the reset of the server's close.
+        let may_yet_be_reset = |socket| {
+            readiness(socket).contains(PollFlags::HUP)
+                && unacknowledged_bytes(socket).is_ok_and(|it| it > 1)
+        };
+        if own.iter().any(|it| is_unix(&it.socket) && may_yet_be_reset(&it.socket)) {
+            return Err(io::Error::other(
+                "it has a connection that is shut down both ways, to a Unix server that has yet to read \
+                 its last bytes; it can move once either has closed that",
             ));
         }
         let has_unix = own.iter().any(|it| is_unix(&it.socket));

@@ -44,7 +44,8 @@ impl Relay {
             to_socket.reading = Some((caller.call(Request::Read { from: stream, max }), max));
         }
         // A Unix socket's peer learns of a refusal before it writes, and any other only of a close.
-        let is_watched = (to_socket.has_ended || self.is_unix) && to_stream.ending.is_none();
+        let is_watched = (to_socket.has_ended || self.is_unix) && to_stream.ending.is_none()
+            || self.role == Role::Anchor && self.is_unix;
         if is_watched && !to_stream.is_refused && to_stream.watching.is_none() {
             to_stream.watching = Some(caller.call(Request::Wait(vec![(stream, Interest::Broken)])));
         }

@@ -8,7 +8,7 @@ use rustix::net::{Shutdown, shutdown};
 use super::{Ending, Next, Relay, Role, ToSocket};
 use crate::hosted::sockets::records::{self, Kind};
 use crate::hosted::sockets::socket::Socket;
-use crate::socket_calls::readiness;
+use crate::socket_calls::{expects_seal, readiness};
 
 /// A peer that reads no more has mostly closed or been lost. That news may follow, and says more.
 const REFUSE_AFTER: Duration = Duration::from_secs(1);
@@ -54,6 +54,23 @@ impl Relay {
     pub(super) fn awaits_anchors_end(&self) -> bool {
         let ToSocket { is_shut, is_refused, has_ended, .. } = self.to_socket;
         self.hears_receipts() && is_shut && !is_refused && !has_ended
+    }
+
+    /// Though both sides have shut down for writing, that can happen until the server has read all.
+    pub(super) fn may_yet_be_reset(&self, socket: &Socket) -> bool {
+        let Self { to_socket, to_stream, .. } = self;
+        let has_ended = matches!(to_stream.ending, Some(Ending::Unproved | Ending::Clean));
+        match self.role {
+            _ if !socket.is_unix || !has_ended || self.is_lost => false,
+            Role::Anchor => {
+                (to_socket.is_shut || socket.was_shut)
+                    && !to_stream.is_refused
+                    && !socket.has_peer_read_all()
+            }
+            // A program that has closed its socket with no shutdown has left no seal.
+            Role::Caller => self.awaits_anchors_end() && expects_seal(socket),
+            Role::Callee => false,
+        }
     }
 
     pub(super) fn note_if_told(&mut self, socket: &Socket) {
