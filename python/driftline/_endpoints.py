@@ -16,7 +16,7 @@ from threading import get_ident
 from typing import NamedTuple
 
 from . import _children, _endings, _wire
-from ._errors import EXPIRED, NO_ROOM, Cause, cause_of, failure
+from ._errors import EXPIRED, FINAL, NO_ROOM, Cause, cause_of, failure
 from ._pool import Pool
 from ._socketlike import SocketLike, StreamLike, check_flags
 from ._text import Text, has_unread
@@ -741,8 +741,11 @@ def _copied(view):
 
 
 def _after_a_part(error, sent):
-    """An error that invites another try would have the first part delivered twice."""
-    if cause_of(error) in (Cause.TIMED_OUT, Cause.CANCELLED, *NO_ROOM):
+    """An error that invites another try would have the first part delivered twice.
+
+    Only of a `BlockingIOError` does Python's own `io` teach a program to ask for `characters_written`.
+    """
+    if cause_of(error) not in (None, Cause.UNKNOWN, Cause.WOULD_BLOCK, *FINAL):
         error = failure(Cause.UNKNOWN, f"{error.strerror}, after {sent} bytes had been delivered")
     error.characters_written = sent
     return error

@@ -46,6 +46,8 @@ EXPIRED = (Cause.CANCELLED, Cause.TIMED_OUT, Cause.WOULD_BLOCK)
 REFUSED = (Cause.OVERLOADED, Cause.ARBITER_UNAVAILABLE, Cause.TOO_MANY_DESCRIPTORS)
 #: Each reader is told of it once, and then gets the end.
 BEFORE_THE_END = (Cause.WRITER_LOST, Cause.SKIPPED)
+#: No later write on the endpoint can succeed.
+FINAL = (Cause.BAD_DESCRIPTOR, Cause.BROKEN_PIPE, Cause.LOST, Cause.DISCONNECTED)
 #: The node had no room for the write, or for the one before it.
 NO_ROOM = (Cause.OVERLOADED, Cause.EARLIER_REFUSED)
 

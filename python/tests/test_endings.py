@@ -14,6 +14,7 @@ import sys
 import textwrap
 import unittest
 from concurrent.futures import ThreadPoolExecutor, wait
+from unittest import mock
 
 import driftline
 from driftline._books import Slot
@@ -685,6 +686,14 @@ class Endings(unittest.TestCase):
             sink.write(bytes(9 << 20))
         sink.close()
         self.assertEqual(len(source.read()), raised.exception.characters_written)
+
+    def test_so_does_one_that_is_refused_for_any_other_reason_that_may_pass(self) -> None:
+        _source, sink = self.node.pipe()
+        for name in "ARBITER_UNAVAILABLE", "CUT_OFF", "OVER_QUOTA":
+            outcomes = [4 << 20, driftline._errors.failure(driftline.Cause[name], "try again")]
+            with mock.patch.object(sink, "send", side_effect=outcomes), self.assertRaises(driftline.WriteUnknown) as raised:
+                sink.sendall(bytes(9 << 20))
+            self.assertEqual(raised.exception.characters_written, 4 << 20)
 
 
 if __name__ == "__main__":
