@@ -28,6 +28,15 @@ pub fn field<'a>(text: &'a str, name: &str) -> Option<&'a str> {
     text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next())
 }
 
+/// The addresses in a line of `maps`, with their access as `mprotect` takes it.
+pub fn area(line: &str) -> Option<(std::ops::Range<u64>, u64)> {
+    let (range, rest) = line.split_once(' ')?;
+    let (start, end) = range.split_once('-')?;
+    let bits = rest.bytes().zip([libc::PROT_READ, libc::PROT_WRITE, libc::PROT_EXEC]);
+    let access = bits.filter(|(letter, _)| *letter != b'-').map(|(_, bit)| bit as u64).sum();
+    Some((u64::from_str_radix(start, 16).ok()?..u64::from_str_radix(end, 16).ok()?, access))
+}
+
 /// What CRIU calls an open file that it is not to open itself.
 pub fn known_as(info: &str, inode: u64) -> String {
     let mount = field(info, "mnt_id:").and_then(|it| it.parse::<u64>().ok()).unwrap_or(0);

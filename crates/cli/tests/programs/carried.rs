@@ -178,6 +178,24 @@ assert os.wait()[1] == 0";
     moves(&open_to_all(), code);
 }
 
+/// As Node.js has them. On a processor without them this is a plain move.
+#[test]
+fn protection_keys_keep_their_numbers_their_memory_and_each_threads_rights() {
+    let code = "
+import concurrent.futures
+keys = [libc.pkey_alloc(0, it) for it in (0, 0, 2)]; libc.pkey_free(keys.pop(0)); keys = [it for it in keys if it > 0]
+assert keys or ' ospke' not in open('/proc/cpuinfo').read()
+page = mmap.mmap(-1, 4096, mmap.MAP_PRIVATE); page[1] = 7; start = ctypes.byref(ctypes.c_char.from_buffer(page))
+other = concurrent.futures.ThreadPoolExecutor(1)
+for it in keys[1:]: assert libc.pkey_mprotect(start, 4096, 3, it) == other.submit(libc.pkey_set, it, 0).result() == 0
+look = lambda: ([libc.pkey_get(it) for it in keys], libc.syscall(318, start, 1, 0))
+both = lambda: (look(), other.submit(look).result())
+was = both(); assert not keys or was == (([0, 2], -1), ([0, 0], 1)), was
+pause(); assert both() == was and page[1] == 7
+assert libc.pkey_alloc(0, 0) == (1 if keys else -1) and not any(map(libc.pkey_free, keys))";
+    moves(&open_to_all(), code);
+}
+
 #[test]
 fn a_program_that_can_do_without_an_io_uring_gets_none_and_moves() {
     let code = "libc = ctypes.CDLL(None, use_errno=True)\n\

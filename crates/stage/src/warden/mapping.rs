@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 
+pub(super) use driftline_twin::procfs::area;
+
 pub(crate) struct Mapping<'a> {
     pub range: Range<u64>,
     pub access: &'a str,
@@ -74,15 +76,6 @@ impl<'a> PrivateArea<'a> {
     pub fn has(&self, flag: &str) -> bool {
         self.flags.split(' ').any(|it| it == flag)
     }
-}
-
-/// The addresses in a line of `maps`, with their access as `mprotect` takes it.
-pub(super) fn area(line: &str) -> Option<(Range<u64>, u64)> {
-    let (range, rest) = line.split_once(' ')?;
-    let (start, end) = range.split_once('-')?;
-    let bits = rest.bytes().zip([libc::PROT_READ, libc::PROT_WRITE, libc::PROT_EXEC]);
-    let access = bits.filter(|(letter, _)| *letter != b'-').map(|(_, bit)| bit as u64).sum();
-    Some((hexadecimal(start)..hexadecimal(end), access))
 }
 
 pub(super) fn hexadecimal(digits: &str) -> u64 {

@@ -8,6 +8,7 @@ mod builder;
 mod descriptors;
 mod events;
 mod family;
+mod keys;
 mod oddities;
 mod openings;
 mod overruns;

@@ -21,8 +21,6 @@ const TILE_DATA: u64 = 1 << 18;
 const SS_AUTODISARM: u64 = 1 << 31;
 const PR_GET_IO_FLUSHER: i32 = 58;
 const PR_GET_MEMORY_MERGE: i32 = 68;
-/// No program can map this address.
-const NOWHERE: u64 = 1 << 62;
 
 /// The lines of `status` that are as the node has handed them down, each with what it means if they are not.
 const INHERITED: [(&str, &str); 5] = [
@@ -114,15 +112,10 @@ pub(super) fn ask_process(script: &mut Script) -> impl FnOnce(&Outcome) -> Vec<S
     let entry = script.room(8);
     let segments = script.try_call(SYS_MODIFY_LDT, args![0, entry, 8]);
     let merges = script.try_call(libc::SYS_prctl, args![PR_GET_MEMORY_MERGE, 0, 0, 0, 0]);
-    // The kernel looks for the mapping only if the key has been allocated.
-    let probe = |key: i32| script.try_call(libc::SYS_pkey_mprotect, args![NOWHERE, 1, 0, key]);
-    let keys: Vec<_> = (1..16).map(probe).collect();
     move |done| {
-        let has_key = keys.into_iter().any(|it| done.result(it) == -i64::from(libc::ENOMEM));
         those([
             (done.result(segments) > 0, "has segments of its own"),
             (done.result(merges) > 0, "lets the kernel merge its pages"),
-            (has_key, "has protection keys"),
         ])
     }
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::descriptors::Tables;
 use super::events::Entry;
 use super::family::{self, Stat};
+use super::keys::{self, Keys};
 use super::pipes::{End, Pipe};
 use super::task::Rights;
 use super::tickers::Ticker;
@@ -40,6 +41,7 @@ pub struct Portrait {
     traits: BTreeSet<(Thread, String)>,
     /// CRIU rings them early, and loses their ticks.
     tickers: Vec<((Thread, i32), Ticker)>,
+    keys: Vec<Keys>,
     /// The status of each zombie, which CRIU may not be allowed to read.
     pub zombies: BTreeMap<Thread, i32>,
 }
@@ -73,6 +75,7 @@ impl Portrait {
     /// Completes the restored program, which must be held. Fails if it lacks one of the traits.
     pub fn restore<'a>(&self, threads: &'a [(i32, i32)], run: Run<'a>) -> io::Result<()> {
         self.tickers.iter().try_for_each(|(holder, it)| it.set(*holder, run))?;
+        self.keys.iter().try_for_each(|it| it.restore(run))?;
         let later = Sitting::new(threads, &[], run)?.draw()?;
         self.traits.difference(&later.traits).next().map_or(Ok(()), |(thread, lost)| {
             Err(refusal(*thread, format!("{lost}, which would not be so after the move")))
@@ -132,7 +135,7 @@ impl<'a> Sitting<'a> {
 
     fn draw(mut self) -> io::Result<Portrait> {
         for threads in std::mem::take(&mut self.living) {
-            self.draw_process(threads[0])?;
+            self.draw_process(&threads)?;
             threads.iter().try_for_each(|&it| self.draw_thread(threads[0], it))?;
             let descriptors = Vec::from_iter(self.tables.numbers_of(threads[0]));
             descriptors.into_iter().try_for_each(|it| self.draw_descriptor((threads[0], it)))?;
@@ -146,16 +149,19 @@ impl<'a> Sitting<'a> {
         Ok(self.portrait)
     }
 
-    fn draw_process(&mut self, process: Thread) -> io::Result<()> {
-        let mut script = Script::default();
-        let oddities = oddities::ask_process(&mut script);
+    fn draw_process(&mut self, threads: &[Thread]) -> io::Result<()> {
+        let (process, mut script) = (threads[0], Script::default());
+        let (oddities, keys) = (oddities::ask_process(&mut script), keys::ask(&mut script));
         let intervals = [libc::ITIMER_VIRTUAL, libc::ITIMER_PROF].map(|which| {
             let value = script.room(size_of::<libc::itimerval>());
             script.call(libc::SYS_getitimer, args![which, value]);
             (which, value)
         });
         let done = (self.run)(process, &script)?;
-        let mut all = oddities(&done);
+        let (mut all, keys) = (oddities(&done), keys(&done));
+        if !keys.is_empty() {
+            self.portrait.keys.push(Keys::read(threads, keys)?);
+        }
         let idle = intervals.into_iter().filter(|it| done.words::<2>(it.1.at(16)) == [0; 2]);
         all.extend(idle.map(|it| format!("has interval timer {} turned off", it.0)));
         all.extend(Posix::all_of(process)?.iter().map(|it| format!("has {it}")));

@@ -11,7 +11,7 @@ use super::family::Member;
 use super::signals::{self, Handlers, Queue};
 use super::task::{Task, TaskMoment};
 use super::timers::{READINGS_MAX, Readings, Timers};
-use super::{is_deleted, malformed, number, oddities, refusal, require};
+use super::{is_deleted, keys, malformed, number, oddities, refusal, require};
 use crate::args;
 use crate::puppets::Puppets;
 use crate::script::{Outcome, Script};
@@ -65,13 +65,14 @@ impl Process {
         let task = Task::ask(&mut script, first, &status)?;
         let (handlers, timers) = (Handlers::ask(&mut script), Timers::ask(&mut script, first)?);
         let (barriers, oddities) = (ask_barriers(&mut script), oddities::ask_process(&mut script));
-        let owners = tables.ask_owners(&mut script, first);
+        let (owners, keys) = (tables.ask_owners(&mut script, first), keys::ask(&mut script));
         let [dumpable, huge_page_ban] = [libc::PR_GET_DUMPABLE, libc::PR_GET_THP_DISABLE]
             .map(|what| script.call(libc::SYS_prctl, args![what, 0, 0, 0, 0]));
         let adopts = script.words(&[0]);
         script.call(libc::SYS_prctl, args![libc::PR_GET_CHILD_SUBREAPER, adopts]);
         let done = original.inject(first, |it| it.run(&script))?;
         oddities::refuse(first, &oddities(&done)).and(owners(&done))?;
+        require(keys(&done).is_empty(), first, "has protection keys")?;
         let mut tasks = vec![task(&done)?];
         for &thread in &member.threads[1..] {
             let mut script = Script::default();
