@@ -67,15 +67,6 @@ impl Openings {
             Entry::Occupied(it) => it.into_mut(),
             Entry::Vacant(it) => it.insert(self.open_again()?),
         };
-        if opening >> 63 == 1 {
-            let l_type =
-                if operation == Operation::LockShared { libc::F_RDLCK } else { libc::F_WRLCK }
-                    as i16;
-            let whole = libc::flock { l_type, l_whence: 0, l_start: 0, l_len: 0, l_pid: 0 };
-            let done =
-                unsafe { libc::fcntl(file.as_raw_fd(), libc::F_OFD_SETLK, &raw const whole) };
-            return if done == 0 { Ok(()) } else { Err(Errno::AGAIN) };
-        }
         flock(file, lock)
     }
 

@@ -194,16 +194,3 @@ fn a_static_programs_syncfs_reaches_the_callers_file() {
     let calls = super::builds::bash(&Rig::new(), &script).finish().expect(0, &[]);
     assert!(calls.contains("sync"), "nothing was synced");
 }
-
-#[test]
-fn experiment() {
-    let rig = Rig::new();
-    for _ in 0..3 {
-        let s =
-            "driftline run 'TIMEFORMAT=%R; time for i in {1..20000}; do : >/dev/null; done' 2>&1";
-        eprint!("TIME {}", super::builds::bash(&rig, s).finish().expect(0, &[]));
-    }
-    rig.write("records.py", RECORDS);
-    let both = "{ $R 'python3 records.py lockf a' & $R 'python3 records.py lockf b'; wait; } | sort | uniq -c";
-    assert_as_with_bash(&rig, &["driftline sh -c"], &[both]);
-}
