@@ -21,9 +21,9 @@ By reading, `fsync` succeeded without reaching the caller's disk. It now goes th
 
 **Open.** A lock by `fcntl` or `lockf` still binds only its own stage, as does any on an input or with `--buffered-writes`. Expected to fail: `output_locks::a_lock_by_fcntl_excludes_others_too`.
 
-| option | why it was not built |
+| option | why it was not taken |
 | --- | --- |
-| Hear them through FUSE too | Such a lock ends at any `close`, of which FUSE tells only if every `close` and exit of every program waits for the node. A killed program could then not end while its node is paused. |
+| Hear them through FUSE too | Such a lock ends at any `close`, of which FUSE tells only if every `close` and exit of every program waits for the node. A sketch at `85a2860e` kept the records of two commands whole. But 20,000 times `: >/dev/null` in bash took 0.98 to 1.03 s in place of 0.14 to 0.19 s, in three runs each of a test build on busy cores. By reading, a killed program could then not end while its node is paused. |
 | Hear them through the seccomp filter | It cannot tell an output from a file, so each lock of a database would wait for the warden, and a signal could fail it. |
 | Fail them | Locks among one stage's processes work, as under `make -O`, and would stop. |
 
