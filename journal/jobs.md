@@ -146,7 +146,7 @@ After that, 3,200 seeds of `patient::an_idle_writer_outlasts_a_cut_of_the_holder
 
 **Once more,** that test failed in 1 of 3 runs among 14 at once on three cores. The holder had its standby back, and lost its ends a second later. We infer that its link to the stage's node came later, and that asking once was not enough.
 In the simulator, a healing that gives the holder its standby 1 to 2 s before the other nodes lost the writer in 64 of 64 seeds. The holder of a patient stream now goes on asking for 3 s, which leaves 16.
-Those were not traced. `patient::and_a_healing_that_gives_the_holder_its_standby_before_the_other_nodes` is expected to fail.
+Those had [another cause](bug-a-standby-turned-a-jobs-writer-away.md).
 
 ## A listing waited three times
 

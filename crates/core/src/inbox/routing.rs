@@ -148,8 +148,12 @@ impl Inboxes {
                 self.mirrors.living_holder(cx, inbox).or(Some(former)
                     .filter(|it| !cx.suspects(it.node) && self.mirrors.address(inbox).is_none()))
             };
+            // A healing can lose that answer, or cost it the holder once more. A patient stream's holder
+            // spares it through that, and so is the one to say whether it is gone.
+            let spared =
+                || self.mirrors.living_holder(cx, inbox).filter(|_| self.mirrors.is_patient(inbox));
             let address = newest.map(|(_, address)| address).or_else(found).or_else(back);
-            let redirect = address.map(|address| ToReference::Redirect { address });
+            let redirect = address.or_else(spared).map(|address| ToReference::Redirect { address });
             let is_straggler = matches!(body, ToInbox::Attach { is_straggler: true, .. });
             let trail = || self.absent.answer_straggler(cx, inbox, asked).filter(|_| is_straggler);
             let answer = redirect.or_else(trail);

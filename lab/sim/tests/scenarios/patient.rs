@@ -175,19 +175,8 @@ fn an_idle_writer_outlasts_a_cut_of_the_holder_while_the_arbiter_is_down() {
     assert_eq!(failed, [], "the writer is lost");
 }
 
-/// Known issue: some of these seeds still lose the writer.
 #[test]
-#[should_panic = "the writer is lost"]
 fn and_a_healing_that_gives_the_holder_its_standby_before_the_other_nodes() {
-    assert_eq!(losses_in_64_uneven_healings(), [], "the writer is lost");
-}
-
-#[test]
-fn it_outlasts_most_such_healings() {
-    assert!(losses_in_64_uneven_healings().len() < 32);
-}
-
-fn losses_in_64_uneven_healings() -> Vec<(u64, CallError)> {
     let mut failed = Vec::new();
     for seed in 0..64 {
         let mut s = with_seed(seed, 8);
@@ -206,7 +195,25 @@ fn losses_in_64_uneven_healings() -> Vec<(u64, CallError)> {
         let write = Request::Write { to, data, pass: Vec::new(), chained: false };
         failed.extend(s.call(pipe.writer.process, write).err().map(|it| (seed, it)));
     }
-    failed
+    assert_eq!(failed, [], "the writer is lost");
+}
+
+/// The standby sends it back to the holder, which must not go on for ever.
+#[test]
+fn a_writer_that_reaches_only_the_standby_gets_an_answer() {
+    for (seed, traffic) in (0..32).flat_map(|it| [(it, Traffic::All), (it, Traffic::Links)]) {
+        let mut s = with_seed(seed, 5);
+        let (pipe, _) = patient_pipe(&mut s, seed & 1 > 0);
+        let mut ends = [vec![0], vec![s.machine_of(pipe.writer.process)]];
+        ends.rotate_left((seed & 2 > 0).into());
+        let [from, to] = ends;
+        s.strike(Fault::Cut { from, to, one_way: seed & 4 > 0, traffic });
+        let (to, data) = (pipe.writer.descriptor, s.payload(24));
+        let write = Request::Write { to, data, pass: Vec::new(), chained: false };
+        let write = s.start(pipe.writer.process, write);
+        s.run(PROMISED);
+        assert!(s.poll(write).is_some(), "seed {seed}, {traffic:?}");
+    }
 }
 
 #[test]
