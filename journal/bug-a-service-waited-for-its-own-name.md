@@ -1,6 +1,6 @@
 # A service waited for its own name
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the full checks: in `security::services::one_that_a_stolen_node_planted_is_deleted` a service was back 5.75 s after its nodes had restarted. One had taken 5.9 s before, on three busy cores.
 
@@ -13,7 +13,19 @@ A trace showed the 1 s in a return of 3.7 s. That the late runs had the 3 s is b
 
 **Test.** That one, unchanged. It failed only by chance without the fix.
 
-## Open
+## The same wait in the election
 
-It failed again at `c1530d27`, after 5.54 s. In that log a recruit for the dead node failed after 2.8 s, and the workers began 2.6 s later. So the guess above may not have been wrong: the leader asked that node again, and hired nobody meanwhile.
-Catching up no longer waits for such a node. That is by reading, and is not shown to be the cause: a listener's desk on the dead node would fit those times too.
+It failed again at `c1530d27`, after 5.54 s. A controller also began its *election* with a `Listen`, and connected to the leader only when that had failed. After one slow answer that took 3 s.
+The leader hires 2.4 s after a second copy has reported, and the log has the hires at 5.46 s. With an arbiter that was stopped in bursts as a copy restarted, that copy reported 2.7 s after the last burst.
+
+**Fix.** A controller bids and connects side by side, so neither waits for the other.
+
+| other guess | result |
+| --- | --- |
+| The leader asked the dead node again, and hired nobody meanwhile | It could, and no longer does. But in that test the leader had never heard that node, so this was not the cause. |
+| A listener's desk on the dead node delays a connect or a join | Each of three nodes has a desk of every listener, so every run met that, and the usual one takes under 3 s. |
+| The only worker is sent to the dead node | Staged with one worker, and doors on both other nodes: it was ready after 3.0 s. A change of the placement was dropped. |
+
+**Tests.** `services::starts::a_slow_answer_of_the_arbiter_keeps_no_copy_from_its_leader` and `envoy::tests::a_leader_waits_for_a_node_that_it_has_never_heard_but_not_for_one_that_it_asks_again`.
+
+**Cost.** A controller without a leader goes on bidding while its connect waits.

@@ -202,7 +202,7 @@ impl Running {
         }
         match &mut self.role {
             Role::Electing(election) if election.awaits(call) => {
-                let Some(outcome) = election.completed(result) else { return true };
+                let Some(outcome) = election.completed(call, result) else { return true };
                 let is_new = std::mem::take(&mut self.is_new);
                 self.role = match outcome {
                     Outcome::Won { listener } => Role::Leading(

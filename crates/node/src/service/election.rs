@@ -12,12 +12,18 @@ const HEAD_START: Duration = Duration::from_secs(1);
 /// The connections that may wait at each node for a worker, and the workers for a leader.
 pub(super) const BACKLOG: u32 = 4096;
 
-/// Tries in turn to take the name and to connect to it, until one succeeds.
+/// Tries to take the name and to connect to it, until one succeeds. Neither waits for the other, since each can
+/// take seconds to fail: a bid if the arbiter was slow, and a connection if the last leader is dead.
 pub(super) struct Election {
-    is_bidding: bool,
-    call: Option<CallId>,
-    at: Instant,
+    bid: Try,
+    connection: Try,
     began: Instant,
+}
+
+#[derive(PartialEq)]
+enum Try {
+    Due(Instant),
+    Open(CallId),
 }
 
 pub(super) enum Outcome {
@@ -27,39 +33,39 @@ pub(super) enum Outcome {
 
 impl Election {
     pub fn new() -> Self {
-        Self { is_bidding: true, call: None, at: Instant::now(), began: Instant::now() }
+        let began = Instant::now();
+        Self { bid: Try::Due(began), connection: Try::Due(began + RETRY), began }
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
-        self.call == Some(call)
+        self.bid == Try::Open(call) || self.connection == Try::Open(call)
     }
 
     pub fn pump(&mut self, cx: &mut Context, name: &str, has_room: bool) {
-        if self.call.is_none() && self.at <= Instant::now() {
-            self.is_bidding &= has_room || self.began.elapsed() > HEAD_START;
-            self.call = Some(cx.call(match (self.is_bidding, name.to_owned()) {
-                (true, name) => {
-                    Request::Listen { name, framing: Framing::Messages, backlog: BACKLOG }
-                }
-                (false, name) => Request::Connect { name },
-            }));
+        if self.bid.is_due() && (has_room || self.began.elapsed() > HEAD_START) {
+            let (name, framing) = (name.to_owned(), Framing::Messages);
+            self.bid = Try::Open(cx.call(Request::Listen { name, framing, backlog: BACKLOG }));
+        }
+        if self.connection.is_due() {
+            self.connection = Try::Open(cx.call(Request::Connect { name: name.to_owned() }));
         }
     }
 
-    pub fn completed(&mut self, result: Result<Reply, CallError>) -> Option<Outcome> {
-        match (result, self.is_bidding) {
-            (Ok(Reply::Opened(it)), true) => Some(Outcome::Won { listener: it.descriptor }),
-            (Ok(Reply::Opened(it)), false) => Some(Outcome::Lost { socket: it.descriptor }),
-            (_, was_bidding) => {
-                let pause = if was_bidding { Duration::ZERO } else { RETRY };
-                *self = Self {
-                    is_bidding: !was_bidding,
-                    call: None,
-                    at: Instant::now() + pause,
-                    ..*self
-                };
-                None
-            }
+    /// After an outcome the other call may yet succeed. What it opens is then to be closed.
+    pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) -> Option<Outcome> {
+        let again = Try::Due(Instant::now() + RETRY);
+        match (result, self.bid == Try::Open(call)) {
+            (Ok(Reply::Opened(it)), true) => return Some(Outcome::Won { listener: it.descriptor }),
+            (Ok(Reply::Opened(it)), false) => return Some(Outcome::Lost { socket: it.descriptor }),
+            (_, true) => self.bid = again,
+            (_, false) => self.connection = again,
         }
+        None
+    }
+}
+
+impl Try {
+    fn is_due(&self) -> bool {
+        matches!(self, Self::Due(at) if *at <= Instant::now())
     }
 }

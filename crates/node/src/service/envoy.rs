@@ -121,3 +121,23 @@ impl Envoys {
         answers
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftline_core::Duty;
+
+    use super::*;
+
+    #[test]
+    fn a_leader_waits_for_a_node_that_it_has_never_heard_but_not_for_one_that_it_asks_again() {
+        let (id, address) = (NodeId(2), ([127, 0, 0, 1], 1).into());
+        let roster =
+            [Identity { id, name: "n2".into(), zone: "z".into(), address, duty: Duty::Open }];
+        for was_heard in [false, true] {
+            let mut envoys = Envoys::new(was_heard.then_some(id), 0);
+            envoys.ask_again(id);
+            assert_eq!(envoys.pump(&roster, |_| true, Errand::unsent), was_heard);
+            assert!(!envoys.is_idle());
+        }
+    }
+}

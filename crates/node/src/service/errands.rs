@@ -56,7 +56,7 @@ impl Errands {
             tunnel.awaited.insert(id, None);
             Some((shared.clone(), id))
         });
-        Errand { to, sent, began: Instant::now() }
+        Errand { sent, ..Errand::unsent(to) }
     }
 
     fn tunnel(&mut self, to: NodeId, user: &Owner) -> Option<Rc<RefCell<Tunnel>>> {
@@ -74,6 +74,10 @@ impl Errands {
 }
 
 impl Errand {
+    pub fn unsent(to: NodeId) -> Self {
+        Self { to, sent: None, began: Instant::now() }
+    }
+
     /// Nothing wakes its owner, which must ask now and then.
     pub fn poll(&self) -> Option<Outcome> {
         let Some((tunnel, id)) = &self.sent else { return Some(Outcome::Failed) };
