@@ -115,8 +115,12 @@ impl Args {
         }
         for (index, home) in homes.iter().enumerate() {
             // The leader starts a controller on any further home that fails here.
-            creation::create(dir, home, &definition)
-                .or_else(|error| if index == 0 { Err(error) } else { Ok(()) })?;
+            if let (Err(error), 0) = (creation::create(dir, home, &definition), index) {
+                if error.is::<creation::Interrupted>() {
+                    self.warn_if_left(&key, creation::retract(dir, &key, desired));
+                }
+                return Err(error);
+            }
             if !self.detach {
                 creation::tie(dir, Some(home), &key, desired);
             }
@@ -136,15 +140,18 @@ impl Args {
             let nodes = BTreeSet::from_iter(service.log.copies.into_iter().chain(homes));
             let removal =
                 creation::untie(dir, nodes.into_iter().collect(), &service.key, service.desired);
-            if removal.is_err() && self.detach {
-                let name = &service.key.name;
-                output::warning(format_args!(
-                    "`{name}` may go on; `driftline service remove {name}` ends it"
-                ));
-            }
+            self.warn_if_left(&service.key, removal);
             fatal.into_iter().for_each(die_of);
         }
         goes_on.map(drop)
+    }
+
+    fn warn_if_left(&self, Key { name, .. }: &Key, removal: Result<()>) {
+        if removal.is_err() && self.detach {
+            output::warning(format_args!(
+                "`{name}` may go on; `driftline service remove {name}` ends it"
+            ));
+        }
     }
 
     fn spec(&self, dir: &ClusterDir, program: PathBuf) -> Result<Spec> {

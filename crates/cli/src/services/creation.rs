@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use driftline_client::Node;
+use driftline_client::{Cause, Error, Node};
 use driftline_cluster::ClusterDir;
 use driftline_local::socket_beside;
 use driftline_node::control::service::{Definition, Desired, Key, Replica, Request};
@@ -16,6 +16,14 @@ use super::{POLL, UNCHANGED, await_disks, listed_nodes, next_stamp, survey, tell
 use crate::survey::TIMEOUT;
 
 const TIE_RETRY: Duration = Duration::from_millis(200);
+
+/// A creation's error has this if the service may be on that node's disk.
+#[derive(Debug, thiserror::Error)]
+#[error("{home} went away as it made the service `{name}`")]
+pub struct Interrupted {
+    home: String,
+    name: String,
+}
 
 /// The identifier for a service whose name nobody else can have thought of.
 pub fn first_id() -> u64 {
@@ -53,11 +61,17 @@ pub fn create(dir: &ClusterDir, home: &str, definition: &Definition) -> Result<(
     let node = Node::connect_at(socket_beside(&dir.socket(home)))?;
     let (answer, writer) = node.pipe()?;
     let title = format!("service {}", definition.name);
-    node.launch(CONTROLLER_KIND, &title, &creation(definition), vec![writer.into()], id.0)?;
-    if let Some(refusal) = answer.receive(usize::MAX)? {
+    let launch =
+        node.launch(CONTROLLER_KIND, &title, &creation(definition), vec![writer.into()], id.0);
+    let explain = |error: Error| match error.cause() {
+        Cause::Disconnected => anyhow::Error::new(error)
+            .context(Interrupted { home: home.to_owned(), name: definition.name.clone() }),
+        _ => error.into(),
+    };
+    if let Some(refusal) = launch.and_then(|_| answer.receive(usize::MAX)).map_err(explain)? {
         bail!("{}", String::from_utf8_lossy(&refusal.data));
     }
-    Ok(node.exit()?)
+    node.exit().map_err(explain)
 }
 
 /// From now on `home` removes the service when this command ends, also after a restart of that node.
@@ -92,6 +106,11 @@ pub fn untie(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) 
     let told = tell(dir, nodes, key, desired.removed())?;
     await_controllers_ends(dir, told, key, desired.id);
     Ok(())
+}
+
+/// Removes a service whose creation was interrupted. Its home hears of that from any node, when it is back.
+pub fn retract(dir: &ClusterDir, key: &Key, desired: Desired) -> Result<()> {
+    publish(dir, key, desired.removed())
 }
 
 fn await_controllers_ends(dir: &ClusterDir, nodes: Vec<String>, key: &Key, last_id: u64) {

@@ -65,6 +65,7 @@ fn main() -> std::io::Result<()> {
         services::restarts::TESTS,
         services::faults::TESTS,
         services::partitions::TESTS,
+        services::starts::TESTS,
         services::stored::TESTS,
         services::deadlines::TESTS,
         services::endings::TESTS,

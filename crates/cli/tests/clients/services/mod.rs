@@ -8,6 +8,7 @@ pub mod partitions;
 pub mod restarts;
 pub mod seeded;
 pub mod servers;
+pub mod starts;
 pub mod stored;
 
 use std::io::{self, Read, Write};
