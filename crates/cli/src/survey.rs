@@ -119,7 +119,7 @@ pub fn find(dir: &ClusterDir, id: &str) -> Result<Located> {
 }
 
 /// Kills the one process that answers to `id`, and follows it if it moves meanwhile.
-pub fn kill(dir: &ClusterDir, id: &str, timeout: Duration) -> Result<()> {
+pub fn kill(dir: &ClusterDir, id: &str, timeout: Duration) -> Result<Located> {
     // One look misses a process whose new node was asked before the move, and its old node after.
     let look = |id: &str| find(dir, id).or_else(|_| find(dir, id));
     let (began, Located { mut node, process }) = (Instant::now(), look(id)?);
@@ -130,7 +130,7 @@ pub fn kill(dir: &ClusterDir, id: &str, timeout: Duration) -> Result<()> {
             {
                 went_to
             }
-            answer => return Ok(answer.map(drop)?),
+            answer => return Ok(answer.map(|_| Located { node, process })?),
         };
         node = match roster(dir, &node)?.into_iter().find(|it| Some(it.id) == went_to) {
             Some(target) => target.name,

@@ -9,6 +9,7 @@ use driftline_node::control::service::Purge;
 use driftline_node::control::{Client, ClientError, Refusal, Request, Response};
 
 use super::r#move::TIMEOUT;
+use crate::jobs::Jobs;
 use crate::maintenance::POLL;
 use crate::survey::Departures;
 use crate::{output, survey};
@@ -35,7 +36,9 @@ impl Args {
         if let Some(node) = &self.from {
             return kill_from(dir, node);
         }
-        survey::kill(dir, &self.id.unwrap_or_default(), TIMEOUT)
+        let killed = survey::kill(dir, &self.id.unwrap_or_default(), TIMEOUT)?;
+        Jobs::new(dir).report_kill(&killed);
+        Ok(())
     }
 }
 

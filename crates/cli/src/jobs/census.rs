@@ -48,6 +48,12 @@ impl Census {
             && self.processes.iter().all(|it| it.process.id != keeper.process)
     }
 
+    /// Whether the node says that it has no stage of the job. One that has left work running never moves.
+    pub fn finds_no_stage_on(dir: &ClusterDir, id: JobId, node: &str) -> bool {
+        let Self { processes, silent, denying, .. } = Self::on(dir, id, vec![node.into()], None);
+        silent.is_empty() && denying.is_empty() && processes.iter().all(|it| it.process.is_keeper())
+    }
+
     /// Whether no keeper can be on a node that was silent, if this is the job's last answer.
     pub fn covers(&self, job: Option<&Answer>) -> bool {
         let is_covered = |job: &Answer| {

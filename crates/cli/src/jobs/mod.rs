@@ -198,7 +198,7 @@ impl<'a> Jobs<'a> {
     }
 
     /// Waits for stages that have ended for the keepers but still have processes, and kills them once that is due.
-    pub fn kill_leftovers(&self, job: &Answer, is_due: impl Fn() -> bool) -> Result<()> {
+    pub fn kill_leftovers(&mut self, job: &Answer, is_due: impl Fn() -> bool) -> Result<()> {
         let id = job.description.id;
         let mut census = Census::of(self.dir, id)?;
         let is_stage = |it: &&Located| !it.process.is_keeper();
@@ -208,13 +208,30 @@ impl<'a> Jobs<'a> {
         }
         for it in census.processes.iter().filter(is_stage) {
             match self.dir.client(&it.node)?.call(Request::Kill(it.process.id), TIMEOUT) {
-                Ok(_) | Err(ClientError::Refused(Refusal::NoSuchProcess { .. })) => {}
+                Ok(_) | Err(ClientError::Refused(Refusal::NoSuchProcess { .. })) => {
+                    self.report_kill(it)
+                }
                 Err(error) => {
                     return Err(error).context(format!("job {id} may still run on {}", it.node));
                 }
             }
         }
         census.check_sees_what_lingers(job)
+    }
+
+    /// If that was the last work which a job of this user's had left on its node, the keepers are told. They would
+    /// otherwise take it to go on, should that node fall silent.
+    pub fn report_kill(&mut self, Located { node, process }: &Located) {
+        let Some(id) = census::own_job(process).filter(|_| !process.is_keeper()) else { return };
+        let stages = self.ask_once(id, &Query::Status).map(|it| it.stages).unwrap_or_default();
+        for (index, stage) in stages.iter().enumerate() {
+            if stage.lingers
+                && stage.node.as_ref() == Some(node)
+                && Census::finds_no_stage_on(self.dir, id, node)
+            {
+                self.ask_once(id, &Query::StoppedLingering(index)).ok();
+            }
+        }
     }
 
     fn check_exists(&self, id: JobId) -> Result<()> {

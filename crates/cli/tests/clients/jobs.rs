@@ -33,7 +33,9 @@ crate::tests! {
     but_not_of_one_that_was_drained,
     nor_of_work_that_had_ended_by_itself,
     nor_of_work_on_a_node_that_is_declared_dead,
-    known_issue_nor_of_work_that_was_killed_by_its_id,
+    nor_of_work_that_was_killed_by_its_id,
+    nor_of_work_that_a_cancel_had_killed,
+    known_issue_nor_of_work_that_an_administrator_has_killed,
     nor_of_work_that_a_cancel_had_ended_gently,
     a_daemon_gets_that_sigterm_too,
     a_wait_says_in_time_that_its_job_does_not_answer,
@@ -177,11 +179,30 @@ fn nor_of_work_on_a_node_that_is_declared_dead() {
     ok(&rig, &format!("jobs remove {id}"));
 }
 
+fn nor_of_work_that_was_killed_by_its_id() {
+    let (rig, id, node) = start_a_job_that_lingers();
+    ok(&rig, &format!("kill {}", located(&rig, "sleep")[0].1.id));
+    rig.0.kill(node);
+    ok(&rig, &format!("jobs remove {id}"));
+}
+
+fn nor_of_work_that_a_cancel_had_killed() {
+    let (rig, id, node) = start_a_job_that_leaves("env --ignore-signal=TERM sleep 600");
+    ok(&rig, &format!("jobs cancel --grace 0s {id}"));
+    rig.0.kill(node);
+    ok(&rig, &format!("jobs remove {id}"));
+}
+
+/// As another user's `kill` does it, which tells no keeper.
+fn kill_unreported(rig: &Rig, node: usize) {
+    rig.ask(node, Request::Kill(located(rig, "sleep")[0].1.id));
+}
+
 /// To the keepers that looks like the loss of its node.
-fn known_issue_nor_of_work_that_was_killed_by_its_id() {
+fn known_issue_nor_of_work_that_an_administrator_has_killed() {
     crate::rig::should_panic("may go on", || {
         let (rig, id, node) = start_a_job_that_lingers();
-        ok(&rig, &format!("kill {}", located(&rig, "sleep")[0].1.id));
+        kill_unreported(&rig, node);
         rig.0.kill(node);
         ok(&rig, &format!("jobs remove {id}"));
     });
@@ -206,7 +227,7 @@ fn cancel_gently_and_remove(work: &str) {
 
 fn but_not_of_one_that_was_drained() {
     let (rig, id, node) = start_a_job_that_lingers();
-    ok(&rig, &format!("kill {}", located(&rig, "sleep")[0].1.id));
+    kill_unreported(&rig, node);
     ok(&rig, &format!("drain n{node}"));
     let knows = |other| match rig.ask(other, Request::Roster) {
         Response::Roster(all) => all.iter().any(|it| it.duty == driftline_core::Duty::Drained),

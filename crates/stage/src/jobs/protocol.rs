@@ -55,6 +55,8 @@ pub enum Query {
     Remove,
     HandOver(Handover),
     CatchUp(Lead),
+    /// What this stage had left running has ended. One that was killed cannot say so itself.
+    StoppedLingering(usize),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -73,6 +73,10 @@ impl Record {
         is_news
     }
 
+    pub fn on_stopped_lingering(&mut self, stage: usize) {
+        self.stages.get_mut(stage).into_iter().for_each(|it| it.lingers = false);
+    }
+
     pub fn add(&mut self, source: usize, bytes: Bytes) {
         let Some(stage) = source.checked_sub(OUTPUTS) else {
             return self.spools[source].push(bytes);

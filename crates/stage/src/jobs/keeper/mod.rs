@@ -99,6 +99,7 @@ enum ToPeer {
     Loan(Loan),
     Abdicate,
     Lead(Lead),
+    StoppedLingering(usize),
 }
 
 /// What each keeper tells the other, whenever it changes.
@@ -271,6 +272,9 @@ impl Keeper {
                     Heard::Message(ToPeer::Abdicate) => self.abdicate(cx),
                     Heard::Message(ToPeer::Lead(lead)) => self.catch_up(lead),
                     Heard::Message(ToPeer::Loan(loan)) => _ = self.record.lend(&loan),
+                    Heard::Message(ToPeer::StoppedLingering(stage)) => {
+                        self.record.on_stopped_lingering(stage)
+                    }
                     Heard::Sent => {}
                     Heard::Later => return Err(Refused),
                     Heard::Ended => self.part_from_peer(cx),

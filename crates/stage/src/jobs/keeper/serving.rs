@@ -174,6 +174,14 @@ impl Keeper {
                 self.share(cx, &handover, &Vec::from_iter(passed.iter().flatten().copied()));
                 self.take_over(cx, handover, passed);
             }
+            Query::StoppedLingering(stage) => {
+                self.record.on_stopped_lingering(stage);
+                if let Role::Paired(peer) = &mut self.role {
+                    peer.channel.send(&ToPeer::StoppedLingering(stage));
+                    peer.checks = peer.checks.saturating_add(1);
+                    check = peer.checks;
+                }
+            }
             Query::Terminate => self.signal(cx, libc::SIGTERM),
             Query::Kill => self.signal(cx, libc::SIGKILL),
         }
