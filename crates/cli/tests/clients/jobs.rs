@@ -187,7 +187,7 @@ fn nor_of_work_that_was_killed_by_its_id() {
 }
 
 fn nor_of_work_that_a_cancel_had_killed() {
-    let (rig, id, node) = start_a_job_that_leaves("env --ignore-signal=TERM sleep 600");
+    let (rig, id, node) = give_up_the_node_of_lingering_work();
     ok(&rig, &format!("jobs cancel --grace 0s {id}"));
     rig.0.kill(node);
     ok(&rig, &format!("jobs remove {id}"));
@@ -286,19 +286,24 @@ fn and_so_does_a_listing() {
     assert!(String::from_utf8_lossy(&listing.stdout).contains(id.trim()), "{listing:?}");
 }
 
+fn give_up_the_node_of_lingering_work() -> (Rig, String, usize) {
+    let (rig, id, node) = start_a_job_that_lingers();
+    let others = || (0..rig.0.size()).filter(|&it| it != node);
+    for (_, keeper) in located(&rig, "job ").into_iter().filter(|it| it.0 == node) {
+        let free = others().find(|it| !keepers(&rig).contains(it)).unwrap();
+        ok(&rig, &format!("move {} --to n{free}", keeper.id));
+    }
+    rig.0.pause(node);
+    let has_left = |other| client(&rig, other).info(PATIENCE).unwrap().roster_size == 5;
+    eventually("it is given up", || others().all(has_left).then_some(()));
+    rig.0.resume(node);
+    (rig, id, node)
+}
+
 /// It has lost its socket to the keepers, and a command can only kill it.
 fn known_issue_work_whose_node_was_once_given_up_gets_sigterm() {
     crate::rig::should_panic("it took the whole grace", || {
-        let (rig, id, node) = start_a_job_that_lingers();
-        let others = || (0..rig.0.size()).filter(|&it| it != node);
-        for (_, keeper) in located(&rig, "job ").into_iter().filter(|it| it.0 == node) {
-            let free = others().find(|it| !keepers(&rig).contains(it)).unwrap();
-            ok(&rig, &format!("move {} --to n{free}", keeper.id));
-        }
-        rig.0.pause(node);
-        let has_left = |other| client(&rig, other).info(PATIENCE).unwrap().roster_size == 5;
-        eventually("it is given up", || others().all(has_left).then_some(()));
-        rig.0.resume(node);
+        let (rig, id, _) = give_up_the_node_of_lingering_work();
         let began = Instant::now();
         ok(&rig, &format!("jobs cancel --grace 10s {id}"));
         assert!(began.elapsed().as_secs() < 10, "it took the whole grace");
