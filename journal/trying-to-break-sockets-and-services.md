@@ -22,7 +22,7 @@ Random traffic found nothing. The tests that remain are in `sockets::differences
 **Still open.**
 
 - After a server has closed, or shut its reading down, a moved program's write can succeed where it would have failed.
-- A door without a node stays down once the three nodes on which its service was made are dead, though their machine has others.
+- A door without a node [is late or stays down](bug-a-door-stayed-down-with-its-first-nodes.md) once the three nodes on which its service was made are dead.
 
 **What held.**
 

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail};
 use driftline_cluster::ClusterDir;
 use driftline_core::Duty;
 use driftline_node::control::service::{
-    Definition, Desired, DoorSpec, DoorState, Key, Spec, Status, WORKERS_MAX, check_name,
+    DOORS_MAX, Definition, Desired, DoorSpec, DoorState, Key, Spec, Status, WORKERS_MAX, check_name,
 };
 use driftline_stage::Input;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
@@ -162,6 +162,10 @@ impl Args {
         let fewest =
             if !self.detach || doors.iter().any(|door| door.fails_over) { HOMES_MIN } else { 1 };
         homes.truncate(homes.iter().filter(|home| has_door(home)).count().max(fewest));
+        // After a reboot, an heir of an attached service would take the port from its caller's successor.
+        let has_heirs = self.detach && doors.iter().any(|door| door.fails_over);
+        let others = dir.names().into_iter().filter(|it| has_heirs && !homes.contains(it));
+        let heirs = others.take(DOORS_MAX).collect();
         let input = self.port.map_or(Input::Listener, |port| Input::Server { port });
         let mut plan = self.options.plan(program.into(), self.command[1..].to_vec(), input)?;
         let command = self.command.join(" ".as_ref());
@@ -174,6 +178,7 @@ impl Args {
             homes,
             is_tied: !self.detach,
             churn: self.options.churn.map_or(0, u32::from),
+            heirs,
         })
     }
 }

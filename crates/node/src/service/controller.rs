@@ -251,6 +251,7 @@ impl Running {
         let Some(report) = self.report(cx) else { return self.ports.is_opening() };
         let spec = &self.info.definition.spec;
         let is_needed = spec.needs(&report.name);
+        self.ports.on_roster(spec, || services.roster());
         // After a reboot, a service whose caller is gone must not take the port from that caller's successor.
         if report.has_caller || !(spec.is_tied && spec.is_home(&report.name)) {
             self.ports.tend(cx);

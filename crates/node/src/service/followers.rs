@@ -66,7 +66,10 @@ impl Followers {
     ) -> Option<NodeId> {
         let has_one = |node| self.has_one(own, node);
         let lacking = || roster.iter().filter(|it| !has_one(it.id));
-        let with_doors = lacking().filter(|it| spec.needs(&it.name));
+        let lacks_an_heir = spec.needs_an_heir(roster)
+            && !roster.iter().any(|it| has_one(it.id) && spec.is_heir(&it.name));
+        let with_doors =
+            lacking().filter(|it| spec.needs(&it.name) || lacks_an_heir && spec.is_heir(&it.name));
         let staying =
             self.0.values().filter(|it| !it.is_released && it.report.as_ref().is_none_or(stays));
         let is_short = staying.count() + usize::from(stays(own)) < COPIES;
@@ -125,6 +128,7 @@ impl Followers {
             false => {
                 has_spare
                     && !spec.needs(&it.name)
+                    && it.doors.is_empty()
                     && zones_without(Some(it.node)) == zones_without(None)
             }
         };
@@ -177,7 +181,8 @@ impl Followers {
 fn trimmed(report: ControllerReport, spec: &Spec) -> ControllerReport {
     let short = |text: &str| visible(text, REASON_CHARS_MAX);
     let name = short(&report.name);
-    let doors = report.doors.into_iter().take(if spec.needs(&name) { spec.doors.len() } else { 0 });
+    let has_doors = spec.needs(&name) || spec.is_heir(&name);
+    let doors = report.doors.into_iter().take(if has_doors { spec.doors.len() } else { 0 });
     let mut kept = Vec::new();
     for (index, address, state) in doors {
         kept.push(match state {

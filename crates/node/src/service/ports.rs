@@ -1,7 +1,8 @@
 //! The doors that a service has on this node, and those that it would take over.
 //!
 //! The homes of a service share a machine, whose kernel gives a port to one of them at a time. So each
-//! keeps trying the ports of the others, and has one as soon as its daemon has died.
+//! keeps trying the ports of the others, and has one as soon as its daemon has died. The machine's other
+//! nodes are its heirs, which try them only while no home is left.
 
 use std::net::SocketAddr;
 use std::rc::{Rc, Weak};
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 use driftline_core::{CallError, CallId, ProcessId, Reply};
 
 use super::{DoorState, DoorStatus, Services, Spec};
+use crate::Identity;
 use crate::door::{InboundDoor, Label, Route};
 use crate::program::Context;
 use crate::tcp::is_privileged;
@@ -20,6 +22,7 @@ pub(super) struct Ports {
     services: Rc<Services>,
     route: Route,
     all: Vec<Port>,
+    is_heir: bool,
 }
 
 struct Port {
@@ -56,7 +59,9 @@ impl Ports {
         given: &[(usize, u16)],
     ) -> Self {
         let doors = spec.doors.iter().enumerate();
-        let near = doors.filter(|(_, it)| it.node == here || (it.fails_over && spec.is_home(here)));
+        let is_heir = spec.is_heir(here);
+        let shares_ports = is_heir || spec.is_home(here);
+        let near = doors.filter(|(_, it)| it.node == here || (it.fails_over && shares_ports));
         let all = near.map(|(index, door)| {
             let given = given.iter().find(|it| it.0 == index).map(|it| it.1);
             let (mut address, is_own) = (door.listen, door.node == here);
@@ -65,11 +70,12 @@ impl Ports {
             Port { index, address, is_own, is_wanted: is_own, state }
         });
         let route = Route { name, is_service: true, tells_peers: spec.is_server };
-        Self { services, route, all: all.collect() }
+        Self { services, route, all: all.collect(), is_heir }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.all.is_empty()
+        let is_idle = |it: &Port| !it.is_wanted && matches!(it.state, State::Closed { .. });
+        self.all.iter().all(|port| self.is_heir && is_idle(port))
     }
 
     pub fn are_closed(&self) -> bool {
@@ -83,7 +89,9 @@ impl Ports {
 
     pub fn report(&self) -> Vec<(usize, SocketAddr, DoorState)> {
         let state = |port: &Port| match &port.state {
-            State::Closed { report, .. } if port.is_own => Some(report.clone()),
+            State::Closed { report, .. } if port.is_own || self.is_heir && port.is_wanted => {
+                Some(report.clone())
+            }
             State::Closed { report, .. } => {
                 Some(report.clone()).filter(|it| *it == DoorState::Draining)
             }
@@ -102,11 +110,20 @@ impl Ports {
                     if port.address.port() == 0 {
                         port.address.set_port(address.port());
                     }
-                    port.is_wanted = true;
+                    port.is_wanted |= !self.is_heir;
                 }
                 Some(DoorStatus { state: DoorState::Draining, .. }) => port.is_wanted = false,
                 _ => {}
             }
+        }
+    }
+
+    pub fn on_roster(&mut self, spec: &Spec, roster: impl FnOnce() -> Option<Rc<[Identity]>>) {
+        if self.is_heir
+            && let Some(roster) = roster()
+        {
+            let is_due = spec.needs_an_heir(&roster);
+            self.all.iter_mut().for_each(|port| port.is_wanted = port.is_own || is_due);
         }
     }
 

@@ -11,6 +11,7 @@ crate::tests! {
     known_issue_an_unused_door_serves_while_the_arbiter_is_down,
     known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made,
     known_issue_a_worker_that_dies_with_its_leader_is_replaced_in_time,
+    another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead,
     it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk,
     a_leader_that_is_cut_off_starts_nothing_and_the_surplus_retires,
     it_survives_a_crash_of_every_node_and_of_the_arbiter,
@@ -174,7 +175,33 @@ fn known_issue_an_unused_door_serves_while_the_arbiter_is_down() {
     });
 }
 
-/// Only those are known to be on its machine.
+fn another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead() {
+    let rig = start(7, ArbiterKind::Embedded);
+    let printed = ok(&rig, "serve --name echo --detach --listen 127.0.0.1:0 --workers 1 -- cat");
+    let door = printed.trim().parse().unwrap();
+    settled(&rig, 1, 1);
+    [1, 2].into_iter().for_each(|node| rig.0.kill(node));
+    let is_elsewhere = |it: &Value| it["copies"].as_array().unwrap().iter().any(|it| index(it) > 2);
+    eventually("a copy elsewhere", || list(&rig).pop().filter(is_elsewhere));
+    rig.0.kill(0);
+    eventually("another node opens it", || TcpStream::connect(door).ok());
+    settled(&rig, 1, 1);
+    let open = connect(door).unwrap();
+    echo(&open, b"through the heir").unwrap();
+
+    // Its copy is now one too many, and must stay for the door's sake.
+    (0..3).for_each(|node| rig.0.restart(node).unwrap());
+    let are_left = |it: &Value| {
+        let copies = Vec::from_iter(it["copies"].as_array().unwrap().iter().map(index));
+        copies.len() == 4 && (0..3).all(|home| copies.contains(&home))
+    };
+    eventually("the spare copies go", || list(&rig).pop().filter(are_left));
+    echo(&open, b"still").unwrap();
+    drop(open);
+    serves(door);
+}
+
+/// Another node does so only once the roster has dropped those.
 fn known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made() {
     crate::rig::should_panic("another node opens it", || {
         let rig = start(6, ArbiterKind::Etcd);

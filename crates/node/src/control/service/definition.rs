@@ -6,9 +6,11 @@ use std::net::SocketAddr;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::Identity;
+
 pub const WORKERS_MAX: u32 = 2_000;
 const NAME_BYTES_MAX: usize = 63;
-const DOORS_MAX: usize = 256;
+pub const DOORS_MAX: usize = 256;
 /// As for any program that a user has a node start.
 const SPEC_BYTES_MAX: usize = 256 << 10;
 
@@ -36,6 +38,9 @@ pub struct Spec {
     pub is_tied: bool,
     /// Random moves a second.
     pub churn: u32,
+    /// Further nodes of that machine. One opens the doors that fail over, once the roster lists no home.
+    #[serde(default)]
+    pub heirs: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +92,14 @@ impl Spec {
         self.homes.iter().any(|home| home == node)
     }
 
+    pub fn is_heir(&self, node: &str) -> bool {
+        self.heirs.iter().any(|heir| heir == node)
+    }
+
+    pub fn needs_an_heir(&self, roster: &[Identity]) -> bool {
+        !self.heirs.is_empty() && !roster.iter().any(|it| self.is_home(&it.name))
+    }
+
     /// Whether the node must have a controller, however many others do.
     pub fn needs(&self, node: &str) -> bool {
         self.is_home(node) || self.doors.iter().any(|door| door.node == node)
@@ -111,7 +124,7 @@ impl Definition {
     pub fn check(&self) -> Result<(), String> {
         check_name(&self.name)?;
         self.desired.check()?;
-        if self.spec.doors.len().max(self.spec.homes.len()) > DOORS_MAX {
+        if self.spec.doors.len().max(self.spec.homes.len()).max(self.spec.heirs.len()) > DOORS_MAX {
             Err(format!("a service has at most {DOORS_MAX} doors"))
         } else if !postcard::to_stdvec(&self.spec).is_ok_and(|it| it.len() <= SPEC_BYTES_MAX) {
             Err(format!("its arguments and environment are over {SPEC_BYTES_MAX} bytes"))

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use driftline_core::ProcessId;
 use serde::{Deserialize, Serialize};
 
-pub use definition::{Definition, Desired, DoorSpec, Key, Purge, Spec, WORKERS_MAX, check_name};
+pub use definition::{
+    DOORS_MAX, Definition, Desired, DoorSpec, Key, Purge, Spec, WORKERS_MAX, check_name,
+};
 
 /// A user reaches only their own services, and an administrator everyone's.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,21 @@
+# A door stayed down with its first nodes
+
+Status: partly fixed
+
+**Found by** an independent test of services. A door given as `IP:PORT` stayed down for good once its service's three homes were dead, though their machine had other nodes.
+
+**Cause.** Only the homes were known to share that machine.
+
+**Fix.** `serve --detach` records the machine's other nodes as *heirs*. While the roster lists no home, the leader keeps a copy on an heir, which opens those doors. That copy stays for as long as it has a door.
+
+| also considered | why not |
+| --- | --- |
+| Make every node of the machine a home | A local cluster of hundreds would have as many copies. |
+| Heirs try the ports as soon as no home has a controller | A `drain --close-doors` of the homes would reopen the doors at once. |
+
+**Left.** The door is down until the homes' leases end, about 10 s. Nodes that were added to the machine later are no heirs, and services of an earlier release have none.
+Nor has an attached service: after a reboot its heir would take the port from the next `serve`.
+
+**Tests.** In `services::faults`: `another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead`. `known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made` allows 5 s, and is expected to fail.
+
+**Cost.** The stored record has a new field, which older ones may lack.
