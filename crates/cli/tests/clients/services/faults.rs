@@ -1,10 +1,12 @@
 //! A service outlives any machine, and never has too many workers for long.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::Instant;
 
 use driftline_cluster::{Cut, Traffic};
 
+use super::partitions::Machine;
 use super::*;
 
 crate::tests! {
@@ -177,13 +179,18 @@ fn known_issue_an_unused_door_serves_while_the_arbiter_is_down() {
 
 fn another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead() {
     let rig = start(7, ArbiterKind::Embedded);
-    let printed = ok(&rig, "serve --name echo --detach --listen 127.0.0.1:0 --workers 1 -- cat");
+    // It is the only heir, and neither leads nor has a copy when it is needed.
+    ok(&rig, "cordon n3");
+    let serve = "serve --name echo --detach --listen 127.0.0.1:0 --workers 1 -- cat";
+    let printed = String::from_utf8(Machine::with(&rig, &[0, 1, 2, 3]).run(serve).stdout).unwrap();
     let door = printed.trim().parse().unwrap();
     settled(&rig, 1, 1);
     [1, 2].into_iter().for_each(|node| rig.0.kill(node));
     let is_elsewhere = |it: &Value| it["copies"].as_array().unwrap().iter().any(|it| index(it) > 2);
     eventually("a copy elsewhere", || list(&rig).pop().filter(is_elsewhere));
     rig.0.kill(0);
+    eventually("a new leader", || list(&rig).pop().filter(|it| it["leader"].is_string()));
+    ok(&rig, "uncordon n3");
     eventually("another node opens it", || TcpStream::connect(door).ok());
     settled(&rig, 1, 1);
     let open = connect(door).unwrap();
@@ -192,8 +199,9 @@ fn another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead() {
     // Its copy is now one too many, and must stay for the door's sake.
     (0..3).for_each(|node| rig.0.restart(node).unwrap());
     let are_left = |it: &Value| {
-        let copies = Vec::from_iter(it["copies"].as_array().unwrap().iter().map(index));
-        copies.len() == 4 && (0..3).all(|home| copies.contains(&home))
+        let copies = it["copies"].as_array().unwrap().iter().filter_map(Value::as_str);
+        BTreeSet::from_iter(copies)
+            == ["n0", "n1", "n2", "n3"].into_iter().chain(it["leader"].as_str()).collect()
     };
     eventually("the spare copies go", || list(&rig).pop().filter(are_left));
     echo(&open, b"still").unwrap();

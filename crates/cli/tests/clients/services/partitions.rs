@@ -39,11 +39,17 @@ pub(super) struct Machine<'a>(&'a Rig, TempDir);
 
 impl<'a> Machine<'a> {
     pub fn of(rig: &'a Rig, node: usize) -> Self {
+        Self::with(rig, &[node])
+    }
+
+    pub fn with(rig: &'a Rig, nodes: &[usize]) -> Self {
         let dir = TempDir::new().unwrap();
-        let socket = ClusterDir::new(dir.path()).socket(&format!("n{node}"));
-        fs::create_dir_all(socket.parent().unwrap()).unwrap();
-        symlink(rig.socket(node), driftline_local::socket_beside(&socket)).unwrap();
-        symlink(rig.0.node(node).socket, socket).unwrap();
+        for &node in nodes {
+            let socket = ClusterDir::new(dir.path()).socket(&format!("n{node}"));
+            fs::create_dir_all(socket.parent().unwrap()).unwrap();
+            symlink(rig.socket(node), driftline_local::socket_beside(&socket)).unwrap();
+            symlink(rig.0.node(node).socket, socket).unwrap();
+        }
         Self(rig, dir)
     }
 
