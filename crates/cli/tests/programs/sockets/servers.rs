@@ -99,6 +99,28 @@ pub(super) fn move_worker(rig: &Rig) {
     rig.ok(&format!("move {}", worker(rig)["id"].as_str().unwrap()));
 }
 
+#[test]
+fn a_door_leads_to_the_listener_whose_address_is_most_like_its_own() {
+    const PROGRAM: &str = "
+import select, socket
+listeners = [socket.create_server((it, 80)) for it in ('192.0.2.7', '127.0.0.1', '127.0.0.2')]
+while True:
+    for listener in select.select(listeners, [], [])[0]:
+        with listener.accept()[0] as connection:
+            connection.sendall(listener.getsockname()[0].encode())";
+    let rig = rig();
+    rig.write("several.py", PROGRAM);
+    for (door, listener) in [("127.0.0.2", "127.0.0.2"), ("127.0.0.3", "127.0.0.1")] {
+        let flags = format!("--listen {door}:0 --port 80 --workers 1");
+        let service = Service::start(&rig, &flags, "/usr/bin/python3 several.py");
+        let ask = || io::read_to_string(TcpStream::connect(&service.1).unwrap()).unwrap();
+        // Once it answers, it has made all three.
+        ask();
+        assert_eq!(ask(), listener);
+        service.stop();
+    }
+}
+
 fn no_request_fails_through_twenty_moves(rig: &Rig, flags: &str) {
     let flags = format!("--listen 127.0.0.1:0 --port 80 --workers 2 --churn 10 {flags}");
     let (service, is_over) = (Service::start(rig, &flags, WORKER), AtomicBool::new(false));

@@ -223,8 +223,8 @@ impl Server {
             self.arrivals.iter().enumerate().filter_map(|(at, it)| Some((at, it.peers()?)));
         let Some((index, (peers, _))) = headed.next() else { return Ok(false) };
         let is_v6 = peers.client.ip().to_canonical().is_ipv6();
-        let fitting = self.listening.iter().find(|it| it.takes(is_v6));
-        let Some(&to) = fitting.or(self.listening.first()) else { return Ok(false) };
+        let misfit = |it: &&Listening| (!it.takes(is_v6), unlikeness(it.address, peers.door));
+        let Some(&to) = self.listening.iter().min_by_key(misfit) else { return Ok(false) };
         let is_v6 = if to.takes(is_v6) { is_v6 } else { !is_v6 };
         let (blanks, is_asked) = &mut self.blanks[usize::from(is_v6)];
         if blanks.len() < ARRIVALS_MAX && !std::mem::replace(is_asked, true) {
@@ -259,6 +259,13 @@ impl Server {
         }
         Ok(true)
     }
+}
+
+/// The kernel's order, in which the very address beats a wildcard. Beyond that, a listener for the machine's own
+/// callers is the last choice for a door that others reach.
+fn unlikeness(listener: SocketAddr, door: SocketAddr) -> [bool; 3] {
+    let [listener, door] = [listener, door].map(|it| it.ip().to_canonical());
+    [listener != door, !listener.is_unspecified(), listener.is_loopback() != door.is_loopback()]
 }
 
 fn shown(address: SocketAddr, is_v6: bool) -> IpAddr {
