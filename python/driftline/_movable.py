@@ -26,6 +26,7 @@ from ._wire import DONE, Kind, Reply
 _READ_BYTES_MAX = 64 << 20
 #: The wrappers that hold nothing back after a flush.
 _FLUSHED_WHOLE = (io.FileIO, io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
+_EXITING = "it is exiting"
 _DIVERGED = (
     "its step did not repeat the calls that it had made; "
     "a step's calls must depend only on the program's state and on their own results"
@@ -82,6 +83,7 @@ def run(program_class):
                     return session.end_step(None)
         except BaseException as error:
             session.refuse(f"{type(error).__name__}: {error}")
+            session.stop_saving()
             raise
 
 
@@ -243,7 +245,7 @@ class _MovableSession(Session):
         self._journal, self._journal_bytes = [], 0
         thread, self._thread = self._thread, None
         try:
-            self._saved = "it is exiting" if program is None else bytes(program.save())
+            self._saved = _EXITING if program is None else bytes(program.save())
         except Exception as error:
             self._saved = f"{type(error).__name__}: {error}"
         self._thread, self._inherited_then = thread, self.inherited
@@ -255,6 +257,10 @@ class _MovableSession(Session):
             self._pump.post(self._link.begin, Job("nothing", ()), caller)
         # A signal handler may have made calls since the save, which the target could not repeat.
         self._answer_freeze(idle=not self._journal)
+
+    def stop_saving(self) -> None:
+        """For a step that has raised. To reach the calls of the exit, a target would run all of it again."""
+        self._saved = _EXITING
 
     def refuse(self, reason):
         """If the program was arriving, it goes on at its source. So this copy ends, and runs no handler."""

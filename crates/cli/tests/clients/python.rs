@@ -30,6 +30,7 @@ crate::tests! {
     an_original_that_cannot_say_why_it_stops_runs_no_handler,
     what_steps_wrote_to_a_file_outlives_a_move,
     it_stays_while_it_writes_a_compressed_file,
+    a_step_that_has_exited_is_not_run_again,
     a_step_that_has_started_a_child_moves_and_still_gets_what_it_has_inherited,
     a_fileno_gives_the_saved_bytes_after_a_wait_for_a_verdict,
     a_stream_with_a_fileno_gets_its_saved_bytes_after_it_was_cut_off,
@@ -155,6 +156,19 @@ fn it_stays_while_it_writes_a_compressed_file() {
     ours.send(b"one\n").unwrap();
     ours.read_exact(&mut [0; 4]).unwrap();
     rig.refuses(id, "is whole only once it is closed");
+}
+
+fn a_step_that_has_exited_is_not_run_again() {
+    let rig = Rig::start();
+    let (node, ledger) = (rig.node(0), rig.0.dir().join("ledger"));
+    let (mut ours, theirs) = node.socket_pair(Framing::Bytes).unwrap();
+    let id =
+        node.spawn(python("tests/quitter.py").arg(&ledger), vec![theirs.into()], None).unwrap();
+    let entries = || fs::read_to_string(&ledger).ok().filter(|it| !it.is_empty());
+    eventually("its entry", entries);
+    rig.refuses(id, "it is exiting");
+    assert_eq!(ours.read_to_end(&mut Vec::new()).unwrap(), 800 << 10);
+    assert_eq!(entries().unwrap(), "done\n");
 }
 
 /// Waits until `stalled_reader.py` has taken a step, and lets it take the next after `meanwhile`.
