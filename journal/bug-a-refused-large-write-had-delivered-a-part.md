@@ -7,3 +7,5 @@ Status: fixed. Test: `test_so_does_one_that_is_refused_for_any_other_reason_that
 **Cause.** The library listed the causes that invite another try, and had missed three.
 
 **Fix.** It lists the final ones instead. After the first part, any other becomes `WriteUnknown`, but for `BlockingIOError`.
+
+`writelines` had the same fault, as the same test found: it timed out with 247 lines saved, and did not say so. It now fails as such a write does. Test: `test_so_do_many_lines`.

@@ -250,6 +250,10 @@ class Bridge(Proxy):
             self._shut[how].clear()
         return is_last
 
+    def writes(self, sharer: int) -> bool:
+        """As far as that is not the node's to know."""
+        return sharer not in self._shut[socket.SHUT_WR]
+
     def part_with(self, sharer: int, count: int, last_word: Reply, has_unused: bool) -> None:
         """One stream, which has had `count` replies, reads no more. The others go on."""
         self._lane.slots.setdefault((Kind.READ, sharer), Slot(Kind.READ, count)).last_word = last_word

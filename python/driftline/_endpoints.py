@@ -10,6 +10,7 @@ taken is returned through such a call.
 import io
 import itertools
 import math
+from collections.abc import Iterable
 from socket import SHUT_RD, SHUT_RDWR, SHUT_WR
 from sys import is_finalizing
 from threading import get_ident
@@ -206,7 +207,7 @@ class Endpoint:
             raise failure(Cause.BAD_DESCRIPTOR, "the endpoint is another Node's")
         return self._descriptor
 
-    def _to_pass(self, session, _timeout):
+    def _to_pass(self, session, _timeout, _stand_ins):
         return self._number(session)
 
     def _identity(self):
@@ -466,8 +467,14 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         with memoryview(data) as given, given.cast("B") as data:
             if self._is_bridged() and self._timeout == 0 and not passing:
                 return self._send_now(data)
-            passed = [endpoint._to_pass(self._session, self._timeout) for endpoint in passing]
-            self._write((_wire.timeout(self._timeout), *passed), False, data)
+            stand_ins = []
+            try:
+                passed = [endpoint._to_pass(self._session, self._timeout, stand_ins) for endpoint in passing]
+                self._write((_wire.timeout(self._timeout), *passed), False, data)
+            finally:
+                for stand_in in stand_ins:
+                    self._close_ends((stand_in._number(),))
+                    stand_in._descriptor = None
             return len(data)
 
     def _send_now(self, data: memoryview) -> int:
@@ -509,6 +516,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     def makefile(self, mode="r", buffering=None, *, encoding=None, errors=None, newline=None):
         """As a socket's. What it returns cannot be part of a movable program's state."""
         view = _View(self, mode)
+        if buffering == 0 and "b" in mode:
+            view.read = self._read_raw
         return view if "b" in mode else Text(view, encoding, errors, newline)
 
     # As a file.
@@ -525,6 +534,10 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def read1(self, size=-1):
         return self._read(_READ_BYTES if size < 0 else size)
+
+    def _read_raw(self, size: int | None = -1) -> bytes:
+        limit = _limit(size)
+        return self._read(limit, until="full" if limit == math.inf else "any")
 
     def readline(self, size=-1):
         return self._read(_limit(size), until="line")
@@ -550,6 +563,18 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
                 raise _after_a_part(error, sent) from None
             raise
         return len(data)
+
+    def writelines(self, lines: Iterable[bytes]) -> None:
+        """Each is a `write`. An error after the first has `characters_written`."""
+        self._checkClosed()
+        sent = 0
+        for line in lines:
+            try:
+                sent += self.write(line)
+            except OSError as error:
+                if sent:
+                    raise _after_a_part(error, sent + getattr(error, "characters_written", 0)) from None
+                raise
 
     def write_ahead(self, data):
         """Writes without waiting. Call `flush` before counting on it."""
@@ -591,7 +616,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if not self.closed:
             self._session.attempt("spoil", self._number())
 
-    def _to_pass(self, session, timeout):
+    def _to_pass(self, session, timeout, stand_ins):
         number = self._number(session)
         if self._has_unread() or self._pooled():
             raise failure(Cause.BUSY, "a stream has taken what nobody has read yet")
@@ -599,7 +624,20 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         self._is_shared = True
         if self._is_bridged():
             self._session.run("share", number)
+            if self._shut:
+                return self._shut_duplicate(stand_ins)
         return number
+
+    def _shut_duplicate(self, stand_ins: list["Stream"]) -> int:
+        """The node does not know of the shutdowns of a stream that shares its `fileno()`."""
+        stand_ins.append(duplicate := super().dup())
+        for how in self._shut:
+            try:
+                duplicate.shutdown(how)
+            except OSError as error:
+                if cause_of(error) not in (Cause.UNKNOWN, *FINAL):
+                    raise
+        return duplicate._number()
 
     def _has_unread(self):
         return bool(self._unread.size) or self._has_lost_text or any(map(has_unread, list(self._texts.values())))
@@ -690,6 +728,10 @@ class _View(io.BufferedIOBase):
         self.readlines, self.readable, self.writable = stream.readlines, stream.readable, stream.writable
         self._dealloc_warn = stream._dealloc_warn
         stream._views.add(self._token)
+
+    def writelines(self, lines: Iterable[bytes]) -> None:
+        self._checkClosed()
+        self.raw.writelines(lines)
 
     def on_wrapped(self, text: dict) -> None:
         self.raw._texts[self._token] = text

@@ -161,7 +161,8 @@ class Link:
     def do_abort(self, job, endpoint):
         lane = self.books.lane(endpoint[0])
         if self._forsake(endpoint, has_failed=True) and not self.is_leaving:
-            lane.lose_one_sharer()
+            if lane.proxy.writes(endpoint[1]):
+                lane.lose_one_sharer()
             lane.proxy.close(Job(None, ()), endpoint[1])
             job.finish(DONE)
         else:

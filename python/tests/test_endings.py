@@ -687,6 +687,14 @@ class Endings(unittest.TestCase):
         sink.close()
         self.assertEqual(len(source.read()), raised.exception.characters_written)
 
+    def test_so_do_many_lines(self) -> None:
+        for wrap in lambda it: it, lambda it: it.makefile("wb"):
+            source, sink = self.node.pipe()
+            sink.settimeout(1)
+            with sink, wrap(sink) as file, self.assertRaises(driftline.WriteUnknown) as raised:
+                file.writelines([bytes(100_000)] * 100)
+            self.assertEqual(len(source.read()), raised.exception.characters_written)
+
     def test_so_does_one_that_is_refused_for_any_other_reason_that_may_pass(self) -> None:
         _source, sink = self.node.pipe()
         for name in "ARBITER_UNAVAILABLE", "CUT_OFF", "OVER_QUOTA":

@@ -328,6 +328,27 @@ class Fileno(unittest.TestCase):
             first.close()
             self.assertEqual(peer.read(), b"more")
 
+    def test_that_shutdown_holds_for_whoever_it_is_passed_to(self) -> None:
+        sender, receiver = self.connected()
+        for first, second, peer in self.twins():
+            peer.settimeout(20)
+            for stream in second, first:
+                stream.shutdown(socket.SHUT_WR)
+                sender.send(b"x", passing=[stream])
+            passed = [receiver.receive(1)[1][0] for _ in range(2)]
+            self.assertEqual(peer.read(), b"")
+            for stream in first, second:
+                stream.close()
+            peer.send(b"ab")
+            self.assertEqual([it.recv(1) for it in passed], [b"a", b"b"])
+
+    def test_and_leaves_an_abort_no_writer_to_lose(self) -> None:
+        for first, second, peer in self.twins():
+            second.shutdown(socket.SHUT_WR)
+            second.abort()
+            first.close()
+            self.assertEqual(peer.read(), b"")
+
     def test_its_abort_is_a_loss_that_its_original_outlives(self) -> None:
         for first, second, peer in self.twins():
             peer.send(DATA)

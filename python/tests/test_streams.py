@@ -225,6 +225,18 @@ os.wait()
                 source.settimeout(None)
                 self.assertEqual(os.fsencode(file.read()), first + rest)
 
+    def test_an_unbuffered_file_reads_what_has_come(self) -> None:
+        source, sink = self.near.pipe()
+        source.settimeout(20)
+        with sink, source.makefile("rb", 0) as file:
+            sink.write(b"one")
+            self.assertEqual((file.read(1), file.read(99)), (b"o", b"ne"))
+            sink.write(b"two")
+            self.assertEqual(file.readinto(bytearray(99)), 3)
+            sink.write(bytes(100_000))
+            sink.close()
+            self.assertEqual(len(file.read()), 100_000)
+
     def test_receive_keeps_to_its_size_after_a_line_was_read(self):
         source, sink = self.near.pipe()
         sink.write(b"one\n" + bytes(1000))
