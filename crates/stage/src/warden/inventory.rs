@@ -113,12 +113,12 @@ impl Clerk<'_> {
             }
             return Ok(());
         }
-        let shown = path.display();
+        let shown = if file.stx_nlink == 0 { Path::new("without a name") } else { path }.display();
         let what = match FileType::from_raw_mode(file.stx_mode.into()) {
-            _ if file.stx_nlink == 0 => "a file without a name".to_owned(),
-            FileType::CharacterDevice => shown.to_string(),
             FileType::Fifo if has_hung_up(pid, number)? => format!("the ended FIFO {shown}"),
             FileType::Fifo => format!("the FIFO {shown}, which has not ended,"),
+            _ if file.stx_nlink == 0 => format!("a file {shown}"),
+            FileType::CharacterDevice => shown.to_string(),
             // A walk compares each directory's numbers with those that it has seen before, and the C
             // library's own walks do not go through the preloaded one.
             FileType::Directory => format!(

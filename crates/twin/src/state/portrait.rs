@@ -10,6 +10,8 @@ use std::process::ExitStatus;
 use std::{fs, io};
 
 use rustix::fs::FileType;
+use rustix::net::sockopt::socket_type;
+use rustix::net::{SocketType, getpeername};
 use serde::{Deserialize, Serialize};
 
 use super::descriptors::Tables;
@@ -231,7 +233,12 @@ impl<'a> Sitting<'a> {
         );
         all.extend(Entry::all_in(&info)?.iter().map(|it| it.describe(holder)));
         if name.starts_with("socket:") {
-            let options = pairs::changed_options(&duplicate(process.0, file)?)?;
+            let socket = duplicate(process.0, file)?;
+            // CRIU forgets one that has been closed, of which the next send would be told.
+            if socket_type(&socket)? == SocketType::DGRAM && getpeername(&socket).is_ok() {
+                all.push("as a socket for datagrams that has had a peer".to_owned());
+            }
+            let options = pairs::changed_options(&socket)?;
             all.extend(
                 options
                     .iter()

@@ -274,3 +274,24 @@ fn a_removed_directory_keeps_a_program_with_its_parent() {
         }
     }
 }
+
+#[test]
+fn a_move_ends_no_removed_fifo() {
+    let rig = open_to_all();
+    let start = "os.mkfifo(fifo := tmp + '/f'); poll = select.poll(); poll.register(os.open(fifo, os.O_NONBLOCK))";
+    crate::state::stays(&rig, &format!("{start}; os.remove(fifo)"), &["which has not ended"]);
+    for writer in ["os.open(fifo, 1)", "os.close(os.open(fifo, 1))"] {
+        let rest = "os.remove(fifo); was = poll.poll(0); pause(); assert poll.poll(0) == was";
+        crate::state::moves(&rig, &format!("{start}; {writer}; {rest}"));
+    }
+}
+
+#[test]
+fn a_pair_for_datagrams_stays_until_it_has_been_told_that_its_other_end_is_closed() {
+    let rig = open_to_all();
+    let pair = "one, other = socket.socketpair(type=socket.SOCK_DGRAM)";
+    crate::state::moves(&rig, &format!("{pair}; pause(); one.send(b'x')"));
+    crate::state::stays(&rig, &format!("{pair}; other.close()"), &["has had a peer"]);
+    let told = "other.close(); assert libc.send(one.fileno(), b'x', 1, 0) < 0";
+    crate::state::moves(&rig, &format!("{pair}; {told}; pause()"));
+}
