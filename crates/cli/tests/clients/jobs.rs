@@ -524,15 +524,13 @@ fn start_and_fill_the_quota(dir: &Path) -> (Rig, String, [usize; 2]) {
         ..Plan::new(8, env!("CARGO_BIN_EXE_driftline").into())
     };
     let (rig, id, nodes) = run_apart_from_the_arbiter(Rig(Cluster::start(plan).unwrap()), &line);
-    // That takes thousands of writes, so only a lack of progress is a failure.
+    // A listing visits every node and so slows the job down. None is made while the copy grows.
     let mut copied = 0;
-    while !eventually("the quota, or more output", || {
+    eventually("the quota", || {
         sleep(Duration::from_millis(200));
         let before = std::mem::replace(&mut copied, copy.metadata().ok()?.len());
-        (copied > before)
-            .then_some(false)
-            .or_else(|| ok(&rig, "jobs").contains("blocked").then_some(true))
-    }) {}
+        (copied == before && ok(&rig, "jobs").contains("blocked")).then_some(())
+    });
     sleep(Duration::from_secs(1));
     (rig, id, nodes)
 }
