@@ -439,6 +439,8 @@ class Lane:
     def append(self, output):
         if self._mourners is not None:
             return output.job.finish(_CLOSED)
+        if output.kind in (Kind.CLOSE, Kind.SHUTDOWN, Kind.EXIT) and self.has_output():
+            self.books.tell(Kind.CLOSING, (self.descriptor,))
         self._waiting.append(output)
         self._advance()
         is_held_up = output.has_timeout and output.call is None and output.job.reply is None

@@ -71,7 +71,7 @@ impl Endpoint {
     }
 
     pub(crate) async fn close(mut self) -> Result<()> {
-        let flushed = self.session.flush(self.descriptor).await;
+        let flushed = self.session.flush_last(self.descriptor).await;
         if flushed.as_ref().is_err_and(Error::leaves_the_stream_open) {
             self.abort().await;
             return flushed;

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::arbiter::{Answer, Era, Query, QueryId};
 use crate::budget::Account;
-use crate::call::{Call, CallError, CallId, MoveOutcome, Reply};
+use crate::call::{Call, CallError, CallId, Descriptor, MoveOutcome, Reply};
 use crate::id::{InboxId, ListenerId, MoveId, NodeId, ProcessId};
 use crate::roster::{Duty, Roster};
 use crate::wire::Frame;
@@ -71,6 +71,11 @@ pub enum Input {
     Thread {
         process: ProcessId,
         thread: u32,
+    },
+    /// The descriptor's writing will be closed once its last writes are saved, of which some may be yet to come.
+    Closing {
+        process: ProcessId,
+        descriptor: Descriptor,
     },
     /// The process died. Its references are lost, not closed, and it gets no more completions.
     Kill(ProcessId),

@@ -44,6 +44,9 @@ numbered! {
         /// `[any number]`. The reads and writes that follow are this thread's or task's. The node then
         /// does not take one that only pauses for a part of another's deadlock.
         Thread = 7,
+        /// `[descriptor]`. Its writing will be closed once the writes that the client has taken on are
+        /// saved. A draining node then sends those on without waiting for their reader.
+        Closing = 8,
 
         /// `[]`. Replies `Opened` with the reading end and the writing end.
         Pipe = 16,

@@ -205,6 +205,10 @@ impl Scenario {
         self.act(|world| world.note_thread(process, thread));
     }
 
+    pub fn announce_close(&mut self, end: End) {
+        self.act(|world| world.note_closing(end.process, end.descriptor));
+    }
+
     /// The call's result, if it has one yet.
     pub fn poll(&self, id: CallId) -> Option<&Result<Reply, CallError>> {
         self.log.iter().rev().find_map(|notice| match notice {

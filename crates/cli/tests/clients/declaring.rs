@@ -1,5 +1,6 @@
 //! An operator declares a node dead: limit J.
 
+use std::io::Read;
 use std::process::{Command, Output};
 
 use driftline_client::{Cause, Direction};
@@ -11,7 +12,7 @@ use crate::rig::{Rig, eventually};
 use crate::services::start;
 
 crate::tests! {
-    known_issue_a_program_that_ends_with_a_write_ahead_holds_up_no_drain,
+    a_program_that_ends_with_a_write_ahead_holds_up_no_drain,
     what_is_kept_for_a_dead_sharer_is_freed_when_its_node_is_declared_dead,
     the_bytes_that_dead_nodes_held_are_not_called_none,
     a_drain_names_the_dead_node_for_which_it_may_wait,
@@ -115,17 +116,23 @@ fn a_node_that_was_wrongly_declared_dead_keeps_its_later_bytes() {
     assert_eq!(&read.unwrap().unwrap().data[..], b"saved");
 }
 
-/// Its library holds the exit back, so the node does not know that the write is its last.
-fn known_issue_a_program_that_ends_with_a_write_ahead_holds_up_no_drain() {
-    crate::rig::should_panic("the drain waits for the reader", || {
-        let rig = Rig::start();
-        let node = rig.node(0);
-        let (_reader, writer) = node.pipe().unwrap();
-        node.spawn(&crate::rig::role("leaver"), vec![writer.into()], Some("n1")).unwrap();
-        eventually("its last write waits", || {
-            list(&rig, &["streams"]).into_iter().find(|it| it["outbox_bytes"] == 300_010)
-        });
-        let drain = driftline(&rig, &["drain", "n1", "--timeout", "10s"]);
-        assert!(drain.status.success(), "the drain waits for the reader: {drain:?}");
+fn a_program_that_ends_with_a_write_ahead_holds_up_no_drain() {
+    is_drained_behind_its_last_words(&crate::rig::role("leaver"));
+}
+
+/// The `program` fills its output's window with 300,000 zeros, writes "last words" ahead, and ends.
+pub fn is_drained_behind_its_last_words(program: &Command) {
+    let rig = Rig::start();
+    let node = rig.node(0);
+    let (mut reader, writer) = node.pipe().unwrap();
+    node.spawn(program, vec![writer.into()], Some("n1")).unwrap();
+    eventually("its last write waits", || {
+        list(&rig, &["streams"]).into_iter().find(|it| it["outbox_bytes"] == 300_010)
     });
+    let drain = driftline(&rig, &["drain", "n1", "--timeout", "10s"]);
+    assert!(drain.status.success(), "the drain waits for the reader: {drain:?}");
+    rig.0.kill(1);
+    let mut read = Vec::new();
+    reader.read_to_end(&mut read).unwrap();
+    assert_eq!(&read[300_000..], b"last words");
 }

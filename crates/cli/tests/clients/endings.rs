@@ -298,7 +298,7 @@ fn a_write_ahead_that_was_refused_makes_every_end_a_loss() {
                 Kind::Write => {
                     (Kind::Failed, vec![calls.next().unwrap(), Cause::ArbiterUnavailable as u64])
                 }
-                Kind::Thread => continue,
+                Kind::Thread | Kind::Closing => continue,
                 ending => break ending,
             };
             let mut reply = Vec::new();

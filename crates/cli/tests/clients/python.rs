@@ -22,6 +22,7 @@ crate::tests! {
     it_survives_exceptions_handlers_and_finalizers,
     only_an_end_in_good_order_is_a_clean_close,
     its_numbers_are_the_protocols,
+    its_last_writes_ahead_hold_up_no_drain,
     shout,
     redis_counter,
     no_byte_is_lost_or_repeated_while_bytes_flow,
@@ -66,6 +67,22 @@ except TimeoutError as error: print(error.cause.name)";
     python.args(["-c", PROGRAM]).env("PYTHONPATH", &*INSTALLED);
     rig.0.pause(1);
     assert_eq!(rig.run(1, &mut python).finish(), "TIMED_OUT\n");
+}
+
+fn its_last_writes_ahead_hold_up_no_drain() {
+    const PROGRAM: &str = "
+import driftline
+class Leaver(driftline.Movable):
+    def __init__(self, node):
+        [self.output] = node.inherited()
+        self.output.write(bytes(300_000))
+    def step(self, node):
+        self.output.write_ahead(b'last words')
+        return False
+driftline.run(Leaver)";
+    let mut python = Command::new("python3");
+    python.args(["-c", PROGRAM]).env("PYTHONPATH", &*INSTALLED);
+    crate::declaring::is_drained_behind_its_last_words(&python);
 }
 
 fn its_own_tests() {

@@ -172,6 +172,9 @@ struct Lane {
     parting: bool,
     /// Its reading is being shut down, so no read may begin.
     is_stopping: bool,
+    /// This node has been told that its writes ahead are its last.
+    #[serde(skip)]
+    is_close_announced: bool,
     #[serde(skip)]
     wakers: Vec<Waker>,
 }
@@ -466,6 +469,22 @@ impl Books {
         }
     }
 
+    /// As `poll_flush`, before the descriptor's writing is closed.
+    pub fn poll_last_flush(&mut self, descriptor: u64, waker: Option<&Waker>) -> Poll<Result<()>> {
+        self.announce_close(descriptor);
+        self.poll_flush(descriptor, waker)
+    }
+
+    /// The close itself has to wait for the writes ahead, since a refused one must be sent again.
+    fn announce_close(&mut self, descriptor: u64) {
+        if self.has_writes_ahead(descriptor)
+            && self.gone.is_none()
+            && !replace(&mut self.lane(descriptor).is_close_announced, true)
+        {
+            self.outgoing.push(Kind::Closing, &[descriptor], &[]);
+        }
+    }
+
     /// Sees the descriptor to its end, with no further help from the program.
     pub fn part_with(&mut self, descriptor: u64, fate: Fate) {
         self.held.remove(&descriptor);
@@ -513,6 +532,7 @@ impl Books {
         self.give_openings_up(|_| true);
         for descriptor in Vec::from_iter(self.lanes.keys().copied()) {
             self.lose_if_cut_short(descriptor);
+            self.announce_close(descriptor);
             for slot in [Slot::Read, Slot::Recover, Slot::Accept] {
                 self.cancel_slot(descriptor, slot);
                 self.forsake_answer(descriptor, slot);
@@ -656,7 +676,7 @@ impl Books {
         let kind = match lane.fate {
             None => return,
             Some(_) if self.gone.is_some() => return self.strike(descriptor),
-            Some(Fate::Closed) if !lane.ahead.is_empty() => return,
+            Some(Fate::Closed) if !lane.ahead.is_empty() => return self.announce_close(descriptor),
             Some(Fate::Closed) => Kind::Close,
             Some(Fate::Lost) => Kind::Abandon,
         };

@@ -183,6 +183,11 @@ impl Session {
         self.recorded((Kind::Duplicate as u16, duplicate), follow).await.map(drop)
     }
 
+    /// As `flush`, before the descriptor's writing is closed.
+    pub async fn flush_last(&self, descriptor: u64) -> Result<()> {
+        self.settle(descriptor, Books::poll_last_flush, None).await.map(drop)
+    }
+
     /// Waits for those of the descriptor's writes that `poll` waits for. Returns what is left of the time.
     pub async fn settle(
         &self,
@@ -219,7 +224,7 @@ impl Session {
 
     /// Closes once the writes ahead have ended, and does not wait for the node's answer.
     pub async fn release(&self, descriptor: u64) {
-        self.flush(descriptor).await.ok();
+        self.flush_last(descriptor).await.ok();
         let close = async {
             self.with(|books| books.part_with(descriptor, Fate::Closed));
             Ok(Reply::default())
@@ -239,7 +244,7 @@ impl Session {
     pub async fn exit(&self) -> Result<()> {
         let mut flushed = Ok(());
         for descriptor in self.with(|books| books.writing_ahead()) {
-            flushed = flushed.and(self.flush(descriptor).await);
+            flushed = flushed.and(self.flush_last(descriptor).await);
         }
         let exit = async {
             self.with(Books::begin_exit);

@@ -12,7 +12,7 @@ use self::calls::{Calls, Shared};
 use self::deadlocks::Deadlocks;
 use crate::arbiter::{Answer, Binding, Name, QueryId};
 use crate::budget::{Account, Held};
-use crate::call::{Call, CallError, CallId, Direction, Framing, Reply, Request};
+use crate::call::{Call, CallError, CallId, Descriptor, Direction, Framing, Reply, Request};
 use crate::context::{Caller, Context, KeptOut, Parting};
 use crate::driver::Effect;
 use crate::endpoints::Endpoints;
@@ -65,6 +65,13 @@ impl Processes {
             process.has_threads |= ![0, thread].contains(&process.thread);
             process.thread = thread;
         });
+    }
+
+    pub fn note_closing(&mut self, cx: &mut Context, id: ProcessId, descriptor: Descriptor) {
+        let description = self.processes.get(&id).and_then(|it| it.descriptors.get(descriptor));
+        if let Some(writer) = description.and_then(|it| it.half(Direction::Write)) {
+            self.endpoints.references.update(cx, writer, |it, _| it.expect_close());
+        }
     }
 
     pub fn kill(&mut self, cx: &mut Context, id: ProcessId) {

@@ -20,6 +20,7 @@ pub enum Message {
     OtherVersion(u64),
     Cancel(CallId),
     Thread(u32),
+    Closing(Descriptor),
     Saved { freeze: u64, state: Result<Bytes, String> },
     Restored(Result<(), String>),
     Call(Request, Option<Duration>, Form),
@@ -42,6 +43,7 @@ impl Message {
             }
             (Kind::Cancel, &[call]) => Self::Cancel(CallId(call)),
             (Kind::Thread, &[it]) => Self::Thread((it % u64::from(u32::MAX)) as u32 + 1),
+            (Kind::Closing, &[descriptor]) => Self::Closing(Descriptor(descriptor)),
             (Kind::State, &[freeze]) => Self::Saved { freeze, state: Ok(data) },
             (Kind::NotSaved, &[freeze]) => Self::Saved { freeze, state: Err(reason()) },
             (Kind::Restored, []) => Self::Restored(Ok(())),

@@ -315,6 +315,14 @@ impl World {
         self.feed(self.process(process).host, Input::Thread { process, thread })
     }
 
+    pub fn note_closing(
+        &mut self,
+        process: ProcessId,
+        descriptor: driftline_core::Descriptor,
+    ) -> Checked {
+        self.feed(self.process(process).host, Input::Closing { process, descriptor })
+    }
+
     /// See `Conditions::overlaps`.
     pub fn set_overlaps(&mut self, overlaps: &'static [driftline_core::Overlap]) {
         self.env.conditions.overlaps = overlaps;

@@ -311,6 +311,31 @@ fn nor_do_its_writes_to_a_full_queue_which_then_outlive_its_node() {
     }
 }
 
+/// A library sends the writes that were refused one at a time, and only then the close.
+#[test]
+fn nor_do_the_writes_before_a_close_that_is_only_announced() {
+    for (is_shared, drains_first) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut s = lossless(3);
+        let (writer, reader) = s.pipe(0, 1);
+        if is_shared {
+            s.share(reader, 2);
+        }
+        s.write(writer, 2_000_000).unwrap();
+        let write = s.start_write(writer, 500_000);
+        for drains in [drains_first, !drains_first] {
+            s.assert_waits(PROMISED, write);
+            if drains { s.set_duty(0, Duty::Draining) } else { s.announce_close(writer) }
+        }
+        s.within(PROMISED, write).unwrap();
+        s.write(writer, 500_000).unwrap();
+        s.call(writer.process, Request::Exit).unwrap();
+        assert!(s.drains_within(4 * DRAINED_WITHIN, &[0]), "the drain ends");
+        s.strike(Fault::PowerLoss(0));
+        s.run(LONG);
+        assert_eq!(s.drain(reader), "3000000 bytes, end");
+    }
+}
+
 /// A standby in the holder's own zone is no replacement for it.
 #[test]
 fn a_draining_standby_in_another_zone_stays_until_its_successor_there_is_seeded() {

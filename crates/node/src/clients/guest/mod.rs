@@ -232,6 +232,7 @@ impl Guest {
             Message::Saved { .. } => {}
             Message::Cancel(call) => cx.cancel(call),
             Message::Thread(thread) => cx.note_thread(thread),
+            Message::Closing(descriptor) => cx.note_closing(descriptor),
             _ if self.papers.calls.is_flooded(&self.commons.accounts.borrow()) => {
                 return Err(Trouble::Misbehaved("it has too many calls in progress".to_owned()));
             }
