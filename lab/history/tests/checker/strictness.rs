@@ -35,6 +35,20 @@ fn caught(write: impl Fn(&mut Script, bool)) {
     );
 }
 
+/// An open defect, asserted to fail. A run with a small budget is recorded as one endless overload.
+#[test]
+#[should_panic(expected = "the broken history was let through")]
+fn a_read_of_saved_bytes_takes_ten_minutes_on_idle_nodes_with_a_small_budget() {
+    caught(|s, bug| {
+        s.strike(Fault::Overload(Nodes::All));
+        let (writer, reader) = s.pipe(0, 1);
+        let record = s.write(writer);
+        let read = s.begin_read(reader);
+        s.wait(if bug { TEN_MINUTES } else { 1 });
+        s.end(read, data(&[record.whole()]));
+    });
+}
+
 fn thousand(s: &mut Script, writer: End) -> Vec<Record> {
     (0..1_000).map(|_| s.write(writer)).collect()
 }
@@ -1093,6 +1107,28 @@ mod after_one_fault_or_none {
             let (pieces, passed) = (vec![message.whole()], vec![reader.opened()]);
             s.gets(taker, Ok(Reply::Data { len: message.len, pieces, passed }));
             s.gets(reader, Err(Failure::Lost));
+        });
+    }
+
+    /// An open defect, asserted to fail: any fault near a message excuses the bytes of an end in it.
+    #[test]
+    #[should_panic(expected = "the broken history was let through")]
+    fn a_reader_that_is_cut_off_in_a_message_loses_bytes_that_were_saved_before() {
+        caught(|s, bug| {
+            let (writer, sender) = s.pipe(0, 4);
+            let [near, far] = s.socket().map(|it| s.new_end(sender.process, it));
+            let pair = Reply::Pair(near.opened(), far.opened());
+            s.call(sender.process, Request::SocketPair { messages: true }, Ok(pair));
+            let taker = s.hand_to(far, 1);
+            let (record, message) = (s.write(writer), s.record());
+            let send = s.begin_write(near, message, &[sender]);
+            s.end(send, Ok(Reply::Saved { redirects: 0 }));
+            s.close(sender);
+            s.suffer(isolate(1), 8_000);
+            let reader = s.new_end(taker.process, sender.endpoint);
+            let (pieces, passed) = (vec![message.whole()], vec![reader.opened()]);
+            s.gets(taker, Ok(Reply::Data { len: message.len, pieces, passed }));
+            read_or_lose(s, reader, &[record], bug);
         });
     }
 

@@ -53,6 +53,24 @@ fn so_does_one_whose_copies_have_both_died() {
     assert_lost(s, &[pipe.elsewhere]);
 }
 
+/// An open defect, asserted to fail: a census waits for a machine that was off before the stream was made.
+#[test]
+#[should_panic(expected = "a bystander keeps the sharer waiting")]
+fn and_though_a_machine_is_off_that_never_had_it() {
+    let mut s = Scenario::new(8);
+    s.strike(Fault::PowerLoss(7));
+    s.run(4 * LONG);
+    let pipe = s.shared_pipe();
+    let deaths = [0, pipe.standby].map(|it| s.strike(Fault::PowerLoss(it)));
+    s.run(LONG);
+    deaths.into_iter().for_each(|death| s.heal(death));
+    let reads = [(); 4].map(|()| {
+        s.run(LONG);
+        s.read(pipe.elsewhere, 64)
+    });
+    assert_eq!(reads[3], Err(CallError::Lost), "a bystander keeps the sharer waiting");
+}
+
 #[test]
 fn a_large_cluster_is_asked_a_few_nodes_at_a_time() {
     let mut s = Scenario::new(40);

@@ -5,6 +5,22 @@ use crate::stranded::mute;
 use crate::support::*;
 use crate::surviving_copy::{holds_for_every_seed, with_seed};
 
+/// An open defect, asserted to fail: the end does not wait until a silent sharer can say what it got.
+#[test]
+#[should_panic(expected = "every byte was read")]
+fn a_stream_ends_cleanly_if_a_sharer_that_was_cut_off_has_had_its_bytes() {
+    let (mut s, pipe, away) = two_sharers(0);
+    let read = s.start_read(pipe.elsewhere, 64);
+    s.stop_after(frames("claim"));
+    let cuts = mute(&mut s, away);
+    assert_eq!(bytes(s.result(read)), 24);
+    s.close(pipe.writer).unwrap();
+    let last = s.start_read(pipe.at_holder, 64);
+    s.run(LONG);
+    cuts.into_iter().for_each(|cut| s.heal(cut));
+    assert_eq!(s.within(PROMISED, last), Ok(Reply::End), "every byte was read");
+}
+
 /// Limit H. The holder hears the same whether the grant has arrived or not, so it must say the same.
 #[test]
 fn an_unconfirmed_read_is_reported_as_skipped_and_no_writer_as_lost() {

@@ -540,6 +540,23 @@ fn a_listener_that_has_moved_in_an_outage_keeps_its_name_in_the_next_generation(
     s.finish();
 }
 
+/// It begins as the test below does, and no node can know that a second writer is to come.
+#[test]
+fn a_writer_that_has_given_up_on_a_fifo_does_not_end_it_for_the_next() {
+    let mut s = Scenario::new(3);
+    let open = |end| Request::OpenFifo { name: "reused".to_owned(), end };
+    let earlier = s.open(0, open(Direction::Write));
+    s.start_close(earlier);
+    s.run(SECOND);
+    let reader = s.open(1, open(Direction::Read));
+    let read = s.start_read(reader, 8);
+    s.assert_waits(PROMISED, read);
+    let writer = s.open(0, open(Direction::Write));
+    s.write(writer, 8).unwrap();
+    assert_eq!(bytes(s.result(read)), 8);
+    s.finish();
+}
+
 /// An open defect, asserted to fail: the FIFO goes with its only end, and the reader makes a new one.
 #[test]
 #[should_panic(expected = "the reader gets no end")]

@@ -82,6 +82,19 @@ fn a_write_that_has_reached_a_copy_ends_as_unknown() {
     }
 }
 
+/// An open defect, asserted to fail: the write arrives, and its writer has met no fault of its own.
+#[test]
+#[should_panic(expected = "the wait for a verdict has lost the writer")]
+fn its_writer_goes_on_after_the_verdict() {
+    let (mut s, pipe) = saved_bytes();
+    let (outage, _) = stall(&mut s, &pipe, false);
+    s.start_write(pipe.writer, 8);
+    s.run(LONG);
+    s.heal(outage);
+    s.run(PROMISED);
+    assert_eq!(s.write(pipe.writer, 8), Ok(()), "the wait for a verdict has lost the writer");
+}
+
 /// The restart has the holder missed at once, long before any error is due.
 #[test]
 fn such_a_write_outlasts_a_restart_of_the_holder_in_a_short_outage() {

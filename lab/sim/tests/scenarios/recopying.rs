@@ -286,6 +286,32 @@ fn a_merge_beyond_the_budget_ends_in_any_cluster_and_leaves_no_third_copy() {
 }
 
 #[test]
+fn a_stream_takes_one_write_beyond_the_budget_and_only_for_a_reader_that_waits() {
+    let mut s = scaled();
+    let readers = Vec::from_iter((0..60).map(|number| {
+        let [reader, writer] =
+            [Direction::Read, Direction::Write].map(|it| fifo(&mut s, 0, number, it));
+        fifo(&mut s, 1, number, Direction::Read);
+        (0..8).for_each(|_| _ = s.start_write(writer, WRITE));
+        reader
+    }));
+    let queued = |s: &mut Scenario| {
+        s.run(PROMISED);
+        s.node(0).inboxes().iter().map(|it| it.queued_bytes).sum::<u64>()
+    };
+    // The budget, and its reserve.
+    let copied_in_time = SHARED_BYTES * 122 / 100;
+    assert!(queued(&mut s) <= copied_in_time);
+    readers.into_iter().for_each(|it| assert_eq!(s.read(it, 1024), Ok(1024)));
+    assert!(queued(&mut s) > 2 * SHARED_BYTES);
+    let (beyond, within): (Vec<_>, Vec<_>) =
+        s.node(0).inboxes().into_iter().partition(|it| it.mirrors.len() == 2);
+    assert!(beyond.iter().all(|it| it.queued_bytes <= WRITE as u64));
+    let within: u64 = within.iter().map(|it| it.queued_bytes).sum();
+    assert!(within <= copied_in_time, "{within} bytes have only two copies");
+}
+
+#[test]
 fn a_third_copy_that_no_node_can_replace_holds_up_no_drain() {
     let mut s = limited(3, Limits { shared_bytes: SHARED_BYTES, ..Limits::default() });
     let readers = stall_in_writes_of(&mut s, Some(1));

@@ -144,3 +144,17 @@ fn a_duplicate_that_no_process_ever_had_is_no_lost_writer() {
     s.run(LONG);
     assert_eq!(s.status(reader).writers_lost, 1, "too many writers are counted");
 }
+
+/// The holder has heard just what it has in the test above, so it cannot count rightly in both.
+#[test]
+fn a_duplicate_that_has_returned_is_a_lost_writer_though_its_holder_never_heard_from_it() {
+    let mut s = Scenario::new(3);
+    let (writer, reader) = s.pipe(1, 0);
+    let duplicate = s.start(writer.process, Request::Duplicate(writer.descriptor));
+    s.stop_after(frames("register"));
+    crate::stranded::mute(&mut s, 1);
+    s.within(PROMPT, duplicate).unwrap();
+    s.strike(Fault::PowerLoss(1));
+    s.run(LONG);
+    assert_eq!(s.status(reader).writers_lost, 2);
+}
