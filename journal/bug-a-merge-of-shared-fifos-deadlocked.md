@@ -29,3 +29,4 @@ That showed that an idle overdrawn stream with one standby came to rest, and nev
 **Cost.** Such a write waits two more round trips, and crosses the network once more. After a holder's death on a slow link, an overdrawn stream can wait over 5 s for its turn.
 
 **Tests.** In `recopying::`: `nor_do_they_if_each_has_a_sharer_elsewhere`, `a_merge_beyond_the_budget_ends_in_any_cluster_and_leaves_no_third_copy` and `writes_beyond_the_budget_outlive_any_second_death_five_seconds_after_the_first`.
+`a_stream_takes_one_write_beyond_the_budget_and_only_for_a_reader_that_waits` bounds the bytes.

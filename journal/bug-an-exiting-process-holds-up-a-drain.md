@@ -1,6 +1,6 @@
 # A process that was exiting held up a drain
 
-Status: partly fixed
+Status: fixed
 
 **How it showed.** A process exited with writes that its stalled reader had no room for. The drain of its node named it, and waited for that reader.
 
@@ -14,7 +14,11 @@ Status: partly fixed
 
 **Fix.** On a draining node a closing writer has no window, and an inbox grows past its length for such a writer. At first it did so for any writer on that node, and an independent test had one stalled FIFO take the whole `shared-budget`. The budgets and quotas still hold, so a reader's node that is full makes the drain wait, as it would for a move.
 
-**Still open.** An independent test showed that real programs mostly do not get that far. Both libraries send a close or an exit only once their writes ahead are saved, since a refused one must be sent again first.
-So the node does not know that those writes are the last. The libraries would have to tell it. `declaring::known_issue_a_program_that_ends_with_a_write_ahead_holds_up_no_drain` is expected to fail.
+**The libraries.** An independent test showed that real programs mostly did not get that far. Both libraries send a close or an exit only once their writes ahead are saved, since a refused one must be sent again first.
+They now say `Closing` of such a descriptor, and the node treats its writer as a closing one.
+To move the ended program instead was turned down: the code after `run` would then miss what the last step had left in memory.
 
-**Tests.** In `draining::`, `a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain`, which was expected to fail, and the one after it.
+**Cost.** One small local frame for each close that has to wait. A node of an earlier release hangs up on it.
+
+**Tests.** In `draining::`, `a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain` and the two after it. On real nodes, `declaring::a_program_that_ends_with_a_write_ahead_holds_up_no_drain`,
+which was expected to fail, and `python::its_last_writes_ahead_hold_up_no_drain`.

@@ -28,6 +28,7 @@ of a stream that needed none. The known loss after a move had covered a gap, and
 
 **What the checkers still let through.** After a forgotten verdict, only a further crash excuses a `recover` that fails, but any on a node that the stream depends on does. A run with a small budget counts as overloaded throughout, so it checks no wait.
 A crashed keeper's name may be stale for 11 s. The audit does not know which inbox is which stream's, so it counts the copies of all that were held beside a reader.
+Two histories in `strictness.rs` are expected to fail: one of the small budget, and one of an end that loses its bytes to a fault near its message.
 
 `check/stalls.rs` used to excuse more than limit C does: the wait of a stream with no saved bytes, or with no reader. It no longer does, and it requires a stream that waits to refuse new calls.
 Three planted histories show that. In one run in 300 the narrower rule then found a holder that refused calls with `ArbiterUnavailable` a moment before it gave an empty stream up. And one whose

@@ -20,10 +20,19 @@ and small packets keep a queue that counts bytes so full, for 6 s, that no large
 So every node, relays included, receives the same packets at the same times, whatever it sends, and must decide the same after 5 s. The first run is owed an error by then. The second is overload, which may lose no stream.
 One of the two promises must give way, and a late error can be borne where a lost stream cannot. The tests `a_wrong_mtu_on_a_congested_path_is_reported_in_time` and `frames_that_wait_behind_a_full_queue_lose_nobody` are those two runs.
 
-Seed 3000000643 is pinned for that. Its paths lose a tenth of their packets and count as congested, so a holder behind a wrong MTU takes its standbys for slow, and a read waits for 7.8 s.
-
 The second run is no invention. On twelve real nodes at 1 Mbit/s behind queues of 9,000 and 12,500 bytes, 18 knocks of full size failed in a row while nearly every small probe was answered, and a rule that went by them lost healthy streams within 9 s.
 Packets of middling size do not tell the two apart either, since the room in such a queue may be just that of the small packet that has left it. A long path whose round trip varies may have such a queue too.
+
+**Still open: jitter that passes for a queue.** Seed 3000000643 is pinned for this. Its paths have no queue, but lose a tenth of their packets and delay another tenth by up to 30 ms.
+One late packet beside a loss proves a queue to the transport, for 5 s. A wrong MTU then fills the window, the transport reports an overrun, and the mesh calls every path of that node congested.
+So a holder takes its standbys for slow, and a read waits for 7.8 s.
+
+| tried | result |
+| --- | --- |
+| A late packet between two punctual ones proves nothing | The seed still fails. On a new path 0.47 ms counts as late, since little jitter has been seen. |
+| Only the second late packet in a row proves a queue | The seed passes, but only because its two late packets came in the other order. That lowers the odds and leaves the cause, and a real overrun would be reported later. |
+
+Neither was kept. 1,000 runs of meshes alone on such paths, with six kinds of traffic, reported no congestion, so the seed is the only test. Two of them reported the wrong MTU late all the same, and were not traced.
 
 **Still open: a filter behind round trips of over about 1.4 s.** A knock takes two round trips, and four must fail, after the second that it takes to miss a routine one. Until then a filter looks like a path that is merely that slow.
 Going by TCP's handshake alone would move that bound to about 2.5 s, and nothing can remove it.

@@ -10,8 +10,10 @@ Independent testers read each older test that the fixes up to `c22b1a3e` changed
 | The test of a crashed worker's lines | Stricter on delivery, but without the case of a crash before the write. | See [its bug](bug-a-retired-workers-stderr-was-dropped.md). |
 | `test_a_duplicate_gets_what_readline_has_left` | Weaker, which hid a regression. | [The gap](bug-a-descriptor-lacks-what-readline-holds.md) is mended, and the test has both forms. |
 | The test of `.ONESHELL` | Harder, but without its simplest case. | That case is back. |
-| Seed 3000000643 | It began to fail in `sieges_pass` after changes to the core, and was pinned as an expected failure. That is less strict. | It counts as the known late error of a wrong MTU on a congested path. Nobody else has confirmed that cause. |
+| Seed 3000000643 | It began to fail in `sieges_pass` after changes to the core, and was pinned as an expected failure. That is less strict. | [Its cause](bug-congestion-hides-a-filter.md) has been traced, and two fixes failed. It stays pinned. |
 
 Another reader took the later changes, up to `c1530d27`. `start_and_fill_the_quota` is looser, since its limit now counts from the last progress. That is not mended yet.
 
 The test of an emptied temporary directory had lost its case of `mkdir -p`, which demanded a failure where bash succeeds. It is back as `temporary::so_does_one_that_is_made_with_its_parents`, which demands bash's result, and [found a bug](bug-what-a-stage-left-was-destroyed.md).
+
+`start_and_fill_the_quota` has its one limit of 60 s again. It lists the jobs only while the output stands still.

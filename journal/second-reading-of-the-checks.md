@@ -58,6 +58,14 @@ The changes since cded3b4c have [a reading of their own](#the-changes-since-cded
 Limits H, I and J are as meant, with two additions that we accept: H covers a read that a waiting stream refuses, and J says what a restart does not free. Neither gives up a byte.
 Under C, a write that has been sent now fails as unknown, and loses its writer. That is allowed, but it is an error where there was a wait.
 
+What these limits excuse and should not has tests that are expected to fail.
+
+| limit | excuses | test |
+| --- | --- | --- |
+| C | A writer is lost, though its write arrives | `open_calls::its_writer_goes_on_after_the_verdict` |
+| H | `Skipped`, though every byte was read | `endings::a_stream_ends_cleanly_if_a_sharer_that_was_cut_off_has_had_its_bytes` |
+| J | `CutOff` without end, for a machine that never had the stream | `census::and_though_a_machine_is_off_that_never_had_it` |
+
 ## Arguments that no further fix exists
 
 | entry | verdict |
