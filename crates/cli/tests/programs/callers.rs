@@ -401,3 +401,43 @@ fn the_c_librarys_own_signals_are_ignored_only_if_the_caller_ignores_them() {
         "cc -o with with.c; for it in 0 1; do ./with $it $R 'grep SigIgn /proc/self/status'; done";
     assert_as_with_bash(&rig, &RUNNERS, &[script]);
 }
+
+/// The first stage aborts the pipeline, which has a session of its own.
+fn abort_a_pipeline(abort: &str) {
+    let rig = Rig::new();
+    rig.write("abort", "kill 0");
+    let line = format!(
+        "{{ echo one; cat began; {abort}; }} | {{ read; : >began; cat; sleep 1; echo went on; }}"
+    );
+    let script = format!("rm -f began; mkfifo began; setsid -w $R '{line}' | cat; echo ended");
+    assert_as_with_bash(&rig, &STRICT, &[&script]);
+}
+
+#[test]
+fn a_kill_of_the_process_group_ends_every_stage() {
+    abort_a_pipeline("kill 0");
+}
+
+/// Expected to fail: the line does not show it, and so is split.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn so_does_one_in_a_script() {
+    abort_a_pipeline("sh abort");
+}
+
+/// Expected to fail: the output is a file of root's.
+#[test]
+#[should_panic(expected = "preserving")]
+fn an_ordinary_user_can_copy_a_file_with_its_mode_to_stdout() {
+    let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 3 --users everyone"));
+    let script = format!("{} run 'cp -p /etc/passwd /dev/stdout | cat'", driftline_as_nobody(&rig));
+    bash(&rig, &script).finish().expect(0, &[]);
+}
+
+/// Expected to fail: the kernel refuses that flag for a FUSE file.
+#[test]
+#[should_panic(expected = "Operation not supported")]
+fn a_write_can_ask_not_to_wait() {
+    let line = r#"python3 -c 'import os; os.pwritev(1, [b"one"], -1, os.RWF_NOWAIT)' | cat"#;
+    Rig::new().start("", line).finish().expect(0, &[]);
+}
