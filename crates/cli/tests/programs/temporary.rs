@@ -512,6 +512,22 @@ fn such_a_neighbour_still_has_the_callers_directory_and_moves() {
     }
 }
 
+#[test]
+fn and_still_finds_what_an_earlier_line_has_handed_over() {
+    let script = r#"set -e; hidden 'echo one >$D/$NAME; echo $D/$NAME' >list; new=$(hidden 'mktemp -u')
+        export DRIFTLINE_SOCKET=cluster/sockets/a.clients; echo $new >>list
+        driftline run '{ read it; read new; test -d /tmp; tee $new <$it; } | sort -T $TMPDIR' <list | grep -x one
+        grep -x one $new; rm $new"#;
+    ends(&with_local_tmp(), &format!("set -o pipefail; {script}"), 0, &[]);
+}
+
+#[test]
+fn but_no_directory_that_was_asked_for_leads_it_to_the_callers() {
+    let script = r#"driftline run ': >$TMPDIR/it; echo $TMPDIR' >list; : >/tmp/$NAME
+        driftline run '{ read it; rm -f $it/$NAME; } | sort -T $TMPDIR' <list; test -e /tmp/$NAME"#;
+    ends(&Rig::new(), script, 0, &["has missed"]);
+}
+
 /// Expected to fail: to watch for that would cost every stage two more mounts.
 #[test]
 #[should_panic(expected = "left: 0")]

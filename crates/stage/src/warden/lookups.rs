@@ -78,9 +78,11 @@ enum Entry<'a> {
 
 impl Lookups {
     /// Covers the tmpfs at `top`, which holds only the empty `tmpdir`, with an overlay that looks the same.
+    /// The program may have the `callers` directory all the same.
     pub fn watch(
         top: &Path,
         tmpdir: &Path,
+        callers: Option<&Path>,
         flags: MountFlags,
         cell: &Cell,
         user: &User,
@@ -93,7 +95,10 @@ impl Lookups {
         fs::set_permissions(&upper, fs::Permissions::from_mode(0o755))?;
         let directory = open(tmpdir, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         fs::rename(top.join(name), upper.join(name))?;
-        let places = [tmpdir, if blank.is_asked_for { DEAD_END.as_ref() } else { tmpdir }];
+        let places = [
+            tmpdir,
+            callers.unwrap_or(if blank.is_asked_for { DEAD_END.as_ref() } else { tmpdir }),
+        ];
         let lookups = Self::mount_layer(&lower, places, directory, cell, user, blank)?;
         let [lower, upper, work] = [&lower, &upper, &work].map(|it| it.display());
         let rights = if geteuid().is_root() { "" } else { ",userxattr" };
@@ -267,15 +272,22 @@ impl LowerLayer {
             return Ok(WAY_BACK_NODE);
         }
         let number = Tmpdir::number_of(OsStr::from_bytes(name)).ok_or(Errno::NOENT)?;
-        // Only a stage that stays on its caller's machine can follow the way back.
-        let has_callers = self.name == WAY_BACK.as_bytes();
-        if has_callers && number > DEAD_END_NODE && Tmpdir::link_of(number).is_symlink() {
+        let for_others = Path::new(OsStr::from_bytes(&self.for_others));
+        let has_callers = self.name == WAY_BACK.as_bytes()
+            || for_others != Path::new(DEAD_END) && !Tmpdir::is_a_stages(for_others);
+        // A directory that was asked for has never stood for the caller's.
+        let is_on_way_back = name == Tmpdir::name_of(number).as_bytes();
+        // Only a stage that has its caller's directory can follow the way back.
+        if has_callers
+            && is_on_way_back
+            && number > DEAD_END_NODE
+            && Tmpdir::link_of(number).is_symlink()
+        {
             return Ok(number);
         }
         // The client's verdict would come too late for what the program does to the caller's own files.
-        let for_others = Path::new(OsStr::from_bytes(&self.for_others));
         let is_dead_end = for_others == Path::new(DEAD_END)
-            || has_callers && !emptied::includes(self.uid, number, for_others);
+            || has_callers && !(is_on_way_back && emptied::includes(self.uid, number, for_others));
         // A program that meets a dead end may have meant to make a file.
         let entry = if is_dead_end { Entry::Present } else { Entry::Absent };
         self.record(&entry(&[LINKS.as_bytes(), b"/", name].concat()));

@@ -37,7 +37,7 @@ impl Scratch {
         paths: &Paths,
         cell: &Cell,
     ) -> io::Result<(Self, Option<Lookups>)> {
-        let callers = plan.callers_tmpdir(paths);
+        let callers = plan.callers_tmpdir(paths).map(|it| Path::new(&plan.directory).join(it));
         let watches_others = callers.is_some() && plan.observe.others_directories;
         // Neither has anything to hand over.
         let is_asked_for = plan.tmpdir == Tmpdir::Own || watches_others;
@@ -54,7 +54,15 @@ impl Scratch {
             let scratch = Self::mount_at(path.clone(), tmpdir, user)?;
             let blank = TemporaryNames { directory: name.tag, is_asked_for, ..Default::default() };
             let lookups = is_watched.then(|| {
-                Lookups::watch(&path, &scratch.tmpdir(), FLAGS, cell, user, blank.clone())
+                Lookups::watch(
+                    &path,
+                    &scratch.tmpdir(),
+                    callers.as_deref(),
+                    FLAGS,
+                    cell,
+                    user,
+                    blank.clone(),
+                )
             });
             let mut lookups = lookups.transpose().map_err(|error| {
                 io::Error::other(format!(
@@ -65,7 +73,7 @@ impl Scratch {
             let way_back = path.join(WAY_BACK);
             if plan.observe.temporary_names
                 && !is_watched
-                && let Some(callers) = callers.filter(|it| !paths.is_shared(it))
+                && let Some(callers) = plan.callers_tmpdir(paths).filter(|it| !paths.is_shared(it))
             {
                 // A node that cannot do this gives no stage a directory to hand over.
                 lookups = Lookups::watch_way_back(
