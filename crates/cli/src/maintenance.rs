@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use driftline_cluster::ClusterDir;
 use driftline_core::{Duty, Holdings};
-use driftline_node::control::{Client, DrainReport, MissedRun, Request, Response, Straggler};
+use driftline_node::control::{
+    Client, ClientError, DrainReport, MissedRun, Refusal, Request, Response, Straggler,
+};
 use serde_json::{Value, json};
 
 use crate::shown_id::ShownId;
@@ -121,7 +123,13 @@ fn counts(left: &Holdings) -> [(u64, &'static str, &'static str); 9] {
 }
 
 fn call(client: &mut Client, name: &str, request: Request) -> Result<DrainReport> {
-    match client.call(request, TIMEOUT).with_context(|| format!("cannot ask {name}"))? {
+    let answer = loop {
+        match client.call(request.clone(), TIMEOUT) {
+            Err(ClientError::Refused(Refusal::AwaitsConnections)) => std::thread::sleep(POLL),
+            answer => break answer,
+        }
+    };
+    match answer.with_context(|| format!("cannot ask {name}"))? {
         Response::Drain(report) => Ok(report),
         other => bail!("{name} answered with {other:?}; do versions match?"),
     }

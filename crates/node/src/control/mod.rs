@@ -187,6 +187,9 @@ pub enum Refusal {
     Draining,
     #[error("{0}")]
     Failed(String),
+    /// It lasts 15 s at most.
+    #[error("the node has just restarted, and waits for its doors' connections; try again")]
+    AwaitsConnections,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -68,6 +68,9 @@ impl Daemon {
         {
             return Err(Refusal::Failed("the node has had SIGTERM, and is about to stop".into()));
         }
+        if duty != Duty::Open && self.doors.kept.borrow().awaits_connections() {
+            return Err(Refusal::AwaitsConnections);
+        }
         self.give(Input::Duty(duty));
         if close_doors {
             self.close_doors();

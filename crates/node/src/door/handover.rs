@@ -74,6 +74,11 @@ impl Kept {
         self.sockets.contains_key(&label)
     }
 
+    /// Whether a connection of the last daemon's has yet to come back. Only an open node can take it.
+    pub fn awaits_connections(&self) -> bool {
+        self.sockets.iter().any(|it| matches!(it, (Label::Parked(_), (_, Some(_)))))
+    }
+
     pub fn take(&mut self, label: Label) -> Option<OwnedFd> {
         self.sockets.remove(&label).map(|(socket, _)| socket)
     }

@@ -139,6 +139,8 @@ impl Program for InboundDoor {
         if let Err(error) = cx.watch(&self.listener) {
             warn!("cannot open the door to `{}`: {error}", self.route.name);
             cx.abort();
+        } else if self.doors.is_handing_over.get() {
+            self.ready(cx);
         }
     }
 

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 
 use driftline_client::{Cause, Framing};
+use driftline_cluster::{Cut, Traffic};
 use driftline_node::control::{Request, Response};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -15,12 +16,17 @@ crate::tests! {
     every_daemon_is_restarted_in_turn_and_no_connection_fails,
     connections_in_every_state_outlast_a_restart,
     a_door_serves_while_its_daemon_waits_for_a_node_without_the_arbiter,
+    a_cordon_just_after_a_restart_keeps_no_connection_out,
+    a_second_sigterm_just_after_a_restart_loses_no_connection,
     a_daemon_that_stays_away_is_a_reset_and_a_loss,
     known_issue_that_reset_comes_within_five_seconds,
 }
 
 fn terminate(rig: &Rig, node: usize) {
-    let pid = rig.0.node(node).pid.unwrap();
+    terminate_pid(rig, node, rig.0.node(node).pid.unwrap());
+}
+
+fn terminate_pid(rig: &Rig, node: usize, pid: u32) {
     kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::TERM).unwrap();
     eventually("the daemon ends", || {
         assert!(rig.0.crashed().is_empty());
@@ -34,6 +40,46 @@ fn terminate(rig: &Rig, node: usize) {
 pub fn restart(rig: &Rig, node: usize) {
     terminate(rig, node);
     rig.0.restart(node).unwrap();
+}
+
+/// It comes while the new daemon opens its door.
+fn a_second_sigterm_just_after_a_restart_loses_no_connection() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let open = connect(serve(&rig, &[0], 1)[0]).unwrap();
+    for _ in 0..3 {
+        echo(&open, b"before").unwrap();
+        let old = rig.0.node(0);
+        terminate(&rig, 0);
+        let starts = || std::fs::read_to_string(&old.log).unwrap().matches("service echo").count();
+        let before = starts();
+        thread::scope(|scope| {
+            // It may end before it has been seen to be ready.
+            scope.spawn(|| rig.0.restart(0).ok());
+            let pid =
+                eventually("it starts", || rig.0.node(0).pid.filter(|&it| Some(it) != old.pid));
+            while starts() == before {}
+            terminate_pid(&rig, 0, pid);
+        });
+        rig.0.restart(0).unwrap();
+        echo(&open, b"after").unwrap();
+    }
+}
+
+/// A brief cut keeps them from their restarted node.
+fn a_cordon_just_after_a_restart_keeps_no_connection_out() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let open = connect(serve(&rig, &[0], 1)[0]).unwrap();
+    echo(&open, b"before").unwrap();
+    terminate(&rig, 0);
+    let cuts = [1, 2].map(|other| Cut::Between { victim: 0, other, one_way: false });
+    cuts.iter().for_each(|it| rig.0.cut(it, Traffic::All).unwrap());
+    rig.0.restart(0).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| assert!(ok(&rig, "cordon n0").contains("cordoned")));
+        thread::sleep(Duration::from_secs(1));
+        cuts.iter().for_each(|it| rig.0.heal(it, Traffic::All).unwrap());
+    });
+    echo(&open, b"after").unwrap();
 }
 
 fn every_daemon_is_restarted_in_turn_and_no_connection_fails() {
