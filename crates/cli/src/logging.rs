@@ -10,6 +10,7 @@ use std::thread;
 use std::time::Instant;
 
 use driftline_node::Patience;
+use tracing_subscriber::filter::LevelFilter;
 use tracing_subscriber::prelude::*;
 use tracing_subscriber::{EnvFilter, Registry, fmt, reload};
 
@@ -129,6 +130,14 @@ fn lock_queue() -> MutexGuard<'static, Queue> {
     QUEUE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+/// A misspelt level would pass for the name of the only module to log.
 fn filter(text: &str) -> Result<String, String> {
+    let words =
+        || text.split(',').map(str::trim).filter(|it| !it.is_empty() && !it.contains(['=', '[']));
+    if !words().any(|it| it.parse::<LevelFilter>().is_ok())
+        && let Some(word) = words().find(|it| !it.starts_with("driftline"))
+    {
+        return Err(format!("`{word}` is no level; use error, warn, info, debug, trace or off"));
+    }
     EnvFilter::try_new(text).map(|_| text.to_owned()).map_err(|error| error.to_string())
 }

@@ -117,9 +117,11 @@ impl Setting {
             _ if !flag.get_action().takes_values() => bail!("it must be true or false"),
             Value::Array(values) => {
                 ensure!(matches!(flag.get_action(), clap::ArgAction::Append), "it takes one value");
+                let overrides_default = values.is_empty() && !flag.get_default_values().is_empty();
                 values
                     .iter()
                     .map(|value| argument(flag, key, value, home))
+                    .chain(overrides_default.then(|| Ok(format!("--{key}=").into())))
                     .collect::<Result<_>>()?
             }
             value => vec![argument(flag, key, value, home)?],

@@ -90,8 +90,8 @@ pub struct Args {
     shared_paths: Vec<PathBuf>,
     /// Directories of which all nodes have equal copies. A program may have files open there for
     /// reading, and still move
-    #[arg(long, env = "DRIFTLINE_SAME_PATHS", value_delimiter = ',', value_name = "DIR,...", value_parser = absolute, default_value = "/usr,/etc,/bin,/sbin,/lib,/lib64")]
-    same_paths: Vec<PathBuf>,
+    #[arg(long, env = "DRIFTLINE_SAME_PATHS", value_delimiter = ',', value_name = "DIR,...", value_parser = absolute_or_none, default_value = "/usr,/etc,/bin,/sbin,/lib,/lib64")]
+    same_paths: Vec<Option<PathBuf>>,
     /// Start no real program, as a node of `driftline machine` must not
     // It keeps whoever holds the bench's key from running code on this machine; nothing was
     // measured. Off, since such a node is of no use for real work. `driftline machine` turns it on,
@@ -134,7 +134,7 @@ impl Args {
     }
 
     fn paths(&self) -> Paths {
-        Paths::new(&self.shared_paths, &self.same_paths)
+        Paths::new(&self.shared_paths, &Vec::from_iter(self.same_paths.iter().flatten().cloned()))
     }
 
     pub fn config(self, dir: &ClusterDir) -> Result<Config> {
@@ -158,6 +158,10 @@ impl Args {
 
 fn absolute(text: &str) -> Result<PathBuf, &'static str> {
     Some(PathBuf::from(text)).filter(|path| path.is_absolute()).ok_or("it must start with /")
+}
+
+fn absolute_or_none(text: &str) -> Result<Option<PathBuf>, &'static str> {
+    (!text.is_empty()).then(|| absolute(text)).transpose()
 }
 
 /// `is_open` says whether the directory has been opened to other users, which is done only once.

@@ -35,6 +35,24 @@ fn an_authority_whose_certificate_was_moved_away_keeps_its_key() {
 }
 
 #[test]
+fn a_misspelt_level_does_not_silence_the_log() {
+    let sandbox = Sandbox::new();
+    for filter in ["warning", "inf,driftline_node::link=debug"] {
+        sandbox.fails(&format!("node --log {filter}"), 2, &["is no level", "warn,"]);
+    }
+}
+
+#[test]
+fn a_batch_with_an_unknown_source_moves_nothing_and_says_so() {
+    let sandbox = Sandbox::with_cluster(2);
+    for mark in ["", "\u{feff}"] {
+        sandbox.write("batch", &format!(r#"{mark}{{"id": "ab-1", "from": "n9", "to": "n1"}}"#));
+        let output = sandbox.run("move --batch batch");
+        assert!(output.stdout.starts_with(b"did not move"), "{output:?}");
+    }
+}
+
+#[test]
 fn a_port_in_use() {
     let sandbox = Sandbox::new();
     let tcp = TcpListener::bind("127.0.0.1:0").unwrap();

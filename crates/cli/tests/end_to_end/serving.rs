@@ -142,6 +142,23 @@ fn sighup_reloads_and_a_wrong_file_changes_nothing() {
 }
 
 #[test]
+fn an_empty_list_is_not_the_default_one() {
+    let service = Service::start("", &[]);
+    service.sandbox.write("node.toml", &format!("{}same-paths = []", service.settings));
+    service.signal(Signal::HUP);
+    service.logged("the paths take effect only when the node restarts");
+}
+
+/// Known issue: it does not try what a daemon would open.
+#[test]
+#[should_panic = "it passes"]
+fn config_check_finds_a_state_directory_that_is_a_file() {
+    let Service { sandbox, settings, .. } = &Service::start("", &[]);
+    sandbox.write("wrong.toml", &format!("{settings}state-dir = 'node.toml'"));
+    assert!(!sandbox.run("config check wrong.toml").status.success(), "it passes");
+}
+
+#[test]
 fn promtool_accepts_the_metrics_and_they_count() {
     let service = Service::start("", &[]);
     let stages = service.sandbox.list("spawn --on n0,extra,n1 --rate 500");

@@ -2,12 +2,12 @@
 //!
 //! All are asked for at the start. Each node paces those that leave it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Instant;
 use std::{fmt, fs, io};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftline_cluster::ClusterDir;
 use driftline_core::{MoveOutcome, ProcessId};
 use driftline_node::control::{Incoming, Refusal, Request, RequestId, Response};
@@ -18,6 +18,8 @@ use crate::options::Format;
 use crate::shown_id::ShownId;
 use crate::switchboard::Switchboard;
 use crate::{output, survey};
+
+const BYTE_ORDER_MARK: char = '\u{feff}';
 
 /// One line of the input.
 #[derive(Deserialize)]
@@ -61,7 +63,9 @@ struct Tally<'a> {
 
 pub fn run(dir: &ClusterDir, file: &Path, format: &Format) -> Result<()> {
     let mut wishes = read(file)?;
-    let members = survey::members(dir, &[])?.into_iter().filter(|member| !member.departed);
+    let members = survey::members(dir, &[])?;
+    let known = BTreeSet::from_iter(survey::names(&members));
+    let members = members.into_iter().filter(|member| !member.departed);
     let nodes: BTreeMap<_, _> = members.filter_map(|it| Some((it.name, it.identity?.id))).collect();
     if wishes.iter().any(|(_, wish)| wish.from.is_none()) {
         let located = survey::processes(dir)?.into_iter();
@@ -77,6 +81,7 @@ pub fn run(dir: &ClusterDir, file: &Path, format: &Format) -> Result<()> {
     for (process, wish) in wishes {
         let mut ask = || {
             let from = wish.from.clone().context("there is no such process")?;
+            ensure!(known.contains(&from), "there is no node `{from}`");
             let target = *nodes.get(&wish.to).ok_or_else(|| anyhow!("there is no such node"))?;
             anyhow::Ok((board.send(&from, Request::Move { process, target })?, from))
         };
@@ -104,7 +109,11 @@ fn read(file: &Path) -> Result<Vec<(ProcessId, Wish)>> {
         let wish: Wish = serde_json::from_str(line)?;
         anyhow::Ok((wish.id.parse()?, wish))
     };
-    let lines = text.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty());
+    let lines = text
+        .trim_start_matches(BYTE_ORDER_MARK)
+        .lines()
+        .zip(1..)
+        .filter(|(line, _)| !line.trim().is_empty());
     let form = r#"{"id": "9f3a60c1d2e4b587-12", "to": "n3"}"#;
     lines
         .map(|(line, number)| {

@@ -1,0 +1,13 @@
+# A misspelt level silenced the log
+
+Status: fixed
+
+**Found by** an independent test of the settings. `log = "warning"` passed `config check`, and turned all logging off.
+
+**Cause.** The filter took the word for the name of a module.
+
+**Fix.** A filter without a level is refused if it has a bare word that names none of Driftline's modules.
+
+**Test.** `bad_input::a_misspelt_level_does_not_silence_the_log`.
+
+**Cost.** A daemon with such a setting, or such a `RUST_LOG`, no longer starts.
