@@ -157,9 +157,11 @@ impl Harness<'_> {
     fn on_returned_mail(&mut self, by: u32, to: MemberId, mail: Mail, refusal: Refusal) {
         let went_to = match refusal {
             Refusal::NoSuchProcess { went_to, .. } => went_to,
-            Refusal::Overloaded | Refusal::Draining | Refusal::Failed(_) | Refusal::Denied(_) => {
-                None
-            }
+            Refusal::Overloaded
+            | Refusal::Draining
+            | Refusal::Failed(_)
+            | Refusal::Denied(_)
+            | Refusal::AwaitsConnections => None,
         };
         let rig = &mut self.rig;
         rig.post.returned(&rig.world, &mut rig.control, Returned { to, mail, by, went_to });
