@@ -142,6 +142,9 @@ impl Ports {
         let is_leaving = self.services.is_leaving.get();
         for at in 0..self.all.len() {
             let Port { address, is_wanted, ref state, .. } = self.all[at];
+            // The last daemon may have taken it over, and no other node can open it while it is kept here.
+            let is_wanted = is_wanted
+                || self.services.doors.kept.borrow().has(Label::Port(cx.owner.uid, address));
             let ended = if self.is_drained() { DoorState::Draining } else { DoorState::Absent };
             let failed = |why| (State::closed(DoorState::Failed(why), RETRY), address);
             (self.all[at].state, self.all[at].address) = match state {

@@ -18,6 +18,8 @@ crate::tests! {
     a_door_serves_while_its_daemon_waits_for_a_node_without_the_arbiter,
     a_cordon_just_after_a_restart_keeps_no_connection_out,
     a_second_sigterm_just_after_a_restart_loses_no_connection,
+    a_door_that_was_taken_over_outlasts_a_restart,
+    known_issue_a_dead_nodes_door_outlasts_crashes_of_the_others,
     a_daemon_that_stays_away_is_a_reset_and_a_loss,
     known_issue_that_reset_comes_within_five_seconds,
 }
@@ -63,6 +65,34 @@ fn a_second_sigterm_just_after_a_restart_loses_no_connection() {
         rig.0.restart(0).unwrap();
         echo(&open, b"after").unwrap();
     }
+}
+
+/// Returns the door, which another node has opened.
+fn kill_a_doors_own_node(rig: &Rig) -> SocketAddr {
+    let printed = ok(rig, "serve --name echo --detach --listen 127.0.0.1:0 --workers 2 -- cat");
+    let door = printed.trim().parse().unwrap();
+    settled(rig, 2, 1);
+    rig.0.kill(0);
+    eventually("another node opens it", || TcpStream::connect(door).ok());
+    door
+}
+
+fn a_door_that_was_taken_over_outlasts_a_restart() {
+    let rig = start(5, ArbiterKind::Embedded);
+    let door = kill_a_doors_own_node(&rig);
+    restart(&rig, index(&settled(&rig, 2, 1)["doors"][0]["node"]));
+    serves(door);
+}
+
+/// A node tries another's port only once it has heard that to be open.
+fn known_issue_a_dead_nodes_door_outlasts_crashes_of_the_others() {
+    crate::rig::should_panic("it opens again", || {
+        let rig = start(3, ArbiterKind::Embedded);
+        let door = kill_a_doors_own_node(&rig);
+        rig.0.kill_all();
+        (1..3).for_each(|node| rig.0.restart(node).unwrap());
+        soon("it opens again", || TcpStream::connect(door).is_ok());
+    });
 }
 
 /// A brief cut keeps them from their restarted node.
