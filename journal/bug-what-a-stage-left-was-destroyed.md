@@ -39,7 +39,7 @@ Independent tests of that found more.
 | It still missed a stage that has the caller's directory, and a directory that was asked for. | Both are watched, unless the caller's is shared. To watch there would cost every stage a FUSE mount. | `so_does_one_that_has_the_callers_directory_unless_that_path_was_handed_over`, `so_does_one_whose_neighbour_has_asked_for_its_own_directory`. |
 | Where the caller's is shared, a stage missed the file of a neighbour that had asked for its own. | All stages of such a line are watched. Other commands' are not. | `it_fails_where_the_callers_directory_is_shared_too`. Expected to fail: `it_fails_there_in_a_stage_of_another_command_too` |
 | That failed such a stage for a path that had been handed over. | It follows the way back, as before. | `and_still_finds_what_an_earlier_line_has_handed_over` |
-| A path into an emptied directory led to the later caller's, whichever it had stood for. `rm -rf "$(cat scratch-dir)"/*` so emptied all of `/tmp`, with status 0. | The note says which it stood for. A stage that has the caller's directory reads it before the path leads anywhere. | `but_it_never_leads_to_another_directory_than_it_stood_for` |
+| A path into an emptied directory led to the later caller's, whichever it had stood for. `rm -rf "$(cat scratch-dir)"/*` so emptied all of `/tmp`, with status 0. | The note says which it stood for. A stage that has the caller's directory reads it before the path leads anywhere. That needlessly fails a path which passes between a command inside a line and one outside. | `but_it_never_leads_to_another_directory_than_it_stood_for`. Expected to fail: `a_command_inside_a_line_can_use_such_a_path` |
 | The caller did not find what such a stage had made by that path. The restored case of `mkdir -p` showed that. | `run` makes the link for such a stage too. The caller's own first use of the path still fails. | `so_does_one_that_is_made_with_its_parents`. Expected to fail: `so_it_does_for_the_caller` |
 | Ctrl-C during a handover went to a program that had ended, and its script went on. | `run` dies of it once it has the files. | `an_interrupt_during_the_handover_ends_run_after_that` |
 

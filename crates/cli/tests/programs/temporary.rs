@@ -567,6 +567,14 @@ fn but_it_never_leads_to_another_directory_than_it_stood_for() {
     }
 }
 
+/// Expected to fail: the inner command does not know for which directory its own caller's stands.
+#[test]
+#[should_panic(expected = "has missed")]
+fn a_command_inside_a_line_can_use_such_a_path() {
+    let script = r#"hidden 'mktemp -u' >list; driftline run 'driftline run "rm -f \$(cat list)"'"#;
+    ends(&with_local_tmp(), script, 0, &[]);
+}
+
 /// The second line has its own directory, and the fourth the caller's.
 #[test]
 fn so_does_one_that_is_made_with_its_parents() {
