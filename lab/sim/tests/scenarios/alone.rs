@@ -37,6 +37,21 @@ fn a_write_between_two_of_its_processes_ends_in_time() {
     assert!(s.poll(write).is_some(), "the write waits in silence");
 }
 
+/// Its node sees just what it does in the test above, so that write must not end by losing its writer.
+#[test]
+fn such_a_pipe_outlasts_a_reboot_of_the_only_other_machine() {
+    let mut s = Scenario::new(2);
+    let (writer, reader) = s.pipe(1, 1);
+    let reboot = s.strike(Fault::PowerLoss(0));
+    let write = s.start_write(writer, 24);
+    s.run(4 * LONG);
+    s.heal(reboot);
+    s.within(PROMISED, write).unwrap();
+    s.close(writer).unwrap();
+    assert_eq!(s.drain(reader), "24 bytes, end");
+    s.finish();
+}
+
 #[test]
 fn one_with_a_timeout_does_and_so_does_a_close_behind_it() {
     for (machines, delay, timeout) in

@@ -22,7 +22,7 @@ fn pass_saved_bytes(s: &mut Scenario, sender: End) {
     pass_pipe(s, sender, |s, writer| s.write(writer, 24).unwrap());
 }
 
-fn receive(s: &mut Scenario, receiver: End) -> End {
+pub fn receive(s: &mut Scenario, receiver: End) -> End {
     let receiving = s.start_read(receiver, 8);
     let result = s.result(receiving);
     let Ok(Reply::Data { passed, .. }) = result else { panic!("no message: {result:?}") };

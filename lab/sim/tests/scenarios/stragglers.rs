@@ -446,9 +446,10 @@ fn a_dormant_standby_is_drained_though_its_verdict_is_forgotten() {
     assert!(s.drains_within(60 * SECOND, &[standby]), "the drain waits for a dead node");
 }
 
-fn standby_of_a_reader_that_died_in_a_message() -> (Scenario, Machine) {
+/// The message is for a receiver on machine 4, which holds the pipe. Machine 0 stands by.
+fn reader_in_a_message() -> (Scenario, End) {
     let mut s = with_seed(0, MACHINES);
-    let (sender, _) = s.socket_pair(Framing::Messages, 0, 4);
+    let (sender, receiver) = s.socket_pair(Framing::Messages, 0, 4);
     let Ok(Reply::Pair(reader, writer)) = s.call(sender.process, Request::Pipe) else {
         panic!("no pipe")
     };
@@ -459,9 +460,29 @@ fn standby_of_a_reader_that_died_in_a_message() -> (Scenario, Machine) {
         s.close(End { descriptor: end.descriptor, ..sender }).unwrap();
     }
     s.run(3 * SECOND);
+    (s, receiver)
+}
+
+fn standby_of_a_reader_that_died_in_a_message() -> (Scenario, Machine) {
+    let (mut s, _) = reader_in_a_message();
     s.endure(Fault::Crash(4), 7 * SECOND);
     s.run(25 * SECOND);
     (s, 0)
+}
+
+#[test]
+fn a_drain_keeps_the_bytes_of_a_reader_whose_message_had_just_left_a_node_that_is_back() {
+    let (mut s, receiver) = reader_in_a_message();
+    s.start_move(receiver.process, 2);
+    s.stop_after(frames("commit"));
+    let cut = s.strike(isolation(2, MACHINES));
+    s.endure(Fault::Crash(4), 7 * SECOND);
+    s.run(25 * SECOND);
+    s.drains_within(60 * SECOND, &[0]);
+    s.heal(cut);
+    s.run(PROMISED);
+    let reader = crate::passed_readers::receive(&mut s, receiver);
+    assert_eq!(s.read(reader, 64), Ok(24));
 }
 
 /// A restart does not prove to the copy that a reader in a message had not left that node.
