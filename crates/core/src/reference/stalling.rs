@@ -5,7 +5,7 @@
 //! when the stream goes on. Only on a patient stream do those two wait, and a write only until its timeout.
 
 use super::hold::{Reference, Side};
-use crate::context::Context;
+use crate::context::{Context, Event};
 use crate::stream::Stall;
 use crate::timing::{LAST_TRY, LASTING_TROUBLE};
 
@@ -30,6 +30,9 @@ impl Reference {
 
     /// Follows every step while the stream waits.
     pub(super) fn answer_calls(&mut self, cx: &mut Context) {
+        if !self.tether.is_patient {
+            self.tether.children().for_each(|child| cx.raise(Event::SeatStalled(child)));
+        }
         match self.split(cx) {
             (mut line, Side::Reader(intake)) => {
                 // In the old attachment, the retracted claim's grant would pass for that of the next one.

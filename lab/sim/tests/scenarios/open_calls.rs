@@ -69,6 +69,30 @@ fn a_refused_reads_grant_that_has_been_overtaken_is_kept_and_is_a_loss_only_if_i
 }
 
 #[test]
+fn a_write_that_passes_one_of_its_ends_is_refused_and_can_be_made_again() {
+    for (holder_dies, delay) in [(false, 0), (false, LONG), (true, 0), (true, LONG)] {
+        let (mut s, pipe) = saved_bytes();
+        let sharer = pipe.elsewhere;
+        let (sender, receiver) = crate::quotas::pipe_in(&mut s, sharer.process).unwrap();
+        let receiver = s.hand_over(receiver, 1);
+        s.close(pipe.writer).unwrap();
+        let (outage, survivor) = stall(&mut s, &pipe, holder_dies);
+        s.run(delay);
+        let pass = s.start_pass(sender, 8, vec![sharer.descriptor]);
+        s.run(PROMISED);
+        assert_eq!(s.poll(pass), Some(&REFUSED), "the pass waits in silence");
+        s.heal(outage);
+        s.run(PROMISED);
+        let pass = s.start_pass(sender, 8, vec![sharer.descriptor]);
+        s.within(PROMISED, pass).unwrap();
+        let passed = crate::passed_readers::receive(&mut s, receiver);
+        assert_eq!(s.drain(passed), "24 bytes, end");
+        assert_eq!(s.drain(survivor), "0 bytes, end");
+        s.finish();
+    }
+}
+
+#[test]
 fn a_write_that_has_reached_a_copy_ends_as_unknown() {
     for holder_dies in [false, true] {
         let (mut s, pipe) = saved_bytes();
