@@ -16,5 +16,6 @@ That rule first left out half of the excuse, a node that is alone, so it failed 
 Once its timeout has passed and the node finds no other, it now fails as unknown, and the close returns (`alone::one_with_a_timeout_does_and_so_does_a_close_behind_it`).
 At first a brief cut could do that too, to a write that had moved or had long waited for its reader (seed 810000986). The holder itself must now have been alone for 2 s.
 
-**Still open.** A write with no timeout waits until the healing. To fail it too would end every pipeline on one node of a cluster of two whenever the other restarts.
-To refuse it whole, a reader would have to wait for the mirror before every read. `alone::a_write_between_two_of_its_processes_ends_in_time` is expected to fail.
+**Still open.** A write with no timeout waits until the healing. To fail it too was tried. The wait ended in time, but so does every pipeline on one node of a cluster of two whenever the other reboots:
+`alone::such_a_pipe_outlasts_a_reboot_of_the_only_other_machine` failed, so that was taken back.
+To refuse it whole, a reader would have to wait for the mirror before every read. That was not built, and a refused write ahead ends its stream too. `alone::a_write_between_two_of_its_processes_ends_in_time` is expected to fail.

@@ -27,3 +27,12 @@ Only a restart at the same address proves a node dead, since a name may have bee
 | The last copy for a reader that lay in a message on a holder that died, even if that is back | Such an end can leave its node unrecorded, so no restart proves it dead. By reading, the standby does not take over because the ledger has a permit, under which no copy may bid before a reader has shown it: the holder may have gone on with another standby. The [audit](audit-of-the-promises.md) met this one. | `stragglers::a_standby_is_drained_though_its_reader_died_in_a_message_on_a_node_that_is_back` |
 
 The declaration is tested by `draining::either_node_of_a_move_is_drained_once_the_other_is_declared_dead`, at five steps of a move, and by `stragglers::the_node_of_a_last_copy_is_drained_once_the_nodes_that_it_misses_are_declared_dead`.
+
+Two rules were tried for the third case, both for draining nodes only. Each ends that drain, and passes `passed_readers::`. Neither was kept, on an argument alone: no test showed the harm.
+
+| rule | why not |
+| --- | --- |
+| The standby bids under a permit too | The holder may have gone on with another standby, which has another question. Both would win, and could serve the same bytes. |
+| A restart proves a reader in a message dead | It frees saved bytes that a reader which had left unrecorded is still owed. |
+
+A safe rule needs a census that asks every node for the reader. That was not built.

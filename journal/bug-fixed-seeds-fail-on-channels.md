@@ -27,3 +27,5 @@ At `6c6cb959` the 13,702 were run again. The five open ones fail still, and so d
 
 In 13000000169 the holder has sent its answer to `Duplicate`, and the caller's node dies. Whether the call had returned depends on whether that last frame arrived, which the holder cannot know.
 A further round trip only moves the doubt to another frame. To count a duplicate only once it has attached would miss one that a process did have, and could end its stream cleanly. So the count errs upwards, and only where a writer is truly lost.
+
+That rule was tried. It passes `found::traced::a_duplicate_that_no_process_ever_had_is_no_lost_writer`, and counts one too few in the test after it, whose holder has received the same frames.

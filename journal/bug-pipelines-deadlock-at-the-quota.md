@@ -41,6 +41,7 @@ One of fourteen stages had stood still too, and now got `EDQUOT` after 4.1 s.
 
 **Still open.** A stage may read in one process and write in another, or wait for anything but its own refused write. It then looks like a slow reader, for which no error is allowed.
 Such pipelines go on if the next stage takes each write whole. `and_though_their_last_stages_read_a_write_in_parts` is expected to fail. Each node also counts only its own stuck bytes.
+To give the last of the quota to any write for which a read waits, even for a part, was tried. That test still stood still, and seven others of `quotas::` and `shut_out::` failed.
 Waits through streams on one node [are followed now](bug-writes-waited-in-silence-for-memory.md).
 
 ## Queues that are kept for a dead sharer
