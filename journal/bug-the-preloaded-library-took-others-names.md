@@ -1,6 +1,6 @@
 # The preloaded library took other libraries' names
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of `run` and make.
 
@@ -21,6 +21,7 @@ A reference to glibc names a version, and a reference to a library's own symbol 
 `dlsym` names no version either, and the tests that call `syscall` and `clock` through `ctypes` failed. So the library stands in front of that too.
 The `stat` family, but for `stat` itself, and `clock_gettime` keep one default, for sanitizers and other preloaded libraries.
 musl has no versions. Under it the library's constructor looks for its names in the other libraries, and redoes the relocations of any that it finds: `preload::so_it_does_under_musl` and `and_to_its_program`.
+An independent test found that a library which only wraps a call then bypassed this one. So one that uses `dlsym` is left alone: `but_it_stays_in_front_of_one_that_only_wraps_a_call`. Expected to fail: `a_musl_library_that_uses_dlsym_keeps_its_names_too`.
 A library that comes by `dlopen` is not mended. musl's own names come before its ones anyway.
 
 **Test.** `preload::it_leaves_a_library_its_own_names`, `it_gives_an_old_program_the_old_version_of_a_call` and `it_exports_only_what_glibc_does_and_each_name_under_a_version`. Each fails at 9078b33a.

@@ -30,10 +30,11 @@ fn owners(name: &[u8]) -> impl Iterator<Item = &'static Object> {
     symbols::objects().filter(|it| it.find(name).is_some())
 }
 
-/// The definition that this library's hides, unless that is the C library's.
+/// The definition that this library's hides, unless that is the C library's, or may only pass the call on to that.
 fn find_others(name: &[u8]) -> Option<usize> {
     let mut later = owners(name).skip_while(|it| !it.is_this_library());
-    later.nth(1).filter(|it| it.find(b"__libc_start_main").is_none())?.find(name)
+    let owner = later.nth(1).filter(|it| it.find(b"__libc_start_main").is_none())?;
+    owner.find(name).filter(|_| owner.relocations().all(|it| it.1 != b"dlsym"))
 }
 
 fn rebind(object: &Object, name: &[u8], theirs: usize) -> Option<()> {

@@ -95,6 +95,33 @@ fn and_to_its_program() {
         .for_each(use_a_librarys_names_under_musl);
 }
 
+fn run_with_a_library_that_looks_names_up(own: &str, main: &str) {
+    let rig = Rig::new();
+    let start = "#define _GNU_SOURCE\n#include <dlfcn.h>\n";
+    rig.write("own.c", &format!("{start}{own}"));
+    rig.write("main.c", &format!("{start}int main(void) {{ {main} }}"));
+    let line = "ulimit -c 0; musl-gcc -w -shared -fPIC -o own.so own.c && musl-gcc -w -pie main.c ./own.so && ./a.out; exit $?";
+    rig.start("", line).finish().expect(31, &[]);
+}
+
+#[test]
+fn but_it_stays_in_front_of_one_that_only_wraps_a_call() {
+    run_with_a_library_that_looks_names_up(
+        r#"long times(void *it) { return ((long (*)(void *))dlsym(RTLD_NEXT, "times"))(it); }"#,
+        "long times(); Dl_info it; dladdr(times, &it); return 30 + !!__builtin_strstr(it.dli_fname, \"driftline-stage\");",
+    );
+}
+
+/// Expected to fail: it is taken for such a wrapper.
+#[test]
+#[should_panic(expected = "left: 139")]
+fn a_musl_library_that_uses_dlsym_keeps_its_names_too() {
+    run_with_a_library_that_looks_names_up(
+        r#"int times; int count(void) { dlsym(RTLD_DEFAULT, "it"); return ++times; }"#,
+        "int count(); return count() + 30;",
+    );
+}
+
 #[test]
 #[cfg(target_arch = "x86_64")]
 fn it_gives_an_old_program_the_old_version_of_a_call() {
