@@ -18,6 +18,9 @@ Status: fixed
 They now say `Closing` of such a descriptor, and the node treats its writer as a closing one.
 To move the ended program instead was turned down: the code after `run` would then miss what the last step had left in memory.
 
+At first a Rust shutdown said so too. An independent reading found that it can be cancelled, which left a writer with no window in a drain. It says nothing now
+(`declaring::a_writer_whose_shutdown_was_cancelled_keeps_its_window_in_a_drain`). By reading, a program that drops its `exit` and writes on can still do that, within the budgets.
+
 **Cost.** One small local frame for each close that has to wait. A node of an earlier release hangs up on it.
 
 **Tests.** In `draining::`, `a_process_that_exits_with_a_write_that_is_not_saved_holds_up_no_drain` and the two after it. On real nodes, `declaring::a_program_that_ends_with_a_write_ahead_holds_up_no_drain`,

@@ -13,6 +13,7 @@ use crate::services::start;
 
 crate::tests! {
     a_program_that_ends_with_a_write_ahead_holds_up_no_drain,
+    a_writer_whose_shutdown_was_cancelled_keeps_its_window_in_a_drain,
     what_is_kept_for_a_dead_sharer_is_freed_when_its_node_is_declared_dead,
     the_bytes_that_dead_nodes_held_are_not_called_none,
     a_drain_names_the_dead_node_for_which_it_may_wait,
@@ -135,4 +136,19 @@ pub fn is_drained_behind_its_last_words(program: &Command) {
     let mut read = Vec::new();
     reader.read_to_end(&mut read).unwrap();
     assert_eq!(&read[300_000..], b"last words");
+}
+
+#[tokio::main]
+async fn a_writer_whose_shutdown_was_cancelled_keeps_its_window_in_a_drain() {
+    use tokio::time::{Duration, timeout};
+    let (rig, brief) = (Rig::start(), Duration::from_millis(200));
+    let near = rig.node(0);
+    let _reader = near.open_fifo("stalled", Direction::Read).unwrap();
+    let node = driftline_client::asynchronous::Node::connect_at(rig.socket(1)).await.unwrap();
+    let writer = node.open_fifo("stalled", Direction::Write).await.unwrap();
+    writer.send(vec![0; 300_000]).await.unwrap();
+    writer.write_ahead("more").await.unwrap();
+    timeout(brief, writer.half_close(Direction::Write)).await.unwrap_err();
+    driftline(&rig, &["drain", "n1", "--timeout", "3s"]);
+    assert!(timeout(brief, writer.saved()).await.is_err(), "it has no window");
 }

@@ -91,7 +91,7 @@ impl Stream {
         if direction == Direction::Read {
             return self.endpoint.session.stop_reading(self.endpoint.descriptor).await;
         }
-        self.endpoint.session.flush_last(self.endpoint.descriptor).await?;
+        self.saved().await?;
         let numbers = [self.endpoint.descriptor, direction as u64];
         self.endpoint.session.call(Kind::Shutdown, &numbers, &[]).await.map(drop)
     }
@@ -218,9 +218,8 @@ impl AsyncWrite for Stream {
         session.poll(cx, |books, waker| books.poll_flush(*descriptor, waker)).map_err(Into::into)
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        let Endpoint { session, descriptor, .. } = &self.endpoint;
-        ready!(session.poll(cx, |books, waker| books.poll_last_flush(*descriptor, waker)))?;
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+        ready!(self.as_mut().poll_flush(cx))?;
         let call = [self.endpoint.descriptor, Direction::Write as u64];
         let shut = self
             .endpoint
