@@ -208,14 +208,13 @@ impl<'a> Jobs<'a> {
         }
         for it in census.processes.iter().filter(is_stage) {
             match self.dir.client(&it.node)?.call(Request::Kill(it.process.id), TIMEOUT) {
-                Ok(_) | Err(ClientError::Refused(Refusal::NoSuchProcess { .. })) => {
-                    self.report_kill(it)
-                }
+                Ok(_) | Err(ClientError::Refused(Refusal::NoSuchProcess { .. })) => {}
                 Err(error) => {
                     return Err(error).context(format!("job {id} may still run on {}", it.node));
                 }
             }
         }
+        census.processes.iter().for_each(|it| self.report_kill(it));
         census.check_sees_what_lingers(job)
     }
 
