@@ -16,6 +16,9 @@ Status: partly fixed
 **Left.** The door is down until the homes' leases end, about 10 s. Nodes that were added to the machine later are no heirs, and services of an earlier release have none.
 Nor has an attached service: after a reboot its heir would take the port from the next `serve`.
 
+**New with the heirs.** An independent test of the fix found that an heir also opens a door that `drain --close-doors` had closed, once the last home has left the roster. No copy records why a door is closed.
+The heirs were kept, since a service that is out of reach for good seemed worse. `faults::known_issue_but_not_one_that_a_drain_has_closed` is expected to fail.
+
 **Restarts.** An independent test of the fix found two older faults: a restarted node forgets that it wanted another's port.
 After SIGTERM nobody claimed the listener of a door that had been taken over, so new connections hung for 15 s and were reset. A node now claims any port of the service that its last daemon has left (`restarts::a_door_that_was_taken_over_outlasts_a_restart`).
 If the door's own node stays dead and both other homes crash, it stays down. That is open: `restarts::known_issue_a_dead_nodes_door_outlasts_crashes_of_the_others`. To open the port of any node that is off the roster was not built, since that would reopen a door that a drain had closed.

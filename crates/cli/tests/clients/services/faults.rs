@@ -14,6 +14,7 @@ crate::tests! {
     known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made,
     known_issue_a_worker_that_dies_with_its_leader_is_replaced_in_time,
     another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead,
+    known_issue_but_not_one_that_a_drain_has_closed,
     it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk,
     a_leader_that_is_cut_off_starts_nothing_and_the_surplus_retires,
     it_survives_a_crash_of_every_node_and_of_the_arbiter,
@@ -207,6 +208,21 @@ fn another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead() {
     echo(&open, b"still").unwrap();
     drop(open);
     serves(door);
+}
+
+/// No copy records that it was closed on purpose.
+fn known_issue_but_not_one_that_a_drain_has_closed() {
+    crate::rig::should_panic("it is open again", || {
+        let rig = start(6, ArbiterKind::Embedded);
+        ok(&rig, "serve --name echo --detach --listen 127.0.0.1:7000 --workers 1 -- cat");
+        ok(&rig, "drain --close-doors n0 n1 n2");
+        (0..3).for_each(|node| rig.0.kill(node));
+        let began = Instant::now();
+        while began.elapsed() < PATIENCE / 2 {
+            assert!(TcpStream::connect("127.0.0.1:7000").is_err(), "it is open again");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+    });
 }
 
 /// Another node does so only once the roster has dropped those.
