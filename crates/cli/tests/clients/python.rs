@@ -32,6 +32,7 @@ crate::tests! {
     what_steps_wrote_to_a_file_outlives_a_move,
     it_stays_while_it_writes_a_compressed_file,
     a_step_that_has_exited_is_not_run_again,
+    known_issue_nor_is_one_in_whose_end_a_handler_makes_a_call,
     a_step_that_has_started_a_child_moves_and_still_gets_what_it_has_inherited,
     a_fileno_gives_the_saved_bytes_after_a_wait_for_a_verdict,
     a_stream_with_a_fileno_gets_its_saved_bytes_after_it_was_cut_off,
@@ -186,6 +187,21 @@ fn a_step_that_has_exited_is_not_run_again() {
     rig.refuses(id, "it is exiting");
     assert_eq!(ours.read_to_end(&mut Vec::new()).unwrap(), 800 << 10);
     assert_eq!(entries().unwrap(), "done\n");
+}
+
+/// The handler's call counts as the step's.
+fn known_issue_nor_is_one_in_whose_end_a_handler_makes_a_call() {
+    crate::rig::should_panic("it has run twice", || {
+        let rig = Rig::start();
+        let (node, ledger) = (rig.node(0), rig.0.dir().join("ledger"));
+        let (_ours, theirs) = node.socket_pair(Framing::Bytes).unwrap();
+        let mut program = python("tests/signalled.py");
+        let id = node.spawn(program.arg(&ledger), vec![theirs.into()], None).unwrap();
+        let entries = || fs::read_to_string(&ledger).ok().filter(|it| !it.is_empty());
+        eventually("its entry", entries);
+        rig.refuses(id, "did not repeat the calls");
+        assert_eq!(entries().unwrap(), "done\n", "it has run twice");
+    });
 }
 
 /// Waits until `stalled_reader.py` has taken a step, and lets it take the next after `meanwhile`.

@@ -734,10 +734,7 @@ def both_ended(moment: str = "between", ending: str = "reset") -> None:
     ask("move 2")
     os.mkdir("ended")
     await_word("closed")
-    deadline, errors = time.monotonic() + (20 if ending == "reset" else 1), select.poll()
-    errors.register(connection, 0)
-    while not errors.poll()[0][1] & select.POLLERR and time.monotonic() < deadline:
-        time.sleep(0.01)
+    events_of(connection, select.POLLERR, 20 if ending == "reset" else 1)
     assert read_to_end(connection) == (b"", ending)
 
 
@@ -767,6 +764,67 @@ def both_ended_at_home() -> None:
         await_word("closed")
         assert read_to_end(connection) == (b"", "reset")
         ask("move 1")
+
+
+def events_of(connection: socket.socket, events: int, seconds: int) -> int:
+    """Waits for one of them, also behind a hang-up."""
+    deadline, poller = time.monotonic() + seconds, select.poll()
+    poller.register(connection, events)
+    while not (found := sum(it for _, it in poller.poll(0)) & events) and time.monotonic() < deadline:
+        time.sleep(0.01)
+    return found
+
+
+def deaf() -> None:
+    connection = connect()
+    connection.send(b"request")
+    ask("move 1")
+    connection.shutdown(socket.SHUT_RDWR)
+    await_word("closed")
+    assert events_of(connection, select.POLLERR, 2), "it has had no reset"
+
+
+def deaf_peer(listener: socket.socket) -> None:
+    with listener.accept()[0] as connection:
+        assert events_of(connection, select.POLLRDHUP, 60)
+    os.mkdir("closed")
+
+
+def aborts_after_end() -> None:
+    connection = connect()
+    ask("move 1")
+    assert events_of(connection, select.POLLIN, 60)
+    connection.shutdown(socket.SHUT_WR)
+    await_word("ended")
+    abort(connection)
+    os.mkdir("closed")
+
+
+def aborts_after_end_peer(listener: socket.socket) -> None:
+    connection = listener.accept()[0]
+    connection.send(b"unread")
+    assert events_of(connection, select.POLLRDHUP, 60)
+    os.mkdir("ended")
+    await_word("closed")
+    assert events_of(connection, select.POLLERR, 2), "it has had no reset"
+
+
+def reads_late() -> None:
+    connection = connect()
+    ask("move 1")
+    os.mkdir("moved")
+    await_word("looked")
+    assert read_to_end(connection) == (b"answer", "clean")
+
+
+def reads_late_peer(listener: socket.socket) -> None:
+    connection = listener.accept()[0]
+    await_word("moved")
+    connection.send(b"answer")
+    connection.shutdown(socket.SHUT_RDWR)
+    is_reset = events_of(connection, select.POLLERR, 30)
+    os.mkdir("looked")
+    assert not is_reset, "it was reset for nothing"
 
 
 def bystander() -> None:
