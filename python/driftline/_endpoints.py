@@ -402,6 +402,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if SHUT_RD in self._shut:
             return None
         while (unread := self._unread).size and not unread.marks and not self._pooled():
+            self._close_ends(unread.passed_with(math.inf))
             pool, rest = Pool(self._token, unread.first(unread.size), {self._token}), unread.without(unread.size)
             if self._unread is unread: self._pool, self._unread = pool, rest  # fmt: skip
         return self._pool if self._pooled() else None
@@ -512,6 +513,10 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if how != SHUT_WR:
             self._session.run("stop_reading", self._identity())
             self._shut |= {SHUT_RD}
+            while (unread := self._unread).passed:
+                self._close_ends(unread.passed_with(math.inf))
+                rest = unread._replace(passed=())
+                if self._unread is unread: self._unread = rest  # fmt: skip
 
     def makefile(self, mode="r", buffering=None, *, encoding=None, errors=None, newline=None):
         """As a socket's. What it returns cannot be part of a movable program's state."""

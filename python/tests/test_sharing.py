@@ -201,6 +201,37 @@ class Sharing(unittest.TestCase):
                 stream.close()
                 self.assertEqual(second.read(), b"")
 
+    def test_they_do_not_outlive_a_stream_that_was_duplicated(self) -> None:
+        stream, *readers = self.timed_out()
+        with stream, stream.dup():
+            self.assertEqual(stream.read(), b"zeroonetwo")
+        for reader in readers:
+            reader.settimeout(10)
+            self.assertEqual(reader.read(), b"")
+
+    def test_nor_a_shutdown_for_reading(self) -> None:
+        stream, *readers = self.timed_out()
+        stream.shutdown(socket.SHUT_RD)
+        for reader in readers:
+            reader.settimeout(10)
+            self.assertEqual(reader.read(), b"")
+
+    @unittest.expectedFailure
+    def test_a_duplicate_does_not_cost_those_ends(self) -> None:
+        stream, *_readers = self.timed_out()
+        with stream.dup():
+            self.assertEqual(sum(len(ends) for _, ends in iter(stream.receive, None)), 2)
+
+    @unittest.expectedFailure
+    def test_a_sender_may_wait_for_their_close_in_the_middle_of_a_line(self) -> None:
+        (one, other), (reader, passed) = self.near.socketpair(), self.near.pipe()
+        with passed:
+            one.send(b"half", passing=[passed])
+        self.pool.submit(lambda: one.send(reader.read() + b"\n"))
+        with other:
+            other.settimeout(1)
+            self.assertEqual(other.readline(), b"half\n")
+
     @unittest.expectedFailure
     def test_a_read_that_runs_out_of_time_keeps_an_empty_message(self) -> None:
         one, other = self.near.socketpair(messages=True)
