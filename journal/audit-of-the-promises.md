@@ -1,6 +1,6 @@
 # An audit of the promises
 
-[docs/checklist.md](../docs/checklist.md) lists what was promised at `ea31892`, and since then of sockets and services. This file says which promises hold, and lists every run that was made to find out.
+[docs/checklist.md](../docs/checklist.md) lists what was promised at `ea31892`, and since then of sockets and services. This file says which promises hold, and lists every run that was made to find out. [The latest check](the-last-check-of-the-record.md) has all 123 promises.
 Recorders note what clients send and get back while real nodes, each a process of its own on one machine, fail under load. One is the project's, `scripts/audit`.
 Another is an independent recorder, which is not in this repository and shares no code with it. Since `21df2413` a tester's own recorder and scripts, which are not here either, have run too. The list was not written by an author of the fixes.
 

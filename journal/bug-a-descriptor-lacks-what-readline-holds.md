@@ -14,3 +14,5 @@ Status: partly fixed. Tests: `test_a_descriptor_shows_what_a_later_readline_has_
 
 **What remains.** The half line of a read that has run out of time stays with the stream. In the descriptor it would keep `select` from ever waiting for the rest.
 And a duplicate's child that has yet to read when the duplicate is closed misses the lent bytes, which go back to the original: the library cannot tell whether that child will ever read.
+
+In an independent test on shared cores, 50,000 lines of a stream with a `fileno()` took 20.8 s, against 0.29 s before `348d6fa5`.

@@ -14,3 +14,6 @@ Status: partly fixed
 `serving::config_check_finds_a_state_directory_that_is_a_file` is expected to fail.
 
 **Cost.** A node that had `same-paths = []` now moves no program that has a file of `/usr` open.
+
+An independent test also saw `config check` pass `zone = ""`, `quota-processes = 0`, and a `state-dir` of `"~/s"` or `""`. There was no time to try what a daemon makes of those.
+An empty string in `same-paths` passes since the fix, and by reading means no paths.

@@ -7,11 +7,12 @@ What is left of those that are open or partly fixed is in the [known issues](../
 ## Open
 
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
-- [A descriptor lacks what `readline` holds](bug-a-descriptor-lacks-what-readline-holds.md)
+- [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
 - [A FIFO forgets a writer that ends before its reader opens](bug-a-fifo-forgets-an-early-writer.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
-- [A lock that names a pid excludes no other stage](bug-a-pid-file-excludes-no-other-stage.md)
+- [A relay misjudges resets after a shutdown](bug-a-relay-misjudges-resets-after-a-shutdown.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
+- [A drain waits for the arbiter, or for a dead node](bug-drains-that-wait-for-others.md)
 - [Some fixed seeds fail on channels](bug-fixed-seeds-fail-on-channels.md)
 - [New names wait for a lease after the arbiter has forgotten](bug-new-names-wait-for-a-lease.md)
 - [Open bugs of services and doors](bug-services-have-open-bugs.md)
@@ -23,13 +24,15 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [One client's close killed a whole Unix server](bug-a-clients-close-killed-a-unix-server.md)
 - [The monotonic clock went back in a move](bug-a-clock-went-back-in-a-move.md)
 - [A pipe that a line had closed did not end](bug-a-closed-pipe-did-not-end.md)
+- [A cordon or a second restart just after a restart reset connections](bug-a-cordon-after-a-restart-reset-connections.md)
+- [A descriptor lacks what `readline` holds](bug-a-descriptor-lacks-what-readline-holds.md)
+- [A door stayed down with its first nodes](bug-a-door-stayed-down-with-its-first-nodes.md)
 - [A drained `run` lost its pipeline for want of the arbiter](bug-a-drained-run-died-without-the-arbiter.md)
 - [A dropped `AsyncRead` goes on taking bytes](bug-a-dropped-async-read-goes-on-taking-bytes.md)
 - [A server's failed child ended its connection cleanly](bug-a-failed-child-ended-its-connection-cleanly.md)
 - [A failed dump killed the program on a processor without `XSAVE`](bug-a-failed-dump-killed-the-program-without-xsave.md)
 - [A `serve` that failed on a cut-off machine ended a running service](bug-a-failed-serve-ended-a-running-service.md)
 - [A reader of many streams was dropped, with its saved bytes](bug-a-fan-in-dropped-its-reader.md)
-- [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
 - [A few nodes flooded a narrow network with a deep queue](bug-a-few-nodes-flooded-a-narrow-network.md)
 - [A job had two pairs of keepers](bug-a-job-had-two-pairs-of-keepers.md)
 - [A job that lost a background writer succeeded](bug-a-job-that-lost-a-background-writer-succeeded.md)
@@ -37,35 +40,35 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A line still differs from bash's in small ways](bug-a-line-still-differs-from-bash-in-small-ways.md)
 - [A lock on an output excluded no other command](bug-a-lock-on-an-output-excluded-nobody.md)
 - [A merge of shared FIFOs deadlocked](bug-a-merge-of-shared-fifos-deadlocked.md)
+- [A misspelt level silenced the log](bug-a-misspelt-level-silenced-the-log.md)
 - [A move gave a waiting thread another file](bug-a-move-gave-a-wait-another-file.md)
-- [Two resets were lost on their way from an anchor](bug-a-move-revived-a-broken-connection.md)
 - [A move parted a removed file from its writer](bug-a-move-split-a-removed-file.md)
 - [A new copy took far longer than five seconds](bug-a-new-copy-took-too-long.md)
 - [A new sharer overtook earlier writes](bug-a-new-sharer-overtook-earlier-writes.md)
 - [A node that is not root changed a file's group](bug-a-node-that-is-not-root-changed-a-files-group.md)
 - [On a node that is not root, files of other owners look like nobody's](bug-a-node-that-is-not-root-hides-owners.md)
+- [A lock that names a pid excludes no other stage](bug-a-pid-file-excludes-no-other-stage.md)
 - [A program waited for processes that were not its own](bug-a-program-waited-for-processes-that-were-not-its-own.md)
-- [A recipe hung under `fakeroot`](bug-a-recipe-hung-under-fakeroot.md)
 - [Make took a stale or half-made target for up to date](bug-a-recipe-outlives-the-deletion-of-its-target.md)
 - [A restored disk brought back a service that `kill --from` had ended](bug-a-restored-disk-brought-a-planted-service-back.md)
 - [A retired worker's stderr was dropped](bug-a-retired-workers-stderr-was-dropped.md)
 - [A rotated certificate killed a `run` whose node was drained](bug-a-rotation-killed-a-drained-run.md)
 - [A second fault delays a sharer's error](bug-a-second-fault-delays-an-error.md)
-- [A service waited for its own name](bug-a-service-waited-for-its-own-name.md)
 - [A signal failed calls that the seccomp filter reports](bug-a-signal-failed-calls-that-the-filter-reports.md)
 - [A stage kept an old `/etc/hosts`](bug-a-stage-kept-an-old-hosts-file.md)
 - [A process was lost to its target's crash beside a starved arbiter](bug-a-starved-arbiter-forgot-a-moves-question.md)
 - [A starved heartbeat thread lost living peers](bug-a-starved-heartbeat-thread-lost-living-peers.md)
 - [A starved standby takes over too late from a holder with a wrong MTU](bug-a-starved-standby-takes-over-too-late.md)
-- [A tangle of pipes that nobody can read lasts for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
+- [A step that had exited ran again](bug-a-step-that-had-exited-ran-again.md)
+- [A tangle of pipes that nobody can read lasted for minutes](bug-a-tangle-of-unreadable-pipes-lasts-minutes.md)
 - [A throttle spent its time on stopping the program](bug-a-throttle-spent-its-time-on-stopping.md)
 - [Another copy of a program kept its files busy](bug-a-twin-kept-files-busy.md)
 - [A Unix client's sends succeeded in vain](bug-a-unix-clients-sends-succeeded-in-vain.md)
 - [A worker's temporary files were destroyed](bug-a-workers-temporary-files-were-destroyed.md)
 - [An earlier scaling won by a fast clock](bug-an-earlier-scaling-won-by-a-fast-clock.md)
 - [After a move, a program's working threads could crawl for an hour](bug-an-escort-made-threads-crawl.md)
-- [A process that is exiting holds up a drain](bug-an-exiting-process-holds-up-a-drain.md)
-- [An idle borrower keeps a message that passes an end](bug-an-idle-borrower-keeps-a-message-with-an-end.md)
+- [A process that was exiting held up a drain](bug-an-exiting-process-holds-up-a-drain.md)
+- [An idle borrower kept a message that passed an end](bug-an-idle-borrower-keeps-a-message-with-an-end.md)
 - [An output was no pipe to some programs](bug-an-output-was-no-pipe-to-some-programs.md)
 - [The benches of the end-to-end tests starved each other](bug-benches-of-the-tests-starved-each-other.md)
 - [Calls wait on a node that is cut off](bug-calls-wait-on-a-node-that-is-cut-off.md)
@@ -75,10 +78,10 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Commands mixed their output in a shared pipe](bug-commands-mixed-their-output-in-a-shared-pipe.md)
 - [A filter on a congested path is reported late](bug-congestion-hides-a-filter.md)
 - [`/dev/stdin` differed from its file](bug-dev-stdin-differed-from-its-file.md)
-- [A drain waits for the arbiter, and for a dead partner of a move](bug-drains-that-wait-for-others.md)
 - [epoll never heard of a declared connection](bug-epoll-never-heard-of-a-declared-connection.md)
 - [Flooded slow links lost healthy nodes, and refused moves](bug-flooded-links-lost-healthy-nodes.md)
 - [A path that passes only heartbeats went unnoticed while it was idle](bug-idle-path-goes-unnoticed.md)
+- [`kill 0` spared the other stages](bug-kill-0-spared-the-other-stages.md)
 - [After a move, `localhost` was another machine's server](bug-localhost-became-another-machines-server.md)
 - [Errors beside a wrong MTU are needless or late](bug-needless-errors-beside-a-wrong-mtu.md)
 - [Under `.ONESHELL`, a later line that begins with `@` or `-` does not run](bug-oneshell-skipped-lines.md)
@@ -87,6 +90,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Overload starves some pipelines while others flow](bug-overload-starves-some-pipelines.md)
 - [Pipelines deadlocked at the quota](bug-pipelines-deadlock-at-the-quota.md)
 - [Python dropped an empty message, and joined others](bug-python-dropped-or-joined-messages.md)
+- [Settings and batches were misread](bug-settings-and-batches-were-misread.md)
 - [Sharers were cut off for ever from a stream that had ended](bug-sharers-were-cut-off-from-a-stream-that-had-ended.md)
 - [Some fresh seeds of the simulator break a promise](bug-some-fresh-seeds-fail.md)
 - [Stages lost each other's temporary files](bug-stages-lost-each-others-temporary-files.md)
@@ -131,6 +135,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A new connection to a declared path was reset late](bug-a-declared-connection-was-reset-late.md)
 - [A holder that knew itself deposed first looked for heirs](bug-a-deposed-holder-looks-for-heirs.md)
 - [A door dropped saved bytes](bug-a-door-drops-saved-bytes.md)
+- [A door led to a worker's loopback listener](bug-a-door-led-to-a-workers-loopback-listener.md)
 - [A doubt freed the saved bytes of a reading end in a message](bug-a-doubt-freed-a-passed-ends-bytes.md)
 - [A drain of the node of `run` dropped saved writes from its output](bug-a-drain-dropped-lines-of-runs-output.md)
 - [A drain dropped the last copy of a paused reader's bytes](bug-a-drain-drops-a-dormant-copy.md)
@@ -202,6 +207,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A move put off the error of a write that could not cross](bug-a-move-put-off-the-error-of-a-stuck-write.md)
 - [A move repeated bytes of a `sendfile`](bug-a-move-repeated-bytes-of-a-sendfile.md)
 - [A move reset the clients that waited at a second listener](bug-a-move-reset-the-clients-of-a-second-listener.md)
+- [Two resets were lost on their way from an anchor](bug-a-move-revived-a-broken-connection.md)
 - [A move took a stream to a node that was about to lose one of its ends](bug-a-move-takes-a-stream-out-of-reach.md)
 - [A move took inherited streams away, and a step with a child never moved](bug-a-move-took-inherited-streams-away.md)
 - [A move undid a program's `chdir` and `umask`](bug-a-move-undid-a-programs-chdir.md)
@@ -221,6 +227,8 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A node that was down was known by any of its earlier runs](bug-a-node-was-known-by-an-earlier-run.md)
 - [A node with two copies of a stream took it over twice](bug-a-node-with-two-copies-takes-over-twice.md)
 - [A node that was out of descriptors kept its callers waiting](bug-a-node-without-descriptors-kept-callers-waiting.md)
+- [The passing of an end waited for a verdict in silence](bug-a-pass-waited-for-a-verdict-in-silence.md)
+- [A passed duplicate forgot its shutdown](bug-a-passed-duplicate-forgot-its-shutdown.md)
 - [A passed end was sought on the wrong node, and lost with no fault](bug-a-passed-end-is-sought-on-the-wrong-node.md)
 - [A passed end waited for a verdict beside its holder](bug-a-passed-end-waits-for-a-verdict-beside-its-holder.md)
 - [A passed stream lacked the bytes that `readline` held](bug-a-passed-stream-lacked-what-readline-held.md)
@@ -236,9 +244,11 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A read that had given up took the caller's input](bug-a-read-that-had-given-up-took-the-callers-input.md)
 - [A sharer lost its saved bytes with the node that it had just left](bug-a-reader-is-lost-with-the-node-that-it-has-left.md)
 - [A reader waited for ever at a deposed holder](bug-a-reader-waits-at-a-deposed-holder.md)
+- [A recipe hung under `fakeroot`](bug-a-recipe-hung-under-fakeroot.md)
 - [A recipe saw a false end of its input](bug-a-recipe-sees-a-false-end-of-input.md)
 - [After a drain and an uncordon, a node's copy of a service rested on the leader's word](bug-a-recruit-replaced-a-homes-own-copy.md)
 - [A reference that turned to a standby in vain went astray](bug-a-reference-that-turns-to-a-standby-goes-astray.md)
+- [A refused large write had delivered a part](bug-a-refused-large-write-had-delivered-a-part.md)
 - [A last reader moved to a node with no copy, just after another move was refused](bug-a-refused-move-stands-in-for-the-next.md)
 - [A Rust stream ended cleanly without a write that had been refused](bug-a-refused-write-ahead-ends-cleanly.md)
 - [A refused write ahead said to try again for ever](bug-a-refused-write-ahead-said-to-try-again-for-ever.md)
@@ -255,6 +265,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A sealed writer missed its stream's end](bug-a-sealed-writer-missed-its-streams-end.md)
 - [A second `attach` repeated output in silence](bug-a-second-attach-repeated-output.md)
 - [A file on stdin was not always the caller's](bug-a-served-stdin-was-not-the-callers-file.md)
+- [A service waited for its own name](bug-a-service-waited-for-its-own-name.md)
 - [A user's messages to a service's leader grew the daemon past the quota](bug-a-services-log-grew-a-daemon.md)
 - [A sharer that moved to a door's node swamped it](bug-a-sharer-beside-a-door-swamped-its-node.md)
 - [A sharer counts a living writer lost](bug-a-sharer-counts-a-living-writer-lost.md)
@@ -273,6 +284,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A standby freed the name of a FIFO that lived on](bug-a-standby-frees-the-name-of-a-living-fifo.md)
 - [A second standby that lost an election during a renewal dropped its copy](bug-a-standby-that-loses-during-a-renewal-goes.md)
 - [A standby that had missed a swap made a salvage of a living stream](bug-a-standby-that-missed-a-swap-salvages-a-living-stream.md)
+- [A standby turned a job's writer away as a cut healed](bug-a-standby-turned-a-jobs-writer-away.md)
 - [A standby without readers outbids the one that has them all](bug-a-standby-without-readers-outbids-one-with-them.md)
 - [A starting job held up a drain](bug-a-starting-job-held-up-a-drain.md)
 - [A starved node loses an end that has moved](bug-a-starved-node-loses-a-moved-end.md)
@@ -321,7 +333,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [An end that was sent to a killed reader closed cleanly](bug-an-end-sent-to-a-killed-reader-closes-cleanly.md)
 - [An end that moved back returned to a dead keeper](bug-an-end-that-moves-back-returns-to-its-first-guess.md)
 - [An ending was timed from a fault that had nothing to do with it](bug-an-ending-was-timed-from-the-wrong-fault.md)
-- [An error waits for a move's dead source](bug-an-error-waits-for-a-moves-dead-source.md)
+- [An error waited for a move's dead source](bug-an-error-waits-for-a-moves-dead-source.md)
 - [An exit hid a write that had failed](bug-an-exit-hid-a-failed-write.md)
 - [An idle end of a shared stream was lost to a wrong MTU at its holder](bug-an-idle-end-is-lost-to-its-holders-mtu.md)
 - [An idle holder that received only small packets evicted its healthy ends](bug-an-idle-holder-evicted-its-healthy-ends.md)
@@ -340,6 +352,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [An opening that had moved left a lost writer behind](bug-an-opening-that-moved-left-a-lost-writer.md)
 - [An ordinary user's recipe never started](bug-an-ordinary-users-recipe-never-started.md)
 - [An opening that was never answered counted as a lost writer](bug-an-unanswered-opening-counts-as-a-lost-writer.md)
+- [An unbuffered file waited for a full read](bug-an-unbuffered-file-waited-for-a-full-read.md)
 - [A sharer's unconfirmed read looked like a lost writer to the others](bug-an-unconfirmed-read-looked-like-a-lost-writer.md)
 - [A FIFO without readers stayed on a node with a wrong MTU](bug-an-unread-fifo-stays-behind-a-wrong-mtu.md)
 - [The arbiter's key started programs, and a final dot hid a stolen node](bug-arbiters-key-was-a-nodes.md)
@@ -363,6 +376,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [Connections waited for a retiring worker](bug-connections-waited-for-a-retiring-worker.md)
 - [Copies were offered to earlier runs of nodes that had restarted](bug-copies-were-offered-to-dead-nodes.md)
 - [A library program's crash looked like a clean close](bug-crash-looks-like-a-clean-close.md)
+- [CRIU changed a removed FIFO, and a pair for datagrams](bug-criu-changed-a-removed-fifo-and-a-pair-for-datagrams.md)
 - [CRIU dropped what a twin had refused](bug-criu-dropped-what-a-twin-refused.md)
 - [Ctrl-C of `run` did not stop its script](bug-ctrl-c-did-not-stop-a-script.md)
 - [A deposed holder reported a living writer as lost](bug-deposed-holder-reports-a-living-writer.md)
@@ -436,6 +450,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A node's key ran programs elsewhere as any user and in any group](bug-peers-claim-taken-for-the-kernels.md)
 - [A user who held a pipe's lock aborted the node](bug-pipe-lock-aborted-the-node.md)
 - [Users' programs shared the node's keyring](bug-programs-shared-the-nodes-keyring.md)
+- [Protection keys kept Node.js from moving](bug-protection-keys-kept-node-js-from-moving.md)
 - [The Python library hung in a signal handler, in the collector and after a fork](bug-python-deadlocks-when-re-entered.md)
 - [Python dropped buffered output at an exit or a move](bug-python-drops-buffered-output.md)
 - [Python hid bytes that it had read ahead](bug-python-hid-bytes-that-it-had-read-ahead.md)
@@ -492,6 +507,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A tunnel outlasted its certificate](bug-tunnel-outlasted-its-certificate.md)
 - [A writer's crash was reported late if the standby crashed too](bug-two-crashes-delayed-an-error.md)
 - [Two heirs and a renewed question could leave two holders](bug-two-heirs-could-leave-two-holders.md)
+- [Signals 32 and 33 were ignored in every stage](bug-two-signals-were-ignored-in-stages.md)
 - [The watchdog aborted a node that was only starved](bug-watchdog-aborted-a-starved-node.md)
 - [The watchdogs could end a daemon that was only slow](bug-watchdogs-ended-a-slow-daemon.md)
 - [What a stage left running was killed](bug-what-a-stage-left-running-was-killed.md)

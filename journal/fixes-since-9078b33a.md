@@ -1,6 +1,6 @@
 # What became of the bugs of 9078b33a
 
-A row for each bug that was known at that release and has been worked on, and for each that independent tests have found since.
+A row for each bug that was known at that release and has been worked on, and for each that independent tests have found since. Where a bug has two rows, the later one holds.
 What is left of them, and every bug that there was no time to try, is in the [known issues](../README.md#known-issues).
 
 ## Streams
@@ -76,6 +76,16 @@ Older tests that were changed:
 - `faults::a_dead_writers_reader_gets_every_saved_byte_then_the_loss_then_the_end` expects the history's new, exact word `LostWriter`, which is stricter.
 - `recopying::a_full_backlog_outlives_a_second_death_five_seconds_after_the_first` shares its unchanged body with an expected failure on a slower link.
 - Two expected failures became ordinary tests, with their bodies unchanged: the poll in `passed_readers::`, and the third of `security::fan_in::`.
+| An ended program's writes ahead held up a drain | fixed | `declaring::a_program_that_ends_with_a_write_ahead_holds_up_no_drain` | [journal](bug-an-exiting-process-holds-up-a-drain.md) |
+| Seed 3000000643 | open; traced, and two fixes failed | `each_pinned_seed_still_fails` | [journal](bug-congestion-hides-a-filter.md) |
+| `start_and_fill_the_quota` was looser | fixed | five `jobs::` tests | [journal](second-reading-after-528560fc.md) |
+| A death during `duplicate` counts a lost writer too many | open; an attempt counted one too few | `found::traced::a_duplicate_that_no_process_ever_had_is_no_lost_writer` | [journal](bug-fixed-seeds-fail-on-channels.md) |
+| A FIFO forgets an early writer | open; an attempt gave a later reader a wrong end | `naming::a_fifo_ends_though_its_writer_closed_before_its_reader_opened` | [journal](bug-a-fifo-forgets-an-early-writer.md) |
+| A write with no timeout waits on a cut-off node | open; an attempt ended pipelines at a neighbour's reboot | `alone::a_write_between_two_of_its_processes_ends_in_time` | [journal](bug-calls-wait-on-a-node-that-is-cut-off.md) |
+| Partly read writes deadlock at the quota | open; an attempt broke seven scenarios | `quotas::and_though_their_last_stages_read_a_write_in_parts` | [journal](bug-pipelines-deadlock-at-the-quota.md) |
+| Drains wait for dead nodes | open; two attempts at one case were unsafe by argument | `stragglers::a_standby_is_drained_though_its_reader_died_in_a_message_on_a_node_that_is_back` | [journal](bug-drains-that-wait-for-others.md) |
+| Passing an end waited for a verdict in silence | fixed, in the simulator | `open_calls::a_write_that_passes_one_of_its_ends_is_refused_and_can_be_made_again` | [journal](bug-a-pass-waited-for-a-verdict-in-silence.md) |
+| (since 9078b33a) A cancelled shutdown left its writer no window in a drain | fixed (by reading, a dropped `exit` still can) | `declaring::a_writer_whose_shutdown_was_cancelled_keeps_its_window_in_a_drain` | [journal](bug-an-exiting-process-holds-up-a-drain.md) |
 
 ## Moves
 
@@ -115,7 +125,7 @@ Older tests that were changed:
 | `Text file busy` by chance in a test | fixed in the tests: a reader of `/proc` does that to any process | `ways::rounds::whoever_reads_a_plain_process_in_proc_keeps_its_file_busy_past_its_end` | [journal](bug-a-twin-kept-files-busy.md) |
 | A stale signal frame pinned a stage | partly: open for code without unwinding tables | `ways::rounds::it_does_not_wait_for_one_that_has_returned_and_whose_signal_is_blocked` | [journal](bug-a-clock-went-back-in-a-move.md) |
 | A handler with `SA_RESETHAND` was missed | fixed | `ways::rounds::so_it_does_for_a_handler_that_runs_only_once` | [journal](bug-a-clock-went-back-in-a-move.md) |
-| A throttle spent its time on stopping | partly: measured only, and the test still times out under heavy overload | `files::stdin::a_move_cuts_no_long_read_short` | [journal](bug-a-throttle-spent-its-time-on-stopping.md) |
+| A throttle spent its time on stopping | fixed | `files::stdin::a_move_cuts_no_long_read_short` | [journal](bug-a-throttle-spent-its-time-on-stopping.md) |
 | A trap wrote a backdated target once more | fixed | `interrupts::so_it_is_after_a_shell_with_a_trap_has_written_it_once_more` | [journal](bug-a-recipe-outlives-the-deletion-of-its-target.md) |
 | A phony name with a colon hid a fragment | fixed | `interrupts::so_is_one_whose_name_is_that_of_a_phony_target_up_to_a_colon` | [journal](bug-a-recipe-outlives-the-deletion-of-its-target.md) |
 | A move gave a blocked read another connection | partly, by a refusal | `signals::closed_waits::` | [journal](bug-a-move-gave-a-wait-another-file.md) |
@@ -137,6 +147,12 @@ Older tests that were changed:
 - `likeness::programs_that_change_their_state_at_random_see_no_move`: its body became `compare_with_unmoved`, which a second program shares.
 - `ways.rs`: the helper that finds a program's twin also compares its network, since it could take another test's process. No assertion changed.
 - `likeness::what_a_twin_would_lack_goes_by_criu_with_the_reason` lost its thread with a directory of its own, which CRIU drops. `carried::by_criu::what_a_thread_has_apart_from_the_others_keeps_its_program_where_it_is` demands the refusal.
+| A lock that names a pid excluded no other stage | partly (left: other machines, `/proc`, static programs) | `pids::` | [journal](bug-a-pid-file-excludes-no-other-stage.md) |
+| The warden's reads kept an ended child's file busy | fixed up to 32 MiB | `ways::rounds::a_child_whose_file_may_be_written_is_read_only_while_it_cannot_end` | [journal](bug-a-twin-kept-files-busy.md) |
+| A move's early stops waited for a long read of stdin | fixed | `files::stdin::nor_does_it_wait_for_the_end_of_one_or_let_a_handler_cut_it_short` | [journal](bug-a-throttle-spent-its-time-on-stopping.md) |
+| A test raced the move whose twin it was to kill | fixed | `ways::a_program_runs_while_its_twin_is_built_and_moves_by_criu_if_that_dies` | [journal](bug-a-test-missed-the-twin.md) |
+| Regression: protection keys kept Node.js from moving | fixed | `carried::protection_keys_keep_their_numbers_their_memory_and_each_threads_rights` | [journal](bug-protection-keys-kept-node-js-from-moving.md) |
+| CRIU ended a removed FIFO, and forgot a closed peer for datagrams | fixed, by refusing | `carried::by_criu::a_move_ends_no_removed_fifo`, `a_pair_for_datagrams_stays…` | [journal](bug-criu-changed-a-removed-fifo-and-a-pair-for-datagrams.md) |
 
 ## `run` and make
 
@@ -193,9 +209,7 @@ Older tests that were changed:
 | A name from `mktemp -u` failed a later line with status 0 (a regression) | fixed | `temporary::a_path_in_a_directory_that_has_ended_empty_acts_as_one_in_the_callers` | [journal](bug-what-a-stage-left-was-destroyed.md) |
 | A loss was written into the caller's data file (a regression) | fixed | `closings::but_not_in_a_file_of_its_own_that_has_that_number` | [journal](bug-a-closed-pipe-did-not-end.md) |
 | `.ONESHELL` was guessed from the makefile, wrongly both ways (two regressions) | fixed | `builds::so_it_does_if_only_an_included_file_names_it` | [journal](bug-oneshell-skipped-lines.md) |
-| A move drops a failed `fsync`; `O_DSYNC` stays in the cache; a move swaps two openings | open | `output_locks::` | [journal](bug-a-lock-on-an-output-excluded-nobody.md) |
 | A worker that looks for `TMPDIR` loses its files | open | `serve::a_worker_that_only_looks_for_tmpdir_has_the_callers` | [journal](bug-a-workers-temporary-files-were-destroyed.md) |
-| A worker hangs under `fakeroot` | open | `serve::it_is_refused_under_fakeroot` | [journal](bug-a-recipe-hung-under-fakeroot.md) |
 | A hosts file that becomes a link pins stages | open | `hosts::a_stage_moves_after_that_file_has_become_a_link` | [journal](bug-a-stage-kept-an-old-hosts-file.md) |
 
 Older tests that were changed:
@@ -210,6 +224,26 @@ Older tests that were changed:
 - `files::a_warden_that_is_far_behind_misses_no_write_of_its_stage` writes once before the warden is stopped, since a `stat` of an output now waits for the warden.
 - `temporary::` runs on nodes that do not share `/tmp`, since only there has a stage its own directory.
 - Tests that found a warden as a program's parent look one step further (`confinement`, `fifos`, `files`, `signals`, `ways`, `security::users`). `likeness`'s case of an adopted orphan makes itself a subreaper.
+| `O_DSYNC` and `syncfs` did not reach the caller's file | partly (left: `sync`, and a static `syncfs`) | `output_locks::each_kind_of_sync_fails_with_the_callers_disk_and_a_plain_write_does_not` | [journal](bug-a-lock-on-an-output-excluded-nobody.md) |
+| A move hid a failed `fsync` | fixed | `output_locks::a_move_hides_no_failure_of_a_sync` | [journal](bug-a-lock-on-an-output-excluded-nobody.md) |
+| A move swapped two openings of an output | fixed | `output_locks::each_opening_stays_what_it_was_in_moves_of_either_way` | [journal](bug-a-lock-on-an-output-excluded-nobody.md) |
+| `>>log 2>>log` is one opening to `flock` | open | `output_locks::two_openings_of_one_log_have_a_lock_each` | [journal](bug-a-lock-on-an-output-excluded-nobody.md) |
+| A worker that names `TMPDIR` lost its files | partly (kept, but not in the caller's directory) | `serve::the_files_of_a_worker_that_only_looks_for_tmpdir_are_kept` | [journal](bug-a-workers-temporary-files-were-destroyed.md) |
+| A worker hung under `fakeroot` | fixed, by refusal | `serve::it_is_refused_under_fakeroot` | [journal](bug-a-recipe-hung-under-fakeroot.md) |
+| A stored temporary path led to another directory (a regression) | fixed | `temporary::but_it_never_leads_to_another_directory_than_it_stood_for` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| The caller missed a file that a line had made by a stored path | fixed | `temporary::so_does_one_that_is_made_with_its_parents` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| The caller cannot make a file at a path from a line's `mktemp -u` | open | `temporary::so_it_does_for_the_caller` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| A stage missed a path in its neighbour's own directory | partly (left: another command's) | `temporary::it_fails_where_the_callers_directory_is_shared_too` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| `.ONESHELL` skipped lines if a makefile set `_` (a regression) or exported them | fixed, where the kernel counts reads | `builds::so_it_does_if_the_makefile_sets_the_underscore` | [journal](bug-oneshell-skipped-lines.md) |
+| Signals 32 and 33 were ignored in stages | fixed | `callers::the_c_librarys_own_signals_are_ignored_only_if_the_caller_ignores_them` | [journal](bug-two-signals-were-ignored-in-stages.md) |
+| Under musl the preloaded library took others' names | partly (left: a library that uses `dlsym`) | `preload::so_it_does_under_musl` | [journal](bug-the-preloaded-library-took-others-names.md) |
+| `kill 0` spared the other stages | partly (left: in a script) | `callers::a_kill_of_the_process_group_ends_every_stage` | [journal](bug-kill-0-spared-the-other-stages.md) |
+| A user's `cp -p` to an output fails | open | `callers::an_ordinary_user_can_copy_a_file_with_its_mode_to_stdout` | [journal](bug-a-line-still-differs-from-bash-in-small-ways.md) |
+| `RWF_NOWAIT` fails on an output | open | `callers::a_write_can_ask_not_to_wait` | [journal](bug-a-line-still-differs-from-bash-in-small-ways.md) |
+| A lock by `fcntl` on an output excludes no other command | open; a fix was tried and taken back | `output_locks::a_lock_by_fcntl_excludes_others_too` | [journal](bug-a-lock-on-an-output-excluded-nobody.md) |
+| A watched neighbour missed a path that had been handed over (a regression) | fixed | `temporary::and_still_finds_what_an_earlier_line_has_handed_over` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| A nested command fails for a stored path into an emptied directory (a regression) | open; the fix that caused it ended a loss of files | `temporary::a_command_inside_a_line_can_use_such_a_path` | [journal](bug-what-a-stage-left-was-destroyed.md) |
+| A musl wrapper bypassed the preloaded library (a regression) | fixed | `preload::but_it_stays_in_front_of_one_that_only_wraps_a_call` | [journal](bug-the-preloaded-library-took-others-names.md) |
 
 ## Sockets, services and the libraries
 
@@ -306,6 +340,18 @@ Older tests that were changed:
 - `services::restarts::a_daemon_that_stays_away_is_a_reset_and_a_loss` is unchanged, but shares its body with the new `known_issue_that_reset_comes_within_five_seconds`.
 - `services::faults::an_unused_door_serves_while_the_arbiter_is_down` has the prefix `known_issue_`, and uses `should_panic` for the same failure.
 - `cases.py`: `crash`, `lost_unseen` and `lost_peer` were given parameters for new cases. `python/tests/copier.py` can also open a compressed file.
+| A Python read that timed out closed passed ends | partly (left: empty messages; reads with no timeout) | `test_nor_does_it_close_the_ends_that_came_with_them` | [journal](bug-python-dropped-or-joined-messages.md) |
+| A descriptor lacked what `readline` held | partly (left: what a failed read keeps) | `test_so_a_child_gets_all_that_follows_the_line` | [journal](bug-a-descriptor-lacks-what-readline-holds.md) |
+| A duplicate or a pass deadlocked behind writes ahead (a regression) | partly (left: a pass) | `a_duplicate_can_read_the_echo_that_writes_ahead_wait_for` | [journal](bug-a-new-sharer-overtook-earlier-writes.md) |
+| A Unix reset was lost after both sides' shutdown | fixed | `sockets::connections::and_after_a_half_close_of_both_sides` | [journal](bug-a-move-revived-a-broken-connection.md) |
+| A refused large Python write had delivered a part | fixed | `test_so_does_one_that_is_refused_for_any_other_reason_that_may_pass` | [journal](bug-a-refused-large-write-had-delivered-a-part.md) |
+| `writelines` timed out with lines delivered | fixed | `test_so_do_many_lines` | [journal](bug-a-refused-large-write-had-delivered-a-part.md) |
+| `fileno()` joined unread messages | fixed | `test_each_of_those_ends_is_received_with_its_own_bytes` | [journal](bug-python-dropped-or-joined-messages.md) |
+| A passed duplicate forgot its shutdown (a regression) | fixed | `test_that_shutdown_holds_for_whoever_it_is_passed_to` | [journal](bug-a-passed-duplicate-forgot-its-shutdown.md) |
+| A step that had exited ran again | partly (left: a signal handler's call) | `python::a_step_that_has_exited_is_not_run_again` | [journal](bug-a-step-that-had-exited-ran-again.md) |
+| A door led to a worker's loopback listener | fixed | `sockets::servers::a_door_leads_to_the_listener_whose_address_is_most_like_its_own` | [journal](bug-a-door-led-to-a-workers-loopback-listener.md) |
+| An unbuffered `makefile` waited for a full read | fixed | `test_an_unbuffered_file_reads_what_has_come` | [journal](bug-an-unbuffered-file-waited-for-a-full-read.md) |
+| A relay misjudges resets after a shutdown | open | `sockets::connections::that_reset_reaches_a_client_that_has_shut_down_both_ways` | [journal](bug-a-relay-misjudges-resets-after-a-shutdown.md) |
 
 ## Jobs and the operator's tools
 
@@ -377,6 +423,22 @@ Older tests that were changed:
 - lab/audit/jobs: a late `attach` starts early if its job is near the quota at the round's end; the target of a move that was refused within 1.5 s no longer excuses an error, which is stricter (`git diff 9078b33a -- lab/audit/jobs`; `strictness.py` has a case).
 - `security::services::one_that_a_stolen_node_planted_is_deleted` looks for the command in the files, not for the files, which now hold the removal.
 - (since 23e238cc) `jobs::cancel_and_remove_say_*` was weakened for a while by a wait before its pause. It has its first form again.
+| A service waited for its own name, in the election too | fixed | `services::starts::a_slow_answer_of_the_arbiter_keeps_no_copy_from_its_leader` | [journal](bug-a-service-waited-for-its-own-name.md) |
+| A standby turned a job's writer away as a cut healed | fixed | `patient::and_a_healing_that_gives_the_holder_its_standby_before_the_other_nodes` | [journal](bug-a-standby-turned-a-jobs-writer-away.md) |
+| `serve --detach` left a service unnamed when its node crashed | fixed | `services::starts::one_whose_node_crashes_as_it_is_made_is_named` | [journal](bug-changes-to-services-went-astray.md) |
+| `jobs remove` waited for work that had been killed | partly | `jobs::nor_of_work_that_was_killed_by_its_id` | [journal](bug-cancel-and-remove-spared-work-on-a-silent-node.md) |
+| A door stayed down with its first nodes | partly | `services::faults::another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead` | [journal](bug-a-door-stayed-down-with-its-first-nodes.md) |
+| A cordon just after a restart reset connections | fixed | `services::restarts::a_cordon_just_after_a_restart_keeps_no_connection_out` | [journal](bug-a-cordon-after-a-restart-reset-connections.md) |
+| A second restart hung, and reset connections | fixed | `services::restarts::a_second_sigterm_just_after_a_restart_loses_no_connection` | [journal](bug-a-cordon-after-a-restart-reset-connections.md) |
+| A daemon that fails before it joins drops inherited sockets (by reading) | open | none | [journal](bug-a-cordon-after-a-restart-reset-connections.md) |
+| A restart stalled a door that was taken over | fixed | `services::restarts::a_door_that_was_taken_over_outlasts_a_restart` | [journal](bug-a-door-stayed-down-with-its-first-nodes.md) |
+| A dead node's door stays down after its other homes crash | open | `services::restarts::known_issue_a_dead_nodes_door_outlasts_crashes_of_the_others` | [journal](bug-a-door-stayed-down-with-its-first-nodes.md) |
+| A misspelt level silenced the log | fixed | `bad_input::a_misspelt_level_does_not_silence_the_log` | [journal](bug-a-misspelt-level-silenced-the-log.md) |
+| `same-paths = []` meant the default | fixed | `serving::an_empty_list_is_not_the_default_one` | [journal](bug-settings-and-batches-were-misread.md) |
+| A batch's unknown source "may have moved", and a byte order mark was refused | fixed | `bad_input::a_batch_with_an_unknown_source_moves_nothing_and_says_so` | [journal](bug-settings-and-batches-were-misread.md) |
+| `config check` passes settings that a daemon cannot use | open | `serving::config_check_finds_a_state_directory_that_is_a_file` | [journal](bug-settings-and-batches-were-misread.md) |
+| An heir opens a door that a drain had closed (a regression) | open | `services::faults::known_issue_but_not_one_that_a_drain_has_closed` | [journal](bug-a-door-stayed-down-with-its-first-nodes.md) |
+| Silent keepers delayed each kill of `jobs cancel` (a regression, by reading) | fixed | none | [journal](bug-cancel-and-remove-spared-work-on-a-silent-node.md) |
 
 ## Other
 
@@ -400,9 +462,15 @@ Older tests that were changed:
 | A move's target missed the move of a peer | fixed | `news_in_moves::a_writer_that_left_with_its_reader_knows_where_that_went` | [journal](bug-a-target-missed-the-move-of-a-peer.md) |
 | A sealed writer missed its stream's end | fixed | `news_in_moves::a_loss_that_is_told_to_a_sealed_writer_is_not_forgotten` | [journal](bug-a-sealed-writer-missed-its-streams-end.md) |
 | A node that is not root changed a file's group | partly | `carried::it_gives_a_file_to_any_of_its_users_groups` | [journal](bug-a-node-that-is-not-root-changed-a-files-group.md) |
-| A service waited for its own name | partly | `security::services::one_that_a_stolen_node_planted_is_deleted` | [journal](bug-a-service-waited-for-its-own-name.md) |
+| A service waited for its own name | fixed | `security::services::one_that_a_stolen_node_planted_is_deleted` | [journal](bug-a-service-waited-for-its-own-name.md) |
 
 Older tests that were changed:
 
 - The audit's `mid-move-crash` (lab/audit/faults.py) takes a move for prepared only once the target's log says so.
 - Six planted bugs name other scenarios, and one has a wider edit (lab/xtask/planted.toml).
+| Python's `dup` and a shutdown for reading leaked the ends that a read had kept (two regressions) | fixed; `dup` closes them | `test_they_do_not_outlive_a_stream_that_was_duplicated`, `test_nor_a_shutdown_for_reading` | [journal](bug-python-dropped-or-joined-messages.md) |
+| A timed read keeps ends whose sender waits for their close (a regression) | open | `test_a_sender_may_wait_for_their_close_in_the_middle_of_a_line` | [journal](bug-python-dropped-or-joined-messages.md) |
+| Another program's `RUST_LOG` keeps a daemon from starting (a regression) | open | `bad_input::another_programs_filter_keeps_no_cluster_from_starting` | [journal](bug-a-misspelt-level-silenced-the-log.md) |
+| A musl library that uses `dlsym` loses its names, as at 9078b33a | open | `preload::a_musl_library_that_uses_dlsym_keeps_its_names_too` | [journal](bug-the-preloaded-library-took-others-names.md) |
+| Python reads lines about 70 times more slowly after `fileno()` | kept, as the cost of a fix | | [journal](bug-a-descriptor-lacks-what-readline-holds.md) |
+| A new library's close fails on an older node | kept; the changelog says to upgrade nodes first | | [journal](bug-an-exiting-process-holds-up-a-drain.md) |
