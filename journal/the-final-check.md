@@ -8,7 +8,7 @@ These ran side by side on 22 cores of one machine, whose load was often above 10
 | Seeded programs, moved and unmoved | 21,476 moves of 168 programs, on new seeds from 93000. None differed. |
 | `cargo xtask planted`, at `1ee2f170` | All 174 bugs were caught. An earlier run at `29557fd0` was stopped, as its builds ran out of time on starved cores. |
 | `scripts/real-sockets` | Each case gave right answers through 20 moves. |
-| `scripts/real-programs` | gcc, g++, cargo, make and xz moved and gave bash's output. The run was then stopped for lack of time. |
+| `scripts/real-programs` | 13 of 14 moved and gave bash's output. `sort` differed in status or output, which were not kept. It ended early, about when SIGTERM was sent to stop the checks, so that is the likely cause. Three more runs of it, with 220 moves, gave bash's output. |
 | 100,000 fresh stories | Stopped after about four minutes, with no failure so far and no count. |
 
 The fuzzers, `scripts/test-in-vm`, `scripts/real-builds`, `scripts/move-faults` and `scripts/job-soak` were not run on this code.
