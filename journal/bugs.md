@@ -7,7 +7,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 ## Open
 
 - [A connection that Python has accepted ahead waits for a stalled sharer](bug-a-connection-accepted-ahead-waits-for-a-stalled-sharer.md)
-- [A new service's door once did not fail over](bug-a-door-once-did-not-fail-over.md)
 - [A fault that changes its shape puts an error off](bug-a-fault-that-changes-puts-an-error-off.md)
 - [A FIFO forgets a writer that ends before its reader opens](bug-a-fifo-forgets-an-early-writer.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
@@ -158,6 +157,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A FIFO ended cleanly after the loss of an earlier stage, or a killed program](bug-a-fifo-ended-cleanly-after-a-lost-stage.md)
 - [A Python stream with a `fileno()` never got its saved bytes after one refusal](bug-a-fileno-ended-at-a-refusal.md)
 - [A Python finalizer writes after its stream has ended](bug-a-finalizer-writes-after-the-end.md)
+- [A service's first leader took no door over](bug-a-first-leader-took-no-door-over.md)
 - [A connection that its client's kernel had forgotten looked like a loss](bug-a-forgotten-connection-looks-like-a-loss.md)
 - [A forgotten question was replaced slowly](bug-a-forgotten-question-was-replaced-slowly.md)
 - [A forgotten verdict lost a stream though no node had died](bug-a-forgotten-verdict-loses-a-stream-whose-copies-live.md)

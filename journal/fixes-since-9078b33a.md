@@ -439,6 +439,7 @@ Older tests that were changed:
 | `config check` passes settings that a daemon cannot use | open | `serving::config_check_finds_a_state_directory_that_is_a_file` | [journal](bug-settings-and-batches-were-misread.md) |
 | An heir opens a door that a drain had closed (a regression) | open | `services::faults::known_issue_but_not_one_that_a_drain_has_closed` | [journal](bug-a-door-stayed-down-with-its-first-nodes.md) |
 | Silent keepers delayed each kill of `jobs cancel` (a regression, by reading) | fixed | none | [journal](bug-cancel-and-remove-spared-work-on-a-silent-node.md) |
+| A first leader took no door over | fixed | `serve::the_first_leader_takes_a_dead_nodes_door_over` | [journal](bug-a-first-leader-took-no-door-over.md) |
 
 ## Other
 

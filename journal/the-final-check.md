@@ -1,7 +1,7 @@
 # The long checks at `9c7c1241`
 
 These ran side by side on 22 cores of one machine, whose load was often above 100. The binary was a release without LTO.
-[The check of the record](the-last-check-of-the-record.md) ran on eight more cores meanwhile. The only later change to the product [closes kept ends](bug-python-dropped-or-joined-messages.md) in Python.
+[The check of the record](the-last-check-of-the-record.md) ran on eight more cores meanwhile. Two changes to the product came later: Python [closes kept ends](bug-python-dropped-or-joined-messages.md), and [a leader takes doors over](bug-a-first-leader-took-no-door-over.md).
 
 | check | result |
 | --- | --- |

@@ -168,18 +168,41 @@ fn serve_goes_on_through_another_node_when_its_own_dies() {
     stop(server);
 }
 
-/// Without a supervisor, a command reaches for a node that does not answer through the others.
-#[test]
-fn it_does_so_on_a_machine_whose_nodes_have_no_supervisor() {
-    let rig = Rig::new();
+/// The flag for a machine that has only the first two nodes, and no supervisor.
+fn small_machine(rig: &Rig) -> String {
     let machine = rig.path().join("machine");
     std::fs::create_dir_all(machine.join("sockets")).unwrap();
     for name in ["n0", "n0.clients", "n1", "n1.clients"] {
         let socket = rig.path().join("cluster/sockets").join(name);
         std::os::unix::fs::symlink(socket, machine.join("sockets").join(name)).unwrap();
     }
-    let (server, doors, _) = lose_the_first_node(&rig, &format!("--dir {}", machine.display()));
+    format!("--dir {}", machine.display())
+}
+
+/// Without a supervisor, a command reaches for a node that does not answer through the others.
+#[test]
+fn it_does_so_on_a_machine_whose_nodes_have_no_supervisor() {
+    let rig = Rig::new();
+    let (server, doors, _) = lose_the_first_node(&rig, &small_machine(&rig));
     doors.iter().for_each(|door| assert_eq!(exchange(door, "again"), "again"));
+    stop(server);
+}
+
+#[test]
+fn the_first_leader_takes_a_dead_nodes_door_over() {
+    let rig = Rig::new();
+    let flags = format!("{} --listen 127.0.0.2:0 --workers 1", small_machine(&rig));
+    let (mut server, _) = serve(&rig, &flags, &["cat"]);
+    server.read_line();
+    let service = rig.list("service list").remove(0);
+    let doors = service["doors"].as_array().unwrap();
+    let door = doors.iter().find(|it| it["node"] != service["leader"]).unwrap();
+    rig.signal_node(door["node"].as_str().unwrap(), Signal::KILL);
+    let command = format!("door {}", door["address"].as_str().unwrap());
+    eventually("the leader has that door", || {
+        let mut here = rig.list("ps").into_iter().filter(|it| it["node"] == service["leader"]);
+        here.any(|it| it["command"].as_str().unwrap().starts_with(&command))
+    });
     stop(server);
 }
 

@@ -274,7 +274,11 @@ impl Running {
                 false
             }
             Role::Following(follower) => follower.step(cx, &services, report),
-            Role::Leading(leader) => leader.step(cx, &self.info, &report),
+            Role::Leading(leader) => {
+                let is_released = leader.step(cx, &self.info, &report);
+                self.ports.hear(leader.doors());
+                is_released
+            }
         };
         if is_released && !is_leaving && !is_needed {
             services.replicas.borrow_mut().release(&self.info.key);

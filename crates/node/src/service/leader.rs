@@ -366,6 +366,11 @@ impl Leader {
         }
     }
 
+    /// As the followers were last told of them.
+    pub fn doors(&self) -> &[DoorStatus] {
+        self.announced.as_ref().map_or(&[], |it| &it.doors)
+    }
+
     pub fn last_number(&self) -> u64 {
         self.worker_pool.last_number
     }
