@@ -10,8 +10,11 @@ That test kills the first node, which is usually the leader. On a busy machine t
 **Wrong guesses.** That the news had not reached a follower yet, and that another test had taken the port. The test alone passed 130 runs of 130.
 Beside a build, about 3% of some 800 runs stood still, each with its port free. In the two that were read, the processes' ids showed that the second node had made the service.
 
-**Fix.** The leader hears what it tells its followers. No independent test has tried that change.
+**Fix.** The leader hears what it tells its followers. Beside a build, 1,339 runs of 1,339 then passed. The change has had an independent reading, and no independent test.
 
 **Test.** `serve::the_first_leader_takes_a_dead_nodes_door_over`.
 
 **Cost.** The leader tries each other door's port twice a second, as its followers do.
+
+**What remains.** By that reading, `drain --close-doors` closes a door up to 100 ms before the other nodes hear of the drain, and one that tries the port meanwhile keeps it.
+Followers could always do that, and the leader now can too. `maintaining::a_drain_names_a_door_and_waits_for_its_connections` could meet it by chance; it passed 72 runs of 72.

@@ -18,3 +18,4 @@ And `read` and `readline` skip an empty message, even if they then run out of ti
 `test_they_do_not_outlive_a_stream_that_was_duplicated` and `test_nor_a_shutdown_for_reading` failed before. No independent test has tried that last change.
 Two tests are expected to fail. The bytes that duplicates share have no place for ends, so `dup` loses them: `test_a_duplicate_does_not_cost_those_ends`.
 And a timed read now runs out of time if its sender waits for their close: `test_a_sender_may_wait_for_their_close_in_the_middle_of_a_line`. That is an explicit error, where the old bug was a silent loss.
+An independent reading adds that `receive` still gives the kept bytes after that shutdown, without their ends. Expected to fail: `test_nor_does_a_shutdown_cost_those_ends`.

@@ -34,6 +34,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A `serve` that failed on a cut-off machine ended a running service](bug-a-failed-serve-ended-a-running-service.md)
 - [A reader of many streams was dropped, with its saved bytes](bug-a-fan-in-dropped-its-reader.md)
 - [A few nodes flooded a narrow network with a deep queue](bug-a-few-nodes-flooded-a-narrow-network.md)
+- [A service's first leader took no door over](bug-a-first-leader-took-no-door-over.md)
 - [A job had two pairs of keepers](bug-a-job-had-two-pairs-of-keepers.md)
 - [A job that lost a background writer succeeded](bug-a-job-that-lost-a-background-writer-succeeded.md)
 - [Under `ulimit -f` a stage's output was repeated](bug-a-limit-on-file-size-repeated-output.md)
@@ -157,7 +158,6 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A FIFO ended cleanly after the loss of an earlier stage, or a killed program](bug-a-fifo-ended-cleanly-after-a-lost-stage.md)
 - [A Python stream with a `fileno()` never got its saved bytes after one refusal](bug-a-fileno-ended-at-a-refusal.md)
 - [A Python finalizer writes after its stream has ended](bug-a-finalizer-writes-after-the-end.md)
-- [A service's first leader took no door over](bug-a-first-leader-took-no-door-over.md)
 - [A connection that its client's kernel had forgotten looked like a loss](bug-a-forgotten-connection-looks-like-a-loss.md)
 - [A forgotten question was replaced slowly](bug-a-forgotten-question-was-replaced-slowly.md)
 - [A forgotten verdict lost a stream though no node had died](bug-a-forgotten-verdict-loses-a-stream-whose-copies-live.md)

@@ -223,6 +223,12 @@ class Sharing(unittest.TestCase):
             self.assertEqual(sum(len(ends) for _, ends in iter(stream.receive, None)), 2)
 
     @unittest.expectedFailure
+    def test_nor_does_a_shutdown_cost_those_ends(self) -> None:
+        stream, *_readers = self.timed_out()
+        stream.shutdown(socket.SHUT_RD)
+        self.assertEqual(sum(len(ends) for _, ends in iter(stream.receive, None)), 2)
+
+    @unittest.expectedFailure
     def test_a_sender_may_wait_for_their_close_in_the_middle_of_a_line(self) -> None:
         (one, other), (reader, passed) = self.near.socketpair(), self.near.pipe()
         with passed:
