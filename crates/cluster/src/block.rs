@@ -14,7 +14,7 @@ pub(crate) const NODES_MAX: usize = 250 * NODES_PER_ROW;
 /// Leaves alone the low blocks, where other software has its well-known addresses.
 const BLOCKS: std::ops::Range<u8> = 16..255;
 
-pub(crate) struct Block {
+pub struct Block {
     number: u8,
     /// While this is bound no other cluster takes the block. The kernel frees it however we end.
     _claim: UdpSocket,

@@ -1,4 +1,4 @@
-//! A running cluster: its processes, and the faults that can strike them.
+//! A running cluster: its processes, and the signals that kill and pause them.
 
 use std::net::Ipv4Addr;
 use std::ops::Range;
@@ -17,9 +17,7 @@ use crate::block::{Block, NODES_MAX};
 use crate::child::{Child, Launcher, cpu_time, family, kill_and_await, log_tail, stop_started_in};
 use crate::dir::{ClusterDir, Tenancy};
 use crate::error::{ClusterError, Doing};
-use crate::network::{Cut, Impairment, Traffic, Wiring};
 use crate::plan::{ArbiterKind, Layout, Plan};
-use crate::starvation::Starvation;
 
 /// How long any one node may keep us waiting. Generous, for a busy machine.
 const READY_TIMEOUT: Duration = Duration::from_secs(90);
@@ -31,7 +29,6 @@ pub struct Cluster {
     machines: Vec<Mutex<Machine>>,
     launcher: Launcher,
     embedded: Option<Embedded>,
-    wiring: Option<Wiring>,
     crashes: Mutex<Vec<ClusterError>>,
     credentials: Credentials,
     layout: Layout,
@@ -60,6 +57,11 @@ struct Machine {
 impl Cluster {
     /// Returns once every node sees the whole roster.
     pub fn start(plan: Plan) -> Result<Self, ClusterError> {
+        Self::start_on(Block::claim(plan.port)?, plan)
+    }
+
+    /// For a caller that must know the nodes' addresses before they start.
+    pub fn start_on(block: Block, plan: Plan) -> Result<Self, ClusterError> {
         if !(1..=NODES_MAX).contains(&plan.nodes) {
             return Err(ClusterError::Size { nodes: plan.nodes, max: NODES_MAX });
         }
@@ -68,8 +70,6 @@ impl Cluster {
             Some(path) => Tenancy::take(ClusterDir::new(path))?,
             None => Tenancy::scratch()?,
         };
-        let block = Block::claim(plan.port)?;
-        let wiring = plan.network.as_ref().map(|network| network.furnish(&block)).transpose()?;
         let layout = Layout { plan, dir: tenancy.dir.clone(), block };
         let credentials = layout.issue_certificates()?;
         let embedded = (layout.plan.arbiter == ArbiterKind::Embedded)
@@ -80,7 +80,6 @@ impl Cluster {
             machines: (0..layout.plan.nodes).map(|_| Mutex::default()).collect(),
             embedded,
             launcher: Launcher::new(layout.plan.same_addresses, layout.plan.own_sessions)?,
-            wiring,
             crashes: Mutex::default(),
             credentials,
             layout,
@@ -93,6 +92,10 @@ impl Cluster {
 
     pub fn dir(&self) -> &Path {
         self.layout.dir.path()
+    }
+
+    pub fn block(&self) -> &Block {
+        &self.layout.block
     }
 
     /// What its nodes run.
@@ -249,25 +252,6 @@ impl Cluster {
         self.machine(node).signal(Signal::CONT);
     }
 
-    /// In force, all at once, when this returns.
-    pub fn cut(&self, cut: &Cut, traffic: Traffic) -> Result<(), ClusterError> {
-        lock(&self.wiring()?.filter).cut(cut, traffic, &self.layout.block)
-    }
-
-    pub fn heal(&self, cut: &Cut, traffic: Traffic) -> Result<(), ClusterError> {
-        lock(&self.wiring()?.filter).heal(cut, traffic, &self.layout.block)
-    }
-
-    /// Replaces the impairment of the node's link. It needs `Network::impairable`.
-    pub fn impair(&self, node: usize, impairment: Impairment) -> Result<(), ClusterError> {
-        self.wiring()?.impair(self.layout.block.node(node), impairment)
-    }
-
-    /// Confines the nodes' daemons to one core, together with so many `rivals` that never rest.
-    pub fn starve(&self, nodes: &[usize], rivals: u32) -> Result<Starvation, ClusterError> {
-        Starvation::begin(nodes.iter().filter_map(|&node| self.node(node).pid).collect(), rivals)
-    }
-
     fn add_machine(&mut self) -> Result<usize, ClusterError> {
         let node = self.size();
         if node == NODES_MAX {
@@ -332,10 +316,6 @@ impl Cluster {
 
     fn machine(&self, node: usize) -> MutexGuard<'_, Machine> {
         lock(&self.machines[node])
-    }
-
-    fn wiring(&self) -> Result<&Wiring, ClusterError> {
-        self.wiring.as_ref().ok_or(ClusterError::NoNetwork)
     }
 }
 

@@ -1,6 +1,5 @@
 //! What can go wrong with a local cluster, each with what to do about it.
 
-use std::io;
 use std::path::PathBuf;
 use std::process::ExitStatus;
 use std::time::Duration;
@@ -40,21 +39,12 @@ pub enum ClusterError {
     Crashed { name: String, status: ExitStatus, log: String },
     #[error("{name} was not ready after {waited:.0?}; its log ends:\n{log}")]
     NotReady { name: String, waited: Duration, log: String },
-    #[error(
-        "network faults and delays need a network namespace, and making one failed: {0}; \
-         run as root, or allow unprivileged user namespaces"
-    )]
-    NoPrivilege(io::Error),
-    #[error("this cluster has no network namespace of its own, so its packets cannot be dropped")]
-    NoNetwork,
-    #[error("`{tool}` failed: {why}; it comes with the {package} package")]
-    Tool { tool: &'static str, package: &'static str, why: String },
     #[error("cannot {doing}: {cause}")]
     Failed { doing: String, cause: Box<dyn std::error::Error + Send + Sync> },
 }
 
 /// Says what was being done when something below us failed.
-pub(crate) trait Doing<T> {
+pub trait Doing<T> {
     fn doing(self, what: impl ToString) -> Result<T, ClusterError>;
 }
 

@@ -10,7 +10,6 @@ use driftline_pki::{Authority, CredentialPaths, Credentials};
 use crate::block::Block;
 use crate::dir::ClusterDir;
 use crate::error::{ClusterError, Doing};
-use crate::network::Network;
 
 /// Where a node listens. The arbiter takes the next port.
 pub const PORT_DEFAULT: u16 = 7400;
@@ -28,8 +27,6 @@ pub struct Plan {
     /// `None` means a temporary one.
     pub dir: Option<PathBuf>,
     pub arbiter: ArbiterKind,
-    /// Needed only to drop or delay packets.
-    pub network: Option<Network>,
     /// Below `u16::MAX`.
     pub port: u16,
     /// More flags for every node.
@@ -60,7 +57,6 @@ impl Plan {
             binary,
             dir: None,
             arbiter: ArbiterKind::Embedded,
-            network: None,
             port: PORT_DEFAULT,
             node_flags: Vec::new(),
             same_addresses: false,

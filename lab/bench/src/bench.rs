@@ -7,7 +7,8 @@ use std::sync::{Arc, mpsc};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::Duration;
 
-use driftline_cluster::{ArbiterKind, Cluster, ClusterError, Network, Plan};
+use driftline_cluster::{ArbiterKind, ClusterError, Plan};
+use driftline_faults::{Cluster, FaultError, Network};
 use driftline_history::{FileError, Nanos};
 use driftline_node::control::ClientError;
 use tempfile::TempDir;
@@ -54,6 +55,8 @@ pub enum BenchError {
     #[error(transparent)]
     Cluster(#[from] ClusterError),
     #[error(transparent)]
+    Fault(#[from] FaultError),
+    #[error(transparent)]
     Control(#[from] ClientError),
     #[error(transparent)]
     History(#[from] FileError),
@@ -99,7 +102,7 @@ pub fn bench(mut options: BenchOptions) -> Result<Report, BenchError> {
         Ok(report) if report.violations == 0 => Ok(report),
         Ok(report) => Ok(Report { kept: archive.keep().ok(), ..report }),
         Err(cause) => {
-            site.cluster().into_iter().for_each(Cluster::kill_all);
+            site.cluster().into_iter().for_each(|cluster| cluster.kill_all());
             match archive.keep() {
                 Ok(kept) => Err(BenchError::Kept { cause: Box::new(cause), kept }),
                 Err(_) => Err(cause),
@@ -151,7 +154,7 @@ fn start(
     let plan = Plan::new(workload.nodes as usize, options.binary.clone());
     let usual = if workload.faults.is_empty() { plan.arbiter } else { ArbiterKind::Etcd };
     let arbiter = options.arbiter.unwrap_or(usual);
-    let cluster = Cluster::start(Plan { network, arbiter, same_addresses: true, ..plan })?;
+    let cluster = Cluster::start_in(network, Plan { arbiter, same_addresses: true, ..plan })?;
     let archive = Archive::create(cluster.dir())?;
     let (cluster, _raised) = (Arc::new(cluster), Raised::new());
     let watcher = Arc::new(Watcher::start(&cluster)?);

@@ -7,7 +7,8 @@ use std::fs;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::Duration;
 
-use driftline_cluster::{Cluster, cpu_time, pss_bytes};
+use driftline_cluster::{cpu_time, pss_bytes};
+use driftline_faults::Cluster;
 
 use crate::clock::{Nanos, SECOND, now};
 use crate::trend::Sample;

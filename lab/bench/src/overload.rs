@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use std::{io, thread};
 
-use driftline_cluster::Cluster;
+use driftline_faults::Cluster;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 

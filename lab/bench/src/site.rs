@@ -5,7 +5,8 @@ use std::net::IpAddr;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 
-use driftline_cluster::{Cluster, ZONES};
+use driftline_cluster::ZONES;
+use driftline_faults::Cluster;
 use driftline_node::control::{Client, Incoming, Request, RequestId};
 
 use crate::BenchError;

@@ -4,7 +4,8 @@ use std::io::Read;
 use std::process::{Command, Output};
 
 use driftline_client::{Cause, Direction};
-use driftline_cluster::{ArbiterKind, Cut, Traffic};
+use driftline_cluster::ArbiterKind;
+use driftline_faults::{Cut, Traffic};
 use driftline_node::control::{Request, Response};
 use serde_json::Value;
 

@@ -4,7 +4,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use driftline_client::{Cause, Framing, Stream};
-use driftline_cluster::{Cluster, Impairment, Network, Plan};
+use driftline_cluster::Plan;
+use driftline_faults::{Cluster, Impairment, Network};
 
 use crate::rig::{NODES, Rig, eventually, pattern};
 
@@ -17,11 +18,11 @@ crate::tests! {
 const BYTES: usize = 50_000;
 
 fn every_saved_byte_is_read_after_a_node_has_stood_still() {
-    outlast(&Rig::start(), 1, Cluster::pause, Cluster::resume);
+    outlast(&Rig::start(), 1, |it, node| it.pause(node), |it, node| it.resume(node));
 }
 
 fn so_it_is_after_all_nodes_have() {
-    outlast(&Rig::start(), NODES, Cluster::pause, Cluster::resume);
+    outlast(&Rig::start(), NODES, |it, node| it.pause(node), |it, node| it.resume(node));
 }
 
 fn so_it_is_after_the_network_has_delivered_nothing() {
@@ -32,7 +33,7 @@ fn so_it_is_after_the_network_has_delivered_nothing() {
             cluster.impair(node, Impairment { loss_percent, ..Impairment::default() }).unwrap();
         }
     };
-    let rig = Rig(Cluster::start(Plan { network, ..plan }).unwrap());
+    let rig = Rig(Cluster::start_in(network, plan).unwrap());
     outlast(&rig, NODES, lose(100.0), lose(0.0));
 }
 

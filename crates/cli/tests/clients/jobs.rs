@@ -8,8 +8,9 @@ use std::process::Output;
 use std::thread::{self, sleep};
 use std::time::{Duration, Instant};
 
-use driftline_cluster::{ArbiterKind, Cluster, Cut, Network, Plan, Traffic};
+use driftline_cluster::{ArbiterKind, Plan};
 use driftline_core::ProcessId;
+use driftline_faults::{Cluster, Cut, Network, Traffic};
 use driftline_node::control::{Client, ProcessInfo, Request, Response};
 
 use self::lapses::*;
@@ -518,12 +519,13 @@ fn start_and_fill_the_quota(dir: &Path) -> (Rig, String, [usize; 2]) {
     let copy = dir.join("copy");
     let line = format!("trap - TERM; (seq 6000000 | tee --output-error=exit {})", copy.display());
     let plan = Plan {
-        network: Some(Network::enter(Duration::ZERO).unwrap()),
         arbiter: ArbiterKind::Etcd,
         node_flags: vec![format!("--shared-paths={}", dir.display())],
         ..Plan::new(8, env!("CARGO_BIN_EXE_driftline").into())
     };
-    let (rig, id, nodes) = run_apart_from_the_arbiter(Rig(Cluster::start(plan).unwrap()), &line);
+    let network = Some(Network::enter(Duration::ZERO).unwrap());
+    let rig = Rig(Cluster::start_in(network, plan).unwrap());
+    let (rig, id, nodes) = run_apart_from_the_arbiter(rig, &line);
     // A listing visits every node and so slows the job down. None is made while the copy grows.
     let mut copied = 0;
     eventually("the quota", || {

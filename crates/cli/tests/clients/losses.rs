@@ -6,7 +6,8 @@ use std::thread;
 use std::time::Duration;
 
 use driftline_client::{Cause, Direction, Framing, Interest, Stream};
-use driftline_cluster::{Cluster, Plan};
+use driftline_cluster::Plan;
+use driftline_faults::Cluster;
 use driftline_local::DATA_BYTES_MAX;
 use driftline_node::control::Request;
 

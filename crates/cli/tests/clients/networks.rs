@@ -9,8 +9,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use driftline_client::{Framing, Node, Stream};
-use driftline_cluster::{Cluster, Cut, Impairment, Network, Plan, Traffic};
+use driftline_cluster::Plan;
 use driftline_core::ProcessId;
+use driftline_faults::{Cluster, Cut, Impairment, Network, Traffic};
 use driftline_local::DATA_BYTES_MAX;
 use driftline_node::control::{LinkUsage, Request, Response};
 
@@ -104,7 +105,7 @@ impl Pair {
 fn start(nodes: usize) -> Rig {
     let network = Some(Network::enter(Duration::ZERO).unwrap().impairable());
     let plan = Plan::new(nodes, env!("CARGO_BIN_EXE_driftline").into());
-    Rig(Cluster::start(Plan { network, ..plan }).unwrap())
+    Rig(Cluster::start_in(network, plan).unwrap())
 }
 
 fn links(rig: &Rig, node: usize) -> LinkUsage {
@@ -250,7 +251,7 @@ fn a_detour_outlives_its_relay() {
     let pair = Pair::between(&rig, 0, 1);
     rig.0.cut(&between(false), Traffic::All).unwrap();
     pair.flows_again();
-    for fault in [Cluster::kill, Cluster::pause] {
+    for fault in [driftline_cluster::Cluster::kill, driftline_cluster::Cluster::pause] {
         let relay = &links(&rig, 0).detours[0].through;
         fault(&rig.0, relay[1..].parse().unwrap());
         pair.flows_again();
@@ -497,7 +498,7 @@ fn a_full_network_only_delays_and_is_not_flooded() {
     const NODES: usize = 24;
     let network = Some(Network::enter(Duration::ZERO).unwrap());
     let plan = Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into());
-    let rig = Rig(Cluster::start(Plan { network, ..plan }).unwrap());
+    let rig = Rig(Cluster::start_in(network, plan).unwrap());
     let run = |program: &str, words: &str| {
         let output = Command::new(program).args(words.split(' ')).output().unwrap();
         assert!(output.status.success(), "{output:?}");

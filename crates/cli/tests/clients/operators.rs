@@ -5,7 +5,8 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use driftline_client::{Direction, Framing};
-use driftline_cluster::{ArbiterKind, Cluster, Cut, Network, Plan, Traffic};
+use driftline_cluster::{ArbiterKind, Plan};
+use driftline_faults::{Cluster, Cut, Network, Traffic};
 use driftline_node::control::{Client, Request, Response};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -165,8 +166,8 @@ fn a_node_that_is_down_is_known_by_its_last_run() {
 
 fn nodes_are_drained_across_round_trips_of_160_ms() {
     let network = Some(Network::enter(Duration::from_millis(80)).unwrap());
-    let plan = Plan { network, arbiter: ArbiterKind::Etcd, ..Plan::new(5, DRIFTLINE.into()) };
-    let rig = Rig(Cluster::start(plan).unwrap());
+    let plan = Plan { arbiter: ArbiterKind::Etcd, ..Plan::new(5, DRIFTLINE.into()) };
+    let rig = Rig(Cluster::start_in(network, plan).unwrap());
     let line = "while echo a; do sleep 0.1; done | cat | cat";
     assert!(driftline(&rig, "run --detach").arg(line).status().unwrap().success());
     for node in 0..3 {

@@ -4,7 +4,8 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use driftline_client::{Cause, Stream};
-use driftline_cluster::{Cluster, Impairment, Network, Plan};
+use driftline_cluster::Plan;
+use driftline_faults::{Cluster, Impairment, Network};
 use driftline_node::control::{Client, Request, Response};
 
 use crate::rig::{PATIENCE, Rig, eventually, pattern};
@@ -21,7 +22,7 @@ fn a_second_crash_loses_no_queue_that_was_full_when_it_was_shared() {
     let network = Some(Network::enter(Duration::ZERO).unwrap().impairable());
     let node_flags = ["--shared-budget", "4MiB"].map(String::from).into();
     let plan = Plan::new(NODES, env!("CARGO_BIN_EXE_driftline").into());
-    let rig = Rig(Cluster::start(Plan { network, node_flags, ..plan }).unwrap());
+    let rig = Rig(Cluster::start_in(network, Plan { node_flags, ..plan }).unwrap());
 
     let holder = rig.node(0);
     let pipes = Vec::from_iter((0..100).map(|_| holder.pipe().unwrap()));

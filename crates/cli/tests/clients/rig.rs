@@ -9,8 +9,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use driftline_client::{Cause, Direction, Error, Framing, Node, Stream};
-use driftline_cluster::{ArbiterKind, Cluster, ClusterDir, Plan};
+use driftline_cluster::{ArbiterKind, ClusterDir, Plan};
 use driftline_core::{MoveOutcome, MoveRefusal, ProcessId};
+use driftline_faults::Cluster;
 use driftline_node::control::{Client, ProcessInfo, Request, Response};
 use rustix::process::{Pid, Signal, kill_process};
 

@@ -9,8 +9,9 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use driftline_client::{Endpoint, Framing, Node};
-use driftline_cluster::{ArbiterKind, Cluster, Plan};
+use driftline_cluster::{ArbiterKind, Plan};
 use driftline_core::{Direction, ProcessId};
+use driftline_faults::Cluster;
 use driftline_node::control::Client;
 use tempfile::TempDir;
 

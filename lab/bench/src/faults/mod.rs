@@ -7,7 +7,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use driftline_cluster::{ClusterError, Cut, Impairment, Network, ZONES};
+use driftline_cluster::ZONES;
+use driftline_faults::{Cut, FaultError, Impairment, Network};
 use driftline_history::{Node, What};
 
 pub use self::strike::Outage;
@@ -71,7 +72,7 @@ enum Step {
 }
 
 /// Enters a network of our own, if the workload harms packets or they are to take `delay`.
-pub fn network(workload: &Workload, delay: Duration) -> Result<Option<Network>, ClusterError> {
+pub fn network(workload: &Workload, delay: Duration) -> Result<Option<Network>, FaultError> {
     let has = |wanted: fn(FaultKind) -> bool| workload.faults.iter().any(|plan| wanted(plan.kind));
     if has(|kind| kind == FaultKind::Slow) {
         return Ok(Some(Network::enter(delay)?.impairable()));
@@ -113,7 +114,7 @@ impl<'a> Faults<'a> {
     }
 
     /// Forgets the faults that have been undone, and returns the nodes that this restarted.
-    pub fn reap(&mut self) -> Result<Vec<u32>, ClusterError> {
+    pub fn reap(&mut self) -> Result<Vec<u32>, FaultError> {
         let mut restarted = Vec::new();
         for index in (0..self.strikes.len()).rev() {
             let Some(outage) = self.strikes[index].outcome()? else { continue };
@@ -258,9 +259,9 @@ impl<'a> Faults<'a> {
 fn blows(plan: &FaultPlan, victims: &[(u32, Option<u32>)]) -> Vec<Blow> {
     let one_way = plan.one_way;
     let traffic = match plan.traffic {
-        Traffic::All => driftline_cluster::Traffic::All,
-        Traffic::Links => driftline_cluster::Traffic::Links,
-        Traffic::Large => driftline_cluster::Traffic::Large,
+        Traffic::All => driftline_faults::Traffic::All,
+        Traffic::Links => driftline_faults::Traffic::Links,
+        Traffic::Large => driftline_faults::Traffic::Large,
     };
     let apart = |victims| Blow::Cut(Cut::Apart { victims, one_way }, traffic);
     let nodes = victims.iter().map(|&(node, _)| node as usize);

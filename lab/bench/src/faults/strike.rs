@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use driftline_cluster::{Cluster, ClusterError, Cut, Impairment, Starvation, Traffic};
+use driftline_faults::{Cluster, Cut, FaultError, Impairment, Starvation, Traffic};
 use driftline_history::{Fault, Nanos, Node, Nodes, What, now};
 
 use crate::process::Recording;
@@ -52,7 +52,7 @@ pub(super) struct Strike {
     pub blow: Blow,
     /// The fault ends early when this is dropped.
     hold: Option<mpsc::Sender<()>>,
-    thread: Option<JoinHandle<Result<Outage, ClusterError>>>,
+    thread: Option<JoinHandle<Result<Outage, FaultError>>>,
 }
 
 impl Strike {
@@ -87,7 +87,7 @@ impl Strike {
     }
 
     /// Says, once, that the fault has been undone, or else why it could not be carried out.
-    pub fn outcome(&mut self) -> Result<Option<Outage>, ClusterError> {
+    pub fn outcome(&mut self) -> Result<Option<Outage>, FaultError> {
         let finished = self.thread.take_if(|thread| thread.is_finished());
         finished.map(|thread| thread.join().expect("a strike does not panic")).transpose()
     }
@@ -126,7 +126,7 @@ impl Blow {
     }
 
     /// Starvation is undone by dropping what is returned.
-    fn apply(&self, cluster: &Cluster) -> Result<Option<Starvation>, ClusterError> {
+    fn apply(&self, cluster: &Cluster) -> Result<Option<Starvation>, FaultError> {
         match self {
             Self::Kill(node) => cluster.kill(*node),
             Self::Pause(node) => cluster.pause(*node),
@@ -138,7 +138,7 @@ impl Blow {
         Ok(None)
     }
 
-    fn undo(&self, cluster: &Cluster) -> Result<(), ClusterError> {
+    fn undo(&self, cluster: &Cluster) -> Result<(), FaultError> {
         match self {
             Self::Kill(node) => cluster.restart(*node)?,
             Self::Pause(node) => cluster.resume(*node),

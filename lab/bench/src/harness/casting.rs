@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 
-use driftline_cluster::Cluster;
+use driftline_faults::Cluster;
 use driftline_history::Records;
 
 use super::world::{MemberId, World};

@@ -1,6 +1,5 @@
 //! Hands each thing that a node says to the part of the harness that it concerns.
 
-use driftline_cluster::Cluster;
 use driftline_core::ProcessId;
 use driftline_node::control::{Event, Refusal, Response};
 
@@ -178,7 +177,7 @@ impl Harness<'_> {
 
     fn on_death(&mut self, node: u32, unanswered: Vec<Asked>) -> Result<(), BenchError> {
         if self.rig.timeline.is_none() {
-            let crashes = self.site.cluster().map(Cluster::crashed).unwrap_or_default();
+            let crashes = self.site.cluster().map(|it| it.crashed()).unwrap_or_default();
             let log = crashes.iter().map(|crash| format!(": {crash}")).collect::<String>();
             return Err(BenchError::Node {
                 node,

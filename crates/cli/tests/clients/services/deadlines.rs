@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Instant;
 
-use driftline_cluster::{Cut, Traffic};
+use driftline_faults::{Cut, Traffic};
 
 use super::*;
 

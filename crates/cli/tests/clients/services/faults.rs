@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::time::Instant;
 
-use driftline_cluster::{Cut, Traffic};
+use driftline_faults::{Cut, Traffic};
 
 use super::partitions::Machine;
 use super::*;

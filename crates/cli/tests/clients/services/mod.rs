@@ -16,7 +16,8 @@ use std::net::{SocketAddr, TcpStream};
 use std::process::Command;
 use std::time::Duration;
 
-use driftline_cluster::{ArbiterKind, Cluster, ClusterDir, Network, Plan};
+use driftline_cluster::{ArbiterKind, ClusterDir, Plan};
+use driftline_faults::{Cluster, Network};
 use driftline_node::control::Client;
 use serde_json::Value;
 
@@ -27,7 +28,7 @@ const NAME: &str = "echo";
 pub fn start(nodes: usize, arbiter: ArbiterKind) -> Rig {
     let network = Some(Network::enter(Duration::ZERO).unwrap());
     let plan = Plan::new(nodes, env!("CARGO_BIN_EXE_driftline").into());
-    Rig(Cluster::start(Plan { network, arbiter, ..plan }).unwrap())
+    Rig(Cluster::start_in(network, Plan { arbiter, ..plan }).unwrap())
 }
 
 pub fn driftline(rig: &Rig, arguments: &str) -> Command {

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Output;
 
-use driftline_cluster::{Cut, Traffic};
+use driftline_faults::{Cut, Traffic};
 use driftline_node::control::{self, service};
 use tempfile::TempDir;
 

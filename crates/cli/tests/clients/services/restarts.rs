@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::thread;
 
 use driftline_client::{Cause, Framing};
-use driftline_cluster::{Cut, Traffic};
+use driftline_faults::{Cut, Traffic};
 use driftline_node::control::{Request, Response};
 use rustix::process::{Pid, Signal, kill_process};
 

@@ -7,10 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::{fs, hint};
 
+use driftline_cluster::Doing;
 use rustix::process::{Pid, getpriority_process, setpriority_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::error::{ClusterError, Doing};
+use crate::error::FaultError;
 
 /// Dropping it gives the processes their cores back.
 #[must_use]
@@ -22,7 +23,7 @@ pub struct Starvation {
 }
 
 impl Starvation {
-    pub(crate) fn begin(victims: Vec<u32>, rivals: u32) -> Result<Self, ClusterError> {
+    pub(crate) fn begin(victims: Vec<u32>, rivals: u32) -> Result<Self, FaultError> {
         let cores = sched_getaffinity(None).doing("find our cores")?;
         let mut last = CpuSet::new();
         last.set((0..CpuSet::MAX_CPU).rfind(|&core| cores.is_set(core)).unwrap_or(0));
@@ -71,7 +72,7 @@ mod tests {
     use std::time::{Duration, Instant};
 
     use super::*;
-    use crate::child::cpu_time;
+    use driftline_cluster::cpu_time;
 
     #[test]
     fn a_starved_process_gets_a_small_share_of_one_core_and_then_its_cores_back() {

@@ -12,13 +12,13 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Instant;
 
+use driftline_cluster::{Block, Doing};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
 use super::shaping::{Packet, Shaper};
 use super::{ip, nft};
-use crate::block::Block;
-use crate::cluster::lock;
-use crate::error::{ClusterError, Doing};
+use crate::error::FaultError;
+use crate::lock;
 
 const DEVICE: &str = "delay";
 const QUEUES: usize = 4;
@@ -37,7 +37,7 @@ pub(super) fn start(
     block: &Block,
     mtu: usize,
     shaper: &Arc<Mutex<Shaper>>,
-) -> Result<(), ClusterError> {
+) -> Result<(), FaultError> {
     for _ in 0..QUEUES {
         let queue = open_queue().doing("make a tap device to delay packets (/dev/net/tun)")?;
         let shaper = Arc::clone(shaper);

@@ -15,15 +15,15 @@ use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use driftline_cluster::Block;
 use rustix::thread::UnshareFlags;
 
 use self::filter::Filter;
 pub use self::filter::{Cut, LARGE_PACKET_BYTES_MIN, Traffic};
 pub use self::shaping::Impairment;
 use self::shaping::Shaper;
-use crate::block::Block;
-use crate::cluster::lock;
-use crate::error::ClusterError;
+use crate::error::FaultError;
+use crate::lock;
 
 const ETHERNET_MTU: usize = 1500;
 
@@ -45,10 +45,10 @@ impl Network {
     /// Leaves the machine's network for good. Packets between nodes will take `delay` each way.
     ///
     /// Threads that already run stay outside, and without root there must be none.
-    pub fn enter(delay: Duration) -> Result<Self, ClusterError> {
+    pub fn enter(delay: Duration) -> Result<Self, FaultError> {
         unshare(UnshareFlags::NEWNET)
             .or_else(|_| unshare_as_pretend_root())
-            .map_err(ClusterError::NoPrivilege)?;
+            .map_err(FaultError::NoPrivilege)?;
         ip("link set lo up")?;
         Ok(Self { delay, impairable: false })
     }
@@ -59,7 +59,7 @@ impl Network {
         Self { impairable: true, ..self }
     }
 
-    pub(crate) fn furnish(&self, block: &Block) -> Result<Wiring, ClusterError> {
+    pub(crate) fn furnish(&self, block: &Block) -> Result<Wiring, FaultError> {
         let shaper = Arc::new(Mutex::new(Shaper::new(self.delay)));
         if self.impairable {
             tap::start(block, ETHERNET_MTU, &shaper)?;
@@ -72,8 +72,8 @@ impl Network {
 }
 
 impl Wiring {
-    pub fn impair(&self, node: Ipv4Addr, impairment: Impairment) -> Result<(), ClusterError> {
-        lock(self.shaper.as_ref().ok_or(ClusterError::NoNetwork)?).impair(node, impairment);
+    pub fn impair(&self, node: Ipv4Addr, impairment: Impairment) -> Result<(), FaultError> {
+        lock(self.shaper.as_ref().ok_or(FaultError::NoNetwork)?).impair(node, impairment);
         Ok(())
     }
 }
@@ -92,11 +92,11 @@ fn unshare_as_pretend_root() -> io::Result<()> {
     fs::write("/proc/self/gid_map", format!("0 {} 1", group.as_raw()))
 }
 
-fn ip(script: &str) -> Result<(), ClusterError> {
+fn ip(script: &str) -> Result<(), FaultError> {
     feed("ip", "iproute2", &["-batch", "-"], script)
 }
 
-fn nft(script: &str) -> Result<(), ClusterError> {
+fn nft(script: &str) -> Result<(), FaultError> {
     feed("nft", "nftables", &["--file", "-"], script)
 }
 
@@ -105,7 +105,7 @@ fn feed(
     package: &'static str,
     args: &[&str],
     script: &str,
-) -> Result<(), ClusterError> {
+) -> Result<(), FaultError> {
     let run = || {
         // An ordinary user's PATH lacks the administrator's directories.
         let path = format!("{}:/usr/sbin:/sbin", std::env::var("PATH").unwrap_or_default());
@@ -120,5 +120,5 @@ fn feed(
         Ok(output) => String::from_utf8_lossy(&output.stderr).trim().to_owned(),
         Err(error) => error.to_string(),
     };
-    Err(ClusterError::Tool { tool, package, why })
+    Err(FaultError::Tool { tool, package, why })
 }

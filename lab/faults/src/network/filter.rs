@@ -6,10 +6,11 @@
 
 use std::collections::BTreeMap;
 
+use driftline_cluster::{Block, Doing};
+
 use super::netlink::{Change, Element, Netlink};
 use super::nft;
-use crate::block::Block;
-use crate::error::{ClusterError, Doing};
+use crate::error::FaultError;
 
 const TABLE: &str = "driftline";
 /// The smallest IP packet that a wrong MTU loses. Links shrink their packets to about 1,100 bytes
@@ -49,7 +50,7 @@ pub(crate) struct Filter {
 }
 
 impl Filter {
-    pub(super) fn install(block: &Block) -> Result<Self, ClusterError> {
+    pub(super) fn install(block: &Block) -> Result<Self, FaultError> {
         let kinds = [Traffic::All, Traffic::Links, Traffic::Large];
         let rules = kinds.map(|traffic| rules(traffic, &block.cidr())).concat();
         nft(&format!("table ip {TABLE} {{\n{rules}}}"))?;
@@ -57,16 +58,16 @@ impl Filter {
         Ok(Self { netlink, needed: BTreeMap::new() })
     }
 
-    pub fn cut(&mut self, cut: &Cut, traffic: Traffic, block: &Block) -> Result<(), ClusterError> {
+    pub fn cut(&mut self, cut: &Cut, traffic: Traffic, block: &Block) -> Result<(), FaultError> {
         let mut elements = elements(cut, traffic, block);
         for element in &elements {
             *self.needed.entry(element.clone()).or_default() += 1;
         }
         elements.retain(|element| self.needed[element] == 1);
-        self.netlink.apply(Change::Add, &elements).doing("start dropping packets")
+        Ok(self.netlink.apply(Change::Add, &elements).doing("start dropping packets")?)
     }
 
-    pub fn heal(&mut self, cut: &Cut, traffic: Traffic, block: &Block) -> Result<(), ClusterError> {
+    pub fn heal(&mut self, cut: &Cut, traffic: Traffic, block: &Block) -> Result<(), FaultError> {
         let mut elements = elements(cut, traffic, block);
         elements.retain(|element| {
             self.needed.get_mut(element).is_some_and(|cuts| {
@@ -75,7 +76,7 @@ impl Filter {
             })
         });
         self.needed.retain(|_, cuts| *cuts > 0);
-        self.netlink.apply(Change::Delete, &elements).doing("stop dropping packets")
+        Ok(self.netlink.apply(Change::Delete, &elements).doing("stop dropping packets")?)
     }
 }
 
