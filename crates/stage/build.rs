@@ -1,4 +1,4 @@
-//! Compiles `crates/preload` into the shared object that `src/preload.rs` embeds.
+//! Compiles `crates/preload` into the shared object that `src/supervisor/preload.rs` embeds.
 //!
 //! Stable Cargo cannot hand one crate's shared object to another, nor give one crate its own way to panic.
 //!

@@ -1,4 +1,4 @@
-//! Run as a program, the library is the process of `stage/src/warden/adopter.rs`.
+//! Run as a program, the library is the process of `stage/src/supervisor/adopter.rs`.
 //!
 //! No loader has then relocated it, so this may use nothing but system calls.
 

@@ -1,4 +1,4 @@
-//! Writing the log of `stage/src/warden/file_log.rs`, if the environment asks for it.
+//! Writing the log of `stage/src/files/file_log.rs`, if the environment asks for it.
 
 use core::ffi::c_char;
 

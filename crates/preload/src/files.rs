@@ -1,7 +1,7 @@
 //! Calls that name files.
 //!
 //! They begin again if a signal's handler has interrupted them. Programs do not expect that of a regular file,
-//! but a call that `stage/src/warden/filter.rs` reports can be interrupted while it waits to be heard.
+//! but a call that `stage/src/supervisor/filter.rs` reports can be interrupted while it waits to be heard.
 
 use core::ffi::c_char;
 use core::sync::atomic::AtomicBool;

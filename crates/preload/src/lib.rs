@@ -1,4 +1,4 @@
-//! The library that is preloaded into a stage's programs. `stage/src/preload.rs` says why, and installs it.
+//! The library that is preloaded into a stage's programs. `stage/src/supervisor/preload.rs` says why, and installs it.
 //!
 //! It is linked against no C library, and hides no other: each function calls the next one of its name.
 //! `exports.txt` has those names, and `stage/build.rs` says who is given them.

@@ -1,4 +1,4 @@
-//! Lookups of names, which must not fail because `stage/src/warden/filter.rs` reports each `connect`.
+//! Lookups of names, which must not fail because `stage/src/supervisor/filter.rs` reports each `connect`.
 //!
 //! glibc's resolver makes that call from inside, where `sockets` cannot repeat it. If a handler interrupts it, the
 //! resolver takes the name server for unreachable. So a lookup that finds no server without having waited for one is

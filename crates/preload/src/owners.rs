@@ -1,4 +1,4 @@
-//! The users and groups that the kernel hides from a stage whose node is not root. `stage/src/warden/owners.rs` has them.
+//! The users and groups that the kernel hides from a stage whose node is not root. `stage/src/supervisor/owners.rs` has them.
 
 use core::ffi::c_char;
 use core::sync::atomic::AtomicBool;

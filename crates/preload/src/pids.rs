@@ -1,4 +1,4 @@
-//! Asking about a pid that the stage's own namespace lacks. `stage/src/warden/neighbours.rs` answers.
+//! Asking about a pid that the stage's own namespace lacks. `stage/src/supervisor/neighbours.rs` answers.
 
 use crate::layout::PID_DESCRIPTOR;
 use crate::system::{ask_warden, errno, set_errno};

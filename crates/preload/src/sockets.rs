@@ -1,4 +1,4 @@
-//! The calls on sockets that `stage/src/warden/filter.rs` reports. As in `files`, they begin again if a handler
+//! The calls on sockets that `stage/src/supervisor/filter.rs` reports. As in `files`, they begin again if a handler
 //! has interrupted their wait to be heard.
 
 use crate::files::repeat;

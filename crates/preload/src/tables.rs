@@ -62,7 +62,7 @@ pub fn has_notes() -> bool {
     load(&NOTES.1.count) > 0
 }
 
-/// `stage/src/warden/past.rs` lists the kinds.
+/// `stage/src/moving/past.rs` lists the kinds.
 pub fn note(kind: u8, id: u64) -> Option<[i64; 3]> {
     let notes = NOTES.1.all.get(..load(&NOTES.1.count))?;
     let key = u64::from(kind) << 56 | id;

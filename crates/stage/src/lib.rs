@@ -5,48 +5,38 @@
 //! process of its own, the program's parent, and does all that blocks: it starts, stops, dumps and
 //! restores the program, and kills it the moment that the node lets go of the `leash` between them.
 
-mod activity;
-mod attributes;
-pub mod copying;
-pub mod emptied;
-mod files_in_use;
+mod files;
 mod fuse_wire;
-mod host_name;
 mod hosted;
 pub mod jobs;
-mod kernel;
-mod leash;
-pub mod numbered;
-mod parcel;
-mod paths;
+mod moving;
 mod pipe_buffers;
-mod plan;
-mod preload;
-pub mod remote_caches;
-mod reserved_ids;
-mod sender;
+mod protocol;
 mod site;
-mod socket_calls;
+mod sockets;
+mod supervisor;
 mod system_call;
-mod tmpdir;
-mod warden;
 
 use std::rc::Rc;
 
-pub use activity::{Activity, Change, Observe, OutputFile};
-pub use attributes::Attributes;
 use driftline_node::program::Programs;
 use driftline_node::service::WORKER_KIND;
+pub use files::paths::Paths;
+pub use files::{emptied, remote_caches};
 use hosted::Stage;
-pub use kernel::check_kernel;
-pub use paths::Paths;
-pub use plan::{
+pub use protocol::activity::{Activity, Change, Observe, OutputFile};
+pub use protocol::attributes::Attributes;
+pub use protocol::plan::{
     Exit, FileRange, FileState, Inherited, Input, NamedJobserver, OWN_TMPDIR_PREFIX, Order, Plan,
     Report, StdinFile, UnixPath, Want, fatal_signal,
 };
-pub use reserved_ids::check_reserved_ids;
-pub use tmpdir::{KEPT_PREFIX, LeftFile, Manifest, NameUse, Piece, TemporaryNames, Tmpdir};
-pub use warden::attend;
+pub use protocol::tmpdir::{
+    KEPT_PREFIX, LeftFile, Manifest, NameUse, Piece, TemporaryNames, Tmpdir,
+};
+pub use protocol::{copying, numbered};
+pub use supervisor::attend;
+pub use supervisor::kernel::check_kernel;
+pub use supervisor::reserved_ids::check_reserved_ids;
 
 /// The kind of program that a client launches, with a [`Plan`].
 pub const KIND: &str = "stage";
@@ -55,7 +45,7 @@ pub const WARDEN_ARGUMENT: &str = "warden";
 
 pub fn register(programs: &mut Programs, paths: Paths) {
     if !paths.is_shared("/".as_ref()) {
-        warden::lay_way_back().ok();
+        files::scratch::lay_way_back().ok();
     }
     let site = Rc::new(site::Site { paths, ..Default::default() });
     let its_site = site.clone();

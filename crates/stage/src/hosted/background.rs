@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use crate::leash::{FromWarden, Leash, ToWarden};
+use crate::protocol::leash::{FromWarden, Leash, ToWarden};
 
 /// Dropping it kills those processes.
 pub(super) struct Background {

@@ -6,7 +6,7 @@ use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
 use driftline_node::program::Context;
 use serde::{Deserialize, Serialize};
 
-use crate::numbered::Sequence;
+use crate::protocol::numbered::Sequence;
 use crate::{Order, Report};
 
 const SOCKET: Descriptor = Descriptor(0);

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::fuse::{Caller, Event, Fuse};
 use super::turn::Turn;
-use crate::leash::Cause;
-use crate::numbered::Sequence;
+use crate::protocol::leash::Cause;
+use crate::protocol::numbered::Sequence;
 use crate::{FileRange, FileState, Report};
 
 /// A request of the kernel's is for 1 MiB at most, and so no true answer is this long.

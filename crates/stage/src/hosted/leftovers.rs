@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::leash::StillOwed;
+use crate::protocol::leash::StillOwed;
 use crate::{Activity, Piece};
 
 /// A file that grows is sent whole each time, so the rest between two rounds is this many times the last one.

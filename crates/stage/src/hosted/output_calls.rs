@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::fuse::{Caller, Fuse, Usage};
 use super::turn::Turn;
 use crate::Report;
-use crate::copying::{Operation, OutputCall};
-use crate::leash::Cause;
+use crate::protocol::copying::{Operation, OutputCall};
+use crate::protocol::leash::Cause;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct OutputCalls {

@@ -7,7 +7,7 @@ use driftline_core::CallId;
 use serde::{Deserialize, Serialize};
 
 use super::fuse::Caller;
-use crate::copying::Label;
+use crate::protocol::copying::Label;
 
 /// In place of a thread that will never claim its write.
 pub(super) const DEAD: i32 = -1;
@@ -22,7 +22,7 @@ pub(super) struct Write {
     /// See [`Call::Limited`].
     pub is_limited: bool,
     pub is_synchronous: bool,
-    /// See [`crate::copying::Fate::Unsynced`].
+    /// See [`crate::protocol::copying::Fate::Unsynced`].
     pub sync_error: Option<u8>,
     pub progress: Progress,
     pub copying: Copying,

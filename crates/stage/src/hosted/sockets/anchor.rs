@@ -20,8 +20,8 @@ use super::allowance::Charge;
 use super::relay::{Ending, Relay};
 use super::socket::Socket;
 use super::table::Table;
-use crate::parcel;
-use crate::sender::Sender;
+use crate::protocol::parcel;
+use crate::sockets::sender::Sender;
 
 const STACK_BYTES: usize = 128 << 10;
 

@@ -12,7 +12,7 @@ use super::allowance::Allowance;
 use super::anchor::{Anchor, Release};
 use super::relay::Relay;
 use super::table::Table;
-use crate::leash::{RelayId, Unanchored};
+use crate::protocol::leash::{RelayId, Unanchored};
 
 pub(super) struct Handover {
     sockets: Unanchored,

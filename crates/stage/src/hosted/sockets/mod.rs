@@ -37,8 +37,9 @@ use self::server::Server;
 use self::socket::Socket;
 use self::table::Table;
 use super::turn::{AGAIN, Turn};
-use crate::leash::{Entrance, Leash, RelayId, SocketNews, SocketOrder, ToWarden};
-use crate::{Plan, Report, parcel};
+use crate::protocol::leash::{Entrance, Leash, RelayId, SocketNews, SocketOrder, ToWarden};
+use crate::protocol::parcel;
+use crate::{Plan, Report};
 
 /// The kernel sends the rest of a closed connection well within this, even if it has to repeat a packet.
 const EMPTYING_MAX: Duration = Duration::from_secs(1);

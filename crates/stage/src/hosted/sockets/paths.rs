@@ -9,7 +9,7 @@ use driftline_core::{CallError, CallId, Descriptor, Framing, Reply, Request};
 use serde::{Deserialize, Serialize};
 
 use crate::hosted::turn::{DIAL_PATH, Turn};
-use crate::leash::{SocketOrder, ToWarden};
+use crate::protocol::leash::{SocketOrder, ToWarden};
 
 const BACKLOG: u32 = 1024;
 /// The kernel does not announce room in a backlog.

@@ -23,8 +23,8 @@ use super::delivery::Delivery;
 use super::records::{self, Decoder, Kind, Piece};
 use super::socket::Socket;
 use crate::hosted::deadline::Deadline;
-use crate::leash::Connections;
-use crate::socket_calls::{Ends, cookie, readiness, refuses_bytes};
+use crate::protocol::leash::Connections;
+use crate::sockets::socket_calls::{Ends, cookie, readiness, refuses_bytes};
 
 /// A read that waits counts as full, so an idle connection asks for little.
 const READ_BYTES_MIN: usize = 8 << 10;

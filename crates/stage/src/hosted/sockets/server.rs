@@ -22,8 +22,8 @@ use super::socket::Socket;
 use super::table::Table;
 use crate::Report;
 use crate::hosted::turn::{DIAL, Turn};
-use crate::leash::{Entrance, Listening, SocketOrder, ToWarden};
-use crate::socket_calls::{readiness, tcp_info};
+use crate::protocol::leash::{Entrance, Listening, SocketOrder, ToWarden};
+use crate::sockets::socket_calls::{readiness, tcp_info};
 
 /// How many connections may have been taken and have yet to reach the program's backlog.
 const ARRIVALS_MAX: usize = 8;

@@ -18,11 +18,11 @@ use rustix::net::{
 
 use super::records::{Kind, Piece};
 use super::unread::Unread;
-use crate::socket_calls::{
+use crate::sockets::is_peer_blocked;
+use crate::sockets::socket_calls::{
     expects_seal, is_at_mark, readiness, refuses_bytes, seal_ahead, seal_message, set_number,
     state, tcp_info, unacknowledged_bytes,
 };
-use crate::warden::is_peer_blocked;
 
 /// A peer that vanishes in silence must not hold a relay for ever.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);

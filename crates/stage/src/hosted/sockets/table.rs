@@ -17,7 +17,7 @@ use super::delivery::Complaint;
 use super::relay::{Next, Relay};
 use super::socket::Socket;
 use crate::hosted::turn::LOOK;
-use crate::leash::{RelayId, SocketOrder};
+use crate::protocol::leash::{RelayId, SocketOrder};
 
 const LOOK_AFTER: Duration = Duration::from_millis(20);
 

@@ -8,7 +8,7 @@ use rustix::net::{Shutdown, shutdown};
 use super::{Ending, Next, Relay, Role, ToSocket};
 use crate::hosted::sockets::records::{self, Kind};
 use crate::hosted::sockets::socket::Socket;
-use crate::socket_calls::{expects_seal, readiness};
+use crate::sockets::socket_calls::{expects_seal, readiness};
 
 /// A peer that reads no more has mostly closed or been lost. That news may follow, and says more.
 const REFUSE_AFTER: Duration = Duration::from_secs(1);

@@ -1,0 +1,37 @@
+//! Holding a program, checking that it can move, and carrying it to another node by a twin or by CRIU.
+
+pub(crate) mod alarms;
+pub(crate) mod arrival;
+pub(crate) mod calls;
+pub(crate) mod clock_readers;
+pub(crate) mod clocks;
+pub(crate) mod closed_waits;
+pub(crate) mod criu;
+pub(crate) mod departure;
+pub(crate) mod escort;
+pub(crate) mod file_table;
+pub(crate) mod fork_wiped;
+pub(crate) mod guard;
+pub(crate) mod hold;
+pub(crate) mod holdings;
+pub(crate) mod images;
+pub(crate) mod inspection;
+pub(crate) mod inventory;
+pub(crate) mod job_control;
+pub(crate) mod landlock;
+pub(crate) mod mapping;
+pub(crate) mod parking;
+pub(crate) mod past;
+pub(crate) mod piped;
+pub(crate) mod precopy;
+pub(crate) mod reaper;
+pub(crate) mod settings;
+pub(crate) mod sigio;
+pub(crate) mod signals;
+pub(crate) mod sleep;
+pub(crate) mod splits;
+pub(crate) mod threads;
+pub(crate) mod transfer;
+pub(crate) mod twin_site;
+pub(crate) mod uncarried;
+pub(crate) mod unwinding;

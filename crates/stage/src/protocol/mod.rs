@@ -1,0 +1,10 @@
+//! What a stage's client, its hosted half and its supervisor tell each other.
+
+pub(crate) mod activity;
+pub(crate) mod attributes;
+pub mod copying;
+pub(crate) mod leash;
+pub mod numbered;
+pub(crate) mod parcel;
+pub(crate) mod plan;
+pub(crate) mod tmpdir;

@@ -1,0 +1,227 @@
+//! The servers that a program has called at addresses which mean another server on each machine.
+//!
+//! Those are `localhost`, abstract names and Unix paths. The program may call again at any time, and count on what
+//! it has stored there. So it moves only to nodes where they mean the same.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use std::io::{BufRead, BufReader};
+use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixDatagram;
+use std::path::Path;
+use std::time::Duration;
+use std::{fs, io};
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::fs::fstat;
+use rustix::io::{Errno, retry_on_intr};
+use rustix::net::sockopt::{set_socket_linger, socket_type};
+use rustix::net::{AddressFamily, SocketFlags, SocketType, connect, socket_with};
+use serde::{Deserialize, Serialize};
+
+use super::contacts::is_of_the_library;
+use super::crashes::sockets_of;
+use super::description::Name;
+use super::socket_calls::{network_of, set_number};
+use crate::supervisor::Warden;
+use crate::supervisor::filter::{Call, Rule, When};
+use crate::supervisor::preload::layout::DATAGRAM_DESCRIPTOR;
+
+/// The preloaded library announces its program's datagrams, and keeps their `sendto` from being reported.
+pub(super) const RULES: [Rule; 4] = [
+    (libc::SYS_connect, When::Always),
+    (libc::SYS_close, When::Is(0, DATAGRAM_DESCRIPTOR)),
+    (libc::SYS_sendto, When::Is(5, size_of::<libc::sockaddr_in>() as u32)),
+    (libc::SYS_sendto, When::Is(5, size_of::<libc::sockaddr_in6>() as u32)),
+];
+/// The kernel refuses a call to a vacant port of its own at once.
+const REFUSAL_PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+/// The C library's, for any program.
+const NAME_SERVERS_PORT: u16 = 53;
+/// It asks this server, which gives it a file, and so is none of those that `contacts` overlooks.
+const NAME_CACHE: &str = "/run/nscd";
+
+/// It moves with the program.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct LocalServers {
+    /// The id of the kernel's boot.
+    machine: String,
+    /// A network, with the first address that was called in it.
+    network: Option<(u64, String)>,
+    /// The local addresses to which it has sent datagrams that no other program took, by their ports. Later ones are
+    /// not announced, so each move looks for a server again.
+    unanswered: BTreeMap<u16, String>,
+    /// The directories that have Unix sockets which were called, each with the first, and with its device and inode.
+    /// A socket's own would change when its server restarts.
+    directories: BTreeMap<OsString, (String, Option<(u64, u64)>)>,
+}
+
+impl Warden {
+    /// The thread waits in a `connect` that the kernel is to make.
+    pub(super) fn note_local_server(&mut self, call: &Call) -> Option<()> {
+        let (name, known) = (call.address()?.canonical(), &self.sockets.local);
+        let directory = match &name {
+            Name::Path(_) => {
+                let path = self.user.with_file_rights(|| call.path()?.canonicalize().ok())?;
+                let is_harmless = is_of_the_library(&call.path()?)
+                    || path.starts_with(NAME_CACHE)
+                    || self.scratch.iter().any(|it| path.starts_with(it.path()));
+                let directory = path.parent().filter(|_| !is_harmless)?.as_os_str();
+                Some((!known.directories.contains_key(directory)).then(|| directory.to_owned())?)
+            }
+            Name::Ip(it) if !is_local(*it) => return None,
+            Name::None => return None,
+            Name::Ip(_) | Name::Abstract(_) if known.network.is_some() => return None,
+            Name::Ip(_) | Name::Abstract(_) => None,
+        };
+        let (socket, network) = (call.socket()?, own_network().ok()?);
+        let is_own = || {
+            let mut all = self.cell.processes().into_iter().flatten().flat_map(sockets_of);
+            all.any(|it| serves(&it, &socket, &name))
+        };
+        let is_stream = socket_type(&socket) == Ok(SocketType::STREAM);
+        // Its own server may begin to listen just before the probe.
+        let is_forwarded = |it| {
+            is_stream && self.user.with_file_rights(|| is_answered(it)) == Ok(true) && !is_own()
+        };
+        let is_vacant = || matches!(name, Name::Ip(it) if servers_ports(is_stream, &self.own_sockets()).all(|port| port != it.port()) && !is_forwarded(it));
+        if directory.is_none() && network_of(&socket) != network || is_own() || is_vacant() {
+            return None;
+        }
+        let known = &mut self.sockets.local;
+        match directory {
+            Some(directory) => _ = known.directories.insert(directory, (name.to_string(), None)),
+            None => known.network = Some((network, name.to_string())),
+        }
+        Some(())
+    }
+
+    /// For the `as_connect` of a datagram.
+    pub(super) fn note_datagram(&mut self, call: &Call) -> Option<()> {
+        let name = call.address()?.canonical();
+        if let Name::Ip(address) = name {
+            let is_new = !self.sockets.local.unanswered.contains_key(&address.port());
+            (is_local(address) && is_new && network_of(call.socket()?) == own_network().ok()?)
+                .then_some(())?;
+            self.sockets.local.unanswered.insert(address.port(), name.to_string());
+        }
+        self.note_local_server(call)
+    }
+
+    pub(super) fn save_local_servers(&mut self) -> io::Result<LocalServers> {
+        if self.sockets.local.network.is_none() && !self.sockets.local.unanswered.is_empty() {
+            let (network, own, known) =
+                (own_network()?, self.own_sockets(), &mut self.sockets.local);
+            let name = servers_ports(false, &own).find_map(|port| known.unanswered.get(&port));
+            known.network = name.map(|name| (network, name.clone()));
+        }
+        let mut saved = LocalServers { machine: machine()?, ..self.sockets.local.clone() };
+        saved.directories.iter_mut().for_each(|(path, it)| it.1 = self.identify(path.as_ref()));
+        Ok(saved)
+    }
+
+    /// Fails unless each address leads to the same server here.
+    pub(super) fn adopt_local_servers(&mut self, saved: &LocalServers) -> io::Result<()> {
+        let (is_elsewhere, network) = (saved.machine != machine()?, own_network()?);
+        let by_network = saved.network.iter().filter(|it| is_elsewhere || it.0 != network);
+        let by_path = (saved.directories.iter())
+            .filter(|(path, it)| is_elsewhere || self.identify(path.as_ref()) != it.1);
+        if let Some(name) = by_network.map(|it| &it.1).chain(by_path.map(|it| &it.1.0)).next() {
+            return Err(io::Error::other(format!(
+                "it has called its machine's own server at {name}, which on the target would be \
+                 another; it moves if it calls an address that means the same everywhere"
+            )));
+        }
+        self.sockets.local = saved.clone();
+        Ok(())
+    }
+
+    /// By their inodes.
+    fn own_sockets(&self) -> BTreeSet<u64> {
+        let all = self.cell.processes().into_iter().flatten().flat_map(sockets_of);
+        all.filter_map(|it| Some(fstat(it).ok()?.st_ino)).collect()
+    }
+
+    fn identify(&self, directory: &Path) -> Option<(u64, u64)> {
+        self.user.with_file_rights(|| directory.metadata().ok()).map(|it| (it.dev(), it.ino()))
+    }
+}
+
+/// The `connect` that would name the same server, if the call sends or announces a datagram.
+pub(super) fn as_connect(call: &Call) -> Option<Call> {
+    let [first, second, third, fourth, fifth, sixth] = call.arguments;
+    let mut connect = call.clone();
+    connect.arguments[..3].copy_from_slice(&match call.number {
+        libc::SYS_sendto => [first, fifth, sixth],
+        libc::SYS_close if first as u32 == DATAGRAM_DESCRIPTOR => [fourth, second, third],
+        _ => return None,
+    });
+    Some(connect)
+}
+
+fn is_local(address: SocketAddr) -> bool {
+    address.ip().is_loopback() || address.ip().is_unspecified()
+}
+
+/// Where any socket but the program's `own` waits for such callers. Clients try `::1` first, or wait for a server
+/// that they have started, and the C library connects to addresses only to sort them.
+fn servers_ports(is_stream: bool, own: &BTreeSet<u64>) -> impl Iterator<Item = u16> {
+    let (tables, waits) = if is_stream { (["tcp", "tcp6"], "0A") } else { (["udp", "udp6"], "07") };
+    let rows = move |table: &str| {
+        let file = fs::File::open(format!("/proc/self/net/{table}"));
+        let lines = file
+            .into_iter()
+            .flat_map(|it| BufReader::new(it).lines().skip(1).map_while(Result::ok));
+        let rows = lines.map(|it| Vec::from_iter(it.split_whitespace().map(String::from)));
+        // The listeners come first.
+        rows.take_while(move |it| it.len() > 9 && (!is_stream || it[3] == waits))
+    };
+    let is_own = |inode: &str| inode.parse().is_ok_and(|it| own.contains(&it));
+    let others =
+        tables.into_iter().flat_map(rows).filter(move |it| it[3] == waits && !is_own(&it[9]));
+    let ports = others.filter_map(|it| u16::from_str_radix(it[1].rsplit(':').next()?, 16).ok());
+    ports.filter(move |&port| is_stream || port != NAME_SERVERS_PORT)
+}
+
+/// For a port at which no socket listens, and which the packet filter may lead elsewhere. The handshake is left
+/// unfinished, so that such a server accepts nothing.
+fn is_answered(address: SocketAddr) -> Result<bool, Errno> {
+    let family = if address.is_ipv6() { AddressFamily::INET6 } else { AddressFamily::INET };
+    let probe = socket_with(
+        family,
+        SocketType::STREAM,
+        SocketFlags::NONBLOCK | SocketFlags::CLOEXEC,
+        None,
+    )?;
+    set_socket_linger(&probe, Some(Duration::ZERO))?;
+    set_number(&probe, libc::SOL_TCP, libc::TCP_DEFER_ACCEPT, 1).ok();
+    connect(&probe, &address)
+        .or_else(|it| if it == Errno::INPROGRESS { Ok(()) } else { Err(it) })?;
+    let mut watched = [PollFd::new(&probe, PollFlags::OUT)];
+    retry_on_intr(|| poll(&mut watched, Some(&REFUSAL_PATIENCE)))?;
+    // A socket that is given the very port which it calls connects to itself.
+    Ok(!watched[0].revents().contains(PollFlags::ERR) && Name::of(&probe) != Name::of_peer(&probe))
+}
+
+/// Whether `own` is the socket that `caller` reaches at `name`.
+fn serves(own: &OwnedFd, caller: &OwnedFd, name: &Name) -> bool {
+    let takes = |bound: SocketAddr, called: SocketAddr| {
+        let is_any = bound.ip().is_unspecified() || called.ip().is_unspecified();
+        bound.port() == called.port() && (is_any || bound.ip() == called.ip())
+    };
+    let is_bound_there = match (Name::of(own).canonical(), name) {
+        (Name::Ip(bound), &Name::Ip(called)) => takes(bound, called),
+        (bound, name) => bound == *name,
+    };
+    is_bound_there && socket_type(own) == socket_type(caller) && Name::of_peer(own) == Name::None
+}
+
+fn machine() -> io::Result<String> {
+    fs::read_to_string("/proc/sys/kernel/random/boot_id")
+}
+
+pub(super) fn own_network() -> io::Result<u64> {
+    UnixDatagram::unbound().map(network_of)
+}

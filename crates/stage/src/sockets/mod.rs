@@ -1,0 +1,493 @@
+//! Saving a held program's sockets, and making them again. `hosted/sockets` says how they are carried.
+//!
+//! Nothing here knows how the program itself is moved. `save_sockets` gives plain data, and
+//! `restore_sockets` one descriptor for each of its `names`, which the program is to have in place of that.
+
+mod accounts;
+mod census;
+mod contacts;
+mod control;
+mod crashes;
+mod declared;
+mod description;
+mod factory;
+mod far_unix;
+mod inside;
+mod local;
+mod netlink;
+mod options;
+mod passed;
+mod port;
+mod private_root;
+mod queue;
+pub(crate) mod sender;
+pub(crate) mod socket_calls;
+mod survey;
+mod swap;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+use std::path::Path;
+use std::time::Duration;
+
+use driftline_node::program::POSTPONED;
+use driftline_node::users::Warrant;
+use rustix::event::PollFlags;
+use rustix::io::Errno;
+use rustix::net::sockopt::{set_socket_linger, socket_linger};
+use rustix::net::{Shutdown, shutdown};
+use serde::{Deserialize, Serialize};
+
+use self::census::Listeners;
+use self::contacts::Contacts;
+use self::control::Control;
+use self::crashes::{Crashes, Failures};
+use self::declared::{Declared, SavedDeclared};
+use self::description::Description;
+pub(crate) use self::description::Name;
+pub(crate) use self::factory::Factory;
+use self::far_unix::FarUnix;
+use self::inside::SavedInside;
+use self::local::LocalServers;
+pub(crate) use self::netlink::is_peer_blocked;
+use self::port::{Port, SavedPort};
+use self::queue::Queue;
+use self::socket_calls::{Ends, is_unix, readiness, state, tcp_info, unacknowledged_bytes};
+pub(crate) use self::survey::Listing;
+use self::survey::{Found, Survey};
+use crate::Plan;
+use crate::protocol::leash::{FromWarden, RelayId, SocketNews, SocketOrder, Unanchored};
+use crate::protocol::parcel;
+use crate::supervisor::{Warden, cell, filter};
+
+/// How many sockets the node is given at a time, with which to dial a server.
+const BLANKS: usize = 16;
+/// A connection that waits in a program's backlog is no longer there for the listener's other sharers.
+const BACKLOG_MAX: u32 = 16;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct SavedSockets {
+    /// By what CRIU calls them.
+    connections: Vec<(String, Connection)>,
+    port: SavedPort,
+    declared: Vec<SavedDeclared>,
+    controls: Vec<Control>,
+    inside: SavedInside,
+    local: LocalServers,
+    /// The program then goes on without the node's filter.
+    has_sandbox: bool,
+}
+
+/// One that leads out of the stage.
+#[derive(Serialize, Deserialize)]
+struct Connection {
+    relay: RelayId,
+    description: Description,
+    unread: Queue,
+    unsent: Queue,
+    has_shut_reading: bool,
+}
+
+/// What the warden keeps of a program's sockets.
+#[derive(Default)]
+pub(crate) struct Sockets {
+    /// For the dumps that are yet to begin.
+    loans: std::collections::VecDeque<Loan>,
+    /// The parcel of sockets that an anchor is to have if the program leaves.
+    offered: Option<OwnedFd>,
+    unix: BTreeMap<RelayId, FarUnix>,
+    /// Those that the node has closed, and that have yet to be reset.
+    lost_unix: Vec<FarUnix>,
+    declared: Vec<Declared>,
+    contacts: Contacts,
+    local: LocalServers,
+    listeners: Listeners,
+    /// The TCP sockets that an anchor may be about to get, each with the `SO_LINGER` that the program gave it.
+    lingers: Vec<(OwnedFd, Option<Duration>)>,
+    /// While the program arrives: the sockets that are bound in its `TMPDIR`, by their files' inodes.
+    in_tmpdir: BTreeMap<u64, OwnedFd>,
+    /// Those that are to be bound once it runs here.
+    controls: Vec<(Control, OwnedFd)>,
+    port: Option<Port>,
+    /// Once the program has connections that are carried.
+    crashes: Option<Crashes>,
+    /// It has come from another node.
+    has_moved: bool,
+}
+
+/// See `SocketOrder::Lend`.
+#[derive(Default)]
+pub(crate) struct Loan {
+    attempt: u64,
+    relays: Vec<RelayId>,
+    parcel: Option<OwnedFd>,
+    anchored: Vec<(u64, RelayId)>,
+}
+
+impl SavedSockets {
+    /// Whether one of them is made by a process that borrows the pid of one of the program's.
+    pub fn needs_free_pids(&self) -> bool {
+        self.inside.names().next().is_some()
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        let at_port = self.port.sockets.iter().map(|it| &it.0);
+        self.connections
+            .iter()
+            .map(|it| &it.0)
+            .chain(at_port)
+            .chain(self.declared.iter().map(|it| &it.name))
+            .chain(self.controls.iter().map(|it| &it.name))
+            .chain(self.inside.names())
+            .cloned()
+            .collect()
+    }
+}
+
+/// By the inodes of Unix sockets.
+pub(crate) fn peer_of(socket: u64) -> io::Result<Option<u64>> {
+    netlink::Diagnostics::open()?.peer(socket)
+}
+
+impl Connection {
+    fn new(relay: RelayId, socket: &OwnedFd, [unread, unsent]: [Queue; 2]) -> io::Result<Self> {
+        let awaits_fin = [state::ESTABLISHED, state::FIN_WAIT_1, state::FIN_WAIT_2];
+        let has_shut_reading = readiness(socket).contains(PollFlags::RDHUP)
+            && awaits_fin.contains(&tcp_info(socket).tcpi_state);
+        Ok(Self { relay, description: Description::of(socket)?, unread, unsent, has_shut_reading })
+    }
+
+    fn between(relay: RelayId, near: &OwnedFd, far: &OwnedFd) -> io::Result<Self> {
+        if (readiness(near) | readiness(far)).contains(PollFlags::ERR) {
+            return Err(io::Error::other("one of its connections has just failed; try again"));
+        }
+        Self::new(relay, near, [Queue::between(far, near)?, Queue::between(near, far)?])
+    }
+}
+
+impl Sockets {
+    /// `may_filter` if the program could move with a filter that it does not need.
+    pub fn new(plan: &Plan, may_filter: bool) -> Self {
+        Self {
+            port: plan.port().map(Port::new),
+            declared: plan.unix_paths.iter().cloned().map(Declared::new).collect(),
+            contacts: Contacts::new(may_filter),
+            ..Self::default()
+        }
+    }
+
+    /// The calls that `answer_for_sockets` is to hear, and whether the program cannot do without that.
+    pub fn rules(&self) -> (Vec<filter::Rule>, bool) {
+        let calls = [libc::SYS_bind, libc::SYS_listen, libc::SYS_connect];
+        let count = if self.declared.is_empty() { self.port.as_ref().map(|_| 2) } else { Some(3) };
+        let needed = calls[..count.unwrap_or(0)].iter().map(|&call| (call, filter::When::Always));
+        let of_exits = self.port.iter().flat_map(|_| crashes::rules());
+        let mut more = vec![(libc::SYS_shutdown, filter::When::Is(1, libc::SHUT_WR as u32))];
+        more.extend(local::RULES.into_iter().filter(|_| self.port.is_none()));
+        (needed.chain(of_exits).chain(self.contacts.rules(more)).collect(), count.is_some())
+    }
+
+    pub fn on_filter(
+        &mut self,
+        is_installed: bool,
+        cell: &cell::Cell,
+        warrant: &Warrant,
+    ) -> io::Result<()> {
+        if self.port.is_some() || !self.declared.is_empty() {
+            is_installed.then_some(()).ok_or(Errno::MFILE)?;
+            self.watch_crashes(cell, warrant)?;
+        } else if !is_installed {
+            self.contacts = Contacts::new(false);
+        }
+        Ok(())
+    }
+
+    /// Before the program starts, or while it is restored.
+    fn watch_crashes(&mut self, cell: &cell::Cell, warrant: &Warrant) -> io::Result<()> {
+        // A server's other processes count as its first does.
+        let failures = match self.port {
+            Some(_) => Failures::Statuses,
+            None if self.declared.iter().any(Declared::listens) => Failures::Signals,
+            None => Failures::Crashes,
+        };
+        if self.crashes.is_none() {
+            self.crashes.insert(Crashes::new(cell, warrant, failures)?).is_arriving =
+                self.has_moved;
+        }
+        Ok(())
+    }
+
+    /// Ready when there is work for `report_crashes`.
+    pub fn exits(&mut self, cell: &cell::Cell) -> io::Result<Option<OwnedFd>> {
+        self.crashes.iter_mut().try_for_each(|it| it.follow_new(cell))?;
+        self.crashes.as_ref().map(|it| it.as_fd().try_clone_to_owned()).transpose()
+    }
+
+    pub fn take_loan(&mut self, attempt: u64) -> Option<Loan> {
+        self.loans.pop_front_if(|loan| loan.attempt == attempt)
+    }
+
+    /// See `SavedInside::bind`. Says whether it has made the file.
+    pub fn bind_in_tmpdir(
+        &mut self,
+        saved: &SavedSockets,
+        inode: u64,
+        path: &Path,
+    ) -> io::Result<bool> {
+        Ok(saved.inside.bind(inode, path)?.map(|it| self.in_tmpdir.insert(inode, it)).is_some())
+    }
+
+    /// If the node dies before its anchor has the socket, the server must not read a clean end either.
+    fn reset_on_close(&mut self, socket: OwnedFd) -> io::Result<()> {
+        let linger = socket_linger(&socket)?;
+        set_socket_linger(&socket, Some(Duration::ZERO))?;
+        self.lingers.push((socket, linger));
+        Ok(())
+    }
+
+    fn restore_lingers(&mut self) -> io::Result<()> {
+        Ok(self
+            .lingers
+            .drain(..)
+            .try_for_each(|(socket, linger)| set_socket_linger(socket, linger))?)
+    }
+
+    /// A socket that the program closes must really close.
+    fn withdraw_offer(&mut self) {
+        self.offered.take().map(parcel::unpack);
+    }
+}
+
+impl Warden {
+    /// The program must be held. It is left as it was, whatever comes of the move.
+    pub(crate) fn save_sockets(
+        &mut self,
+        attempt: u64,
+        listing: &Listing,
+        loan: Loan,
+    ) -> io::Result<SavedSockets> {
+        self.sockets.restore_lingers()?;
+        self.report_accounts()?;
+        let (has_sandbox, local) = (self.has_sandbox()?, self.save_local_servers()?);
+        let mut saved = SavedSockets { has_sandbox, local, ..Default::default() };
+        if listing.is_empty() && loan.parcel.is_none() && self.sockets.unix.is_empty() {
+            return Ok(saved);
+        }
+        self.reset_lost_unix()?;
+        let scratch = self.scratch.as_ref().ok_or(Errno::INVAL)?.path();
+        let found = Survey::of(listing, &self.sockets, scratch)?;
+        let ends = loan.parcel.map_or(Ok(Vec::new()), parcel::unpack)?;
+        let mut far_ends: BTreeMap<_, _> = loan.relays.into_iter().zip(ends).collect();
+        let by_ends: BTreeMap<_, _> =
+            far_ends.iter().filter_map(|(&id, far)| Some((Ends::of_peer(far)?, id))).collect();
+        let mut by_inode = BTreeMap::new();
+        // The node may not have had them all when it made the loan.
+        for (&id, far) in &self.sockets.unix {
+            far_ends.insert(id, far.end.try_clone()?);
+            by_inode.extend(far.near().map(|inode| (inode, id)));
+        }
+        let mut own = Vec::new();
+        for it in found.outward {
+            let relay = Ends::of(&it.socket).and_then(|ends| by_ends.get(&ends));
+            match relay.or(by_inode.get(&it.inode)).and_then(|id| far_ends.remove_entry(id)) {
+                Some((id, far)) => {
+                    saved.connections.push((it.name, Connection::between(id, &it.socket, &far)?));
+                }
+                None => own.push(it),
+            }
+        }
+        if !own.iter().map(|it| it.inode).eq(loan.anchored.iter().map(|it| it.0)) {
+            return Err(self.offer(attempt, &own).err().unwrap_or(io::Error::other(POSTPONED)));
+        }
+        let mut copied = Vec::new();
+        for (it, (_, relay)) in own.into_iter().zip(loan.anchored) {
+            let connection = Connection::new(relay, &it.socket, Queue::around(&it.socket)?)?;
+            copied.push(connection.unread.bytes.len());
+            saved.connections.push((it.name, connection));
+            if !is_unix(&it.socket) {
+                self.sockets.reset_on_close(it.socket)?;
+            }
+        }
+        saved.declared =
+            found.declared.into_iter().map(SavedDeclared::of).collect::<io::Result<_>>()?;
+        saved.controls = found
+            .controls
+            .into_iter()
+            .map(|it| Control::of(it, &self.user))
+            .collect::<io::Result<_>>()?;
+        saved.inside = SavedInside::of(found.in_tmpdir, found.pairs, found.unused)?;
+        saved.port = self.save_port(found.at_port, &mut far_ends, &by_ends)?;
+        let closed = far_ends.into_keys().collect();
+        self.tell(&FromWarden::Sockets(SocketNews::Saved { attempt, closed, copied }))?;
+        Ok(saved)
+    }
+
+    /// Gives the node its ends, and returns the program's.
+    pub(crate) fn restore_sockets(&mut self, saved: &SavedSockets) -> io::Result<Vec<OwnedFd>> {
+        self.adopt_local_servers(&saved.local)?;
+        self.sockets.has_moved = true;
+        self.sockets.crashes.iter_mut().for_each(|it| it.is_arriving = true);
+        if saved.has_sandbox {
+            self.sockets.contacts = Contacts::new(false);
+        }
+        let mut restore = || {
+            let mut sockets = self.make_stand_ins(&saved.connections)?;
+            sockets.extend(self.restore_port(&saved.port)?);
+            for declared in &saved.declared {
+                sockets.push(self.restore_declared(declared)?);
+            }
+            for control in &saved.controls {
+                let (socket, path) = (control.make(&self.user)?, control.path()?);
+                self.writes.iter_mut().for_each(|it| it.overlook(&path));
+                self.sockets.controls.push((control.clone(), socket.try_clone()?));
+                sockets.push(socket);
+            }
+            let in_tmpdir = std::mem::take(&mut self.sockets.in_tmpdir);
+            sockets.extend(saved.inside.restore(in_tmpdir, &self.user)?);
+            io::Result::Ok(sockets)
+        };
+        restore()
+            .map_err(|error| io::Error::other(format!("its sockets cannot be made again: {error}")))
+    }
+
+    /// The program is about to go on here, after a dump or an arrival.
+    pub(crate) fn resume_sockets(&mut self) -> io::Result<()> {
+        self.sockets.crashes.iter_mut().try_for_each(|it| it.resume(&self.cell))?;
+        self.sockets.restore_lingers()?;
+        self.sockets.withdraw_offer();
+        self.sockets.controls.drain(..).try_for_each(|(it, socket)| it.bind(&socket, &self.user))
+    }
+
+    /// `None` if the kernel is to make the call as usual.
+    pub(crate) fn answer_for_sockets(
+        &mut self,
+        call: &filter::Call,
+        on: &filter::Listener,
+    ) -> Option<io::Result<()>> {
+        // While the program is being dumped or restored, it is CRIU that calls.
+        let is_programs = self.root.is_some() && !self.threads.has_parked();
+        if call.number == libc::SYS_shutdown {
+            self.seal_before_shutdown(call);
+            return None;
+        } else if let Some(datagram) = local::as_connect(call) {
+            is_programs.then(|| self.note_datagram(&datagram));
+            return (call.number == libc::SYS_close).then_some(Ok(()));
+        } else if crashes::rules().any(|it| it.0 == call.number) {
+            is_programs.then(|| self.note_process(call));
+            return (call.number == libc::SYS_close).then_some(Ok(()));
+        }
+        let is_ours = call.number != libc::SYS_socket
+            && self.user.confined_ids().is_none_or(|ids| call.has_only(ids));
+        let answer = || self.answer_for_port(call, on).or_else(|| self.answer_for_paths(call));
+        let answer = is_ours.then(answer).flatten();
+        is_programs.then(|| self.note_contact(call, answer.is_some()));
+        // A worker may be started on any node, so it cannot count on one machine's servers.
+        let is_call = call.number == libc::SYS_connect && self.sockets.port.is_none();
+        (is_programs && is_call && answer.is_none()).then(|| self.note_local_server(call));
+        answer
+    }
+
+    /// For an order that cannot wait, or else gives it back.
+    pub(crate) fn hear_of_sockets(
+        &mut self,
+        order: SocketOrder,
+        mut files: Vec<OwnedFd>,
+    ) -> Option<SocketOrder> {
+        let SocketOrder::Lend { attempt, relays, anchored } = order else { return Some(order) };
+        self.sockets.loans.push_back(Loan { attempt, relays, parcel: files.pop(), anchored });
+        None
+    }
+
+    pub(crate) fn obey_for_sockets(&mut self, order: SocketOrder) -> io::Result<()> {
+        match order {
+            SocketOrder::Close { relay, is_reset } => self.close_unix(relay, is_reset),
+            SocketOrder::Refuse { relay } => self.refuse_unix(relay),
+            SocketOrder::Census { of_connections } => self.take_census(of_connections),
+            SocketOrder::Dial { path } => self.dial_path(path),
+            SocketOrder::Vouch => {
+                self.await_exit_in_progress()?;
+                self.report_crashes()?;
+                self.vouch(FromWarden::Sockets(SocketNews::Vouched))
+            }
+            SocketOrder::Blanks { is_v6 } => {
+                let blanks = self.make_sockets(&factory::Order::Blanks { is_v6, count: BLANKS })?;
+                let news = FromWarden::Sockets(SocketNews::Blanks { is_v6 });
+                self.leash.send_now(&news, &[parcel::pack(&blanks)?.as_fd()])
+            }
+            SocketOrder::Lend { .. } => Ok(()),
+        }
+    }
+
+    /// Asks the node for an anchor.
+    fn offer(&mut self, attempt: u64, own: &[Found]) -> io::Result<()> {
+        let first = own.first().ok_or_else(|| io::Error::other("its sockets have just changed"))?;
+        let (peer, holder) = (Name::of_either(&first.socket), first.holder.text("comm"));
+        let summary = match own.len() - 1 {
+            0 => format!("connection of `{}` to {peer}", holder.trim_end()),
+            more => format!("connection of `{}` to {peer}, and {more} more", holder.trim_end()),
+        };
+        if own.iter().any(|it| is_unix(&it.socket) && netlink::has_peer_little_room(&it.socket)) {
+            return Err(io::Error::other(
+                "it has a connection to a Unix server whose send buffer is too small to be relayed; it \
+                 can move once it has closed that",
+            ));
+        }
+        // Its stand-in would be over before it began, and could not show the reset of the server's close.
+        let may_yet_be_reset = |socket| {
+            readiness(socket).contains(PollFlags::HUP)
+                && unacknowledged_bytes(socket).is_ok_and(|it| it > 1)
+        };
+        if own.iter().any(|it| is_unix(&it.socket) && may_yet_be_reset(&it.socket)) {
+            return Err(io::Error::other(
+                "it has a connection that is shut down both ways, to a Unix server that has yet to read \
+                 its last bytes; it can move once either has closed that",
+            ));
+        }
+        let has_unix = own.iter().any(|it| is_unix(&it.socket));
+        let sockets =
+            Unanchored { has_unix, inodes: own.iter().map(|it| it.inode).collect(), summary };
+        self.sockets.withdraw_offer();
+        let parcel = parcel::pack(&Vec::from_iter(own.iter().map(|it| &it.socket)))?;
+        let news = FromWarden::Sockets(SocketNews::Unanchored { attempt, sockets });
+        self.leash.send_now(&news, &[(*self.sockets.offered.insert(parcel)).as_fd()])
+    }
+
+    fn make_stand_ins(&mut self, all: &[(String, Connection)]) -> io::Result<Vec<OwnedFd>> {
+        if all.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.sockets.watch_crashes(&self.cell, &self.user.warrant)?;
+        let wanted = all.iter().map(|(_, it)| it.description.clone()).collect();
+        let mut made = self.make_sockets(&factory::Order::StandIns(wanted))?.into_iter();
+        let (mut nears, mut fars) = (Vec::new(), Vec::new());
+        for (_, connection) in all {
+            let (near, far) = made.next().zip(made.next()).ok_or(Errno::MFILE)?;
+            connection.unread.refill(&far)?;
+            connection
+                .unsent
+                .refill_and(&near, || _ = is_unix(&near).then(|| far_unix::seal(&near, &far)))?;
+            if connection.has_shut_reading {
+                // This fails, and takes effect, if both sides have ended the connection.
+                shutdown(&near, Shutdown::Read).ok();
+            }
+            connection.description.complete(&near, &self.user)?;
+            if is_unix(&near) {
+                self.sockets.unix.insert(connection.relay, FarUnix::new(&far, Some(&near))?);
+            }
+            nears.push(near);
+            fars.push((connection.relay, far));
+        }
+        self.give_far_ends(fars).map(|()| nears)
+    }
+
+    fn give_far_ends(&self, ends: Vec<(RelayId, OwnedFd)>) -> io::Result<()> {
+        let (relays, ends): (_, Vec<_>) = ends.into_iter().unzip();
+        let news = FromWarden::Sockets(SocketNews::Made(relays));
+        self.leash.send_now(&news, &[parcel::pack(&ends)?.as_fd()])
+    }
+
+    fn make_sockets(&self, order: &factory::Order) -> io::Result<Vec<OwnedFd>> {
+        self.cell.factory()?.make(&self.user.warrant, order, &[])
+    }
+}

@@ -1,0 +1,167 @@
+//! The options of a socket, which the one that takes its place is given too.
+
+use std::io;
+use std::os::fd::OwnedFd;
+
+use libc::*;
+use serde::{Deserialize, Serialize};
+
+use super::socket_calls::{number, option, set_number, set_option};
+
+pub(super) const SO_PASSRIGHTS: i32 = 83;
+const SO_BUF_LOCK: i32 = 72;
+const TCP_TX_DELAY: i32 = 37;
+const VALUE_BYTES_MAX: usize = 40;
+
+/// In the order in which they are set. `IP_TOS` changes `SO_PRIORITY`.
+const CARRIED: [(i32, &[i32]); 4] = [
+    (
+        SOL_IP,
+        &[
+            IP_TOS,
+            IP_TTL,
+            IP_MTU_DISCOVER,
+            IP_RECVERR,
+            IP_FREEBIND,
+            IP_BIND_ADDRESS_NO_PORT,
+            IP_MINTTL,
+            IP_PKTINFO,
+            IP_RECVTTL,
+            IP_RECVTOS,
+        ],
+    ),
+    (
+        SOL_IPV6,
+        &[IPV6_TCLASS, IPV6_UNICAST_HOPS, IPV6_MTU_DISCOVER, IPV6_RECVERR, IPV6_MINHOPCOUNT],
+    ),
+    (
+        SOL_TCP,
+        &[
+            TCP_NODELAY,
+            TCP_CORK,
+            TCP_KEEPIDLE,
+            TCP_KEEPINTVL,
+            TCP_KEEPCNT,
+            TCP_SYNCNT,
+            TCP_LINGER2,
+            TCP_DEFER_ACCEPT,
+            TCP_USER_TIMEOUT,
+            TCP_NOTSENT_LOWAT,
+            TCP_CONGESTION,
+            TCP_THIN_LINEAR_TIMEOUTS,
+            TCP_INQ,
+            TCP_SAVE_SYN,
+            TCP_TX_DELAY,
+            TCP_FASTOPEN,
+        ],
+    ),
+    (
+        SOL_SOCKET,
+        &[
+            SO_REUSEADDR,
+            SO_REUSEPORT,
+            SO_KEEPALIVE,
+            SO_OOBINLINE,
+            SO_LINGER,
+            SO_RCVLOWAT,
+            SO_RCVTIMEO,
+            SO_SNDTIMEO,
+            SO_PRIORITY,
+            SO_MARK,
+            SO_DONTROUTE,
+            SO_BROADCAST,
+            SO_TIMESTAMP,
+            SO_TIMESTAMPNS,
+            SO_PASSCRED,
+            SO_PASSSEC,
+            SO_PASSPIDFD,
+            SO_PASSRIGHTS,
+            SO_MAX_PACING_RATE,
+            SO_BUSY_POLL,
+            SO_NO_CHECK,
+            SO_SELECT_ERR_QUEUE,
+            SO_RXQ_OVFL,
+        ],
+    ),
+];
+
+/// Each has state in the kernel, or means something on one machine only. With its usual value.
+const UNCARRIED: [(i32, &str, i32); 4] = [
+    (SO_PEEK_OFF, "SO_PEEK_OFF", -1),
+    (SO_ZEROCOPY, "SO_ZEROCOPY", 0),
+    (SO_TIMESTAMPING, "SO_TIMESTAMPING", 0),
+    (SO_BINDTOIFINDEX, "SO_BINDTODEVICE", 0),
+];
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Options {
+    /// One for each of `CARRIED`, if the socket has that.
+    values: Vec<Option<Vec<u8>>>,
+    /// For sending, and for receiving. The kernel tunes those that the program has not chosen.
+    buffer_bytes: [Option<i32>; 2],
+    is_v6_only: bool,
+}
+
+impl Options {
+    pub fn of(socket: &OwnedFd) -> Self {
+        let value = |(level, name)| option(socket, level, name, VALUE_BYTES_MAX).ok();
+        let chosen = number(socket, SOL_SOCKET, SO_BUF_LOCK).unwrap_or(0);
+        let size =
+            |(bit, name)| number(socket, SOL_SOCKET, name).ok().filter(|_| chosen & bit != 0);
+        Self {
+            values: carried().map(value).collect(),
+            buffer_bytes: [(1, SO_SNDBUF), (2, SO_RCVBUF)].map(size),
+            is_v6_only: number(socket, SOL_IPV6, IPV6_V6ONLY).is_ok_and(|it| it != 0),
+        }
+    }
+
+    /// Those that must be set before the socket has an address.
+    pub fn give_early(&self, socket: &OwnedFd) -> io::Result<()> {
+        if self.is_v6_only {
+            set_number(socket, SOL_IPV6, IPV6_V6ONLY, 1)?;
+        }
+        for (name, bytes) in [SO_SNDBUF, SO_RCVBUF].into_iter().zip(self.buffer_bytes) {
+            // The kernel doubles it.
+            bytes.map_or(Ok(()), |bytes| set_number(socket, SOL_SOCKET, name, bytes / 2))?;
+        }
+        Ok(())
+    }
+
+    pub fn give(&self, socket: &OwnedFd) -> io::Result<()> {
+        for ((level, name), value) in carried().zip(&self.values) {
+            if let Some(value) = value
+                && option(socket, level, name, VALUE_BYTES_MAX).is_ok_and(|it| it != *value)
+            {
+                set_option(socket, level, name, value)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The name of something that is set on the socket, and that no other socket can be given.
+pub(super) fn uncarried(socket: &OwnedFd) -> Option<&'static str> {
+    let is_set =
+        |&&(name, _, usual): &&_| number(socket, SOL_SOCKET, name).is_ok_and(|it| it != usual);
+    let has = |level, name, size| option(socket, level, name, size).is_ok_and(|it| !it.is_empty());
+    (UNCARRIED.iter().find(is_set).map(|it| it.1))
+        .or(has(SOL_TCP, TCP_ULP, VALUE_BYTES_MAX).then_some("TLS in the kernel"))
+        .or(has(SOL_SOCKET, SO_GET_FILTER, 0).then_some("a packet filter"))
+}
+
+/// Runs `work` while the socket can hold `bytes` that are yet to be sent.
+pub(super) fn with_room_for<T>(socket: &OwnedFd, bytes: usize, work: impl FnOnce() -> T) -> T {
+    let [size, chosen] = [SO_SNDBUF, SO_BUF_LOCK].map(|it| number(socket, SOL_SOCKET, it));
+    // Only root can pass the machine's limit.
+    for name in [SO_SNDBUF, SO_SNDBUFFORCE] {
+        set_number(socket, SOL_SOCKET, name, bytes.clamp(64 << 10, 1 << 28) as i32).ok();
+    }
+    let result = work();
+    size.and_then(|size| set_number(socket, SOL_SOCKET, SO_SNDBUF, size / 2)).ok();
+    chosen.and_then(|chosen| set_number(socket, SOL_SOCKET, SO_BUF_LOCK, chosen)).ok();
+    result
+}
+
+fn carried() -> impl Iterator<Item = (i32, i32)> {
+    CARRIED.into_iter().flat_map(|(level, names)| names.iter().map(move |&name| (level, name)))
+}

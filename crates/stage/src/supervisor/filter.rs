@@ -1,0 +1,340 @@
+//! A seccomp filter by which the warden hears of some of a program's calls, and may make them for it.
+//!
+//! It reaches static programs too, and forbids nothing. A move does not carry it: whatever restores the
+//! program is given a new one, which the program inherits.
+
+use std::ffi::OsStr;
+use std::io;
+use std::mem::offset_of;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+use std::sync::OnceLock;
+
+use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, sock_filter};
+use rustix::event::PollFlags;
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+
+use super::{Warden, neighbours, owners};
+use crate::files::file_calls;
+use crate::moving::criu;
+use crate::moving::holdings::{duplicate, field};
+use crate::protocol::leash::Leash;
+use crate::sockets::Name;
+use crate::sockets::socket_calls::readiness;
+use driftline_twin::trace::Thread;
+
+const ARCHITECTURE: u32 = if cfg!(target_arch = "aarch64") { 0xc000_00b7 } else { 0xc000_003e };
+
+/// How many filters a program has that has added none, once it has ours.
+static FILTERS: OnceLock<u32> = OnceLock::new();
+
+/// Our filter, if the stage can do without it.
+static OPTIONAL: OnceLock<Vec<sock_filter>> = OnceLock::new();
+
+/// A call's number, and when it is to be heard.
+pub(crate) type Rule = (i64, When);
+
+/// A test of the low half of the argument at an index.
+#[derive(Clone, Copy)]
+pub(crate) enum When {
+    Always,
+    Is(usize, u32),
+    IsNeither(usize, [u32; 2]),
+    HasAnyOf(usize, u32),
+    /// This one tests both halves.
+    IsNotNull(usize),
+    /// The number is that of a call of 32-bit programs, which no other rule applies to.
+    Is32Bit,
+    /// Unless it is one that the warden has a twin make, and waits for.
+    IsNoTwins,
+}
+
+/// Where the calls are heard.
+pub(crate) struct Listener(pub OwnedFd);
+
+/// Gives the `Listener`, once the command has been spawned.
+pub(crate) struct Promise(Leash);
+
+/// A call, in which a thread waits for the answer.
+#[derive(Clone)]
+pub(crate) struct Call {
+    pub id: u64,
+    pub thread: Thread,
+    pub is_32_bit: bool,
+    pub number: i64,
+    pub arguments: [u64; 6],
+}
+
+/// Whether the stage's program has this filter.
+pub(crate) fn is_installed() -> bool {
+    FILTERS.get().is_some()
+}
+
+/// Whether a thread with this `status` is confined by anything but this filter.
+pub(crate) fn is_sandboxed(status: &str) -> bool {
+    field(status, "Seccomp:").is_some_and(|mode| mode != "0")
+        && FILTERS.get() != Some(&count_in(status))
+}
+
+/// Whether a move must give the program this filter again. CRIU cannot restore a sandbox beneath it.
+pub(crate) fn is_needed() -> bool {
+    is_installed() && OPTIONAL.get().is_none()
+}
+
+/// A program with a sandbox takes this filter along in CRIU's image, where it is made to allow every call.
+pub(crate) fn disarm(image: &mut [u8]) {
+    let Some(steps) = OPTIONAL.get() else { return };
+    let encode = |verdict: u32| {
+        Vec::from_iter(steps.iter().flat_map(|it| {
+            let k = if it.k == libc::SECCOMP_RET_USER_NOTIF { verdict } else { it.k };
+            [&it.code.to_ne_bytes()[..], &[it.jt, it.jf], &k.to_ne_bytes()].concat()
+        }))
+    };
+    let [armed, disarmed] = [libc::SECCOMP_RET_USER_NOTIF, libc::SECCOMP_RET_ALLOW].map(encode);
+    while let Some(start) = memchr::memmem::find(image, &armed) {
+        image[start..][..armed.len()].copy_from_slice(&disarmed);
+    }
+}
+
+fn count_in(status: &str) -> u32 {
+    field(status, "Seccomp_filters:").and_then(|it| it.parse().ok()).unwrap_or(0)
+}
+
+/// This must come before the command gives up the warden's rights. The kernel allows one listener, which a
+/// container's manager may have taken. The command then fails if the filter `is_needed`.
+fn install_in(command: &mut Command, rules: &[Rule], is_needed: bool) -> io::Result<Promise> {
+    let (kind, flags) = (SocketType::SEQPACKET, SocketFlags::CLOEXEC);
+    let (ours, theirs) = socketpair(AddressFamily::UNIX, kind, flags, None)?;
+    let mut program = program(rules);
+    let install = move || {
+        let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
+        // SAFETY: the kernel reads the program, and returns a new descriptor.
+        let install = |flags: libc::c_ulong| unsafe {
+            match libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &program) {
+                -1 => Err(io::Error::last_os_error()),
+                number => Ok(OwnedFd::from_raw_fd(number as i32)),
+            }
+        };
+        // Since Linux 5.19, no handler need interrupt a call that the warden has received.
+        let steady = flags | libc::SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
+        let listener = match install(steady).or_else(|_| install(flags)) {
+            Err(error) if is_needed => return Err(error),
+            installed => installed.ok(),
+        };
+        Leash::new(theirs.try_clone()?)
+            .send_now(&0_u8, listener.as_ref().map(AsFd::as_fd).as_slice())
+    };
+    // SAFETY: the warden has one thread, so its child may do anything.
+    unsafe { command.pre_exec(install) };
+    Ok(Promise(Leash::new(ours)))
+}
+
+fn program(rules: &[Rule]) -> Vec<sock_filter> {
+    let step = |code: u32, k, jt: usize, jf: usize| sock_filter {
+        code: code as u16,
+        jt: jt as u8,
+        jf: jf as u8,
+        k,
+    };
+    let load = |offset: usize| step(BPF_LD | BPF_ABS, offset as u32, 0, 0);
+    let half = |index: usize, half: usize| {
+        load(offset_of!(libc::seccomp_data, args) + (2 * index + half) * size_of::<u32>())
+    };
+    let argument = |index| half(index, 0);
+    let skip = |value, if_equal, otherwise| step(BPF_JMP | BPF_JEQ, value, if_equal, otherwise);
+    let mut program = Vec::new();
+    for &(call, when) in rules {
+        let mut steps = match when {
+            When::Always | When::Is32Bit => Vec::new(),
+            When::Is(index, value) => vec![argument(index), skip(value, 0, 1)],
+            When::IsNeither(index, [one, other]) => {
+                vec![argument(index), skip(one, 2, 0), skip(other, 1, 0)]
+            }
+            When::HasAnyOf(index, bits) => {
+                vec![argument(index), step(BPF_JMP | BPF_JSET, bits, 0, 1)]
+            }
+            When::IsNoTwins => {
+                let place = offset_of!(libc::seccomp_data, instruction_pointer);
+                let room = (driftline_twin::puppets::ROOM.start >> 32) as u32;
+                vec![load(place + size_of::<u32>()), skip(room, 1, 0)]
+            }
+            When::IsNotNull(index) => {
+                vec![argument(index), skip(0, 0, 2), half(index, 1), skip(0, 1, 0)]
+            }
+        };
+        steps.push(step(BPF_RET, libc::SECCOMP_RET_USER_NOTIF, 0, 0));
+        let rest = steps.len() + 2;
+        let (if_native, otherwise) =
+            if matches!(when, When::Is32Bit) { (rest, 0) } else { (0, rest) };
+        program.extend([
+            load(offset_of!(libc::seccomp_data, arch)),
+            skip(ARCHITECTURE, if_native, otherwise),
+            load(offset_of!(libc::seccomp_data, nr)),
+            skip(call as u32, 0, steps.len()),
+        ]);
+        program.extend(steps);
+    }
+    program.push(step(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0));
+    program
+}
+
+impl Warden {
+    /// For the command that starts or restores the program, before it gives up the warden's rights. `hear_from`
+    /// must follow once it has been spawned and dropped, and no call is answered until then.
+    pub(crate) fn intercept(&self, command: &mut Command) -> io::Result<Option<Promise>> {
+        let (rules, is_needed) = self.rules();
+        if !rules.is_empty() && !is_needed && self.observer.file_calls.is_none() {
+            OPTIONAL.get_or_init(|| program(&rules));
+        }
+        (!rules.is_empty()).then(|| install_in(command, &rules, is_needed)).transpose()
+    }
+
+    fn rules(&self) -> (Vec<Rule>, bool) {
+        let (mut rules, is_needed) = self.sockets.rules();
+        rules.extend(self.observer.file_calls.iter().flat_map(|_| file_calls::rules()));
+        let is_harmless = |_: &_| !rules.is_empty() || criu::overlooks_filter();
+        let of_owners = self.cell.owners.as_ref().filter(is_harmless).map(|_| owners::rules());
+        rules.extend(of_owners.into_iter().flatten());
+        rules.extend((!rules.is_empty() && self.cell.has_namespaces()).then_some(neighbours::RULE));
+        (rules, is_needed)
+    }
+
+    pub(crate) fn has_sandbox(&self) -> io::Result<bool> {
+        Ok(self.cell.threads()?.any(|(_, thread)| is_sandboxed(&Thread(thread).text("status"))))
+    }
+
+    pub(crate) fn hear_from(&mut self, promise: Option<Promise>) -> io::Result<()> {
+        self.calls = promise.map_or(Ok(None), Promise::redeem)?;
+        self.observer.file_calls.iter_mut().for_each(|it| it.is_partial = self.calls.is_none());
+        self.sockets.on_filter(self.calls.is_some(), &self.cell, &self.user.warrant)
+    }
+
+    pub(crate) fn answer_call(&mut self) -> io::Result<()> {
+        let Some(calls) = self.calls.take() else { return Ok(()) };
+        let ready = readiness(&calls);
+        match ready.contains(PollFlags::IN).then(|| calls.receive()).flatten() {
+            Some(call) if file_calls::includes(&call) => {
+                // While a program arrives, the only processes are CRIU's.
+                let files = self.root.and(self.observer.file_calls.as_mut());
+                let changes = files.map(|it| it.note(&call, &self.user)).unwrap_or_default();
+                self.calls = Some(calls);
+                return self.announce(call, changes);
+            }
+            Some(call)
+                if let Some(owners) =
+                    self.cell.owners.as_ref().filter(|_| owners::includes(&call)) =>
+            {
+                owners.answer(&call, &calls, &self.user);
+            }
+            Some(call) if neighbours::includes(&call) => {
+                calls.answer(&call, Some(self.answer_for_neighbours(&call)));
+            }
+            Some(call) => calls.answer(&call, self.answer_for_sockets(&call, &calls)),
+            None => {}
+        }
+        self.calls = Some(calls).filter(|_| !ready.contains(PollFlags::HUP));
+        Ok(())
+    }
+}
+
+impl Promise {
+    /// The command must have been dropped. `None` if it runs without the filter.
+    fn redeem(self) -> io::Result<Option<Listener>> {
+        let Some(listener) = self.0.await_message::<u8>()?.1.pop() else { return Ok(None) };
+        let ours = std::fs::read_to_string("/proc/self/status")?;
+        FILTERS.get_or_init(|| count_in(&ours) + 1);
+        Ok(Some(Listener(listener)))
+    }
+}
+
+impl Listener {
+    /// It must be readable. `None` if the thread no longer waits.
+    pub fn receive(&self) -> Option<Call> {
+        // SAFETY: the structure is plain numbers.
+        let mut heard: libc::seccomp_notif = unsafe { std::mem::zeroed() };
+        self.request(libc::SECCOMP_IOCTL_NOTIF_RECV, &mut heard).ok()?;
+        let (thread, number) = (Thread(heard.pid.cast_signed()), heard.data.nr.into());
+        let is_32_bit = heard.data.arch != ARCHITECTURE;
+        Some(Call { id: heard.id, thread, is_32_bit, number, arguments: heard.data.args })
+    }
+
+    /// With `None` the kernel makes the call as usual.
+    pub fn answer(&self, call: &Call, result: Option<io::Result<()>>) {
+        self.answer_with(call.id, result.map(|it| it.map(|()| 0)));
+    }
+
+    pub fn answer_with(&self, id: u64, result: Option<io::Result<i64>>) {
+        let mut answer = libc::seccomp_notif_resp { id, val: 0, error: 0, flags: 0 };
+        match result {
+            None => answer.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
+            Some(Err(error)) => answer.error = -error.raw_os_error().unwrap_or(libc::EIO),
+            Some(Ok(value)) => answer.val = value,
+        }
+        self.request(libc::SECCOMP_IOCTL_NOTIF_SEND, &mut answer).ok();
+    }
+
+    /// Gives the program `socket` in place of the caller's descriptor with this number.
+    pub fn replace(&self, call: &Call, number: i32, socket: &OwnedFd) -> io::Result<()> {
+        let info = call.thread.text(&format!("fdinfo/{number}"));
+        let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
+        let mut addition = libc::seccomp_notif_addfd {
+            id: call.id,
+            flags: libc::SECCOMP_ADDFD_FLAG_SETFD as u32,
+            srcfd: socket.as_raw_fd().cast_unsigned(),
+            newfd: number.cast_unsigned(),
+            newfd_flags: flags.unwrap_or(0) & libc::O_CLOEXEC.cast_unsigned(),
+        };
+        self.request(libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut addition)
+    }
+
+    fn request<T>(&self, kind: libc::Ioctl, argument: &mut T) -> io::Result<()> {
+        // SAFETY: each caller gives the structure that its kind of request reads and writes.
+        let request = || match unsafe { libc::ioctl(self.0.as_raw_fd(), kind, &raw mut *argument) }
+        {
+            -1 => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
+            _ => Ok(()),
+        };
+        Ok(rustix::io::retry_on_intr(request)?)
+    }
+}
+
+impl AsFd for Listener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+/// Each of these is about a socket, and `bind` and `connect` have an address too.
+impl Call {
+    /// Whether the caller has no rights but those of this user and group. Any other's calls must be left
+    /// alone: a user who declares the path of a server that `su` trusts must not get to answer in its place.
+    pub fn has_only(&self, ids: [u32; 2]) -> bool {
+        crate::moving::parking::has_only(self.thread, ids)
+    }
+
+    pub fn socket(&self) -> Option<OwnedFd> {
+        duplicate(self.thread.first()?.0, self.descriptor()).ok()
+    }
+
+    pub fn address(&self) -> Option<Name> {
+        let size = Some(self.arguments[2] as u32).filter(|size| (2..=128).contains(size))?;
+        let bytes = self.thread.read(self.arguments[1], size as usize)?;
+        Some(Name::parse(&bytes))
+    }
+
+    /// The absolute form of an address that is a path.
+    pub fn path(&self) -> Option<PathBuf> {
+        let Name::Path(path) = self.address()? else { return None };
+        let directory = std::fs::read_link(format!("/proc/{}/cwd", self.thread.0)).ok()?;
+        Some(directory.join(OsStr::from_bytes(&path)))
+    }
+
+    fn descriptor(&self) -> i32 {
+        self.arguments[0] as i32
+    }
+}
