@@ -8,7 +8,6 @@
 mod files;
 mod fuse_wire;
 mod hosted;
-pub mod jobs;
 mod moving;
 mod pipe_buffers;
 mod protocol;
@@ -58,7 +57,6 @@ pub fn register(programs: &mut Programs, paths: Paths) {
         let site = site.clone();
         move |bytes| make(bytes, site.clone())
     };
-    jobs::register(programs);
     programs.offer(KIND, here(Stage::launch), here(Stage::restore));
     programs.offer(WORKER_KIND, here(Stage::launch_worker), here(Stage::restore));
 }

@@ -20,6 +20,7 @@ const SOURCES: &[&str] = &[
     "crates/cli/src/sample",
     "crates/core/src",
     "lab/bench/src/process",
+    "crates/jobs/src",
     "crates/local/src",
     "crates/mesh/src",
     "crates/node/src",

@@ -4,8 +4,8 @@ use std::io;
 
 use anyhow::Result;
 use driftline_cluster::ClusterDir;
+use driftline_jobs::{Answer, Query, StageSummary};
 use driftline_node::control::JobId;
-use driftline_stage::jobs::{Answer, Query, StageSummary};
 use signal_hook::consts::SIGPIPE;
 
 use super::run;

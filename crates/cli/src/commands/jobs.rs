@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use driftline_cluster::ClusterDir;
+use driftline_jobs::{Answer, Query, StageSummary};
 use driftline_node::control::JobId;
-use driftline_stage::jobs::{Answer, Query, StageSummary};
 use serde::Serialize;
 
 use crate::jobs::{self, Jobs, Outcome};

@@ -121,6 +121,7 @@ impl Args {
         crate::sample::register(&mut programs);
         (lab.register)(&mut programs, dir.path());
         driftline_stage::register(&mut programs, self.paths());
+        driftline_jobs::register(&mut programs);
         if self.simulated_only {
             programs.forbid_real_programs();
         }

@@ -3,8 +3,8 @@
 use anyhow::{Result, ensure};
 use driftline_cluster::ClusterDir;
 use driftline_core::Duty;
+use driftline_jobs::{Answer, Whereabouts};
 use driftline_node::control::{Client, ClientError, JobId, ProcessInfo, Refusal};
-use driftline_stage::jobs::{Answer, Whereabouts};
 
 use crate::survey::{self, Departures, Located, TIMEOUT};
 

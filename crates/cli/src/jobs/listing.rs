@@ -7,8 +7,8 @@ use std::thread;
 
 use anyhow::Result;
 use driftline_cluster::ClusterDir;
+use driftline_jobs::Answer;
 use driftline_node::control::{Client, JobId};
-use driftline_stage::jobs::Answer;
 
 use super::Jobs;
 use super::census::own_job;

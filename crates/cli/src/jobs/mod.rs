@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use driftline_client::{Cause, Node, Stream};
 use driftline_cluster::ClusterDir;
+use driftline_jobs::{Answer, Handover, Query, name_of};
 use driftline_node::control::{ClientError, JobId, Refusal, Request};
-use driftline_stage::jobs::{Answer, Handover, Query, name_of};
 use rand::seq::SliceRandom;
 
 use self::census::Census;

@@ -1,7 +1,7 @@
 //! The exit status of a job, by the rules of `run`.
 
 use anyhow::{Error, anyhow};
-use driftline_stage::jobs::{Answer, Description, StageSummary};
+use driftline_jobs::{Answer, Description, StageSummary};
 
 use crate::commands::run::{OUR_FAILURE, pipefail, temporary_names};
 use crate::output;

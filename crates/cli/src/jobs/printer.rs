@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use driftline_stage::jobs::{Chunk, Reading};
+use driftline_jobs::{Chunk, Reading};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use signal_hook::consts::{SIGALRM, SIGUSR1, SIGUSR2, SIGXCPU, SIGXFSZ};

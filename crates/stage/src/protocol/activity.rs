@@ -59,7 +59,7 @@ pub enum Change {
 
 impl Activity {
     /// Adds what came later. The oldest paths are dropped if there are too many.
-    pub(crate) fn merge(&mut self, later: Self) {
+    pub fn merge(&mut self, later: Self) {
         self.written.extend(later.written);
         TemporaryNames::merge(&mut self.temporary_names, later.temporary_names);
         self.is_partial |= later.is_partial | keep_latest(&mut self.written);

@@ -28,7 +28,7 @@ pub enum Message<'a> {
 pub struct Sequence(u64);
 
 impl Sequence {
-    pub(crate) fn starting_at(number: u64) -> Self {
+    pub fn starting_at(number: u64) -> Self {
         Self(number)
     }
 

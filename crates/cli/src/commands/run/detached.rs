@@ -7,8 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use driftline_client::{Endpoint, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::{MoveOutcome, NodeId};
+use driftline_jobs::{self as jobs, Answer, Description, Query};
 use driftline_node::control::{JobId, Request, Response};
-use driftline_stage::jobs::{self, Answer, Description, Query};
 use driftline_stage::{Input, Plan};
 
 use super::stdin_file::LentFile;

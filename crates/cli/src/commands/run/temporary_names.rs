@@ -16,7 +16,7 @@ use std::time::SystemTime;
 use std::{env, fs, io, thread};
 
 use anyhow::{Context, Error, Result, anyhow, bail};
-use driftline_stage::jobs::TmpdirSnapshot;
+use driftline_jobs::TmpdirSnapshot;
 use driftline_stage::{KEPT_PREFIX, Manifest, NameUse, Piece, TemporaryNames, Tmpdir, emptied};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::inotify::{self, CreateFlags, WatchFlags};

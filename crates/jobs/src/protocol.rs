@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::record::Loan;
 use super::source::Remainder;
-use crate::{Activity, Exit};
+use driftline_stage::{Activity, Exit};
 
 /// Under which the job's keepers listen, among the names of its owner.
 pub fn name_of(job: JobId) -> String {
@@ -147,9 +147,9 @@ pub struct StageSummary {
     pub node: Option<String>,
     /// That node's.
     pub(super) run: Option<NodeId>,
-    /// See [`crate::Report::Begun`].
+    /// See [`driftline_stage::Report::Begun`].
     pub has_begun: bool,
-    /// See [`crate::Report::Lingers`].
+    /// See [`driftline_stage::Report::Lingers`].
     pub lingers: bool,
     /// None while anything that the stage has left running may still write, as that could yet be lost.
     pub exit: Option<Exit>,

@@ -11,7 +11,7 @@ use driftline_node::Identity;
 use driftline_node::program::Context;
 
 use super::{Keeper, Role, wake_later};
-use crate::jobs::placement::{Separation, further_from};
+use crate::placement::{Separation, further_from};
 
 const PAUSE_TIMER: u64 = 1;
 

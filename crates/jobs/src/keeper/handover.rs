@@ -8,7 +8,7 @@ use driftline_core::Descriptor;
 use driftline_node::program::Context;
 
 use super::{Keeper, Role, ToPeer, wake_later, write};
-use crate::jobs::protocol::{Handover, Whereabouts};
+use crate::protocol::{Handover, Whereabouts};
 
 impl Whereabouts {
     pub(super) fn own(cx: &Context) -> Self {

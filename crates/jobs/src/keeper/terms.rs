@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::succession::{ANSWER_WITHIN, Succession, full_name};
 use super::{Keeper, OUTPUTS, Role, ToPeer};
-use crate::jobs::protocol::Lead;
+use crate::protocol::Lead;
 
 /// A keeper that has slept through more terms than this can win an old one again. It then finds the gaps in its streams.
 const TERMS_HELD: usize = 8;

@@ -9,10 +9,10 @@ use driftline_node::service::{Channel, Heard};
 use serde::{Deserialize, Serialize};
 
 use super::{Keeper, Loan, OUTPUTS, Position, REFUSED_WITHIN, Refused, Role, ToPeer};
-use crate::Order;
-use crate::jobs::protocol::Greeting;
-use crate::jobs::{Answer, Chunk, Query, Reading, StageSummary};
-use crate::numbered::{Message, Sequence};
+use crate::protocol::Greeting;
+use crate::{Answer, Chunk, Query, Reading, StageSummary};
+use driftline_stage::Order;
+use driftline_stage::numbered::{Message, Sequence};
 
 const STREAM_LOST: &str = "the job's keepers lost their stream from it, through a fault of the \
                            nodes that kept that, or of the arbiter; run the job again";

@@ -15,9 +15,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Keeper, Reception, Refused, Role, Source, Term, write};
-use crate::jobs::placement::Separation;
-use crate::jobs::protocol::Greeting;
-use crate::jobs::{KIND, Query, Whereabouts, name_of};
+use crate::placement::Separation;
+use crate::protocol::Greeting;
+use crate::{KIND, Query, Whereabouts, name_of};
 
 pub(super) const ANSWER_WITHIN: Option<Duration> = Some(Duration::from_secs(2));
 const BACKLOG: u32 = 64;

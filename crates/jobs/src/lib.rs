@@ -29,7 +29,7 @@ pub fn creation(description: Description) -> bytes::Bytes {
     postcard::to_stdvec(&description).expect("plain data can be encoded").into()
 }
 
-pub(crate) fn register(programs: &mut Programs) {
+pub fn register(programs: &mut Programs) {
     let site = Rc::new(Site { roster: programs.roster(), usage: Rc::default() });
     let first = {
         let site = site.clone();

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::source::Position;
 use super::{Chunk, Description, Reading, StageSummary};
-use crate::Report;
+use driftline_stage::Report;
 
 /// So many of a job's sources are its outputs. Its stages' sockets follow.
 pub(super) const OUTPUTS: usize = 2;
