@@ -230,7 +230,7 @@ impl Used {
 }
 
 /// Those after the second, which is the program's name and may hold anything.
-pub(crate) fn stat_fields(pid: u32) -> Option<Vec<u64>> {
+pub fn stat_fields(pid: u32) -> Option<Vec<u64>> {
     let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
     let rest = str::from_utf8(stat.rsplit(|&byte| byte == b')').next()?).ok()?;
     Some(rest.split_whitespace().map(|it| it.parse().unwrap_or(0)).collect())

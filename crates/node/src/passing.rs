@@ -10,11 +10,11 @@ use rustix::net::{
 };
 
 /// The kernel takes 253.
-pub(crate) const PASSED_MAX: usize = 250;
+pub const PASSED_MAX: usize = 250;
 const MESSAGE_BYTES_MAX: usize = 16 << 10;
 
 /// Sends one message, with at most [`PASSED_MAX`] descriptors.
-pub(crate) fn send(to: BorrowedFd, bytes: &[u8], sockets: &[BorrowedFd]) -> io::Result<()> {
+pub fn send(to: BorrowedFd, bytes: &[u8], sockets: &[BorrowedFd]) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(PASSED_MAX))];
     let mut passed = SendAncillaryBuffer::new(&mut space);
     if !sockets.is_empty() {
@@ -23,7 +23,7 @@ pub(crate) fn send(to: BorrowedFd, bytes: &[u8], sockets: &[BorrowedFd]) -> io::
     Ok(sendmsg(to, &[IoSlice::new(bytes)], &mut passed, SendFlags::NOSIGNAL).map(drop)?)
 }
 
-pub(crate) fn receive(from: BorrowedFd, flags: RecvFlags) -> io::Result<(Vec<u8>, Vec<OwnedFd>)> {
+pub fn receive(from: BorrowedFd, flags: RecvFlags) -> io::Result<(Vec<u8>, Vec<OwnedFd>)> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(PASSED_MAX))];
     let (mut passed, mut bytes) =
         (RecvAncillaryBuffer::new(&mut space), vec![0; MESSAGE_BYTES_MAX]);

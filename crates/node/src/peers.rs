@@ -55,7 +55,7 @@ pub(crate) struct Peers {
 
 /// The listed nodes by the hashes of their names, oldest first, for programs to look up.
 #[derive(Clone, Default)]
-pub(crate) struct Names(Rc<RefCell<Listing>>);
+pub struct Names(Rc<RefCell<Listing>>);
 
 #[derive(Default)]
 struct Listing {

@@ -164,7 +164,7 @@ pub(crate) fn unanswered_retries(socket: &impl AsRawFd) -> u8 {
 }
 
 /// What the kernel knows of a TCP connection. Whatever it does not tell is zero.
-pub(crate) fn tcp_info(socket: &impl AsRawFd) -> libc::tcp_info {
+pub fn tcp_info(socket: &impl AsRawFd) -> libc::tcp_info {
     // SAFETY: `tcp_info` holds only integers.
     let mut info: libc::tcp_info = unsafe { zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -178,7 +178,7 @@ pub(crate) fn tcp_info(socket: &impl AsRawFd) -> libc::tcp_info {
 
 /// How many bytes were written to a TCP socket and not yet acknowledged. For a Unix socket, none means
 /// that its peer has read them all.
-pub(crate) fn unacknowledged_bytes(socket: &impl AsRawFd) -> io::Result<usize> {
+pub fn unacknowledged_bytes(socket: &impl AsRawFd) -> io::Result<usize> {
     let mut count: libc::c_int = 0;
     // SAFETY: this request writes one `int`.
     check(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut count) })?;
@@ -186,7 +186,7 @@ pub(crate) fn unacknowledged_bytes(socket: &impl AsRawFd) -> io::Result<usize> {
 }
 
 /// Throws away all that a TCP socket has received, and says how many bytes that was.
-pub(crate) fn discard_received(socket: &impl AsRawFd) -> io::Result<usize> {
+pub fn discard_received(socket: &impl AsRawFd) -> io::Result<usize> {
     // SAFETY: with this flag TCP copies nothing, so it needs no buffer.
     let count =
         unsafe { libc::recv(socket.as_raw_fd(), ptr::null_mut(), 1 << 30, libc::MSG_TRUNC) };

@@ -17,7 +17,7 @@ use crate::{passing, sys};
 const BEATS_A_PERIOD: u32 = 4;
 const STORED_NAME: &str = "doors";
 
-pub(crate) struct Systemd {
+pub struct Systemd {
     socket: String,
     /// Whether it has been told that we are ready.
     is_told: bool,

@@ -13,13 +13,13 @@ use crate::sys;
 /// The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: i32 = 8192;
 
-pub(crate) fn socket(address: SocketAddr) -> io::Result<Socket> {
+pub fn socket(address: SocketAddr) -> io::Result<Socket> {
     Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)
 }
 
 /// For a connection between nodes. A path may drop larger packets in silence, and the kernel would repeat
 /// them for ever. The limit holds for both directions.
-pub(crate) fn socket_for_any_path(address: SocketAddr) -> io::Result<Socket> {
+pub fn socket_for_any_path(address: SocketAddr) -> io::Result<Socket> {
     const PACKET_BYTES_MAX: u32 = 1_024;
     let socket = socket(address)?;
     socket.set_tcp_mss(PACKET_BYTES_MAX - if address.is_ipv4() { 40 } else { 60 })?;
@@ -27,7 +27,7 @@ pub(crate) fn socket_for_any_path(address: SocketAddr) -> io::Result<Socket> {
 }
 
 /// Begins a connection from that address of this machine's.
-pub(crate) fn connect(socket: Socket, from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+pub fn connect(socket: Socket, from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     sys::defer_port_choice(&socket)?;
     socket.bind(&SocketAddr::new(from, 0).into())?;
     match socket.connect(&to.into()) {
@@ -36,7 +36,7 @@ pub(crate) fn connect(socket: Socket, from: IpAddr, to: SocketAddr) -> io::Resul
     }
 }
 
-pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = socket(address)?;
     socket.set_reuse_address(true)?;
     socket.bind(&address.into())?;
@@ -45,12 +45,12 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// The kernel keeps these ports for root, and the node may be root.
-pub(crate) fn is_privileged(port: u16) -> bool {
+pub fn is_privileged(port: u16) -> bool {
     (1..1024).contains(&port)
 }
 
 /// Whether a connection that was begun has been made.
-pub(crate) fn is_connected(stream: &TcpStream) -> io::Result<bool> {
+pub fn is_connected(stream: &TcpStream) -> io::Result<bool> {
     if let Some(error) = stream.take_error()? {
         return Err(error);
     }
@@ -62,18 +62,18 @@ pub(crate) fn is_connected(stream: &TcpStream) -> io::Result<bool> {
 }
 
 /// Decides whether closing the socket, even by dying, resets the connection.
-pub(crate) fn set_reset_on_close(socket: &impl AsFd, reset: bool) -> io::Result<()> {
+pub fn set_reset_on_close(socket: &impl AsFd, reset: bool) -> io::Result<()> {
     SockRef::from(socket).set_linger(reset.then_some(Duration::ZERO))
 }
 
 /// Writes so that the next write does not join this one's buffer. The kernel looks at
 /// `TCP_NOTSENT_LOWAT` only when it starts a buffer, and would let each grow to 64 KiB.
-pub(crate) fn write_apart(socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
+pub fn write_apart(socket: &TcpStream, bytes: &[u8]) -> io::Result<usize> {
     SockRef::from(socket).send_with_flags(bytes, libc::MSG_EOR | libc::MSG_NOSIGNAL)
 }
 
 /// `None` if the operation would have had to wait.
-pub(crate) fn unless_blocked<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub fn unless_blocked<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
         other => other.map(Some),

@@ -19,7 +19,7 @@ mod system_call;
 use std::rc::Rc;
 
 use driftline_node::program::Programs;
-use driftline_node::service::WORKER_KIND;
+use driftline_service::WORKER_KIND;
 pub use files::paths::Paths;
 pub use files::{emptied, remote_caches};
 use hosted::Stage;

@@ -24,6 +24,7 @@ const SOURCES: &[&str] = &[
     "crates/local/src",
     "crates/mesh/src",
     "crates/node/src",
+    "crates/service/src",
     "crates/stage/src",
     "crates/twin/src",
 ];

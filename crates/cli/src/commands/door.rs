@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use driftline_cluster::ClusterDir;
+use driftline_node::control::Destination;
 use driftline_node::control::{Request, Response};
-use driftline_node::door::Destination;
 use serde::Serialize;
 
 use crate::options::Format;

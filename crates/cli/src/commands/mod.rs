@@ -90,7 +90,7 @@ pub enum Command {
     #[command(name = driftline_node::clients::USHER_ARGUMENT, hide = true)]
     Usher,
     /// What a node leaves behind to hold its doors' sockets until it is started again
-    #[command(name = driftline_node::door::HOLDER_ARGUMENT, hide = true)]
+    #[command(name = driftline_service::door::HOLDER_ARGUMENT, hide = true)]
     SocketHolder,
 }
 
@@ -134,7 +134,7 @@ impl Command {
             Self::Config(args) => args.run(),
             Self::Completions(args) => args.run(),
             Self::Manual(args) => args.run(),
-            Self::SocketHolder => Ok(driftline_node::door::hold()?),
+            Self::SocketHolder => Ok(driftline_service::door::hold()?),
             Self::Usher => Ok(driftline_node::clients::usher()?),
             Self::Warden => Ok(driftline_stage::attend()?),
         }

@@ -120,6 +120,7 @@ impl Args {
         let mut programs = Programs::default();
         crate::sample::register(&mut programs);
         (lab.register)(&mut programs, dir.path());
+        driftline_service::register(&mut programs);
         driftline_stage::register(&mut programs, self.paths());
         driftline_jobs::register(&mut programs);
         if self.simulated_only {

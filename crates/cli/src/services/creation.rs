@@ -9,7 +9,7 @@ use driftline_cluster::ClusterDir;
 use driftline_local::socket_beside;
 use driftline_node::control::service::{Definition, Desired, Key, Replica, Request};
 use driftline_node::control::{self, Client, Incoming};
-use driftline_node::service::{CONTROLLER_KIND, creation};
+use driftline_service::{CONTROLLER_KIND, creation};
 
 use super::standing::{Held, establish, exclude_others};
 use super::{POLL, UNCHANGED, await_disks, listed_nodes, next_stamp, survey, tell};

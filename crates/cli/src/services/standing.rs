@@ -11,9 +11,9 @@ use anyhow::{Context, Result, anyhow, bail};
 use driftline_client::{Cause, Error, Framing, Listener, Node};
 use driftline_cluster::ClusterDir;
 use driftline_local::socket_beside;
+use driftline_node::control::service::leader_name_of;
 use driftline_node::control::service::{self, Desired, Key};
 use driftline_node::control::{Request, Response};
-use driftline_node::service::leader_name_of;
 
 use super::{ANSWER_WITHIN, POLL, Service, next_stamp, survey_all, tell};
 

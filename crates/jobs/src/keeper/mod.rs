@@ -15,8 +15,8 @@ use driftline_core::{
 };
 use driftline_node::control::JobId;
 use driftline_node::program::{Context, Pace, Program};
-use driftline_node::service::{Channel, Heard};
 use driftline_node::{Identity, RosterCache};
+use driftline_service::{Channel, Heard};
 use serde::{Deserialize, Serialize};
 
 use self::serving::Reception;

@@ -5,7 +5,7 @@ use std::array::from_fn;
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
 use driftline_node::program::Context;
-use driftline_node::service::{Channel, Heard};
+use driftline_service::{Channel, Heard};
 use serde::{Deserialize, Serialize};
 
 use super::{Keeper, Loan, OUTPUTS, Position, REFUSED_WITHIN, Refused, Role, ToPeer};

@@ -5,6 +5,7 @@
 //! says who asks, and `rights` who may.
 
 mod client;
+mod destination;
 mod drain;
 pub(crate) mod fuzzing;
 mod job_id;
@@ -16,6 +17,7 @@ pub mod service;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
+pub use destination::{Destination, allows};
 pub use driftline_arbiter::MemberHealth;
 use driftline_core::{Id, InboxView, MoveOutcome, NodeId, ProcessId, ReferenceView, Usage};
 use driftline_pki::{AdminProof, IssuedPass, PublicKey};
@@ -25,11 +27,11 @@ use serde::{Deserialize, Serialize};
 pub use client::{Client, ClientError};
 pub use drain::{DrainReport, Straggler};
 pub(crate) use rights::Right;
-pub(crate) use server::{Asker, Departing, Notice, Server};
+pub use server::Departing;
+pub(crate) use server::{Asker, Notice, Server};
 
 use crate::Identity;
 use crate::demand::{Candidate, NodeLoad};
-use crate::door::Destination;
 use crate::load::{Histogram, Load};
 use crate::program::{Anchor, Launch, Ticket};
 use crate::users::Who;

@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Daemon;
 use crate::control::{DrainReport, Refusal, Response, Straggler};
+use crate::front::Change;
 use crate::program::Anchor;
 
 /// Keeps the turnstile busy, and leaves a move that somebody else asks for only a short wait.
@@ -68,7 +69,7 @@ impl Daemon {
         {
             return Err(Refusal::Failed("the node has had SIGTERM, and is about to stop".into()));
         }
-        if duty != Duty::Open && self.doors.kept.borrow().awaits_connections() {
+        if duty != Duty::Open && self.front.doors().awaits_connections {
             return Err(Refusal::AwaitsConnections);
         }
         self.give(Input::Duty(duty));
@@ -83,7 +84,7 @@ impl Daemon {
         let (waits_for_readers, timeout) = (timeout.is_none(), timeout.unwrap_or(TIMEOUT_DEFAULT));
         info!("draining for {timeout:?}, and then stopping; SIGTERM again stops at once");
         self.give(Input::Duty(Duty::Draining));
-        self.services.is_restarting.set(true);
+        self.front.on_change(Change::Restarting);
         if let Some(evacuation) = &mut self.evacuation {
             let new = Termination {
                 since: Instant::now(),
@@ -98,7 +99,7 @@ impl Daemon {
     pub(super) fn announce(&mut self, duty: Duty) {
         info!("this node is {} now", duty.name());
         self.arbiter.announce(duty);
-        self.services.is_leaving.set(duty.is_leaving());
+        self.front.on_change(Change::Leaving(duty.is_leaving()));
         let under_way = self.evacuation.take();
         self.evacuation = duty.is_leaving().then(|| under_way.unwrap_or_else(Evacuation::new));
     }
@@ -176,7 +177,7 @@ impl Daemon {
         let bytes: u64 = unread.map(|it| it.queued_bytes).sum();
         let is_held =
             bytes > 0 || self.host.may_have_unread_input() || self.core.single_copies() > 0;
-        if is_held && !self.doors.is_handing_over.get() {
+        if is_held && !self.front.doors().is_handing_over {
             *since = now - last_moment;
         }
         if is_held && !std::mem::replace(has_said_so, true) {
@@ -229,14 +230,14 @@ impl Daemon {
     /// Connections stand still from now until the next daemon runs, so they are the last to leave. None
     /// may ever run, so an outside that is behind with its reading is waited for too.
     fn hand_doors_over_if_due(&mut self, waited: Duration, timeout: Duration) {
-        let is_owing = self.doors.inbound.is_owing() || self.doors.outbound.is_owing();
+        let is_owing = self.front.doors().is_owing;
         let is_late = waited >= timeout - HANDOVER_TIME.min(timeout / 2);
         // Only other nodes can take these away, and the stop waits for that unless none is open.
         let DrainReport { left, targets, .. } = self.drain_report();
         let is_needed =
             targets > 0 && left.mirrors + left.directory_entries + left.relaying.links > 0;
         let is_due = is_late || (self.host.has_only_doors() && !is_owing && !is_needed);
-        if is_due && !self.doors.is_handing_over.replace(true) {
+        if is_due && self.front.hand_doors_over() {
             self.host.wake_all(Anchor::Door);
         }
     }

@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use driftline_core::{Answer, Query, QueryId};
 
 use super::Daemon;
-use crate::control::service::{self, Key};
+use crate::control::service::{self, Key, leader_name_of};
 use crate::control::{Asker, Notice, Refusal, Response};
-use crate::service::leader_name_of;
 use crate::users::{Owner, Use};
 
 /// For each user.

@@ -11,10 +11,10 @@ use tracing::debug;
 use super::Daemon;
 use crate::Identity;
 use crate::control::{
-    Asker, Departing, Info, MemberHealth, MissedRun, NodeUsage, Notice, Refusal, Request, Response,
-    Right,
+    Asker, Departing, Destination, Info, MemberHealth, MissedRun, NodeUsage, Notice, Refusal,
+    Request, Response, Right,
 };
-use crate::door::{Destination, InboundDoor, OutboundDoor, Route};
+use crate::front::Change;
 use crate::host::Newborn;
 use crate::users::{Owner, Source, Use, Work};
 
@@ -113,11 +113,11 @@ impl Daemon {
             Request::Prove(proof) => return self.on_proof(asker, &caller, &proof).map(|()| None),
             Request::Pass(holder) => self.issue_pass(&caller, holder)?,
             Request::KillFrom(purge) => {
-                self.services.purge(&purge);
+                self.front.on_change(Change::KillFrom(&purge));
                 Response::Killed(self.host.kill_from(&purge.node))
             }
             Request::KillHereFrom(purge) => {
-                self.services.release_copies_hit_by(&purge);
+                self.front.on_change(Change::KillHereFrom(&purge));
                 Response::Killed(self.host.kill_from(&purge.node))
             }
             Request::Reach(name) => {
@@ -323,11 +323,10 @@ impl Daemon {
         name: &str,
     ) -> Result<Response, Refusal> {
         let name = self.resolve_for_door(&caller, name)?;
-        let route = Route { name: name.clone(), is_service: false, tells_peers: false };
-        let open = |listener| InboundDoor::new(listener, route.into(), self.doors.clone());
-        let (door, address) = InboundDoor::bind(listen).and_then(open).map_err(Refusal::Failed)?;
+        let (door, address) =
+            self.front.inbound_door(listen, name.clone()).map_err(Refusal::Failed)?;
         let command = format!("door {address} to {name}");
-        let newborn = Newborn::pinned(caller, command, Box::new(door), None);
+        let newborn = Newborn::pinned(caller, command, door, None);
         Ok(Response::Door { process: self.launch(newborn)?, address })
     }
 
@@ -344,7 +343,7 @@ impl Daemon {
             "door {name} to {}",
             Vec::from_iter(allow.iter().map(Destination::to_string)).join(",")
         );
-        let door = Box::new(OutboundDoor::new(name, allow, self.doors.clone()));
+        let door = self.front.outbound_door(name, allow).map_err(Refusal::Failed)?;
         self.launch(Newborn::pinned(caller, command, door, Some(asker))).map(drop)
     }
 

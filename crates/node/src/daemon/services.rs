@@ -3,26 +3,27 @@
 use std::rc::Rc;
 
 use super::Daemon;
-use crate::control::service::{Key, LogLine, Request, Response};
+use crate::control::service::{Request, Response};
 use crate::control::{self, Asker, Refusal};
+use crate::front::{Client, Dormant};
 use crate::program::Anchor;
-use crate::service::Dormant;
 use crate::users::{Owner, Source};
 
 impl Daemon {
     pub(super) fn attend_services(&mut self) {
         let is_isolated = self.links.liveness.is_isolated();
-        self.services.attend(self.links.losses, is_isolated, || self.peers.listed().collect());
-        for (node, user, client) in self.services.tunnels_due(self.host.identity().id) {
+        self.host.roster().refresh(|| self.peers.listed().collect());
+        let orders = self.front.attend(self.host.identity().id, self.links.losses, is_isolated);
+        for (node, user, client) in orders.tunnels {
             if let Some(entry) = self.peers.find(node) {
                 let is_admin = self.host.users().is_admin(&user);
                 self.links.open_tunnel(entry, client, &user, is_admin, &self.peers);
             }
         }
-        for door in self.services.unwanted_doors.take() {
+        for door in orders.doors_to_close {
             self.host.abort(door);
         }
-        if self.services.has_just_been_cut_off.take() {
+        if orders.wake_connections {
             self.host.wake_all(Anchor::Connection);
         }
     }
@@ -32,11 +33,11 @@ impl Daemon {
         if self.core.duty().is_leaving() {
             return;
         }
-        for service in self.services.dormant(&self.host.identity().name) {
+        for service in self.front.dormant(&self.host.identity().name) {
             // The user may have left a group since the service was saved.
             let Some(checked) = self.host.check_claim(&service.owner) else { continue };
             if let Err(why) = checked.and_then(|owner| self.wake_service(&service, owner)) {
-                self.services.note_cannot_run(&service.key, why);
+                self.front.note_cannot_run(&service.key, why);
             }
         }
     }
@@ -48,7 +49,7 @@ impl Daemon {
         // Launching checks these too, but only once the whole definition has been copied.
         self.host.users().check_runs(&owner)?;
         self.host.tenants().check_place(&owner, 0)?;
-        let new_process = self.host.prepare(Rc::new(owner), service.launch())?;
+        let new_process = self.host.prepare(Rc::new(owner), (service.launch)())?;
         let launched = self.launch(new_process.having_come_through(service.came_through.clone()));
         launched.map(drop).map_err(|refusal| refusal.to_string())
     }
@@ -60,74 +61,11 @@ impl Daemon {
         request: Request,
     ) -> Result<Response, Refusal> {
         let is_admin = self.host.users().is_admin(&caller);
-        let may_reach = |key: &Key| is_admin || key.owner == caller.uid;
-        if let Request::CallerEnded(key, service) = &request
-            && may_reach(key)
-        {
-            self.services.unshown.discard((key.owner, service.id));
+        let client = Client { user: &caller, is_admin, pid: self.control.pid_of(asker) };
+        let (response, last_will) = self.front.on_request(client, request)?;
+        if let Some(request) = last_will {
+            self.control.tie(asker, caller, control::Request::Service(request));
         }
-        Ok(match request {
-            Request::List(only) => {
-                let is_wanted =
-                    |key: &Key| may_reach(key) && only.as_ref().is_none_or(|it| it == key);
-                Response::Replicas(self.services.list(is_wanted))
-            }
-            Request::Change(key, _)
-            | Request::Update(key, _)
-            | Request::Untie(key, _)
-            | Request::CallerEnded(key, _)
-            | Request::Unshown { key, .. }
-            | Request::Tie(key, _)
-            | Request::Log { key, .. }
-                if !may_reach(&key) =>
-            {
-                return Err(Refusal::Denied("that is another user's service".to_owned()));
-            }
-            Request::Update(key, _) | Request::Untie(key, _) | Request::CallerEnded(key, _)
-                if self.services.known(&key).is_none() =>
-            {
-                Response::Known(None)
-            }
-            Request::Change(key, desired)
-            | Request::Update(key, desired)
-            | Request::CallerEnded(key, desired) => {
-                let before = self.services.known(&key);
-                self.services.check_room(&key, false)?;
-                self.services.change(&key, desired).map_err(Refusal::Failed)?;
-                Response::Known(before.and(self.services.known(&key)))
-            }
-            Request::Untie(key, desired) => {
-                self.services.on_untied(&caller, &key, desired);
-                Response::Known(self.services.known(&key))
-            }
-            Request::Unshown { key, id, shown } => {
-                let (unshown, service) = (&self.services.unshown, (key.owner, id));
-                let next = unshown.next(service, shown);
-                Response::Unshown {
-                    next: next.map(|(worker, offset, bytes)| LogLine::Output {
-                        worker,
-                        offset,
-                        bytes,
-                    }),
-                    has_workers: unshown.has_workers(service),
-                }
-            }
-            Request::Tie(key, id) => {
-                let unknown = || Refusal::Failed("this node does not know the service".to_owned());
-                let desired = self
-                    .services
-                    .on_tied(&key, id, self.control.pid_of(asker))
-                    .ok_or_else(unknown)?;
-                let removal = Request::Untie(key, desired);
-                self.control.tie(asker, caller, control::Request::Service(removal));
-                Response::Done
-            }
-            Request::Log { key, from, caller_of } => {
-                let not_led = || Refusal::Failed("this node does not lead the service".to_owned());
-                let (first, lines) =
-                    self.services.log(&key, from, caller_of).ok_or_else(not_led)?;
-                Response::Log(first, lines)
-            }
-        })
+        Ok(response)
     }
 }

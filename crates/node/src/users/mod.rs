@@ -22,10 +22,11 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::busy::Work;
 pub(crate) use self::lookup::Lookups;
-pub(crate) use self::names::Use;
+pub use self::names::Use;
 pub use self::tenants::AT_THE_QUOTA;
-pub(crate) use self::tenants::{Orphan, Place, Tenants};
-pub(crate) use self::unshown::{Rest, Testament, Unshown};
+pub(crate) use self::tenants::Place;
+pub use self::tenants::{Orphan, Tenants};
+pub use self::unshown::{Rest, Testament, Unshown};
 pub use self::warrant::Warrant;
 use crate::cgroup::Cgroup;
 use crate::sys;
@@ -42,12 +43,12 @@ pub struct Owner {
     pub gid: u32,
     pub groups: Vec<u32>,
     #[serde(skip)]
-    pub(crate) source: Source,
+    pub source: Source,
 }
 
 /// On whose word this node knows a user.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) enum Source {
+pub enum Source {
     Kernel,
     /// That of the node with this name, and it counts for nothing until `Lookups` has checked it.
     Claimed(String),
@@ -131,12 +132,12 @@ impl Owner {
     }
 
     /// Certificates do not tell capitals from small letters.
-    pub(crate) fn claimed_by(self, node: &str) -> Self {
+    pub fn claimed_by(self, node: &str) -> Self {
         Self { source: Source::Claimed(node.to_ascii_lowercase()), ..self }
     }
 
     /// The node on whose word it is known, if any.
-    pub(crate) fn peer(&self) -> Option<&str> {
+    pub fn peer(&self) -> Option<&str> {
         match &self.source {
             Source::Claimed(node) | Source::Peer(node) => Some(node),
             Source::Kernel | Source::AdminKey => None,
@@ -153,7 +154,7 @@ impl Owner {
 }
 
 impl Users {
-    pub(crate) fn is_admin(&self, user: &Owner) -> bool {
+    pub fn is_admin(&self, user: &Owner) -> bool {
         match user.source {
             Source::Kernel => self.lists_as_admin(user),
             Source::AdminKey => true,
@@ -176,7 +177,7 @@ impl Users {
         Warrant { owner: user.clone(), quota: self.quota_of(user), cgroup: cgroup.into() }
     }
 
-    pub(crate) fn account_of(&self, user: &Owner) -> Account {
+    pub fn account_of(&self, user: &Owner) -> Account {
         match user.uid {
             _ if self.is_admin(user) => Account::UNLIMITED,
             0 => ROOT_OF_A_PEER,
@@ -184,7 +185,7 @@ impl Users {
         }
     }
 
-    pub(crate) fn check_admits(&self, user: &Owner) -> Result<(), String> {
+    pub fn check_admits(&self, user: &Owner) -> Result<(), String> {
         let (uid, is_named) = (user.uid, self.admitted.contains(&Who::User(user.uid)));
         match user.source {
             _ if self.is_admin(user) => Ok(()),
@@ -237,10 +238,10 @@ impl fmt::Display for Who {
     }
 }
 
-pub(crate) const REASON_CHARS_MAX: usize = 1000;
+pub const REASON_CHARS_MAX: usize = 1000;
 
 /// A user's words go to the log and to administrators' terminals, so they lose their control characters.
-pub(crate) fn visible(text: &str, chars_max: usize) -> String {
+pub fn visible(text: &str, chars_max: usize) -> String {
     text.chars()
         .take(chars_max)
         .map(|it| if it.is_control() || it.is_whitespace() { ' ' } else { it })

@@ -12,13 +12,13 @@ use super::{Owner, Users, Who};
 
 /// What a call would do with a name, from the least to the most.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Use {
+pub enum Use {
     Send,
     Receive,
     Make,
 }
 
-pub(crate) struct Named {
+pub struct Named {
     /// As the core and the arbiter know it: with its owner in front, unless that is root.
     pub name: String,
     pub may_make: bool,
@@ -26,7 +26,7 @@ pub(crate) struct Named {
 
 impl Users {
     /// A refusal does not depend on whether anything has the name, and so does not reveal that.
-    pub(crate) fn resolve(&self, user: &Owner, name: &str, wanted: Use) -> Result<Named, String> {
+    pub fn resolve(&self, user: &Owner, name: &str, wanted: Use) -> Result<Named, String> {
         // Administrators see names on their terminals.
         if name.contains(char::is_control) {
             return Err("a name may hold no control characters".to_owned());

@@ -16,9 +16,9 @@ const MOVES_AT_ONCE: usize = 2;
 /// Part of the reason for refusing a process whose user has as many on the node as the quota allows.
 pub const AT_THE_QUOTA: &str = "is at the quota of";
 
-pub(crate) struct Tenants {
+pub struct Tenants {
     pub users: Users,
-    pub busy: Busy,
+    pub(crate) busy: Busy,
     pub unshown: Unshown,
     pub orphans: RefCell<Vec<Weak<Orphan>>>,
     pub bytes: Shares,
@@ -29,7 +29,7 @@ pub(crate) struct Tenants {
 }
 
 /// A worker whose service has no leader.
-pub(crate) struct Orphan {
+pub struct Orphan {
     pub user: Owner,
     /// These are the service's.
     pub name: String,
@@ -93,7 +93,7 @@ impl Tenants {
     }
 
     /// Says whether it was counted, and so must be given back.
-    pub fn take_place(&mut self, user: &Owner, place: Place) -> Result<bool, String> {
+    pub(crate) fn take_place(&mut self, user: &Owner, place: Place) -> Result<bool, String> {
         if self.users.is_admin(user) {
             return Ok(false);
         }
@@ -111,7 +111,7 @@ impl Tenants {
         Ok(true)
     }
 
-    pub fn give_back_place(&mut self, uid: u32, place: Place) {
+    pub(crate) fn give_back_place(&mut self, uid: u32, place: Place) {
         self.change(uid, |tenant| {
             tenant.processes -= 1;
             tenant.keepers -= usize::from(matches!(place, Place::Keeper { .. }));

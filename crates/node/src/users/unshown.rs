@@ -17,7 +17,7 @@ const RESTS_MAX: usize = 4096;
 type Service = (u32, u64);
 
 #[derive(Clone, Default)]
-pub(crate) struct Unshown(Rc<RefCell<Books>>);
+pub struct Unshown(Rc<RefCell<Books>>);
 
 #[derive(Default)]
 struct Books {
@@ -35,7 +35,7 @@ struct Running {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Rest {
+pub struct Rest {
     /// Greater than that of the user's earlier ones.
     number: u64,
     #[serde(skip)]
@@ -47,7 +47,7 @@ pub(crate) struct Rest {
 }
 
 /// A running worker's place in the books.
-pub(crate) struct Testament {
+pub struct Testament {
     books: Unshown,
     service: Service,
     worker: ProcessId,

@@ -10,8 +10,9 @@ use std::time::Duration;
 use driftline_core::{
     CallError, Direction, Framing, MoveOutcome, MoveRefusal, Reply, Request as Call,
 };
+use driftline_node::control::Destination;
 use driftline_node::control::{Request, Response};
-use driftline_node::door::{Destination, dial_request, dial_result};
+use driftline_service::door::{dial_request, dial_result};
 use socket2::{SockRef, Socket, TcpKeepalive};
 
 use crate::cluster::{Cluster, End, PATIENCE, eventually, sockets};

@@ -82,6 +82,7 @@ pub fn all() -> Programs {
         make(state)
     };
     let mut programs = Programs::default();
+    driftline_service::register(&mut programs);
     programs.register("actor", make, restore);
     programs.register_pinned("pinned actor", make);
     programs

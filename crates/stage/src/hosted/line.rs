@@ -2,7 +2,7 @@
 
 use driftline_core::{CallError, CallId, Reply};
 use driftline_node::program::Context;
-use driftline_node::service::{Membership, ToWorker};
+use driftline_service::{Membership, ToWorker};
 use serde::{Deserialize, Serialize};
 
 use super::client_line::{ClientLine, HungUp};

@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use driftline_client::{Direction, Framing};
 use driftline_cluster::ClusterDir;
 use driftline_node::control::service::{self, Desired, Key};
-use driftline_node::service::{CONTROLLER_KIND, WORKER_KIND, creation};
+use driftline_service::{CONTROLLER_KIND, WORKER_KIND, creation};
 use driftline_stage::{Input, Plan};
 
 use super::stolen::Remote;

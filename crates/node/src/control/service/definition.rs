@@ -87,6 +87,11 @@ pub fn check_name(name: &str) -> Result<(), String> {
     Err(format!("a service's name is 1 to {NAME_BYTES_MAX} letters, digits, `-`, `_` or `.`"))
 }
 
+/// The name at the arbiter that a service's leader holds, as a client writes it.
+pub fn leader_name_of(key: &Key) -> String {
+    format!("~{}/service/{}", key.owner, key.name)
+}
+
 impl Spec {
     pub fn is_home(&self, node: &str) -> bool {
         self.homes.iter().any(|home| home == node)

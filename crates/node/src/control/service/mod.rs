@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use definition::{
     DOORS_MAX, Definition, Desired, DoorSpec, Key, Purge, Spec, WORKERS_MAX, check_name,
+    leader_name_of,
 };
 
 /// A user reaches only their own services, and an administrator everyone's.

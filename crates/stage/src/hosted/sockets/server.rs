@@ -10,7 +10,7 @@ use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
-use driftline_node::door::proxy::{self, Peers};
+use driftline_service::door::proxy::{self, Peers};
 use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::net::{bind, connect};

@@ -1,0 +1,673 @@
+//! The one controller that acts for a service. It has a socket to each follower and each worker, and
+//! carries out what `followers` and `worker_pool` decide.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use driftline_arbiter::complain;
+use driftline_core::{CallError, CallId, Descriptor, Framing, NodeId, Reply, Request};
+use driftline_node::Identity;
+use driftline_node::program::{Context, Launch};
+use serde::Serialize;
+
+use super::abandonment::Abandonment;
+use super::channel::{Channel, Heard};
+use super::election::BACKLOG;
+use super::encode;
+use super::envoy::Envoys;
+use super::followers::Followers;
+use super::log::Log;
+use super::output::CHUNK_BYTES;
+use super::placement::Placement;
+use super::protocol::{Announcement, ControllerReport, Start, ToFollower, ToLeader, ToWorker};
+use super::replicas::Lead;
+use super::worker::RECONNECT_GAP;
+use super::worker_pool::WorkerPool;
+use super::{
+    Definition, Desired, DoorStatus, Key, LogLine, Purge, Services, Status, WORKER_KIND, WorkerSpec,
+};
+
+/// Its key is one that the controller does not use.
+pub(super) const CHURN_TIMER: u64 = 2;
+/// A new leader starts no worker until none has reported for this long, or it would replace those
+/// that are still on their way to it.
+const SETTLING: Duration = RECONNECT_GAP.saturating_mul(6);
+/// How long the creator of a service has to start it on all its homes. A node takes its own kernel's
+/// word for more than the leader's, as for a port below 1024, so the leader must not come first.
+const CREATION: Duration = Duration::from_secs(3);
+/// Far longer than a recruit takes to leave the leader's node.
+const CRAMPED_MAX: Duration = Duration::from_secs(1);
+const CHURN_MAX: u32 = 10_000;
+
+/// What a controller knows of its service, in any role.
+pub(super) struct ServiceInfo {
+    pub services: Rc<Services>,
+    pub key: Key,
+    /// With what was desired when the controller started.
+    pub definition: Definition,
+    pub leader_name: String,
+    /// Of the workers' listener.
+    pub listener_name: String,
+}
+
+pub(super) struct Leader {
+    /// It has the leader's name.
+    reception: Descriptor,
+    is_accepting: bool,
+    channels: BTreeMap<Descriptor, Channel>,
+    calls: HashMap<CallId, Purpose>,
+    followers: Followers,
+    worker_pool: WorkerPool,
+    placement: Placement,
+    /// None until the first leader has seen the roster. The creator tells the nodes that are in that.
+    envoys: Option<Envoys>,
+    /// How often its node had come back into the roster when the envoys last began.
+    returns: u64,
+    /// What the followers have been told.
+    announced: Option<Announcement>,
+    /// For each line of output that the caller has yet to show: its number, its worker, and where it ends.
+    unshown: VecDeque<(u64, Descriptor, u64)>,
+    /// Workers are not read from until the caller has caught up.
+    is_log_full: bool,
+    elected_at: Instant,
+    abandoned: Option<Abandonment>,
+    /// No worker exists but those that this leader has started, so it need not wait for any.
+    is_first: bool,
+    settled_at: Instant,
+    /// The node's limits are given until then, before anything more is started.
+    resting_until: Instant,
+    /// Since when it has had no room to start what is lacking, while a follower has had some.
+    cramped_since: Option<Instant>,
+    churn_at: Instant,
+    term: u64,
+    pub is_deposed: bool,
+}
+
+enum Purpose {
+    Accept,
+    Channel(Descriptor),
+    Recruit(NodeId),
+    /// To a leader that is cut off, every worker looks lost. So before it starts any it takes some free
+    /// name, which the arbiter grants only to a node that is in its roster, and so still has its names.
+    CheckLease,
+    /// Only workers share the listener. A connection would wait without end for a sharer that never
+    /// accepts, so the leader makes or joins it for each batch of workers, and lets go at once.
+    Listen,
+    Join,
+    /// The descriptors that a new worker needs are opened one after another.
+    Hire(Vec<Descriptor>),
+    /// What was to be given to the child.
+    Spawn(Vec<Descriptor>),
+}
+
+impl ServiceInfo {
+    pub fn desired(&self) -> Option<Desired> {
+        self.services.replicas.borrow_mut().get(&self.key).map(|entry| entry.desired())
+    }
+
+    fn has_copy(&self) -> bool {
+        self.services.replicas.borrow_mut().get(&self.key).is_some_and(|it| it.live().is_some())
+    }
+
+    pub fn hear(&self, desired: Desired) {
+        self.services.change(&self.key, desired).ok();
+    }
+
+    pub fn purges(&self) -> Vec<Purge> {
+        let mut replicas = self.services.replicas.borrow_mut();
+        replicas.get(&self.key).map(|entry| entry.known().purges).unwrap_or_default()
+    }
+
+    pub fn hear_of_purges(&self, purges: &[Purge]) {
+        self.services.replicas.borrow_mut().purge(&self.key, purges);
+    }
+
+    /// Saves the ports that doors on port 0 have been given, and fills in those that are known here.
+    pub fn merge_ports(&self, doors: &mut [DoorStatus]) {
+        let mut replicas = self.services.replicas.borrow_mut();
+        let saved = replicas.get(&self.key).and_then(|entry| entry.live());
+        let mut ports = BTreeMap::from_iter(saved.iter().flat_map(|live| live.ports.clone()));
+        for (index, (door, spec)) in doors.iter_mut().zip(&self.definition.spec.doors).enumerate() {
+            match door.address.port() {
+                0 => door.address.set_port(ports.get(&index).copied().unwrap_or(0)),
+                port if spec.listen.port() == 0 => _ = ports.insert(index, port),
+                _ => {}
+            }
+        }
+        replicas.set_ports(&self.key, ports.into_iter().collect());
+    }
+
+    fn set_lead(&self, lead: Option<Lead>) -> Option<Lead> {
+        std::mem::replace(&mut self.services.replicas.borrow_mut().get(&self.key)?.lead, lead)
+    }
+
+    fn with_lead<T>(&self, change: impl FnOnce(&mut Lead) -> T) -> Option<T> {
+        self.services.replicas.borrow_mut().get(&self.key)?.lead.as_mut().map(change)
+    }
+
+    fn log(&self, line: Option<LogLine>) {
+        let Some(line) = line else { return };
+        if let LogLine::Error(text) = &line {
+            complain!(user = self.key.owner, "service `{}`: {text}", self.key.name);
+        }
+        self.with_lead(|lead| lead.log.note(line));
+    }
+}
+
+impl Leader {
+    pub fn new(
+        cx: &mut Context,
+        info: &ServiceInfo,
+        reception: Descriptor,
+        is_first: bool,
+        last_number: u64,
+    ) -> Self {
+        let log = Log::new(info.definition.spec.is_tied.then_some(info.definition.desired.id));
+        info.set_lead(Some(Lead { status: Status::default(), log }));
+        let now = Instant::now();
+        let mut placement =
+            Placement::new(cx.node().id.0 ^ cx.process().0.serial ^ reception.0 << 32);
+        cx.set_timer(CHURN_TIMER, now);
+        Self {
+            reception,
+            is_accepting: false,
+            channels: BTreeMap::new(),
+            calls: HashMap::new(),
+            followers: Followers::default(),
+            worker_pool: WorkerPool::new(&info.definition.spec, last_number),
+            envoys: (!is_first).then(|| Envoys::new([cx.node().id], placement.draw())),
+            returns: info.services.returns.get(),
+            unshown: VecDeque::new(),
+            is_log_full: false,
+            elected_at: now,
+            abandoned: None,
+            announced: None,
+            is_first,
+            settled_at: if is_first { now } else { now + SETTLING },
+            resting_until: now,
+            cramped_since: None,
+            churn_at: now,
+            term: placement.draw(),
+            placement,
+            is_deposed: false,
+        }
+    }
+
+    pub fn awaits(&self, call: CallId) -> bool {
+        self.calls.contains_key(&call)
+    }
+
+    /// Says whether to `step` now. Most of what workers say can wait for the next tick.
+    pub fn completed(
+        &mut self,
+        cx: &mut Context,
+        info: &ServiceInfo,
+        call: CallId,
+        result: Result<Reply, CallError>,
+    ) -> bool {
+        let opened = match &result {
+            Ok(Reply::Opened(one)) => vec![one.descriptor],
+            Ok(Reply::Pair(one, other)) => vec![one.descriptor, other.descriptor],
+            _ => Vec::new(),
+        };
+        match (self.calls.remove(&call), &opened[..]) {
+            (Some(Purpose::Channel(socket)), _) => {
+                return self.on_channel(cx, info, socket, call, result);
+            }
+            (Some(Purpose::Accept), &[socket]) => {
+                self.open(cx, socket);
+                self.accept(cx);
+            }
+            (Some(Purpose::Accept), _) => {
+                // Its name has gone to another.
+                self.is_deposed |= result == Err(CallError::Lost);
+                self.is_accepting = false;
+                return self.is_deposed;
+            }
+            (Some(Purpose::CheckLease), &[proof]) => {
+                cx.call(Request::Close(proof));
+                let name = info.listener_name.clone();
+                self.call(cx, Request::JoinListener { name }, Purpose::Join);
+            }
+            // In this order, since a `Listen` waits up to seconds for a name in use to come free.
+            (Some(Purpose::Join), []) => {
+                let name = info.listener_name.clone();
+                let listen = Request::Listen { name, framing: Framing::Bytes, backlog: BACKLOG };
+                self.call(cx, listen, Purpose::Listen);
+            }
+            (Some(Purpose::Listen | Purpose::Join), &[listener]) => {
+                for _ in 0..info.desired().map_or(0, |it| self.vacancies(it.workers)) {
+                    self.call(cx, Request::Duplicate(listener), Purpose::Hire(Vec::new()));
+                }
+                cx.call(Request::Close(listener));
+            }
+            (Some(Purpose::Recruit(node)), &[ours, theirs]) => {
+                let desired = info.desired().unwrap_or(info.definition.desired);
+                let mut definition = Definition { desired, ..info.definition.clone() };
+                // A node that has lost its disk is to open the port that it had been given.
+                let known = self.announced.iter().flat_map(|it| &it.doors);
+                for (door, known) in definition.spec.doors.iter_mut().zip(known) {
+                    if door.listen.port() == 0 {
+                        door.listen.set_port(known.address.port());
+                    }
+                }
+                self.followers.on_recruited(ours, node);
+                self.open(cx, ours);
+                self.spawn(
+                    cx,
+                    vec![theirs],
+                    Start::Recruited.launch(&definition, &info.purges()),
+                    node,
+                );
+                return true;
+            }
+            (Some(Purpose::Hire(so_far)), [_, ..]) => {
+                self.go_on_hiring(cx, info, [so_far, opened].concat())
+            }
+            (Some(Purpose::Hire(unused) | Purpose::Spawn(unused)), _) if result.is_err() => {
+                unused.into_iter().for_each(|it| _ = cx.call(Request::Close(it)));
+                self.resting_until = Instant::now() + Duration::from_secs(1);
+            }
+            _ => {}
+        }
+        false
+    }
+
+    /// Says whether the service has enough copies to do without this node's.
+    pub fn step(&mut self, cx: &mut Context, info: &ServiceInfo, own: &ControllerReport) -> bool {
+        if !self.is_accepting {
+            self.accept(cx);
+        }
+        let doors = self.announce(cx, info, own);
+        self.acknowledge_output(cx, info);
+        self.hear_envoys(info);
+        if !info.has_copy() {
+            return false;
+        }
+        self.end_if_abandoned(cx, info, own);
+        let status = Status {
+            term: self.term,
+            copies: self.followers.copies(own),
+            doors,
+            workers: self.worker_pool.statuses(),
+            is_settled: self.settled_at <= Instant::now() && self.followers.has_second(),
+            failures: self.worker_pool.failures(),
+            caller_missed_for: self.abandoned.as_ref().map(Abandonment::age).unwrap_or_default(),
+        };
+        info.with_lead(|lead| lead.status = status);
+        let sockets: Vec<_> = self.channels.keys().copied().collect();
+        sockets.into_iter().for_each(|socket| self.pump(cx, socket));
+        let Some(roster) = info.services.roster() else { return false };
+        // Copies that know of no worker have come from disks, which may all have missed a removal.
+        if self.catch_up(cx, info, own, &roster) || !self.worker_pool.is_untouched() {
+            self.keep_workers(cx, info, info.desired().unwrap_or(own.desired).workers);
+        } else if !self.followers.has_second() {
+            self.unsettle();
+        }
+        let has_enough = self.keep_copies(cx, info, own, &roster);
+        // Its user's commands must be able to ask the leader's node.
+        let is_hidden = cx.tenants.users.check_admits(cx.owner).is_err();
+        self.give_way_if_cramped(
+            own,
+            is_hidden || !has_enough || self.worker_pool.is_short_of(own.desired.workers),
+        );
+        has_enough && own.is_leaving
+    }
+
+    pub fn churn(&mut self, cx: &mut Context, info: &ServiceInfo) {
+        let Some(period) =
+            Duration::from_secs(1).checked_div(info.definition.spec.churn.min(CHURN_MAX))
+        else {
+            return;
+        };
+        self.churn_at = (self.churn_at + period).max(Instant::now());
+        cx.set_timer(CHURN_TIMER, self.churn_at);
+        if let Some(roster) = info.services.roster()
+            && let Some((socket, to)) =
+                self.worker_pool.next_move(&roster, cx.node().id, &mut self.placement)
+        {
+            self.send(cx, socket, &ToWorker::Move(to));
+        }
+    }
+
+    /// Unless the service has been removed, its workers go on, and look for the next leader.
+    pub fn resign(mut self, cx: &mut Context, info: &ServiceInfo, removal: Option<Desired>) {
+        cx.call(Request::Close(self.reception));
+        let followers = self.followers.sockets();
+        for (socket, mut channel) in std::mem::take(&mut self.channels) {
+            match removal {
+                Some(desired) if followers.contains(&socket) => {
+                    let (leader, doors) = (cx.node().id, Vec::new());
+                    channel.send(&ToFollower::Leading(Announcement {
+                        leader,
+                        desired,
+                        doors,
+                        last_number: 0,
+                        purges: Vec::new(),
+                    }))
+                }
+                Some(_) if self.worker_pool.has(socket) => channel.send(&ToWorker::Abort),
+                // Its copy has been purged, so a stolen node may have chosen what these run.
+                None if !info.has_copy() && self.worker_pool.has_hired(socket) => {
+                    channel.send(&ToWorker::Abort)
+                }
+                _ => {}
+            }
+            channel.close(cx);
+        }
+        let half_hired = self
+            .calls
+            .into_values()
+            .filter_map(|it| if let Purpose::Hire(it) = it { Some(it) } else { None });
+        half_hired.flatten().for_each(|it| _ = cx.call(Request::Close(it)));
+        if let Some(Lead { log, .. }) = info.set_lead(None).filter(|_| removal.is_some()) {
+            info.services.last_logs.borrow_mut().keep(&info.key, log);
+        }
+    }
+
+    /// As the followers were last told of them.
+    pub fn doors(&self) -> &[DoorStatus] {
+        self.announced.as_ref().map_or(&[], |it| &it.doors)
+    }
+
+    pub fn last_number(&self) -> u64 {
+        self.worker_pool.last_number
+    }
+
+    /// Tells the followers what has changed, and returns the doors as they were told of them.
+    fn announce(
+        &mut self,
+        cx: &mut Context,
+        info: &ServiceInfo,
+        own: &ControllerReport,
+    ) -> Vec<DoorStatus> {
+        let mut doors = self.followers.doors(&info.definition.spec, own);
+        info.merge_ports(&mut doors);
+        let (leader, desired, last_number) = (own.node, own.desired, self.last_number());
+        let news = Announcement {
+            leader,
+            desired,
+            doors: doors.clone(),
+            last_number,
+            purges: info.purges(),
+        };
+        if self.announced.replace(news.clone()).as_ref() != Some(&news) {
+            for socket in self.followers.sockets() {
+                self.send(cx, socket, &ToFollower::Leading(news.clone()));
+            }
+        }
+        doors
+    }
+
+    fn hear_envoys(&mut self, info: &ServiceInfo) {
+        for known in self.envoys.iter_mut().flat_map(Envoys::answers) {
+            info.hear(known.desired);
+            if known.desired.id == info.definition.desired.id {
+                info.hear_of_purges(&known.purges);
+                self.abandoned.take_if(|_| known.has_caller);
+            }
+        }
+    }
+
+    /// Says whether it has.
+    fn catch_up(
+        &mut self,
+        cx: &mut Context,
+        info: &ServiceInfo,
+        own: &ControllerReport,
+        roster: &[Identity],
+    ) -> bool {
+        let (here, returns) = (cx.node().id, info.services.returns.get());
+        let present = roster.iter().map(|it| it.id).chain([here]);
+        let envoys = self.envoys.get_or_insert_with(|| Envoys::new(present, self.placement.draw()));
+        if std::mem::replace(&mut self.returns, returns) != returns {
+            envoys.start_over(here);
+        }
+        let copies = BTreeSet::from_iter(self.followers.reports().chain([own]).map(|it| &it.name));
+        let send = |to| {
+            let request = super::Request::Change(info.key.clone(), own.desired);
+            info.services.errands.borrow_mut().send(to, cx.owner, request)
+        };
+        let has_caught_up = envoys.pump(roster, |it| !copies.contains(&it.name), send);
+        if envoys.is_idle() && self.abandoned.as_mut().is_some_and(Abandonment::begin_search) {
+            envoys.start_over(here);
+        }
+        has_caught_up
+    }
+
+    fn acknowledge_output(&mut self, cx: &mut Context, info: &ServiceInfo) {
+        let log = info.with_lead(|lead| (lead.log.start(), lead.log.is_full()));
+        let (start, is_full) = log.unwrap_or_default();
+        self.is_log_full = is_full;
+        let shown = std::iter::from_fn(|| self.unshown.pop_front_if(|it| it.0 < start));
+        for (socket, end) in BTreeMap::from_iter(shown.map(|(_, socket, end)| (socket, end))) {
+            self.send(cx, socket, &ToWorker::Shown(end));
+        }
+    }
+
+    fn end_if_abandoned(&mut self, cx: &Context, info: &ServiceInfo, own: &ControllerReport) {
+        let (spec, reports) = (&info.definition.spec, || self.followers.reports().chain([own]));
+        if !spec.is_tied || !self.followers.has_second() || reports().any(|it| it.has_caller) {
+            return self.abandoned = None;
+        }
+        let has_home = reports().any(|it| spec.is_home(&it.name));
+        self.abandoned.take_if(|it| it.has_home != has_home);
+        if self.abandoned.get_or_insert_with(|| Abandonment::new(has_home)).is_final() {
+            match has_home {
+                true => info.services.on_untied(cx.owner, &info.key, own.desired),
+                // It may only be cut off, and yet fetch what its workers leave.
+                false => info.services.remove_everywhere(cx.owner, &info.key, own.desired),
+            }
+        }
+    }
+
+    /// Says whether there are enough.
+    fn keep_copies(
+        &mut self,
+        cx: &mut Context,
+        info: &ServiceInfo,
+        own: &ControllerReport,
+        roster: &[Identity],
+    ) -> bool {
+        let spec = &info.definition.spec;
+        let is_recruiting = self.calls.values().any(|it| matches!(it, Purpose::Recruit(_)));
+        let has_reported =
+            |home: &String| self.followers.reports().chain([own]).any(|it| it.name == *home);
+        if self.is_first
+            && self.elected_at.elapsed() < CREATION
+            && !spec.homes.iter().all(has_reported)
+        {
+            return false;
+        }
+        let recruit = self.followers.next_recruit((spec, own), roster, &mut self.placement);
+        if let Some(node) =
+            recruit.filter(|_| !is_recruiting && self.resting_until <= Instant::now())
+        {
+            self.call(cx, Request::SocketPair(Framing::Messages), Purpose::Recruit(node));
+        }
+        let admits = |node| self.envoys.as_ref().is_none_or(|it| !it.was_denied_by(node));
+        let has_enough = self.followers.has_enough(own, roster, admits);
+        while let Some(socket) = self.followers.next_release(spec, own, has_enough) {
+            self.send(cx, socket, &ToFollower::Released);
+        }
+        has_enough
+    }
+
+    fn keep_workers(&mut self, cx: &mut Context, info: &ServiceInfo, desired: u32) {
+        // A leader that is alone may be cut off, or have an old copy from its disk.
+        if !self.followers.has_second() {
+            self.is_first &= self.worker_pool.is_untouched();
+            return self.unsettle();
+        }
+        while let Some(socket) = self.worker_pool.next_to_retire(desired) {
+            self.send(cx, socket, &ToWorker::Retire);
+        }
+        let is_checking = self
+            .calls
+            .values()
+            .any(|it| matches!(it, Purpose::CheckLease | Purpose::Listen | Purpose::Join));
+        if !is_checking && self.vacancies(desired) > 0 {
+            let name = format!("{}/{:x}", info.leader_name, self.placement.draw());
+            let listen = Request::Listen { name, framing: Framing::Bytes, backlog: 1 };
+            self.call(cx, listen, Purpose::CheckLease);
+        }
+    }
+
+    /// Each worker and each recruit is first a process on the leader's node.
+    fn give_way_if_cramped(&mut self, own: &ControllerReport, lacks_something: bool) {
+        let is_cramped = lacks_something
+            && !own.has_room
+            && !self.worker_pool.is_placing()
+            && self.followers.reports().any(|it| it.has_room && !it.is_leaving);
+        self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or_else(Instant::now));
+        self.is_deposed |= self.cramped_since.is_some_and(|it| it.elapsed() > CRAMPED_MAX);
+    }
+
+    fn vacancies(&self, desired: u32) -> usize {
+        let asked = self.calls.values().filter(|it| matches!(it, Purpose::Hire(_))).count();
+        let may_hire = self.settled_at.max(self.resting_until) <= Instant::now();
+        if may_hire { self.worker_pool.vacancies(desired, asked) } else { 0 }
+    }
+
+    fn unsettle(&mut self) {
+        if !self.is_first {
+            self.settled_at = Instant::now() + SETTLING;
+        }
+    }
+
+    fn go_on_hiring(&mut self, cx: &mut Context, info: &ServiceInfo, opened: Vec<Descriptor>) {
+        match (&opened[..], info.services.roster()) {
+            ([_], _) => {
+                self.call(cx, Request::SocketPair(Framing::Messages), Purpose::Hire(opened))
+            }
+            ([_, _, _], _) => self.call(cx, Request::Pipe, Purpose::Hire(opened)),
+            (&[listener, ours, theirs, errors_out, errors_in], Some(roster)) => {
+                let Definition { name, desired, spec } = &info.definition;
+                let node = self.worker_pool.place(spec, &roster, cx.node().id, &mut self.placement);
+                let number = self.worker_pool.on_hired(ours, node);
+                let (plan, name, service) = (spec.plan.clone(), name.clone(), desired.id);
+                let worker = WorkerSpec { plan, name, service, number, has_caller: spec.is_tied };
+                let launch = Launch::offered(WORKER_KIND, spec.title.clone(), encode(&worker));
+                self.open(cx, ours);
+                self.spawn(cx, vec![theirs, errors_in, listener, errors_out], launch, node);
+            }
+            _ => opened.into_iter().for_each(|it| _ = cx.call(Request::Close(it))),
+        }
+    }
+
+    fn on_channel(
+        &mut self,
+        cx: &mut Context,
+        info: &ServiceInfo,
+        socket: Descriptor,
+        call: CallId,
+        result: Result<Reply, CallError>,
+    ) -> bool {
+        let Some(channel) = self.channels.get_mut(&socket) else { return false };
+        let is_urgent = match channel.completed(call, result) {
+            Heard::Message(message) => self.on_message(cx, info, socket, message),
+            Heard::Sent => false,
+            Heard::Later => return false,
+            Heard::Ended => {
+                self.channels.remove(&socket).into_iter().for_each(|it| it.close(cx));
+                if let Some(node) = self.followers.on_ended(socket) {
+                    self.placement.avoid(node);
+                    self.envoys.iter_mut().for_each(|it| it.ask_again(node));
+                }
+                let left =
+                    self.worker_pool.node_of(socket).filter(|_| info.definition.spec.is_tied);
+                info.log(left.map(LogLine::LeftOn));
+                info.log(self.worker_pool.on_ended(socket, &mut self.placement));
+                false
+            }
+        };
+        self.pump(cx, socket);
+        is_urgent
+    }
+
+    fn on_message(
+        &mut self,
+        cx: &mut Context,
+        info: &ServiceInfo,
+        socket: Descriptor,
+        message: ToLeader,
+    ) -> bool {
+        match message {
+            ToLeader::Controller(report) => {
+                info.hear(report.desired);
+                if let (true, Some(news)) = (
+                    self.followers.on_report(socket, &info.definition.spec, report),
+                    self.announced.clone(),
+                ) {
+                    self.send(cx, socket, &ToFollower::Leading(news));
+                }
+                return true;
+            }
+            ToLeader::Declined(desired) => info.hear(desired),
+            ToLeader::Deposed => self.is_deposed = true,
+            ToLeader::Worker(report) if report.service < info.definition.desired.id => {
+                self.send(cx, socket, &ToWorker::Abort);
+            }
+            // A later service has the name, so this copy has come from an old disk.
+            ToLeader::Worker(report) if report.service > info.definition.desired.id => {
+                info.hear(info.definition.desired.removed())
+            }
+            ToLeader::Worker(report) => {
+                if !self.worker_pool.has(socket) {
+                    self.unsettle();
+                }
+                info.log(self.worker_pool.on_report(socket, report, &mut self.placement));
+            }
+            // A full log holds back only workers, and each by one message.
+            ToLeader::Output { bytes, .. }
+                if !self.worker_pool.has(socket) || bytes.len() > CHUNK_BYTES => {}
+            ToLeader::Output { worker, offset, bytes } => {
+                let end = offset.saturating_add(bytes.len() as u64);
+                let line = LogLine::Output { worker, offset, bytes };
+                let number = info
+                    .with_lead(|lead| lead.log.note(line))
+                    .filter(|_| info.definition.spec.is_tied);
+                self.unshown.extend(number.map(|number| (number, socket, end)));
+                self.acknowledge_output(cx, info);
+            }
+            ToLeader::Loss(how) => info.log(self.worker_pool.on_loss(socket, &how)),
+            ToLeader::Stayed(why) => info.log(self.worker_pool.on_stayed(socket, &why)),
+            ToLeader::Ended(how) => self.worker_pool.on_last_words(socket, &how),
+        }
+        false
+    }
+
+    fn accept(&mut self, cx: &mut Context) {
+        self.is_accepting = true;
+        self.call(cx, Request::Accept(self.reception), Purpose::Accept);
+    }
+
+    fn open(&mut self, cx: &mut Context, socket: Descriptor) {
+        self.channels.insert(socket, Channel::new(socket));
+        self.pump(cx, socket);
+    }
+
+    fn send(&mut self, cx: &mut Context, socket: Descriptor, message: &impl Serialize) {
+        self.channels.entry(socket).and_modify(|channel| channel.supersede(message));
+        self.pump(cx, socket);
+    }
+
+    fn pump(&mut self, cx: &mut Context, socket: Descriptor) {
+        let Some(channel) = self.channels.get_mut(&socket) else { return };
+        if self.is_log_full && self.worker_pool.has(socket) {
+            channel.flush(cx)
+        } else {
+            channel.pump(cx)
+        }
+        self.calls.extend(channel.calls().map(|call| (call, Purpose::Channel(socket))));
+    }
+
+    fn spawn(&mut self, cx: &mut Context, give: Vec<Descriptor>, launch: Launch, on: NodeId) {
+        self.calls.insert(cx.spawn(give.clone(), launch, Some(on)), Purpose::Spawn(give));
+    }
+
+    fn call(&mut self, cx: &mut Context, request: Request, purpose: Purpose) {
+        self.calls.insert(cx.call(request), purpose);
+    }
+}

@@ -1,0 +1,113 @@
+//! What a service's leader, its followers and its workers say to each other.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftline_core::{NodeId, ProcessId};
+use driftline_node::control::service::leader_name_of;
+use driftline_node::program::{Context, Launch};
+use driftline_node::users::Use;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    CONTROLLER_KIND, Definition, Desired, DoorState, DoorStatus, Key, Purge, WorkerStatus, encode,
+};
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum ToLeader {
+    /// Comes first from a follower, and again with each change.
+    Controller(ControllerReport),
+    /// The sender cannot follow, since its node knows this about the name.
+    Declined(Desired),
+    /// The roster has dropped the leader's node, so the leader's name is free for another.
+    Deposed,
+    /// Comes first from a worker, and again with each change.
+    Worker(WorkerReport),
+    /// Part of the worker's standard error.
+    Output { worker: ProcessId, offset: u64, bytes: Bytes },
+    /// Bytes of a connection may be missing, in the way that this says.
+    Loss(String),
+    /// Why a move that the leader had ordered was refused.
+    Stayed(String),
+    /// How the worker's program ended.
+    Ended(String),
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ControllerReport {
+    pub node: NodeId,
+    pub name: String,
+    pub zone: String,
+    pub desired: Desired,
+    pub is_saved: bool,
+    pub cannot_save: bool,
+    pub is_leaving: bool,
+    /// The user may have one more process on its node.
+    pub has_room: bool,
+    /// The service's caller is a client of its node.
+    pub has_caller: bool,
+    /// By their index in the spec.
+    pub doors: Vec<(usize, SocketAddr, DoorState)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct WorkerReport {
+    /// The identifier of its service, whose name a later one may have taken.
+    pub service: u64,
+    pub node: NodeId,
+    pub status: WorkerStatus,
+    /// In its last move.
+    pub frozen: Option<Duration>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum ToFollower {
+    /// Comes first, and again with each change.
+    Leading(Announcement),
+    /// Enough other nodes have the service on their disks.
+    Released,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Announcement {
+    pub leader: NodeId,
+    pub desired: Desired,
+    pub doors: Vec<DoorStatus>,
+    /// The highest that a worker has had, so that the next leader gives none twice.
+    pub last_number: u64,
+    pub purges: Vec<Purge>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ToWorker {
+    Move(NodeId),
+    /// Take no more connections, and end with the last.
+    Retire,
+    /// The service is gone. Die, so that every connection is reset.
+    Abort,
+    /// The service's caller has shown the worker's standard error up to this offset.
+    Shown(u64),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Start {
+    /// No worker of the service exists yet.
+    New,
+    FromDisk,
+    Recruited,
+}
+
+impl Start {
+    /// The launch of a controller that starts in this way, from a copy that has outlasted these purges.
+    pub fn launch(self, definition: &Definition, purges: &[Purge]) -> Launch {
+        let title = format!("service {}", definition.name);
+        Launch::offered(CONTROLLER_KIND, title, encode(&(definition, self, purges)))
+    }
+}
+
+/// The name under which the leader of this service of the process's own user listens.
+pub(super) fn leader_name(cx: &Context, service: &str) -> Result<String, String> {
+    let name = leader_name_of(&Key { owner: cx.owner.uid, name: service.to_owned() });
+    Ok(cx.tenants.users.resolve(cx.owner, &name, Use::Make)?.name)
+}

@@ -1,0 +1,162 @@
+//! Services on this node's disk, or what their workers have left: a file for each, written whole by a thread of its own.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread;
+use std::time::Duration;
+
+use driftline_node::users::Owner;
+use mio::Waker;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tracing::error;
+
+use super::caller::Caller;
+use super::{Desired, Key, Purge, Spec};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Record {
+    pub key: Key,
+    pub desired: Desired,
+    /// None if it is removed, or its copies are elsewhere. The rest is kept all the same, so that a node
+    /// which was down cannot undo a change, and no command takes the name for free while its copies are silent.
+    pub live: Option<Live>,
+    /// Those that this node knows to have been made while this service lived, oldest first.
+    #[serde(default)]
+    pub purges: Vec<Purge>,
+    /// The process that has tied this service to this node.
+    #[serde(default)]
+    pub caller: Option<Caller>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Live {
+    pub spec: Arc<Spec>,
+    pub owner: Owner,
+    /// The node on whose word the owner is known, unless it is this machine's kernel's.
+    pub vouched_by: Option<String>,
+    /// As for a process: the nodes that could have tampered with it.
+    pub came_through: Vec<String>,
+    /// For each of the spec's doors on port 0, by its index, the port that it was given.
+    pub ports: Vec<(usize, u16)>,
+}
+
+impl Live {
+    pub fn is_hit_by(&self, purge: &Purge) -> bool {
+        self.came_through.iter().any(|it| it.eq_ignore_ascii_case(&purge.node))
+    }
+}
+
+pub(super) trait Stored: Serialize + DeserializeOwned + Send + 'static {
+    type Key: Send;
+
+    fn file_stem(key: &Self::Key) -> String;
+}
+
+impl Stored for Record {
+    type Key = Key;
+
+    fn file_stem(key: &Key) -> String {
+        format!("{}.{}", key.owner, key.name)
+    }
+}
+
+/// No record means that the file is deleted.
+type Change<T> = (<T as Stored>::Key, Option<T>);
+type Outcome<T> = (Change<T>, io::Result<()>);
+type Writer<T> = (Sender<Change<T>>, Receiver<Outcome<T>>);
+
+pub(super) struct Store<T: Stored> {
+    directory: PathBuf,
+    waker: Arc<Waker>,
+    /// Started for the first change.
+    thread: Option<Writer<T>>,
+}
+
+impl<T: Stored> Store<T> {
+    pub fn new(directory: PathBuf, waker: Arc<Waker>) -> Self {
+        Self { directory, waker, thread: None }
+    }
+
+    /// A file that cannot be read is left alone. Its service has other copies.
+    pub fn load(&self) -> Vec<T> {
+        let paths = check_private(&self.directory).and_then(|()| fs::read_dir(&self.directory));
+        if let Some(error) = paths.as_ref().err().filter(|it| it.kind() != io::ErrorKind::NotFound)
+        {
+            error!("cannot read {}: {error}", self.directory.display());
+        }
+        let paths = paths.into_iter().flatten().flatten();
+        let paths = paths.map(|entry| entry.path());
+        let read = |path: PathBuf| {
+            let record = fs::read(&path)
+                .and_then(|bytes| rmp_serde::from_slice(&bytes).map_err(io::Error::other));
+            record.inspect_err(|error| error!("cannot read {}: {error}", path.display())).ok()
+        };
+        paths
+            .filter(|path| path.extension().is_some_and(|it| it == "msgpack"))
+            .filter_map(read)
+            .collect()
+    }
+
+    /// Its outcome follows. Changes are made in order.
+    pub fn change(&mut self, change: Change<T>) -> io::Result<()> {
+        if self.thread.is_none() {
+            let ((changes, asked), (reporter, outcomes)) = (mpsc::channel(), mpsc::channel());
+            let (directory, waker) = (self.directory.clone(), self.waker.clone());
+            let apply = move |change: Change<T>| {
+                let result = write(&directory, &change);
+                reporter.send((change, result)).ok();
+                waker.wake().ok();
+            };
+            thread::Builder::new()
+                .name("services".into())
+                .spawn(move || asked.iter().for_each(apply))?;
+            self.thread = Some((changes, outcomes));
+        }
+        let is_sent = self.thread.as_ref().is_some_and(|(changes, _)| changes.send(change).is_ok());
+        is_sent.then_some(()).ok_or_else(|| io::Error::other("the thread that writes has ended"))
+    }
+
+    pub fn next_outcome(&self, within: Duration) -> Option<Outcome<T>> {
+        let outcomes = &self.thread.as_ref()?.1;
+        if within.is_zero() { outcomes.try_recv().ok() } else { outcomes.recv_timeout(within).ok() }
+    }
+}
+
+/// A file there says as which user a program is to run, so whoever could make one could be anyone.
+fn check_private(directory: &Path) -> io::Result<()> {
+    let found = directory.symlink_metadata()?;
+    if found.uid() != rustix::process::geteuid().as_raw() || found.mode() & 0o077 != 0 {
+        return Err(io::Error::other("it must be the node's own, and have mode 700"));
+    }
+    Ok(())
+}
+
+fn write<T: Stored>(directory: &Path, (key, record): &Change<T>) -> io::Result<()> {
+    if !directory.exists() {
+        DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+        // Any of them may be new. One that cannot be opened is not.
+        let parents = directory.ancestors().skip(1).filter_map(|it| File::open(it).ok());
+        parents.for_each(|parent| drop(parent.sync_all()));
+    }
+    check_private(directory)?;
+    let path = directory.join(format!("{}.msgpack", T::file_stem(key)));
+    match record {
+        Some(record) => {
+            // It holds the user's environment.
+            let fresh = path.with_extension("new");
+            let mut file =
+                File::options().write(true).create(true).truncate(true).mode(0o600).open(&fresh)?;
+            file.write_all(&rmp_serde::to_vec_named(record).map_err(io::Error::other)?)?;
+            file.sync_all()?;
+            fs::rename(fresh, path)?;
+        }
+        None if path.exists() => fs::remove_file(path)?,
+        None => {}
+    }
+    File::open(directory)?.sync_all()
+}

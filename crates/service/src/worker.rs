@@ -1,0 +1,264 @@
+//! A worker's tie to its service, which outlives any one leader.
+//!
+//! A worker that loses its leader goes on serving, and reports to the next.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use driftline_core::{CallError, CallId, Descriptor, NodeId, Reply, Request};
+use driftline_node::program::Context;
+use driftline_node::users::Orphan;
+use serde::{Deserialize, Serialize};
+
+use super::WorkerStatus;
+use super::channel::{Channel, Heard};
+use super::output::Output;
+use super::protocol::{ToLeader, ToWorker, WorkerReport, leader_name};
+
+/// The kind of program that a leader launches, with a [`WorkerSpec`]. It is given, in this order: a socket to
+/// the leader, its standard error, the listener, and the reading end of its standard error.
+pub const WORKER_KIND: &str = "worker";
+const FIRST_SOCKET: Descriptor = Descriptor(0);
+
+pub(super) const RECONNECT_GAP: Duration = Duration::from_millis(400);
+/// A worker ends once nothing has had the leader's name for as long as a daemon may take to restart. Any
+/// controller would take that name at once, so the service was removed, or has no door left.
+const ORPHANED_AFTER_TRIES: u32 = 45;
+/// For a leader that does not read them.
+const REMARKS_MAX: usize = 256;
+
+#[derive(Serialize, Deserialize)]
+pub struct WorkerSpec {
+    pub plan: Bytes,
+    pub(super) name: String,
+    pub(super) service: u64,
+    pub(super) number: u64,
+    pub(super) has_caller: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Membership {
+    /// Of the service. Any client can make up a worker, so this is resolved as its user's at each use.
+    name: String,
+    link: Link,
+    /// Until `pump` closes it.
+    ended: Option<Channel>,
+    report: WorkerReport,
+    is_reported: bool,
+    remarks: VecDeque<ToLeader>,
+    output: Output,
+    /// To follow the output.
+    last_words: Option<ToLeader>,
+    /// No call is made before this.
+    #[serde(skip)]
+    resting_until: Option<Instant>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Link {
+    Open(Channel),
+    Connecting {
+        call: Option<CallId>,
+        unanswered: u32,
+        #[serde(skip)]
+        again_at: Option<Instant>,
+        #[serde(skip)]
+        orphan: Option<Rc<Orphan>>,
+    },
+}
+
+impl Membership {
+    pub fn new(WorkerSpec { name, service, number, has_caller, .. }: WorkerSpec) -> Self {
+        let (node, is_ready, is_moving, is_retiring, moves) = Default::default();
+        let status = WorkerStatus { number, node, is_ready, is_moving, is_retiring, moves };
+        Self {
+            name,
+            link: Link::Open(Channel::new(FIRST_SOCKET)),
+            ended: None,
+            report: WorkerReport { service, node: NodeId(0), status, frozen: None },
+            is_reported: false,
+            remarks: VecDeque::new(),
+            output: Output::new(has_caller),
+            last_words: None,
+            resting_until: None,
+        }
+    }
+
+    /// It has started on this node or, if it was frozen, arrived.
+    pub fn on_here(&mut self, node: NodeId, name: String, frozen: Option<Duration>) {
+        (self.report.node, self.report.frozen) = (node, frozen);
+        let status = self.status();
+        (status.node, status.is_moving) = (name, false);
+        status.moves = status.moves.saturating_add(frozen.is_some().into());
+    }
+
+    pub fn on_ready(&mut self) {
+        self.status().is_ready = true;
+    }
+
+    pub fn on_leaving(&mut self) {
+        self.status().is_moving = true;
+    }
+
+    pub fn on_stayed(&mut self, why: Option<String>) {
+        self.status().is_moving = false;
+        why.into_iter().for_each(|why| self.remark(ToLeader::Stayed(why)));
+    }
+
+    pub fn on_loss(&mut self, how: String) {
+        self.remark(ToLeader::Loss(how));
+    }
+
+    pub fn on_ended(&mut self, how: String) {
+        self.last_words = Some(ToLeader::Ended(how));
+    }
+
+    pub fn has_told_all(&self) -> bool {
+        let Link::Open(channel) = &self.link else { return true };
+        channel.is_flushed()
+            && self.output.is_sent()
+            && self.remarks.is_empty()
+            && self.last_words.is_none()
+    }
+
+    pub fn has_unshown_output(&self) -> bool {
+        self.output.awaits_caller()
+    }
+
+    pub fn on_departed(&mut self) {
+        self.output.on_departed();
+    }
+
+    /// For a worker whose program has gone, and that is to die. Says whether it may now. Until then this takes the
+    /// place of `pump`.
+    pub fn wind_up(&mut self, cx: &mut Context) -> bool {
+        self.output.enrol(cx, self.report.service);
+        self.output.empty_pipe(cx)
+    }
+
+    pub fn awaits(&self, call: CallId) -> bool {
+        self.output.awaits(call)
+            || match &self.link {
+                Link::Open(channel) => channel.awaits(call),
+                Link::Connecting { call: connecting, .. } => *connecting == Some(call),
+            }
+    }
+
+    pub fn completed(
+        &mut self,
+        call: CallId,
+        result: Result<Reply, CallError>,
+    ) -> Option<ToWorker> {
+        if self.output.awaits(call) {
+            if !self.output.completed(result) {
+                self.rest();
+            }
+            return None;
+        }
+        let order = self.on_link(call, result);
+        match order {
+            Some(ToWorker::Retire) => self.status().is_retiring = true,
+            Some(ToWorker::Shown(end)) => self.output.on_shown(end),
+            _ => {}
+        }
+        order
+    }
+
+    /// Returns when it must be called again, besides after each completion.
+    pub fn pump(&mut self, cx: &mut Context) -> Option<Instant> {
+        self.output.enrol(cx, self.report.service);
+        self.ended.take().into_iter().for_each(|channel| channel.close(cx));
+        self.resting_until.take_if(|until| *until <= Instant::now());
+        if self.resting_until.is_some() {
+            return self.resting_until;
+        }
+        self.output.pump(cx);
+        match &mut self.link {
+            Link::Connecting { call: None, again_at: Some(at), .. } if Instant::now() < *at => {
+                return Some(*at);
+            }
+            Link::Connecting { call: call @ None, orphan, .. } => {
+                orphan.get_or_insert_with(|| {
+                    let (user, name, id) =
+                        (cx.owner.clone(), self.name.clone(), self.report.service);
+                    let orphan = Rc::new(Orphan { user, name, id, is_removed: false.into() });
+                    cx.tenants.orphans.borrow_mut().push(Rc::downgrade(&orphan));
+                    orphan
+                });
+                let name = leader_name(cx, &self.name).unwrap_or_default();
+                *call = Some(cx.call(Request::Connect { name }));
+            }
+            Link::Connecting { .. } => {}
+            Link::Open(channel) => {
+                if !channel.is_flushed() {
+                    // What follows is put together only when it can go, so that it stays bounded.
+                } else if !std::mem::replace(&mut self.is_reported, true) {
+                    channel.send(&ToLeader::Worker(self.report.clone()));
+                } else if let Some(remark) = self.remarks.pop_front() {
+                    channel.send(&remark);
+                } else if let Some((offset, bytes)) = self.output.next_chunk() {
+                    channel.send(&ToLeader::Output { worker: cx.process(), offset, bytes });
+                } else if let Some(words) = self.last_words.take_if(|_| self.output.is_sent()) {
+                    channel.send(&words);
+                }
+                channel.pump(cx);
+            }
+        }
+        None
+    }
+
+    fn status(&mut self) -> &mut WorkerStatus {
+        self.is_reported = false;
+        &mut self.report.status
+    }
+
+    fn remark(&mut self, remark: ToLeader) {
+        if self.remarks.len() < REMARKS_MAX {
+            self.remarks.push_back(remark);
+        }
+    }
+
+    fn on_link(&mut self, call: CallId, result: Result<Reply, CallError>) -> Option<ToWorker> {
+        match (&mut self.link, result) {
+            (Link::Open(channel), result) => match channel.completed(call, result) {
+                Heard::Message(order) => return Some(order),
+                Heard::Sent => {}
+                Heard::Later => self.rest(),
+                Heard::Ended => {
+                    let connecting = Link::Connecting {
+                        call: None,
+                        unanswered: 0,
+                        again_at: None,
+                        orphan: None,
+                    };
+                    if let Link::Open(ended) = std::mem::replace(&mut self.link, connecting) {
+                        self.ended = Some(ended);
+                    }
+                }
+            },
+            (Link::Connecting { .. }, Ok(Reply::Opened(socket))) => {
+                self.link = Link::Open(Channel::new(socket.descriptor));
+                self.is_reported = false;
+                self.output.on_new_leader();
+            }
+            (Link::Connecting { call, unanswered, again_at, orphan }, result) => {
+                let is_unnamed = matches!(result, Err(CallError::NoSuchName(_)));
+                (*call, *unanswered) =
+                    (None, if is_unnamed { unanswered.saturating_add(1) } else { 0 });
+                if *unanswered == ORPHANED_AFTER_TRIES
+                    || orphan.as_ref().is_some_and(|it| it.is_removed.get())
+                {
+                    return Some(ToWorker::Abort);
+                }
+                *again_at = Some(Instant::now() + RECONNECT_GAP);
+            }
+        }
+        None
+    }
+
+    fn rest(&mut self) {
+        self.resting_until = Some(Instant::now() + RECONNECT_GAP);
+    }
+}

@@ -1,0 +1,291 @@
+//! The leader's count of the workers: when to start one and where, and which to retire or to move.
+//!
+//! A worker counts from the moment that it is asked for until its socket ends, so no delay can make the
+//! leader start it twice. One that was only cut off comes back as one too many, and one is retired.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::{Duration, Instant};
+
+use driftline_core::{Descriptor, NodeId};
+use driftline_node::Identity;
+use driftline_node::users::{REASON_CHARS_MAX, visible};
+
+use super::placement::Placement;
+use super::protocol::WorkerReport;
+use super::{LogLine, Spec, WorkerStatus};
+
+/// Each is a process on the leader's node until it has been placed.
+const STARTING_MAX: usize = 16;
+/// A server that ends by itself sooner than this has failed, and its successor waits ever longer.
+const SHORT_LIFE: Duration = Duration::from_secs(10);
+const PAUSE_MIN: Duration = Duration::from_millis(100);
+const PAUSE_MAX: Duration = Duration::from_secs(10);
+const REFUSALS_KEPT: usize = 64;
+
+pub(super) struct WorkerPool {
+    title: String,
+    is_server: bool,
+    /// By the leader's socket to each.
+    workers: BTreeMap<Descriptor, Worker>,
+    pub last_number: u64,
+    failures: u32,
+    failed_at: Instant,
+    /// Each reason for refusing a move is told once.
+    refusals: BTreeSet<String>,
+}
+
+struct Worker {
+    number: u64,
+    /// Where it is, or is being placed, or has been told to move.
+    node: NodeId,
+    /// None while it is being placed.
+    report: Option<WorkerReport>,
+    since: Instant,
+    /// This leader has started it.
+    is_hired: bool,
+    is_retired: bool,
+    /// Since when, if it has been told to move or is moving.
+    moving: Option<Instant>,
+    /// When it will have run for as long as its last move took.
+    rested: Instant,
+    /// How its program ended.
+    ended: Option<String>,
+}
+
+impl WorkerPool {
+    pub fn new(spec: &Spec, last_number: u64) -> Self {
+        let (workers, failures, refusals) = Default::default();
+        let (title, is_server, failed_at) = (spec.title.clone(), spec.is_server, Instant::now());
+        Self { title, is_server, workers, last_number, failures, failed_at, refusals }
+    }
+
+    pub fn has(&self, socket: Descriptor) -> bool {
+        self.workers.contains_key(&socket)
+    }
+
+    pub fn has_hired(&self, socket: Descriptor) -> bool {
+        self.workers.get(&socket).is_some_and(|it| it.is_hired)
+    }
+
+    pub fn node_of(&self, socket: Descriptor) -> Option<String> {
+        Some(self.workers.get(&socket)?.report.as_ref()?.status.node.clone())
+    }
+
+    pub fn is_short_of(&self, desired: u32) -> bool {
+        self.active().count() < desired as usize
+    }
+
+    pub fn is_placing(&self) -> bool {
+        self.workers.values().any(|it| it.report.is_none())
+    }
+
+    /// No worker has been started or heard of.
+    pub fn is_untouched(&self) -> bool {
+        self.last_number == 0
+    }
+
+    /// Returns its number.
+    pub fn on_hired(&mut self, socket: Descriptor, node: NodeId) -> u64 {
+        self.last_number += 1;
+        self.workers
+            .insert(socket, Worker { is_hired: true, ..Worker::new(self.last_number, node) });
+        self.last_number
+    }
+
+    pub fn on_report(
+        &mut self,
+        socket: Descriptor,
+        mut report: WorkerReport,
+        placement: &mut Placement,
+    ) -> Option<LogLine> {
+        report.status.node = visible(&report.status.node, REASON_CHARS_MAX);
+        let WorkerReport { node, status, frozen, .. } = report.clone();
+        self.last_number = self.last_number.max(status.number.min(u64::MAX / 2));
+        let who = self.who(status.number);
+        let is_ours = self.has(socket);
+        let worker = self.workers.entry(socket).or_insert_with(|| Worker::new(status.number, node));
+        worker.is_retired |= status.is_retiring;
+        let old = worker.report.replace(report).map(|it| it.status);
+        if status.is_moving {
+            worker.moving.get_or_insert_with(Instant::now);
+        } else if old.as_ref().is_some_and(|old| old.is_moving || old.moves < status.moves) {
+            worker.settle();
+        }
+        let intended = std::mem::replace(&mut worker.node, node);
+        let at = status.node;
+        Some(LogLine::Info(match old {
+            None if is_ours => {
+                if intended != node {
+                    placement.avoid(intended);
+                }
+                format!("{who} started on {at}")
+            }
+            None => format!("{who} is on {at}"),
+            Some(old) if old.moves < status.moves => {
+                let ms = frozen.unwrap_or_default().as_secs_f64() * 1e3;
+                format!("{who} moved from {} to {at}, frozen for {ms:.1} ms", old.node)
+            }
+            Some(_) => return None,
+        }))
+    }
+
+    pub fn on_stayed(&mut self, socket: Descriptor, why: &str) -> Option<LogLine> {
+        let worker = self.workers.get_mut(&socket)?;
+        worker.settle();
+        let (status, why) = (worker.report.clone()?.status, visible(why, REASON_CHARS_MAX));
+        let text = format!("{} stays on {}: {why}", self.who(status.number), status.node);
+        (self.refusals.len() < REFUSALS_KEPT && self.refusals.insert(why))
+            .then_some(LogLine::Warning(text))
+    }
+
+    pub fn on_loss(&self, socket: Descriptor, how: &str) -> Option<LogLine> {
+        let status = &self.workers.get(&socket)?.report.as_ref()?.status;
+        let how = visible(how, REASON_CHARS_MAX);
+        Some(LogLine::Error(format!("{} on {}: {how}", self.who(status.number), status.node)))
+    }
+
+    pub fn on_last_words(&mut self, socket: Descriptor, how: &str) {
+        let how = visible(how, REASON_CHARS_MAX);
+        self.workers.entry(socket).and_modify(|worker| worker.ended = Some(how));
+    }
+
+    pub fn on_ended(&mut self, socket: Descriptor, placement: &mut Placement) -> Option<LogLine> {
+        let worker = self.workers.remove(&socket)?;
+        let who = self.who(worker.number);
+        if worker.is_retired {
+            return Some(LogLine::Info(format!("{who} has retired")));
+        }
+        let at = worker.report.as_ref().map(|it| &it.status.node);
+        // A client may be able to crash a program that runs for its connection. That must delay no other.
+        let is_early = self.is_server && worker.since.elapsed() < SHORT_LIFE;
+        let has_failed = at.is_none() || (worker.ended.is_some() && is_early);
+        if has_failed {
+            (self.failures, self.failed_at) = (self.failures() + 1, Instant::now());
+        }
+        if has_failed || worker.ended.is_none() {
+            placement.avoid(worker.node);
+        }
+        Some(LogLine::Error(match (at, &worker.ended) {
+            (None, _) => format!("{who} could not start; is its user at a quota of processes?"),
+            (Some(at), Some(how)) => format!("{who} on {at}: {how}"),
+            (Some(at), None) if worker.moving.is_some() => {
+                format!("{who} was lost while it moved from node {at}")
+            }
+            (Some(at), None) => format!("{who} was lost on node {at}"),
+        }))
+    }
+
+    /// How many more may be started now, besides `asked` that have no socket yet.
+    pub fn vacancies(&self, desired: u32, asked: usize) -> usize {
+        let pause = PAUSE_MAX.min(PAUSE_MIN * 2_u32.pow(self.failures.min(8)) / 2);
+        if self.failures > 0 && self.failed_at.elapsed() < pause {
+            return 0;
+        }
+        let starting = asked + self.workers.values().filter(|it| it.report.is_none()).count();
+        let lacking = (desired as usize).saturating_sub(asked + self.active().count());
+        lacking.min(STARTING_MAX.saturating_sub(starting))
+    }
+
+    /// The node with the fewest workers. The leader's own comes last among those, since a worker that
+    /// is lost with it is replaced only after an election. Those with doors come just before it.
+    pub fn place(
+        &self,
+        spec: &Spec,
+        roster: &[Identity],
+        leader: NodeId,
+        placement: &mut Placement,
+    ) -> NodeId {
+        let counts = self.counts();
+        let rank =
+            |it: &Identity| (counts.get(&it.id).copied(), it.id == leader, spec.needs(&it.name));
+        let open = || roster.iter().filter(|it| it.duty == driftline_core::Duty::Open);
+        // If all have failed lately, the fault is more likely the program's than theirs.
+        let any = || Placement::new(self.last_number).choose(open(), rank);
+        placement.choose(roster.iter(), rank).or_else(any).unwrap_or(leader)
+    }
+
+    /// A worker too many: first those that are not ready, then the newest on the most crowded node.
+    pub fn next_to_retire(&mut self, desired: u32) -> Option<Descriptor> {
+        self.active().nth(desired as usize)?;
+        let counts = self.counts();
+        let rank = |it: &Worker| (!it.is_ready(), counts.get(&it.node).copied(), it.number);
+        let socket = *self.active().max_by_key(|it| rank(it.1))?.0;
+        self.workers.entry(socket).and_modify(|worker| worker.is_retired = true);
+        Some(socket)
+    }
+
+    /// A random move. There is none if every worker is moving or has only just moved, since a program
+    /// that is frozen again at once never gets anything done.
+    pub fn next_move(
+        &mut self,
+        roster: &[Identity],
+        leader: NodeId,
+        placement: &mut Placement,
+    ) -> Option<(Descriptor, NodeId)> {
+        let now = Instant::now();
+        let idle = self
+            .active()
+            .filter(|(_, it)| it.is_ready() && it.moving.is_none() && it.rested <= now);
+        let idle: Vec<_> = idle.map(|(&socket, it)| (socket, it.node)).collect();
+        let &(socket, from) = idle.get(placement.draw() as usize % idle.len().max(1))?;
+        let counts = self.counts();
+        let others = roster.iter().filter(|it| it.id != from);
+        let target =
+            placement.choose(others, |it| (it.id == leader, counts.get(&it.id).copied()))?;
+        self.workers.get_mut(&socket)?.moving = Some(now);
+        Some((socket, target))
+    }
+
+    /// It starts again from none once no worker has failed for a while.
+    pub fn failures(&self) -> u32 {
+        if self.failed_at.elapsed() < PAUSE_MAX + SHORT_LIFE { self.failures } else { 0 }
+    }
+
+    pub fn statuses(&self) -> Vec<WorkerStatus> {
+        let status = |it: &Worker| {
+            Some(WorkerStatus { is_retiring: it.is_retired, ..it.report.clone()?.status })
+        };
+        self.workers.values().filter_map(status).collect()
+    }
+
+    fn active(&self) -> impl Iterator<Item = (&Descriptor, &Worker)> {
+        self.workers.iter().filter(|(_, it)| !it.is_retired)
+    }
+
+    fn counts(&self) -> HashMap<NodeId, usize> {
+        let mut counts = HashMap::new();
+        self.active().for_each(|(_, it)| *counts.entry(it.node).or_default() += 1);
+        counts
+    }
+
+    fn who(&self, number: u64) -> String {
+        format!("worker {number} (`{}`)", self.title)
+    }
+}
+
+impl Worker {
+    fn new(number: u64, node: NodeId) -> Self {
+        let (now, report, is_retired, moving, ended) = (Instant::now(), None, false, None, None);
+        Self {
+            number,
+            node,
+            report,
+            since: now,
+            is_hired: false,
+            is_retired,
+            moving,
+            rested: now,
+            ended,
+        }
+    }
+
+    fn is_ready(&self) -> bool {
+        self.report.as_ref().is_some_and(|it| it.status.is_ready)
+    }
+
+    fn settle(&mut self) {
+        if let Some(since) = self.moving.take() {
+            self.rested = Instant::now() + since.elapsed();
+        }
+    }
+}
