@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::io::{self, IsTerminal, Write};
 use std::sync::{Condvar, LazyLock, Mutex, MutexGuard, PoisonError};
-use std::thread;
 use std::time::Instant;
+use std::{env, thread};
 
 use driftline_node::Patience;
 use tracing_subscriber::filter::LevelFilter;
@@ -36,7 +36,7 @@ struct Queue {
 #[group(id = "logging")]
 pub struct Options {
     /// What to log: a level, or a list such as `info,driftline_node::link=debug`
-    #[arg(long, env = "RUST_LOG", default_value = "info", value_name = "FILTER", value_parser = filter)]
+    #[arg(long, env = filter_variable(), default_value = "info", value_name = "FILTER", value_parser = filter)]
     log: String,
     /// How to log it
     #[arg(long, env = "DRIFTLINE_LOG_FORMAT", value_enum, default_value_t = Format::Text)]
@@ -128,6 +128,15 @@ fn write_lines() {
 
 fn lock_queue() -> MutexGuard<'static, Queue> {
     QUEUE.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// `RUST_LOG` is shared with other programs, so it counts only if it has a level for all or names our modules.
+fn filter_variable() -> &'static str {
+    const OWN: &str = "DRIFTLINE_LOG";
+    let is_for_us = |it: &str| it.starts_with("driftline") || it.parse::<LevelFilter>().is_ok();
+    let shared = env::var("RUST_LOG").unwrap_or_default();
+    let applies = shared.split(',').map(str::trim).any(|it| !it.is_empty() && is_for_us(it));
+    if applies && env::var_os(OWN).is_none() { "RUST_LOG" } else { OWN }
 }
 
 /// A misspelt level would pass for the name of the only module to log.

@@ -46,7 +46,7 @@ struct Setting {
 pub fn arguments() -> Result<Vec<OsString>> {
     let mut arguments: Vec<_> = env::args_os().collect();
     // That is how make runs its SHELL.
-    if arguments.get(1).is_some_and(|first| crate::commands::is_for_a_shell(first)) {
+    if crate::commands::is_for_a_shell(arguments.get(1..).unwrap_or_default()) {
         arguments.splice(1..1, ["sh".into(), "--".into()]);
     }
     // What is wrong with the arguments themselves is left for the real parse to say.
@@ -117,6 +117,7 @@ impl Setting {
             _ if !flag.get_action().takes_values() => bail!("it must be true or false"),
             Value::Array(values) => {
                 ensure!(matches!(flag.get_action(), clap::ArgAction::Append), "it takes one value");
+                ensure!(!values.contains(&Value::from("")), "one of its entries is empty");
                 let overrides_default = values.is_empty() && !flag.get_default_values().is_empty();
                 values
                     .iter()
@@ -133,6 +134,10 @@ impl Setting {
 fn argument(flag: &Arg, key: &str, value: &Value, home: &Path) -> Result<OsString> {
     let kind = flag.get_value_names().and_then(<[_]>::first).map_or("", |name| name.as_str());
     let text: OsString = match (value, kind) {
+        (Value::String(path), "FILE" | "DIR") if path.is_empty() => bail!("it is empty"),
+        (Value::String(path), "FILE" | "DIR") if path.starts_with('~') => {
+            bail!("only a shell expands `~`; give the whole path")
+        }
         // A service has no working directory to speak of.
         (Value::String(path), "FILE" | "DIR") => home.join(path).into(),
         (Value::Integer(_), "SIZE") => bail!("a size needs a unit, as in \"64MiB\""),
@@ -176,6 +181,9 @@ mod tests {
             ("[node]\nlisten = 'alpha'", "[node] listen: invalid value 'alpha': invalid socket"),
             ("[node]\nname = ['a', 'b']", "[node] name: it takes one value"),
             ("[arbiter]\nmembers = ['10.0.0.1:1', 'x']", "[arbiter] members: invalid value 'x'"),
+            ("[node]\nsame-paths = ['/usr', '']", "[node] same-paths: one of its entries is empty"),
+            ("[node]\nstate-dir = ''", "[node] state-dir: it is empty"),
+            ("[node]\nstate-dir = '~/state'", "only a shell expands `~`"),
             ("[node", "line 1"),
         ] {
             let error = format!("{:#}", File::parse(text, Path::new("/")).err().expect(text));

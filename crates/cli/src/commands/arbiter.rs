@@ -46,7 +46,7 @@ pub struct Args {
     #[arg(long, hide = true)]
     new_cluster: bool,
     #[command(flatten)]
-    monitor: monitor::Options,
+    pub monitor: monitor::Options,
     #[command(flatten)]
     logging: logging::Options,
     #[command(flatten)]

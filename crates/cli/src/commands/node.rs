@@ -33,9 +33,9 @@ pub struct Args {
     /// The name for which its certificate was issued
     #[arg(long, env = "DRIFTLINE_NAME")]
     name: String,
-    /// A label for the nodes that fail together with this one, such as its rack [default: its name]
+    /// A label for the nodes that fail together with this one, such as its rack [default: the machine's host name]
     // It keeps a stream's two copies out of one rack; its cost was not measured. Unset, since a node
-    // cannot tell what fails together with it. Set it wherever machines share power or a switch.
+    // knows only its own machine. Set it wherever machines share power or a switch.
     // See `zone-loss` in `journal/fault-campaigns.md`.
     #[arg(long, env = "DRIFTLINE_ZONE")]
     zone: Option<String>,
@@ -99,7 +99,7 @@ pub struct Args {
     #[arg(long, hide = true)]
     simulated_only: bool,
     #[command(flatten)]
-    monitor: monitor::Options,
+    pub monitor: monitor::Options,
     #[command(flatten)]
     logging: logging::Options,
     #[command(flatten)]
@@ -141,7 +141,7 @@ impl Args {
 
     pub fn config(self, dir: &ClusterDir) -> Result<Config> {
         Ok(Config {
-            zone: self.zone.unwrap_or_else(|| self.name.clone()),
+            zone: self.zone.filter(|it| !it.is_empty()).unwrap_or_else(host_name),
             control: dir.socket(&self.name),
             state_dir: self.state_dir.unwrap_or_else(|| dir.state(&self.name)),
             name: self.name,
@@ -156,6 +156,10 @@ impl Args {
             spin: self.spin,
         })
     }
+}
+
+fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into()
 }
 
 fn absolute(text: &str) -> Result<PathBuf, &'static str> {

@@ -7,13 +7,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use driftline_client::{Node, Stream};
+use driftline_core::Duty;
+use driftline_node::users::AT_THE_QUOTA;
 
 use super::failover::{self, Current};
 use super::portable::{Portable, Streams};
-use super::sockets::{Found, Sockets};
+use super::sockets::{Found, Sockets, control_beside};
 use crate::output;
+use crate::survey::TIMEOUT;
 
 const RETRY: Duration = Duration::from_millis(200);
+/// The guarantees let nothing wait in silence for longer.
+const SILENT_WAIT_MAX: Duration = Duration::from_secs(4);
 /// Long enough for a daemon to be upgraded and restarted.
 const PATIENCE: Duration = Duration::from_secs(600);
 
@@ -31,8 +36,9 @@ pub struct Home {
 }
 
 impl Home {
-    pub fn join(sockets: Sockets) -> Result<Self> {
-        let (node, socket) = join_open_node(&sockets)?;
+    pub fn join(sockets: Sockets, may_queue: bool) -> Result<Self> {
+        let (node, socket) =
+            if may_queue { await_place(&sockets) } else { join_open_node(&sockets) }?;
         let first_name = node.name().to_owned();
         Ok(Self {
             node,
@@ -43,6 +49,11 @@ impl Home {
             sockets,
             changes: None,
         })
+    }
+
+    /// A cordoned node still takes clients, such as this command, but no stages.
+    pub fn takes_new_work(&self) -> Result<bool> {
+        Ok(control_beside(&self.socket)?.info(TIMEOUT)?.identity.duty == Duty::Open)
     }
 
     pub fn make_portable(&self, stream: Stream) -> Portable {
@@ -77,6 +88,22 @@ pub fn join_open_node(sockets: &Sockets) -> Result<(Node, PathBuf)> {
     match sockets.join()? {
         Found::Joined(node, socket) => Ok((node, socket)),
         Found::Leaving(name) => await_open_node(sockets, &name, || true),
+    }
+}
+
+/// As `join_open_node`, but it waits for one of the user's other processes to end if the quota is full.
+fn await_place(sockets: &Sockets) -> Result<(Node, PathBuf)> {
+    let mut tell_at = Some(Instant::now() + SILENT_WAIT_MAX);
+    loop {
+        match join_open_node(sockets) {
+            Err(error) if error.to_string().contains(AT_THE_QUOTA) => {
+                if tell_at.take_if(|at| Instant::now() >= *at).is_some() {
+                    output::note(format_args!("driftline: waiting for a place: {error}"));
+                }
+                thread::sleep(RETRY);
+            }
+            joined => return joined,
+        }
     }
 }
 

@@ -26,7 +26,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 use std::{env, thread};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use driftline_client::{Direction, Endpoint, Framing, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
@@ -205,13 +205,15 @@ pub enum News {
 
 impl Crew {
     /// Through the node that the environment names, or else the first of `names` that answers.
+    /// One that `may_queue` waits while its user is at that node's quota of processes.
     pub fn join(
         dir: &ClusterDir,
         names: &[String],
         noun: &'static str,
         options: Options,
+        may_queue: bool,
     ) -> Result<Self> {
-        let home = Home::join(Sockets::new(dir, names))?;
+        let home = Home::join(Sockets::new(dir, names), may_queue)?;
         let (post, events) = mpsc::channel();
         let (members, refusals, churn) = (Vec::new(), BTreeSet::new(), Churn::new(options.churn));
         Ok(Self {
@@ -263,14 +265,16 @@ impl Crew {
     }
 
     /// A node for each of `count` members, the least loaded first. This command's own is used last,
-    /// and for the last member, since all is lost with it.
+    /// and for the last member, since all is lost with it. It is not used while it is cordoned.
     pub fn places(&self, count: usize, loads: Inquiry) -> Result<Vec<NodeId>> {
         let mut nodes: Vec<_> = self.home.node.nodes()?.into_iter().map(NodeId).collect();
         let own = nodes[0];
         if nodes.iter().any(|it| !self.avoided.contains(it)) {
             nodes.retain(|it| *it == own || !self.avoided.contains(it));
         }
-        let spare = usize::from(nodes.len() > if self.avoided.is_empty() { count } else { 1 });
+        let has_enough = nodes.len() > if self.avoided.is_empty() { count } else { 1 };
+        let spare = usize::from(has_enough || !self.home.takes_new_work()?);
+        ensure!(nodes.len() > spare, "every node is cordoned; `driftline uncordon` one");
         nodes.get_mut(1..).unwrap_or_default().shuffle(&mut rand::rng());
         if nodes.len() > count + 1 {
             loads.sort(&mut nodes[1..]);

@@ -28,7 +28,7 @@ pub struct Options {
     // measured. Off, since the port asks nobody who they are. Turn it on wherever the cluster is
     // monitored, at an address that only the monitors reach. See `journal/seeing.md`.
     #[arg(long, env = "DRIFTLINE_METRICS", value_name = "IP:PORT")]
-    metrics: Option<SocketAddr>,
+    pub metrics: Option<SocketAddr>,
 }
 
 /// What one look at a daemon found. An error says why it is not.

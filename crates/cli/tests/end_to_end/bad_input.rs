@@ -42,9 +42,7 @@ fn a_misspelt_level_does_not_silence_the_log() {
     }
 }
 
-/// Known issue: it is refused as a misspelt level.
 #[test]
-#[should_panic = "is no level"]
 fn another_programs_filter_keeps_no_cluster_from_starting() {
     let sandbox = Sandbox::new();
     let output = sandbox.command("up --nodes 2 --detach").env("RUST_LOG", "mine").output().unwrap();

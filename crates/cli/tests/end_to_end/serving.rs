@@ -149,13 +149,20 @@ fn an_empty_list_is_not_the_default_one() {
     service.logged("the paths take effect only when the node restarts");
 }
 
-/// Known issue: it does not try what a daemon would open.
 #[test]
-#[should_panic = "it passes"]
 fn config_check_finds_a_state_directory_that_is_a_file() {
     let Service { sandbox, settings, .. } = &Service::start("", &[]);
-    sandbox.write("wrong.toml", &format!("{settings}state-dir = 'node.toml'"));
-    assert!(!sandbox.run("config check wrong.toml").status.success(), "it passes");
+    for path in ["node.toml", "node.toml/below"] {
+        sandbox.write("wrong.toml", &format!("{settings}state-dir = '{path}'"));
+        sandbox.fails("config check wrong.toml", 1, &["state-dir", "node.toml is no directory"]);
+    }
+}
+
+#[test]
+fn config_check_finds_two_listeners_at_one_port() {
+    let Service { sandbox, settings, .. } = &Service::start("", &[]);
+    sandbox.write("wrong.toml", &settings.replace("127.0.0.1:0", "127.0.0.1:7777"));
+    sandbox.fails("config check wrong.toml", 1, &["listen", "same port as metrics"]);
 }
 
 #[test]

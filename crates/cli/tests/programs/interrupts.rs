@@ -550,35 +550,37 @@ fn so_is_one_that_a_shell_with_a_trap_begins_a_third_time() {
 
 /// The dry run may not write that file.
 const UNASKABLE: &str = "$(file >list,)\nout: source";
+const NAMED_TARGET: &str = "SHELL='driftline sh --target=$@'";
+
+#[test]
+fn an_old_file_is_only_named_if_make_cannot_be_asked() {
+    let rig = Rig::new();
+    let said = interrupt_before_steps(&rig, "", UNASKABLE, "echo >>source");
+    assert!(said.contains("source after the interrupt") && said.contains("--target=$@"), "{said}");
+    assert_eq!(bash(&rig, "[ source -nt Makefile ]").finish().status, 0, "it has its old time");
+}
 
 #[test]
 fn an_old_target_is_out_of_date_again_even_if_make_cannot_be_asked() {
     let rig = Rig::new();
     bash(&rig, "echo old >out; touch -d yesterday out").finish().expect(0, &[]);
-    let said = interrupt_before_steps(&rig, "", UNASKABLE, "echo half >out");
-    assert!(said.contains("its earlier time") && !is_up_to_date(&rig), "{said}");
+    let said =
+        interrupt_before_steps(&rig, NAMED_TARGET, UNASKABLE, "echo >>source; echo half >out");
+    assert!(said.contains("out after the interrupt, so") && !is_up_to_date(&rig), "{said}");
+    assert_eq!(bash(&rig, "[ source -nt Makefile ]").finish().status, 0, "it has its old time");
 }
 
 #[test]
 fn so_it_is_after_a_shell_with_a_trap_has_written_it_once_more() {
     let rig = Rig::new();
-    for rule in [UNASKABLE, "out: source", "define UNUSED\n.PHONY: out\nendef\nout: source"] {
+    let unused = "define UNUSED\n.PHONY: out\nendef\nout: source";
+    for (flags, rule) in [(NAMED_TARGET, UNASKABLE), ("", "out: source"), ("", unused)] {
         bash(&rig, "echo old >out; touch -d yesterday out").finish().expect(0, &[]);
         let steps = "trap 'echo more >>out; exit 1' INT; echo half >out";
-        let said = interrupt_before_steps(&rig, "", rule, steps);
+        let said = interrupt_before_steps(&rig, flags, rule, steps);
         assert!(!is_up_to_date(&rig), "{rule}: {said}");
         assert_eq!(fs::read_to_string(rig.path().join("out")).unwrap(), "half\nmore\n");
     }
-}
-
-/// Expected to fail: the recipe would do just the same to an old target.
-#[test]
-#[should_panic(expected = "the source has its old time")]
-fn a_source_keeps_its_new_time_even_then() {
-    let rig = Rig::new();
-    interrupt_before_steps(&rig, "", UNASKABLE, "echo >>source");
-    let is_newer = bash(&rig, "[ source -nt Makefile ]").finish().status == 0;
-    assert!(is_newer, "the source has its old time");
 }
 
 #[test]

@@ -28,6 +28,8 @@ mod output_locks;
 mod pids;
 mod pipelines;
 mod preload;
+mod recipes;
+mod safe_defaults;
 #[allow(dead_code, reason = "it is shared with the other tests of the binary")]
 #[path = "../end_to_end/sandbox.rs"]
 mod sandbox;

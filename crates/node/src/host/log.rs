@@ -48,7 +48,9 @@ impl Log {
         if self.0.len() > USERS_KEPT {
             self.0.clear();
         }
-        let (user, command) = (passport.owner.uid, passport.command.as_str());
+        // The rest of a command line, like the value of an assignment before it, may be a secret.
+        let command = passport.command.trim_start().split([' ', '\t', '\n', '=']).next();
+        let user = passport.owner.uid;
         let way =
             process.way().filter(|_| matches!(change, Change::Arrived)).map(ToString::to_string);
         let fresh = || (Ration::new(LINES_AT_ONCE, LINE_GAP), 0);

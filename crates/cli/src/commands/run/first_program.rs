@@ -29,11 +29,9 @@ extern "C" fn count() {
     }
 }
 
-/// False too if the kernel keeps no such count.
-pub fn is_this_one() -> bool {
-    let mut child = Command::new("/proc/self/exe");
-    child.env(VARIABLE, "1").stdin(Stdio::null());
-    READS.as_ref().is_some_and(|ours| {
-        ours != "syscr: 0" && child.output().is_ok_and(|it| it.stdout == ours.as_bytes())
-    })
+/// `None` if the kernel keeps no such count.
+pub fn is_this_one() -> Option<bool> {
+    let ours = READS.as_ref().filter(|it| *it != "syscr: 0")?;
+    let child = Command::new("/proc/self/exe").env(VARIABLE, "1").stdin(Stdio::null()).output();
+    Some(child.ok()?.stdout == ours.as_bytes())
 }

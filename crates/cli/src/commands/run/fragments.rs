@@ -11,7 +11,7 @@ use std::fs::{self, File, Metadata};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{io, iter, process};
 
 use anyhow::{Error, Result};
@@ -34,10 +34,12 @@ pub struct Fragments {
     /// As they were before the recipe could write anything into them.
     scripts: Vec<Vec<u8>>,
     written: BTreeMap<PathBuf, Reported>,
-    /// The words of the recipe, each with the time of the file that it named when the recipe began.
-    words: BTreeMap<PathBuf, Option<SystemTime>>,
+    /// The words of the recipe that named no file when it began.
+    absent: Vec<PathBuf>,
     /// The recipe may have written other files too.
     is_partial: bool,
+    /// As make has named it. Without that, a dry run of `make` is asked.
+    target: Option<PathBuf>,
     make: Option<Make>,
 }
 
@@ -46,13 +48,7 @@ pub struct Fragments {
 pub struct Invalidated {
     /// Make has deleted these, and they have then been set aside.
     deleted: Vec<PathBuf>,
-    backdated: Vec<Backdating>,
-}
-
-struct Backdating {
-    path: PathBuf,
-    time: SystemTime,
-    outcome: &'static str,
+    backdated: Vec<PathBuf>,
 }
 
 struct Reported {
@@ -75,18 +71,16 @@ struct Fragment {
 
 impl Fragments {
     /// Must come before the recipe starts.
-    pub fn new(recipe: &OsStr, scripts: Vec<Vec<u8>>) -> Self {
-        let dated = |word: PathBuf| {
-            let time = word.symlink_metadata().and_then(|it| it.modified()).ok();
-            (word, time)
-        };
-        let words = words::paths_in(recipe.as_bytes()).into_iter().map(dated).collect();
+    pub fn new(recipe: &OsStr, scripts: Vec<Vec<u8>>, target: Option<PathBuf>) -> Self {
+        let words = words::paths_in(recipe.as_bytes()).into_iter();
+        let absent = words.filter(|word| word.symlink_metadata().is_err()).collect();
         Self {
             recipe: recipe.into(),
             scripts,
             written: BTreeMap::new(),
-            words,
+            absent,
             is_partial: false,
+            target,
             make: Make::find(),
         }
     }
@@ -129,10 +123,12 @@ impl Fragments {
         let make = self.make.as_ref().filter(|_| is_in_doubt);
         let deleted = fragments.values().filter(|it| it.is_made_again).map(|it| it.path.clone());
         let deleted = Vec::from_iter(deleted);
+        let named = self.target.as_deref().map(Targets::named);
         let Some(Targets { paths: targets, are_sure }) =
-            make.and_then(|it| it.targets_of(&self.recipe))
+            named.or_else(|| make?.targets_of(&self.recipe))
         else {
-            return Invalidated::new(deleted, self.undo(fragments.values(), are_all_new, true));
+            self.set_new_ones_aside(fragments.values(), are_all_new);
+            return Invalidated::new(deleted, Vec::new());
         };
         let unheard = Reported::now(Change::Modified);
         let unheard =
@@ -148,54 +144,41 @@ impl Fragments {
             if it.is_new || it.is_link || it.is_made_again {
                 it.set_aside();
             } else {
-                let (time, outcome) =
-                    (SystemTime::UNIX_EPOCH + LONG_AGO, "is now marked as out of date");
-                backdated.push(Backdating { path: it.path.clone(), time, outcome });
+                backdated.push(it.path.clone());
             }
         }
         if !are_sure && found.is_empty() {
-            backdated = self.undo(fragments.values(), are_all_new, false);
+            self.set_new_ones_aside(fragments.values(), are_all_new);
         }
         Invalidated::new(deleted, backdated)
     }
 
-    /// For when any of them may be the target, or a source. With the time that it had, a target is out of date again.
-    fn undo<'a>(
+    /// For when the target is unknown. An old file may be a source, so it is only named.
+    fn set_new_ones_aside<'a>(
         &self,
         fragments: impl Iterator<Item = &'a Fragment>,
         are_all_new: bool,
-        may_be_old: bool,
-    ) -> Vec<Backdating> {
-        let (named, mut backdated) = (self.named_files(), Vec::new());
-        let times = self.words.iter().filter(|it| !it.0.is_symlink());
-        let times = BTreeMap::from_iter(
-            times.filter_map(|(word, time)| word.canonicalize().ok().zip(*time)),
-        );
+    ) {
+        let named = self.named_files();
         for it in fragments {
             if it.is_new
                 && (are_all_new || it.is_link || it.is_made_again || named.contains(&it.path))
             {
                 it.set_aside();
-            } else if let Some(&time) =
-                times.get(&it.path).filter(|_| !it.is_link && (may_be_old || it.is_made_again))
-            {
-                let outcome = "has its earlier time again; `touch` it if it is a source";
-                backdated.push(Backdating { path: it.path.clone(), time, outcome });
             } else {
                 output::warning(format_args!(
-                    "the recipe wrote {} after the interrupt; remove it if it is the target",
+                    "the recipe wrote {} after the interrupt; remove it if it is the target, \
+                     or have make say which is: SHELL='driftline sh --target=$@'",
                     it.path.display()
                 ));
             }
         }
-        backdated
     }
 
     /// A file that did not exist when the recipe began is none of its sources.
     fn add_unreported(&mut self) {
-        let absent = self.words.iter().filter(|(word, time)| time.is_none() && !word.is_symlink());
-        let made = absent.filter(|it| fresh_metadata(it.0).is_some());
-        for path in made.flat_map(|it| it.0.canonicalize()) {
+        let made = self.absent.iter().filter(|it| !it.is_symlink() && fresh_metadata(it).is_some());
+        for path in made.flat_map(|it| it.canonicalize()) {
             self.written.entry(path).or_insert(Reported::now(Change::Created));
         }
     }
@@ -208,9 +191,9 @@ impl Fragments {
 }
 
 impl Invalidated {
-    fn new(mut deleted: Vec<PathBuf>, backdated: Vec<Backdating>) -> Self {
+    fn new(mut deleted: Vec<PathBuf>, backdated: Vec<PathBuf>) -> Self {
         deleted.retain(|it| it.symlink_metadata().is_err());
-        backdated.iter().for_each(Backdating::apply);
+        backdated.iter().for_each(|it| backdate(it));
         Self { deleted, backdated }
     }
 
@@ -219,18 +202,19 @@ impl Invalidated {
         for path in self.deleted.into_iter().filter(|it| fresh_metadata(it).is_some()) {
             Fragment { path, ..Fragment::default() }.set_aside();
         }
-        let modified = |it: &Backdating| fresh_metadata(&it.path)?.modified().ok();
-        self.backdated.iter().filter(|it| modified(it) > Some(it.time)).for_each(Backdating::apply);
+        let modified = |it: &Path| fresh_metadata(it)?.modified().ok();
+        let rewritten =
+            self.backdated.iter().filter(|it| modified(it) > Some(UNIX_EPOCH + LONG_AGO));
+        rewritten.for_each(|it| backdate(it));
     }
 }
 
-impl Backdating {
-    fn apply(&self) {
-        let Self { path, time, outcome } = self;
-        let note =
-            format!("the recipe wrote {} after the interrupt, so that {outcome}", path.display());
-        report(path, File::open(path).and_then(|it| it.set_modified(*time)), &note);
-    }
+fn backdate(path: &Path) {
+    let note = format!(
+        "the recipe wrote {} after the interrupt, so that is now marked as out of date",
+        path.display()
+    );
+    report(path, File::open(path).and_then(|it| it.set_modified(UNIX_EPOCH + LONG_AGO)), &note);
 }
 
 impl Reported {
@@ -298,7 +282,7 @@ fn fresh_metadata(path: &Path) -> Option<Metadata> {
 
 /// Unlike the time of modification, this one also shows a rename, and no program can set it.
 fn changed_at(file: &Metadata) -> SystemTime {
-    SystemTime::UNIX_EPOCH + Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32)
+    UNIX_EPOCH + Duration::new(file.ctime().max(0) as u64, file.ctime_nsec() as u32)
 }
 
 /// A file server has a clock of its own. The result errs on the early side.

@@ -114,6 +114,7 @@ impl Args {
             stages,
             environment,
             is_recipe,
+            target: None,
             is_detached: detach,
             stdin,
             stdout_fifo,

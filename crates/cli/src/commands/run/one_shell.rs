@@ -8,6 +8,7 @@ use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
 use std::{env, fs, process};
 
+use anyhow::{Context, Result};
 use memchr::memmem;
 
 use super::first_program;
@@ -17,12 +18,10 @@ use super::targets::is_make;
 const TURNED_VARIABLE: &str = "DRIFTLINE_SHELL_PID";
 
 /// What make would have given to bash in place of this command. Only under `.ONESHELL` does it pass on several lines.
-pub fn as_for_bash(command: &[u8]) -> Vec<u8> {
-    if lines_in(command).count() > 1 && is_from_make(command) {
-        unmarked(command)
-    } else {
-        command.into()
-    }
+pub fn as_for_bash(command: &[u8]) -> Result<Vec<u8>> {
+    let bare = unmarked(command);
+    let is_marked = lines_in(command).count() > 1 && bare != command && is_from_make(command)?;
+    Ok(if is_marked { bare } else { command.into() })
 }
 
 pub fn unmarked(text: &[u8]) -> Vec<u8> {
@@ -46,13 +45,20 @@ pub fn note_for_shell() -> (&'static str, String) {
 }
 
 /// Make is also the parent if a recipe's shell has turned into this command, whose script must stay as it is.
-fn is_from_make(command: &[u8]) -> bool {
+fn is_from_make(command: &[u8]) -> Result<bool> {
     let parent = PathBuf::from(format!("/proc/{}", parent_id()));
-    parent.join("exe").read_link().is_ok_and(|it| is_make(it.as_os_str().as_bytes()))
-        && env::var(TURNED_VARIABLE) != Ok(note_for_shell().1)
-        && (is_shell_by_argument()
-            || !has_traces_of_a_shell(&parent, command)
-            || first_program::is_this_one())
+    let is_makes_child =
+        parent.join("exe").read_link().is_ok_and(|it| is_make(it.as_os_str().as_bytes()));
+    if !is_makes_child || env::var(TURNED_VARIABLE) == Ok(note_for_shell().1) {
+        return Ok(false);
+    }
+    if is_shell_by_argument() || !has_traces_of_a_shell(&parent, command) {
+        return Ok(true);
+    }
+    first_program::is_this_one().context(
+        "without /proc/self/io it is unknown whether these lines are a recipe under .ONESHELL, whose \
+         leading @, - and + must go; name the shell on make's command line: make SHELL=driftline",
+    )
 }
 
 fn is_shell_by_argument() -> bool {

@@ -29,6 +29,10 @@ use crate::options::WhichCluster;
 pub struct Args {
     #[command(flatten)]
     options: crew::Options,
+    /// The file that the recipe makes, as in SHELL='driftline sh --target=$@'. After an interrupt
+    /// only that file is marked as out of date [default: ask a dry run of make]
+    #[arg(long, value_name = "FILE", require_equals = true)]
+    target: Option<OsString>,
     /// As for bash
     #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true)]
     arguments: Vec<OsString>,
@@ -40,11 +44,12 @@ impl Args {
     }
 
     fn run_command(self, cluster: &WhichCluster) -> Result<u8> {
-        let Self { options, mut arguments } = self;
-        let line = command_in(&mut arguments).map(|command| {
-            *command = OsString::from_vec(one_shell::as_for_bash(command.as_bytes()));
-            command.clone()
-        });
+        let Self { options, target, mut arguments } = self;
+        let mut line = None;
+        if let Some(at) = command_among(&arguments) {
+            arguments[at] = OsString::from_vec(one_shell::as_for_bash(arguments[at].as_bytes())?);
+            line = Some(arguments[at].clone());
+        }
         let program = Shell::find().program;
         // A connection to a node would keep the stage that holds it from moving.
         let is_inside = env::var_os(INSIDE_VARIABLE).is_some();
@@ -62,6 +67,8 @@ impl Args {
             stages: vec![Stage { line, program: program.into(), arguments }],
             environment: vec![(INSIDE_VARIABLE.into(), "1".into())],
             is_recipe: true,
+            // Outside a recipe, as in `$(shell)`, make's `$@` is empty.
+            target: target.filter(|it| !it.is_empty()).map(Into::into),
             stdin: Stdin::OnDemand,
             stdout_fifo: None,
             fifos: Default::default(),
@@ -78,9 +85,11 @@ fn conclude(status: Option<Status>) -> u8 {
     status.code()
 }
 
-/// Whether this first argument is a shell's, and not a command of ours: an option, or a script's path.
-pub fn is_for_a_shell(first: &OsStr) -> bool {
+/// Whether these arguments are a shell's, and not a command of ours: options, or a script's path.
+pub fn is_for_a_shell(arguments: &[OsString]) -> bool {
+    let Some(first) = arguments.first() else { return false };
     match first.as_bytes() {
+        _ if command_among(arguments).is_some() => true,
         [b'-', letters @ ..] => {
             !letters.is_empty() && letters.iter().all(|it| b"ceoux".contains(it))
         }
@@ -93,18 +102,19 @@ pub fn is_for_a_shell(first: &OsStr) -> bool {
     }
 }
 
-/// The first word after the options, if `-c` is among those.
-fn command_in(arguments: &mut [OsString]) -> Option<&mut OsString> {
-    let (mut words, mut has_c) = (arguments.iter_mut(), false);
+/// The place of the first word after bash's options, if `-c` is among those.
+fn command_among(arguments: &[OsString]) -> Option<usize> {
+    let (mut words, mut has_c) = (arguments.iter().enumerate(), false);
     loop {
-        let word = words.next()?;
+        let (at, word) = words.next()?;
         match word.as_bytes() {
+            b"--rcfile" | b"--init-file" => _ = words.next(),
             [b'-', b'-', ..] => {}
             [b'-' | b'+', letters @ ..] => {
                 has_c |= letters.contains(&b'c');
                 letters.iter().filter(|it| b"oO".contains(it)).for_each(|_| _ = words.next());
             }
-            _ => return has_c.then_some(word),
+            _ => return has_c.then_some(at),
         }
     }
 }

@@ -40,6 +40,17 @@ pub struct Targets {
     pub are_sure: bool,
 }
 
+impl Targets {
+    pub fn named(target: &Path) -> Self {
+        Self { paths: locate(target.as_os_str().as_bytes()).into_iter().collect(), are_sure: true }
+    }
+}
+
+fn locate(name: &[u8]) -> Option<PathBuf> {
+    let path = Path::new(".").join(OsStr::from_bytes(name));
+    Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
+}
+
 impl Make {
     pub fn find() -> Option<Self> {
         let parent = |process: &PathBuf| {
@@ -56,10 +67,6 @@ impl Make {
     /// `None` if the dry run does not show them.
     pub fn targets_of(&self, line: &OsStr) -> Option<Targets> {
         let (output, is_whole) = output_of(self.dry_run().ok()?)?;
-        let locate = |name: &[u8]| {
-            let path = Path::new(".").join(OsStr::from_bytes(name));
-            Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
-        };
         let (names, is_same) = names_in(&output, line.as_bytes())?;
         (is_same || is_whole).then(|| Targets {
             paths: names.into_iter().filter_map(locate).collect(),
