@@ -166,11 +166,13 @@ fn a_node_that_is_not_root_ends_any_program_that_follows_its_own_output() {
     run_bare_without_root("timeout 30 tail -f out").expect(125, &["out"]);
 }
 
-/// Expected to fail: only root can hear of each use, and the warden looks twice a second.
+/// As over ssh. Only root can hear of each use of a file.
 #[test]
-#[should_panic(expected = "left: 0")]
-fn it_notices_a_brief_use_too() {
-    run_bare_without_root("perl -e \"truncate q(out), 0\"").expect(125, &[]);
+fn a_brief_use_is_ordered_with_the_output_only_if_the_redirection_is_inside_the_line() {
+    let rig = Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
+    let run = format!("{} run --buffered-writes", driftline_as_nobody(&rig));
+    let line = "{ echo one; env -i perl -e \"truncate q(out), 0\"; echo two; } >>out";
+    assert_as_with_bash(&rig, &[&run], &[&format!("umask 0; rm -f out; $R '{line}'; cat out")]);
 }
 
 /// Expected to fail: the kernel gives FUSE no way to raise `SIGIO`.
@@ -256,17 +258,16 @@ fn the_pid_of_a_line_follows_from_its_callers() {
     assert!(matches!(Vec::from_iter(pids.lines())[..], [a, b, c] if a == c && a != b), "{pids}");
 }
 
-/// Expected to fail: each stage counts its pids by itself. The second line skips the forks that would get it there.
+/// As on two hosts, each stage counts its pids by itself. The second line skips the forks that would get it there.
 #[test]
-#[should_panic(expected = "they have one pid")]
-fn no_later_process_gets_the_pid_of_another_line() {
+fn a_later_process_can_get_the_pid_of_another_line() {
     let rig = Rig::new();
     let mut first = rig.start("", "echo $$; cat");
     let pid = first.read_line();
     let line = format!("echo $(({pid} - 1)) >/proc/sys/kernel/ns_last_pid; (echo $BASHPID); :");
     let other = rig.start("", &line).finish().expect(0, &[]);
     first.finish();
-    assert_ne!(other.trim(), pid, "they have one pid");
+    assert_eq!(other.trim(), pid);
 }
 
 #[test]

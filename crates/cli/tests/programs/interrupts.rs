@@ -243,29 +243,40 @@ fn nor_is_one_from_a_recipe_that_is_lost_before_it_has_reported_it() {
 
 #[test]
 fn nor_is_one_from_a_recipe_whose_shell_is_killed() {
-    expect_no_fragment_after(|shell| kill_process(shell, Signal::KILL).unwrap());
+    let kill = |shell| kill_process(shell, Signal::KILL).unwrap();
+    let (is_left, said) = is_fragment_left_after(&Rig::new(), kill);
+    assert!(!is_left, "a fragment is left: {said}");
 }
 
-/// Expected to fail: nobody is left to judge the recipe's files.
+/// Nobody is left to judge the recipe's files. A killed bash leaves its children running too.
 #[test]
-#[should_panic(expected = "a fragment is left")]
-fn nor_is_one_if_both_processes_of_that_are_killed() {
-    expect_no_fragment_after(|shell| {
+fn one_is_left_if_all_of_makes_shell_is_killed_as_under_bash() {
+    let rig = Rig::new();
+    let kill_both = |shell| {
         [child_of(shell), shell].into_iter().for_each(|it| _ = kill_process(it, Signal::KILL));
-    });
+    };
+    assert!(is_fragment_left_after(&rig, kill_both).0);
+
+    fs::remove_file(rig.path().join("out")).unwrap();
+    let recipe = format!("({AWAIT_DELETION}; echo half >out) >/dev/null 2>&1; :");
+    let job = start_rule(&rig, "SHELL=bash", "out: source", &recipe);
+    eventually("it has a target", || rig.path().join("out").exists());
+    kill_process(shell_of(&job), Signal::KILL).unwrap();
+    job.finish();
+    eventually("bash's has left a fragment", || is_up_to_date(&rig));
 }
 
-fn expect_no_fragment_after(kill: fn(Pid)) {
-    let rig = Rig::new();
-    let (node, out) = (daemon_of(&rig, "n0"), rig.path().join("out"));
-    let job = start_make(&rig, &after_deletion("sleep 0.5; echo half >out"));
+/// With what make has said.
+fn is_fragment_left_after(rig: &Rig, kill: fn(Pid)) -> (bool, String) {
+    let (node, out) = (daemon_of(rig, "n0"), rig.path().join("out"));
+    let job = start_make(rig, &after_deletion("sleep 0.5; echo half >out"));
     eventually("it has a target", || out.exists());
     kill_process(node, Signal::STOP).unwrap();
     kill(shell_of(&job));
     eventually("it has another", || fs::read(&out).is_ok_and(|it| it == b"half\n"));
     kill_process(node, Signal::CONT).unwrap();
     let said = job.finish().stderr;
-    assert!(!is_up_to_date(&rig), "a fragment is left: {said}");
+    (is_up_to_date(rig), said)
 }
 
 #[test]

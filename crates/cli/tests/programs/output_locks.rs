@@ -45,17 +45,19 @@ fn it_fails_times_out_and_is_shared_as_under_bash() {
     assert_as_with_bash(&rig, &STRICT, &others);
 }
 
-/// Expected to fail: the kernel grants that lock on the stage's own file.
+/// As over ssh. The kernel grants that lock on the stage's own end of the stream.
 #[test]
-#[should_panic(expected = "driftline run: ")]
-fn a_lock_by_fcntl_excludes_others_too() {
+fn a_lock_by_fcntl_excludes_others_only_with_the_redirection_inside_the_line() {
     let rig = Rig::new();
     let program = "import fcntl, os, sys
 fcntl.lockf(1, fcntl.LOCK_EX | fcntl.LOCK_NB); os.system(sys.argv[1])";
     rig.write("lock.py", program);
-    let script =
-        r#"R=$R python3 lock.py '$R "python3 lock.py true"; echo $? >status' >>log; cat status"#;
-    assert_as_with_bash(&rig, &STRICT, &[script]);
+    let contest = |rival: &str| {
+        format!("R=$R python3 lock.py '$R {rival}; echo $? >status' >>log; cat status")
+    };
+    let outside = format!("R='driftline run'; {}", contest(r#""python3 lock.py true""#));
+    assert_eq!(super::builds::bash(&rig, &outside).finish().expect(0, &[]), "0\n");
+    assert_as_with_bash(&rig, &STRICT, &[&contest(r#""python3 lock.py true >>log""#)]);
 }
 
 #[test]
@@ -108,12 +110,13 @@ fn each_opening_stays_what_it_was_in_moves_of_either_way() {
     }
 }
 
-/// Expected to fail: one stream carries both outputs, and has only the first one's opening.
+/// As over ssh with a terminal. One stream carries both outputs, and has only the first one's opening.
 #[test]
-#[should_panic(expected = "driftline run: ")]
-fn two_openings_of_one_log_have_a_lock_each() {
-    let script = "$R 'flock 1; flock -n 2' >>log 2>>log; echo $?";
-    assert_as_with_bash(&Rig::new(), &STRICT, &[script]);
+fn two_openings_of_one_log_have_a_lock_each_only_inside_the_line() {
+    let rig = Rig::new();
+    let outside = "driftline run 'flock 1; flock -n 2' >>log 2>>log; echo $?";
+    assert_eq!(super::builds::bash(&rig, outside).finish().expect(0, &[]), "0\n");
+    assert_as_with_bash(&rig, &STRICT, &["$R '{ flock 1; flock -n 2; } >>log 2>>log'; echo $?"]);
 }
 
 /// The `command` is moved in its `call`, which waits for `run`. Returns its status, and how often `run` has synced.
@@ -185,12 +188,14 @@ fn each_kind_of_sync_fails_with_the_callers_disk_and_a_plain_write_does_not() {
     }
 }
 
-/// Expected to fail: only the preloaded library passes that call on.
+/// As over ssh. Only the preloaded library passes `syncfs` on.
 #[test]
-#[should_panic(expected = "nothing was synced")]
-fn a_static_programs_syncfs_reaches_the_callers_file() {
-    let line = "echo; LD_PRELOAD= sync -f /dev/stdout";
-    let script = format!("strace -fo calls -e fsync,syncfs driftline run '{line}' >log; cat calls");
-    let calls = super::builds::bash(&Rig::new(), &script).finish().expect(0, &[]);
-    assert!(calls.contains("sync"), "nothing was synced");
+fn sync_stays_on_the_stages_machine_and_so_covers_a_redirection_inside_the_line() {
+    let line = "echo; sync; LD_PRELOAD= sync -f /dev/stdout";
+    let script = format!(
+        "strace -fo calls -e sync,fsync,syncfs driftline run '{line}' >log; grep -c sync calls
+         driftline run '{{ echo; strace -yo calls -e syncfs sync -f /dev/stdout; }} >log'
+         grep -c 'syncfs(.*/log>) *= 0' calls"
+    );
+    assert_eq!(super::builds::bash(&Rig::new(), &script).finish().expect(0, &[]), "0\n1\n");
 }

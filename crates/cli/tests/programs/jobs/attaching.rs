@@ -97,13 +97,16 @@ fn a_closed_stdout_costs_neither_a_jobs_output_nor_its_id() {
     assert_eq!(rig.list("jobs").len(), 1);
 }
 
-/// Expected to fail: like a shell, `run` has returned by then. A job is the way to wait for such a writer.
+/// Like bash, `run` has returned by then. A job is the way to wait for such a writer.
 #[test]
-#[should_panic(expected = "the output is cut short")]
-fn a_plain_run_that_loses_what_a_stage_has_left_writing_fails_too() {
+fn a_plain_run_has_bashs_status_if_what_a_stage_has_left_writing_is_lost() {
     let rig = Rig::new();
+    let killed = "{ sleep 2; echo half; kill -9 $BASHPID; echo rest; } &";
+    let theirs = std::process::Command::new("bash").args(["-c", killed]).output().unwrap();
+    assert_eq!((theirs.status.code(), &theirs.stdout[..]), (Some(0), &b"half\n"[..]));
+
     let mut run = rig.start("", "{ sleep 2; echo half; sleep 600; echo rest; } &");
     assert_eq!(run.read_line(), "half");
     rig.kill_left_running("{ sleep");
-    assert_ne!(run.finish().status, 0, "the output is cut short");
+    run.finish().expect(0, &["was lost"]);
 }

@@ -58,14 +58,13 @@ waiter = wait_in(lambda: print(new.recv(2, socket.MSG_WAITALL).decode())); time.
     assert_eq!(job.finish().expect(0, &[]), "ab\n");
 }
 
-/// Expected to fail: the wait looks just like one on the new pipe.
+/// As after a stop, in the next test: the wait looks just like one on the new pipe.
 #[test]
-#[should_panic(expected = "it reads the new pipe")]
-fn a_wait_on_a_pipe_that_another_has_replaced_goes_on() {
+fn a_move_gives_a_wait_the_pipe_that_has_replaced_its_own() {
     let rig = open_to_all();
     let job = start(&rig, &format!("{WAITER}{REPLACED_PIPE}"));
-    rig.run(&rig.move_command(COMMAND));
-    assert_ne!(job.finish().expect(0, &[]), "new\n", "it reads the new pipe");
+    rig.ok(&rig.move_command(COMMAND));
+    assert_eq!(job.finish().expect(0, &[]), "new\n");
 }
 
 #[test]
