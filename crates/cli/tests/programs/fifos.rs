@@ -244,7 +244,7 @@ fn signal_a_sharer_in_its_move(signal: Signal) -> [Ended; 2] {
     writer.await_said(&["started on"], 1);
 
     let command = rig.move_command("exec python3");
-    kill_process(warden, Signal::STOP).unwrap();
+    let paused = super::Paused::new(warden);
     let mover = Job::start(&mut rig.command(&command));
     let is_frozen = |it: &Value| {
         it["command"].as_str().unwrap().starts_with("exec python3") && it["state"] != "running"
@@ -253,7 +253,7 @@ fn signal_a_sharer_in_its_move(signal: Signal) -> [Ended; 2] {
     writer.feed(b"abcdefgh");
     writer.finish().expect(0, &[]);
     kill_process(program.pid, signal).ok();
-    kill_process(warden, Signal::CONT).unwrap();
+    drop(paused);
     mover.finish();
 
     let sipped = sipper.finish();

@@ -63,9 +63,9 @@ fn a_stage_moves_after_that_file_has_become_a_link() {
     let warden = super::warden_of(
         rig.processes().into_iter().find(|it| it.command.trim() == "cat -u").unwrap().pid,
     );
-    let script =
-        format!("kill -STOP {warden}; nsenter -m -t {node} sh -c '{change}'; kill -CONT {warden}");
-    bash(&rig, &script).finish().expect(0, &[]);
+    let paused = super::Paused::new(warden);
+    bash(&rig, &format!("nsenter -m -t {node} sh -c '{change}'")).finish().expect(0, &[]);
+    drop(paused);
     rig.ok(&rig.move_command("exec cat"));
     job.finish();
 }

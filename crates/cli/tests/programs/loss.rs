@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal};
 
 use super::{Job, MODES, Rig, numbers};
 use crate::sandbox::eventually;
@@ -126,12 +126,10 @@ fn nor_does_it_on_a_node_that_may_not_make_namespaces() {
     rig.await_blocked("bash recipe", libc::SYS_read);
     let stage = rig.stage("exec bash");
     let warden = Pid::from_raw(stage["pid"].as_i64().unwrap() as i32).unwrap();
-    kill_process(warden, Signal::STOP).unwrap();
-    let is_stopped = || rig.processes().iter().any(|it| it.pid == warden && it.stopped);
-    eventually("the warden stops", is_stopped);
+    let paused = super::Paused::new(warden);
     rig.signal_node(stage["node"].as_str().unwrap(), Signal::KILL);
     eventually("the recipe is gone", || rig.calls("bash recipe").is_empty());
-    kill_process(warden, Signal::CONT).ok();
+    drop(paused);
     job.signal(Signal::KILL);
     job.finish();
     assert!(!rig.path().join("acted").exists(), "the recipe has not acted");

@@ -40,6 +40,7 @@ mod signals;
 mod sockets;
 mod state;
 mod stdio;
+mod supervisors;
 mod temporary;
 mod ways;
 mod whole_writes;
@@ -338,4 +339,36 @@ fn numbers(last: usize) -> String {
 fn warden_of(first: impl std::fmt::Display) -> Pid {
     let adopter = large::figure(first, "status", "PPid:");
     Pid::from_raw(large::figure(adopter, "status", "PPid:") as i32).unwrap()
+}
+
+/// A warden that is held as by a debugger, until this is dropped. Its parent would undo a `SIGSTOP`.
+struct Paused(Pid);
+
+impl Paused {
+    fn new(warden: Pid) -> Self {
+        let pid = warden.as_raw_pid();
+        // SAFETY: the calls take only numbers.
+        unsafe {
+            assert_eq!(libc::ptrace(libc::PTRACE_SEIZE, pid, 0_usize, 0_usize), 0);
+            assert_eq!(libc::ptrace(libc::PTRACE_INTERRUPT, pid, 0_usize, 0_usize), 0);
+            // A signal that has come first is passed on.
+            let mut status = 0;
+            while libc::waitpid(pid, &raw mut status, 0) == pid && status >> 16 == 0 {
+                libc::ptrace(libc::PTRACE_INTERRUPT, pid, 0_usize, 0_usize);
+                libc::ptrace(libc::PTRACE_CONT, pid, 0_usize, libc::WSTOPSIG(status) as usize);
+            }
+        }
+        Self(warden)
+    }
+}
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        // SAFETY: the calls take only numbers. If the warden has been killed, its parent is to hear of that.
+        unsafe {
+            if libc::ptrace(libc::PTRACE_DETACH, self.0.as_raw_pid(), 0_usize, 0_usize) != 0 {
+                libc::waitpid(self.0.as_raw_pid(), std::ptr::null_mut(), 0);
+            }
+        }
+    }
 }

@@ -477,14 +477,13 @@ fn an_ignored_signal_interrupts_no_other_thread_after_a_move() {
         let is_in = |pid: Pid, state: &str| {
             fs::read_to_string(format!("/proc/{pid}/stat")).unwrap().contains(state)
         };
-        kill_process(warden, Signal::STOP).unwrap();
-        eventually("the warden to stop", || is_in(warden, ") T "));
+        let paused = super::Paused::new(warden);
         let is_traced = super::large::figure(pid, "status", "TracerPid:") != 0;
         kill_process(pid, Signal::WINCH).unwrap();
         eventually("the first thread to stop", || !is_traced || is_in(pid, ") t "));
         kill_process(pid, Signal::URG).unwrap();
         eventually("the other thread to wake", || !is_traced || !is_waiting());
-        kill_process(warden, Signal::CONT).unwrap();
+        drop(paused);
         assert_eq!(job.finish().expect(0, &[]), "1", "an ignored signal ended a wait");
     }
 }

@@ -85,11 +85,11 @@ fn a_program_runs_while_its_twin_is_built_and_moves_by_criu_if_that_dies() {
         twin = all.find(|&it| it != original && name(it) == wanted);
     }
     let warden = super::warden_of(twin.unwrap());
-    kill_process(warden, Signal::STOP).unwrap();
+    let paused = super::Paused::new(warden);
     eventually("the original to be free", || figure(original, "status", "TracerPid:") == 0);
     kill_process(twin.unwrap(), Signal::KILL).unwrap();
     speed_up_network();
-    kill_process(warden, Signal::CONT).unwrap();
+    drop(paused);
     assert!(mover.wait().unwrap().success());
     job.await_said(&["moved from", "by CRIU: "], 1);
     job.collect();

@@ -26,6 +26,7 @@ use rustix::net::{
     AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, SocketFlags, SocketType, recvmsg, sendmsg, socketpair,
 };
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -452,9 +453,15 @@ impl Leash {
         command.stdin(theirs).stdout(Stdio::null());
         // If it cannot start, its end closes.
         let attend = move || {
-            let child = command.spawn();
+            let child = command.spawn().inspect(|child| _ = pid.set(child.id()));
             drop(command);
-            child.inspect(|child| _ = pid.set(child.id())).and_then(|mut child| child.wait())
+            let child = Pid::from_child(&child.ok()?);
+            // A stopped warden would hold its program up in silence.
+            let news = || retry_on_intr(|| waitpid(Some(child), WaitOptions::UNTRACED)).ok()?;
+            while news()?.1.stopped() {
+                kill_process(child, Signal::CONT).ok();
+            }
+            Some(())
         };
         thread::Builder::new().stack_size(128 << 10).spawn(attend)?;
         Ok(Self::new(ours))

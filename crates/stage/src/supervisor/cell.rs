@@ -7,6 +7,10 @@
 //! that the warden may be waiting for can keep a stage alive. The warden joins those namespaces, but
 //! not the user namespace if it can do without: it then keeps the rights of the node.
 //!
+//! Only the warden and the init hold that socket, so the node hears of the warden's death as soon as the init has
+//! stopped the program. It could not wait for the program's end: a process that waits for the node in a read or a write
+//! cannot die before the node has let go of it.
+//!
 //! Where no namespaces can be made, nothing moves, and a *keeper* stands in for the init. It is the
 //! warden's child, and kills the warden's other descendants when the node lets go.
 
@@ -17,7 +21,7 @@ use std::{fs, io};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_change};
-use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+use rustix::net::{AddressFamily, Shutdown, SocketFlags, SocketType, shutdown, socketpair};
 use rustix::pipe::{PipeFlags, pipe_with};
 use rustix::process::{
     Pid, PidfdFlags, Signal, WaitOptions, getegid, geteuid, getpgid, getpid, getppid, kill_process,
@@ -61,8 +65,10 @@ pub(crate) struct Cell {
 }
 
 impl Cell {
-    /// If the namespaces can be made, this returns in a child, and the caller only waits for that.
-    pub fn enter(leash: BorrowedFd) -> io::Result<Self> {
+    /// If the namespaces can be made, this returns in a child, and the caller only waits for that. Standard input
+    /// must be the caller's only copy of the node's socket.
+    pub fn enter() -> io::Result<Self> {
+        let leash = rustix::stdio::stdin();
         // SAFETY: the call takes three numbers. Descriptors that the node inherited must not reach
         // the program.
         unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
@@ -101,6 +107,8 @@ impl Cell {
                     },
                     warden => {
                         drop(wardens);
+                        rustix::stdio::dup2_stdin(fs::File::open("/dev/null")?)?;
+                        continue_stopped_children()?;
                         // What is kept is closed only once the init has ended.
                         let (mut layer, mut safekeeping, mut kept) = (None, None, Vec::new());
                         Factory::serve(&ours, &mut kept, |news| {
@@ -110,7 +118,7 @@ impl Cell {
                         // A process that waits for an answer could not be killed.
                         drop(layer);
                         retry_on_intr(|| waitpid(Pid::from_raw(warden), WaitOptions::empty())).ok();
-                        end(init.pid);
+                        init.dismiss();
                         owners.into_iter().for_each(|it| end(it.pid));
                         safekeeping.into_iter().try_for_each(Safekeeping::carry_out)?;
                         std::process::exit(0);
@@ -257,19 +265,15 @@ impl Cell {
         Ok(self.children()?.iter().any(|child| !is_tool(child) && Some(*child) != self.keeper))
     }
 
-    /// Visits each process of the program once, until no new one is found.
+    /// Visits each process of the program once, until no new one is found. The warden's helpers are no part of it.
     pub fn visit_processes(&self, visit: impl FnMut(i32)) {
-        visit_descendants(getpid(), self.keeper, visit);
+        visit_descendants(getpid(), &[self.keeper.as_slice(), &self.helpers].concat(), visit);
     }
 
     /// The warden's helpers go on.
     pub fn kill_program(&self) {
         for signal in [libc::SIGSTOP, libc::SIGKILL] {
-            self.visit_processes(|pid| {
-                if self.helpers.iter().all(|it| it.as_raw_pid() != pid) {
-                    send(pid, signal);
-                }
-            });
+            self.visit_processes(|pid| send(pid, signal));
         }
     }
 
@@ -335,14 +339,14 @@ impl Init {
     /// On success, the caller's next child is born in the new namespaces. A failure changes nothing.
     fn start(kinds: Kinds, leash: BorrowedFd) -> Result<Self, Errno> {
         let (report, reporter) = pipe_with(PipeFlags::CLOEXEC)?;
-        let (socket, _inits) =
+        let (socket, inits) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let flags = u64::from(kinds.bits()) | libc::SIGCHLD as u64;
         let account = kinds.contains(Kinds::USER).then(Account::of_maker);
         // SAFETY: without a stack this is `fork`, and the process has one thread.
         let pid = match unsafe { libc::syscall(libc::SYS_clone, flags, 0, 0, 0, 0) } {
             -1 => return Err(errno(&io::Error::last_os_error())),
-            0 => be_init(kinds, &reporter, leash),
+            0 => be_init(kinds, &reporter, [leash, inits.as_fd()]),
             pid => Pid::from_raw(pid as i32).expect("it is positive"),
         };
         drop((account, reporter));
@@ -367,6 +371,28 @@ impl Init {
         };
         join().map(|user_namespace| Self { pid, user_namespace, socket }).inspect_err(|_| end(pid))
     }
+
+    /// Has it stop what is left of the program, and waits until all of that has died.
+    fn dismiss(self) {
+        shutdown(&self.socket, Shutdown::Both).ok();
+        retry_on_intr(|| waitpid(Some(self.pid), WaitOptions::empty())).ok();
+    }
+}
+
+/// From now on no signal keeps a child of this process stopped. The program would wait for a stopped warden, and
+/// nobody would be left to say so.
+fn continue_stopped_children() -> io::Result<()> {
+    // SAFETY: zeroes are a valid `siginfo_t`, and the kernel writes no more than one.
+    let sweep = || unsafe {
+        loop {
+            let mut stop: libc::siginfo_t = std::mem::zeroed();
+            libc::waitid(libc::P_ALL, 0, &raw mut stop, libc::WSTOPPED | libc::WNOHANG);
+            let child @ 1.. = stop.si_pid() else { return };
+            send(child, libc::SIGCONT);
+        }
+    };
+    // SAFETY: the handler makes only system calls.
+    unsafe { signal_hook::low_level::register(libc::SIGCHLD, sweep) }.map(|_| sweep())
 }
 
 /// The calling process must have one thread.
@@ -389,7 +415,8 @@ pub(crate) fn fork_with_only(mut kept: Vec<i32>, work: impl FnOnce()) -> io::Res
     }
 }
 
-fn be_init(kinds: Kinds, reporter: &OwnedFd, leash: BorrowedFd) -> ! {
+/// Ends the stage once either of the `sockets` is hung up.
+fn be_init(kinds: Kinds, reporter: &OwnedFd, sockets: [BorrowedFd; 2]) -> ! {
     let furnish = || {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
@@ -402,7 +429,8 @@ fn be_init(kinds: Kinds, reporter: &OwnedFd, leash: BorrowedFd) -> ! {
     }
     let code = furnish().map_or_else(|error| error.raw_os_error() as u8, |()| 0);
     rustix::io::write(reporter, &[code]).ok();
-    retry_on_intr(|| poll(&mut [PollFd::new(&leash, PollFlags::empty())], None)).ok();
+    let mut watched = sockets.map(|it| PollFd::from_borrowed_fd(it, PollFlags::empty()));
+    retry_on_intr(|| poll(&mut watched, None)).ok();
     // The kernel would kill the warden first, and the program could take that for the end of its input.
     send(-1, libc::SIGSTOP);
     // SAFETY: the call takes a number.
@@ -436,17 +464,17 @@ fn start_keeper(leash: BorrowedFd) -> io::Result<(Option<Pid>, OwnedFd)> {
 /// ancestor must adopt their orphans.
 fn kill_descendants(ancestor: Pid, spared: Option<Pid>) {
     for signal in [libc::SIGSTOP, libc::SIGKILL] {
-        visit_descendants(ancestor, spared, |pid| send(pid, signal));
+        visit_descendants(ancestor, spared.as_slice(), |pid| send(pid, signal));
     }
 }
 
 /// Visits each once, until no new one is found.
-fn visit_descendants(ancestor: Pid, spared: Option<Pid>, mut visit: impl FnMut(i32)) {
+fn visit_descendants(ancestor: Pid, spared: &[Pid], mut visit: impl FnMut(i32)) {
     let (mut seen, mut is_done) = (BTreeSet::new(), false);
     // A process may have forked, or been adopted, behind the walk.
     while !std::mem::replace(&mut is_done, true) {
         let mut left = children_of(ancestor.as_raw_pid());
-        left.retain(|&pid| Pid::from_raw(pid) != spared);
+        left.retain(|&pid| spared.iter().all(|it| it.as_raw_pid() != pid));
         while let Some(pid) = left.pop() {
             if seen.insert(pid) {
                 visit(pid);

@@ -89,9 +89,9 @@ pub fn attend() -> io::Result<()> {
         // that cannot be dumped and has its memory from outside.
         set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     }
-    let leash = Leash::new(io::stdin().as_fd().try_clone_to_owned()?);
     let nodes_proc = NodesProc::open()?;
-    let cell = Cell::enter(leash.as_fd())?;
+    let cell = Cell::enter()?;
+    let leash = Leash::new(io::stdin().as_fd().try_clone_to_owned()?);
     match serve(leash, cell, nodes_proc) {
         Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe) => {
             Ok(())
