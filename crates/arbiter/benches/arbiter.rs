@@ -125,6 +125,7 @@ fn crowd() {
                 zone: "zone0".to_owned(),
                 address,
                 sign_key: [0; 32],
+                give_up: Default::default(),
                 certificate: Default::default(),
                 duty: Default::default(),
             };

@@ -24,6 +24,8 @@ pub struct Entry {
     pub certificate: Certificate,
     /// Like the certificate, it can change by a new registration.
     pub duty: Duty,
+    /// How long it lets another node go unheard. One that joins compares that with its own.
+    pub give_up: std::time::Duration,
 }
 
 /// Some of the nodes whose leases have run out, and that are not back, replaced or declared dead, with their names.

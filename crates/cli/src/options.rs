@@ -98,3 +98,15 @@ impl From<Arbiter> for driftline_cluster::ArbiterKind {
         }
     }
 }
+
+#[derive(clap::Args)]
+pub struct GiveUp {
+    /// How long a node may go unheard before its streams end with an error, from 4.4s to 10m. A longer
+    /// time lets jobs outlast a pause or a partition. All nodes of a cluster must have the same
+    #[arg(long, env = "DRIFTLINE_GIVE_UP", default_value = "4.4s", value_name = "TIME", value_parser = give_up)]
+    pub give_up: std::time::Duration,
+}
+
+fn give_up(text: &str) -> Result<std::time::Duration> {
+    Ok(driftline_node::Config::check_give_up(humantime::parse_duration(text)?)?)
+}

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use driftline_arbiter::CERTIFICATE_NAME;
 use driftline_pki::{Authority, CredentialPaths, Credentials};
@@ -29,6 +30,7 @@ pub struct Plan {
     pub arbiter: ArbiterKind,
     /// Below `u16::MAX`.
     pub port: u16,
+    pub give_up: Duration,
     /// More flags for every node.
     pub node_flags: Vec<String>,
     /// Puts the code of all nodes at the same addresses, so that the processor's branch predictors
@@ -58,6 +60,7 @@ impl Plan {
             dir: None,
             arbiter: ArbiterKind::Embedded,
             port: PORT_DEFAULT,
+            give_up: driftline_node::Config::GIVE_UP_DEFAULT,
             node_flags: Vec::new(),
             same_addresses: false,
             own_sessions: false,
@@ -138,7 +141,12 @@ impl Layout {
     }
 
     pub fn commands(&self) -> Commands<'_> {
-        Commands { binary: &self.plan.binary, dir: &self.dir, arbiter: self.arbiter_addresses() }
+        Commands {
+            binary: &self.plan.binary,
+            dir: &self.dir,
+            arbiter: self.arbiter_addresses(),
+            give_up: self.plan.give_up,
+        }
     }
 }
 
@@ -152,6 +160,7 @@ pub(crate) struct Commands<'a> {
     pub binary: &'a Path,
     pub dir: &'a ClusterDir,
     pub arbiter: Vec<SocketAddr>,
+    pub give_up: Duration,
 }
 
 impl Commands<'_> {
@@ -160,6 +169,10 @@ impl Commands<'_> {
         let mut command = Command::new(self.binary);
         command.args(["node", "--name", &name, "--zone", zone, "--listen", &listen.to_string()]);
         command.args(["--arbiter", &self.arbiter_list(), "--dir"]).arg(self.dir.path());
+        // Left out by default, so that a flag in `node_flags` can set it.
+        if self.give_up != driftline_node::Config::GIVE_UP_DEFAULT {
+            command.arg(format!("--give-up={}ms", self.give_up.as_millis()));
+        }
         // Whoever starts the nodes is their administrator. Without this flag, root's processes would come
         // under a user's quotas on the nodes that they move to.
         command.args(rustix::process::geteuid().is_root().then_some("--allow-root"));

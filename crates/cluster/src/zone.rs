@@ -20,6 +20,7 @@ use crate::plan::{Commands, Layout, members_among};
 pub struct Span {
     pub machines: Vec<SocketAddr>,
     pub nodes: usize,
+    pub give_up: std::time::Duration,
 }
 
 /// Dropping it ends every process that it started, and so does our own death.
@@ -77,8 +78,12 @@ impl Zone {
             credentials.save(&paths).doing("save a certificate")?;
         }
         let arbiter = (0..span.members()).map(|machine| span.address(machine, 1));
-        let commands =
-            Commands { binary: &binary, dir, arbiter: arbiter.collect::<Result<_, _>>()? };
+        let commands = Commands {
+            binary: &binary,
+            dir,
+            arbiter: arbiter.collect::<Result<_, _>>()?,
+            give_up: span.give_up,
+        };
         let launcher = Launcher::new(false, false)?;
         let launch = |name: String, command| launcher.launch(dir.log(&name), name, command);
         let member = (machine < span.members())

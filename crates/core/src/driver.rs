@@ -153,6 +153,10 @@ pub enum PeerEvent {
     /// The node says that its frames for this one are stuck, so it may be about to give this one up.
     Blocked,
     Unblocked,
+    /// The node has not answered for 4.4 s, or its frames have been stuck for as long. This is a report,
+    /// and destroys nothing. It ends with `Reachable` or with `Lost`, and `Lost` may come without it.
+    Unreachable,
+    Reachable,
     /// Frames may have been lost in either direction. The node is told the same.
     Reset,
     /// The session is over, and with it the watch. If the node lives, it is told the same before

@@ -1,5 +1,7 @@
 //! The bounds that several parts share.
 
+use std::time::Duration;
+
 /// The most that one write may hold.
 pub const WRITE_BYTES_MAX: usize = 4 << 20;
 /// The most that a process's saved state may hold.
@@ -33,11 +35,16 @@ pub struct Limits {
     pub trails: usize,
     /// So many idle and pinned shared inboxes of a node fail over at a time.
     pub failovers: usize,
+    /// A node that nobody has heard for this long is lost. All nodes of a cluster must agree on it.
+    pub give_up: Duration,
 }
 
 impl Limits {
     pub const SHARED_BYTES_DEFAULT: u64 = 32 << 20;
     pub const SHARED_STREAMS_DEFAULT: u64 = 4_000;
+    /// It is also the least, since a node is reported as unreachable only after this long.
+    pub const GIVE_UP_DEFAULT: Duration = Duration::from_millis(4_400);
+    pub const GIVE_UP_MAX: Duration = Duration::from_secs(10 * 60);
 }
 
 impl Default for Limits {
@@ -51,6 +58,7 @@ impl Default for Limits {
             inbox_bytes: 1 << 20,
             trails: 1 << 14,
             failovers: 512,
+            give_up: Self::GIVE_UP_DEFAULT,
         }
     }
 }

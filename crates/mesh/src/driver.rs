@@ -29,6 +29,8 @@
 //! A *test* comes after the TLS handshake and before any hello. The dialler sends enough padding to
 //! fill a packet, and the other side answers with as much, without telling its mesh.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// One run of one daemon.
@@ -114,6 +116,11 @@ pub enum PeerEvent {
     /// The node says that its frames for this one are stuck, so it may be about to give this one up.
     Blocked,
     Unblocked,
+    /// The node has not answered for [`DEADLINE`](crate::DEADLINE), or no frame or knock has reached it for as
+    /// long. This is a report, and destroys nothing. It ends with `Reachable` or with `Lost`, and `Lost`
+    /// may come without it.
+    Unreachable,
+    Reachable,
     /// Frames may have been lost in either direction. The node is told the same.
     Reset,
     /// The session is over, and with it the watch and any suspicion. The node is told the same.
@@ -139,6 +146,8 @@ pub struct PeerStatus {
     pub peer: NodeId,
     pub watched: bool,
     pub suspected: bool,
+    /// For how long it has been reported as unreachable.
+    pub unreachable: Option<Duration>,
     /// Of the open link.
     pub route: Option<Route>,
 }

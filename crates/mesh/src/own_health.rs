@@ -6,6 +6,7 @@ use crate::time::Time;
 /// How this node itself is doing.
 #[derive(Clone, Copy)]
 pub(crate) struct OwnHealth {
+    pub give_up: std::time::Duration,
     /// The main loop has lagged for a while, so datagrams are probably late too.
     pub is_overloaded: bool,
     /// The heartbeat thread has lately been short of a core too, or most of its witnesses have, and

@@ -14,6 +14,8 @@ pub(crate) struct Watch {
     out_of_step: bool,
     congested: bool,
     behind: bool,
+    /// When it was reported as unreachable, unless that has ended.
+    pub unreachable: Option<Time>,
     /// When the peer last said that its frames for this node are stuck, unless that has lapsed.
     blocked: Option<Time>,
     /// When it began, until a link has been open and frames may have crossed.
@@ -34,6 +36,7 @@ impl Watch {
             out_of_step: false,
             congested: false,
             behind: false,
+            unreachable: None,
             blocked: None,
             unused_since: is_unused.then_some(now),
             questioned: Time::LONG_AGO,
@@ -102,6 +105,14 @@ impl Watch {
     pub fn set_suspected(&mut self, suspected: bool, out: &mut Output) {
         if replace(&mut self.suspected, suspected) != suspected {
             let event = if suspected { PeerEvent::Suspected } else { PeerEvent::Cleared };
+            out.order(Order::Report { peer: self.peer, event });
+        }
+    }
+
+    pub fn set_unreachable(&mut self, now: Time, is_unreachable: bool, out: &mut Output) {
+        if self.unreachable.is_some() != is_unreachable {
+            self.unreachable = is_unreachable.then_some(now);
+            let event = if is_unreachable { PeerEvent::Unreachable } else { PeerEvent::Reachable };
             out.order(Order::Report { peer: self.peer, event });
         }
     }

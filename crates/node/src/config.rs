@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use driftline_core::{Duty, NodeId, WRITE_BYTES_MAX};
+use driftline_core::{Duty, Limits, NodeId, WRITE_BYTES_MAX};
 use driftline_pki::{Credentials, is_reserved};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +33,8 @@ pub struct Config {
     pub shared_bytes: u64,
     /// And the number of those that have a reader away from their queue.
     pub shared_streams: u64,
+    /// How long a node may go unheard before its streams are ended. All nodes of a cluster must agree on it.
+    pub give_up: Duration,
     pub users: Users,
     /// How long SIGTERM may drain the node before it stops all the same.
     pub drain_timeout: Option<Duration>,
@@ -42,13 +44,15 @@ pub struct Config {
 
 impl Config {
     pub const BUDGET_BYTES_DEFAULT: u64 = 256 << 20;
-    pub const SHARED_BYTES_DEFAULT: u64 = driftline_core::Limits::SHARED_BYTES_DEFAULT;
-    pub const SHARED_STREAMS_DEFAULT: u64 = driftline_core::Limits::SHARED_STREAMS_DEFAULT;
+    pub const SHARED_BYTES_DEFAULT: u64 = Limits::SHARED_BYTES_DEFAULT;
+    pub const SHARED_STREAMS_DEFAULT: u64 = Limits::SHARED_STREAMS_DEFAULT;
+    pub const GIVE_UP_DEFAULT: Duration = Limits::GIVE_UP_DEFAULT;
     /// The largest write must fit several times over.
     pub const BUDGET_BYTES_MIN: u64 = 4 * WRITE_BYTES_MAX as u64;
 
     /// Finds what would stop the node from starting, short of trying its sockets.
     pub fn check(&self) -> Result<(), Error> {
+        Self::check_give_up(self.give_up)?;
         if self.listen.ip().is_unspecified() {
             Err(Error::Unspecified(self.listen))
         } else if self.budget_bytes < Self::BUDGET_BYTES_MIN {
@@ -62,6 +66,11 @@ impl Config {
         }
     }
 
+    pub fn check_give_up(give_up: Duration) -> Result<Duration, Error> {
+        let is_allowed = (Limits::GIVE_UP_DEFAULT..=Limits::GIVE_UP_MAX).contains(&give_up);
+        is_allowed.then_some(give_up).ok_or(Error::GiveUp(give_up))
+    }
+
     /// The settings in which `new` differs, and that a running node cannot change.
     pub(crate) fn needs_restart_for(&self, new: &Self) -> Vec<&'static str> {
         let settings = [
@@ -72,6 +81,7 @@ impl Config {
             ("state-dir", self.state_dir != new.state_dir),
             ("arbiter", self.arbiter != new.arbiter),
             ("drain-timeout", self.drain_timeout != new.drain_timeout),
+            ("give-up", self.give_up != new.give_up),
             ("budget", self.budget_bytes != new.budget_bytes),
             ("shared-budget", self.shared_bytes != new.shared_bytes),
             ("shared-streams", self.shared_streams != new.shared_streams),

@@ -17,8 +17,8 @@ use driftline_pki::{Certificate, Revoked};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Identity;
 use crate::liveness::to_mesh;
+use crate::{Error, Identity};
 
 /// Longer than the core remembers anything about a silent node.
 const UNLISTED_FOR_MAX: Duration = Duration::from_secs(15 * 60);
@@ -172,8 +172,8 @@ impl Peers {
     ) {
         let is_new = !self.listed.contains_key(&id) && !self.unlisted.contains_key(&id);
         if is_new && driftline_pki::server_name(&name).is_ok() && !zone.contains(char::is_control) {
-            let (sign_key, certificate) = Default::default();
-            self.hear_of(Entry { id, name, zone, address, duty, sign_key, certificate });
+            let (sign_key, certificate, give_up) = Default::default();
+            self.hear_of(Entry { id, name, zone, address, duty, sign_key, certificate, give_up });
             let used = &self.unlisted[&id].1;
             used.update(|now| now.checked_sub(age).unwrap_or(now));
         }
@@ -256,6 +256,19 @@ impl Peers {
     pub fn at(&self, ip: IpAddr) -> impl Iterator<Item = &Arc<Entry>> {
         let unlisted = self.unlisted.values().map(|(entry, _)| entry);
         self.listed.values().chain(unlisted).filter(move |entry| entry.address.ip() == ip)
+    }
+
+    /// Two nodes that gave each other up at different times could let a stage run beside its own rerun. Most of
+    /// the others decide, since a node that has been refused may be listed until its lease ends.
+    pub fn check_give_up(&self, me: NodeId, ours: Duration) -> Result<(), Error> {
+        let others = self.listed.values().filter(|it| it.id != me);
+        let (same, different): (Vec<_>, Vec<_>) = others.partition(|it| it.give_up == ours);
+        match different.first().filter(|_| different.len() > same.len()) {
+            Some(it) => {
+                Err(Error::GiveUpDiffers { ours, theirs: it.give_up, node: it.name.clone() })
+            }
+            None => Ok(()),
+        }
     }
 
     pub fn listed(&self) -> impl ExactSizeIterator<Item = Identity> {
@@ -353,6 +366,7 @@ mod tests {
             sign_key: [0; 32],
             certificate: certificate.unwrap(),
             duty: Duty::Open,
+            give_up: Duration::ZERO,
         };
         let run = |id, duty| Entry { id: NodeId(id), duty, ..first.clone() };
         let mut peers = Peers::default();
@@ -376,6 +390,7 @@ mod tests {
             sign_key: [1; 32],
             certificate: certificate.unwrap(),
             duty: Duty::Open,
+            give_up: Duration::ZERO,
         };
         let keys = |peers: &Peers| -> Vec<_> {
             peers.changes.iter().filter_map(|(_, entry)| Some(entry.as_ref()?.sign_key)).collect()
@@ -403,6 +418,7 @@ mod tests {
                 sign_key: [0; 32],
                 certificate: authority.issue("n", &[]).unwrap().certificate().unwrap(),
                 duty: Duty::Open,
+                give_up: Duration::ZERO,
             }
         };
         let mut peers = Peers::default();
@@ -428,6 +444,7 @@ mod tests {
             sign_key: [0; 32],
             certificate: authority.issue(name, &[]).unwrap().certificate().unwrap(),
             duty: Duty::Open,
+            give_up: Duration::ZERO,
         };
         let stolen = entry(&authority, 1, "stolen");
         peers.update(vec![stolen.clone(), entry(&authority, 2, "honest")], &[]);

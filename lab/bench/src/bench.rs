@@ -148,13 +148,16 @@ fn start(
     if let Some(machines) = options.machines.take() {
         let scratch = TempDir::with_prefix("driftline-run-")?;
         let archive = Archive::create(scratch.path())?;
-        let fleet = Fleet::start(machines, workload.nodes, &archive)?;
+        let fleet = Fleet::start(machines, (workload.nodes, workload.give_up()), &archive)?;
         return Ok((Some(scratch), Site::Machines(Arc::new(fleet)), archive));
     }
     let plan = Plan::new(workload.nodes as usize, options.binary.clone());
     let usual = if workload.faults.is_empty() { plan.arbiter } else { ArbiterKind::Etcd };
     let arbiter = options.arbiter.unwrap_or(usual);
-    let cluster = Cluster::start_in(network, Plan { arbiter, same_addresses: true, ..plan })?;
+    let cluster = Cluster::start_in(
+        network,
+        Plan { arbiter, give_up: workload.give_up(), same_addresses: true, ..plan },
+    )?;
     let archive = Archive::create(cluster.dir())?;
     let (cluster, _raised) = (Arc::new(cluster), Raised::new());
     let watcher = Arc::new(Watcher::start(&cluster)?);

@@ -59,6 +59,7 @@ impl Cluster {
             budget_bytes: 8 << 10,
             shared_bytes: 6 << 10,
             shared_streams: 4,
+            give_up: Limits::GIVE_UP_DEFAULT,
             references_max: 12,
             window_bytes: 512,
             inbox_bytes: 1 << 10,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use driftline_mesh::{Carriage, Datagram, Member, Mesh, NodeId, Roster, Time};
+use driftline_mesh::{Carriage, DEADLINE, Datagram, Member, Mesh, NodeId, Roster, Time};
 
 use crate::choices::Choices;
 
@@ -17,7 +17,8 @@ pub fn mesh(bytes: &[u8]) {
     _ = decode(bytes);
     let choices = &mut Choices(bytes);
     let mut now = Time(0);
-    let mut meshes: Vec<_> = (0..NODES).map(|it| Mesh::new(now, id(it), roster(NODES))).collect();
+    let mut meshes: Vec<_> =
+        (0..NODES).map(|it| Mesh::new(now, id(it), roster(NODES), DEADLINE)).collect();
     for _ in 0..ROUNDS_MAX {
         if choices.0.is_empty() {
             return;

@@ -125,6 +125,7 @@ mod tests {
             zone: String::new(),
             address: ([127, 0, 0, 1], 7400).into(),
             sign_key: [0; 32],
+            give_up: Default::default(),
             certificate: authority.issue("n1", &[]).unwrap().certificate().unwrap(),
             duty: Duty::Open,
         });

@@ -23,6 +23,7 @@ fn register(ledger: &mut Ledger, node: u64, serial: u64, returning: bool) {
         zone: String::new(),
         address,
         sign_key: [0; 32],
+        give_up: Default::default(),
         certificate: Default::default(),
         duty: Default::default(),
     };

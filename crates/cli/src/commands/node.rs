@@ -66,6 +66,8 @@ pub struct Args {
     /// After a crash they must all fail over within 5 s
     #[arg(long, env = "DRIFTLINE_SHARED_STREAMS", default_value_t = Config::SHARED_STREAMS_DEFAULT, value_name = "N", value_parser = clap::value_parser!(u64).range(16..))]
     shared_streams: u64,
+    #[command(flatten)]
+    give_up: crate::options::GiveUp,
     /// How long SIGTERM may drain it; what is still here then is lost [default: 60s, or until the
     /// programs that cannot leave have read their saved bytes]
     #[arg(long, env = "DRIFTLINE_DRAIN_TIMEOUT", value_name = "TIME", value_parser = humantime::parse_duration)]
@@ -151,6 +153,7 @@ impl Args {
             budget_bytes: self.budget.as_u64(),
             shared_bytes: self.shared_budget.as_u64(),
             shared_streams: self.shared_streams,
+            give_up: self.give_up.give_up,
             users: self.users.users(self.allow_root),
             drain_timeout: self.drain_timeout,
             spin: self.spin,

@@ -12,7 +12,7 @@ use driftline_cluster::{Cluster, ClusterDir, PORT_DEFAULT, Plan, Reception};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
-use crate::options::{Arbiter, this_binary};
+use crate::options::{Arbiter, GiveUp, this_binary};
 use crate::{output, users};
 
 const WATCH_PERIOD: Duration = Duration::from_millis(100);
@@ -40,6 +40,8 @@ pub struct Args {
     #[arg(long, default_value_t = PORT_DEFAULT, value_parser = value_parser!(u16).range(1..65535))]
     port: u16,
     #[command(flatten)]
+    give_up: GiveUp,
+    #[command(flatten)]
     users: users::Options,
     /// Set by `--detach` on the copy of this command that stays.
     #[arg(long, hide = true)]
@@ -60,6 +62,7 @@ impl Args {
             dir: Some(dir.path().into()),
             arbiter: self.arbiter.into(),
             port: self.port,
+            give_up: self.give_up.give_up,
             own_sessions: true,
             // On one machine, every node sees the same files.
             node_flags: [self.users.flags(), vec!["--shared-paths=/".to_owned()]].concat(),

@@ -222,6 +222,7 @@ fn sample_entry(keys: &Keys) -> Arc<Entry> {
         zone,
         address,
         sign_key,
+        give_up: Default::default(),
         certificate: Default::default(),
         duty,
     })
@@ -282,7 +283,7 @@ pub(super) mod tests {
     pub fn news_of_a_reset() -> Datagram {
         let [me, peer] = [1, 2].map(driftline_mesh::NodeId);
         let (now, roster) = (driftline_mesh::Time(0), driftline_mesh::Roster::new([]));
-        let mut mesh = driftline_mesh::Mesh::new(now, me, roster.into());
+        let mut mesh = driftline_mesh::Mesh::new(now, me, roster.into(), driftline_mesh::DEADLINE);
         mesh.use_link(now, peer);
         mesh.release(now, peer);
         mesh.on_time(now);

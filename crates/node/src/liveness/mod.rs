@@ -73,12 +73,13 @@ impl Liveness {
         socket: UdpSocket,
         mut keys: Keys,
         peers: &mut Peers,
+        give_up: Duration,
         main_loop: MainLoop,
     ) -> io::Result<Self> {
         for (node, entry) in std::mem::take(&mut peers.changes) {
             keys.update(node, entry);
         }
-        let mesh = Mesh::new(Time(0), to_mesh(keys.me), Arc::new(peers.mesh_roster()));
+        let mesh = Mesh::new(Time(0), to_mesh(keys.me), Arc::new(peers.mesh_roster()), give_up);
         let state = State { mesh, addresses: Vec::new(), callers: Vec::new(), is_stopping: false };
         let shared = Arc::new(Shared {
             state: Mutex::new(state),

@@ -150,6 +150,7 @@ impl Cluster {
             budget_bytes: self.budget_bytes,
             shared_bytes: Config::SHARED_BYTES_DEFAULT,
             shared_streams: Config::SHARED_STREAMS_DEFAULT,
+            give_up: Config::GIVE_UP_DEFAULT,
             users: Users { allow_root: true, ..Users::default() },
             drain_timeout: Some(Duration::ZERO),
             spin: Duration::from_micros(250),

@@ -53,6 +53,7 @@ fn greet(
         [9u8; 32],
         driftline_pki::Certificate::default(),
         Duty::Open,
+        DEADLINE,
     );
     let body = postcard::to_stdvec(&(kind, entry, to.id, rest)).unwrap();
     let header = [4 + body.len() as u32, version].map(u32::to_le_bytes);

@@ -82,7 +82,7 @@ impl Fleet {
     /// Returns once every node sees the whole roster, and every clock is set.
     pub fn start(
         options: MachinesOptions,
-        nodes: u32,
+        (nodes, give_up): (u32, Duration),
         archive: &Archive,
     ) -> Result<Self, BenchError> {
         let MachinesOptions { addresses, credentials, power_cuts, partitions } = options;
@@ -102,7 +102,7 @@ impl Fleet {
         let shared = Arc::new(Shared {
             archive: archive.dir().to_owned(),
             finishing: AtomicBool::new(false),
-            span: Span { machines: addresses, nodes: nodes as usize },
+            span: Span { machines: addresses, nodes: nodes as usize, give_up },
             key: Key::from_le_bytes(key),
             tls: Arc::new(credentials.client_config()?),
             machines: (0..count).map(|_| Machine::default()).collect(),
@@ -242,12 +242,13 @@ impl Shared {
             authority.issue(&name, &[]).map(|it| [it.ca_pem, it.certificate_pem, it.key_pem])
         };
         let credentials = self.span.names(machine).map(issue).collect::<Result<_, _>>()?;
-        let Span { machines, nodes } = self.span.clone();
+        let Span { machines, nodes, give_up } = self.span.clone();
         Ok(Setup {
             key: self.key,
             machines,
             machine,
             nodes,
+            give_up,
             probe_port,
             credentials,
             resumed: None,

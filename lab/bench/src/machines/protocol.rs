@@ -29,6 +29,7 @@ pub struct Setup {
     pub machines: Vec<SocketAddr>,
     pub machine: usize,
     pub nodes: usize,
+    pub give_up: std::time::Duration,
     /// Where the harness answers probes, at the address from which this came.
     pub probe_port: u16,
     /// The authority's certificate, a certificate and its key, made for this run alone.
@@ -112,7 +113,7 @@ pub struct Probe {
 
 impl Setup {
     pub fn span(&self) -> Span {
-        Span { machines: self.machines.clone(), nodes: self.nodes }
+        Span { machines: self.machines.clone(), nodes: self.nodes, give_up: self.give_up }
     }
 
     pub fn credentials(&self) -> Vec<Credentials> {

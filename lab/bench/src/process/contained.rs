@@ -107,6 +107,7 @@ mod tests {
             budget_bytes: Config::BUDGET_BYTES_DEFAULT,
             shared_bytes: Config::SHARED_BYTES_DEFAULT,
             shared_streams: Config::SHARED_STREAMS_DEFAULT,
+            give_up: Config::GIVE_UP_DEFAULT,
             users: Default::default(),
             drain_timeout: Some(Duration::ZERO),
             spin: Duration::ZERO,

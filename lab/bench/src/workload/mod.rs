@@ -7,7 +7,9 @@ mod validate;
 
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::time::Duration;
 
+use driftline_core::Limits;
 use serde::{Deserialize, Serialize};
 
 pub use group::{Group, GroupKind, Program, RECORD_BYTES_MIN, Role, Shape};
@@ -23,6 +25,7 @@ pub struct Workload {
     #[serde(default = "warmup_s_default")]
     pub warmup_s: f64,
     pub duration_s: f64,
+    pub give_up_s: Option<f64>,
     #[serde(default, rename = "group")]
     pub groups: Vec<Group>,
     #[serde(default, rename = "move")]
@@ -105,6 +108,12 @@ impl Workload {
             Some(later) => Schedule { at_s: usual.at_s.max(until_s), ..usual }.firing_s(later),
             None => surge.firing_s(index),
         }
+    }
+
+    /// The cluster's `give-up`.
+    pub fn give_up(&self) -> Duration {
+        self.give_up_s
+            .map_or(Limits::GIVE_UP_DEFAULT, |it| Duration::from_millis((it * 1e3).round() as u64))
     }
 
     pub fn has_real_processes(&self) -> bool {

@@ -51,6 +51,10 @@ fn top_level(workload: &Workload) -> Checked {
     not_negative("warmup_s", workload.warmup_s)?;
     positive("duration_s", workload.duration_s)?;
     require!(
+        driftline_node::Config::check_give_up(workload.give_up()).is_ok(),
+        "`give_up_s` must be from 4.4 to 600"
+    );
+    require!(
         (1..=GROUPS_MAX).contains(&workload.groups.len()),
         "give 1 to {GROUPS_MAX} [[group]]s"
     );

@@ -37,6 +37,7 @@ pub(super) struct Contract {
 pub(super) struct Talker {
     pub watched_since: Option<Micros>,
     pub is_suspected: bool,
+    pub is_unreachable: bool,
     breaks: Breaks,
     /// By size, the last number sent.
     sent: BTreeMap<usize, u32>,
@@ -98,6 +99,8 @@ impl Contract {
         let is_expected = match event {
             PeerEvent::Suspected => !std::mem::replace(&mut talker.is_suspected, true),
             PeerEvent::Cleared => std::mem::take(&mut talker.is_suspected),
+            PeerEvent::Unreachable => !std::mem::replace(&mut talker.is_unreachable, true),
+            PeerEvent::Reachable => std::mem::take(&mut talker.is_unreachable),
             _ => true,
         };
         let is_expected = is_expected && talker.watched_since.is_some();
@@ -154,7 +157,7 @@ impl Contract {
 
 impl Talker {
     fn end_watch(&mut self) {
-        (self.watched_since, self.is_suspected) = (None, false);
+        (self.watched_since, self.is_suspected, self.is_unreachable) = (None, false, false);
         self.sent.clear();
         self.waiting.clear();
     }

@@ -32,6 +32,8 @@ pub struct Meshes {
     contract: Contract,
     /// Every event that a talker has been given: when, on which machine, and about which.
     pub events: Vec<(Micros, Machine, Machine, PeerEvent)>,
+    /// The same for `Unreachable` and `Reachable`, which are not among those.
+    pub reports: Vec<(Micros, Machine, Machine, PeerEvent)>,
     trace: Trace,
 }
 
@@ -43,9 +45,9 @@ impl Meshes {
             let salt = if setup.random_ids { env.rng.u8(16..) } else { 0 };
             env.add_host(machine, salt);
         }
-        let (faults, contract, events) = Default::default();
-        let (network, zones) = (Network::new(), setup.zones.clone());
-        let mut meshes = Self { env, network, zones, faults, contract, events, trace };
+        let (faults, contract, events, reports) = Default::default();
+        let (network, zones) = (Network::new(setup.limits.give_up), setup.zones.clone());
+        let mut meshes = Self { env, network, zones, faults, contract, events, reports, trace };
         let roster = meshes.roster(|_| true, |_| false);
         (0..machines).for_each(|_| meshes.network.boot(&mut meshes.env, roster.clone()));
         meshes
@@ -254,7 +256,9 @@ impl Meshes {
                 ) => {}
                 Delivery::Event(event) => {
                     self.note(format_args!("{machine} is told of {peer}: {event:?}"));
-                    self.events.push((self.env.now, machine, peer, event));
+                    let is_report = matches!(event, PeerEvent::Unreachable | PeerEvent::Reachable);
+                    let list = if is_report { &mut self.reports } else { &mut self.events };
+                    list.push((self.env.now, machine, peer, event));
                     for bytes in self.contract.tell(machine, peer, event)? {
                         self.post(machine, peer, bytes);
                     }

@@ -80,6 +80,8 @@ fn peer_event(event: mesh::PeerEvent) -> PeerEvent {
         mesh::PeerEvent::CaughtUp => PeerEvent::CaughtUp,
         mesh::PeerEvent::Blocked => PeerEvent::Blocked,
         mesh::PeerEvent::Unblocked => PeerEvent::Unblocked,
+        mesh::PeerEvent::Unreachable => PeerEvent::Unreachable,
+        mesh::PeerEvent::Reachable => PeerEvent::Reachable,
         mesh::PeerEvent::Reset => PeerEvent::Reset,
         mesh::PeerEvent::Lost => PeerEvent::Lost,
     }

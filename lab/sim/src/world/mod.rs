@@ -114,7 +114,7 @@ impl World {
         let mut world = Self {
             arbiter: Arbiter::new(&mut env, setup.zones.clone()),
             env,
-            network: Network::new(),
+            network: Network::new(setup.limits.give_up),
             hosts: Vec::new(),
             tenants: vec![0; machines],
             has_passed_ends: false,

@@ -13,6 +13,7 @@ const LIMITS: Limits = Limits {
     inbox_bytes: 64 << 10,
     trails: 1 << 10,
     failovers: 512,
+    give_up: Limits::GIVE_UP_DEFAULT,
 };
 const MACHINES: usize = 4;
 const PIPES: usize = 24;

@@ -43,6 +43,7 @@ impl Node {
             zone,
             address,
             sign_key,
+            give_up: Default::default(),
             certificate,
             duty: Default::default(),
         };

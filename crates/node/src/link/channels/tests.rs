@@ -55,6 +55,7 @@ impl Member {
             zone: String::new(),
             address: heartbeats.local_addr().unwrap(),
             sign_key: liveness::Keys::new(NodeId(id), secret).public_key(),
+            give_up: Default::default(),
             certificate: credentials.certificate().unwrap(),
             duty: Default::default(),
         };

@@ -23,6 +23,7 @@ fn member(authority: &Authority, id: u64, key: &str, name: &str) -> Introduction
         zone: String::new(),
         address: ([127, 0, 0, 1], 0).into(),
         sign_key: [0; 32],
+        give_up: Default::default(),
         certificate: credentials.certificate().unwrap(),
         duty: Default::default(),
     };
@@ -115,6 +116,7 @@ impl Victim {
             budget_bytes: crate::Config::BUDGET_BYTES_DEFAULT,
             shared_bytes: crate::Config::SHARED_BYTES_DEFAULT,
             shared_streams: crate::Config::SHARED_STREAMS_DEFAULT,
+            give_up: crate::Config::GIVE_UP_DEFAULT,
             users: Default::default(),
             drain_timeout: Some(Duration::ZERO),
             spin: Duration::ZERO,

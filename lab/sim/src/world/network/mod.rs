@@ -13,6 +13,7 @@ mod wire;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use driftline_core::Relaying;
 use driftline_mesh::{Carriage, Datagram, Mesh, NodeId, PeerEvent, Roster, Time};
@@ -37,6 +38,7 @@ pub(crate) trait Payload {
 }
 
 pub(crate) struct Network<F> {
+    give_up: Duration,
     hearts: Vec<Heart>,
     ports: Vec<Port>,
     /// What each host's link layer has for each peer.
@@ -104,8 +106,9 @@ struct Link<F> {
 }
 
 impl<F: Payload> Network<F> {
-    pub fn new() -> Self {
+    pub fn new(give_up: Duration) -> Self {
         Self {
+            give_up,
             hearts: Vec::new(),
             ports: Vec::new(),
             links: BTreeMap::new(),
@@ -118,13 +121,13 @@ impl<F: Payload> Network<F> {
 
     /// Starts the mesh of the next host.
     pub fn boot(&mut self, env: &mut Env, roster: Arc<Roster>) {
-        self.hearts.push(Heart::new(env, self.hearts.len(), roster));
+        self.hearts.push(Heart::new(env, self.hearts.len(), roster, self.give_up));
         self.ports.push(Port::new(env));
     }
 
     /// Starts the mesh of a host afresh, which is sound only if no other has had a session with it.
     pub fn reboot(&mut self, env: &mut Env, host: HostId, roster: Arc<Roster>) {
-        self.hearts[host] = Heart::new(env, host, roster);
+        self.hearts[host] = Heart::new(env, host, roster, self.give_up);
     }
 
     pub fn mesh(&self, host: HostId) -> &Mesh {

@@ -96,6 +96,7 @@ fn member(authority: &Authority, number: u8) -> Introduction {
         zone: String::new(),
         address: ([127, 0, 0, number], 7400).into(),
         sign_key: liveness::Keys::new(id, keyring(number).secret).public_key(),
+        give_up: Default::default(),
         certificate: credentials.certificate().expect("it was just issued"),
         duty: Default::default(),
     };
