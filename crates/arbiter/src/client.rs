@@ -3,6 +3,7 @@
 //! It keeps the node in the roster, reports changes, and answers every query exactly once. It uses
 //! one thread and, but for a moment while it fails over, one connection.
 
+mod calls;
 mod conversation;
 mod queries;
 pub(crate) mod view;
@@ -18,6 +19,7 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::background::{Background, client_runtime};
 use crate::keys::Keys;
+use crate::register::{Call, Heard, Register};
 use crate::survey::{MemberHealth, take_rolls};
 use crate::tls::{Dialer, require_name};
 use crate::wire::{Entry, Missing};
@@ -67,9 +69,11 @@ pub struct Client {
     _thread: Background,
     roll: Arc<Notify>,
     keys: Keys,
+    register: Register,
 }
 
-enum Errand {
+pub(crate) enum Errand {
+    Call(Box<Call>),
     Ask(QueryId, Query),
     Announce(Duty),
     DeclareDead(NodeId),
@@ -94,7 +98,14 @@ impl Client {
         let roll = Arc::new(Notify::new());
         let (bell, members, caller, reporter) =
             (Arc::clone(&roll), config.arbiter.clone(), dialer.clone(), outlet.clone());
-        let conversation = Conversation::new(config.me, config.arbiter, dialer, asked, outlet);
+        let heard = Arc::new(Heard::default());
+        let register = Register {
+            errands: errands.downgrade(),
+            heard: Arc::clone(&heard),
+            outlet: outlet.clone(),
+        };
+        let conversation =
+            Conversation::new(config.me, config.arbiter, dialer, asked, outlet, heard);
         let work = async move {
             tokio::select! {
                 () = conversation.run() => {}
@@ -102,7 +113,11 @@ impl Client {
             }
         };
         let thread = Background::spawn("arbiter-client", client_runtime()?, work)?;
-        Ok((Self { errands, _thread: thread, keys, roll }, events))
+        Ok((Self { errands, _thread: thread, keys, roll, register }, events))
+    }
+
+    pub fn register(&self) -> &Register {
+        &self.register
     }
 
     /// The credentials must be for the same name as before.
@@ -125,7 +140,7 @@ impl Client {
         self.send(Errand::Announce(duty));
     }
 
-    /// Frees the lasting names of a node that is off the roster. Never blocks.
+    /// A node that is off the roster is then missed no longer. Never blocks.
     pub fn declare_dead(&self, node: NodeId) {
         self.send(Errand::DeclareDead(node));
     }
@@ -137,7 +152,7 @@ impl Client {
 
 /// The way from the client's thread to the node's.
 #[derive(Clone)]
-struct Outlet {
+pub(crate) struct Outlet {
     sender: Sender<Event>,
     wake: Arc<dyn Fn() + Send + Sync>,
 }
@@ -145,7 +160,11 @@ struct Outlet {
 impl Outlet {
     fn emit(&self, event: Event) {
         if self.sender.send(event).is_ok() {
-            (self.wake)();
+            self.wake();
         }
+    }
+
+    pub fn wake(&self) {
+        (self.wake)();
     }
 }

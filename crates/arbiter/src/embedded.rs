@@ -1,4 +1,7 @@
 //! The arbiter of a cluster on one machine: one ledger, in the memory of whoever starts it.
+//!
+//! Its cluster's nodes are children of the same process, and neither they nor their disks outlast it. So
+//! its register needs no file, and a change is as durable as it can be once it has been applied.
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
@@ -10,6 +13,7 @@ use tokio::sync::oneshot;
 use crate::background::{Background, SERVER_THREAD, server_runtime};
 use crate::keys::Keys;
 use crate::ledger::{Command, Ledger};
+use crate::register::contents::Found;
 use crate::service::Service;
 use crate::tls::{Listener, require_name};
 use crate::wire::Hello;
@@ -58,21 +62,32 @@ impl Embedded {
 }
 
 async fn serve(listener: Listener, stopped: oneshot::Receiver<()>) {
-    let (service, mut queue) = Service::start(Ledger::new(nonce()));
-    // Its cluster's nodes are children of the same process, and do not outlive it.
-    service.apply(vec![Command::NewCluster]);
+    let (service, mut queue) = Service::start(Ledger::new(nonce(), &[listener.address]));
+    let revisions = service.revisions();
+    let confirm = || {
+        let unconfirmed = || {
+            Some(*revisions.borrow()).and_then(|it| it.latest.filter(|&latest| latest > it.durable))
+        };
+        while let Some(revision) = unconfirmed() {
+            service.apply(vec![Command::Saved { seat: 0, result: Ok(revision) }]);
+        }
+    };
+    service.apply(vec![Command::NewCluster, Command::Found { seat: 0, found: Found::Nothing }]);
+    confirm();
     let served = Arc::clone(&service);
     let accept = listener.serve(move |channel, hello| async move {
         match hello {
             Hello::Node { entry, seen } => session::serve_node(&served, channel, entry, seen).await,
-            Hello::Survey => session::serve_survey(&served, channel).await,
+            Hello::Survey => session::serve_survey(&served, channel, None).await,
             Hello::Member { .. } => Err(ErrorKind::PermissionDenied.into()),
         }
     });
     let order = async {
         loop {
             let (commands, askers) = queue.next_batch().await;
-            askers.tell(service.apply(commands));
+            let replies = service.apply(commands);
+            confirm();
+            askers.tell(replies);
         }
     };
     tokio::select! {

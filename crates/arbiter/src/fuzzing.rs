@@ -15,10 +15,14 @@ pub fn arbiter(bytes: &[u8]) {
     let stream = &mut BytesMut::from(bytes);
     match speaker % 4 {
         0 => nodes(stream),
-        1 => follow_log(Ledger::new(0), stream),
+        1 => follow_log(new_ledger(), stream),
         2 => _ = next(stream).filter(Ledger::is_sound).map(|ledger| follow_log(ledger, stream)),
         _ => news(stream),
     }
+}
+
+fn new_ledger() -> Ledger {
+    Ledger::new(0, &[([127, 0, 0, 1], 1).into()])
 }
 
 fn next<T: DeserializeOwned>(stream: &mut BytesMut) -> Option<T> {
@@ -27,7 +31,7 @@ fn next<T: DeserializeOwned>(stream: &mut BytesMut) -> Option<T> {
 
 /// One connection after another, to one arbiter.
 fn nodes(stream: &mut BytesMut) {
-    let mut ledger = Ledger::new(0);
+    let mut ledger = new_ledger();
     while let Some(hello) = next(stream) {
         let Hello::Node { entry, seen } = hello else { continue };
         while let Some(message) = next::<ToArbiter>(stream) {
@@ -58,6 +62,7 @@ fn news(stream: &mut BytesMut) {
             ToNode::Standing(Some(_)) => _ = view.renewed(),
             ToNode::Standing(None) => view.begin_doubt(),
             ToNode::CatchingUp | ToNode::Answer { .. } | ToNode::Revoked(_) => {}
+            ToNode::Outcome { .. } | ToNode::Saving(_) => {}
         }
     }
 }

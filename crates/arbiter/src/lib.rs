@@ -1,4 +1,4 @@
-//! The arbiter: write-once verdicts, names, and the roster of nodes.
+//! The arbiter: write-once verdicts, names, the roster of nodes, and a small durable register.
 //!
 //! All that it knows is one deterministic state machine, the *ledger*. The two kinds of arbiter
 //! differ only in who puts the ledger's commands in order: `Embedded` does so itself, and the members
@@ -16,6 +16,7 @@ mod keys;
 mod ledger;
 mod member;
 mod ration;
+pub mod register;
 mod service;
 mod session;
 mod survey;
@@ -71,6 +72,8 @@ pub enum Error {
     Etcd { program: PathBuf, source: io::Error },
     #[error("cannot use {}: {source}; give each member a writable directory", path.display())]
     DataDir { path: PathBuf, source: io::Error },
+    #[error("cannot read {}: {source}", path.display())]
+    Register { path: PathBuf, source: io::Error },
     #[error("cannot start a thread for the arbiter: {0}")]
     Thread(io::Error),
 }

@@ -1,7 +1,7 @@
 //! One member of the arbiter on etcd: a supervisor, its etcd child, and a copy of the ledger.
 //!
-//! etcd lets a member with an old or empty disk vote before it has caught up, so no disk is ever
-//! trusted. Every start of etcd is a new *incarnation*, with a new name and an empty directory, and
+//! etcd lets a member with an old or empty disk vote before it has caught up, so none of its files
+//! is ever read again. Every start of etcd is a new *incarnation*, with a new name and an empty directory, and
 //! gets its vote in one of two ways:
 //!
 //! - It *joins* the generation that is serving, as a learner, and is promoted once it has caught up.
@@ -10,6 +10,7 @@
 //!
 //! Nodes and other members talk only to the supervisor, on its one port.
 
+mod disk;
 mod etcd;
 mod grpc;
 mod log;
@@ -39,6 +40,7 @@ use crate::tls::{Dialer, Listener, require_name};
 use crate::wire::Hello;
 use crate::wire::member::{Founding, Request, Status};
 use crate::{CERTIFICATE_NAME, Error, session};
+use disk::Disk;
 use etcd::Installation;
 use peers::Peers;
 use supervisor::Supervisor;
@@ -52,7 +54,7 @@ pub struct MemberConfig {
     pub listen: SocketAddr,
     /// Every member's address, in any order. All members must be given the same ones.
     pub members: Vec<SocketAddr>,
-    /// Scratch space. What an earlier run left here is deleted unread.
+    /// It has this member's copy of the register, and scratch space for its etcd.
     pub data_dir: PathBuf,
     /// The etcd program: a path, or a name to look for on `PATH`.
     pub etcd: PathBuf,
@@ -95,13 +97,15 @@ pub fn run_member(config: MemberConfig) -> Result<(), Error> {
         let dialer = Dialer::with(listener.keys.clone(), Some(listen.ip()))?;
         let hangups = signal(SignalKind::hangup()).map_err(Error::Thread)?;
         tokio::spawn(reload_at_each(hangups, paths, listener.keys.clone()));
-        let installation = Installation::claim(etcd, data_dir)?;
+        let installation = Installation::claim(etcd, data_dir.clone())?;
         let (offers, offered) = mpsc::channel(members.len());
         let member = Arc::new(Member {
             status: watch::Sender::new(Status::vacant(seat)),
             tenure: watch::Sender::new(None),
             peers: Peers::start(members, seat, dialer),
             offers,
+            disk: Disk::open(&data_dir)?,
+            data_dir,
         });
         let supervisor =
             Supervisor::new(Arc::clone(&member), installation, offered, is_new_cluster);
@@ -139,6 +143,8 @@ struct Member {
     tenure: watch::Sender<Option<Arc<Tenure>>>,
     peers: Arc<Peers>,
     offers: mpsc::Sender<Founding>,
+    disk: Disk,
+    data_dir: PathBuf,
 }
 
 impl Member {
@@ -147,7 +153,16 @@ impl Member {
             Hello::Node { entry, seen } => {
                 session::serve_node(&*self.service().await?, channel, entry, seen).await
             }
-            Hello::Survey => session::serve_survey(&*self.service().await?, channel).await,
+            Hello::Survey => {
+                let service = self.service().await?;
+                let unsaved = service.ledger().store().trouble_at(self.status.borrow().next.seat);
+                session::serve_survey(
+                    &service,
+                    channel,
+                    unsaved.or_else(|| etcd::lack_of_room(&self.data_dir)),
+                )
+                .await
+            }
             Hello::Member { .. } if !channel.is_with(CERTIFICATE_NAME) => {
                 Err(io::Error::new(ErrorKind::PermissionDenied, "it is not a member"))
             }

@@ -10,6 +10,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::ledger::{Command, Ledger, TICK};
+use crate::register::Revision;
 use crate::wire::ToNode;
 
 /// Past this, commands are dropped, and their senders give up on them in time.
@@ -24,6 +25,14 @@ pub struct Service {
     ledger: Mutex<Ledger>,
     queue: mpsc::Sender<(Command, ReplyTo)>,
     news: watch::Sender<()>,
+    revisions: watch::Sender<Revisions>,
+}
+
+/// How far the register has got.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Revisions {
+    pub latest: Option<Revision>,
+    pub durable: Revision,
 }
 
 /// Dropping it ends the service, and with it every session.
@@ -40,7 +49,9 @@ impl Service {
     /// Must be called within a runtime.
     pub fn start(ledger: Ledger) -> (Arc<Self>, Queue) {
         let (queue, receiver) = mpsc::channel(QUEUED_MAX);
-        let service = Arc::new(Self { ledger: ledger.into(), queue, news: watch::Sender::new(()) });
+        let (news, revisions) =
+            (watch::Sender::new(()), watch::Sender::new(Revisions::of(&ledger)));
+        let service = Arc::new(Self { ledger: ledger.into(), queue, news, revisions });
         tokio::spawn(Arc::clone(&service).keep_time());
         (service, Queue { receiver, gathered: Vec::new(), due: Instant::now() })
     }
@@ -59,9 +70,13 @@ impl Service {
         self.queue.send((command, reply_to)).await.is_ok() && replies.recv().await.is_some()
     }
 
-    /// Fires when the era or the roster has changed.
+    /// Fires when the era, the roster or a table of the register has changed.
     pub fn news(&self) -> watch::Receiver<()> {
         self.news.subscribe()
+    }
+
+    pub fn revisions(&self) -> watch::Receiver<Revisions> {
+        self.revisions.subscribe()
     }
 
     pub async fn ended(&self) {
@@ -70,11 +85,15 @@ impl Service {
 
     pub fn apply(&self, commands: Vec<Command>) -> Vec<ToNode> {
         let mut ledger = self.ledger();
-        let before = (ledger.era(), ledger.version(), ledger.missing_count());
+        let news =
+            |it: &Ledger| (it.era(), it.version(), it.missing_count(), it.store().last_changes());
+        let before = news(&ledger);
         let replies = ledger.apply(commands);
-        if before != (ledger.era(), ledger.version(), ledger.missing_count()) {
+        if before != news(&ledger) {
             self.news.send_replace(());
         }
+        let now = Revisions::of(&ledger);
+        self.revisions.send_if_modified(|it| std::mem::replace(it, now) != now);
         replies
     }
 
@@ -87,6 +106,13 @@ impl Service {
                 return;
             }
         }
+    }
+}
+
+impl Revisions {
+    fn of(ledger: &Ledger) -> Self {
+        let store = ledger.store();
+        Self { latest: store.contents().map(|it| it.revision), durable: store.durable() }
     }
 }
 

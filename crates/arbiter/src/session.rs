@@ -8,19 +8,26 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::channel::Channel;
 use crate::ledger::{Command, LEASE_TICKS, TICK};
+use crate::register::Revision;
 use crate::service::Service;
-use crate::wire::{Entry, ToArbiter, ToNode, Version};
+use crate::wire::{Entry, Survey, ToArbiter, ToNode, Version};
 
 const SILENCE_MAX: Duration = TICK.saturating_mul(LEASE_TICKS as u32);
 /// Every change costs every node work in proportion to the roster, so news is spaced by the roster's
 /// size: half a second at 2,000 nodes. The first change after a lull goes out at once.
 const NEWS_GAP_PER_NODE: Duration = Duration::from_micros(250);
+/// Past this, a node gets no outcome for an operation that waits for the members' disks.
+const HELD_MAX: usize = 4096;
 
-pub async fn serve_survey(service: &Service, mut channel: Channel) -> io::Result<()> {
+pub async fn serve_survey(
+    service: &Service,
+    mut channel: Channel,
+    disk_trouble: Option<String>,
+) -> io::Result<()> {
     let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
     if timeout(SILENCE_MAX, service.commit(Command::Stamp(clock))).await? {
         let survey = service.ledger().survey();
-        channel.send(&survey);
+        channel.send(&Survey { disk_trouble, ..survey });
     }
     timeout(SILENCE_MAX, channel.flush()).await?
 }
@@ -40,6 +47,7 @@ pub async fn serve_node(
     let mut news = service.news();
     let mut revocations = channel.standing.revocations();
     let mut told = Told { version: seen, quiet_until: Instant::now() };
+    let (mut revisions, mut held) = (service.revisions(), Vec::<(Revision, ToNode)>::new());
     let mut heard = Instant::now();
     // Until the node's registration has been applied, this ledger may be behind what the node has
     // seen, or belong to a generation that is over; and the node must hear its standing first.
@@ -50,11 +58,21 @@ pub async fn serve_node(
             biased;
             Some(reply) = replies.recv() => {
                 current |= matches!(reply, ToNode::Standing(_));
-                channel.send(&reply);
+                match reply {
+                    ToNode::Outcome { serial, awaited, .. } if awaited > revisions.borrow().durable => {
+                        channel.send(&ToNode::Saving(serial));
+                        held.extend((held.len() < HELD_MAX).then_some((awaited, reply)));
+                    }
+                    reply => channel.send(&reply),
+                }
+            }
+            _ = revisions.changed(), if !held.is_empty() => {
+                let durable = revisions.borrow_and_update().durable;
+                held.extract_if(.., |it| it.0 <= durable).for_each(|it| channel.send(&it.1));
             }
             () = sleep_until(told.quiet_until), if current && has_news => {
                 has_news = false;
-                channel.send(&told.catch_up(service));
+                channel.send(&told.catch_up(service, &entry.name));
             }
             revoked = revocations.next() => channel.send(&ToNode::Revoked(revoked)),
             _ = news.changed(), if !has_news => has_news = true,
@@ -80,12 +98,13 @@ struct Told {
 }
 
 impl Told {
-    fn catch_up(&mut self, service: &Service) -> ToNode {
+    fn catch_up(&mut self, service: &Service, node: &str) -> ToNode {
         let ledger = service.ledger();
         let (version, roster) = (ledger.version(), ledger.update_since(self.version));
         self.version = Some(version);
         self.quiet_until = Instant::now() + NEWS_GAP_PER_NODE * ledger.node_count() as u32;
-        ToNode::News { era: ledger.era(), version, roster, missing: ledger.missing() }
+        let (missing, register) = (ledger.missing(), ledger.store().news_for(node));
+        ToNode::News { era: ledger.era(), version, roster, missing, register }
     }
 }
 
@@ -97,6 +116,9 @@ pub fn command(entry: &Entry, message: ToArbiter) -> Command {
         ToArbiter::Renew => Command::Renew(entry.id),
         ToArbiter::Query { serial, query } => Command::Query { node: entry.id, serial, query },
         ToArbiter::DeclareDead(node) => Command::DeclareDead(node),
+        ToArbiter::Operate { serial, operation } => {
+            Command::Operate { node: entry.id, serial, operation }
+        }
         ToArbiter::Leave => Command::Leave(entry.id),
     }
 }

@@ -26,6 +26,9 @@ pub struct MemberHealth {
     pub trouble: Option<String>,
     /// See `Survey::stamp`.
     pub stamp: Option<u64>,
+    /// See `Survey`.
+    pub register_closed: Option<String>,
+    pub disk_trouble: Option<String>,
 }
 
 /// Asks every address at once, and blocks for up to two seconds. Success proves that the arbiter was
@@ -61,7 +64,10 @@ pub(crate) async fn take_rolls(
         let health = async |&address| {
             let outcome = async { timeout(PATIENCE, ask(dialer.clone(), address)).await? }.await;
             let stamp = outcome.as_ref().ok().map(|it| it.stamp);
-            MemberHealth { address, stamp, trouble: outcome.err().map(|error| error.to_string()) }
+            let trouble = outcome.as_ref().err().map(|error| error.to_string());
+            let (register_closed, disk_trouble) =
+                outcome.map(|it| (it.register_closed, it.disk_trouble)).unwrap_or_default();
+            MemberHealth { address, trouble, stamp, register_closed, disk_trouble }
         };
         report(join_all(members.iter().map(health)).await);
         sleep(ROLL_GAP).await;

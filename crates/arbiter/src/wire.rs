@@ -9,6 +9,8 @@ use driftline_core::{Answer, Duty, Era, NodeId, Query};
 use driftline_pki::{Certificate, Revoked};
 use serde::{Deserialize, Serialize};
 
+use crate::register::{News, Operation, Outcome, Revision};
+
 /// One node, as the roster lists it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -42,6 +44,10 @@ pub struct Survey {
     pub names: usize,
     /// How many verdicts are kept.
     pub verdicts: usize,
+    /// Why the register takes no change, if that is so.
+    pub register_closed: Option<String>,
+    /// What is wrong with the disk of the member that has answered.
+    pub disk_trouble: Option<String>,
 }
 
 /// The first message of every connection.
@@ -82,6 +88,10 @@ pub enum ToArbiter {
     },
     Leave,
     DeclareDead(NodeId),
+    Operate {
+        serial: Serial,
+        operation: Operation,
+    },
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,9 +109,19 @@ pub enum ToNode {
         version: Version,
         roster: Update,
         missing: Missing,
+        /// `None` while the register is closed.
+        register: Option<News>,
     },
     /// All that this member knows to be revoked.
     Revoked(Revoked),
+    /// Answers `Operate`. The member holds it back until the revision `awaited` is durable.
+    Outcome {
+        serial: Serial,
+        outcome: Outcome,
+        awaited: Revision,
+    },
+    /// That outcome is being held back, so the member's silence is no reason to try another.
+    Saving(Serial),
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]

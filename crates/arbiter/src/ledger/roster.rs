@@ -1,13 +1,13 @@
 //! The nodes that hold a lease, the latest changes among them, and those that have lost theirs and may be alive.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use driftline_core::{Duty, NodeId};
 use driftline_pki::Certificate;
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{Change, Entry, Missing, Serial};
+use crate::register::contents::Nodes;
+use crate::wire::{Change, Entry, Serial};
 
 /// A node that has missed more changes than this is sent the whole roster.
 pub const CHANGES_KEPT: usize = 4096;
@@ -21,7 +21,12 @@ pub struct Roster {
     changes: u64,
     latest: VecDeque<Change>,
     /// By name, so there are no more of them than of certificates.
-    missing: BTreeMap<String, (NodeId, SocketAddr)>,
+    missing: Nodes,
+    /// It has been told which nodes the last generation had.
+    has_recalled: bool,
+    /// Until then, the names that it has listed and the runs that were declared dead. What the last
+    /// generation knew of those is out of date.
+    outdated: (BTreeSet<String>, BTreeSet<NodeId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,19 +79,54 @@ impl Roster {
 
     pub fn on_dead(&mut self, node: NodeId) {
         self.missing.retain(|_, (id, _)| *id != node);
+        if !self.has_recalled && self.outdated.1.len() < CHANGES_KEPT {
+            self.outdated.1.insert(node);
+        }
+    }
+
+    /// The nodes that may have a copy of a stream or a job. The register keeps them for the next generation.
+    pub fn nodes_to_remember(&self) -> Nodes {
+        let listed = self.entries().filter(|it| it.duty != Duty::Drained);
+        listed
+            .map(|it| (it.name.clone(), (it.id, it.address)))
+            .chain(self.missing.clone())
+            .collect()
+    }
+
+    /// The last generation's nodes are missing until they are accounted for. Only the first call counts.
+    pub fn recall(&mut self, nodes: &Nodes) {
+        if std::mem::replace(&mut self.has_recalled, true) {
+            return;
+        }
+        let (names, dead) = std::mem::take(&mut self.outdated);
+        let taken = BTreeSet::from_iter(self.entries().map(|it| it.address));
+        let absent = nodes.iter().filter(|(name, (id, address))| {
+            !names.contains(*name) && !dead.contains(id) && !taken.contains(address)
+        });
+        self.missing.extend(absent.map(|(name, &run)| (name.clone(), run)));
+    }
+
+    pub fn has_recalled(&self) -> bool {
+        self.has_recalled
+    }
+
+    /// Whether no node that it does not list can have a stream or a name.
+    pub fn is_everyone(&self) -> bool {
+        self.has_recalled && self.missing.is_empty()
     }
 
     pub fn missing_count(&self) -> usize {
         self.missing.len()
     }
 
-    pub fn missing(&self) -> Missing {
-        self.missing.iter().take(MISSING_NAMED).map(|(name, &(id, _))| (id, name.clone())).collect()
+    pub fn missing(&self) -> impl Iterator<Item = (NodeId, String)> {
+        self.missing.iter().take(MISSING_NAMED).map(|(name, &(id, _))| (id, name.clone()))
     }
 
     /// Neither the node nor its name may be listed yet. It stays only if it is renewed.
     pub fn insert(&mut self, entry: Entry) {
         self.missing.retain(|name, (_, address)| *name != entry.name && *address != entry.address);
+        self.outdated.0.extend((!self.has_recalled).then(|| entry.name.clone()));
         self.record(Change::Joined(entry.clone()));
         self.by_name.insert(entry.name.clone(), entry.id);
         let lease = Lease { entry, since: self.changes, last_tick: 0, serial: Serial(0) };

@@ -1,5 +1,7 @@
 //! What takes too long, or too exact an order, to show on a running arbiter.
 
+use std::net::{IpAddr, Ipv4Addr};
+
 use driftline_core::{Binding, Id, InboxId, Question};
 
 use super::roster::CHANGES_KEPT;
@@ -7,11 +9,12 @@ use super::verdicts::ERAS_KEPT;
 use super::*;
 
 const ID: Id = Id { birth: NodeId(1), serial: 1 };
+const MEMBER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
 const FIFO: Binding = Binding::Fifo(InboxId(ID));
 
 fn first() -> Ledger {
-    let mut ledger = Ledger::new(7);
-    ledger.obey(Command::NewCluster);
+    let mut ledger = Ledger::new(7, &[MEMBER]);
+    ledger.apply(vec![Command::NewCluster, Command::Found { seat: 0, found: Found::Nothing }]);
     ledger
 }
 
@@ -140,12 +143,12 @@ fn stamps_rise_though_a_clock_is_set_back() {
 #[should_panic(expected = "the stamp has fallen")]
 fn known_issue_so_they_do_from_one_generation_to_the_next() {
     let earlier = stamp(&mut first(), 2_000_000);
-    assert!(earlier < stamp(&mut Ledger::new(8), 1_000_000), "the stamp has fallen");
+    assert!(earlier < stamp(&mut Ledger::new(8, &[MEMBER]), 1_000_000), "the stamp has fallen");
 }
 
 #[test]
 fn a_newcomer_waits_for_a_returning_node_or_for_a_lease() {
-    let mut ledger = Ledger::new(7);
+    let mut ledger = Ledger::new(7, &[MEMBER]);
     pass(&mut ledger, LEASE_TICKS - 1);
     register(&mut ledger, 1, 1, false);
     assert_eq!(ledger.node_count(), 0);
@@ -164,7 +167,7 @@ fn a_newcomer_waits_for_a_returning_node_or_for_a_lease() {
 
 #[test]
 fn a_restarted_member_lets_newcomers_in_and_holds_names_for_a_lease() {
-    let mut ledger = Ledger::new(7);
+    let mut ledger = Ledger::new(7, &[MEMBER]);
     ledger.obey(Command::Restarted);
     register(&mut ledger, 1, 1, false);
     assert_eq!(ledger.node_count(), 1);
@@ -176,7 +179,7 @@ fn a_restarted_member_lets_newcomers_in_and_holds_names_for_a_lease() {
 
 #[test]
 fn a_keeper_that_returns_within_its_lease_finds_its_name_free() {
-    let mut ledger = Ledger::new(7);
+    let mut ledger = Ledger::new(7, &[MEMBER]);
     register(&mut ledger, 1, 1, true);
     pass(&mut ledger, LEASE_TICKS - 1);
     assert_eq!(ask(&mut ledger, 1, 2, keep()), Answer::Unavailable, "the name was given away");
@@ -196,7 +199,7 @@ fn a_node_outside_the_roster_keeps_nothing() {
 
 #[test]
 fn a_new_generation_holds_names_for_their_keepers_a_while() {
-    let mut ledger = Ledger::new(7);
+    let mut ledger = Ledger::new(7, &[MEMBER]);
     register(&mut ledger, 1, 1, true);
     assert_eq!(ask(&mut ledger, 1, 2, resolve()), Answer::Unavailable);
     assert_eq!(ask(&mut ledger, 1, 3, keep()), Answer::Unavailable);

@@ -15,6 +15,7 @@ use rustix::process::{
 
 use crate::Error;
 use crate::channel::REQUEST_BYTES_MAX;
+use crate::ledger::REGISTER_BYTES_MAX;
 use crate::service::BATCH_MAX;
 use crate::wire::member::Incarnation;
 
@@ -83,6 +84,20 @@ fn check_is_suitable(program: &Path) -> io::Result<()> {
     })
 }
 
+/// Says why etcd cannot make a new file for its log there, if the disk is the reason.
+pub fn lack_of_room(directory: &Path) -> Option<String> {
+    let disk = rustix::fs::statvfs(directory).ok()?;
+    // Root may use the blocks that are kept from other users.
+    let blocks = if geteuid().is_root() { disk.f_bfree } else { disk.f_bavail };
+    let (free, directory) = (blocks.saturating_mul(disk.f_frsize) >> 20, directory.display());
+    // A file system that has no limit on its files, or on its size, gives zero for that.
+    if disk.f_files > 0 && disk.f_favail < ROOM_FILES {
+        return Some(format!("the disk of {directory} can take no more files"));
+    }
+    (disk.f_blocks > 0 && free < ROOM_MIB)
+        .then(|| format!("{directory} has {free} MiB free, and etcd needs {ROOM_MIB}"))
+}
+
 impl Installation {
     pub fn claim(program: PathBuf, data_dir: PathBuf) -> Result<Self, Error> {
         // etcd starts in another directory, where a relative path would mean something else.
@@ -105,21 +120,6 @@ impl Installation {
         };
         let lock = prepare().map_err(|source| Error::DataDir { path: data_dir.clone(), source })?;
         Ok(Self { program, homes, was_used, _lock: lock })
-    }
-
-    /// Says why a new etcd would only end again, if its disk is the reason.
-    pub fn lack_of_room(&self) -> Option<String> {
-        let directory = self.homes.parent()?;
-        let disk = rustix::fs::statvfs(directory).ok()?;
-        // Root may use the blocks that are kept from other users.
-        let blocks = if geteuid().is_root() { disk.f_bfree } else { disk.f_bavail };
-        let (free, directory) = (blocks.saturating_mul(disk.f_frsize) >> 20, directory.display());
-        // A file system that has no limit on its files, or on its size, gives zero for that.
-        if disk.f_files > 0 && disk.f_favail < ROOM_FILES {
-            return Some(format!("the disk of {directory} can take no more files"));
-        }
-        (disk.f_blocks > 0 && free < ROOM_MIB)
-            .then(|| format!("{directory} has {free} MiB free, and etcd needs {ROOM_MIB}"))
     }
 
     pub fn make_home(&self, incarnation: Incarnation) -> Result<Arc<Home>, Error> {
@@ -152,8 +152,11 @@ impl Installation {
             format!("--initial-cluster={}", all.join(",")),
             format!("--initial-cluster-state={state}"),
             format!("--initial-cluster-token={generation:x}"),
-            // Room for the largest batch, with what the server adds to each request.
-            format!("--max-request-bytes={}", BATCH_MAX * (REQUEST_BYTES_MAX + 1024)),
+            // Room for the largest batch, with what the server adds to each request and a file of the register.
+            format!(
+                "--max-request-bytes={}",
+                BATCH_MAX * (REQUEST_BYTES_MAX + 1024) + 2 * REGISTER_BYTES_MAX
+            ),
         ]);
         let parent = getpid();
         let die_with_parent = move || {

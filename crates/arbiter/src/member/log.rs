@@ -19,6 +19,8 @@ const PREFIX: &str = "log/";
 const FIRST_REVISION: u64 = 2;
 /// A write that was passed to a dead leader is dropped in silence, and etcd would wait for seconds.
 const REWRITE_EVERY: Duration = Duration::from_millis(80);
+/// A batch with a file of the register would otherwise be given up before it had been sent.
+const PATIENCE_PER_KIB: Duration = Duration::from_micros(250);
 
 /// Appends the queue's commands to the log, one batch at a time, and applies the log to the ledger.
 pub async fn follow(
@@ -64,8 +66,14 @@ pub async fn follow(
 
 /// Keeps trying until it is dropped. The key's version lets just one of the attempts through.
 async fn write(grpc: &Grpc, key: &str, version: u64, batch: Vec<u8>) -> Infallible {
+    let patience = REWRITE_EVERY + PATIENCE_PER_KIB * (batch.len() >> 10) as u32;
+    let mut told = None;
     loop {
-        let attempt = timeout(REWRITE_EVERY, grpc.put_if_version(key, version, batch.clone()));
-        let _ = tokio::join!(attempt, sleep(REWRITE_EVERY));
+        let attempt = timeout(patience, grpc.put_if_version(key, version, batch.clone()));
+        if let (Ok(Err(error)), ()) = tokio::join!(attempt, sleep(patience))
+            && told.replace(error.to_string()) != told
+        {
+            tracing::warn!(%error, "etcd refuses a write, which is tried again");
+        }
     }
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::disk::Disk;
 use super::etcd::{Home, Origin};
 use super::grpc::{Compacted, Grpc};
 use super::log;
@@ -58,16 +59,21 @@ impl Tenure {
     }
 
     /// Returns why this incarnation cannot go on.
-    pub async fn run(self: Arc<Self>, peers: Arc<Peers>, first: Command) -> io::Error {
-        let Err(error) = self.serve(&peers, first).await;
+    pub async fn run(self: Arc<Self>, peers: Arc<Peers>, disk: Disk, first: Command) -> io::Error {
+        let Err(error) = self.serve(&peers, &disk, first).await;
         error
     }
 
-    async fn serve(&self, peers: &Peers, mut first: Command) -> io::Result<Infallible> {
+    async fn serve(
+        &self,
+        peers: &Peers,
+        disk: &Disk,
+        mut first: Command,
+    ) -> io::Result<Infallible> {
         let mut ledger = match self.origin {
             Origin::Founder => {
                 self.catch_up().await;
-                Ledger::new(self.generation)
+                Ledger::new(self.generation, peers.addresses())
             }
             Origin::Learner { sponsor } => {
                 let joined = timeout(JOIN_PATIENCE, self.graduate(peers, sponsor)).await;
@@ -75,7 +81,7 @@ impl Tenure {
             }
         };
         loop {
-            let Err(error) = self.follow(ledger, first).await;
+            let Err(error) = self.follow(ledger, disk, first).await;
             if !error.get_ref().is_some_and(|cause| cause.is::<Compacted>()) {
                 return Err(error);
             }
@@ -85,7 +91,7 @@ impl Tenure {
         }
     }
 
-    async fn follow(&self, ledger: Ledger, first: Command) -> io::Result<Infallible> {
+    async fn follow(&self, ledger: Ledger, disk: &Disk, first: Command) -> io::Result<Infallible> {
         let (service, queue) = Service::start(ledger);
         let on_applied = || {
             self.applied_at.send_replace(Some(Instant::now()));
@@ -95,7 +101,8 @@ impl Tenure {
         // command, so that no node is put off without need.
         let first = service.commit(first);
         let publish = async { Ok(self.service.send_replace(Some(Arc::clone(&service)))) };
-        tokio::try_join!(biased; async { Ok(first.await) }, publish, log).map(|(.., end)| end)
+        let save = async { Ok(disk.serve(&service, self.incarnation.seat).await) };
+        tokio::try_join!(biased; async { Ok(first.await) }, publish, save, log).map(|(.., end)| end)
     }
 
     /// etcd answers no client until it has put its own name through the log and applied that.

@@ -6,11 +6,15 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
+use driftline_arbiter::register::{
+    Error, Expect, Key, Operation, Reply, Table, VALUE_BYTES_MAX, Value,
+};
 use driftline_arbiter::{CERTIFICATE_NAME, survey};
 use driftline_core::{Answer, Binding, Duty, Era, Id, InboxId, NodeId, Query};
 use driftline_pki::Authority;
 
 use crate::named;
+use crate::register::{key, list, set};
 use crate::rig::{Contest, Delay, Node, Rig, eventually, question};
 
 type Test = fn(Rig);
@@ -28,6 +32,9 @@ pub const TESTS: &[(&str, Test)] = named![
     a_restarted_node_replaces_its_old_incarnation,
     strangers_and_garbage_are_turned_away,
     no_node_speaks_for_another,
+    the_register_compares_and_sets,
+    racing_nodes_lose_no_change,
+    every_node_hears_of_a_change_to_the_register,
 ];
 
 fn fifo(serial: u64) -> Binding {
@@ -231,4 +238,65 @@ fn no_node_speaks_for_another(rig: Rig) {
     assert_eq!(b.insist(question(era, 1)), Answer::Verdict(b.id()));
     assert_eq!(a.insist(keep(1)), bound(1, &a));
     assert_eq!(a.reregistrations, 0);
+}
+
+fn the_register_compares_and_sets(rig: Rig) {
+    let (a, b) = (rig.node("a"), rig.node("b"));
+    let get = |node: &Node| match node.operate(Operation::Get(key("u/web"))) {
+        Reply::Found(record) => record,
+        other => panic!("{other:?}"),
+    };
+    for name in ["t", "u/db", "v"] {
+        a.operate(set(name, Expect::Any, b""));
+    }
+    let (other, value) = (Key::new(Table::Purges, "u/x"), Value::new(Vec::new()));
+    a.operate(Operation::Set { key: other, expect: Expect::Any, value });
+    a.operate(set("u/web", Expect::Absent, b"1"));
+    let first = get(&b).unwrap();
+    assert_eq!(first.value, b"1");
+    assert_eq!(b.operate(set("u/web", Expect::Absent, b"2")), Reply::Conflict(Some(first.clone())));
+    b.operate(set("u/web", Expect::At(first.revision), b"2"));
+    let second = get(&a).unwrap();
+    assert!(second.value == b"2" && second.revision > first.revision);
+
+    let Reply::Listed(listed) = a.operate(Operation::List(key("u/"))) else { panic!() };
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| &*it.0)), ["u/db", "u/web"]);
+    let remove = |at| a.operate(Operation::Remove { key: key("u/web"), expect: Expect::At(at) });
+    assert_eq!(remove(first.revision), Reply::Conflict(Some(second.clone())));
+    remove(second.revision);
+    assert_eq!(get(&b), None);
+    assert_eq!(a.call(set("big", Expect::Any, &[0; VALUE_BYTES_MAX + 1])), Err(Error::TooLarge));
+}
+
+/// Each appends its own bytes, and finds out by reading whether a change has taken effect.
+fn racing_nodes_lose_no_change(rig: Rig) {
+    let nodes = ["a", "b", "c", "d"].map(|name| rig.node(name));
+    let append = |node: &Node, byte: u8| loop {
+        let Reply::Found(record) = node.operate(Operation::Get(key("all"))) else { panic!() };
+        let bytes = record.as_ref().map_or(&[][..], |it| &it.value);
+        if bytes.contains(&byte) {
+            return;
+        }
+        node.call(set("all", record.as_ref().into(), &[bytes, &[byte]].concat())).ok();
+    };
+    thread::scope(|scope| {
+        for (node, first) in nodes.into_iter().zip((0..).step_by(10)) {
+            scope.spawn(move || (first..first + 10).for_each(|byte| append(&node, byte)));
+        }
+    });
+    let mut all = list(&rig.node("e")).remove("all").unwrap();
+    all.sort();
+    assert_eq!(all, Vec::from_iter(0..40));
+}
+
+fn every_node_hears_of_a_change_to_the_register(rig: Rig) {
+    let (a, b) = (rig.node("a"), rig.node("b"));
+    let services = eventually("it is open", || b.register().last_change(Table::Services));
+    let (key, value) = (Key::new(Table::Cordons, "b"), Value::new(Vec::new()));
+    a.operate(Operation::Set { key, expect: Expect::Any, value });
+    eventually("it hears", || b.register().is_cordoned().filter(|&it| it));
+    assert!(b.register().last_change(Table::Cordons) > Some(services));
+    assert_eq!(b.register().last_change(Table::Services), Some(services));
+    drop(b);
+    assert_eq!(rig.node("b").register().is_cordoned(), Some(true));
 }

@@ -4,6 +4,7 @@ mod contract;
 mod disks;
 mod faults;
 mod partitions;
+mod register;
 mod rig;
 
 use libtest_mimic::{Arguments, Trial};
@@ -33,6 +34,9 @@ fn main() {
     }
     for &(name, test) in faults::TESTS {
         trials.push(trial(format!("faults::{name}"), Box::new(test)));
+    }
+    for &(name, test) in register::TESTS {
+        trials.push(trial(format!("register::{name}"), Box::new(test)));
     }
     for &(name, test) in contract::TESTS {
         trials.push(trial(format!("etcd::{name}"), Box::new(move || test(Rig::etcd(3)))));

@@ -34,7 +34,7 @@ pub struct Args {
         value_name = "IP:PORT,..."
     )]
     members: Vec<SocketAddr>,
-    /// Scratch space for this member's etcd; what an earlier run left is deleted unread
+    /// Where this member keeps its copy of the register, and its etcd's scratch files
     #[arg(long, env = "DRIFTLINE_DATA_DIR", value_name = "DIR")]
     data_dir: PathBuf,
     /// The etcd program, from the etcd-server package

@@ -15,7 +15,7 @@ use crate::survey::TIMEOUT;
 
 /// Let no more processes move to a node, and leave it those that it has
 ///
-/// The cordon lasts until `driftline uncordon`, or until the node restarts.
+/// The cordon lasts until `driftline uncordon`, also through restarts of the node and the arbiter.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   driftline cordon n3
@@ -67,14 +67,20 @@ impl Which {
         subjects.iter_mut().try_for_each(|subject| subject.ask(request.clone()))?;
         let deadline = Instant::now() + TIMEOUT;
         for subject in &mut subjects {
-            while !subject.report.announced && Instant::now() < deadline {
+            while !(subject.report.announced && subject.report.is_cordon_saved)
+                && Instant::now() < deadline
+            {
                 thread::sleep(POLL / 10);
                 subject.ask(Request::DrainReport)?;
             }
+            let name = &subject.name;
             if !subject.report.announced {
-                let name = &subject.name;
                 output::warning(format_args!(
                     "it holds on {name}, but the others cannot hear of it until the arbiter is back"
+                ));
+            } else if !subject.report.is_cordon_saved {
+                output::warning(format_args!(
+                    "it holds on {name}, but a restart would undo it until the arbiter's register has it; see `driftline status`"
                 ));
             }
         }

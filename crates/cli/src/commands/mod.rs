@@ -21,6 +21,7 @@ mod node;
 mod nodes;
 mod page;
 mod ps;
+mod reopen_register;
 pub mod run;
 mod serve;
 mod service;
@@ -66,6 +67,7 @@ pub enum Command {
     Drain(drain::Drain),
     Uncordon(cordon::Uncordon),
     DeclareDead(declare_dead::DeclareDead),
+    ReopenRegister(reopen_register::Args),
     Join(join::Args),
     Leave(drain::Leave),
     Door(door::Args),
@@ -123,6 +125,7 @@ impl Command {
             Self::Cordon(args) => args.run(&dir()?),
             Self::Drain(args) => args.run(&dir()?),
             Self::DeclareDead(args) => args.run(&dir()?),
+            Self::ReopenRegister(args) => args.run(&dir()?),
             Self::Uncordon(args) => args.run(&dir()?),
             Self::Join(args) => args.run(&dir()?),
             Self::Leave(args) => args.run(&dir()?),

@@ -22,6 +22,16 @@ pub fn watch(member: SocketAddr, certificates: Certificates) -> impl FnMut() -> 
                 survey.names,
             );
             metrics.one("arbiter_verdicts", "Verdicts that are kept.", survey.verdicts);
+            metrics.one(
+                "arbiter_register_closed",
+                "1 while the register takes no change.",
+                usize::from(survey.register_closed.is_some()),
+            );
+            metrics.one(
+                "arbiter_disk_trouble",
+                "1 while this member's disk is full, or fails to save the register.",
+                usize::from(survey.disk_trouble.is_some()),
+            );
         });
         Reading { live: Ok(()), ready, metrics }
     }

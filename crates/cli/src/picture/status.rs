@@ -73,12 +73,17 @@ impl Status {
             serving: trouble.is_none(),
             trouble,
         };
+        let register = register_problems(&roll);
         let arbiter: Vec<_> = roll.into_iter().map(member).collect();
         let suspected = nodes.iter().flat_map(|node| node.suspects.clone()).flatten().collect();
         let detours = nodes.iter().flat_map(detours_of).collect();
-        let problems =
-            [arbiter_problems(&arbiter), node_problems(nodes), path_problems(&suspected, &detours)]
-                .concat();
+        let problems = [
+            arbiter_problems(&arbiter),
+            register,
+            node_problems(nodes),
+            path_problems(&suspected, &detours),
+        ]
+        .concat();
         let mut nodes_by_state = BTreeMap::new();
         nodes.iter().for_each(|node| *nodes_by_state.entry(node.state.name()).or_default() += 1);
         let sum = |field: fn(&Node) -> Option<u64>| nodes.iter().filter_map(field).sum();
@@ -132,6 +137,21 @@ fn arbiter_problems(members: &[Member]) -> Vec<String> {
     let lost =
         "the arbiter is lost: streams flow, but new nodes, new names and doubtful moves wait";
     is_lost.then(|| lost.to_owned()).into_iter().chain(each).collect()
+}
+
+fn register_problems(roll: &[MemberHealth]) -> Vec<String> {
+    let closed = roll.iter().find_map(|it| it.register_closed.as_ref()).map(|why| {
+        format!(
+            "the arbiter's register is closed, so services, jobs and cordons cannot change: {why}"
+        )
+    });
+    let disks = roll.iter().filter_map(|MemberHealth { address, disk_trouble, .. }| {
+        Some(format!(
+            "the disk of the arbiter's member at {address} is in trouble: {}",
+            disk_trouble.as_ref()?
+        ))
+    });
+    closed.into_iter().chain(disks).collect()
 }
 
 fn node_problems(nodes: &[Node]) -> Vec<String> {

@@ -10,6 +10,8 @@ pub struct DrainReport {
     pub duty: Duty,
     /// The roster shows this duty, so every node has heard of it or soon will.
     pub announced: bool,
+    /// The arbiter's register has the last `cordon` or `uncordon`, so that outlasts a restart.
+    pub is_cordon_saved: bool,
     /// How many other nodes take processes.
     pub targets: u32,
     /// How many processes this drain has moved.

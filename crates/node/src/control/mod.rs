@@ -121,6 +121,8 @@ pub enum Request {
     Pass(PublicKey),
     /// Replies `Missed`.
     Missed,
+    /// Lets a closed register go on without the files that it lacks. Replies `Reopened`.
+    ReopenRegister,
     /// Has the node keep and await nothing more on account of these runs of other nodes. Replies `Done`.
     DeclareDead(Vec<NodeId>),
     /// From the daemon at this address, whose name this node has taken. Replies `Done`.
@@ -152,6 +154,8 @@ pub enum Response {
         address: SocketAddr,
     },
     Killed(Killing),
+    /// Whether it lacked any.
+    Reopened(bool),
     Pass(Box<IssuedPass>),
     /// The runs of nodes that have left the roster, and on whose account this one keeps or awaits
     /// something. It knows no name for one that had left before it started.

@@ -73,6 +73,9 @@ impl Daemon {
             return Err(Refusal::AwaitsConnections);
         }
         self.give(Input::Duty(duty));
+        if !duty.is_leaving() {
+            self.save_cordon(duty == Duty::Cordoned);
+        }
         if close_doors {
             self.close_doors();
         }
@@ -209,6 +212,7 @@ impl Daemon {
         DrainReport {
             duty,
             announced: self.core.is_announced(),
+            is_cordon_saved: self.is_cordon_saved(),
             targets: self.peers.names.open().iter().filter(|&&node| node != me).count() as u32,
             moved: self.evacuation.as_ref().map_or(0, |it| it.moved),
             left: self.core.holdings(),

@@ -216,6 +216,10 @@ impl Daemon {
                 }
                 Response::Done
             }
+            Request::ReopenRegister => {
+                self.reopen_register(asker);
+                return Ok(None);
+            }
             Request::DrainReport => Response::Drain(self.drain_report()),
             Request::Fetch { process, ticket } => {
                 if let Some(client) = self.control.release(asker) {

@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
+use driftline_arbiter::register::{Operation, Outcome, Register, Reply};
 use driftline_arbiter::{Client, ClientConfig, Entry, Event};
 use driftline_core::{Answer, Duty, Era, Id, NodeId, Query, QueryId, Question};
 use driftline_pki::Authority;
@@ -15,6 +16,7 @@ pub struct Node {
     pub entry: Entry,
     pub roster: BTreeMap<NodeId, Entry>,
     pub ever_left: BTreeSet<NodeId>,
+    pub missing: Vec<(NodeId, String)>,
     pub era: Option<Era>,
     pub reregistrations: usize,
     answers: HashMap<QueryId, Option<Answer>>,
@@ -50,7 +52,18 @@ impl Node {
         let config = ClientConfig { arbiter: arbiter.to_vec(), me: entry.clone(), credentials };
         let (client, events) = Client::start(config, || {}).unwrap();
         let (roster, ever_left, era, reregistrations, answers, asked) = Default::default();
-        Self { entry, roster, ever_left, era, reregistrations, answers, asked, events, client }
+        Self {
+            entry,
+            roster,
+            ever_left,
+            missing: Vec::new(),
+            era,
+            reregistrations,
+            answers,
+            asked,
+            events,
+            client,
+        }
     }
 
     pub fn id(&self) -> NodeId {
@@ -59,6 +72,23 @@ impl Node {
 
     pub fn announce(&self, duty: Duty) {
         self.client.announce(duty);
+    }
+
+    pub fn declare_dead(&self, node: NodeId) {
+        self.client.declare_dead(node);
+    }
+
+    pub fn register(&self) -> &Register {
+        self.client.register()
+    }
+
+    pub fn call(&self, operation: Operation) -> Outcome {
+        self.register().call(operation).wait().clone()
+    }
+
+    /// Repeats the operation until the register answers.
+    pub fn operate(&self, operation: Operation) -> Reply {
+        eventually("the register answers", || self.call(operation.clone()).ok())
     }
 
     pub fn ask(&mut self, query: Query) -> QueryId {
@@ -96,7 +126,8 @@ impl Node {
 
     fn note(&mut self, event: Event) {
         match event {
-            Event::Roll(_) | Event::Revoked(_) | Event::Missing(_) => {}
+            Event::Roll(_) | Event::Revoked(_) => {}
+            Event::Missing(nodes) => self.missing = nodes,
             Event::Mismatch(mismatch) => panic!("{mismatch}"),
             Event::Roster { joined, left } => {
                 for node in left {
