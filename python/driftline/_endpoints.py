@@ -38,6 +38,9 @@ class Status(NamedTuple):
     writing_lost: bool
     #: The last reader has closed the stream that this endpoint writes.
     broken: bool
+    #: A node that the stream depends on has not answered for over 4 s. That is no loss: calls wait or time out,
+    #: and the stream goes on if the node answers before the cluster's `give-up`.
+    unreachable: bool = False
 
 
 class _Unread(NamedTuple):
@@ -603,8 +606,8 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     # Beyond POSIX.
 
     def status(self):
-        _, numbers, _ = self._session.call(Kind.STATUS, (self._number(),))
-        return Status(*numbers[:2], *map(bool, numbers[2:]))
+        _, numbers, _ = self._session.call(Kind.STATUS, (self._number(), 2))
+        return Status(*numbers[:2], *map(bool, numbers[2:5]), unreachable=bool(numbers[6]))
 
     def recover(self):
         """Bytes that were set aside when another reader was lost, and whether it may have had them."""

@@ -24,6 +24,10 @@ class Interest(enum.IntEnum):
     WRITABLE = 1
     #: The endpoint's status shows a loss.
     LOSS = 2
+    #: Its status shows that a node does not answer.
+    UNREACHABLE = 4
+    #: Its status does not show that: the node answers again, or has been lost.
+    REACHABLE = 5
 
 
 def connect(path=None, *, name=None):

@@ -28,6 +28,10 @@ pub enum Interest {
     Writable = 1,
     /// The endpoint's [`Status`] shows a loss.
     Loss = 2,
+    /// Its [`Status`] shows that a node does not answer.
+    Unreachable = 4,
+    /// Its [`Status`] does not show that: the node answers again, or has been lost.
+    Reachable = 5,
 }
 
 /// A process, wherever it runs. It prints as `driftline ps --json` does.
@@ -75,4 +79,7 @@ pub struct Status {
     pub writing_lost: bool,
     /// The last reader of the stream that this endpoint writes has closed it.
     pub broken: bool,
+    /// A node that the stream depends on has not answered for over 4 s. That is no loss. Calls wait or time
+    /// out meanwhile, and the stream goes on if the node answers before the cluster's `give-up`.
+    pub unreachable: bool,
 }

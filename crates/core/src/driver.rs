@@ -7,7 +7,8 @@
 //! The core has no countdown and repeats nothing on a timer. It relies on the mesh below it:
 //!
 //! - A node is *watched* from the first frame to or from it, or `Effect::Watch`, until it is lost
-//!   or released. A watched node that falls out of touch yields `PeerEvent::Lost`.
+//!   or released. A watched node that falls out of touch yields `PeerEvent::Unreachable` or
+//!   `PeerEvent::Lost` within 5 s, and the latter in the end if it stays so.
 //! - Frames arrive whole, once, and in order within their `Frame::lane`. A frame may overtake one
 //!   of another lane only if that one is large, or waits behind a large one.
 //! - Frames are lost only at a reset or a loss. Both nodes hear of those, each before any later

@@ -45,6 +45,12 @@ impl Limits {
     /// It is also the least, since a node is reported as unreachable only after this long.
     pub const GIVE_UP_DEFAULT: Duration = Duration::from_millis(4_400);
     pub const GIVE_UP_MAX: Duration = Duration::from_secs(10 * 60);
+
+    /// How much later than by default a silent node is lost. Whatever would end a stream for want of an answer
+    /// waits as much longer.
+    pub fn grace(&self) -> Duration {
+        self.give_up.saturating_sub(Self::GIVE_UP_DEFAULT)
+    }
 }
 
 impl Default for Limits {

@@ -26,6 +26,8 @@ pub struct InboxView {
     pub queued_bytes: u64,
     pub mirrors: Vec<NodeId>,
     pub ends: Vec<EndView>,
+    /// The node of an end or of a standby, if one does not answer.
+    pub unreachable: Option<NodeId>,
     pub blocked: Option<Blockage>,
 }
 
@@ -54,6 +56,8 @@ pub struct EndView {
     pub direction: Direction,
     pub node: NodeId,
     pub attached: bool,
+    /// Its node does not answer the holder's.
+    pub unreachable: bool,
 }
 
 /// A reference that lives on this node.
@@ -66,6 +70,8 @@ pub struct ReferenceView {
     pub holder: NodeId,
     pub attached: bool,
     pub failed: bool,
+    /// As in its `Status`.
+    pub unreachable: Option<NodeId>,
     pub outbox_bytes: u64,
     /// `None` also when only its inbox knows why.
     pub blocked: Option<Blockage>,

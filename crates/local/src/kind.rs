@@ -27,7 +27,8 @@ numbered! {
     ///
     /// A *timeout* is in microseconds: 0 for non-blocking, all ones for none. A *direction* is 0 for
     /// reading and 1 for writing. A *framing* is 0 for bytes and 1 for messages. An *interest* is 0
-    /// for readable, 1 for writable, 2 for a loss and 3 for another reader's wanting what was borrowed.
+    /// for readable, 1 for writable, 2 for a loss, 3 for another reader's wanting what was borrowed, 4 for
+    /// a node that does not answer and 5 for the end of that.
     Kind {
         /// `[version, movable, arguments]` its `Command`. Comes first.
         Hello = 1,
@@ -73,6 +74,7 @@ numbered! {
         Abandon = 25,
         /// `[descriptor]`. Replies `Done` with writers lost, reads set aside, and the flags reading
         /// lost, writing lost and broken. With a 1 after the descriptor, one more says whether it has messages.
+        /// With a 2, a further one is the id of a node of the stream that does not answer, or 0.
         Status = 26,
         /// `[timeout, (descriptor, interest)...]`. Replies `Done` with the pairs that are ready.
         Wait = 27,

@@ -91,6 +91,8 @@ pub enum Reply {
     },
     Status(Status),
     Ready(Vec<(Descriptor, Interest)>),
+    /// A status that also says that a node of the stream does not answer.
+    Unreachable(Status),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +118,8 @@ pub enum Interest {
     Readable,
     Writable,
     Loss,
+    Unreachable,
+    Reachable,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

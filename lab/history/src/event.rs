@@ -102,6 +102,8 @@ pub enum What {
         node: Node,
         since: Nanos,
     },
+    /// The cluster gives a silent node up after this long. Without this event it does so after 4.4 s.
+    GiveUp(Nanos),
 }
 
 /// Says which nodes a stream or a name depends on, besides those of its processes.

@@ -109,6 +109,7 @@ pub fn result(
             let maybe_delivered = *maybe_delivered;
             To::SetAside { len: len(chunks), pieces: name(chunks), maybe_delivered }
         }
+        From::Status(shown) if shown.unreachable.is_some() => To::Unreachable(status(*shown)),
         From::Status(shown) => To::Status(status(*shown)),
         From::Ready(list) => To::Ready(interests(list)),
     })
@@ -201,7 +202,7 @@ fn status(status: core::Status) -> history::Status {
 fn interests(
     list: &[(core::Descriptor, core::Interest)],
 ) -> Vec<(history::Descriptor, history::Interest)> {
-    let interest = |of| namesake!(of, core::Interest => history::Interest: Readable Writable Loss; Broken => Writable; Unfilled => Writable; ConfirmedLoss => Loss; Recalled => Readable);
+    let interest = |of| namesake!(of, core::Interest => history::Interest: Readable Writable Loss Unreachable Reachable; Broken => Writable; Unfilled => Writable; ConfirmedLoss => Loss; Recalled => Readable);
     list.iter().map(|&(on, of)| (descriptor(on), interest(of))).collect()
 }
 

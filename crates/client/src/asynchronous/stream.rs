@@ -110,10 +110,11 @@ impl Stream {
 
     pub async fn status(&self) -> Result<Status> {
         let reply =
-            self.endpoint.session.call(Kind::Status, &[self.endpoint.descriptor], &[]).await?;
-        let [writers_lost, set_aside, flags @ ..] = values::<5>(reply)?;
-        let [reading_lost, writing_lost, broken] = flags.map(|flag| flag != 0);
-        Ok(Status { writers_lost, set_aside, reading_lost, writing_lost, broken })
+            self.endpoint.session.call(Kind::Status, &[self.endpoint.descriptor, 2], &[]).await?;
+        let [writers_lost, set_aside, flags @ ..] = values::<7>(reply)?;
+        let [reading_lost, writing_lost, broken, _has_messages, unreachable] =
+            flags.map(|flag| flag != 0);
+        Ok(Status { writers_lost, set_aside, reading_lost, writing_lost, broken, unreachable })
     }
 
     /// A read that runs out of time has taken nothing. Zero makes reads non-blocking.

@@ -199,6 +199,11 @@ impl Budget {
             || self.exposed.is_copied_at_once(self.copying_bytes)
     }
 
+    /// Whether a copy may be begun that is needed only if an unreachable node turns out to be dead.
+    pub fn may_copy_as_a_precaution(&self) -> bool {
+        self.exposed.is_copied_at_once(self.copying_bytes)
+    }
+
     pub fn record_copying(&mut self, before: u64, after: u64) {
         self.copying_bytes = changed(self.copying_bytes, before, after);
     }

@@ -280,7 +280,8 @@ impl Holder {
             self.replication.sequels().any(|sequel| matches!(sequel, Sequel::Vanished { .. }));
         // With no second node to be had, a write that may have been read can be neither saved nor refused.
         let overdue = self.ledger.ending().is_some()
-            && cx.now.since(*self.deserted.get_or_insert(cx.now)) >= ISOLATION_PATIENCE
+            && cx.now.since(*self.deserted.get_or_insert(cx.now))
+                >= ISOLATION_PATIENCE + cx.limits.grace()
             && self.replication.finds_no_mirror(cx);
         if overdue && self.replication.owes() {
             receipts.extend(self.ledger.seats.keys());

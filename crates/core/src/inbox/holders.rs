@@ -181,6 +181,9 @@ impl Holders {
         for (&id, holder) in &mut self.holders {
             holder.note_if_read();
             holder.note_if_alone(cx.now);
+            if holder.sweep_stand_in(cx) {
+                self.changed.entry(id).or_default();
+            }
             holder.seek_stragglers(cx);
             holder.publish_for_stragglers(cx);
             if holder.ledger.parcels().next().is_some() {

@@ -82,6 +82,11 @@ impl Inboxes {
         }
     }
 
+    /// The node has become unreachable, or has ceased to be.
+    pub fn on_reachability(&mut self, node: NodeId) {
+        self.holders.naming(node).into_iter().for_each(|id| self.holders.mark_changed(id, false));
+    }
+
     pub fn on_lost(&mut self, cx: &mut Context, node: NodeId) {
         self.absent.on_lost(node);
         self.silences.on_lost(cx, node);

@@ -117,13 +117,17 @@ impl Inboxes {
     }
 
     /// Whether it is held here, and waits for a verdict.
-    pub fn is_stalled(&self, inbox: InboxId) -> bool {
-        self.holders.get(&inbox).is_some_and(|holder| holder.state.is_stalled())
+    /// It waits for a verdict, and has said so or has yet to give its standby up.
+    pub fn is_stalled(&self, cx: &Context, inbox: InboxId) -> bool {
+        let waits = |it: &Holder| it.state.is_stalled() || it.unreachable_standby(cx).is_some();
+        self.holders.get(&inbox).is_some_and(|holder| waits(holder))
     }
 
-    pub fn has_every_seat_attached(&self, inbox: InboxId) -> bool {
+    pub fn has_every_seat_attached(&self, cx: &Context, inbox: InboxId) -> bool {
         // A straggler may never be back.
-        let is_settled = |seat: &Seat| seat.is_attached() || seat.is_straggler();
+        let is_settled = |seat: &Seat| {
+            seat.is_attached() || seat.is_straggler() || cx.peers.is_unreachable(seat.named())
+        };
         self.holders.get(&inbox).is_none_or(|holder| holder.ledger.seats.values().all(is_settled))
     }
 

@@ -46,7 +46,11 @@ impl Inboxes {
                 direction: seat.direction(),
                 node: seat.node,
                 attached: seat.is_attached(),
+                unreachable: cx.peers.is_unreachable(seat.node),
             })),
+            unreachable: (holder.ledger.seats.values().map(|seat| seat.node))
+                .find(|&node| cx.peers.is_unreachable(node))
+                .or(holder.unreachable_standby(cx)),
             blocked: holder.blockage(cx),
         };
         crate::view::beyond(&self.holders, after).map(move |(_, holder)| view(holder))

@@ -308,6 +308,14 @@ impl Arrival {
         }
     }
 
+    /// Frees what is reserved for a move that has yet to be prepared.
+    pub fn on_source_unreachable(&mut self, cx: &mut Context, processes: &mut Processes) {
+        if let Phase::Linking(_) | Phase::Reserved | Phase::Restoring(_) | Phase::Ready = self.phase
+        {
+            self.refuse(cx, processes, MoveRefusal::TargetSilent);
+        }
+    }
+
     pub fn on_lost(&mut self, cx: &mut Context, processes: &mut Processes, node: NodeId) {
         match &mut self.phase {
             // That is only the end of the session from before this node's pause.

@@ -335,6 +335,22 @@ impl Moves {
         self.arrivals.values().for_each(|arrival| arrival.on_reset(cx, node));
     }
 
+    /// The moves that wait for `node` cease to. Its suspicion does that for those that are sealed.
+    pub fn on_unreachable(&mut self, cx: &mut Context, processes: &mut Processes, node: NodeId) {
+        for id in self.departures.keys().copied().collect::<Vec<_>>() {
+            self.depart(cx, id, |departure, cx| {
+                departure.tick(cx, processes);
+                if departure.target == node {
+                    departure.report_target(cx);
+                }
+            });
+        }
+        let orphans = self.arrivals.iter().filter(|(_, arrival)| arrival.source == node);
+        for id in Vec::from_iter(orphans.map(|(&id, _)| id)) {
+            self.arrive(cx, id, |arrival, cx| arrival.on_source_unreachable(cx, processes));
+        }
+    }
+
     pub fn on_lost(&mut self, cx: &mut Context, processes: &mut Processes, node: NodeId) {
         for id in self.departures.keys().copied().collect::<Vec<_>>() {
             self.depart(cx, id, |departure, cx| match departure.target == node {

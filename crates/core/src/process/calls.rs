@@ -427,7 +427,7 @@ impl Calls<'_> {
                 if self.endpoints.halves(description).any(Reference::only_presumes_a_loss) {
                     return Err(CallError::CutOff);
                 }
-                Ok(Started::Replied(Reply::Status(self.endpoints.status(description))))
+                Ok(Started::Replied(Reply::Status(self.endpoints.status(self.cx, description))))
             }
             Request::Wait(interests) => {
                 interests.iter().try_for_each(|&(descriptor, _)| {

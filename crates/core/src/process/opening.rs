@@ -373,15 +373,18 @@ fn watch_join(calls: &mut Calls, call: CallId, descriptor: Descriptor) {
     let (keeper, peers) = (halves.iter().find_map(keeper), &calls.cx.peers);
     let is_failing = keeper.is_some_and(|it| peers.is_failing(now, it) || peers.is_dead(it));
     let is_missed = keeper.is_some_and(|it| peers.is_suspected(it) || peers.is_dead(it));
+    let grace = calls.cx.limits.grace();
     let Some(opening) = opening(calls, call) else { return };
     opening.has_met_fault |= is_failing;
     // Another node may answer this try in the end, which must not make its wait pass for slowness.
     if opening.has_met_fault && is_missed {
         opening.asked = Some(now);
     }
-    let is_due = opening.has_met_fault && is_missed && now >= opening.started + OPENING_DEADLINE;
-    let (is_late, has_met_fault) = (now >= opening.started + LAST_TRY, opening.has_met_fault);
-    let next = (opening.started + LAST_TRY).clamp(now + FAST_TICK, now + RETRY);
+    // To give a try up may lose a seat that the keeper has made, so that waits as long as any loss does.
+    let from = opening.started + grace;
+    let is_due = opening.has_met_fault && is_missed && now >= from + OPENING_DEADLINE;
+    let (is_late, has_met_fault) = (now >= from + LAST_TRY, opening.has_met_fault);
+    let next = (from + LAST_TRY).clamp(now + FAST_TICK, now + RETRY);
     for half in halves.into_iter().filter(|_| is_late) {
         calls.endpoints.references.update(calls.cx, half, |reference, cx| {
             let Some(node) = reference.tether.holder().filter(|&node| node != cx.id) else {
@@ -453,7 +456,8 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     } else {
         CallError::Lost
     };
-    retry(calls, call, LAST_TRY, error);
+    let grace = if has_answered { Duration::ZERO } else { calls.cx.limits.grace() };
+    retry(calls, call, LAST_TRY + grace, error);
 }
 
 fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) {

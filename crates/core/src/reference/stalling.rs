@@ -23,7 +23,8 @@ impl Reference {
 
     /// The reader may have had the write, so one that has run out of time can only fail as unknown.
     pub(super) fn on_alone(&mut self, cx: &mut Context) {
-        if self.outbox().is_some_and(|it| it.is_overdue() && it.wait(cx.now) >= LASTING_TROUBLE) {
+        let patience = LASTING_TROUBLE + cx.limits.grace();
+        if self.outbox().is_some_and(|it| it.is_overdue() && it.wait(cx.now) >= patience) {
             self.abandon(cx);
         }
     }

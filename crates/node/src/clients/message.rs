@@ -80,6 +80,7 @@ impl Message {
                         (&numbers[..3], Form::MarksMessages)
                     }
                     (Kind::Status, [_, 1]) => (&numbers[..1], Form::MarksMessages),
+                    (Kind::Status, [_, 2]) => (&numbers[..1], Form::ShowsUnreachable),
                     (_, numbers) => (numbers, Form::Plain),
                 };
                 let (request, timeout) = call(kind, numbers, data).ok_or(Malformed::Frame(kind))?;
@@ -161,8 +162,14 @@ fn call(kind: Kind, numbers: &[u64], data: Bytes) -> Option<(Request, u64)> {
 }
 
 /// In the order of their numbers.
-pub(super) const INTERESTS: [Interest; 4] =
-    [Interest::Readable, Interest::Writable, Interest::Loss, Interest::Recalled];
+pub(super) const INTERESTS: [Interest; 6] = [
+    Interest::Readable,
+    Interest::Writable,
+    Interest::Loss,
+    Interest::Recalled,
+    Interest::Unreachable,
+    Interest::Reachable,
+];
 
 fn descriptors(numbers: &[u64]) -> Vec<Descriptor> {
     numbers.iter().copied().map(Descriptor).collect()

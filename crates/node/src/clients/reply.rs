@@ -17,6 +17,8 @@ pub enum Form {
     Plain,
     /// A message comes as `Message`, and not as `Data`. A status says whether the stream has messages.
     MarksMessages,
+    /// A status says that too, and then which node is unreachable, or 0.
+    ShowsUnreachable,
     ListsNodes,
 }
 
@@ -58,7 +60,10 @@ pub(super) fn frame(
             numbers.extend([status.writers_lost, status.set_aside].map(u64::from));
             numbers
                 .extend([status.reading_lost, status.writing_lost, status.broken].map(u64::from));
-            numbers.extend((form == Form::MarksMessages).then_some(u64::from(status.has_messages)));
+            numbers.extend((form != Form::Plain).then_some(u64::from(status.has_messages)));
+            if form == Form::ShowsUnreachable {
+                numbers.push(status.unreachable.map_or(0, |node| node.0));
+            }
         }
         Ok(Reply::Ready(ready)) => numbers.extend(ready.into_iter().flat_map(|(on, interest)| {
             [on.0, INTERESTS.iter().take_while(|&&other| other != interest).count() as u64]

@@ -83,6 +83,7 @@ pub fn network(workload: &Workload, delay: Duration) -> Result<Option<Network>, 
 impl<'a> Faults<'a> {
     pub fn new(workload: &'a Workload, site: Site, history: Recording, random: Random) -> Self {
         let stage = Arc::new(Stage { site, history: Mutex::new(history) });
+        stage.record(&What::GiveUp(workload.give_up().as_nanos() as u64));
         for node in 0..stage.site.members() {
             stage.record(&What::ArbiterMember(Node(node)));
         }

@@ -67,9 +67,32 @@ impl Lane {
     pub fn watch(&self, caller: &mut Caller) {
         let output = self.output.filter(|_| !self.is_socket());
         for End { descriptor, .. } in self.input.into_iter().chain(output) {
-            let purpose = Purpose::Watch { lane: self.key(), descriptor };
-            caller.call(purpose, Request::Wait(vec![(descriptor, Interest::Loss)]));
+            self.await_news(caller, descriptor, Interest::Unreachable);
         }
+    }
+
+    /// A report that a node is unreachable, or its end, is only recorded. The watch goes on until a loss.
+    pub fn watched(
+        &mut self,
+        caller: &mut Caller,
+        descriptor: Descriptor,
+        result: &Result<Reply, CallError>,
+    ) {
+        match result {
+            Ok(Reply::Ready(ready)) if ready[..] == [(descriptor, Interest::Unreachable)] => {
+                self.await_news(caller, descriptor, Interest::Reachable)
+            }
+            Ok(Reply::Ready(ready)) if ready[..] == [(descriptor, Interest::Reachable)] => {
+                self.await_news(caller, descriptor, Interest::Unreachable)
+            }
+            Ok(_) | Err(CallError::CutOff) => self.saw_loss(descriptor),
+            Err(_) => {}
+        }
+    }
+
+    fn await_news(&self, caller: &mut Caller, descriptor: Descriptor, news: Interest) {
+        let purpose = Purpose::Watch { lane: self.key(), descriptor };
+        caller.call(purpose, Request::Wait(vec![(descriptor, Interest::Loss), (descriptor, news)]));
     }
 
     pub fn can_take_record(&self) -> bool {
@@ -141,7 +164,7 @@ impl Lane {
     }
 
     /// A reader keeps reading until a read fails. A write in flight will fail by itself.
-    pub fn saw_loss(&mut self, descriptor: Descriptor) {
+    fn saw_loss(&mut self, descriptor: Descriptor) {
         let writes_only = !self.is_socket();
         if let Some(output) = idle(&mut self.output)
             && output.descriptor == descriptor

@@ -266,12 +266,8 @@ impl State {
         match purpose {
             Purpose::Read { .. } => lane.read(&result, now),
             Purpose::Write { .. } => lane.written(&result, now),
-            Purpose::Watch { descriptor, .. }
-                if matches!(result, Ok(_) | Err(CallError::CutOff)) =>
-            {
-                lane.saw_loss(descriptor)
-            }
-            Purpose::Watch { .. } | Purpose::Listen | Purpose::Tidy => {}
+            Purpose::Watch { descriptor, .. } => lane.watched(caller, descriptor, &result),
+            Purpose::Listen | Purpose::Tidy => {}
         }
         self.advance(caller, index..index + 1);
     }

@@ -8,12 +8,12 @@
 use rustc_hash::FxHashSet;
 
 use super::causes::exposure;
+use super::copies;
 use super::dependencies::Dependencies;
 use super::hindrances::alone;
 use super::limits::{Case, Limit};
-use super::reach::lasts;
+use super::reach::loses;
 use super::verdicts::in_doubt;
-use super::{PROMISED, copies};
 use crate::call::Request;
 use crate::id::Nanos;
 use crate::model::{Asks, Got, Hold, Model, Process, Stream};
@@ -33,7 +33,7 @@ struct Keeper<'a> {
 /// Whatever can part two of the nodes that a hold can be on, or one of them from the hold's own
 /// stream, may have hit it.
 pub fn hit_adrift(case: &Case, hold: &Hold, window: Span) -> bool {
-    let during = voyage(case, hold).within(window.widened(PROMISED, 0));
+    let during = voyage(case, hold).within(window.widened(case.given_up(), 0));
     hold.adrift
         && !during.is_empty()
         && case.remembered((hold, &case.streams[hold.stream]), during, |case| {
@@ -44,8 +44,8 @@ pub fn hit_adrift(case: &Case, hold: &Hold, window: Span) -> bool {
 /// When a fault can reach a hold that is adrift.
 fn voyage(model: &Model, hold: &Hold) -> Span {
     let dropped = hold.claimant.map_or(NEVER, |row| model.processes.all[row].died).min(hold.closed);
-    let landed = (hold.opened + LANDING).min(dropped + PROMISED);
-    span(hold.asked, landed).widened(PROMISED, 0)
+    let landed = (hold.opened + LANDING).min(dropped + model.given_up());
+    span(hold.asked, landed).widened(model.given_up(), 0)
 }
 
 fn was_near_a_fault(case: &Case, hold: &Hold, during: Span) -> bool {
@@ -59,15 +59,15 @@ fn was_near_a_fault(case: &Case, hold: &Hold, during: Span) -> bool {
     let shared = streams.iter().filter(|stream| stream.is_shared());
     let mut users = shared.flat_map(|&stream| keepers.iter().map(move |user| (stream, user)));
     troubles(true).any(|trouble| trouble.strike.is_crash())
-        || lasts(&troubles(false).map(|trouble| trouble.during).collect())
+        || loses(case, &troubles(false).map(|trouble| trouble.during).collect())
         || keepers.iter().any(|&Keeper { process, during, is_vital }| {
             let ends = [process.killed, process.gave_up_opening];
             is_vital && ends.iter().any(|&at| during.meets(Span::at(at)))
-                || lasts(&alone(case, process, during))
-                || lasts(&in_doubt(case, process, during))
+                || loses(case, &alone(case, process, during))
+                || loses(case, &in_doubt(case, process, during))
         })
         || users.clone().any(|(stream, user)| {
-            lasts(&copies::maybe_off_holder(case, stream, user.process, user.during))
+            loses(case, &copies::maybe_off_holder(case, stream, user.process, user.during))
         })
         || users.any(|(it, user)| {
             case.remembered((it, user.process), user.during, |case| {
@@ -83,7 +83,7 @@ fn surroundings<'a>(
     during: Span,
 ) -> (Vec<Keeper<'a>>, Vec<&'a Stream>) {
     let own = &model.streams[hold.stream];
-    let is_there = |end: &&Hold| exposure(end).widened(0, PROMISED).meets(during);
+    let is_there = |end: &&Hold| exposure(model, end).widened(0, model.given_up()).meets(during);
     let peers = model.holds_of(&own.readers);
     let peers = peers.chain(model.holds_of(&own.writers).filter(|_| hold.carrier.is_none()));
     let is_peer_vital = hold.carrier.is_none() || !own.is_shared();
@@ -103,7 +103,8 @@ fn surroundings<'a>(
             keep(end, during, is_vital);
         }
         let Some(row) = end.carrier.filter(|_| voyage(model, end).meets(during)) else { continue };
-        let sending = span(end.asked, end.sent).widened(PROMISED, PROMISED).within(during);
+        let sending =
+            span(end.asked, end.sent).widened(model.given_up(), model.given_up()).within(during);
         if let Some(sender) = end.original.filter(|_| !sending.is_empty()) {
             keep(&model.holds[sender], sending, true);
         }
@@ -127,7 +128,7 @@ fn may_die_with_messages(model: &Model, reader: &Hold) -> bool {
     let stays = |other: &Hold| {
         other.opened < died
             && other.told_lost == NEVER
-            && other.closing.min(model.owner(other).dying) > died + PROMISED
+            && other.closing.min(model.owner(other).dying) > died + model.given_up()
     };
     let mut own = stream.reads.iter().filter(|it| std::ptr::eq(&model.holds[it.hold], reader));
     reader.adrift && reader.opened > died.min(model.end)
@@ -152,7 +153,7 @@ fn claimants<'a>(model: &'a Model, hold: &Hold) -> Vec<&'a Process> {
         let accepted_by = stream.accepted_from.and_then(|it| model.streams[it].name.as_deref());
         for call in accepted_by
             .into_iter()
-            .flat_map(|name| model.calls_on(name, opening.widened(PROMISED, 0)))
+            .flat_map(|name| model.calls_on(name, opening.widened(model.given_up(), 0)))
         {
             match call.request {
                 Request::Dial { .. } => {
@@ -167,8 +168,9 @@ fn claimants<'a>(model: &'a Model, hold: &Hold) -> Vec<&'a Process> {
             .iter()
             .filter(|_| accepted_by.is_none())
             .flat_map(|name| model.sharers(name));
-        let open = sharers
-            .filter(|sharer| span(sharer.asked, sharer.closed).meets(opening.widened(0, PROMISED)));
+        let open = sharers.filter(|sharer| {
+            span(sharer.asked, sharer.closed).meets(opening.widened(0, model.given_up()))
+        });
         claimants.extend(open.map(|sharer| model.owner(sharer)));
     }
     claimants

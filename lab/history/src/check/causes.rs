@@ -1,30 +1,26 @@
 //! Which faults are *relevant*: whether a hold may rightly have been given up for lost.
 //!
 //! A hold may be lost if its process died, or if it was out of touch with its stream's reading end
-//! for 1.5 s. The faults of other nodes do not count, nor those of a node that a process has left,
+//! for 1.5 s, and as much more as `give-up` is over its default. The faults of other nodes do not count, nor those of a node that a process has left,
 //! nor those that the hold was seen to outlive.
 
 use super::adrift::hit_adrift;
+use super::copies;
 use super::hindrances::{alone, before_running, pauses};
 use super::limits::{Case, Limit};
-use super::reach::{lasts, maybe_apart};
+use super::reach::{loses, maybe_apart};
 use super::stalls::awaiting_verdict;
 use super::verdicts::in_doubt;
-use super::{PROMISED, copies};
 use crate::call::Direction;
 use crate::id::Nanos;
 use crate::model::{Got, Hold, Model, Process, Read, Stream};
 use crate::record::RecordId;
 use crate::span::{NEVER, Span, Spans, span};
 
-/// A fault that was over for this long while the hold still seemed sound has done it no harm. One
-/// side may give up just at the healing, and the other a deadline later.
-const HARM_SHOWS: Nanos = 2 * PROMISED;
-
 /// Whether `hold` may have been lost by `at`.
 pub fn may_be_lost(case: &Case, hold: &Hold, at: Nanos) -> bool {
     let dying = case.owner(hold).dying.min(case.place(hold).dying);
-    !hold.is_unseen() && dying <= at && dying < exposure(hold).to
+    !hold.is_unseen() && dying <= at && dying < exposure(case, hold).to
         || hold.is_unseen() && hold.stranded <= at
         || may_be_detached(case, hold, at)
 }
@@ -53,16 +49,17 @@ pub fn may_be_detached(case: &Case, hold: &Hold, at: Nanos) -> bool {
         maybe_apart(case, owner, case.place(reader), window).or(&sealed)
     };
     if !stream.is_shared() {
-        let while_open = |reader| apart(reader).within(exposure(reader));
-        return hold.direction == Direction::Write && readers.map(while_open).any(|s| lasts(&s));
+        let while_open = |reader| apart(reader).within(exposure(case, reader));
+        return hold.direction == Direction::Write
+            && readers.map(while_open).any(|s| loses(case, &s));
     }
     let off_holder = out_of_touch(case, stream, owner, window);
     // From one reader at least, and from all those that were there.
     let off_all = || {
         let (mut some, mut all) = (Spans::NONE, Spans::of(window));
-        for reader in readers.clone().filter(|reader| exposure(reader).meets(window)) {
+        for reader in readers.clone().filter(|reader| exposure(case, reader).meets(window)) {
             let there = span(reader.opened, reader.closing.min(case.owner(reader).dying));
-            let apart = apart(reader).within(exposure(reader));
+            let apart = apart(reader).within(exposure(case, reader));
             all = all.and(&apart.or(&Spans::of(there).gaps(window)));
             some = some.or(&apart);
             if all.is_empty() {
@@ -71,8 +68,8 @@ pub fn may_be_detached(case: &Case, hold: &Hold, at: Nanos) -> bool {
         }
         all.and(&some)
     };
-    lasts(&off_holder)
-        || hold.direction == Direction::Write && lasts(&off_holder.or(&off_all()))
+    loses(case, &off_holder)
+        || hold.direction == Direction::Write && loses(case, &off_holder.or(&off_all()))
         || copies::may_have_failed(case, stream, owner, window) && case.allows(Limit::CopiesFailed)
 }
 
@@ -80,16 +77,18 @@ pub fn may_be_detached(case: &Case, hold: &Hold, at: Nanos) -> bool {
 /// sound only because its loss is yet to be decided.
 pub fn may_harm(model: &Model, hold: &Hold, at: Nanos, stalls: &Spans) -> Span {
     // A write that was saved proves that the faults well before it did no harm.
-    let saved = hold.last_saved.min(at).saturating_sub(PROMISED);
+    let saved = hold.last_saved.min(at).saturating_sub(model.given_up());
     let served = last_sound_by_its_bytes(model, hold);
+    // A fault that was over for two deadlines while the hold still seemed sound has done it no harm. One
+    // side may give up just at the healing, and the other a deadline later.
     let shown = |until: Nanos, stalls| {
-        before_running(model, model.owner(hold), stalls, until.min(at), HARM_SHOWS)
+        before_running(model, model.owner(hold), stalls, until.min(at), 2 * model.given_up())
     };
     let sound = match stalls.is_empty() {
         true => shown(hold.last_sound.max(served), stalls),
         false => shown(hold.last_sound, stalls).max(shown(served, &Spans::NONE)),
     };
-    exposure(hold).within(span(saved.max(sound), at))
+    exposure(model, hold).within(span(saved.max(sound), at))
 }
 
 /// The last time at which the bytes that a reader got show it to have been sound. A sharer was sound
@@ -119,15 +118,16 @@ fn last_sound_by_its_bytes(model: &Model, hold: &Hold) -> Nanos {
 fn may_have_inherited(model: &Model, heir: &Hold, unread: Span) -> bool {
     let stream = &model.streams[heir.stream];
     // A reader's loss takes some seconds to be noticed.
-    let lately = unread.widened(PROMISED, 0);
-    let was_there = |it: &&Hold| exposure(it).meets(unread) && model.owner(it).dying >= lately.from;
+    let lately = unread.widened(model.given_up(), 0);
+    let was_there =
+        |it: &&Hold| exposure(model, it).meets(unread) && model.owner(it).dying >= lately.from;
     let others = model.holds_of(&stream.readers).filter(|it| !std::ptr::eq(*it, heir));
     let mut others = others.filter(was_there).peekable();
     let may_have_gone = |other: &Hold| {
         let owner = model.owner(other);
         other.may_have_closed(unread.to)
             || owner.dying.min(other.told_lost) <= unread.to
-            || lasts(&out_of_touch(&Case::new(model), stream, owner, lately))
+            || loses(model, &out_of_touch(&Case::new(model), stream, owner, lately))
     };
     others.peek().is_some() && others.all(may_have_gone)
 }
@@ -155,18 +155,18 @@ pub fn may_have_lost(case: &Case, end: &[usize], count: usize, at: Nanos) -> boo
 /// How many writers may have been lost to a `reader` that was cut off, if not to the others.
 pub fn count_parted(case: &Case, reader: &Hold, at: Nanos) -> usize {
     let parted = |writer: &&Hold| {
-        let window = exposure(writer).within(span(reader.lineage, at));
+        let window = exposure(case, writer).within(span(reader.lineage, at));
         may_be_lost(case, writer, at)
-            || lasts(&maybe_apart(case, case.owner(writer), case.place(reader), window))
+            || loses(case, &maybe_apart(case, case.owner(writer), case.place(reader), window))
     };
     case.holds_of(&case.streams[reader.stream].writers).filter(parted).count()
 }
 
 /// For how long a fault can turn the hold into a loss. A writer's close is saved when it returns.
 /// A reader's close still has to travel, as does a TCP client's or that of a refused write's parcel.
-pub fn exposure(hold: &Hold) -> Span {
+pub fn exposure(model: &Model, hold: &Hold) -> Span {
     let awaited = !hold.close_failed && !hold.outside && !hold.is_unseen();
     let saved = hold.direction == Direction::Write && awaited;
     let end = if hold.outside { NEVER } else { hold.closed };
-    span(hold.lineage, if saved { end } else { end + PROMISED })
+    span(hold.lineage, if saved { end } else { end + model.given_up() })
 }

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::PROMISED;
 use super::dependencies::LINGER;
-use super::reach::{lasts, maybe_cut_from};
+use super::reach::{lasts, loses, maybe_cut_from};
 use super::stalls::lacking_verdict;
 use crate::event::Fault;
 use crate::id::{Nanos, Node};
@@ -103,8 +103,11 @@ pub fn holder_faults(model: &Model, stream: &Stream, user: &Process, window: Spa
 
 /// Whether, for `user`, both copies failed, or one did and no verdict could be had.
 pub fn may_have_failed(model: &Model, stream: &Stream, user: &Process, window: Span) -> bool {
-    let failures = failures(model, stream, user, window.widened(PROMISED, 0));
-    failures.iter().filter(|it| it.is_severe() && it.during.meets(window)).any(|severe| {
+    let failures = failures(model, stream, user, window.widened(model.given_up(), 0));
+    let is_given_up = |it: &Failure| {
+        it.crash.is_some() || it.during.length() >= SHORT_FAULT + model.faults.grace()
+    };
+    failures.iter().filter(|it| is_given_up(it) && it.during.meets(window)).any(|severe| {
         lacks_verdict(model, stream, &failures, severe, window.to)
             || failures.iter().any(|other| leave_no_copy(model, stream, &failures, [severe, other]))
     }) || has_lost_verdict(model, stream, window)
@@ -113,7 +116,7 @@ pub fn may_have_failed(model: &Model, stream: &Stream, user: &Process, window: S
 /// Whether the stream waited in `window` for a verdict that the arbiter may have forgotten.
 pub fn has_lost_verdict(model: &Model, stream: &Stream, window: Span) -> bool {
     let waits = lacking_verdict(model, stream, span(0, window.to));
-    waits.meeting(window).any(|wait| model.faults.arbiter_forgot(wait.widened(PROMISED, 0)))
+    waits.meeting(window).any(|wait| model.faults.arbiter_forgot(wait.widened(model.given_up(), 0)))
 }
 
 /// Whether the saved bytes may be gone by the end of `window`. That takes the death of every node
@@ -154,7 +157,9 @@ pub fn may_have_died(
         return true;
     }
     let deaths = copies.clone().filter_map(death);
-    let Some(last) = deaths.filter(|&at| at + PROMISED >= window.from).max() else { return false };
+    let Some(last) = deaths.filter(|&at| at + model.given_up() >= window.from).max() else {
+        return false;
+    };
     let outlives = |copy: &Tenure| {
         copy.during.covers(span(last.saturating_sub(COPY_SETTLES), last))
             && faults.crash(copy.node, last - 1).is_none_or(|it| it.maybe.from > window.to)
@@ -176,7 +181,7 @@ fn lacks_verdict(
     failure: &Failure,
     until: Nanos,
 ) -> bool {
-    let bidding = span(failure.during.from, until.min(failure.during.from + PROMISED));
+    let bidding = span(failure.during.from, until.min(failure.during.from + model.given_up()));
     let is_gone = |node| {
         let mut own = all.iter().filter(|it| it.tenure.node == node && it.rival.is_none());
         own.any(|it| it.is_severe() && it.during.meets(bidding))
@@ -197,7 +202,7 @@ fn leave_no_copy(model: &Model, stream: &Stream, all: &[Failure], mut two: [&Fai
     let between = span(first.during.from, second.during.from);
     let is_new_copy = |standby: &Tenure| {
         let failed = |it: &Failure| {
-            it.tenure.node == standby.node && it.during.meets(between.widened(0, PROMISED))
+            it.tenure.node == standby.node && it.during.meets(between.widened(0, model.given_up()))
         };
         let settled = standby.during.from + COPY_SETTLES;
         between.covers(span(standby.during.from, settled))
@@ -267,13 +272,14 @@ fn failures<'a>(
             true => maybe_cut_from(faults, user, node, during).or(&pauses),
             false => pauses,
         };
-        failures.extend(joined(&silent).map(|during| failure(during, None)));
+        failures.extend(joined(model, &silent).map(|during| failure(during, None)));
         for other in copies.iter().filter(|it| it.node != node) {
             let both = during.within(needed(other));
             let is_pair = !both.is_empty() && [tenure.duty, other.duty].contains(&Duty::Holder);
             if is_pair && were_parted(node, other.node) {
                 let parted = faults.maybe_cut_off(node, other.node, both);
-                failures.extend(joined(&parted).map(|during| failure(during, Some(other.node))));
+                failures
+                    .extend(joined(model, &parted).map(|during| failure(during, Some(other.node))));
             }
         }
     }
@@ -281,11 +287,12 @@ fn failures<'a>(
 }
 
 /// Each of the spans, and if short ones add up to a long fault, that as well.
-fn joined(spans: &Spans) -> impl Iterator<Item = Span> + '_ {
+fn joined<'a>(model: &'a Model, spans: &'a Spans) -> impl Iterator<Item = Span> + 'a {
     let adding_up = spans.iter().filter_map(|first| {
-        let soon = spans.within(span(first.from, first.from + PROMISED));
+        let soon = spans.within(span(first.from, first.from + model.given_up()));
         let last = soon.iter().next_back()?;
-        (first.length() < SHORT_FAULT && lasts(&soon)).then_some(span(first.from, last.to))
+        (first.length() < SHORT_FAULT + model.faults.grace() && loses(model, &soon))
+            .then_some(span(first.from, last.to))
     });
     spans.iter().chain(adding_up)
 }

@@ -26,24 +26,44 @@ pub fn check<'a>(delivery: &Delivery<'a>, watches: &mut Vec<Watch<'a>>) -> Verdi
     let (mut all_gone, mut losses) = (None, Vec::new());
     let deserted = readers.clone().map(|reader| gone(model, reader)).max().unwrap_or(NEVER);
     let last_bytes = delivery.taken.last().map_or(0, |taken| taken.read.during.to);
-    let mut verdict = Ok(());
+    let (mut verdict, mut silent_writers) = (Ok(()), Vec::new());
     for (writer, &row) in writers.clone().zip(&stream.writers) {
         let writes = writes.remove(&row).unwrap_or_default();
         let alone = out_of_reach(model, writer, readers.clone(), Cargo::Heartbeats);
         verdict = verdict.and_then(|()| check_copies(model, stream, writer, &writes, &alone));
-        let doomed = first_long(&alone, writer, readers.clone());
-        let doomed = doomed.min(first_stuck(delivery, writer));
-        let closes = |reader: &Hold| {
-            reader.is_unseen()
-                || span(doomed.min(deserted), doomed)
-                    .widened(2 * PROMISED, PROMISED)
-                    .meets(span(reader.closing, reader.closed))
+        let stuck = stuck(delivery, writer);
+        let doomed = [&alone, &stuck].map(|it| first_long(model, it, writer, readers.clone()));
+        let doomed = doomed[0].min(doomed[1]);
+        // A writer need not be told of the loss of a reader that was closing.
+        let is_due = |since: Nanos| {
+            let around =
+                span(since.min(deserted), since).widened(2 * model.given_up(), model.given_up());
+            !readers.clone().any(|it| it.is_unseen() || around.meets(span(it.closing, it.closed)))
         };
-        let looks = if readers.clone().any(closes) { NEVER } else { doomed };
-        watches.push(Watch { row, writes, reads: Vec::new(), calls: doomed, looks, last_bytes });
+        let looks = if is_due(doomed) { doomed } else { NEVER };
+        let mut silences = Vec::new();
+        if model.faults.grace() > 0 && !writer.is_unseen() {
+            silences.extend(since_joined(&alone.or(&stuck), writer, readers.clone()));
+            let died = span(model.owner(writer).died, NEVER);
+            let open = span(writer.opened, writer.closing.min(writer.told_lost));
+            let unheard = silences.iter().copied().filter(|it| is_due(it.from)).chain([died]);
+            silent_writers
+                .extend(unheard.map(|it| it.within(open)).filter(|it| it.length() > PROMISED));
+            silences.retain(|it| it.length() > PROMISED && is_due(it.from));
+        }
+        watches.push(Watch {
+            row,
+            writes,
+            reads: Vec::new(),
+            calls: doomed,
+            looks,
+            silences,
+            last_bytes,
+        });
         let lost = if writer.is_unseen() { NEVER } else { doomed.min(gone(model, writer)) };
         all_gone = all_gone.max(Some(lost.min(gone(model, writer))));
-        if writer.opened < lost && writer.closing > (lost + PROMISED).min(writer.told_lost) {
+        if writer.opened < lost && writer.closing > (lost + model.given_up()).min(writer.told_lost)
+        {
             losses.push(lost);
         }
     }
@@ -70,12 +90,14 @@ pub fn check<'a>(delivery: &Delivery<'a>, watches: &mut Vec<Watch<'a>>) -> Verdi
         }
         let alone =
             alone.iter().filter(|&alone| !passes_unseen(model, stream, reader, &reads, alone));
-        let isolated = first_long(&alone.collect(), reader, writers.clone());
+        let isolated = first_long(model, &alone.collect(), reader, writers.clone());
         let door_died = if reader.outside { model.owner(reader).died } else { NEVER };
         let calls = all_gone.unwrap_or(NEVER).min(isolated).min(door_died).max(reader.opened);
         let looks =
             losses.iter().copied().filter(|&lost| lost > reader.opened).min().unwrap_or(NEVER);
-        watches.push(Watch { row, writes: Vec::new(), reads, calls, looks, last_bytes });
+        let silences =
+            silent_writers.iter().copied().filter(|it| it.from > reader.opened).collect();
+        watches.push(Watch { row, writes: Vec::new(), reads, calls, looks, silences, last_bytes });
     }
     verdict
 }
@@ -86,8 +108,8 @@ fn gone(model: &Model, hold: &Hold) -> Nanos {
     match (hold.outside, hold.is_unseen()) {
         (true, _) => died,
         // A copy that no process got is closed by its node, and nothing says when.
-        (false, true) => (hold.closed + PROMISED).min(NEVER),
-        (false, false) if hold.opened == NEVER => died.min(hold.closed + PROMISED),
+        (false, true) => (hold.closed + model.given_up()).min(NEVER),
+        (false, false) if hold.opened == NEVER => died.min(hold.closed + model.given_up()),
         (false, false) => died.min(hold.closed).min(hold.told_lost),
     }
 }
@@ -123,20 +145,32 @@ fn absent(model: &Model, hold: &Hold, other: &Hold, window: Span, cargo: Cargo) 
 }
 
 /// The start of the first span that lasts out the deadline, once the stream has had a peer.
-fn first_long<'a>(spans: &Spans, hold: &Hold, peers: impl Iterator<Item = &'a Hold>) -> Nanos {
-    let joined = peers.map(|peer| peer.opened).min().unwrap_or(NEVER).max(hold.opened);
-    let mut since_joined = spans.iter().map(|alone| alone.within(span(joined, NEVER)));
-    since_joined.find(|alone| alone.length() >= PROMISED).map_or(NEVER, |alone| alone.from)
+fn first_long<'a>(
+    model: &Model,
+    spans: &Spans,
+    hold: &Hold,
+    peers: impl Iterator<Item = &'a Hold>,
+) -> Nanos {
+    let mut spans = since_joined(spans, hold, peers).into_iter();
+    spans.find(|alone| alone.length() >= model.given_up()).map_or(NEVER, |alone| alone.from)
 }
 
-/// From when heartbeats alone got through to the writer's readers.
-fn first_stuck(delivery: &Delivery, writer: &Hold) -> Nanos {
+fn since_joined<'a>(
+    spans: &Spans,
+    hold: &Hold,
+    peers: impl Iterator<Item = &'a Hold>,
+) -> Vec<Span> {
+    let joined = peers.map(|peer| peer.opened).min().unwrap_or(NEVER).max(hold.opened);
+    spans.iter().map(|alone| alone.within(span(joined, NEVER))).collect()
+}
+
+/// When heartbeats alone got through to the writer's readers.
+fn stuck(delivery: &Delivery, writer: &Hold) -> Spans {
     let (model, readers) = (delivery.model, delivery.model.holds_of(&delivery.stream.readers));
     if !model.faults.has_data_cuts() || writer.outside {
-        return NEVER;
+        return Spans::NONE;
     }
-    let stuck = out_of_reach(model, writer, readers.clone(), Cargo::Bytes(u32::MAX));
-    first_long(&stuck, writer, readers)
+    out_of_reach(model, writer, readers, Cargo::Bytes(u32::MAX))
 }
 
 /// A FIFO ends only for a reader that looks between two writers. One that waits is owed the end.
@@ -156,7 +190,7 @@ fn passes_unseen(
     let next = model.ends(stream).filter(opens).map(|writer| writer.asked).find(is_unseen);
     let waits = |read: &&Read| {
         let waited = read.during.within(alone);
-        waited.length() > PROMISED
+        waited.length() > model.given_up()
             && calm(&hindrances::of_hold(model, reader, waited), waited).next().is_some()
     };
     next.is_some() && !reads.iter().any(waits)

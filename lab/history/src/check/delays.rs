@@ -1,6 +1,5 @@
 //! How long each error took, for benchmarks to report. No rule depends on this.
 
-use super::PROMISED;
 use super::dependencies::Dependencies;
 use super::hindrances::{pauses, stopped};
 use super::stalls::awaiting_verdict;
@@ -85,13 +84,14 @@ fn fact<'a>(
         struck.filter(|&at| at + SHORT_FAULT <= call.to).max().unwrap_or(call.from)
     };
     let since = if peerless <= call.to { peerless } else { likeliest() };
-    let waited = span(if call.from <= since + PROMISED { since } else { call.from }, call.to);
+    let waited =
+        span(if call.from <= since + model.given_up() { since } else { call.from }, call.to);
     let process = &model.processes.all[caller];
     let mut halted = pauses(model, process, waited);
-    if waited.length() > PROMISED {
+    if waited.length() > model.given_up() {
         // Limit A covers a process that its move has frozen, if it is told as soon as it runs again.
         let stopped = stopped(model, process, span(waited.from, NEVER));
-        if waited.to <= after_waking(&stopped, waited.from + PROMISED) {
+        if waited.to <= after_waking(&stopped, waited.from + model.given_up()) {
             halted = halted.or(&stopped);
         }
         for stream in streams {

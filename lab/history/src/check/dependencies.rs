@@ -24,6 +24,8 @@ pub struct Dependencies<'a> {
     model: &'a Model,
     window: Span,
     nodes: FxHashMap<Node, Vec<Span>>,
+    /// Those of them that no failover can do without: the nodes of processes, and the keepers of names.
+    vital: Vec<(Node, Span)>,
     needs_arbiter: bool,
     /// The shared streams among them.
     shared: Vec<&'a Stream>,
@@ -38,17 +40,25 @@ pub struct Trouble<'a> {
 impl<'a> Dependencies<'a> {
     /// Nothing yet. What is added counts if it bears on `window`.
     pub fn new(model: &'a Model, window: Span) -> Self {
-        let window = window.widened(PROMISED, 0);
+        let window = window.widened(model.given_up(), 0);
         Self {
             model,
             window,
             nodes: FxHashMap::default(),
+            vital: Vec::new(),
             needs_arbiter: false,
             shared: Vec::new(),
         }
     }
 
     pub fn node(mut self, node: Node, during: Span) -> Self {
+        if self.model.faults.grace() > 0 {
+            self.vital.push((node, during.widened(0, LINGER)));
+        }
+        self.replaceable_node(node, during)
+    }
+
+    fn replaceable_node(mut self, node: Node, during: Span) -> Self {
         let during = during.widened(0, LINGER);
         if during.meets(self.window) && node != Node::OUTSIDE {
             self.nodes.entry(node).or_default().push(during);
@@ -93,7 +103,8 @@ impl<'a> Dependencies<'a> {
         // A listener's keepers are all its sharers' nodes, and a caller needs none in particular.
         let is_listener = model.named(name).any(|stream| stream.kind == Kind::Listener);
         let keepers = if is_listener { &[] } else { model.keepers(name) };
-        model.named(name).fold(self.tenures(keepers), Self::stream)
+        self = keepers.iter().fold(self, |all, keeper| all.node(keeper.node, keeper.during));
+        model.named(name).fold(self, Self::stream)
     }
 
     /// The caller, and whatever the call acts on.
@@ -132,7 +143,7 @@ impl<'a> Dependencies<'a> {
         tenures.iter().fold(self, |all, tenure| {
             // A node may be asked for a copy just after it has failed, and before that is known.
             let unaware = if tenure.duty == Duty::Recruit { PROMISED } else { 0 };
-            all.node(tenure.node, tenure.during.widened(unaware, 0))
+            all.replaceable_node(tenure.node, tenure.during.widened(unaware, 0))
         })
     }
 
@@ -189,27 +200,68 @@ impl<'a> Dependencies<'a> {
     }
 
     /// When something may rightly have held the work up. The five seconds start again after each.
+    ///
+    /// A longer `give-up` lets a fault do so for as much longer, unless it is the only one and has struck one
+    /// copy of a stream or one matchmaker. Those must be passed over as soon as ever.
     pub fn hindrances(&self) -> Spans {
+        self.hindrances_if(|trouble, all| !self.is_passed_over(trouble, all))
+    }
+
+    /// The same, of a call that may have to wait until a node is given up.
+    pub fn hindrances_until_given_up(&self) -> Spans {
+        self.hindrances_if(|_, _| true)
+    }
+
+    /// The same, of a move. It waits for no unreachable node, whatever `give-up` is.
+    pub fn hindrances_of_a_move(&self) -> Spans {
+        self.hindrances_if(|_, _| false)
+    }
+
+    fn is_passed_over(&self, trouble: &Trouble, all: &[Trouble]) -> bool {
+        let model = self.model;
+        let extent = |it: &Trouble| {
+            it.during.widened(0, if it.strike.is_crash() { model.given_up() } else { PROMISED })
+        };
+        let is_vital = |node| {
+            self.vital.iter().any(|&(it, during)| it == node && during.meets(extent(trouble)))
+        };
+        let victims =
+            Vec::from_iter(self.nodes.keys().filter(|&&node| trouble.strike.strikes(node)));
+        matches!(victims[..], [&victim] if !is_vital(victim))
+            && all.iter().all(|it| {
+                std::ptr::eq(it.strike, trouble.strike) || !extent(it).meets(extent(trouble))
+            })
+            && !self.whenever(|node| model.faults.arbiter_shaken(node)).meets(extent(trouble))
+    }
+
+    fn hindrances_if(&self, is_awaited: impl Fn(&Trouble, &[Trouble]) -> bool) -> Spans {
         let faults = &self.model.faults;
         if faults.is_empty() {
             return self.strained();
         }
         let shaken = self.whenever(|node| faults.arbiter_shaken(node));
-        let held_up = |Trouble { strike, during }| match strike.fault {
-            // Without the arbiter there is no quick way to go on without a dead node either.
-            Fault::Crash(_) if shaken.meets(during.widened(0, PROMISED)) => {
-                during.widened(0, PASSING_OVER)
+        let troubles = self.troubles();
+        let held_up = |trouble @ &Trouble { strike, during }: &Trouble| {
+            let grace = Some(faults.grace())
+                .filter(|&it| it > 0 && is_awaited(trouble, &troubles))
+                .unwrap_or(0);
+            match strike.fault {
+                // Without the arbiter there is no quick way to go on without a dead node either.
+                Fault::Crash(_) if shaken.meets(during.widened(0, PROMISED)) => {
+                    during.widened(0, PASSING_OVER + grace)
+                }
+                Fault::Crash(_) => during.widened(0, grace),
+                Fault::DataCut { .. } if self.has_no_way_round(strike) => during,
+                _ if strike.sides().is_some() && !self.is_parted_by(strike) => during.first(1),
+                _ => during.first(PASSING_OVER + grace),
             }
-            Fault::DataCut { .. } if self.has_no_way_round(strike) => during,
-            _ if strike.sides().is_some() && !self.is_parted_by(strike) => during.first(1),
-            _ => during.first(PASSING_OVER),
         };
-        let hindrances: Spans = self.troubles().into_iter().map(held_up).collect();
+        let hindrances: Spans = troubles.iter().map(held_up).collect();
         let alone = self.whenever(|node| faults.alone(node));
         let hindrances = hindrances
             .or(&self.strained())
             .or(&self.stalls())
-            .or(&alone.iter().map(|it| it.first(PASSING_OVER)).collect());
+            .or(&alone.iter().map(|it| it.first(PASSING_OVER + faults.grace())).collect());
         if self.needs_arbiter { hindrances.or(&shaken) } else { hindrances }
     }
 

@@ -197,7 +197,11 @@ pub fn check_call(model: &Model, call: &Call) -> Verdict {
         let late = during.within(span(since, NEVER));
         let needs =
             (late.length() > PROMISED).then(|| Dependencies::new(model, late).call(call))?;
-        calm(&needs.hindrances().or(&hindrances::of_process(model, caller, late)), late).next()
+        calm(
+            &needs.hindrances_until_given_up().or(&hindrances::of_process(model, caller, late)),
+            late,
+        )
+        .next()
     };
     let stuck = match &call.request {
         Request::Close(_) | Request::Shutdown(..) | Request::Exit => {
@@ -265,7 +269,14 @@ fn unserved(model: &Model, name: &str, caller: &Process, waiting: Span) -> Optio
             calm(&parted.or(&needs.clone().process(sharer).hindrances()), both).next()
         });
         let nobody = || model.sharers(name).map(life).collect::<Spans>();
-        beside_idle.or_else(|| calm(&nobody(), waiting).next())
+        beside_idle.or_else(|| {
+            // A connection is refused only once the nodes that may have a sharer are given up.
+            let sharers = model.sharers(name).map(|sharer| model.owner(sharer));
+            let awaited =
+                sharers.fold(needs.clone(), Dependencies::process).hindrances_until_given_up();
+            let awaited = if model.faults.grace() > 0 { awaited } else { Spans::NONE };
+            calm(&nobody().or(&awaited), waiting).next()
+        })
     })
 }
 

@@ -6,7 +6,6 @@ use std::iter::successors;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::PROMISED;
 use super::allowances::Allowance;
 use super::causes::may_be_detached;
 use super::delivery::{Delivery, claims_arrive_by};
@@ -45,7 +44,7 @@ pub fn resumed_reads(model: &Model, stream: &Stream) -> FxHashMap<(usize, Nanos)
                 };
                 let pieces = stream.pieces_of(chunk).iter();
                 let mut written = pieces.filter_map(|it| model.first_write_of(it.record));
-                if written.all(|(at, _)| at <= asked.to + PROMISED) {
+                if written.all(|(at, _)| at <= asked.to + model.given_up()) {
                     resumed.insert((read.hold, read.during.from), asked.from.min(read.during.from));
                 }
             }
@@ -108,7 +107,7 @@ fn may_leave_a_grant(model: &Model, read: &Read) -> bool {
             Got::Failed(Failure::CutOff | Failure::Lost | Failure::ArbiterUnavailable) => true,
             Got::Failed(Failure::Cancelled) => {
                 hold.closing < read.during.to
-                    && may_be_detached(&Case::new(model), hold, read.during.to + PROMISED)
+                    && may_be_detached(&Case::new(model), hold, read.during.to + model.given_up())
             }
             _ => false,
         }

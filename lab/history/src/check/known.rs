@@ -10,7 +10,7 @@ use super::hindrances::stopped;
 use super::naming::may_be_held_back;
 use super::reach::maybe_cut_from;
 use super::watch::after_waking;
-use super::{Breach, Lateness, PROMISED};
+use super::{Breach, Lateness};
 use crate::event::Fault;
 use crate::id::{Nanos, Node};
 use crate::model::{Call, Duty, Model, SHORT_FAULT, Stream};
@@ -127,7 +127,8 @@ impl Finding<'_> {
         let mut further: Vec<_> = kinds.iter().flat_map(|kind| kind(self, stream, late)).collect();
         further.sort_unstable();
         further.dedup();
-        let step = |due, fault: Span| if fault.from < due { put_off(due, fault) } else { due };
+        let step =
+            |due, fault: Span| if fault.from < due { put_off(model, due, fault) } else { due };
         let due = further.into_iter().fold(self.breach.at, step);
         let due = after_waking(&stopped(model, caller, span(late.during.from, NEVER)), due);
         // Once a sharer has been warned of a silent writer, nothing puts off what its status shows.
@@ -185,7 +186,7 @@ impl Finding<'_> {
 
 /// The deadline after a further fault that strikes before it. One that lasts is waited out anew,
 /// and a short one costs only itself and the retransmission after it.
-fn put_off(due: Nanos, fault: Span) -> Nanos {
-    let anew = fault.from + PROMISED;
+fn put_off(model: &Model, due: Nanos, fault: Span) -> Nanos {
+    let anew = fault.from + model.given_up();
     due.max(if fault.length() >= SHORT_FAULT { anew } else { anew.min(due + 2 * fault.length()) })
 }

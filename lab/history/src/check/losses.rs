@@ -12,7 +12,7 @@ use super::limits::{Case, Limit};
 use super::naming::{may_be_astray, may_be_displaced};
 use super::refusals::may_be_reset;
 use super::stalls::may_be_unconfirmed;
-use super::{PROMISED, Verdict, breach};
+use super::{Verdict, breach};
 use crate::call::{Direction, Failure, Request, Status};
 use crate::event::Fault;
 use crate::id::Nanos;
@@ -132,7 +132,7 @@ pub fn may_drop_grant(case: &Case, reader: &Hold, at: Nanos) -> bool {
 pub fn is_salvaged(model: &Model, reader: &Hold, at: Nanos) -> bool {
     let stream = &model.streams[reader.stream];
     let is_gone = |copy: &Tenure| {
-        let since = span(copy.during.from.saturating_sub(PROMISED), at);
+        let since = span(copy.during.from.saturating_sub(model.given_up()), at);
         let is_end = |it: &Strike| it.is_crash() || it.fault == Fault::Drained(copy.node);
         model.faults.of(copy.node, since).any(is_end)
     };
@@ -237,7 +237,7 @@ fn may_have_failed_with_bytes(case: &Case, stream: &Stream, at: Nanos) -> bool {
         }
     }
     stream.writes.iter().any(|write| {
-        write.during.from <= at.min(failed + PROMISED)
+        write.during.from <= at.min(failed + case.given_up())
             && matches!(write.result, None | Some(Ok(_) | Err(Failure::Unknown)))
             && got.get(&write.record.id).copied().unwrap_or(0) < write.record.len.into()
     })

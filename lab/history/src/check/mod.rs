@@ -23,6 +23,7 @@ mod order;
 mod owed;
 mod reach;
 mod refusals;
+mod reports;
 mod stalls;
 mod touches;
 mod unrecorded;
@@ -50,6 +51,13 @@ const PROMISED: Nanos = 5 * SECOND;
 /// A history is divided into shards of about this size, but each shard has to read every fault.
 const SHARD_BYTES: usize = 16 << 20;
 const SHARDS_MAX: usize = 64;
+
+impl Model {
+    /// A silent node has been given up, and its loss shows, within this.
+    fn given_up(&self) -> Nanos {
+        PROMISED + self.faults.grace()
+    }
+}
 
 /// Checks events that are in memory, on this thread.
 pub fn check(events: &[Event]) -> Report {
@@ -192,6 +200,7 @@ impl Part {
         verdicts.into_iter().filter_map(Result::err).for_each(|it| self.file(model, subject, it));
         self.apply(model, subject, |case| owed::check(case, &delivery));
         self.apply(model, subject, |case| losses::check_stream(case, stream));
+        self.apply(model, subject, |case| reports::check_truth(case, stream));
         self.check_deadlines(&delivery);
         if let Some(at) = delivery.unwritten {
             let evidence =
@@ -209,6 +218,7 @@ impl Part {
         copied.unwrap_or_else(|breach| self.file(model, subject, breach));
         for watch in &watches {
             self.apply(model, subject, |case| watch.check(case));
+            self.apply(model, subject, |case| reports::check_in_time(case, watch));
             self.peerless.extend((watch.calls < NEVER).then_some((watch.row, watch.calls)));
             self.errors.extend(delays::of_looks(model, watch));
         }

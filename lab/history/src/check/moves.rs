@@ -80,7 +80,7 @@ pub fn check_attempt(case: &Case, attempt: &Attempt) -> Verdict {
         return Ok(());
     }
     let nodes = Dependencies::new(model, sealed).node(source, sealed).node(target, sealed);
-    let hindrances = nodes.hindrances().or(&pauses(model, [source, target], sealed));
+    let hindrances = nodes.hindrances_of_a_move().or(&pauses(model, [source, target], sealed));
     match calm(&hindrances.or(&undecided(case, attempt, sealed)), sealed).next() {
         Some(stuck) => wrong(Broken::Hang, stuck.from + PROMISED, &format!("stood sealed {stuck}")),
         None => Ok(()),
@@ -131,7 +131,8 @@ pub fn check_ask(case: &Case, ask: &Ask) -> Verdict {
             wrong(Broken::RefusalWithoutCause, &format!("was refused with {refusal:?}"))
         }
         MoveOutcome::Unconfirmed
-            if !is_struck(model, [source, target], during) && process.dying > during.to =>
+            if !may_be_unconfirmed(model, [source, target], during)
+                && process.dying > during.to =>
         {
             wrong(Broken::ErrorWithoutCause, "was left unconfirmed")
         }
@@ -150,7 +151,7 @@ fn stalled(case: &Case, ask: &Ask, source: Node) -> Option<Span> {
         return None;
     }
     let mut held_up = pauses(case, [source, ask.target], during);
-    held_up = held_up.or(&two_nodes(case, [source, ask.target], during).hindrances());
+    held_up = held_up.or(&two_nodes(case, [source, ask.target], during).hindrances_of_a_move());
     // The five seconds begin anew when a cut between the two heals.
     let cuts = case.faults.maybe_cut_off(source, ask.target, during);
     let healings = cuts.iter().filter(|cut| cut.to < during.to).map(|cut| span(cut.to - 1, cut.to));
@@ -165,7 +166,7 @@ fn stalled(case: &Case, ask: &Ask, source: Node) -> Option<Span> {
             .or(&undecided(case, attempt, open))
             .within(open));
     }
-    calm(&held_up.or(&everything(case, ask).hindrances()), during).next()
+    calm(&held_up.or(&everything(case, ask).hindrances_of_a_move()), during).next()
 }
 
 fn two_nodes(model: &Model, [source, target]: [Node; 2], during: Span) -> Dependencies<'_> {
@@ -214,7 +215,13 @@ fn is_struck(model: &Model, nodes: [Node; 2], during: Span) -> bool {
         || faults.cuts(nodes[0], nodes[1], lately).next().is_some()
 }
 
-/// The same, or either was overloaded.
+/// A source waits for its target's word until that is unreachable, which overload can make it too.
+fn may_be_unconfirmed(model: &Model, nodes: [Node; 2], during: Span) -> bool {
+    is_struck(model, nodes, during)
+        || during.length() >= 4 * SECOND && is_disturbed(model, nodes, during)
+}
+
+/// Whether either was struck or overloaded.
 fn is_disturbed(model: &Model, nodes: [Node; 2], during: Span) -> bool {
     let is_strained = |node| model.faults.strained(node).meets(during.widened(PROMISED, 0));
     is_struck(model, nodes, during) || nodes.into_iter().any(is_strained)

@@ -10,7 +10,7 @@ use super::causes::{exposure, may_harm};
 use super::delivery::Delivery;
 use super::hindrances::{alone, pauses};
 use super::limits::{Case, Limit};
-use super::reach::{lasts, maybe_apart};
+use super::reach::{loses, maybe_apart};
 use super::verdicts::in_doubt;
 use super::{Breach, PROMISED, Verdict, copies};
 use crate::call::Failure;
@@ -80,8 +80,10 @@ fn is_denied_recovery(delivery: &Delivery, loss: &Read, write: &Write) -> bool {
     let given_up = ends.filter(|&end| end <= loss.during.to).max().unwrap_or(loss.during.to);
     let reader = &model.holds[loss.hold];
     // The bytes stay where the last copy was. Any other fault only puts a recovery off.
-    let mut last_copies =
-        stream.tenures.iter().filter(|it| it.during.to >= given_up.saturating_sub(PROMISED));
+    let mut last_copies = stream
+        .tenures
+        .iter()
+        .filter(|it| it.during.to >= given_up.saturating_sub(model.given_up()));
     let is_further = |strike: &Strike| strike.is_crash() && strike.maybe.from >= given_up;
     let since = span(given_up, denial.during.to);
     // A copy that is made of a lost descriptor has nothing to recover.
@@ -101,7 +103,7 @@ fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write)
     // A wait for a verdict is there to keep the bytes, so it prolongs no excuse for missing them.
     let window = may_harm(case, reader, at, &Spans::NONE);
     // A saved write proves that the faults well before it had left the queue with a reader.
-    let lately = window.within(span(write.during.from.saturating_sub(PROMISED), at));
+    let lately = window.within(span(write.during.from.saturating_sub(case.given_up()), at));
     // While another process reads, the queue has no need to be with this one.
     let was_sharer = |other: &Hold| {
         other.process != reader.process && attracting(case, other).to > write.during.from
@@ -118,7 +120,7 @@ fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write)
     };
     let mut readers = case.holds_of(&stream.readers);
     readers.clone().any(|other| is_rival(case, loss, other, write, window))
-        || line.skip(1).any(|it| exposure(it).meets(window) && case.owner(it).dying <= at)
+        || line.skip(1).any(|it| exposure(case, it).meets(window) && case.owner(it).dying <= at)
         || faults_while_away(case, reader, window).any(is_in_the_way)
             && readers.clone().any(was_sharer)
         // As for a rival: one that was given up in its message has no claim to later writes.
@@ -127,7 +129,7 @@ fn may_be_withheld(case: &Case, delivery: &Delivery, loss: &Read, write: &Write)
         // Nor has one whose message had failed as unknown, if another reader was there for them.
         || reader.stranded < write.during.from && readers.clone().any(was_sound)
         || readers.any(|hold| hit_adrift(case, hold, lately))
-        || lasts(&in_doubt(case, owner, lately))
+        || loses(case, &in_doubt(case, owner, lately))
         || copies::may_have_died(
             case,
             stream,
@@ -142,7 +144,8 @@ fn is_rival(case: &Case, loss: &Read, other: &Hold, write: &Write, window: Span)
     let reader = &case.holds[loss.hold];
     let (mine, its, there) = (case.owner(reader), case.place(other), attracting(case, other));
     // What a sharer leaves behind goes to those that were still sound when it was saved.
-    let until = if there.to < loss.during.from { write.during.to + PROMISED } else { there.to };
+    let until =
+        if there.to < loss.during.from { write.during.to + case.given_up() } else { there.to };
     let both = window.within(there).within(span(0, until));
     // One that had left before the write began cannot have been left it.
     if both.is_empty() || reader.process == other.process || there.to <= write.during.from {
@@ -156,14 +159,14 @@ fn is_rival(case: &Case, loss: &Read, other: &Hold, write: &Write, window: Span)
             && matches!((read.asks, read.got), (Asks::Bytes(_), Got::Failed(Failure::Lost)))
             && read.during.to < loss.during.to
     };
-    lasts(&apart)
+    loses(case, &apart)
         && apart.iter().any(differ)
         && !case.streams[reader.stream].reads.iter().any(was_refused)
 }
 
 /// When the queue may have been with this reader.
 fn attracting(model: &Model, reader: &Hold) -> Span {
-    let died = model.owner(reader).died + PROMISED;
+    let died = model.owner(reader).died + model.given_up();
     span(reader.lineage, died.min(reader.closed + FOLLOWING))
 }
 
@@ -187,6 +190,6 @@ fn faults_while_away(model: &Model, reader: &Hold, window: Span) -> impl Iterato
         copies.any(|it| it.node == node && it.during.meets(Span::at(at)))
     };
     let is_away = |fault: &Span| owner.nodes_in(*fault).any(|it| !has_copy(it, fault.from));
-    let away: Vec<Span> = faults.iter().filter(is_away).filter(|_| lasts(&faults)).collect();
+    let away: Vec<Span> = faults.iter().filter(is_away).filter(|_| loses(model, &faults)).collect();
     away.into_iter()
 }

@@ -3,7 +3,7 @@
 use super::limits::Case;
 use super::verdicts::in_doubt;
 use crate::id::{Nanos, Node};
-use crate::model::{Cargo, Faults, Process, SHORT_FAULT, Stay};
+use crate::model::{Cargo, Faults, Model, Process, SHORT_FAULT, Stay};
 use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
 
 /// Faults count as one if no heartbeat need have passed between them. A link backs off for up to twice
@@ -13,12 +13,22 @@ const RECOVERY_MAX: Nanos = 2_250 * MILLISECOND;
 
 /// Whether the spans add up to a fault that is not short.
 pub fn lasts(spans: &Spans) -> bool {
-    let (mut total, mut last) = (0, 0);
+    lasts_beyond(spans, 0)
+}
+
+/// Whether they add up to one for which a node may be given up.
+pub fn loses(model: &Model, spans: &Spans) -> bool {
+    lasts_beyond(spans, model.faults.grace())
+}
+
+fn lasts_beyond(spans: &Spans, grace: Nanos) -> bool {
+    let (mut total, mut first, mut last) = (0, 0, 0);
     spans.iter().any(|span| {
-        let recovered = last + RECOVERY_MAX.min(RECOVERY_MIN + 2 * total);
-        total = span.length() + if span.from < recovered { total } else { 0 };
-        last = span.to;
-        total >= SHORT_FAULT
+        if total == 0 || span.from >= last + RECOVERY_MAX.min(RECOVERY_MIN + 2 * total) {
+            (total, first) = (0, span.from);
+        }
+        (total, last) = (total + span.length(), span.to);
+        total >= SHORT_FAULT && last - first >= SHORT_FAULT + grace
     })
 }
 

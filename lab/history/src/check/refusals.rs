@@ -170,7 +170,7 @@ fn is_shaken(model: &Model, process: &Process, during: Span) -> bool {
 
 fn is_parted(case: &Case, caller: &Process, sharer: &Process, during: Span) -> bool {
     // A fault counts for as long as promised after it, and must then have lasted.
-    let earlier = during.widened(2 * PROMISED, 0);
+    let earlier = during.widened(2 * case.given_up(), 0);
     let apart: Spans = if case.faults.is_empty() {
         Spans::NONE
     } else {

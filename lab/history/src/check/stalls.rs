@@ -39,12 +39,12 @@ pub fn lacking_verdict(model: &Model, stream: &Stream, window: Span) -> Spans {
     without_verdict(model, stream, window, false)
 }
 
-/// A read that is open five seconds into a wait, beside saved bytes, gets either those or a refusal. If
+/// A read that is open five seconds into a wait, or until a longer `give-up`, beside saved bytes, gets either those or a refusal. If
 /// reads are refused, so is a write, which then cannot be waiting for room.
 pub fn check(delivery: &Delivery) -> Verdict {
     let Delivery { model, stream, .. } = delivery;
     for wait in awaiting_verdict(model, stream, span(0, model.end)).iter() {
-        let said = span(wait.from + PROMISED, wait.to);
+        let said = span(wait.from + model.given_up(), wait.to);
         let has_unread = |during: Span| {
             let mut writes = stream.writes.iter().zip(&delivery.fates);
             writes.any(|(write, fate)| {
@@ -72,7 +72,7 @@ pub fn check(delivery: &Delivery) -> Verdict {
                 false => refusing.is_some_and(|it| it.covers(due)) && !model.holds[hold].outside,
             };
             let is_hindered = || {
-                let lately = due.widened(PROMISED, 0);
+                let lately = due.widened(model.given_up(), 0);
                 let needs = Dependencies::new(model, lately).process(caller).stream(stream);
                 // A holder that has had its verdict waits only for a second node.
                 let holds = |node| {
@@ -182,7 +182,8 @@ fn failures(model: &Model, stream: &Stream, node: Node, own: Span, rival: &Tenur
         return Spans::NONE;
     }
     let crash = faults.crash(rival.node, rival.during.from).map(|it| it.maybe.from);
-    let crash = crash.filter(|&at| at <= shared.to).map(|at| span(at, NEVER).first(PROMISED));
+    let crash =
+        crash.filter(|&at| at <= shared.to).map(|at| span(at, NEVER).first(model.given_up()));
     let pauses = faults.pauses(rival.node, shared).chain(faults.pauses(node, shared));
     let apart = faults.maybe_cut_off(node, rival.node, shared.widened(PROMISED, 0));
     let apart = apart.or(&pauses.map(|pause| pause.maybe).collect());

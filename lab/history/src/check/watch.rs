@@ -1,11 +1,11 @@
 //! Promise 13: within 5 s of a hold's being without a peer, every call on it ends and every status
-//! shows it. Only limits A and C give it longer.
+//! shows it. Only limits A and C give it longer, and a longer `give-up`, for which `reports` has the rules.
 
 use super::dependencies::Dependencies;
 use super::hindrances::{self, calm, stopped};
 use super::limits::{Case, Limit};
 use super::stalls::awaiting_verdict;
-use super::{Breach, Lateness, PROMISED, Verdict};
+use super::{Breach, Lateness, Verdict};
 use crate::call::{Direction, Failure};
 use crate::event::Seconds;
 use crate::id::Nanos;
@@ -14,7 +14,7 @@ use crate::report::Broken;
 use crate::span::{MILLISECOND, NEVER, SECOND, Span, Spans, span};
 
 /// A call that is made after the deadline fails within this.
-const PROMPT: Nanos = SECOND;
+pub const PROMPT: Nanos = SECOND;
 /// A process that was paused or frozen at its deadline must be told once it has run for this long.
 const WAKING: Nanos = 500 * MILLISECOND;
 /// A read waits this long at most for another reader's loan to come back.
@@ -30,6 +30,8 @@ pub struct Watch<'a> {
     pub calls: Nanos,
     /// From when its status has a loss to show.
     pub looks: Nanos,
+    /// When it surely had a peer that did not answer. Only a longer `give-up` needs these.
+    pub silences: Vec<Span>,
     /// When any reader last got bytes of the stream.
     pub last_bytes: Nanos,
 }
@@ -57,7 +59,7 @@ impl Watch<'_> {
         for chance in self.chances(case).filter(|it| it.since < NEVER) {
             let ended = chance.during.to.min(watched).min(hold.closing);
             let is_late = |due: Nanos, patience: Nanos| ended > due.max(patience);
-            let (due, patience) = (chance.since + PROMISED, chance.during.from + PROMPT);
+            let (due, patience) = (chance.since + case.given_up(), chance.during.from + PROMPT);
             if !(is_late(due, patience) || chance.denied && chance.during.from > due) {
                 continue;
             }
@@ -149,7 +151,7 @@ impl Watch<'_> {
 fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
     // The descriptor may have been given to a child since.
     let (caller, stream) = (&case.processes.all[chance.caller], &case.streams[hold.stream]);
-    let (mut due, mut patience) = (chance.since + PROMISED, chance.during.from + PROMPT);
+    let (mut due, mut patience) = (chance.since + case.given_up(), chance.during.from + PROMPT);
     if hold.direction == Direction::Read
         && chance.what != WATCH
         && is_behind_a_loan(case, hold, chance.during.from)
@@ -159,7 +161,7 @@ fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
     // Saved bytes come before the news of a loss, and may be waiting for a verdict.
     for wait in awaiting_verdict(case, stream, span(chance.since, NEVER)).iter() {
         if wait.from < due.max(patience) && case.allows(Limit::CopiesFailed) {
-            due = due.max(wait.to.saturating_add(PROMISED));
+            due = due.max(wait.to.saturating_add(case.given_up()));
         }
     }
     // A later call is served like any other, so overload or a further fault can hold it up.
@@ -169,7 +171,7 @@ fn allowance(case: &Case, hold: &Hold, chance: &Chance) -> (Nanos, Nanos) {
         let further = further.filter(|_| stream.is_shared()).map(|it| it.during.first(1));
         for hindrance in needs.strained().or(&further.collect()).iter() {
             if hindrance.from < patience {
-                patience = patience.max(hindrance.to + PROMISED);
+                patience = patience.max(hindrance.to + case.given_up());
             }
         }
     }
@@ -219,7 +221,7 @@ fn before_ending(model: &Model, hold: &Hold, waited: Span) -> Spans {
     let readers = model.holds_of(&stream.readers).filter(|it| it.closed > waited.from);
     let readers =
         readers.fold(Dependencies::new(model, waited), |all, it| all.process(model.owner(it)));
-    hindrances::of_hold(model, hold, waited).or(&readers.hindrances())
+    hindrances::of_hold(model, hold, waited).or(&readers.hindrances_until_given_up())
 }
 
 /// `deadline`, put off by as long as the process stood still around it.

@@ -93,6 +93,7 @@ impl Builder {
                 self.model.faults.add_overload(node, span(since, at))
             }
             What::Skew(skew) => self.model.skew = skew.min(NEVER / 2),
+            What::GiveUp(give_up) => self.model.faults.set_give_up(give_up),
             What::Zone(member, zone) => self.model.faults.set_zone(member, zone),
             What::ArbiterMember(member) => self.model.faults.add_arbiter_member(member),
             What::Finished { drained } => (self.finished, self.model.drained) = (true, drained),

@@ -181,7 +181,7 @@ impl Calls {
             _ if misdirected => return Err(Broken::Misrouted),
             (Request::Write { .. }, Reply::Saved { .. }, _)
             | (Request::Recover(_), Reply::SetAside { .. }, _)
-            | (Request::Status(_), Reply::Status(_), _)
+            | (Request::Status(_), Reply::Status(_) | Reply::Unreachable(_), _)
             | (Request::Close(_) | Request::Exit, Reply::Done, _)
             | (Request::Read { .. }, Reply::End, _) => {}
             (
@@ -261,6 +261,7 @@ impl Pending {
     fn keep(mut self, model: &mut Model) {
         let holds: Vec<usize> = self.rows().flat_map(|row| row.holds(model)).collect();
         self.call.holds.extend(holds);
+        self.call.holds.dedup();
         model.calls.push(self.call);
     }
 }

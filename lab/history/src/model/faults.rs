@@ -13,10 +13,13 @@ use rustc_hash::FxHashMap;
 use super::strike::Strike;
 use crate::event::{Fault, Nodes};
 use crate::id::{Nanos, Node};
-use crate::span::{MILLISECOND, Span, Spans, span};
+use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
 
-/// A pause or a cut that is shorter than this excuses no loss.
+/// A pause or a cut that is shorter than this excuses no loss. Under a longer `give-up` it still excuses
+/// refusals and reports, and a loss takes as much more.
 pub const SHORT_FAULT: Nanos = 1_500 * MILLISECOND;
+/// The `give-up` of a history that names none.
+const GIVE_UP_DEFAULT: Nanos = 4_400 * MILLISECOND;
 
 /// How long the arbiter's members take to do without one of them, and its clients to follow.
 const ELECTION: Nanos = 3_000 * MILLISECOND;
@@ -39,6 +42,7 @@ pub struct Faults {
     unlisted: Vec<usize>,
     arbiter: Vec<Node>,
     has_data_cuts: bool,
+    grace: Nanos,
 }
 
 #[derive(Default)]
@@ -101,6 +105,10 @@ impl Faults {
         }
     }
 
+    pub fn set_give_up(&mut self, give_up: Nanos) {
+        self.grace = give_up.min(NEVER / 16).saturating_sub(GIVE_UP_DEFAULT);
+    }
+
     pub fn add_arbiter_member(&mut self, node: Node) {
         self.note_node(node);
         self.arbiter.push(node);
@@ -116,6 +124,11 @@ impl Faults {
 impl Faults {
     pub fn is_empty(&self) -> bool {
         self.all.is_empty()
+    }
+
+    /// How much later than by default the cluster gives a silent node up.
+    pub fn grace(&self) -> Nanos {
+        self.grace
     }
 
     pub fn has_data_cuts(&self) -> bool {

@@ -149,6 +149,7 @@ pub struct Hold {
     /// It was closed while a read was in progress.
     pub closed_in_read: bool,
     pub looks: Vec<Look>,
+    pub inquiries: Vec<Inquiry>,
 }
 
 pub struct Write {
@@ -218,6 +219,26 @@ pub enum Saw {
     Status(Status),
     Loss,
     NoLoss,
+}
+
+/// A call that says whether a node of the stream is unreachable.
+#[derive(Clone)]
+pub struct Inquiry {
+    pub process: usize,
+    pub during: Span,
+    pub awaits: Awaits,
+    /// Whether its answer reported a node. That is not known if it failed, or showed that the stream has ended.
+    pub reported: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Awaits {
+    /// It is a status.
+    Nothing,
+    /// Any news, so that it must not outlast a silence.
+    ReportOrLoss,
+    Report,
+    EndOfReport,
 }
 
 pub struct Call {
@@ -345,6 +366,7 @@ impl Hold {
             open_reads: Vec::new(),
             closed_in_read: false,
             looks: Vec::new(),
+            inquiries: Vec::new(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Files a call, and later its result, under the streams and holds that it concerns.
 
 use super::descriptors::{Descriptors, Handle};
-use super::{Asks, Chunk, Got, Hold, Kind, Look, Model, Read, Saw, Stream, Write};
+use super::{Asks, Awaits, Chunk, Got, Hold, Inquiry, Kind, Look, Model, Read, Saw, Stream, Write};
 use crate::call::{Direction, Failure, Interest, Reply, Request, Status};
 use crate::id::{Descriptor, Nanos};
 use crate::record::Piece;
@@ -15,6 +15,7 @@ pub enum Row {
     Write { stream: usize, row: usize },
     Read { stream: usize, row: usize },
     Look { hold: usize, row: usize, descriptor: Descriptor },
+    Inquiry { hold: usize, row: usize, descriptor: Descriptor },
     Close { hold: usize },
     Copy(Handle),
 }
@@ -57,7 +58,11 @@ pub fn open(
         Request::Read { from, max } => keep(read(model, get(model, from)?, Asks::Bytes(max), at)?),
         Request::Recover(from) => keep(read(model, get(model, from)?, Asks::SetAside, at)?),
         Request::Accept(from) => keep(read(model, get(model, from)?, Asks::Connection, at)?),
-        Request::Status(d) => look(model, process, get(model, d)?, d, at, &mut keep),
+        Request::Status(d) => {
+            let handle = get(model, d)?;
+            look(model, process, handle, d, at, &mut keep);
+            inquire(model, process, (handle, d), Awaits::Nothing, at, &mut keep)
+        }
         Request::Wait(ref interests) => {
             let handles = interests.iter().map(|&(d, _)| get(model, d));
             let handles = handles.collect::<Option<Vec<_>>>()?;
@@ -66,6 +71,14 @@ pub fn open(
                     Interest::Loss => look(model, process, handle, descriptor, at, &mut keep),
                     Interest::Readable => keep(read(model, handle, Asks::Readiness, at)?),
                     Interest::Writable => drop(handle.write?),
+                    Interest::Unreachable | Interest::Reachable => {
+                        let awaits = match interests.contains(&(descriptor, Interest::Loss)) {
+                            _ if interest == Interest::Reachable => Awaits::EndOfReport,
+                            true => Awaits::ReportOrLoss,
+                            false => Awaits::Report,
+                        };
+                        inquire(model, process, (handle, descriptor), awaits, at, &mut keep)
+                    }
                 }
             }
         }
@@ -171,6 +184,12 @@ pub fn complete(
                 && matches!(saw, Saw::Status(Status { broken: false, .. }) | Saw::NoLoss);
             note_soundness(hold, hold.looks[row].during, denies_loss);
         }
+        Row::Inquiry { hold, row, descriptor } => {
+            let inquiry = &mut model.holds[hold].inquiries[row];
+            inquiry.during.to = at;
+            inquiry.reported = reported(answer, descriptor, inquiry.awaits);
+            lost = false;
+        }
         Row::Close { hold } if model.holds[hold].closing == NEVER => lost = false,
         Row::Close { hold } => {
             (model.holds[hold].closed, model.holds[hold].close_failed) = (at, lost);
@@ -194,7 +213,9 @@ impl Row {
         let handle = match self {
             Self::Write { stream, row } => one(model.streams[stream].writes[row].hold),
             Self::Read { stream, row } => one(model.streams[stream].reads[row].hold),
-            Self::Look { hold, .. } | Self::Close { hold } => one(hold),
+            Self::Look { hold, .. } | Self::Inquiry { hold, .. } | Self::Close { hold } => {
+                one(hold)
+            }
             Self::Copy(handle) => handle,
         };
         handle.holds()
@@ -247,6 +268,21 @@ fn look(
     }
 }
 
+fn inquire(
+    model: &mut Model,
+    process: usize,
+    (handle, descriptor): (Handle, Descriptor),
+    awaits: Awaits,
+    at: Nanos,
+    mut keep: impl FnMut(Row),
+) {
+    for hold in handle.holds() {
+        let inquiries = &mut model.holds[hold].inquiries;
+        keep(Row::Inquiry { hold, row: inquiries.len(), descriptor });
+        inquiries.push(Inquiry { process, during: span(at, NEVER), awaits, reported: None });
+    }
+}
+
 fn close(model: &mut Model, hold: usize, at: Nanos) -> Row {
     model.holds[hold].closing = at;
     Row::Close { hold }
@@ -278,9 +314,23 @@ fn got(stream: &mut Stream, answer: &Answer) -> Got {
 
 fn saw(answer: &Answer, descriptor: Descriptor) -> Saw {
     match answer {
-        Ok(Reply::Status(status)) => Saw::Status(*status),
+        Ok(Reply::Status(status) | Reply::Unreachable(status)) => Saw::Status(*status),
         Ok(Reply::Ready(ready)) if ready.contains(&(descriptor, Interest::Loss)) => Saw::Loss,
         Ok(_) | Err(Failure::WouldBlock | Failure::TimedOut) => Saw::NoLoss,
         Err(_) => Saw::Nothing,
+    }
+}
+
+fn reported(answer: &Answer, descriptor: Descriptor, awaits: Awaits) -> Option<bool> {
+    let is_ready =
+        |interest| matches!(answer, Ok(Reply::Ready(it)) if it.contains(&(descriptor, interest)));
+    match answer {
+        Ok(Reply::Unreachable(_)) => Some(true),
+        Ok(Reply::Status(status)) => (*status == Status::default()).then_some(false),
+        _ if is_ready(Interest::Unreachable) => Some(true),
+        _ if is_ready(Interest::Loss) => None,
+        _ if is_ready(Interest::Reachable) => Some(false),
+        Ok(_) | Err(Failure::WouldBlock | Failure::TimedOut) => Some(awaits == Awaits::EndOfReport),
+        Err(_) => None,
     }
 }

@@ -7,6 +7,7 @@ mod excuses;
 mod facts;
 mod failures;
 mod gaps;
+mod give_up;
 mod limits;
 mod moves;
 mod script;

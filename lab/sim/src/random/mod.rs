@@ -9,15 +9,15 @@ mod vigil;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use driftline_core::{Descriptor, Marks, ProcessId};
+use driftline_core::{Descriptor, Interest, Marks, ProcessId};
 use fastrand::Rng;
 
 use self::maintenance::{Next, Operator};
 use self::nemesis::Hazard;
 use self::profile::Profile;
 pub use self::profile::{
-    FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_ON_TCP, FIRST_SIEGE, FIRST_STRAINED,
-    FIRST_VIGIL, Weather,
+    FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_ON_TCP, FIRST_PATIENT, FIRST_SIEGE,
+    FIRST_STRAINED, FIRST_VIGIL, Weather,
 };
 use self::program::{Deed, Op, Program};
 use crate::failure::{Checked, Failure};
@@ -106,6 +106,8 @@ enum Action {
     Ambush,
     AwaitRecall(ProcessId, Descriptor),
     EndLoan(ProcessId, Descriptor),
+    /// Waits for a loss, or for this.
+    Watch(ProcessId, Descriptor, Interest),
 }
 
 impl Run<'_> {
@@ -159,6 +161,7 @@ impl Run<'_> {
                 Next::Restart(delay, crash) => self.plan(delay, Action::Heal(crash)),
                 Next::Done => {}
             },
+            Action::Watch(process, on, interest) => self.watch(process, on, interest)?,
             Action::Ambush => self.ambush()?,
             Action::AwaitRecall(process, on) => self.await_recall(process, on)?,
             Action::EndLoan(process, on) => self.end_loan(process, on)?,
@@ -170,6 +173,7 @@ impl Run<'_> {
         match notice {
             Notice::Completed { process, call, result } => {
                 self.tend_loan(process, &call, &result);
+                self.follow_report(process, &result);
                 if let Some(deed) = self.program().sequel(process, &call, &result) {
                     self.follow(deed);
                 }
@@ -228,6 +232,11 @@ impl Run<'_> {
         let Profile { hazards, weather, setup, .. } = self.profile;
         let hazard = hazards[self.rng.usize(..hazards.len())];
         let mut length = hazard.length(&mut self.rng, *weather);
+        // As long as by default, as near to the later deadline, or anything between.
+        if self.profile.grace() > 0 && *weather != Weather::Slow {
+            let grace = self.profile.grace();
+            length += [0, grace, self.rng.u64(..grace)][self.rng.usize(..3)];
+        }
         if self.profile.long && !self.left.had_long_fault && self.rng.bool() {
             self.left.had_long_fault = true;
             length = self.rng.u64(LONG_FAULT);
@@ -241,6 +250,8 @@ impl Run<'_> {
         }
         if self.profile.vigil {
             self.keep_vigil()?;
+        } else if self.profile.grace() > 0 {
+            self.watch_every_stream()?;
         }
         for fault in hazard.faults(&mut self.rng, self.world, &setup.zones, machines) {
             if self.world.can_strike(&fault) {

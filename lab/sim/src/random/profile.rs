@@ -3,6 +3,8 @@
 //! Each seed draws a few of the operations and a few of the faults, and leaves out the rest. A bug
 //! that needs three things together is then met far sooner than if every run did a little of all.
 
+use std::time::Duration;
+
 use driftline_core::{Limits, Overlap};
 use fastrand::Rng;
 
@@ -27,7 +29,11 @@ pub const FIRST_LENDING: u64 = 5_000_000_000;
 pub const FIRST_ON_CHANNELS: u64 = 10_000_000_000;
 /// And those from here on are all on TCP, as where UDP is blocked.
 pub const FIRST_ON_TCP: u64 = 2 * FIRST_ON_CHANNELS;
-/// Below those, one seed in so many is on TCP. The rest have channels, as the daemon does.
+/// And those from here on have a longer `give-up`, faults to match, and a watch on every stream's status.
+pub const FIRST_PATIENT: u64 = 3 * FIRST_ON_CHANNELS;
+/// Their `give-up` is one of these, in seconds.
+const GIVE_UPS: [u64; 3] = [8, 15, 30];
+/// Of those, and of the seeds below `FIRST_ON_CHANNELS`, one in so many is on TCP. The rest have channels, as the daemon does.
 const TCP_EVERY: u64 = 8;
 /// In one seed of so many, every trail is reviewed.
 const FORGETFUL_EVERY: u64 = 7;
@@ -73,13 +79,26 @@ impl Profile {
     pub fn draw(seed: u64, rng: &mut Rng) -> Self {
         let mut profile = Self::draw_kind(seed % FIRST_ON_CHANNELS, rng);
         profile.setup.conditions.channels = match seed {
-            ..FIRST_ON_CHANNELS => !seed.is_multiple_of(TCP_EVERY),
+            ..FIRST_ON_CHANNELS | FIRST_PATIENT.. => !seed.is_multiple_of(TCP_EVERY),
             _ => seed < FIRST_ON_TCP,
         };
         if (seed % FIRST_ON_CHANNELS).is_multiple_of(FORGETFUL_EVERY) {
             profile.setup.limits.trails = 0;
         }
+        if seed >= FIRST_PATIENT {
+            let Setup { limits, conditions, lossless, .. } = &mut profile.setup;
+            limits.give_up = Duration::from_secs(GIVE_UPS[rng.usize(..GIVE_UPS.len())]);
+            // To be without the arbiter for longer than a lease is a fault of its own, which may cost a name.
+            if *lossless {
+                conditions.lease += limits.grace().as_micros() as Micros;
+            }
+        }
         profile
+    }
+
+    /// How much later than by default its nodes give a silent one up.
+    pub fn grace(&self) -> Micros {
+        self.setup.limits.grace().as_micros() as Micros
     }
 
     fn draw_kind(seed: u64, rng: &mut Rng) -> Self {

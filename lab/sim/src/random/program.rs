@@ -140,7 +140,9 @@ impl Program<'_> {
                     Interest::Loss
                     | Interest::ConfirmedLoss
                     | Interest::Broken
-                    | Interest::Recalled,
+                    | Interest::Recalled
+                    | Interest::Unreachable
+                    | Interest::Reachable,
                 ) => (Op::Status, of, 0.8),
             },
             _ => return None,
@@ -200,10 +202,10 @@ impl Program<'_> {
             Op::Wait => Request::Wait(
                 (0..self.rng.u8(1..=3)).map(|_| self.interest(deed)).collect::<Option<_>>()?,
             ),
-            Op::WatchForLoss => Request::Wait(vec![(
-                self.pick(deed, |endpoint| !listens(endpoint))?,
-                Interest::Loss,
-            )]),
+            Op::WatchForLoss => {
+                let on = self.pick(deed, |endpoint| !listens(endpoint))?;
+                Request::Wait(vec![(on, Interest::Loss), (on, Interest::Unreachable)])
+            }
             Op::Spawn if self.has_room() => {
                 let (give, parent) = (self.pick_some(deed)?, self.world.process(deed.process));
                 // A child would not know of a loan, and might never end it.

@@ -1,5 +1,7 @@
 //! What a vigil adds to a run: someone waits for every loss, and much is done to delay the news.
 
+use driftline_core::{CallError, Descriptor, Endpoint, Interest, ProcessId, Reply, Request};
+
 use super::program::{Deed, Op};
 use super::{Action, Run};
 use crate::failure::Checked;
@@ -20,6 +22,40 @@ impl Run<'_> {
             let earliest = self.rng.u64(..2) * 3_000 * MS;
             let delay = self.rng.u64(earliest..4_500 * MS);
             self.plan(delay, Action::Ambush);
+        }
+        Ok(())
+    }
+
+    /// Comes just before a fault, under a longer `give-up`.
+    pub(super) fn watch_every_stream(&mut self) -> Checked {
+        let living = self.world.living();
+        let held = living.flat_map(|(id, process)| process.usable().map(move |(on, _)| (id, on)));
+        let held = Vec::from_iter(held);
+        held.into_iter()
+            .try_for_each(|(process, on)| self.watch(process, on, Interest::Unreachable))
+    }
+
+    /// A process that is told of an unreachable node waits for the end of that, and then for the next.
+    pub(super) fn follow_report(&mut self, process: ProcessId, result: &Result<Reply, CallError>) {
+        let next = match result {
+            Ok(Reply::Ready(ready)) => match ready[..] {
+                [(on, Interest::Unreachable)] => (on, Interest::Reachable),
+                [(on, Interest::Reachable)] => (on, Interest::Unreachable),
+                _ => return,
+            },
+            _ => return,
+        };
+        self.plan(0, Action::Watch(process, next.0, next.1));
+    }
+
+    pub(super) fn watch(&mut self, process: ProcessId, on: Descriptor, news: Interest) -> Checked {
+        let is_stream = |(it, end)| it == on && matches!(end, Endpoint::Stream { .. });
+        if self.world.can_act(process) && self.world.process(process).usable().any(is_stream) {
+            self.world.call(
+                process,
+                Request::Wait(vec![(on, Interest::Loss), (on, news)]),
+                None,
+            )?;
         }
         Ok(())
     }

@@ -103,6 +103,7 @@ impl Recording {
         for (machine, &zone) in setup.zones.iter().enumerate() {
             recording.push_outside(0, What::Zone(node(machine), zone));
         }
+        recording.push_outside(0, What::GiveUp(setup.limits.give_up.as_nanos() as u64));
         let (limits, ample) = (setup.limits, Limits::default());
         if limits.budget_bytes < ample.budget_bytes || limits.references_max < ample.references_max
         {

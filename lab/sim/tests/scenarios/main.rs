@@ -16,6 +16,7 @@ mod every_step;
 mod failover;
 mod flooding;
 mod found;
+mod give_up;
 mod idle_paths;
 mod known;
 mod late;

@@ -2,7 +2,7 @@
 //!
 //! At most one node dies. So the readers that are left must get every byte once, but for those that the
 //! reads of dead ones had asked for. `STORIES` and `FROM` choose the seeds, and `DRIFTLINE_TRACE=1`
-//! shows what happens.
+//! shows what happens. Each seed is played again under a longer `give-up`, with `FIRST_PATIENT` added to it.
 
 mod account;
 mod plain;
@@ -11,6 +11,10 @@ mod plain;
 mod support;
 mod varied;
 
+use std::time::Duration;
+
+use driftline_core::Limits;
+use driftline_sim::FIRST_PATIENT;
 use rayon::prelude::*;
 
 use crate::varied::Kind;
@@ -51,6 +55,13 @@ fn no_two_nominees_take_the_same_term() {
     varied::story(Kind::Harsh, 931_004_065).unwrap();
 }
 
+/// A story's faults last for anything up to several times 8 s, so many end on either side of this `give-up`.
+fn limits(seed: u64) -> Limits {
+    let give_up =
+        if seed < FIRST_PATIENT { Limits::GIVE_UP_DEFAULT } else { Duration::from_secs(12) };
+    Limits { give_up, ..Limits::default() }
+}
+
 fn play(story: fn(u64) -> Result<(), String>) {
     let setting = |name, default| {
         std::env::var(name).map_or(default, |it| it.parse().expect("STORIES and FROM are numbers"))
@@ -61,7 +72,8 @@ fn play(story: fn(u64) -> Result<(), String>) {
         outcome.unwrap_or_else(|panic| Err(panic.downcast().map_or("a panic".into(), |it| *it)))
     };
     let seeds = (first..first + count).into_par_iter();
+    let seeds = seeds.flat_map_iter(|seed| [seed, seed + FIRST_PATIENT]);
     let failed = seeds.filter_map(|seed| Some(format!("story {seed}: {}", outcome(seed).err()?)));
     let failed: Vec<_> = failed.inspect(|failure| eprintln!("{failure}")).collect();
-    assert!(failed.is_empty(), "{} of {count} failed:\n{}", failed.len(), failed.join("\n"));
+    assert!(failed.is_empty(), "{} of {} failed:\n{}", failed.len(), 2 * count, failed.join("\n"));
 }

@@ -9,8 +9,10 @@ const MACHINES: usize = 5;
 const SAVED: usize = 64;
 
 pub fn story(seed: u64) -> Result<(), String> {
-    let (mut s, mut rng) =
-        (Scenario::with(Setup { seed, ..Setup::plain(MACHINES) }), Rng::with_seed(seed).fork());
+    let (mut s, mut rng) = (
+        Scenario::with(Setup { seed, limits: crate::limits(seed), ..Setup::plain(MACHINES) }),
+        Rng::with_seed(seed).fork(),
+    );
     let pipe = s.shared_pipe();
     let (to, data) = (pipe.writer.descriptor, s.payload(SAVED));
     let write = Request::Write { to, data: data.clone(), pass: vec![], chained: false };

@@ -94,7 +94,13 @@ impl Story {
         let mut rng = Rng::with_seed(seed).fork();
         let machines = rng.usize(3..if kind == Kind::Varied { 7 } else { 6 });
         let lossless = kind == Kind::Faultless;
-        let mut setup = Setup { seed, lossless, random_ids: true, ..Setup::plain(machines) };
+        let mut setup = Setup {
+            seed,
+            limits: crate::limits(seed),
+            lossless,
+            random_ids: true,
+            ..Setup::plain(machines)
+        };
         setup.conditions.latency = MS..=rng.u64(1..4) * MS;
         let mut s = Scenario::with(setup);
         let [near, far, post] = [(); 3].map(|()| rng.usize(..machines));

@@ -1,0 +1,76 @@
+//! What a holder tells its references of the nodes that do not answer it, and have not been given up.
+//!
+//! A reference hears from its own mesh if the holder's node is unreachable. Only the holder knows where the
+//! other ends are. Its report changes nothing in the ledger, so it waits for no standby: that may be the
+//! very node that is silent.
+
+use super::holder::Holder;
+use crate::call::Direction;
+use crate::context::Context;
+use crate::id::{NodeId, ReferenceId};
+use crate::ledger::Seat;
+use crate::stream::Party;
+use crate::wire::ToReference;
+
+/// What the two kinds of end have last been told.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Report {
+    readers: Option<NodeId>,
+    writers: Option<NodeId>,
+}
+
+impl Report {
+    fn to(self, seat: &Seat) -> Option<NodeId> {
+        match seat.direction() {
+            Direction::Read => self.readers,
+            Direction::Write => self.writers,
+        }
+    }
+}
+
+impl Holder {
+    /// Tells the references what has changed. Follows every step.
+    pub(super) fn report(&mut self, cx: &mut Context) {
+        let report =
+            if cx.peers.unreachable().is_empty() { Report::default() } else { self.silent(cx) };
+        let earlier = std::mem::replace(&mut self.report, report);
+        if report != earlier {
+            let due = self.ledger.seats.iter().filter(|(_, it)| report.to(it) != earlier.to(it));
+            due.for_each(|(id, _)| self.report_to(cx, id));
+        }
+    }
+
+    /// A reference that has no report is told only if there is one.
+    pub(super) fn report_to_newcomer(&self, cx: &mut Context, id: ReferenceId) {
+        if self.ledger.seats.get(id).is_some_and(|seat| self.report.to(seat).is_some()) {
+            self.report_to(cx, id);
+        }
+    }
+
+    /// One that is not attached is told when it attaches.
+    pub(super) fn report_to(&self, cx: &mut Context, reference: ReferenceId) {
+        if let Some(seat) = self.ledger.seats.get(reference).filter(|seat| seat.is_attached()) {
+            let body = ToReference::Unreachable(self.report.to(seat));
+            cx.tell(seat.node, self.id, Party { reference, epoch: seat.epoch }, body);
+        }
+    }
+
+    /// Nothing is saved or granted until such a standby is back or has been replaced.
+    pub(super) fn unreachable_standby(&self, cx: &Context) -> Option<NodeId> {
+        self.replication.standbys().map(|it| it.node).find(|&node| cx.peers.is_unreachable(node))
+    }
+
+    /// Readers wait for every open writer, and before their end for a sharer that has yet to confirm a read.
+    /// Writers need only one reader.
+    fn silent(&self, cx: &Context) -> Report {
+        let silent = |seat: &Seat| seat.nodes().find(|&node| cx.peers.is_unreachable(node));
+        let is_awaited = |seat: &&Seat| match seat.reading() {
+            Some(reading) => seat.is_reader() && reading.has_bytes(),
+            None => seat.writing().is_some_and(|writing| !writing.closed),
+        };
+        let awaited = self.ledger.seats.values().filter(is_awaited).find_map(silent);
+        let all_readers = self.ledger.readers().map(silent).reduce(Option::and).flatten();
+        let standby = self.unreachable_standby(cx);
+        Report { readers: awaited.or(standby), writers: all_readers.or(standby) }
+    }
+}
