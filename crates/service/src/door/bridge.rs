@@ -58,6 +58,8 @@ pub(super) struct Flow {
     outward: Outward,
     /// Read from the inside, and not yet taken by TCP.
     unsent: VecDeque<Bytes>,
+    /// It goes in before the next bytes from TCP, if there ever are any.
+    prefix: Bytes,
     /// Bytes were lost or turned away, so that this must end in a reset.
     is_doomed: bool,
     /// The outside refused a write. What it had already sent still goes in.
@@ -96,13 +98,15 @@ enum Outward {
 }
 
 impl Bridge {
-    /// The caller already watches the socket. `outward` and `inward` go first, each its way.
+    /// The caller already watches the socket. `outward` and `inward` go first, each its way. `prefix` goes in with the
+    /// first bytes from TCP.
     pub fn start(
         cx: &mut Context,
         (socket, share): (TcpStream, Share),
         inside: Descriptor,
         outward: Option<Bytes>,
         inward: Option<Bytes>,
+        prefix: Bytes,
     ) -> Self {
         cx.call(Request::Wait(vec![(inside, Interest::Broken)]));
         let flow = Flow {
@@ -110,6 +114,7 @@ impl Bridge {
             inward: Inward::Idle,
             outward: Outward::Idle,
             unsent: outward.into_iter().collect(),
+            prefix,
             is_doomed: false,
             outside_failed: false,
             exiting: false,
@@ -300,7 +305,8 @@ impl Bridge {
                 let read = rustix::io::read(&self.socket, &mut buffer[..self.share.chunk_bytes()]);
                 match unless_blocked(read.map_err(io::Error::from))? {
                     Some((data, _)) if !data.is_empty() => {
-                        self.write_inward(cx, Bytes::copy_from_slice(data));
+                        let prefix = std::mem::take(&mut self.flow.prefix);
+                        self.write_inward(cx, [&prefix[..], data].concat().into());
                     }
                     // The failed write took the error, so that this only looks like a clean end.
                     _ if self.flow.outside_failed => return failed(),

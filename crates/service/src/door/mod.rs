@@ -14,10 +14,11 @@
 mod bridge;
 mod handover;
 mod inbound;
+mod loan;
+pub mod offer;
 mod outbound;
 mod parking;
 mod pool;
-pub mod proxy;
 mod visitor;
 
 use std::cell::{Cell, RefCell};
@@ -48,7 +49,7 @@ pub(crate) struct Route {
     /// Of the listener.
     pub name: String,
     pub is_service: bool,
-    /// Each connection starts with a [`proxy`] header.
+    /// Each connection starts with an [`offer`], and is only lent until the program accepts it.
     pub tells_peers: bool,
 }
 

@@ -197,8 +197,14 @@ impl Program for Traveller {
                 Ok(true) => {
                     cx.clear_timer(0);
                     let connected = Some(Bytes::from_static(&[0]));
-                    *self =
-                        Self::Joined(Bridge::start(cx, outside, INSIDE, Some(early), connected));
+                    *self = Self::Joined(Bridge::start(
+                        cx,
+                        outside,
+                        INSIDE,
+                        Some(early),
+                        connected,
+                        Bytes::new(),
+                    ));
                 }
                 Ok(false) => *self = Self::Dialling { outside, early },
                 Err(error) => self.leave(cx, &error),

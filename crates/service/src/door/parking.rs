@@ -17,6 +17,7 @@ use mio::net::TcpStream;
 use serde::{Deserialize, Serialize};
 
 use super::bridge::Flow;
+use super::loan::Loan;
 use super::{Doors, Label, Route, Share, handover};
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
@@ -32,8 +33,9 @@ pub(super) trait Parkable: Program {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Packed {
-    /// With whether its call is in progress.
-    Connecting(Route, bool),
+    /// With its call, if that is in progress.
+    Connecting(Route, Option<CallId>),
+    Lent(Route, Loan),
     Joined(Route, Flow),
 }
 

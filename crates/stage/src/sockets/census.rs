@@ -9,37 +9,34 @@ use super::crashes::sockets_of;
 use super::description::Name;
 use super::local::own_network;
 use super::socket_calls::{network_of, readiness};
-use crate::protocol::leash::{Entrance, FromWarden, SocketNews};
+use crate::protocol::leash::{FromWarden, SocketNews};
 use crate::supervisor::Warden;
 
-/// Each listener is in an epoll of its own, which does not keep it open, and forgets it at its last close.
-#[derive(Default)]
-pub(super) struct Listeners(Vec<(Entrance, OwnedFd)>);
+/// An epoll with one listener. It does not keep that open, and forgets it at its last close.
+pub(super) struct Watch(OwnedFd);
 
-impl Listeners {
-    pub fn watch(&mut self, entrance: Entrance, listener: &OwnedFd) -> io::Result<()> {
+impl Watch {
+    pub fn new(listener: &OwnedFd) -> io::Result<Self> {
         let poller = epoll::create(epoll::CreateFlags::CLOEXEC)?;
         epoll::add(&poller, listener, epoll::EventData::new_u64(0), epoll::EventFlags::RDHUP)?;
-        self.0.push((entrance, poller));
-        Ok(())
+        Ok(Self(poller))
     }
 
     /// One that has been shut down has an event.
-    fn open(&mut self) -> Vec<Entrance> {
-        self.0.retain(|(_, poller)| {
-            let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", poller.as_raw_fd()));
-            info.map_or(true, |it| it.contains("tfd:"))
-                && !readiness(poller).contains(PollFlags::IN)
-        });
-        self.0.iter().map(|it| it.0).collect()
+    pub fn is_open(&self) -> bool {
+        let info = fs::read_to_string(format!("/proc/self/fdinfo/{}", self.0.as_raw_fd()));
+        info.map_or(true, |it| it.contains("tfd:")) && !readiness(&self.0).contains(PollFlags::IN)
     }
 }
 
 impl Warden {
     pub(super) fn take_census(&mut self, of_connections: bool) -> io::Result<()> {
+        self.release_listeners()?;
         let is_idle = of_connections && !self.has_clients()?;
-        let open = self.sockets.listeners.open();
-        self.tell(&FromWarden::Sockets(SocketNews::Census { open, is_idle }))
+        self.sockets.served_paths.retain(|it| it.1.is_open());
+        let paths = self.sockets.served_paths.iter().map(|it| it.0).collect();
+        let is_at_port = self.sockets.backlog.is_listening();
+        self.tell(&FromWarden::Sockets(SocketNews::Census { paths, is_at_port, is_idle }))
     }
 
     /// Those at its port count until it closes them, also once they have ended: it may have bytes to read.

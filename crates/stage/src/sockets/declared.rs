@@ -13,6 +13,7 @@ use rustix::net::sockopt::socket_domain;
 use rustix::net::{AddressFamily, SocketType, getpeername, listen};
 use serde::{Deserialize, Serialize};
 
+use super::census::Watch;
 use super::description::{Description, Name};
 use super::factory::Order;
 use super::far_unix::FarUnix;
@@ -20,9 +21,12 @@ use super::private_root::{PrivateRoot, bind_with_parents, unix_socket};
 use super::socket_calls::cookie;
 use super::survey::Bound;
 use crate::UnixPath;
-use crate::protocol::leash::{Entrance, FromWarden, SocketNews};
+use crate::protocol::leash::{FromWarden, SocketNews};
 use crate::supervisor::Warden;
 use crate::supervisor::filter::Call;
+
+/// A connection that waits in a program's backlog is no longer there for the listener's other sharers.
+const BACKLOG_MAX: u32 = 16;
 
 pub(super) struct Declared {
     path: UnixPath,
@@ -75,7 +79,7 @@ impl Warden {
         if call.number == libc::SYS_listen {
             let socket = call.socket()?;
             let path = declared.iter().position(|it| it.has(&socket))?;
-            let backlog = (call.arguments[1] as u32).min(super::BACKLOG_MAX);
+            let backlog = (call.arguments[1] as u32).min(BACKLOG_MAX);
             let listens = self.listen_at_path(path, &socket, backlog);
             return Some(
                 listens
@@ -131,7 +135,7 @@ impl Warden {
 
     fn listen_at_path(&mut self, path: usize, socket: &OwnedFd, backlog: u32) -> io::Result<()> {
         listen(socket, backlog.cast_signed())?;
-        self.sockets.listeners.watch(Entrance::Path(path), socket)
+        Watch::new(socket).map(|watch| self.sockets.served_paths.push((path, watch)))
     }
 
     fn bind_path(&mut self, path: usize, socket: &OwnedFd, name: Name) -> io::Result<()> {

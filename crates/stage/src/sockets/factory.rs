@@ -26,7 +26,6 @@ use super::crashes::Failures;
 use super::description::{Description, Name};
 use super::netlink::{Diagnostics, Routing};
 use super::private_root::{PrivateRoot, unix_socket};
-use super::socket_calls::set_number;
 use crate::protocol::leash::Leash;
 use crate::protocol::parcel;
 use crate::supervisor::maker::Account;
@@ -59,6 +58,8 @@ pub(super) enum Order {
     Answer { name: Name, credentials: [u32; 3] },
     /// New TCP sockets, all in one network. They are reset when they are closed. No `StandIns` may follow.
     Blanks { is_v6: bool, count: usize },
+    /// One socket, which asks about the others of that network.
+    Diagnostics,
     /// Brings files to be kept open, in place of the last ones. It gets no answer.
     Keep,
     /// Brings the files of an `Accountant`. It gets no answer.
@@ -126,6 +127,8 @@ impl Factory {
                     once(&mut has_network, || enter_new_network(&mut networks))
                         .and_then(|()| (0..count).map(|_| blank(is_v6)).collect())
                 }
+                Order::Diagnostics => once(&mut has_network, || enter_new_network(&mut networks))
+                    .and_then(|()| Ok(vec![Diagnostics::open()?.into()])),
                 Order::Keep | Order::Account(_) => unreachable!("it makes nothing"),
             });
             let parcel = made.and_then(|sockets| parcel::pack(&sockets));
@@ -251,12 +254,6 @@ pub(super) fn dial(caller: &OwnedFd, name: &Name) -> io::Result<()> {
         connected => connected?,
     }
     Ok(rustix::net::getpeername(caller).map(drop)?)
-}
-
-/// For a TCP socket that is about to be reset.
-pub(super) fn await_delivery(socket: &OwnedFd) {
-    set_number(socket, libc::SOL_TCP, libc::TCP_NOTSENT_LOWAT, 1).ok();
-    await_ready(socket, PollFlags::OUT);
 }
 
 fn await_ready(socket: &OwnedFd, ready: PollFlags) {

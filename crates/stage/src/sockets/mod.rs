@@ -4,6 +4,7 @@
 //! `restore_sockets` one descriptor for each of its `names`, which the program is to have in place of that.
 
 mod accounts;
+mod backlog;
 mod census;
 mod contacts;
 mod control;
@@ -39,7 +40,8 @@ use rustix::net::sockopt::{set_socket_linger, socket_linger};
 use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
 
-use self::census::Listeners;
+use self::backlog::Backlog;
+use self::census::Watch;
 use self::contacts::Contacts;
 use self::control::Control;
 use self::crashes::{Crashes, Failures};
@@ -51,7 +53,7 @@ use self::far_unix::FarUnix;
 use self::inside::SavedInside;
 use self::local::LocalServers;
 pub(crate) use self::netlink::is_peer_blocked;
-use self::port::{Port, SavedPort};
+use self::port::{Port, SavedAtPort};
 use self::queue::Queue;
 use self::socket_calls::{Ends, is_unix, readiness, state, tcp_info, unacknowledged_bytes};
 pub(crate) use self::survey::Listing;
@@ -61,16 +63,11 @@ use crate::protocol::leash::{FromWarden, RelayId, SocketNews, SocketOrder, Unanc
 use crate::protocol::parcel;
 use crate::supervisor::{Warden, cell, filter};
 
-/// How many sockets the node is given at a time, with which to dial a server.
-const BLANKS: usize = 16;
-/// A connection that waits in a program's backlog is no longer there for the listener's other sharers.
-const BACKLOG_MAX: u32 = 16;
-
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct SavedSockets {
     /// By what CRIU calls them.
     connections: Vec<(String, Connection)>,
-    port: SavedPort,
+    port: Vec<SavedAtPort>,
     declared: Vec<SavedDeclared>,
     controls: Vec<Control>,
     inside: SavedInside,
@@ -102,7 +99,8 @@ pub(crate) struct Sockets {
     declared: Vec<Declared>,
     contacts: Contacts,
     local: LocalServers,
-    listeners: Listeners,
+    /// The program's listeners at the plan's Unix paths, with their places among those.
+    served_paths: Vec<(usize, Watch)>,
     /// The TCP sockets that an anchor may be about to get, each with the `SO_LINGER` that the program gave it.
     lingers: Vec<(OwnedFd, Option<Duration>)>,
     /// While the program arrives: the sockets that are bound in its `TMPDIR`, by their files' inodes.
@@ -110,6 +108,7 @@ pub(crate) struct Sockets {
     /// Those that are to be bound once it runs here.
     controls: Vec<(Control, OwnedFd)>,
     port: Option<Port>,
+    backlog: Backlog,
     /// Once the program has connections that are carried.
     crashes: Option<Crashes>,
     /// It has come from another node.
@@ -132,7 +131,7 @@ impl SavedSockets {
     }
 
     pub fn names(&self) -> Vec<String> {
-        let at_port = self.port.sockets.iter().map(|it| &it.0);
+        let at_port = self.port.iter().map(|it| &it.name);
         self.connections
             .iter()
             .map(|it| &it.0)
@@ -183,9 +182,14 @@ impl Sockets {
         let count = if self.declared.is_empty() { self.port.as_ref().map(|_| 2) } else { Some(3) };
         let needed = calls[..count.unwrap_or(0)].iter().map(|&call| (call, filter::When::Always));
         let of_exits = self.port.iter().flat_map(|_| crashes::rules());
+        let of_reading = filter::When::IsNeither(1, [libc::SHUT_WR as u32; 2]);
+        let of_listeners = self.port.iter().map(|_| (libc::SYS_shutdown, of_reading));
         let mut more = vec![(libc::SYS_shutdown, filter::When::Is(1, libc::SHUT_WR as u32))];
         more.extend(local::RULES.into_iter().filter(|_| self.port.is_none()));
-        (needed.chain(of_exits).chain(self.contacts.rules(more)).collect(), count.is_some())
+        (
+            needed.chain(of_exits).chain(of_listeners).chain(self.contacts.rules(more)).collect(),
+            count.is_some(),
+        )
     }
 
     pub fn on_filter(
@@ -222,6 +226,11 @@ impl Sockets {
     pub fn exits(&mut self, cell: &cell::Cell) -> io::Result<Option<OwnedFd>> {
         self.crashes.iter_mut().try_for_each(|it| it.follow_new(cell))?;
         self.crashes.as_ref().map(|it| it.as_fd().try_clone_to_owned()).transpose()
+    }
+
+    /// Until `look_at_backlog` has work.
+    pub fn until_look(&self) -> Option<Duration> {
+        self.backlog.until_look()
     }
 
     pub fn take_loan(&mut self, attempt: u64) -> Option<Loan> {
@@ -317,7 +326,7 @@ impl Warden {
             .map(|it| Control::of(it, &self.user))
             .collect::<io::Result<_>>()?;
         saved.inside = SavedInside::of(found.in_tmpdir, found.pairs, found.unused)?;
-        saved.port = self.save_port(found.at_port, &mut far_ends, &by_ends)?;
+        saved.port = self.save_port(found.at_port)?;
         let closed = far_ends.into_keys().collect();
         self.tell(&FromWarden::Sockets(SocketNews::Saved { attempt, closed, copied }))?;
         Ok(saved)
@@ -333,7 +342,9 @@ impl Warden {
         }
         let mut restore = || {
             let mut sockets = self.make_stand_ins(&saved.connections)?;
-            sockets.extend(self.restore_port(&saved.port)?);
+            for at_port in &saved.port {
+                sockets.push(self.restore_at_port(at_port)?);
+            }
             for declared in &saved.declared {
                 sockets.push(self.restore_declared(declared)?);
             }
@@ -367,7 +378,9 @@ impl Warden {
     ) -> Option<io::Result<()>> {
         // While the program is being dumped or restored, it is CRIU that calls.
         let is_programs = self.root.is_some() && !self.threads.has_parked();
-        if call.number == libc::SYS_shutdown {
+        if call.number == libc::SYS_shutdown && call.arguments[1] as i32 != libc::SHUT_WR {
+            return self.shut_listener(call);
+        } else if call.number == libc::SYS_shutdown {
             self.seal_before_shutdown(call);
             return None;
         } else if let Some(datagram) = local::as_connect(call) {
@@ -393,10 +406,21 @@ impl Warden {
         &mut self,
         order: SocketOrder,
         mut files: Vec<OwnedFd>,
-    ) -> Option<SocketOrder> {
-        let SocketOrder::Lend { attempt, relays, anchored } = order else { return Some(order) };
-        self.sockets.loans.push_back(Loan { attempt, relays, parcel: files.pop(), anchored });
-        None
+    ) -> io::Result<Option<SocketOrder>> {
+        match order {
+            SocketOrder::Lend { attempt, relays, anchored } => {
+                self.sockets.loans.push_back(Loan {
+                    attempt,
+                    relays,
+                    parcel: files.pop(),
+                    anchored,
+                });
+            }
+            SocketOrder::DialPort { relay, peers } => self.dial_port(relay, peers)?,
+            SocketOrder::Recall { relay } => self.recall(relay)?,
+            later => return Ok(Some(later)),
+        }
+        Ok(None)
     }
 
     pub(crate) fn obey_for_sockets(&mut self, order: SocketOrder) -> io::Result<()> {
@@ -410,12 +434,9 @@ impl Warden {
                 self.report_crashes()?;
                 self.vouch(FromWarden::Sockets(SocketNews::Vouched))
             }
-            SocketOrder::Blanks { is_v6 } => {
-                let blanks = self.make_sockets(&factory::Order::Blanks { is_v6, count: BLANKS })?;
-                let news = FromWarden::Sockets(SocketNews::Blanks { is_v6 });
-                self.leash.send_now(&news, &[parcel::pack(&blanks)?.as_fd()])
-            }
-            SocketOrder::Lend { .. } => Ok(()),
+            SocketOrder::Lend { .. }
+            | SocketOrder::DialPort { .. }
+            | SocketOrder::Recall { .. } => Ok(()),
         }
     }
 

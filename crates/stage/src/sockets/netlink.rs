@@ -60,6 +60,18 @@ fn cookie_at(mut bytes: &[u8]) -> u64 {
     u64::from(bytes.get_u32_ne()) | u64::from(bytes.get_u32_ne()) << 32
 }
 
+impl From<OwnedFd> for Diagnostics {
+    fn from(socket: OwnedFd) -> Self {
+        Self(socket)
+    }
+}
+
+impl From<Diagnostics> for OwnedFd {
+    fn from(diagnostics: Diagnostics) -> Self {
+        diagnostics.0
+    }
+}
+
 impl Diagnostics {
     pub fn open() -> io::Result<Self> {
         open(Some(netlink::SOCK_DIAG)).map(Self)
@@ -87,6 +99,20 @@ impl Diagnostics {
     /// Of a Unix socket.
     pub fn cookie(&self, inode: u64) -> io::Result<Option<u64>> {
         Ok(self.describe(inode, 0)?.map(|answer| cookie_at(&answer[HEADER_BYTES + 8..])))
+    }
+
+    /// The one with this address and this peer, or else a listener at that address.
+    pub fn tcp_socket(&self, ends: [SocketAddr; 2]) -> io::Result<Option<TcpSocket>> {
+        let family = if ends[0].is_ipv6() { libc::AF_INET6 } else { libc::AF_INET };
+        let mut body = vec![family as u8, libc::IPPROTO_TCP as u8, 0, 0, 0xff, 0xff, 0xff, 0xff];
+        body.extend(ends.iter().flat_map(|it| it.port().to_be_bytes()));
+        body.extend(ends.iter().flat_map(|it| match it.ip() {
+            IpAddr::V4(it) => (u128::from(it.to_bits()) << 96).to_be_bytes(),
+            IpAddr::V6(it) => it.octets(),
+        }));
+        // Any interface, and any cookie.
+        body.extend([0, u32::MAX, u32::MAX].into_iter().flat_map(u32::to_ne_bytes));
+        Ok(self.find(&body)?.map(|answer| TcpSocket::parse(&answer[HEADER_BYTES..])))
     }
 
     /// `states` has a bit for each state that is wanted.
@@ -135,8 +161,11 @@ impl Diagnostics {
 
     fn describe(&self, inode: u64, show: u32) -> io::Result<Option<[u8; 512]>> {
         let (any, family) = (u32::MAX, u32::from_ne_bytes([libc::AF_UNIX as u8, 0, 0, 0]));
-        let body = [family, any, inode as u32, show, any, any].map(u32::to_ne_bytes).concat();
-        match exchange(&self.0, &message(SOCK_DIAG_BY_FAMILY, 0, &body, &[])) {
+        self.find(&[family, any, inode as u32, show, any, any].map(u32::to_ne_bytes).concat())
+    }
+
+    fn find(&self, question: &[u8]) -> io::Result<Option<[u8; 512]>> {
+        match exchange(&self.0, &message(SOCK_DIAG_BY_FAMILY, 0, question, &[])) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             answer => answer.map(Some),
         }

@@ -73,16 +73,11 @@ impl Queue {
     }
 
     /// Up to `most` of the bytes that have reached a socket whose peer is out of sight.
-    pub fn left_in(socket: &OwnedFd, most: usize) -> io::Result<Self> {
+    fn left_in(socket: &OwnedFd, most: usize) -> io::Result<Self> {
         let ready = readiness(socket);
         let bytes = Bytes::from(unread(socket, most)?);
         let is_ended = ready & (PollFlags::RDHUP | PollFlags::ERR) == PollFlags::RDHUP;
         Ok(Self { is_ended: is_ended && bytes.len() < most, bytes })
-    }
-
-    /// For a TCP socket none of whose bytes have been acknowledged.
-    pub fn kept_in(sender: &OwnedFd) -> io::Result<Self> {
-        Ok(Self { bytes: unacknowledged(sender)?.0.into(), is_ended: has_shut_writing(sender) })
     }
 
     pub fn refill(&self, sender: &OwnedFd) -> io::Result<()> {

@@ -477,7 +477,8 @@ impl Warden {
         let is_behind = self.writes.as_ref().is_some_and(Writes::is_behind);
         let timeout = is_behind.then_some(Duration::ZERO).or(timeout);
         let timeout = timeout.or(self.writes.as_ref().map(|_| WRITES_READ_EVERY));
-        let timeout = timeout.into_iter().chain(self.threads.until_alarm()).min();
+        let timeout = timeout.into_iter().chain(self.threads.until_alarm());
+        let timeout = timeout.chain(self.sockets.until_look()).min();
         let timeout = timeout.and_then(|it| Timespec::try_from(it).ok());
         rustix::io::retry_on_intr(|| poll(&mut watched, timeout.as_ref()))?;
         let is_ready: Vec<_> = watched.iter().map(|it| !it.revents().is_empty()).collect();
@@ -492,6 +493,7 @@ impl Warden {
             self.reap()?;
         }
         self.threads.ring_alarms();
+        self.look_at_backlog()?;
         if let Some(writes) = &mut self.writes
             && (is_behind || self.writes_read_at.elapsed() >= WRITES_READ_EVERY)
         {
@@ -538,7 +540,7 @@ impl Warden {
                 ToWarden::Send { attempt } => self.fetcher = files.pop().map(|it| (attempt, it)),
                 ToWarden::CallOff { attempt } => self.called_off = attempt,
                 ToWarden::Sockets(order) => {
-                    let later = self.hear_of_sockets(order, files);
+                    let later = self.hear_of_sockets(order, files)?;
                     self.orders.extend(later.map(ToWarden::Sockets));
                 }
                 order => self.orders.push_back(order),

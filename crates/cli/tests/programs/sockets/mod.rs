@@ -8,6 +8,7 @@ mod local;
 mod losses;
 mod passing;
 mod servers;
+mod sharing;
 mod unix;
 
 use std::process::Command;

@@ -37,7 +37,7 @@ use self::server::Server;
 use self::socket::Socket;
 use self::table::Table;
 use super::turn::{AGAIN, Turn};
-use crate::protocol::leash::{Entrance, Leash, RelayId, SocketNews, SocketOrder, ToWarden};
+use crate::protocol::leash::{Leash, RelayId, SocketNews, SocketOrder, ToWarden};
 use crate::protocol::parcel;
 use crate::{Plan, Report};
 
@@ -134,7 +134,7 @@ impl Sockets {
     pub fn has_connections(&self) -> bool {
         !self.table.relays.is_empty()
             || [Complaint::Suspected, Complaint::Due].contains(&self.table.complaint)
-            || self.server.as_ref().is_some_and(Server::is_busy)
+            || self.server.as_ref().is_some_and(Server::is_accepting)
             || self.paths.iter().flat_map(|it| &it.1).any(ServedPath::is_busy)
     }
 
@@ -148,9 +148,13 @@ impl Sockets {
         self.handover.is_some()
     }
 
+    /// Whether the program may have a connection whose far end `lend` could not lend yet.
+    pub fn is_dialling(&self) -> bool {
+        self.server.as_ref().is_some_and(Server::is_dialling)
+    }
+
     /// Lends the warden what it needs for the dump that follows. A failure refuses that move.
     pub fn lend(&mut self, leash: &Leash, attempt: u64) -> Result<(), String> {
-        self.server.iter_mut().for_each(Server::on_frozen);
         let outcome = self.handover.as_ref().map_or(Some(Ok(Vec::new())), Handover::outcome);
         let anchored = outcome.filter(|_| self.undoing.is_empty()).ok_or(POSTPONED)??;
         if self.table.relays.is_empty() {
@@ -175,7 +179,7 @@ impl Sockets {
     /// No process of the program is left.
     pub fn on_deserted(&mut self) {
         self.table.wake_all().for_each(Relay::on_deserted);
-        self.server.iter_mut().for_each(|server| server.is_deserted = true);
+        self.server.iter_mut().for_each(|server| server.is_listening = false);
         self.served().for_each(|path| path.is_listening = false);
     }
 
@@ -201,11 +205,16 @@ impl Sockets {
                 self.emptying = Some((closed, Instant::now()));
             }
             SocketNews::Unanchored { .. } | SocketNews::Saved { .. } => {}
-            SocketNews::Blanks { is_v6 } => {
-                let server = self.server.as_mut().ok_or(Errno::INVAL)?;
-                server.on_blanks(is_v6, parcel::unpack_last(files)?);
+            SocketNews::Listening => self.server.as_mut().ok_or(Errno::INVAL)?.is_listening = true,
+            SocketNews::Dialled { relay } => {
+                self.server.as_mut().ok_or(Errno::INVAL)?.on_dialled(relay);
+                self.table.wake(relay);
+                self.table.join(relay, Socket::new(files.pop().ok_or(Errno::MFILE)?, None)?)?;
             }
-            SocketNews::Listening(it) => self.server.as_mut().ok_or(Errno::INVAL)?.on_listening(it),
+            SocketNews::Fates(all) => {
+                let server = self.server.as_mut().ok_or(Errno::INVAL)?;
+                all.into_iter().for_each(|(id, fate)| server.on_fate(id, fate, &mut self.table));
+            }
             SocketNews::Serving { path } => self.served_at(path)?.is_listening = true,
             SocketNews::Joined { path, relay } => {
                 self.on_joined(path, relay, files.pop().ok_or(Errno::MFILE)?)?;
@@ -222,13 +231,11 @@ impl Sockets {
             SocketNews::Failed { far_ends } => {
                 self.table.wake_all().for_each(|it| it.on_failed(&far_ends))
             }
-            SocketNews::Census { open, is_idle } => {
+            SocketNews::Census { paths, is_at_port, is_idle } => {
                 self.is_idle |= is_idle;
-                self.server.iter_mut().for_each(|it| it.on_census(&open));
+                self.server.iter_mut().for_each(|it| it.is_listening = is_at_port);
                 for (path, (_, served)) in self.paths.iter_mut().enumerate() {
-                    served
-                        .iter_mut()
-                        .for_each(|it| it.is_listening &= open.contains(&Entrance::Path(path)));
+                    served.iter_mut().for_each(|it| it.is_listening &= paths.contains(&path));
                 }
             }
             SocketNews::Returned => self.loans = self.loans.saturating_sub(1),
@@ -274,7 +281,7 @@ impl Sockets {
 
     pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) {
         if let Some(server) = self.server.as_mut().filter(|it| it.awaits(call)) {
-            return server.completed(call, result);
+            return server.completed(result, &mut self.table);
         } else if let Some(path) = self.served().find(|it| it.awaits(call)) {
             return path.completed(result);
         }
@@ -340,7 +347,7 @@ impl Sockets {
 
     fn on_joined(&mut self, path: usize, id: RelayId, end: OwnedFd) -> io::Result<()> {
         let mut relay = match self.paths.get_mut(path).ok_or(Errno::INVAL)? {
-            (_, Some(served)) => Relay::plain(served.on_dialled(false).ok_or(Errno::INVAL)?, &[]),
+            (_, Some(served)) => Relay::plain(served.on_dialled(false).ok_or(Errno::INVAL)?),
             (name, None) => Relay::to_listener(name.clone()),
         };
         relay.charge = self.allowance.admit().inspect_err(|_| relay.on_lost()).ok();

@@ -6,6 +6,7 @@
 //! plain data that moves with its calls, so at a move each byte is in the stream, here, or in the kernel.
 
 mod calls;
+mod lent;
 mod unix;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -13,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
 use driftline_core::{CallId, Descriptor};
+use driftline_service::door::offer;
 use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::net::{Shutdown, shutdown};
@@ -45,6 +47,10 @@ pub(super) struct Relay {
     connecting: Option<Connecting>,
     /// `None` if the stream leads to no anchor, and has only the connection's bytes.
     decoder: Option<Decoder>,
+    /// For a connection from a door, whose stream begins with that.
+    offer: Option<offer::Reader>,
+    /// Until the program is known to have accepted it: all that the client has sent, since it may be dialled again.
+    lent: Option<Vec<u8>>,
     to_socket: ToSocket,
     to_stream: ToStream,
     /// Bytes may be missing, so the socket must end in a reset.
@@ -151,22 +157,23 @@ pub(super) enum Next {
 
 impl Relay {
     pub fn to_anchor(stream: Descriptor) -> Self {
-        Self { role: Role::Caller, decoder: Some(Decoder::default()), ..Self::plain(stream, &[]) }
+        Self { role: Role::Caller, decoder: Some(Decoder::default()), ..Self::plain(stream) }
     }
 
     pub fn of_anchor(stream: Descriptor) -> Self {
         Self { role: Role::Anchor, ..Self::to_anchor(stream) }
     }
 
-    /// `early` has been read from the stream already.
-    pub fn plain(stream: Descriptor, early: &[u8]) -> Self {
-        let mut relay = Self {
+    pub fn plain(stream: Descriptor) -> Self {
+        Self {
             role: Role::Callee,
             is_unix: false,
             delivery: Delivery::default(),
             stream: Some(stream),
             connecting: None,
             decoder: None,
+            offer: None,
+            lent: None,
             to_socket: ToSocket::default(),
             to_stream: ToStream::default(),
             is_lost: false,
@@ -176,9 +183,7 @@ impl Relay {
             ends: None,
             cookie: None,
             charge: None,
-        };
-        relay.take_in(early);
-        relay
+        }
     }
 
     /// For a connection that the program has made to a listener of the cluster.
@@ -188,13 +193,13 @@ impl Relay {
             role: Role::Caller,
             stream: None,
             connecting: Some(connecting),
-            ..Self::plain(Descriptor(0), &[])
+            ..Self::plain(Descriptor(0))
         }
     }
 
     /// For a connection that will never reach the program.
     pub fn turned_away(stream: Descriptor) -> Self {
-        Self { is_lost: true, is_closed: true, ..Self::plain(stream, &[]) }
+        Self { is_lost: true, is_closed: true, ..Self::plain(stream) }
     }
 
     /// Some process of the program has crashed, and has closed its files. If this connection was among
@@ -204,7 +209,7 @@ impl Relay {
             Some(ends) => readiness(socket).contains(PollFlags::IN) && !held.contains(&ends),
             None => readiness(socket).contains(PollFlags::HUP),
         };
-        if self.socket.as_ref().is_none_or(is_closed) {
+        if self.socket.as_ref().map_or(!self.is_lent(), is_closed) {
             self.suspect();
         }
     }
@@ -242,7 +247,7 @@ impl Relay {
     }
 
     pub fn lacks_socket(&self) -> bool {
-        self.socket.is_none() && !self.is_closed
+        self.socket.is_none() && !self.is_closed && !self.is_lent()
     }
 
     pub fn awaits_proof(&self) -> bool {
@@ -266,10 +271,15 @@ impl Relay {
     pub fn exchange(&mut self, buffer: &mut [u8]) -> Next {
         let Some(socket) = self.socket.take() else { return Next::Event };
         let ready = readiness(&socket);
+        self.note_acceptance(ready);
         self.send(&socket, ready);
+        if self.is_lent() {
+            self.socket = Some(socket);
+            return Next::Event;
+        }
         self.note_reset_after_end(ready);
         let is_readable = ready.intersects(PollFlags::IN | PollFlags::HUP | PollFlags::ERR);
-        if self.to_stream.writes.is_empty() {
+        if self.to_stream.writes.is_empty() || self.unsent_word().is_some() {
             if is_readable {
                 self.receive(&socket, ready, buffer);
             }
@@ -334,11 +344,17 @@ impl Relay {
     /// The bytes are copied, since they may be the last slice of a large write, and would keep all of it.
     fn take_in(&mut self, bytes: &[u8]) {
         let pieces = &mut self.to_socket.pieces;
-        match &mut self.decoder {
-            _ if bytes.is_empty() => {}
-            None => pieces.push_back(Piece { kind: Kind::Bytes, data: bytes.to_vec().into() }),
-            Some(decoder) => decoder.decode(bytes, pieces).unwrap_or_else(|| self.on_lost()),
-        }
+        let mut push = |data: Vec<u8>| {
+            self.lent.iter_mut().for_each(|it| it.extend(&data));
+            pieces
+                .extend((!data.is_empty()).then(|| Piece { kind: Kind::Bytes, data: data.into() }));
+        };
+        let understood = match (&mut self.decoder, &mut self.offer) {
+            (Some(decoder), _) => decoder.decode(bytes, pieces),
+            (None, Some(offer)) => offer.read(bytes).map(push),
+            (None, None) => Some(bytes.to_vec()).map(&mut push),
+        };
+        understood.unwrap_or_else(|| self.on_lost());
         let ToSocket { pieces, is_refused, .. } = &mut self.to_socket;
         if self.role == Role::Caller {
             pieces.retain(|it| !self.delivery.take_receipt(it));
@@ -406,6 +422,7 @@ impl Relay {
     fn receive(&mut self, socket: &Socket, ready: PollFlags, buffer: &mut [u8]) -> bool {
         let is_whole = socket.has_messages || self.to_stream.is_refused;
         let buffer = &mut buffer[..if is_whole { CHUNK_BYTES_MAX } else { self.room() }];
+        let word = self.unsent_word().cloned();
         let to_stream = &mut self.to_stream;
         if to_stream.ending.is_some() {
             return false;
@@ -416,6 +433,9 @@ impl Relay {
             Ok(Some((_, count))) if to_stream.is_refused => {
                 to_stream.has_discarded = true;
                 to_stream.discarded.get_or_insert_with(|| (0, Instant::now())).0 += count;
+            }
+            Ok(Some((_, count))) if let Some(word) = word => {
+                to_stream.writes[0] = [&word[..], &buffer[..count]].concat().into();
             }
             Ok(Some((kind, count))) => to_stream.writes.push_back(match self.decoder {
                 Some(_) => records::encode(kind, &buffer[..count]),
@@ -469,7 +489,7 @@ mod tests {
     use super::*;
 
     fn relay_with_calls() -> Relay {
-        let mut relay = Relay::plain(Descriptor(0), &[]);
+        let mut relay = Relay::plain(Descriptor(0));
         relay.to_stream.writes.push_back("unsaved".into());
         (relay.to_socket.reading, relay.to_stream.writing) =
             (Some((CallId(0), 1)), Some(CallId(1)));
@@ -492,8 +512,8 @@ mod tests {
         let (mut server, ours) = std::os::unix::net::UnixStream::pair().unwrap();
         let mut socket = Socket::new(ours.into(), None).unwrap();
         socket.anchor(0).unwrap();
-        let (mut relay, mut buffer) =
-            (Relay::plain(Descriptor(0), &vec![0; 1 << 20]), vec![0; CHUNK_BYTES_MAX]);
+        let (mut relay, mut buffer) = (Relay::plain(Descriptor(0)), vec![0; CHUNK_BYTES_MAX]);
+        relay.take_in(&vec![0; 1 << 20]);
         relay.socket = Some(socket);
         rustix::net::sockopt::set_socket_send_buffer_size(&server, 1).unwrap();
         server.write_all(&[1; 2000]).unwrap();

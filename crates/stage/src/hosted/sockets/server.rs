@@ -1,85 +1,63 @@
-//! A program's share of a listener: taking connections from that, and dialling the program for each.
+//! A program's share of a listener: borrowing connections from the doors, and giving back those that it does not accept.
 //!
-//! Its own listening socket is in a network where every address is local, so the node dials from the
-//! client's. It accepts only while the program listens and has room, and leaves the rest to other sharers.
+//! Nothing shows that a program wants a connection until one waits in its backlog. So the stage borrows a few ahead,
+//! and the supervisor puts them there and says what becomes of each (`sockets/backlog`). A program that leaves one
+//! waiting is lent no more, and the door recalls that one as soon as another worker has room (`door/loan`).
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
-use driftline_service::door::proxy::{self, Peers};
-use rustix::event::PollFlags;
-use rustix::io::Errno;
-use rustix::net::{bind, connect};
+use driftline_service::door::offer::Word;
 use serde::{Deserialize, Serialize};
 
-use super::allowance::{Allowance, Charge};
+use super::allowance::Allowance;
 use super::relay::Relay;
-use super::socket::Socket;
 use super::table::Table;
 use crate::Report;
 use crate::hosted::turn::{DIAL, Turn};
-use crate::protocol::leash::{Entrance, Listening, SocketOrder, ToWarden};
-use crate::sockets::socket_calls::{readiness, tcp_info};
+use crate::protocol::leash::{Fate, RelayId, SocketOrder};
 
-/// How many connections may have been taken and have yet to reach the program's backlog.
-const ARRIVALS_MAX: usize = 8;
-const HEADER_READ_BYTES: u32 = 4 << 10;
-/// The kernel does not announce room in a backlog, so a dial is repeated, ever more rarely.
-const DIAL_GAP_MIN: Duration = Duration::from_micros(500);
-const DIAL_GAP_MAX: Duration = Duration::from_millis(50);
-/// What the program sees in place of an address that its socket could not have. No machine has these.
-const UNKNOWN_V4: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
-const UNKNOWN_V6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1);
+/// The most connections that are borrowed ahead, for a program that keeps emptying its backlog.
+const WINDOW_MAX: usize = 16;
+/// How long a worker that was too busy for a connection leaves the next to others, unless its program finishes with
+/// one sooner. It is also how long the worker keeps a place for a door that has yet to make its offer.
+const REST: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Server {
     listener: Descriptor,
     accepting: Option<CallId>,
     pub is_stopped: bool,
+    pub is_listening: bool,
     has_told_listening: bool,
-    /// The program's sockets, until they are closed or refuse a connection.
-    listening: Vec<Listening>,
-    arrivals: VecDeque<Arrival>,
+    loans: BTreeMap<RelayId, Loan>,
+    /// How many connections may be on their way to the program.
+    window: usize,
     failure: Option<String>,
+    /// When the rest ends, and how many sockets the table had closed when it began.
     #[serde(skip)]
-    pub is_deserted: bool,
-    /// Sockets of that network with which to dial, for IPv4 and IPv6, and whether more are on their way.
-    #[serde(skip)]
-    blanks: [(Vec<OwnedFd>, bool); 2],
-    /// For the first arrival.
-    #[serde(skip)]
-    dial: Option<Dial>,
-    #[serde(skip)]
-    gap: Duration,
+    rest: Option<(Instant, u64)>,
 }
 
+/// A connection that the program has yet to accept.
 #[derive(Serialize, Deserialize)]
-struct Arrival {
-    stream: Descriptor,
-    /// The door's header, and perhaps the client's first bytes.
-    bytes: Vec<u8>,
-    reading: Option<CallId>,
-    has_failed: bool,
+struct Loan {
+    place: Place,
+    /// The supervisor has been asked to take it out of the backlog.
+    is_recalled: bool,
 }
 
-struct Dial {
-    socket: OwnedFd,
-    to: Listening,
-    charge: Charge,
-    until: Instant,
-}
-
-impl Arrival {
-    /// With the header's length.
-    fn peers(&self) -> Option<(Peers, usize)> {
-        let (peers, length) = proxy::parse(&self.bytes).ok()??;
-        let unknown = SocketAddr::from((UNKNOWN_V4, 0));
-        Some((peers.unwrap_or(Peers { client: unknown, door: unknown }), length))
-    }
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Place {
+    /// It is to be dialled once its door's offer has come, and counts against the window until this time.
+    Expected(#[serde(skip)] Option<Instant>),
+    Dialling,
+    Waiting,
+    /// See [`Fate`] for these two.
+    Deferred,
+    Overdue,
 }
 
 impl Server {
@@ -88,14 +66,12 @@ impl Server {
             listener,
             accepting: None,
             is_stopped: false,
+            is_listening: false,
             has_told_listening: false,
-            listening: Vec::new(),
-            arrivals: VecDeque::new(),
+            loans: BTreeMap::new(),
+            window: 1,
             failure: None,
-            is_deserted: false,
-            blanks: Default::default(),
-            dial: None,
-            gap: Duration::ZERO,
+            rest: None,
         }
     }
 
@@ -103,176 +79,128 @@ impl Server {
         self.accepting.is_some()
     }
 
-    /// Whether a connection may be on its way to the program.
-    pub fn is_busy(&self) -> bool {
-        self.accepting.is_some() || !self.arrivals.is_empty()
-    }
-
-    pub fn on_listening(&mut self, listening: Listening) {
-        self.listening.retain(|it| *it != listening);
-        self.listening.push(listening);
-    }
-
-    pub fn on_census(&mut self, open: &[Entrance]) {
-        self.listening.retain(|&it| open.contains(&Entrance::Port(it)));
-    }
-
-    pub fn on_blanks(&mut self, is_v6: bool, sockets: Vec<OwnedFd>) {
-        let (blanks, is_asked) = &mut self.blanks[usize::from(is_v6)];
-        blanks.extend(sockets);
-        *is_asked = false;
-    }
-
-    /// No byte has been sent on a dial, so it can be made again wherever the stage goes on.
-    pub fn on_frozen(&mut self) {
-        self.dial = None;
+    /// Whether the supervisor has yet to hand over the far end of some connection.
+    pub fn is_dialling(&self) -> bool {
+        self.loans.values().any(|it| it.place == Place::Dialling)
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
-        self.accepting == Some(call) || self.arrivals.iter().any(|it| it.reading == Some(call))
+        self.accepting == Some(call)
     }
 
-    pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) {
-        let arrival = self.arrivals.iter_mut().find(|it| it.reading == Some(call));
-        self.accepting.take_if(|it| *it == call);
-        match (arrival, result) {
-            (None, Ok(Reply::Opened(opened))) => {
-                let (stream, bytes) = (opened.descriptor, Vec::new());
-                self.arrivals.push_back(Arrival {
-                    stream,
-                    bytes,
-                    reading: None,
-                    has_failed: false,
-                });
+    pub fn completed(&mut self, result: Result<Reply, CallError>, table: &mut Table) {
+        self.accepting = None;
+        match result {
+            Ok(Reply::Opened(opened)) => {
+                let place = Place::Expected(Some(Instant::now() + REST));
+                let id = table.insert(Relay::lent(opened.descriptor));
+                self.loans.insert(id, Loan { place, is_recalled: false });
             }
-            (None, Err(error)) if !error.may_be_retried() && error != CallError::Cancelled => {
+            Err(error) if !error.may_be_retried() && error != CallError::Cancelled => {
                 self.failure = Some(format!("its listener failed: {error}"));
             }
-            (None, _) => {}
-            (Some(arrival), Ok(Reply::Data { chunks, .. })) => {
-                arrival.bytes.extend(chunks.iter().flatten());
-                (arrival.reading, arrival.has_failed) =
-                    (None, proxy::parse(&arrival.bytes).is_err());
+            _ => {}
+        }
+    }
+
+    pub fn on_dialled(&mut self, id: RelayId) {
+        self.loans.entry(id).and_modify(|it| it.place = Place::Waiting);
+    }
+
+    pub fn on_fate(&mut self, id: RelayId, fate: Fate, table: &mut Table) {
+        let closed = table.closed;
+        let relay = table.wake(id).filter(|it| it.is_lent());
+        let Some((relay, loan)) = relay.zip(self.loans.get_mut(&id)) else { return };
+        match fate {
+            Fate::Deferred => loan.place = Place::Deferred,
+            Fate::Overdue => {
+                (*loan, self.window) = (Loan { place: Place::Overdue, is_recalled: false }, 1);
+                relay.tell_door(Word::Overdue);
             }
-            (Some(arrival), result) => {
-                (arrival.reading, arrival.has_failed) =
-                    (None, !result.is_err_and(|it| it.may_be_retried()));
+            Fate::Accepted => relay.tell_door(Word::Accepted),
+            Fate::Withdrawn => {
+                relay.on_withdrawn();
+                if loan.is_recalled {
+                    self.rest = Some((Instant::now() + REST, closed));
+                }
+                loan.place = Place::Expected(None);
             }
+            Fate::Undialled => relay.turn_away(),
         }
     }
 
     pub fn pump(&mut self, turn: &mut Turn, table: &mut Table, all: &Allowance) -> io::Result<()> {
         self.failure.take().map_or(Ok(()), |why| Err(io::Error::other(why)))?;
-        while self.go_on_dialling(turn, table, all)? {}
-        let is_listening = !self.listening.is_empty() && !self.is_deserted;
-        self.arrivals.retain_mut(|arrival| {
-            if arrival.reading.is_none() && (arrival.has_failed || !is_listening) {
-                table.insert(Relay::turned_away(arrival.stream));
-                return false;
-            } else if arrival.reading.is_none() && turn.may_call && arrival.peers().is_none() {
-                let read = Request::Read { from: arrival.stream, max: HEADER_READ_BYTES };
-                arrival.reading = Some(turn.cx.call(read));
-            }
-            true
-        });
-        if !is_listening || self.is_stopped {
+        let now = Instant::now();
+        self.forget_accepted(table);
+        self.pass_on(table, all, now);
+        self.rest.take_if(|&mut (until, closed)| until <= now || closed != table.closed);
+        let kept_until = |it: &Loan| match it.place {
+            Place::Expected(until) => until.filter(|&it| it > now),
+            _ => None,
+        };
+        let counts = |it: &&Loan| {
+            matches!(it.place, Place::Dialling | Place::Waiting) || kept_until(it).is_some()
+        };
+        let is_busy =
+            self.rest.is_some() || self.loans.values().any(|it| it.place == Place::Overdue);
+        if !self.is_listening || self.is_stopped || is_busy {
             self.accepting.inspect(|&call| turn.cx.cancel(call));
-        } else if self.accepting.is_none() && self.arrivals.len() < ARRIVALS_MAX && turn.may_call {
+        } else if self.accepting.is_none()
+            && self.loans.values().filter(counts).count() < self.window
+            && turn.may_call
+        {
             self.accepting = Some(turn.cx.call(Request::Accept(self.listener)));
             if !std::mem::replace(&mut self.has_told_listening, true) {
                 turn.line.tell(Report::Listening);
             }
         }
+        let kept = self.loans.values().filter_map(kept_until).filter(|_| self.accepting.is_none());
+        if let Some(at) = kept.chain(self.rest.map(|it| it.0)).min() {
+            turn.cx.set_timer(DIAL, at);
+        }
         Ok(())
     }
 
-    /// Says whether there is more to do now.
-    fn go_on_dialling(
-        &mut self,
-        turn: &mut Turn,
-        table: &mut Table,
-        allowance: &Allowance,
-    ) -> io::Result<bool> {
-        let Some(dial) = self.dial.take() else { return self.begin_dial(turn, table, allowance) };
-        let ready = readiness(&dial.socket);
-        let is_answered = || tcp_info(&dial.socket).tcpi_bytes_acked > 0;
-        if ready.contains(PollFlags::ERR) && !is_answered() {
-            self.listening.retain(|it| *it != dial.to);
-        } else if !ready.is_empty()
-            && let Some(arrival) = self.arrivals.pop_front()
-        {
-            let early = &arrival.bytes[arrival.peers().map_or(0, |(_, length)| length)..];
-            let mut relay = Relay::plain(arrival.stream, early);
-            (relay.charge, self.gap) = (Some(dial.charge), Duration::ZERO);
-            let id = table.insert(relay);
-            table.join(id, Socket::new(dial.socket, None)?)?;
-        } else if Instant::now() < dial.until {
-            turn.cx.set_timer(DIAL, self.dial.insert(dial).until);
-            return Ok(false);
+    /// A program that has emptied its backlog is lent twice as many at a time.
+    fn forget_accepted(&mut self, table: &Table) {
+        let before = self.loans.len();
+        self.loans.retain(|id, _| table.relays.get(id).is_some_and(Relay::is_lent));
+        let waits = |it: &Loan| matches!(it.place, Place::Waiting | Place::Overdue);
+        if self.loans.len() < before && !self.loans.values().any(waits) {
+            self.window = (2 * self.window).min(WINDOW_MAX);
         }
-        Ok(true)
     }
 
-    fn begin_dial(
-        &mut self,
-        turn: &mut Turn,
-        table: &mut Table,
-        allowance: &Allowance,
-    ) -> io::Result<bool> {
-        let mut headed =
-            self.arrivals.iter().enumerate().filter_map(|(at, it)| Some((at, it.peers()?)));
-        let Some((index, (peers, _))) = headed.next() else { return Ok(false) };
-        let is_v6 = peers.client.ip().to_canonical().is_ipv6();
-        let misfit = |it: &&Listening| (!it.takes(is_v6), unlikeness(it.address, peers.door));
-        let Some(&to) = self.listening.iter().min_by_key(misfit) else { return Ok(false) };
-        let is_v6 = if to.takes(is_v6) { is_v6 } else { !is_v6 };
-        let (blanks, is_asked) = &mut self.blanks[usize::from(is_v6)];
-        if blanks.len() < ARRIVALS_MAX && !std::mem::replace(is_asked, true) {
-            turn.leash.send(&ToWarden::Sockets(SocketOrder::Blanks { is_v6 }), &[])?;
-        }
-        let (true, Ok(charge)) = (blanks.len() >= 2, allowance.admit()) else {
-            turn.cx.set_timer(DIAL, Instant::now() + DIAL_GAP_MAX);
-            return Ok(false);
-        };
-        let bound = Some(to.address.ip().to_canonical()).filter(|it| !it.is_unspecified());
-        let program = SocketAddr::new(bound.unwrap_or(shown(peers.door, is_v6)), to.address.port());
-        let mut from = |port| {
-            let socket = blanks.pop().expect("there are two");
-            bind(&socket, &SocketAddr::new(shown(peers.client, is_v6), port))?;
-            match connect(&socket, &program) {
-                Ok(()) | Err(Errno::INPROGRESS) => Ok(socket),
-                Err(error) => Err(error),
-            }
-        };
-        // Two doors can have clients with the same address and port.
-        match from(peers.client.port()).or_else(|_| from(0)) {
-            Ok(socket) => {
-                self.arrivals.swap(0, index);
-                self.gap = (2 * self.gap).clamp(DIAL_GAP_MIN, DIAL_GAP_MAX);
-                self.dial = Some(Dial { socket, to, charge, until: Instant::now() + self.gap });
-            }
-            Err(Errno::CONNREFUSED) => self.listening.retain(|it| *it != to),
-            Err(_) => {
-                let arrival = self.arrivals.remove(index);
-                arrival.map(|it| table.insert(Relay::turned_away(it.stream)));
+    /// Passes the doors' offers and recalls on to the supervisor.
+    fn pass_on(&mut self, table: &mut Table, allowance: &Allowance, now: Instant) {
+        let mut unwanted = Vec::new();
+        for (&id, loan) in &mut self.loans {
+            let Some(relay) = table.relays.get_mut(&id) else { continue };
+            let is_recalled = self.is_stopped || relay.is_recalled();
+            match (loan.place, relay.peers()) {
+                (Place::Expected(_), _) if is_recalled || !self.is_listening => unwanted.push(id),
+                (Place::Expected(_), None) | (Place::Dialling, _) => {}
+                (Place::Expected(_), Some(peers)) => match allowance.admit() {
+                    Ok(charge) => {
+                        (relay.charge, loan.place) = (Some(charge), Place::Dialling);
+                        table.orders.push(SocketOrder::DialPort { relay: id, peers });
+                    }
+                    Err(_) => {
+                        unwanted.push(id);
+                        self.rest = Some((now + REST, table.closed));
+                    }
+                },
+                (Place::Waiting | Place::Deferred | Place::Overdue, _) => {
+                    if is_recalled && !std::mem::replace(&mut loan.is_recalled, true) {
+                        table.orders.push(SocketOrder::Recall { relay: id });
+                    }
+                }
             }
         }
-        Ok(true)
-    }
-}
-
-/// The kernel's order, in which the very address beats a wildcard. Beyond that, a listener for the machine's own
-/// callers is the last choice for a door that others reach.
-fn unlikeness(listener: SocketAddr, door: SocketAddr) -> [bool; 3] {
-    let [listener, door] = [listener, door].map(|it| it.ip().to_canonical());
-    [listener != door, !listener.is_unspecified(), listener.is_loopback() != door.is_loopback()]
-}
-
-fn shown(address: SocketAddr, is_v6: bool) -> IpAddr {
-    match (address.ip().to_canonical(), is_v6) {
-        (IpAddr::V4(it), false) => it.into(),
-        (IpAddr::V6(it), true) if !it.is_unicast_link_local() => it.into(),
-        (_, false) => UNKNOWN_V4.into(),
-        (_, true) => UNKNOWN_V6.into(),
+        for id in unwanted {
+            self.loans.remove(&id);
+            table.wake(id).into_iter().for_each(Relay::give_back);
+        }
     }
 }

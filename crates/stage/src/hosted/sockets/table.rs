@@ -34,9 +34,12 @@ pub(super) struct Table {
     #[serde(skip)]
     pub unproved: BTreeSet<RelayId>,
     pub complaint: Complaint,
-    /// For the warden, which has a copy of each Unix socket.
+    /// For the supervisor.
     #[serde(skip)]
     pub orders: Vec<SocketOrder>,
+    /// How many sockets its relays have closed here.
+    #[serde(skip)]
+    pub closed: u64,
     /// Those to which something has happened since they were last served.
     #[serde(skip)]
     ready: BTreeSet<RelayId>,
@@ -170,6 +173,7 @@ impl Table {
             Next::Look => _ = self.waiting.insert(id),
             Next::Refuse => self.orders.push(SocketOrder::Refuse { relay: id }),
             Next::Closed { is_unix, is_reset } => {
+                self.closed += 1;
                 self.orders.extend(is_unix.then_some(SocketOrder::Close { relay: id, is_reset }));
             }
         }

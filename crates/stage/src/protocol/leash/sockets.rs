@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use driftline_service::door::offer::Peers;
 use serde::{Deserialize, Serialize};
 
 use crate::sockets::socket_calls::Ends;
@@ -24,8 +25,10 @@ pub(crate) enum SocketOrder {
     Vouch,
     /// To the program, at the plan's Unix path with this place. Answered by `Joined` or `NotDialled`.
     Dial { path: usize },
-    /// Answered by `Blanks`.
-    Blanks { is_v6: bool },
+    /// To the program, at its port. Answered by `Dialled`, or by the connection's fate.
+    DialPort { relay: RelayId, peers: Peers },
+    /// The connection is to be withdrawn, unless the program has accepted it.
+    Recall { relay: RelayId },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,11 +48,13 @@ pub(crate) enum SocketNews {
         copied: Vec<usize>,
     },
     Returned,
-    /// Brings a parcel of sockets with which to dial a server.
-    Blanks {
-        is_v6: bool,
+    /// The program listens at its port.
+    Listening,
+    /// Brings the far end.
+    Dialled {
+        relay: RelayId,
     },
-    Listening(Listening),
+    Fates(Vec<(RelayId, Fate)>),
     /// The program listens at the plan's Unix path with this place.
     Serving {
         path: usize,
@@ -75,7 +80,9 @@ pub(crate) enum SocketNews {
     Vouched,
     /// Where the program still listens. It `is_idle` if that was asked, and it has no connection at its port.
     Census {
-        open: Vec<Entrance>,
+        /// By their places among the plan's.
+        paths: Vec<usize>,
+        is_at_port: bool,
         is_idle: bool,
     },
     /// The program has been killed, since it would have taken the loss of this peer for a clean end.
@@ -87,26 +94,18 @@ pub(crate) enum SocketNews {
 /// The program's ends of some TCP connections.
 pub(crate) type Connections = BTreeSet<Ends>;
 
-/// One of the sockets at a server's port.
+/// What has become of a connection that was to be dialled at a server's port.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Listening {
-    pub address: std::net::SocketAddr,
-    /// It is for IPv6, and takes IPv4 too.
-    pub is_dual: bool,
-}
-
-/// Where a program takes the cluster's connections.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Entrance {
-    Port(Listening),
-    /// By its place among the plan's.
-    Path(usize),
-}
-
-impl Listening {
-    pub fn takes(&self, is_v6: bool) -> bool {
-        self.is_dual || self.address.is_ipv6() == is_v6
-    }
+pub(crate) enum Fate {
+    /// With `TCP_DEFER_ACCEPT`, it reaches the backlog only with its first byte.
+    Deferred,
+    /// It is in the backlog, and the program seems too busy to accept it.
+    Overdue,
+    Accepted,
+    /// The program has not accepted it, and cannot unless it is dialled again.
+    Withdrawn,
+    /// The program listens, and could not be dialled.
+    Undialled,
 }
 
 /// The connections that a program has made on the node where it is.

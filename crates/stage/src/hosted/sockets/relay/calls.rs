@@ -33,7 +33,7 @@ impl Relay {
         if self.is_closed && to_stream.writes.is_empty() && !awaits_receipt {
             return self.finish(caller, stream);
         }
-        if to_socket.is_refused && !awaits_receipt {
+        if to_socket.is_refused && !awaits_receipt && self.lent.is_none() {
             to_stream.has_discarded |= is_short;
             // A peer that is blocked in a write would never get round to reading the rest.
             if !std::mem::replace(&mut to_socket.has_told_refusal, true) {
@@ -100,7 +100,8 @@ impl Relay {
         else {
             return None;
         };
-        let max = match pieces.is_empty() {
+        // An offer is short, and its end is a recall.
+        let max = match pieces.is_empty() || self.is_lent() && !self.is_recalled() {
             true => (8 * *last_read_bytes as usize).max(READ_BYTES_MIN).min(self.room()),
             false => self.decoder.as_ref()?.missing_bytes(),
         };

@@ -1,0 +1,54 @@
+# A worker borrows its connections
+
+**Problem.** Under `serve --port` a stage took connections from the cluster's listener before its program had accepted them: eight on their way and seventeen in the backlog. It gave none back.
+A review of the front door ran two cases, with no move and no fault. Quick requests waited 7.5 s behind a busy worker while three were idle. And 27 of 300 requests were reset when workers exited with 0 after 50 each.
+On one listener of the kernel's neither happens.
+
+## Options
+
+These were compared by reasoning, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| Take one ahead, not 25 | That one still waits for a busy worker, and dies with one that exits. |
+| Hear `accept` in the seccomp filter, and take a connection only then | A program that polls calls `accept` only once something waits, so it needs a decoy in its backlog. A decoy that leads to nothing blocks a program that polls a blocking listener, and a slow event loop would find one at every turn. A signal could fail each `accept`, and `io_uring` is not heard. |
+| Read from `/proc` whether a thread waits on the listener | An event loop that is always busy never seems to wait. |
+| Reset a connection that waits, and offer it elsewhere | The kernel still hands the program that connection, with the request in it. |
+| Give a connection back after a time, unasked | When all workers are busy, every connection goes round and round and loses its place in the queue. |
+| Pass the stream on to another worker | That makes it a shared stream, with a standby, and the bytes that were read must go along. |
+| **Lend it, and let the door recall it when another worker has room** | Chosen. |
+
+## The design
+
+- **The door keeps the connection** until the worker says that its program has accepted it. It sends copies of the first 8 KiB, which it only peeks at. So a request needs no extra round trip, `TCP_DEFER_ACCEPT` works, and nothing has to be sent back.
+  The worker's word goes in one write with the program's first bytes, if those come first.
+- **A recall needs a taker.** The worker says when a connection has waited for 10 ms, and borrows no more meanwhile. The door then queues for another worker like any new connection, and recalls only once it has one.
+  With every worker busy, nothing is recalled and the order of the queue holds.
+- **No connection is accepted twice,** since the door offers it again only after the word that the program never had it. If the worker is lost before it says either, the client is reset.
+- **The supervisor takes a connection back by accepting it itself.** The kernel gives it to one of the two. The listener may be a blocking one, and its flags are the program's, so a timer's signal ends that call if the program has won.
+- **It keeps a copy of each listener.** Otherwise an exit resets the backlog, and from outside that reset is the same as that of a program which has read half a request and acted on it.
+  So it must notice the program's last close itself, which costs one `readlink` as long as the same descriptor has the listener. It also makes a listener's `shutdown`, which would reset the backlog whoever has a copy.
+- **One thread dials, looks and withdraws.** The first plan left the dialling and the looking to the node. But to an observer the supervisor's own `accept` looks like the program's, and a dial could cross a close.
+  Now a move waits for the dials that are under way, and the code that copied a backlog into the image is gone.
+
+**The times that remain are policy, and no answer depends on them.** Nothing announces an `accept`, so the supervisor asks `tcp_diag`, after 0.5 ms and then ever more rarely.
+A worker that has had to give a connection back borrows none for 100 ms, or until its program has finished with one. Without that, two busy workers would pass a connection to and fro while a third is idle.
+A worker borrows one at a time at first, and twice as many, up to 16, each time that its program has emptied its backlog. That is for event loops which accept many in one slow turn.
+
+## What failed
+
+At first a move gave every waiting connection back to its door. `silent_connections_at_a_second_listener_move_too` then hung: its server serves in the order of arrival, and those that went back had lost their places.
+A frozen stage cannot tell the door anything, so the others gained nothing either. The stage now keeps the first bytes too, and dials again whatever was withdrawn and not recalled.
+
+## Results
+
+`sockets::sharing` runs one static C server on one listener of the kernel's and under `--port`: with a blocking `accept`, `poll`, edge-triggered and exclusive `epoll`, `TCP_DEFER_ACCEPT`, and preforked. Each request must be answered, and served once.
+
+| debug builds, on a machine that was busy with other builds | before | after | one listener |
+| --- | --: | --: | --: |
+| The slowest of 40 quick requests beside a busy worker | 7.5 s | 147 ms | 9 ms |
+| Requests lost of 300, while workers exit | 27 | 0 | 0 |
+
+## What is left
+
+Stages that listen at one declared Unix path still take connections ahead. Their callers may be programs on the client libraries, which keep no copy of what they have sent.
