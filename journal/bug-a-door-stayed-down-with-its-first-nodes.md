@@ -26,3 +26,11 @@ If the door's own node stays dead and both other homes crash, it stays down. Tha
 **Tests.** In `services::faults`: `another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead`. `known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made` allows 5 s, and is expected to fail.
 
 **Cost.** The stored record has a new field, which older ones may lack.
+
+## A drain's closing is now a mark on the machine
+
+That a door was closed on purpose travelled only in messages. An heir that came later never heard it, and a home could try the port before it had. The kernel decides who has a port, so the word must be where every contender can see it at once.
+A drain now writes a file beside the control sockets before it closes the door, and another node looks for that before `listen`. An uncordon or a restart of the drained node deletes it. The register was not used: it is slower than the port's closing, and a drain must work without it.
+
+Tests: `services::faults::but_not_one_that_a_drain_has_closed`, and `services::drains::no_other_node_opens_it_though_none_has_heard_of_the_drain`, which cuts the drained node off.
+`known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made` drained its nodes, which now rightly keeps the door closed, so it kills them instead.

@@ -34,3 +34,5 @@ Test: `known_issue_and_on_empty_disks_while_all_that_know_it_are_down`, which is
 `a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name`. Each failed with the daemons and commands of 9078b33a.
 
 **Cost.** A named `serve` needs the arbiter at once, and writes one or two small files on every node. Each silent node in the roster delays it by up to 2 s at each of its steps. `Replica` has a new field. The stored format is the same.
+
+**Since then** these facts have moved to the arbiter, which closes what was left: [services-in-the-register.md](services-in-the-register.md).

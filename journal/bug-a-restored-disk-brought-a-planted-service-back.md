@@ -1,6 +1,6 @@
 # A restored disk brought back a service that `kill --from` had ended
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** an independent test of the operator's tools. One `state-dir` from a backup started the stolen node's service again, for good.
 
@@ -19,3 +19,5 @@ It cannot tell that from a crash of every machine, after which a service must st
 `security::services::one_that_a_stolen_node_planted_is_deleted` now looks for the command in the files, since the removal is kept in them.
 
 **Cost.** `kill --from` rewrites the file of each living service. The stored record has a new field, which older ones may lack.
+
+**Since then** these facts have moved to the arbiter, which closes what was left: [services-in-the-register.md](services-in-the-register.md).

@@ -28,3 +28,5 @@ Tests: `nor_if_that_ended_while_its_nodes_were_down` and `a_stopped_caller_says_
 `and_though_it_is_removed_with_a_full_log`, `and_with_a_worker_that_waits_to_write`, `a_stopped_caller_shows_all_after_a_new_leader_and_a_removal` and `and_a_crashed_workers_last_line_after_a_new_leader`.
 
 **Cost.** While nobody reads the stderr of `serve`, a retired worker with output holds up the drain of its node.
+
+**Since then** all of this has been replaced: [attached-stderr-is-a-stream.md](attached-stderr-is-a-stream.md).

@@ -22,3 +22,5 @@ An administrator may open every name, the leader's too. So the first two keep a 
 No fix was tried.
 
 **Cost.** One more question to each node for `kill --from`, for a named `serve`, and for a change to another user's service.
+
+**Since then** these facts have moved to the arbiter, which closes what was left: [services-in-the-register.md](services-in-the-register.md).

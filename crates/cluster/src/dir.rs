@@ -109,7 +109,11 @@ impl ClusterDir {
     pub fn names(&self) -> Vec<String> {
         let entries = fs::read_dir(self.0.join(SOCKETS)).into_iter().flatten().flatten();
         let mut names: Vec<_> = entries.filter_map(|e| e.file_name().into_string().ok()).collect();
-        let others = [driftline_local::SOCKET_SUFFIX, driftline_node::control::DOORS_SOCKET_SUFFIX];
+        let others = [
+            driftline_local::SOCKET_SUFFIX,
+            driftline_node::control::DOORS_SOCKET_SUFFIX,
+            driftline_node::control::CLOSED_DOOR_SUFFIX,
+        ];
         names.retain(|name| !others.iter().any(|suffix| name.ends_with(suffix)));
         names.sort_by_cached_key(|name| rank(name));
         names

@@ -11,15 +11,16 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Instant;
 
-use driftline_core::{NodeId, ProcessId};
+use driftline_core::ProcessId;
 use mio::Waker;
 
 use crate::control::service::{Key, Purge, Request, Response};
-use crate::control::{Departing, Destination, Refusal};
+use crate::control::{Asker, Destination, Refusal};
 pub use crate::peers::Names;
 use crate::program::{Launch, Program, Programs};
+use crate::register::Register;
 use crate::systemd::Systemd;
-use crate::users::{Owner, Tenants, Unshown};
+use crate::users::Owner;
 
 /// The kind of the process that stands for one TCP connection at a door.
 pub const CONNECTION_KIND: &str = "connection";
@@ -37,7 +38,7 @@ pub struct Setup<'a> {
     pub door_bytes: usize,
     pub door_descriptors: usize,
     pub names: Names,
-    pub unshown: Unshown,
+    pub register: Register,
     pub waker: Arc<Waker>,
 }
 
@@ -45,11 +46,11 @@ pub struct Setup<'a> {
 #[allow(unused_variables)]
 pub trait Front {
     /// For each turn of the loop.
-    fn attend(&self, here: NodeId, losses: u64, is_isolated: bool) -> Orders {
+    fn attend(&self, losses: u64, is_isolated: bool) -> Orders {
         Orders::default()
     }
     /// For about once a second.
-    fn do_chores(&self, now: Instant, here: NodeId, tenants: &Tenants) {}
+    fn do_chores(&self, now: Instant) {}
     fn on_change(&self, change: Change) {}
 
     /// A strained node lets no new connection in.
@@ -86,12 +87,7 @@ pub trait Front {
         Vec::new()
     }
     fn note_cannot_run(&self, key: &Key, why: String) {}
-    /// Also returns the request to make in the client's name when it goes, if there is one.
-    fn on_request(
-        &self,
-        client: Client,
-        request: Request,
-    ) -> Result<(Response, Option<Request>), Refusal> {
+    fn on_request(&self, client: Client, request: Request) -> Result<Answer, Refusal> {
         Err(Refusal::Failed(ABSENT.to_owned()))
     }
 }
@@ -106,14 +102,12 @@ pub(crate) fn absent() -> Rc<dyn Front> {
 
 /// What has happened to the node.
 pub enum Change<'a> {
-    /// It is back in the roster.
-    Reregistered,
     /// Whether it is being drained.
     Leaving(bool),
     /// It has had SIGTERM.
     Restarting,
-    /// The daemon is about to end.
-    Exiting,
+    /// A drain is about to close every door.
+    ClosingDoors,
     /// See `Request::KillFrom`.
     KillFrom(&'a Purge),
     /// See `Request::KillHereFrom`.
@@ -123,8 +117,11 @@ pub enum Change<'a> {
 /// What the daemon is to do now.
 #[derive(Default)]
 pub struct Orders {
-    /// To which node, for whom, and their near ends.
-    pub tunnels: Vec<(NodeId, Owner, Departing)>,
+    pub replies: Vec<(Asker, Response)>,
+    /// For `Program::ready`.
+    pub to_wake: Vec<ProcessId>,
+    /// `Front::dormant` has something new.
+    pub has_dormant: bool,
     /// Their controllers have ended.
     pub doors_to_close: Vec<ProcessId>,
     /// The connections at the doors have yet to hear that the node is cut off.
@@ -140,15 +137,24 @@ pub struct DoorsState {
     pub is_handing_over: bool,
 }
 
+pub enum Answer {
+    Now(Response),
+    /// It is done, and this request is to be made in the client's name when that goes.
+    Tied(Request),
+    /// See `Orders::replies`.
+    Later,
+}
+
 /// Who makes a request.
 pub struct Client<'a> {
+    pub asker: Asker,
     pub user: &'a Owner,
     pub is_admin: bool,
     /// If it is on this machine.
     pub pid: Option<u32>,
 }
 
-/// A service on this node's disk whose controller does not run.
+/// A service on this node's disk which the register has confirmed, and whose controller does not run.
 pub struct Dormant {
     pub key: Key,
     /// It has yet to be looked up.

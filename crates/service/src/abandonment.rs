@@ -1,7 +1,7 @@
 //! When a leader gives up on the caller of a tied service.
 //!
 //! A node of the caller's machine removes the service when the caller goes. This is for when those nodes went with it.
-//! One that is drained has no controller that could speak for the caller, so the leader has its envoys search.
+//! One that is drained has no controller that could speak for the caller, so the leader asks through the register.
 
 use std::time::{Duration, Instant};
 
@@ -17,11 +17,13 @@ pub(super) struct Abandonment {
     /// Whether a home has run a controller in all that time.
     pub has_home: bool,
     search_at: Instant,
+    /// What `Fact::found_in` was as it began.
+    pub found_in: u32,
 }
 
 impl Abandonment {
-    pub fn new(has_home: bool) -> Self {
-        Self { since: Instant::now(), has_home, search_at: Instant::now() + SEARCH_GAP }
+    pub fn new(has_home: bool, found_in: u32) -> Self {
+        Self { since: Instant::now(), has_home, found_in, search_at: Instant::now() + SEARCH_GAP }
     }
 
     pub fn age(&self) -> Duration {

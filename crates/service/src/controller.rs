@@ -7,9 +7,9 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, NodeId, Reply, Request};
+use driftline_core::{CallError, CallId, Descriptor, MoveRefusal, NodeId, Reply, Request};
 use driftline_node::program::{Anchor, Context, Program};
-use driftline_node::users::{REASON_CHARS_MAX, visible};
+use driftline_node::users::{REASON_CHARS_MAX, is_unwelcome, visible};
 
 use super::channel::{Channel, Heard};
 use super::election::{Election, Outcome};
@@ -17,20 +17,26 @@ use super::isolation::Probe;
 use super::leader::{CHURN_TIMER, Leader, ServiceInfo};
 use super::ports::Ports;
 use super::protocol::{ControllerReport, Start, ToFollower, ToLeader, leader_name};
-use super::store::Live;
-use super::{Definition, Desired, Key, Purge, Services};
+use super::replicas::Standing;
+use super::store::{Live, Record};
+use super::{Definition, Key, Purge, Services};
 
 const TICK: Duration = Duration::from_millis(100);
 // The leader has a timer too, `CHURN_TIMER`.
 const TICK_TIMER: u64 = 0;
 /// A socket to the leader that has started it, or a pipe to the client that has.
 const STARTER: Descriptor = Descriptor(0);
+const ENDED: &str = "the service was removed as it started";
 
 pub(super) struct Unstarted(Rc<Services>, Definition, Start, Vec<Purge>);
 
 pub(super) enum Controller {
     Unstarted(Box<Unstarted>),
+    /// Its copy is on this node, and the register has yet to confirm it.
+    Claiming(Box<Running>, Start),
     Running(Box<Running>),
+    /// It exits at its next tick, so that `not_placed` can still speak.
+    Refusing,
     Exiting,
 }
 
@@ -71,7 +77,56 @@ impl Controller {
         Ok(Box::new(Self::Unstarted(Box::new(Unstarted(services, definition, start, purges)))))
     }
 
+    fn refuse(&mut self, cx: &mut Context, start: Start, why: String) {
+        if matches!(start, Start::New | Start::Joining) {
+            cx.call(Request::Write {
+                to: STARTER,
+                data: why.into(),
+                pass: Vec::new(),
+                chained: false,
+            });
+        }
+        cx.set_timer(TICK_TIMER, Instant::now());
+        *self = Self::Refusing;
+    }
+
+    fn await_confirmation(&mut self, cx: &mut Context) {
+        let Self::Claiming(running, start) = self else { return };
+        let (start, ServiceInfo { services, key, .. }) = (*start, &running.info);
+        let verdict = services.replicas.borrow_mut().get(key).and_then(|it| match it.standing {
+            Standing::Over if it.problem.is_none() => Some(Err(taken(key))),
+            _ if it.live().is_none() => {
+                Some(Err(it.problem.clone().unwrap_or_else(|| ENDED.into())))
+            }
+            Standing::Confirmed => Some(Ok(())),
+            _ => None,
+        });
+        match verdict {
+            Some(Ok(())) => {
+                if matches!(start, Start::New | Start::Joining) {
+                    cx.call(Request::Close(STARTER));
+                }
+                if let Self::Claiming(running, _) = std::mem::replace(self, Self::Exiting) {
+                    *self = Self::Running(running);
+                }
+            }
+            Some(Err(why)) => {
+                // A creation whose outcome is unknown may have registered a caller.
+                (start == Start::New)
+                    .then(|| services.untie(key, running.info.definition.desired.id));
+                self.refuse(cx, start, why);
+            }
+            // Its copy is nobody's only one, and holds no drain up.
+            None if services.is_leaving.get() && start != Start::New => {
+                services.replicas.borrow_mut().release(key);
+                self.refuse(cx, start, "the node is being drained".to_owned());
+            }
+            None => {}
+        }
+    }
+
     fn step(&mut self, cx: &mut Context) {
+        self.await_confirmation(cx);
         if let Self::Running(running) = self
             && !running.step(cx)
         {
@@ -92,21 +147,23 @@ impl Program for Controller {
         let start = unstarted.2;
         match Running::start(cx, *unstarted) {
             Ok(running) => {
-                if start == Start::New {
-                    cx.call(Request::Close(STARTER));
-                }
-                *self = Self::Running(Box::new(running));
+                *self = Self::Claiming(Box::new(running), start);
                 self.timer(cx, TICK_TIMER);
             }
-            Err((known, why)) => {
-                let data = match start {
-                    Start::Recruited => super::encode(&ToLeader::Declined(known)),
-                    Start::New | Start::FromDisk => why.into(),
-                };
-                cx.call(Request::Write { to: STARTER, data, pass: Vec::new(), chained: false });
-                cx.call(Request::Exit);
-            }
+            Err(why) => self.refuse(cx, start, why),
         }
+    }
+
+    /// It has then started on the leader's node, where it finds its name taken.
+    fn not_placed(&mut self, cx: &mut Context, why: &MoveRefusal) {
+        if matches!(why, MoveRefusal::RestoreFailed(why) if is_unwelcome(why)) {
+            let data = super::encode(&ToLeader::Unwelcome);
+            cx.call(Request::Write { to: STARTER, data, pass: Vec::new(), chained: false });
+        }
+    }
+
+    fn ready(&mut self, cx: &mut Context) {
+        self.step(cx);
     }
 
     fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
@@ -118,29 +175,31 @@ impl Program for Controller {
     }
 
     fn timer(&mut self, cx: &mut Context, key: u64) {
-        let Self::Running(running) = self else { return };
-        match (key, &mut running.role) {
-            (CHURN_TIMER, Role::Leading(leader)) => leader.churn(cx, &running.info),
-            (TICK_TIMER, _) => {
-                cx.set_timer(TICK_TIMER, Instant::now() + TICK);
-                self.step(cx);
-            }
-            _ => {}
+        if let Self::Refusing = self {
+            cx.call(Request::Exit);
+            *self = Self::Exiting;
+        } else if key == TICK_TIMER {
+            cx.set_timer(TICK_TIMER, Instant::now() + TICK);
+            self.step(cx);
+        } else if let (CHURN_TIMER, Self::Running(running)) = (key, self)
+            && let Role::Leading(leader) = &mut running.role
+        {
+            leader.churn(cx, &running.info);
         }
     }
 }
 
 impl Running {
-    /// If it must not run, says what this node knows of the name, and why.
     fn start(
         cx: &mut Context,
         Unstarted(services, definition, start, purges): Unstarted,
-    ) -> Result<Self, (Desired, String)> {
+    ) -> Result<Self, String> {
         let key = Key { owner: cx.owner.uid, name: definition.name.clone() };
         let desired = definition.desired;
-        let leader_name = leader_name(cx, &key.name).map_err(|why| (desired, why))?;
+        let leader_name = leader_name(cx, &key.name)?;
         let listener_name = format!("{leader_name}/{:x}", desired.id);
-        services.check_room(&key, true).map_err(|why| (desired, why.to_string()))?;
+        let mut replicas = services.replicas.borrow_mut();
+        replicas.check_room(&key).map_err(|why| why.to_string())?;
         let live = Live {
             spec: definition.spec.clone().into(),
             owner: driftline_node::users::Owner { source: Default::default(), ..cx.owner.clone() },
@@ -148,22 +207,10 @@ impl Running {
             came_through: cx.came_through.to_vec(),
             ports: Vec::new(),
         };
-        let mut replicas = services.replicas.borrow_mut();
-        let taken = |known| (known, format!("there is a service `{}` already", key.name));
-        // Of two that are created at once, the second must not displace the first.
-        if let Some(other) = replicas
-            .get(&key)
-            .filter(|it| start == Start::New && (it.live().is_some() || it.running.is_some()))
-        {
-            return Err(taken(other.desired()));
+        let record = Record { purges, ..Record::new(key.clone(), desired, Some(live)) };
+        if !replicas.admit(record, start, cx.process()) {
+            return Err(taken(&key));
         }
-        // The copy that is here may rest on this machine's word, which a leader's must not replace.
-        if let Some(own) =
-            replicas.get(&key).filter(|it| start == Start::Recruited && it.will_wake(desired.id))
-        {
-            return Err(taken(own.desired()));
-        }
-        replicas.admit(&key, desired, live, &purges).map_err(taken)?;
         let given = replicas.get(&key).and_then(|it| Some(it.live()?.ports.clone()));
         drop(replicas);
         let (here, given) = (&cx.node().name, given.unwrap_or_default());
@@ -172,15 +219,15 @@ impl Running {
                 here,
                 services.clone(),
                 &definition.spec,
-                listener_name.clone(),
+                (desired.id, listener_name.clone()),
                 &given,
             ),
             probe: Probe::new(),
             role: match start {
                 Start::Recruited => Role::Following(Follower::new(STARTER)),
-                Start::New | Start::FromDisk => Role::Electing(Election::new()),
+                Start::New | Start::Joining | Start::FromDisk => Role::Electing(Election::new()),
             },
-            is_new: start == Start::New,
+            is_new: matches!(start, Start::New | Start::Joining),
             last_number: 0,
             info: ServiceInfo { services, key, definition, leader_name, listener_name },
         })
@@ -213,15 +260,14 @@ impl Running {
             }
             Role::Following(follower) if follower.channel.awaits(call) => {
                 match follower.channel.completed(call, result) {
+                    // One of the two has yet to hear from the register.
+                    Heard::Message(ToFollower::Leading(news))
+                        if news.service != self.info.definition.desired.id => {}
                     Heard::Message(ToFollower::Leading(mut news)) => {
                         (follower.leader, self.last_number) =
                             (Some(news.leader), news.last_number.min(u64::MAX / 2));
-                        self.info.hear(news.desired);
-                        if news.desired.id == self.info.definition.desired.id {
-                            self.info.hear_of_purges(&news.purges);
-                            self.info.merge_ports(&mut news.doors);
-                            self.ports.hear(&news.doors);
-                        }
+                        self.info.merge_ports(&mut news.doors);
+                        self.ports.hear(&news.doors);
                     }
                     Heard::Message(ToFollower::Released) => follower.is_released = true,
                     Heard::Sent => {}
@@ -292,7 +338,7 @@ impl Running {
     fn report(&self, cx: &Context) -> Option<ControllerReport> {
         let (key, doors) = (&self.info.key, self.ports.report());
         let mut replicas = self.info.services.replicas.borrow_mut();
-        let entry = replicas.get(key).filter(|entry| entry.live().is_some())?;
+        let entry = replicas.get(key).filter(|entry| entry.is_runnable())?;
         Some(ControllerReport {
             node: cx.node().id,
             name: cx.node().name.clone(),
@@ -303,21 +349,16 @@ impl Running {
             is_leaving: self.info.services.is_leaving.get(),
             has_room: cx.tenants.users.check_admits(cx.owner).is_ok()
                 && cx.tenants.check_place(cx.owner, 0).is_ok(),
-            has_caller: entry.tied == Some(entry.desired().id),
+            has_caller: entry.has_caller,
             doors,
         })
     }
 
-    /// If the service has been removed, those who hear from this controller hear that last.
     fn resign(&mut self, cx: &mut Context) {
-        let removal = self.info.desired().filter(|it| it.is_removed);
         match std::mem::replace(&mut self.role, Role::Electing(Election::new())) {
             Role::Electing(election) => self.role = Role::Electing(election),
-            Role::Following(mut follower) => {
-                removal.inspect(|&it| follower.channel.send(&ToLeader::Declined(it)));
-                follower.channel.close(cx);
-            }
-            Role::Leading(leader) => leader.resign(cx, &self.info, removal),
+            Role::Following(follower) => follower.channel.close(cx),
+            Role::Leading(leader) => leader.resign(cx, &self.info),
         }
     }
 }
@@ -326,9 +367,7 @@ impl Drop for Running {
     fn drop(&mut self) {
         // Any other controller says so again at its next tick.
         self.info.services.doors.is_cut_off.set(false);
-        if let Some(entry) = self.info.services.replicas.borrow_mut().get(&self.info.key) {
-            (entry.running, entry.lead) = (None, None);
-        }
+        self.info.services.replicas.borrow_mut().on_controller_ended(&self.info.key);
     }
 }
 
@@ -353,4 +392,8 @@ impl Follower {
         self.channel.pump(cx);
         self.is_released
     }
+}
+
+fn taken(key: &Key) -> String {
+    format!("there is a service `{}` already; remove it, or choose another name", key.name)
 }

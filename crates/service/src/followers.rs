@@ -29,6 +29,10 @@ impl Followers {
         self.0.insert(socket, Follower { node, report: None, is_released: false });
     }
 
+    pub fn node_of(&self, socket: Descriptor) -> Option<NodeId> {
+        self.0.get(&socket).map(|it| it.node)
+    }
+
     /// Says whether it is the follower's first.
     pub fn on_report(&mut self, socket: Descriptor, spec: &Spec, report: ControllerReport) -> bool {
         let report = trimmed(report, spec);

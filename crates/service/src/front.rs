@@ -1,21 +1,28 @@
 //! Doors and services, as the daemon sees them.
 
 use std::io;
+use std::mem::take;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::rc::Rc;
 use std::time::Instant;
 
-use driftline_core::NodeId;
-use driftline_node::control::service::{Key, LogLine, Request, Response};
+use driftline_node::control::service::{Definition, Key, Request, Response, Spec, check_name};
 use driftline_node::control::{Destination, Refusal};
-use driftline_node::front::{Change, Client, DoorsState, Dormant, Front, Orders, Setup};
+use driftline_node::front::{Answer, Change, Client, DoorsState, Dormant, Front, Orders, Setup};
 use driftline_node::program::{Program, Programs};
 use driftline_node::systemd::Systemd;
-use driftline_node::users::Tenants;
 
-use crate::Services;
+use crate::caller::Caller;
+use crate::closed_doors::ClosedDoors;
+use crate::collector::{COLLECTOR_KIND, Collector};
+use crate::controller::Controller;
 use crate::door::{Doors, InboundDoor, Kept, OutboundDoor, Route};
+use crate::protocol::Start;
+use crate::registry::{Order, Registry};
+use crate::replicas::Replicas;
+use crate::store::Store;
+use crate::{CONTROLLER_KIND, Services, stored_stderr};
 
 /// Gives a node doors and services.
 pub fn register(programs: &mut Programs) {
@@ -26,39 +33,64 @@ fn start(setup: Setup, programs: &mut Programs) -> Rc<dyn Front> {
     let kept = Kept::inherit(setup.control, setup.stored);
     let doors = Doors::new(setup.door_bytes, setup.door_descriptors, setup.names, kept);
     doors.register(programs);
-    let services =
-        Services::load(setup.state_dir, doors, setup.waker, programs.roster(), setup.unshown);
-    services.register(programs);
+    stored_stderr::migrate(&setup.state_dir.join("stderr"));
+    let services = Rc::new(Services {
+        doors,
+        closed_doors: ClosedDoors::new(setup.control).into(),
+        replicas: Replicas::load(Store::new(setup.state_dir.join("services"), setup.waker)).into(),
+        registry: Registry::new(setup.register).into(),
+        collectors: Default::default(),
+        is_leaving: false.into(),
+        is_restarting: false.into(),
+        unwanted_doors: Default::default(),
+        has_just_been_cut_off: false.into(),
+        roster: programs.roster(),
+        losses: 0.into(),
+        is_isolated: false.into(),
+    });
+    let (for_controllers, for_collectors) = (services.clone(), services.clone());
+    let launch = move |arguments| Controller::launch(for_controllers.clone(), &arguments);
+    programs.offer(CONTROLLER_KIND, launch, |_| Err("a controller never moves".to_owned()));
+    let decode = move |state: bytes::Bytes| Collector::decode(for_collectors.clone(), &state);
+    programs.offer(COLLECTOR_KIND, decode.clone(), decode);
     services
 }
 
 impl Front for Services {
-    fn attend(&self, here: NodeId, losses: u64, is_isolated: bool) -> Orders {
+    fn attend(&self, losses: u64, is_isolated: bool) -> Orders {
         self.losses.set(losses);
         self.is_isolated.set(is_isolated);
-        self.replicas.borrow_mut().save();
-        self.last_lines.borrow_mut().save();
+        let (mut registry, mut replicas) = (self.registry.borrow_mut(), self.replicas.borrow_mut());
+        registry.pump(&mut replicas);
+        replicas.save();
+        let mut to_wake = take(&mut replicas.to_wake);
+        to_wake.append(&mut self.collectors.borrow_mut().to_wake);
         Orders {
-            tunnels: self.tunnels_due(here),
+            replies: take(&mut registry.replies),
+            to_wake,
+            has_dormant: take(&mut replicas.has_dormant),
             doors_to_close: self.unwanted_doors.take(),
             wake_connections: self.has_just_been_cut_off.take(),
         }
     }
 
-    fn do_chores(&self, now: Instant, here: NodeId, tenants: &Tenants) {
+    fn do_chores(&self, now: Instant) {
         self.doors.kept.borrow_mut().drop_unclaimed(now);
-        self.attend_callers();
-        self.attend_orphans(here, tenants);
+        let ended = self.replicas.borrow().ended_callers();
+        ended.iter().for_each(|(key, id)| self.untie(key, *id));
     }
 
     fn on_change(&self, change: Change) {
         match change {
-            Change::Reregistered => self.returns.update(|returns| returns + 1),
-            Change::Leaving(is_leaving) => self.is_leaving.set(is_leaving),
+            Change::Leaving(is_leaving) => {
+                if self.is_leaving.replace(is_leaving) && !is_leaving {
+                    self.closed_doors.borrow().clear();
+                }
+            }
+            Change::ClosingDoors => self.closed_doors.borrow().mark_all(),
             Change::Restarting => self.is_restarting.set(true),
-            Change::Exiting => self.last_lines.borrow_mut().save_before_exit(),
-            Change::KillFrom(purge) => self.purge(purge),
-            Change::KillHereFrom(purge) => self.release_copies_hit_by(purge),
+            Change::KillFrom(purge) => self.replicas.borrow_mut().purge(purge, true),
+            Change::KillHereFrom(purge) => self.replicas.borrow_mut().purge(purge, false),
         }
     }
 
@@ -107,81 +139,98 @@ impl Front for Services {
     }
 
     fn dormant(&self, here: &str) -> Vec<Dormant> {
-        Services::dormant(self, here)
+        let replicas = self.replicas.borrow();
+        let idle = replicas.iter().filter(|(_, it)| it.controller.is_none() && it.is_runnable());
+        idle.filter_map(|(key, entry)| {
+            let live = entry.live()?;
+            let (name, desired, spec) = (key.name.clone(), entry.desired(), live.spec.clone());
+            let launch = move || {
+                let (name, spec) = (name.clone(), Spec::clone(&spec));
+                Start::FromDisk.launch(&Definition { name, desired, spec }, &[])
+            };
+            Some(Dormant {
+                key: key.clone(),
+                owner: live.owner.clone().claimed_by(live.vouched_by.as_deref().unwrap_or(here)),
+                is_on_kernels_word: live.vouched_by.is_none(),
+                came_through: live.came_through.clone(),
+                launch: Box::new(launch),
+            })
+        })
+        .collect()
     }
 
     fn note_cannot_run(&self, key: &Key, why: String) {
-        Services::note_cannot_run(self, key, why);
+        if let Some(entry) = self.replicas.borrow_mut().get(key)
+            && entry.problem.replace(why.clone()).is_none()
+        {
+            tracing::warn!(user = key.owner, "cannot run the service `{}`: {why}", key.name);
+        }
     }
 
-    fn on_request(
-        &self,
-        Client { user: caller, is_admin, pid }: Client,
-        request: Request,
-    ) -> Result<(Response, Option<Request>), Refusal> {
-        let may_reach = |key: &Key| is_admin || key.owner == caller.uid;
-        if let Request::CallerEnded(key, service) = &request
-            && may_reach(key)
-        {
-            self.unshown.discard((key.owner, service.id));
-        }
-        let response = match request {
+    fn on_request(&self, client: Client, request: Request) -> Result<Answer, Refusal> {
+        let Client { asker, user, is_admin, pid } = client;
+        let may_reach = |key: &Key| is_admin || key.owner == user.uid;
+        let later = |order| {
+            self.registry.borrow_mut().submit(Some(asker), user.uid, order).map(|()| Answer::Later)
+        };
+        Ok(Answer::Now(match request {
             Request::List(only) => {
-                let is_wanted =
-                    |key: &Key| may_reach(key) && only.as_ref().is_none_or(|it| it == key);
-                Response::Replicas(self.list(is_wanted))
+                let is_wanted = |key| may_reach(key) && only.as_ref().is_none_or(|it| it == key);
+                let replicas = self.replicas.borrow();
+                let wanted = replicas.iter().filter(|it| is_wanted(it.0));
+                Response::Replicas(wanted.map(|it| it.1.view()).collect())
+            }
+            Request::Registered(Some(key)) if !may_reach(&key) => {
+                Response::Registered(Ok(Vec::new()))
+            }
+            Request::Registered(only) => {
+                return later(Order::Read(only, (!is_admin).then_some(user.uid)));
+            }
+            Request::Purge(purge) if is_admin => return later(Order::Purge(purge)),
+            Request::Purge(_) => {
+                return Err(Refusal::Denied("that is for the node's administrators".to_owned()));
             }
             Request::Change(key, _)
-            | Request::Update(key, _)
-            | Request::Untie(key, _)
-            | Request::CallerEnded(key, _)
-            | Request::Unshown { key, .. }
             | Request::Tie(key, _)
+            | Request::Untie(key, _)
             | Request::Log { key, .. }
+            | Request::Streams(key, _)
+            | Request::Stderr { key, .. }
                 if !may_reach(&key) =>
             {
                 return Err(Refusal::Denied("that is another user's service".to_owned()));
             }
-            Request::Update(key, _) | Request::Untie(key, _) | Request::CallerEnded(key, _)
-                if self.known(&key).is_none() =>
-            {
-                Response::Known(None)
-            }
-            Request::Change(key, desired)
-            | Request::Update(key, desired)
-            | Request::CallerEnded(key, desired) => {
-                let before = self.known(&key);
-                self.check_room(&key, false)?;
-                self.change(&key, desired).map_err(Refusal::Failed)?;
-                Response::Known(before.and(self.known(&key)))
-            }
-            Request::Untie(key, desired) => {
-                self.on_untied(caller, &key, desired);
-                Response::Known(self.known(&key))
-            }
-            Request::Unshown { key, id, shown } => {
-                let (unshown, service) = (&self.unshown, (key.owner, id));
-                let next = unshown.next(service, shown);
-                Response::Unshown {
-                    next: next.map(|(worker, offset, bytes)| LogLine::Output {
-                        worker,
-                        offset,
-                        bytes,
-                    }),
-                    has_workers: unshown.has_workers(service),
-                }
+            Request::Change(key, desired) => {
+                desired.check().map_err(Refusal::Failed)?;
+                return later(Order::Change(key, desired));
             }
             Request::Tie(key, id) => {
-                let unknown = || Refusal::Failed("this node does not know the service".to_owned());
-                let desired = self.on_tied(&key, id, pid).ok_or_else(unknown)?;
-                return Ok((Response::Done, Some(Request::Untie(key, desired))));
+                check_name(&key.name).map_err(Refusal::Failed)?;
+                let mut replicas = self.replicas.borrow_mut();
+                replicas.check_room(&key)?;
+                if !replicas.tie(&key, id, pid.and_then(Caller::seen_now)) {
+                    return Err(Refusal::Failed("another service has the name here".to_owned()));
+                }
+                return Ok(Answer::Tied(Request::Untie(key, id)));
             }
-            Request::Log { key, from, caller_of } => {
+            Request::Untie(key, id) => {
+                check_name(&key.name).map_err(Refusal::Failed)?;
+                self.untie(&key, id);
+                Response::Done
+            }
+            Request::Log { key, from } => {
                 let not_led = || Refusal::Failed("this node does not lead the service".to_owned());
-                let (first, lines) = self.log(&key, from, caller_of).ok_or_else(not_led)?;
+                let mut replicas = self.replicas.borrow_mut();
+                let lead = replicas.get(&key).and_then(|it| it.lead.as_ref());
+                let (first, lines) = lead.ok_or_else(not_led)?.log.read(from);
                 Response::Log(first, lines)
             }
-        };
-        Ok((response, None))
+            Request::Streams(key, id) => {
+                Response::Streams(self.collectors.borrow().streams(&key, id))
+            }
+            Request::Stderr { key, id, stream, offset } => {
+                Response::Stderr(self.collectors.borrow_mut().read(&key, id, stream, offset))
+            }
+        }))
     }
 }

@@ -1,7 +1,7 @@
 //! The one controller that acts for a service. It has a socket to each follower and each worker, and
 //! carries out what `followers` and `worker_pool` decide.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -13,9 +13,10 @@ use serde::Serialize;
 
 use super::abandonment::Abandonment;
 use super::channel::{Channel, Heard};
+use super::collector::Sink;
 use super::election::BACKLOG;
 use super::encode;
-use super::envoy::Envoys;
+use super::facts::ServiceRef;
 use super::followers::Followers;
 use super::log::Log;
 use super::output::CHUNK_BYTES;
@@ -60,16 +61,12 @@ pub(super) struct Leader {
     followers: Followers,
     worker_pool: WorkerPool,
     placement: Placement,
-    /// None until the first leader has seen the roster. The creator tells the nodes that are in that.
-    envoys: Option<Envoys>,
-    /// How often its node had come back into the roster when the envoys last began.
-    returns: u64,
+    /// The nodes that have refused a recruit since they do not admit the service's user.
+    unwelcoming: BTreeSet<NodeId>,
     /// What the followers have been told.
     announced: Option<Announcement>,
-    /// For each line of output that the caller has yet to show: its number, its worker, and where it ends.
-    unshown: VecDeque<(u64, Descriptor, u64)>,
-    /// Workers are not read from until the caller has caught up.
-    is_log_full: bool,
+    /// Only if the service has a caller.
+    stderr: Option<Sink>,
     elected_at: Instant,
     abandoned: Option<Abandonment>,
     /// No worker exists but those that this leader has started, so it need not wait for any.
@@ -110,17 +107,16 @@ impl ServiceInfo {
         self.services.replicas.borrow_mut().get(&self.key).is_some_and(|it| it.live().is_some())
     }
 
-    pub fn hear(&self, desired: Desired) {
-        self.services.change(&self.key, desired).ok();
-    }
-
-    pub fn purges(&self) -> Vec<Purge> {
+    fn purges(&self) -> Vec<Purge> {
         let mut replicas = self.services.replicas.borrow_mut();
-        replicas.get(&self.key).map(|entry| entry.known().purges).unwrap_or_default()
+        replicas.get(&self.key).map(|entry| entry.record().purges.clone()).unwrap_or_default()
     }
 
-    pub fn hear_of_purges(&self, purges: &[Purge]) {
-        self.services.replicas.borrow_mut().purge(&self.key, purges);
+    fn reference(&self) -> ServiceRef {
+        let register =
+            self.services.replicas.borrow_mut().get(&self.key).and_then(|it| it.record().register);
+        let (name, id) = (self.key.name.clone(), self.definition.desired.id);
+        ServiceRef { name, id, register: register.unwrap_or_default() }
     }
 
     /// Saves the ports that doors on port 0 have been given, and fills in those that are known here.
@@ -138,8 +134,10 @@ impl ServiceInfo {
         replicas.set_ports(&self.key, ports.into_iter().collect());
     }
 
-    fn set_lead(&self, lead: Option<Lead>) -> Option<Lead> {
-        std::mem::replace(&mut self.services.replicas.borrow_mut().get(&self.key)?.lead, lead)
+    fn set_lead(&self, lead: Option<Lead>) {
+        if let Some(entry) = self.services.replicas.borrow_mut().get(&self.key) {
+            entry.lead = lead;
+        }
     }
 
     fn with_lead<T>(&self, change: impl FnOnce(&mut Lead) -> T) -> Option<T> {
@@ -163,8 +161,7 @@ impl Leader {
         is_first: bool,
         last_number: u64,
     ) -> Self {
-        let log = Log::new(info.definition.spec.is_tied.then_some(info.definition.desired.id));
-        info.set_lead(Some(Lead { status: Status::default(), log }));
+        info.set_lead(Some(Lead { status: Status::default(), log: Log::default() }));
         let now = Instant::now();
         let mut placement =
             Placement::new(cx.node().id.0 ^ cx.process().0.serial ^ reception.0 << 32);
@@ -176,10 +173,8 @@ impl Leader {
             calls: HashMap::new(),
             followers: Followers::default(),
             worker_pool: WorkerPool::new(&info.definition.spec, last_number),
-            envoys: (!is_first).then(|| Envoys::new([cx.node().id], placement.draw())),
-            returns: info.services.returns.get(),
-            unshown: VecDeque::new(),
-            is_log_full: false,
+            unwelcoming: BTreeSet::new(),
+            stderr: info.definition.spec.is_tied.then(Sink::default),
             elected_at: now,
             abandoned: None,
             announced: None,
@@ -195,7 +190,7 @@ impl Leader {
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
-        self.calls.contains_key(&call)
+        self.calls.contains_key(&call) || self.stderr.as_ref().is_some_and(|it| it.awaits(call))
     }
 
     /// Says whether to `step` now. Most of what workers say can wait for the next tick.
@@ -206,6 +201,10 @@ impl Leader {
         call: CallId,
         result: Result<Reply, CallError>,
     ) -> bool {
+        if let Some(sink) = self.stderr.as_mut().filter(|it| it.awaits(call)) {
+            sink.completed(cx, (&info.reference(), self.placement.draw()), call, result);
+            return false;
+        }
         let opened = match &result {
             Ok(Reply::Opened(one)) => vec![one.descriptor],
             Ok(Reply::Pair(one, other)) => vec![one.descriptor, other.descriptor],
@@ -280,14 +279,10 @@ impl Leader {
             self.accept(cx);
         }
         let doors = self.announce(cx, info, own);
-        self.acknowledge_output(cx, info);
-        self.hear_envoys(info);
-        if !info.has_copy() {
-            return false;
-        }
-        self.end_if_abandoned(cx, info, own);
+        self.end_if_abandoned(info, own);
         let status = Status {
             term: self.term,
+            stream: self.stderr.as_ref().and_then(|it| Some(it.open?.1)),
             copies: self.followers.copies(own),
             doors,
             workers: self.worker_pool.statuses(),
@@ -299,12 +294,7 @@ impl Leader {
         let sockets: Vec<_> = self.channels.keys().copied().collect();
         sockets.into_iter().for_each(|socket| self.pump(cx, socket));
         let Some(roster) = info.services.roster() else { return false };
-        // Copies that know of no worker have come from disks, which may all have missed a removal.
-        if self.catch_up(cx, info, own, &roster) || !self.worker_pool.is_untouched() {
-            self.keep_workers(cx, info, info.desired().unwrap_or(own.desired).workers);
-        } else if !self.followers.has_second() {
-            self.unsettle();
-        }
+        self.keep_workers(cx, info, own.desired.workers);
         let has_enough = self.keep_copies(cx, info, own, &roster);
         // Its user's commands must be able to ask the leader's node.
         let is_hidden = cx.tenants.users.check_admits(cx.owner).is_err();
@@ -332,27 +322,15 @@ impl Leader {
     }
 
     /// Unless the service has been removed, its workers go on, and look for the next leader.
-    pub fn resign(mut self, cx: &mut Context, info: &ServiceInfo, removal: Option<Desired>) {
+    pub fn resign(mut self, cx: &mut Context, info: &ServiceInfo) {
         cx.call(Request::Close(self.reception));
-        let followers = self.followers.sockets();
+        self.stderr.iter_mut().for_each(|it| it.close(cx));
+        let is_removed = info.desired().is_some_and(|it| it.is_removed);
         for (socket, mut channel) in std::mem::take(&mut self.channels) {
-            match removal {
-                Some(desired) if followers.contains(&socket) => {
-                    let (leader, doors) = (cx.node().id, Vec::new());
-                    channel.send(&ToFollower::Leading(Announcement {
-                        leader,
-                        desired,
-                        doors,
-                        last_number: 0,
-                        purges: Vec::new(),
-                    }))
-                }
-                Some(_) if self.worker_pool.has(socket) => channel.send(&ToWorker::Abort),
-                // Its copy has been purged, so a stolen node may have chosen what these run.
-                None if !info.has_copy() && self.worker_pool.has_hired(socket) => {
-                    channel.send(&ToWorker::Abort)
-                }
-                _ => {}
+            // If its copy has been purged, a stolen node may have chosen what those that it has hired run.
+            let is_suspect = !info.has_copy() && self.worker_pool.has_hired(socket);
+            if is_suspect || (is_removed && self.worker_pool.has(socket)) {
+                channel.send(&ToWorker::Abort);
             }
             channel.close(cx);
         }
@@ -361,9 +339,7 @@ impl Leader {
             .into_values()
             .filter_map(|it| if let Purpose::Hire(it) = it { Some(it) } else { None });
         half_hired.flatten().for_each(|it| _ = cx.call(Request::Close(it)));
-        if let Some(Lead { log, .. }) = info.set_lead(None).filter(|_| removal.is_some()) {
-            info.services.last_logs.borrow_mut().keep(&info.key, log);
-        }
+        info.set_lead(None);
     }
 
     /// As the followers were last told of them.
@@ -384,14 +360,8 @@ impl Leader {
     ) -> Vec<DoorStatus> {
         let mut doors = self.followers.doors(&info.definition.spec, own);
         info.merge_ports(&mut doors);
-        let (leader, desired, last_number) = (own.node, own.desired, self.last_number());
-        let news = Announcement {
-            leader,
-            desired,
-            doors: doors.clone(),
-            last_number,
-            purges: info.purges(),
-        };
+        let (leader, service, last_number) = (own.node, own.desired.id, self.last_number());
+        let news = Announcement { leader, service, doors: doors.clone(), last_number };
         if self.announced.replace(news.clone()).as_ref() != Some(&news) {
             for socket in self.followers.sockets() {
                 self.send(cx, socket, &ToFollower::Leading(news.clone()));
@@ -400,65 +370,20 @@ impl Leader {
         doors
     }
 
-    fn hear_envoys(&mut self, info: &ServiceInfo) {
-        for known in self.envoys.iter_mut().flat_map(Envoys::answers) {
-            info.hear(known.desired);
-            if known.desired.id == info.definition.desired.id {
-                info.hear_of_purges(&known.purges);
-                self.abandoned.take_if(|_| known.has_caller);
-            }
-        }
-    }
-
-    /// Says whether it has.
-    fn catch_up(
-        &mut self,
-        cx: &mut Context,
-        info: &ServiceInfo,
-        own: &ControllerReport,
-        roster: &[Identity],
-    ) -> bool {
-        let (here, returns) = (cx.node().id, info.services.returns.get());
-        let present = roster.iter().map(|it| it.id).chain([here]);
-        let envoys = self.envoys.get_or_insert_with(|| Envoys::new(present, self.placement.draw()));
-        if std::mem::replace(&mut self.returns, returns) != returns {
-            envoys.start_over(here);
-        }
-        let copies = BTreeSet::from_iter(self.followers.reports().chain([own]).map(|it| &it.name));
-        let send = |to| {
-            let request = super::Request::Change(info.key.clone(), own.desired);
-            info.services.errands.borrow_mut().send(to, cx.owner, request)
-        };
-        let has_caught_up = envoys.pump(roster, |it| !copies.contains(&it.name), send);
-        if envoys.is_idle() && self.abandoned.as_mut().is_some_and(Abandonment::begin_search) {
-            envoys.start_over(here);
-        }
-        has_caught_up
-    }
-
-    fn acknowledge_output(&mut self, cx: &mut Context, info: &ServiceInfo) {
-        let log = info.with_lead(|lead| (lead.log.start(), lead.log.is_full()));
-        let (start, is_full) = log.unwrap_or_default();
-        self.is_log_full = is_full;
-        let shown = std::iter::from_fn(|| self.unshown.pop_front_if(|it| it.0 < start));
-        for (socket, end) in BTreeMap::from_iter(shown.map(|(_, socket, end)| (socket, end))) {
-            self.send(cx, socket, &ToWorker::Shown(end));
-        }
-    }
-
-    fn end_if_abandoned(&mut self, cx: &Context, info: &ServiceInfo, own: &ControllerReport) {
+    fn end_if_abandoned(&mut self, info: &ServiceInfo, own: &ControllerReport) {
         let (spec, reports) = (&info.definition.spec, || self.followers.reports().chain([own]));
         if !spec.is_tied || !self.followers.has_second() || reports().any(|it| it.has_caller) {
             return self.abandoned = None;
         }
         let has_home = reports().any(|it| spec.is_home(&it.name));
-        self.abandoned.take_if(|it| it.has_home != has_home);
-        if self.abandoned.get_or_insert_with(|| Abandonment::new(has_home)).is_final() {
-            match has_home {
-                true => info.services.on_untied(cx.owner, &info.key, own.desired),
-                // It may only be cut off, and yet fetch what its workers leave.
-                false => info.services.remove_everywhere(cx.owner, &info.key, own.desired),
-            }
+        let replicas = &info.services.replicas;
+        let found_in = replicas.borrow_mut().get(&info.key).map_or(0, |it| it.caller_found_in);
+        self.abandoned.take_if(|it| (it.has_home, it.found_in) != (has_home, found_in));
+        let abandoned = self.abandoned.get_or_insert_with(|| Abandonment::new(has_home, found_in));
+        if abandoned.is_final() {
+            info.services.untie(&info.key, own.desired.id);
+        } else if abandoned.begin_search() {
+            replicas.borrow_mut().seek_caller(&info.key);
         }
     }
 
@@ -486,7 +411,7 @@ impl Leader {
         {
             self.call(cx, Request::SocketPair(Framing::Messages), Purpose::Recruit(node));
         }
-        let admits = |node| self.envoys.as_ref().is_none_or(|it| !it.was_denied_by(node));
+        let admits = |node| !self.unwelcoming.contains(&node);
         let has_enough = self.followers.has_enough(own, roster, admits);
         while let Some(socket) = self.followers.next_release(spec, own, has_enough) {
             self.send(cx, socket, &ToFollower::Released);
@@ -495,7 +420,7 @@ impl Leader {
     }
 
     fn keep_workers(&mut self, cx: &mut Context, info: &ServiceInfo, desired: u32) {
-        // A leader that is alone may be cut off, or have an old copy from its disk.
+        // A leader that is alone may be cut off.
         if !self.followers.has_second() {
             self.is_first &= self.worker_pool.is_untouched();
             return self.unsettle();
@@ -507,7 +432,11 @@ impl Leader {
             .calls
             .values()
             .any(|it| matches!(it, Purpose::CheckLease | Purpose::Listen | Purpose::Join));
-        if !is_checking && self.vacancies(desired) > 0 {
+        if self.vacancies(desired) > 0 {
+            self.stderr.iter_mut().for_each(|it| it.pump(cx));
+        }
+        let lacks_stderr = self.stderr.as_ref().is_some_and(|it| it.open.is_none());
+        if !is_checking && !lacks_stderr && self.vacancies(desired) > 0 {
             let name = format!("{}/{:x}", info.leader_name, self.placement.draw());
             let listen = Request::Listen { name, framing: Framing::Bytes, backlog: 1 };
             self.call(cx, listen, Purpose::CheckLease);
@@ -541,13 +470,20 @@ impl Leader {
             ([_], _) => {
                 self.call(cx, Request::SocketPair(Framing::Messages), Purpose::Hire(opened))
             }
-            ([_, _, _], _) => self.call(cx, Request::Pipe, Purpose::Hire(opened)),
+            ([_, _, _], _) if self.stderr.is_none() => {
+                self.call(cx, Request::Pipe, Purpose::Hire(opened))
+            }
+            ([_, _, _] | [_, _, _, _], _)
+                if let Some(Sink { open: Some((sink, _)), .. }) = self.stderr =>
+            {
+                self.call(cx, Request::Duplicate(sink), Purpose::Hire(opened))
+            }
             (&[listener, ours, theirs, errors_out, errors_in], Some(roster)) => {
-                let Definition { name, desired, spec } = &info.definition;
+                let spec = &info.definition.spec;
                 let node = self.worker_pool.place(spec, &roster, cx.node().id, &mut self.placement);
                 let number = self.worker_pool.on_hired(ours, node);
-                let (plan, name, service) = (spec.plan.clone(), name.clone(), desired.id);
-                let worker = WorkerSpec { plan, name, service, number, has_caller: spec.is_tied };
+                let (plan, service) = (spec.plan.clone(), info.reference());
+                let worker = WorkerSpec { plan, service, number, has_caller: spec.is_tied };
                 let launch = Launch::offered(WORKER_KIND, spec.title.clone(), encode(&worker));
                 self.open(cx, ours);
                 self.spawn(cx, vec![theirs, errors_in, listener, errors_out], launch, node);
@@ -573,11 +509,7 @@ impl Leader {
                 self.channels.remove(&socket).into_iter().for_each(|it| it.close(cx));
                 if let Some(node) = self.followers.on_ended(socket) {
                     self.placement.avoid(node);
-                    self.envoys.iter_mut().for_each(|it| it.ask_again(node));
                 }
-                let left =
-                    self.worker_pool.node_of(socket).filter(|_| info.definition.spec.is_tied);
-                info.log(left.map(LogLine::LeftOn));
                 info.log(self.worker_pool.on_ended(socket, &mut self.placement));
                 false
             }
@@ -594,8 +526,10 @@ impl Leader {
         message: ToLeader,
     ) -> bool {
         match message {
+            // One of the two has yet to hear from the register, which ends it.
+            ToLeader::Controller(report) if report.desired.id != info.definition.desired.id => {}
             ToLeader::Controller(report) => {
-                info.hear(report.desired);
+                self.unwelcoming.remove(&report.node);
                 if let (true, Some(news)) = (
                     self.followers.on_report(socket, &info.definition.spec, report),
                     self.announced.clone(),
@@ -604,14 +538,11 @@ impl Leader {
                 }
                 return true;
             }
-            ToLeader::Declined(desired) => info.hear(desired),
+            ToLeader::Unwelcome => self.unwelcoming.extend(self.followers.node_of(socket)),
             ToLeader::Deposed => self.is_deposed = true,
-            ToLeader::Worker(report) if report.service < info.definition.desired.id => {
-                self.send(cx, socket, &ToWorker::Abort);
-            }
-            // A later service has the name, so this copy has come from an old disk.
-            ToLeader::Worker(report) if report.service > info.definition.desired.id => {
-                info.hear(info.definition.desired.removed())
+            // Without a leader it asks the register which of the two has the name.
+            ToLeader::Worker(report) if report.service != info.definition.desired.id => {
+                self.channels.remove(&socket).into_iter().for_each(|it| it.close(cx));
             }
             ToLeader::Worker(report) => {
                 if !self.worker_pool.has(socket) {
@@ -619,17 +550,10 @@ impl Leader {
                 }
                 info.log(self.worker_pool.on_report(socket, report, &mut self.placement));
             }
-            // A full log holds back only workers, and each by one message.
             ToLeader::Output { bytes, .. }
                 if !self.worker_pool.has(socket) || bytes.len() > CHUNK_BYTES => {}
             ToLeader::Output { worker, offset, bytes } => {
-                let end = offset.saturating_add(bytes.len() as u64);
-                let line = LogLine::Output { worker, offset, bytes };
-                let number = info
-                    .with_lead(|lead| lead.log.note(line))
-                    .filter(|_| info.definition.spec.is_tied);
-                self.unshown.extend(number.map(|number| (number, socket, end)));
-                self.acknowledge_output(cx, info);
+                info.log(Some(LogLine::Output { worker, offset, bytes }))
             }
             ToLeader::Loss(how) => info.log(self.worker_pool.on_loss(socket, &how)),
             ToLeader::Stayed(why) => info.log(self.worker_pool.on_stayed(socket, &why)),
@@ -655,11 +579,7 @@ impl Leader {
 
     fn pump(&mut self, cx: &mut Context, socket: Descriptor) {
         let Some(channel) = self.channels.get_mut(&socket) else { return };
-        if self.is_log_full && self.worker_pool.has(socket) {
-            channel.flush(cx)
-        } else {
-            channel.pump(cx)
-        }
+        channel.pump(cx);
         self.calls.extend(channel.calls().map(|call| (call, Purpose::Channel(socket))));
     }
 

@@ -27,7 +27,7 @@ impl Placement {
         self.avoided.insert(node, now + AVOIDED_FOR);
     }
 
-    pub fn avoids(&self, node: NodeId) -> bool {
+    fn avoids(&self, node: NodeId) -> bool {
         self.avoided.get(&node).is_some_and(|until| Instant::now() < *until)
     }
 
@@ -37,14 +37,7 @@ impl Placement {
         nodes: impl Iterator<Item = &'a Identity>,
         rank: impl Fn(&Identity) -> Rank,
     ) -> Option<NodeId> {
-        self.choose_of_any_duty(nodes.filter(|it| it.duty == Duty::Open), rank)
-    }
-
-    pub fn choose_of_any_duty<'a, Rank: Ord>(
-        &mut self,
-        nodes: impl Iterator<Item = &'a Identity>,
-        rank: impl Fn(&Identity) -> Rank,
-    ) -> Option<NodeId> {
+        let nodes = nodes.filter(|it| it.duty == Duty::Open);
         let seed = self.draw();
         let lot = |node: &Identity| xxh3_64_with_seed(&node.id.0.to_le_bytes(), seed);
         nodes.filter(|it| !self.avoids(it.id)).min_by_key(|it| (rank(it), lot(it))).map(|it| it.id)

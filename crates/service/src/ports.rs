@@ -2,9 +2,11 @@
 //!
 //! The homes of a service share a machine, whose kernel gives a port to one of them at a time. So each
 //! keeps trying the ports of the others, and has one as soon as its daemon has died. The machine's other
-//! nodes are its heirs, which try them only while no home is left.
+//! nodes are its heirs, which try them only while no home is left. None tries a port that a drain has closed
+//! (`closed_doors`).
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::rc::{Rc, Weak};
 use std::time::{Duration, Instant};
 
@@ -23,6 +25,8 @@ pub(super) struct Ports {
     route: Route,
     all: Vec<Port>,
     is_heir: bool,
+    /// The service's identifier.
+    service: u64,
 }
 
 struct Port {
@@ -55,7 +59,7 @@ impl Ports {
         here: &str,
         services: Rc<Services>,
         spec: &Spec,
-        name: String,
+        (service, name): (u64, String),
         given: &[(usize, u16)],
     ) -> Self {
         let doors = spec.doors.iter().enumerate();
@@ -70,7 +74,7 @@ impl Ports {
             Port { index, address, is_own, is_wanted: is_own, state }
         });
         let route = Route { name, is_service: true, tells_peers: spec.is_server };
-        Self { services, route, all: all.collect(), is_heir }
+        Self { services, route, all: all.collect(), is_heir, service }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -141,7 +145,7 @@ impl Ports {
     pub fn tend(&mut self, cx: &mut Context) {
         let is_leaving = self.services.is_leaving.get();
         for at in 0..self.all.len() {
-            let Port { address, is_wanted, ref state, .. } = self.all[at];
+            let Port { index, address, is_own, is_wanted, ref state } = self.all[at];
             // The last daemon may have taken it over, and no other node can open it while it is kept here.
             let is_wanted = is_wanted
                 || self.services.doors.kept.borrow().has(Label::Port(cx.owner.uid, address));
@@ -154,7 +158,12 @@ impl Ports {
                 State::Closed { retry_at, .. }
                     if is_wanted && !is_leaving && *retry_at <= Instant::now() =>
                 {
-                    self.open(cx, address).unwrap_or_else(failed)
+                    let mark =
+                        self.services.closed_doors.borrow().mark_of(cx.user(), self.service, index);
+                    match !is_own && mark.exists() {
+                        true => (State::closed(DoorState::Absent, RETRY), address),
+                        false => self.open(cx, address, mark).unwrap_or_else(failed),
+                    }
                 }
                 _ => continue,
             };
@@ -165,7 +174,12 @@ impl Ports {
         self.services.is_leaving.get() && !self.services.is_restarting.get()
     }
 
-    fn open(&self, cx: &mut Context, address: SocketAddr) -> Result<(State, SocketAddr), String> {
+    fn open(
+        &self,
+        cx: &mut Context,
+        address: SocketAddr,
+        mark: PathBuf,
+    ) -> Result<(State, SocketAddr), String> {
         if is_privileged(address.port()) && !cx.tenants.users.is_admin(cx.owner) {
             return Err(format!("port {} is for the node's administrators", address.port()));
         }
@@ -175,6 +189,7 @@ impl Ports {
         let shared = Rc::new(self.route.clone());
         let route = Rc::downgrade(&shared);
         let (door, address) = InboundDoor::new(listener, shared, self.services.doors.clone())?;
+        self.services.closed_doors.borrow_mut().on_opened(route.clone(), mark);
         let command = format!("door {address} to {}", self.route.name);
         let spawn = cx.spawn_pinned(Vec::new(), command, Box::new(door));
         Ok((State::Open { route, spawn, door: None }, address))

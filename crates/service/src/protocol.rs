@@ -5,21 +5,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftline_core::{NodeId, ProcessId};
-use driftline_node::control::service::leader_name_of;
 use driftline_node::program::{Context, Launch};
 use driftline_node::users::Use;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CONTROLLER_KIND, Definition, Desired, DoorState, DoorStatus, Key, Purge, WorkerStatus, encode,
+    CONTROLLER_KIND, Definition, Desired, DoorState, DoorStatus, Purge, WorkerStatus, encode,
 };
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum ToLeader {
     /// Comes first from a follower, and again with each change.
     Controller(ControllerReport),
-    /// The sender cannot follow, since its node knows this about the name.
-    Declined(Desired),
+    /// The sender was to be a recruit, but its node does not admit the service's user.
+    Unwelcome,
     /// The roster has dropped the leader's node, so the leader's name is free for another.
     Deposed,
     /// Comes first from a worker, and again with each change.
@@ -72,11 +71,11 @@ pub(super) enum ToFollower {
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Announcement {
     pub leader: NodeId,
-    pub desired: Desired,
+    /// The identifier of its service.
+    pub service: u64,
     pub doors: Vec<DoorStatus>,
     /// The highest that a worker has had, so that the next leader gives none twice.
     pub last_number: u64,
-    pub purges: Vec<Purge>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -86,14 +85,14 @@ pub enum ToWorker {
     Retire,
     /// The service is gone. Die, so that every connection is reset.
     Abort,
-    /// The service's caller has shown the worker's standard error up to this offset.
-    Shown(u64),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Start {
-    /// No worker of the service exists yet.
+    /// It is to give the service its name in the register.
     New,
+    /// On a further home of one that has just been given its name.
+    Joining,
     FromDisk,
     Recruited,
 }
@@ -108,6 +107,6 @@ impl Start {
 
 /// The name under which the leader of this service of the process's own user listens.
 pub(super) fn leader_name(cx: &Context, service: &str) -> Result<String, String> {
-    let name = leader_name_of(&Key { owner: cx.owner.uid, name: service.to_owned() });
+    let name = format!("service/{service}");
     Ok(cx.tenants.users.resolve(cx.owner, &name, Use::Make)?.name)
 }

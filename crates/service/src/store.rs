@@ -1,4 +1,4 @@
-//! Services on this node's disk, or what their workers have left: a file for each, written whole by a thread of its own.
+//! Services on this node's disk: a file for each, written whole by a thread of its own.
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
@@ -7,11 +7,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
-use std::time::Duration;
 
 use driftline_node::users::Owner;
 use mio::Waker;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tracing::error;
 
@@ -22,15 +20,17 @@ use super::{Desired, Key, Purge, Spec};
 pub(super) struct Record {
     pub key: Key,
     pub desired: Desired,
-    /// None if it is removed, or its copies are elsewhere. The rest is kept all the same, so that a node
-    /// which was down cannot undo a change, and no command takes the name for free while its copies are silent.
+    /// None if it is removed, or if this node has only its caller. Earlier releases kept every name so.
     pub live: Option<Live>,
-    /// Those that this node knows to have been made while this service lived, oldest first.
+    /// Those that this copy has outlasted.
     #[serde(default)]
     pub purges: Vec<Purge>,
     /// The process that has tied this service to this node.
     #[serde(default)]
     pub caller: Option<Caller>,
+    /// The identity of the register that last confirmed it.
+    #[serde(default)]
+    pub register: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,45 +45,44 @@ pub(super) struct Live {
     pub ports: Vec<(usize, u16)>,
 }
 
-impl Live {
-    pub fn is_hit_by(&self, purge: &Purge) -> bool {
-        self.came_through.iter().any(|it| it.eq_ignore_ascii_case(&purge.node))
+impl Record {
+    pub fn new(key: Key, desired: Desired, live: Option<Live>) -> Self {
+        Self { key, desired, live, purges: Vec::new(), caller: None, register: None }
     }
-}
 
-pub(super) trait Stored: Serialize + DeserializeOwned + Send + 'static {
-    type Key: Send;
+    pub fn remove(&mut self) {
+        (self.desired, self.live) = (self.desired.removed(), None);
+    }
 
-    fn file_stem(key: &Self::Key) -> String;
-}
-
-impl Stored for Record {
-    type Key = Key;
-
-    fn file_stem(key: &Key) -> String {
-        format!("{}.{}", key.owner, key.name)
+    /// Deletes the copy if that node could have planted it. A service that began there has no honest copy.
+    pub fn purge(&mut self, purge: &Purge, may_remove: bool) {
+        let is_it = |node: &String| node.eq_ignore_ascii_case(&purge.node);
+        let hit = self.live.take_if(|it| it.came_through.iter().any(is_it));
+        if may_remove && hit.is_some_and(|it| it.came_through.first().is_some_and(is_it)) {
+            self.remove();
+        }
     }
 }
 
 /// No record means that the file is deleted.
-type Change<T> = (<T as Stored>::Key, Option<T>);
-type Outcome<T> = (Change<T>, io::Result<()>);
-type Writer<T> = (Sender<Change<T>>, Receiver<Outcome<T>>);
+type Change = (Key, Option<Record>);
+type Outcome = (Change, io::Result<()>);
+type Writer = (Sender<Change>, Receiver<Outcome>);
 
-pub(super) struct Store<T: Stored> {
+pub(super) struct Store {
     directory: PathBuf,
     waker: Arc<Waker>,
     /// Started for the first change.
-    thread: Option<Writer<T>>,
+    thread: Option<Writer>,
 }
 
-impl<T: Stored> Store<T> {
+impl Store {
     pub fn new(directory: PathBuf, waker: Arc<Waker>) -> Self {
         Self { directory, waker, thread: None }
     }
 
     /// A file that cannot be read is left alone. Its service has other copies.
-    pub fn load(&self) -> Vec<T> {
+    pub fn load(&self) -> Vec<Record> {
         let paths = check_private(&self.directory).and_then(|()| fs::read_dir(&self.directory));
         if let Some(error) = paths.as_ref().err().filter(|it| it.kind() != io::ErrorKind::NotFound)
         {
@@ -103,11 +102,11 @@ impl<T: Stored> Store<T> {
     }
 
     /// Its outcome follows. Changes are made in order.
-    pub fn change(&mut self, change: Change<T>) -> io::Result<()> {
+    pub fn change(&mut self, change: Change) -> io::Result<()> {
         if self.thread.is_none() {
             let ((changes, asked), (reporter, outcomes)) = (mpsc::channel(), mpsc::channel());
             let (directory, waker) = (self.directory.clone(), self.waker.clone());
-            let apply = move |change: Change<T>| {
+            let apply = move |change: Change| {
                 let result = write(&directory, &change);
                 reporter.send((change, result)).ok();
                 waker.wake().ok();
@@ -121,9 +120,8 @@ impl<T: Stored> Store<T> {
         is_sent.then_some(()).ok_or_else(|| io::Error::other("the thread that writes has ended"))
     }
 
-    pub fn next_outcome(&self, within: Duration) -> Option<Outcome<T>> {
-        let outcomes = &self.thread.as_ref()?.1;
-        if within.is_zero() { outcomes.try_recv().ok() } else { outcomes.recv_timeout(within).ok() }
+    pub fn next_outcome(&self) -> Option<Outcome> {
+        self.thread.as_ref()?.1.try_recv().ok()
     }
 }
 
@@ -136,15 +134,18 @@ fn check_private(directory: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn write<T: Stored>(directory: &Path, (key, record): &Change<T>) -> io::Result<()> {
+fn write(directory: &Path, (key, record): &Change) -> io::Result<()> {
     if !directory.exists() {
+        if record.is_none() {
+            return Ok(());
+        }
         DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
         // Any of them may be new. One that cannot be opened is not.
         let parents = directory.ancestors().skip(1).filter_map(|it| File::open(it).ok());
         parents.for_each(|parent| drop(parent.sync_all()));
     }
     check_private(directory)?;
-    let path = directory.join(format!("{}.msgpack", T::file_stem(key)));
+    let path = directory.join(format!("{}.{}.msgpack", key.owner, key.name));
     match record {
         Some(record) => {
             // It holds the user's environment.

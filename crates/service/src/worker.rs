@@ -3,22 +3,21 @@
 //! A worker that loses its leader goes on serving, and reports to the next.
 
 use std::collections::VecDeque;
-use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, NodeId, Reply, Request};
 use driftline_node::program::Context;
-use driftline_node::users::Orphan;
 use serde::{Deserialize, Serialize};
 
 use super::WorkerStatus;
 use super::channel::{Channel, Heard};
+use super::facts::{ServiceRef, Watch};
 use super::output::Output;
 use super::protocol::{ToLeader, ToWorker, WorkerReport, leader_name};
 
 /// The kind of program that a leader launches, with a [`WorkerSpec`]. It is given, in this order: a socket to
-/// the leader, its standard error, the listener, and the reading end of its standard error.
+/// the leader, its standard error, the listener, and another end of its standard error (see `output`).
 pub const WORKER_KIND: &str = "worker";
 const FIRST_SOCKET: Descriptor = Descriptor(0);
 
@@ -32,16 +31,14 @@ const REMARKS_MAX: usize = 256;
 #[derive(Serialize, Deserialize)]
 pub struct WorkerSpec {
     pub plan: Bytes,
-    pub(super) name: String,
-    pub(super) service: u64,
+    pub(super) service: ServiceRef,
     pub(super) number: u64,
     pub(super) has_caller: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Membership {
-    /// Of the service. Any client can make up a worker, so this is resolved as its user's at each use.
-    name: String,
+    service: ServiceRef,
     link: Link,
     /// Until `pump` closes it.
     ended: Option<Channel>,
@@ -65,19 +62,21 @@ enum Link {
         #[serde(skip)]
         again_at: Option<Instant>,
         #[serde(skip)]
-        orphan: Option<Rc<Orphan>>,
+        watch: Watch,
+        /// So the register has said, while it had no leader to tell it.
+        is_removed: bool,
     },
 }
 
 impl Membership {
-    pub fn new(WorkerSpec { name, service, number, has_caller, .. }: WorkerSpec) -> Self {
+    pub fn new(WorkerSpec { service, number, has_caller, .. }: WorkerSpec) -> Self {
         let (node, is_ready, is_moving, is_retiring, moves) = Default::default();
         let status = WorkerStatus { number, node, is_ready, is_moving, is_retiring, moves };
         Self {
-            name,
             link: Link::Open(Channel::new(FIRST_SOCKET)),
             ended: None,
-            report: WorkerReport { service, node: NodeId(0), status, frozen: None },
+            report: WorkerReport { service: service.id, node: NodeId(0), status, frozen: None },
+            service,
             is_reported: false,
             remarks: VecDeque::new(),
             output: Output::new(has_caller),
@@ -123,21 +122,6 @@ impl Membership {
             && self.last_words.is_none()
     }
 
-    pub fn has_unshown_output(&self) -> bool {
-        self.output.awaits_caller()
-    }
-
-    pub fn on_departed(&mut self) {
-        self.output.on_departed();
-    }
-
-    /// For a worker whose program has gone, and that is to die. Says whether it may now. Until then this takes the
-    /// place of `pump`.
-    pub fn wind_up(&mut self, cx: &mut Context) -> bool {
-        self.output.enrol(cx, self.report.service);
-        self.output.empty_pipe(cx)
-    }
-
     pub fn awaits(&self, call: CallId) -> bool {
         self.output.awaits(call)
             || match &self.link {
@@ -155,20 +139,18 @@ impl Membership {
             if !self.output.completed(result) {
                 self.rest();
             }
-            return None;
+            // Its successor gets another stream.
+            return self.output.is_broken.then_some(ToWorker::Abort);
         }
         let order = self.on_link(call, result);
-        match order {
-            Some(ToWorker::Retire) => self.status().is_retiring = true,
-            Some(ToWorker::Shown(end)) => self.output.on_shown(end),
-            _ => {}
+        if let Some(ToWorker::Retire) = order {
+            self.status().is_retiring = true;
         }
         order
     }
 
     /// Returns when it must be called again, besides after each completion.
     pub fn pump(&mut self, cx: &mut Context) -> Option<Instant> {
-        self.output.enrol(cx, self.report.service);
         self.ended.take().into_iter().for_each(|channel| channel.close(cx));
         self.resting_until.take_if(|until| *until <= Instant::now());
         if self.resting_until.is_some() {
@@ -179,15 +161,9 @@ impl Membership {
             Link::Connecting { call: None, again_at: Some(at), .. } if Instant::now() < *at => {
                 return Some(*at);
             }
-            Link::Connecting { call: call @ None, orphan, .. } => {
-                orphan.get_or_insert_with(|| {
-                    let (user, name, id) =
-                        (cx.owner.clone(), self.name.clone(), self.report.service);
-                    let orphan = Rc::new(Orphan { user, name, id, is_removed: false.into() });
-                    cx.tenants.orphans.borrow_mut().push(Rc::downgrade(&orphan));
-                    orphan
-                });
-                let name = leader_name(cx, &self.name).unwrap_or_default();
+            Link::Connecting { call: call @ None, watch, is_removed, .. } => {
+                *is_removed |= watch.denies(cx, &self.service, |it| it.is_live(self.service.id));
+                let name = leader_name(cx, &self.service.name).unwrap_or_default();
                 *call = Some(cx.call(Request::Connect { name }));
             }
             Link::Connecting { .. } => {}
@@ -231,7 +207,8 @@ impl Membership {
                         call: None,
                         unanswered: 0,
                         again_at: None,
-                        orphan: None,
+                        watch: Watch::default(),
+                        is_removed: false,
                     };
                     if let Link::Open(ended) = std::mem::replace(&mut self.link, connecting) {
                         self.ended = Some(ended);
@@ -241,15 +218,12 @@ impl Membership {
             (Link::Connecting { .. }, Ok(Reply::Opened(socket))) => {
                 self.link = Link::Open(Channel::new(socket.descriptor));
                 self.is_reported = false;
-                self.output.on_new_leader();
             }
-            (Link::Connecting { call, unanswered, again_at, orphan }, result) => {
+            (Link::Connecting { call, unanswered, again_at, is_removed, .. }, result) => {
                 let is_unnamed = matches!(result, Err(CallError::NoSuchName(_)));
                 (*call, *unanswered) =
                     (None, if is_unnamed { unanswered.saturating_add(1) } else { 0 });
-                if *unanswered == ORPHANED_AFTER_TRIES
-                    || orphan.as_ref().is_some_and(|it| it.is_removed.get())
-                {
+                if *unanswered == ORPHANED_AFTER_TRIES || *is_removed {
                     return Some(ToWorker::Abort);
                 }
                 *again_at = Some(Instant::now() + RECONNECT_GAP);

@@ -67,10 +67,6 @@ impl WorkerPool {
         self.workers.get(&socket).is_some_and(|it| it.is_hired)
     }
 
-    pub fn node_of(&self, socket: Descriptor) -> Option<String> {
-        Some(self.workers.get(&socket)?.report.as_ref()?.status.node.clone())
-    }
-
     pub fn is_short_of(&self, desired: u32) -> bool {
         self.active().count() < desired as usize
     }

@@ -5,14 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use driftline_cluster::{Asked, ClusterDir};
-use driftline_node::control::service::Purge;
+use driftline_node::control::service::{self, Purge};
 use driftline_node::control::{Client, ClientError, Refusal, Request, Response};
 
 use super::r#move::TIMEOUT;
 use crate::jobs::Jobs;
 use crate::maintenance::POLL;
 use crate::survey::Departures;
-use crate::{output, survey};
+use crate::{output, services, survey};
 
 const PROBE_WITHIN: Duration = Duration::from_secs(2);
 
@@ -56,7 +56,7 @@ fn kill_from(dir: &ClusterDir, suspect: &str) -> Result<()> {
     let known = [survey::names(&members), vec![suspect.to_owned()]].concat();
     members.retain(|member| !member.name.eq_ignore_ascii_case(suspect));
     let purge = Purge { node: suspect.to_owned(), nonce: rand::random() };
-    // Nodes pass on what is done to services, which is not for one machine's administrator to decide.
+    // What the register is told holds on every node, which is not for one machine's administrator to decide.
     let rights =
         dir.visit(survey::names(&members), |it| it.call(Request::DrainReport, PROBE_WITHIN));
     let is_denied =
@@ -64,8 +64,8 @@ fn kill_from(dir: &ClusterDir, suspect: &str) -> Result<()> {
     let here = dir.names();
     let is_admin_elsewhere = rights.iter().any(|it| it.answer.is_ok() && !here.contains(&it.name));
     let request = match rights.iter().any(is_denied) && !is_admin_elsewhere {
-        true => Request::KillHereFrom(purge),
-        false => Request::KillFrom(purge),
+        true => Request::KillHereFrom(purge.clone()),
+        false => Request::KillFrom(purge.clone()),
     };
     if is_still_trusted(dir, suspect) {
         output::warning(format_args!(
@@ -94,6 +94,11 @@ fn kill_from(dir: &ClusterDir, suspect: &str) -> Result<()> {
             missed.extend(unknown.map(|it| (it.name, anyhow!("it is off the roster"))));
             let names = output::some_of(&Vec::from_iter(missed.iter().map(|it| &*it.0)));
             let summary = format!("killed {killed} that came through {suspect}");
+            if matches!(request, Request::KillFrom(_)) {
+                let unsaved = "but disks that are off or in a backup could bring its services back";
+                services::call_register(dir, service::Request::Purge(purge))
+                    .with_context(|| format!("{summary}, {unsaved}; give this command again"))?;
+            }
             return match missed.pop() {
                 None => output::line(summary),
                 Some((_, error)) => {

@@ -116,6 +116,13 @@ impl Args {
         driftline_stage::check_reserved_ids()?;
         let log = self.logging.start()?;
         dir.create()?;
+        if self.state_dir.is_none() {
+            tracing::warn!(
+                "this node has no `state-dir`, so its copies of services will not last: they are in {}, \
+                 which a reboot or `driftline down` may empty",
+                dir.state(&self.name).display()
+            );
+        }
         if self.users.names_others() {
             dir.open_to_all()?;
         }

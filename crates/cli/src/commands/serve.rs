@@ -21,7 +21,7 @@ use driftline_stage::Input;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
 use super::run::die_of;
-use crate::services::{COPIES_MIN, Log, POLL, creation};
+use crate::services::{COPIES_MIN, Log, POLL, Stderr, creation};
 use crate::{crew, output, survey};
 
 /// A service that is starting is given up when nothing has got ready for this long...
@@ -80,8 +80,11 @@ struct Listen(Option<String>, SocketAddr);
 /// A service that this command has started.
 struct Started<'a> {
     key: Key,
-    desired: Desired,
     log: Log<'a>,
+    /// Unless it is detached.
+    stderr: Option<Stderr<'a>>,
+    /// That of the last leader to be heard.
+    term: u64,
     /// The one that has come, or 0.
     signal: Arc<AtomicUsize>,
     is_announced: bool,
@@ -99,9 +102,7 @@ impl Args {
         check_name(&name).map_err(anyhow::Error::msg)?;
         let key = Key { owner: rustix::process::geteuid().as_raw(), name };
         let spec = self.spec(dir, program)?;
-        let (id, held) =
-            self.name.as_ref().map(|_| creation::reserve(dir, &key)).transpose()?.unzip();
-        let id = id.unwrap_or_else(creation::first_id);
+        let id = creation::prepare(dir, &key, &spec.homes)?;
         let desired = Desired { id, is_removed: false, version: 0, workers: self.workers };
         let homes = spec.homes.clone();
         let definition = Definition { name: key.name.clone(), desired, spec };
@@ -115,43 +116,45 @@ impl Args {
         }
         for (index, home) in homes.iter().enumerate() {
             // The leader starts a controller on any further home that fails here.
-            if let (Err(error), 0) = (creation::create(dir, home, &definition), index) {
+            if let (Err(error), 0) = (creation::create(dir, home, &definition, index == 0), index) {
                 if error.is::<creation::Interrupted>() {
-                    self.warn_if_left(&key, creation::retract(dir, &key, desired));
+                    warn_if_left(&key, creation::retract(dir, &key, desired));
                 }
                 return Err(error);
             }
             if !self.detach {
-                creation::tie(dir, Some(home), &key, desired);
+                creation::tie(dir, Some(home), &key, id);
             }
         }
         if !self.detach && dir.names().len() > homes.len() {
-            creation::tie(dir, None, &key, desired);
+            creation::tie(dir, None, &key, id);
         }
-        drop(held);
-        let mut log = Log::new(dir, key.clone(), self.options.verbose, homes.clone());
-        log.caller_of = (!self.detach).then_some(id);
-        let mut service =
-            Started { key, desired, log, signal: came, is_announced: false, blind_since: None };
-        let goes_on = service.attend(dir, self.detach, self.name.is_some());
+        let log = Log::new(dir, key.clone(), desired, self.options.verbose, homes.clone());
+        let stderr = (!self.detach).then(|| Stderr::new(dir, key.clone(), id));
+        let mut service = Started {
+            key,
+            log,
+            stderr,
+            term: 0,
+            signal: came,
+            is_announced: false,
+            blind_since: None,
+        };
+        let goes_on = service.attend(self.detach);
         if !matches!(goes_on, Ok(true)) {
             // SIGTERM and SIGHUP are how one that serves is asked to end. Ctrl-C must also stop its script.
             let fatal = service.signal().filter(|&it| it == SIGINT || !service.is_announced);
+            if !service.log.desired.is_removed {
+                service.stderr.iter_mut().for_each(Stderr::flush);
+            }
             let nodes = BTreeSet::from_iter(service.log.copies.into_iter().chain(homes));
-            let removal =
-                creation::untie(dir, nodes.into_iter().collect(), &service.key, service.desired);
-            self.warn_if_left(&service.key, removal);
+            creation::untie(dir, nodes.into_iter().collect(), &service.key, id);
+            if self.detach {
+                warn_if_left(&service.key, creation::retract(dir, &service.key, desired));
+            }
             fatal.into_iter().for_each(die_of);
         }
         goes_on.map(drop)
-    }
-
-    fn warn_if_left(&self, Key { name, .. }: &Key, removal: Result<()>) {
-        if removal.is_err() && self.detach {
-            output::warning(format_args!(
-                "`{name}` may go on; `driftline service remove {name}` ends it"
-            ));
-        }
     }
 
     fn spec(&self, dir: &ClusterDir, program: PathBuf) -> Result<Spec> {
@@ -185,11 +188,8 @@ impl Args {
 
 impl Started<'_> {
     /// Says whether the service is to go on without this command.
-    fn attend(&mut self, dir: &ClusterDir, detaches: bool, is_named: bool) -> Result<bool> {
+    fn attend(&mut self, detaches: bool) -> Result<bool> {
         let Some(status) = self.await_ready()? else { return Ok(false) };
-        if detaches || is_named {
-            creation::publish(dir, &self.key, self.desired)?;
-        }
         status.doors.iter().try_for_each(|door| output::line(door.address))?;
         self.is_announced = true;
         let name = self.key.name.clone();
@@ -198,7 +198,7 @@ impl Started<'_> {
                 "driftline: `{name}` goes on; `driftline service remove {name}` ends it"
             ));
         } else if self.follow()? {
-            self.log.finish(&mut io::stderr());
+            self.stderr.iter_mut().for_each(Stderr::finish);
             output::note(format_args!("driftline: the service `{name}` has been removed"));
         }
         Ok(detaches)
@@ -209,15 +209,10 @@ impl Started<'_> {
         let (mut most, mut progress_at) = (0, Instant::now());
         let mut status = Status::default();
         while self.signal().is_none() {
-            match self.poll()? {
-                Some((desired, _)) if self.is_ended_by(desired) => {
-                    self.log.finish(&mut io::stderr());
-                    bail!("the service `{}` was removed or replaced as it started", self.key.name)
-                }
-                Some((desired, Some(new))) if desired.id == self.desired.id => {
-                    (self.desired, status) = (desired, new)
-                }
-                _ => {}
+            status = self.poll()?.unwrap_or(status);
+            if self.log.desired.is_removed {
+                self.stderr.iter_mut().for_each(Stderr::finish);
+                bail!("the service `{}` was removed as it started", self.key.name)
             }
             let ready = status.workers.iter().filter(|it| it.is_ready).count();
             let open = status.doors.iter().filter(|it| it.state == DoorState::Open).count();
@@ -232,7 +227,7 @@ impl Started<'_> {
                 bail!("its workers keep failing");
             } else if status.copies.len() >= COPIES_MIN
                 && open == status.doors.len()
-                && ready >= self.desired.workers as usize
+                && ready >= self.log.desired.workers as usize
             {
                 return Ok(Some(status));
             } else if ready + open > most {
@@ -248,19 +243,34 @@ impl Started<'_> {
     /// Says whether it was removed. Otherwise a signal came.
     fn follow(&mut self) -> Result<bool> {
         while self.signal().is_none() {
-            if self.poll()?.is_some_and(|(it, _)| self.is_ended_by(it)) {
+            self.poll()?;
+            if self.log.desired.is_removed {
                 return Ok(true);
             }
             let pause = if self.log.has_leader() { POLL } else { 5 * POLL };
-            thread::sleep(if self.log.is_busy { POLL / 10 } else { pause });
+            thread::sleep(
+                if self.log.is_busy || self.stderr.as_ref().is_some_and(Stderr::is_busy) {
+                    POLL / 10
+                } else {
+                    pause
+                },
+            );
         }
         self.log.poll(&mut io::stderr()).ok();
         Ok(false)
     }
 
     /// As `Log::poll`, but it outlasts a restart of this machine's node.
-    fn poll(&mut self) -> Result<Option<(Desired, Option<Status>)>> {
-        match self.log.poll(&mut io::stderr()) {
+    fn poll(&mut self) -> Result<Option<Status>> {
+        self.stderr.iter_mut().for_each(Stderr::poll);
+        let news = self.log.poll(&mut io::stderr());
+        if let (Some(stderr), Ok(Some(status))) = (&mut self.stderr, &news) {
+            stderr.expect(
+                status.stream,
+                std::mem::replace(&mut self.term, status.term) != status.term,
+            );
+        }
+        match news {
             Err(_)
                 if self.blind_since.get_or_insert_with(Instant::now).elapsed()
                     <= ABSENCE_PATIENCE =>
@@ -277,10 +287,6 @@ impl Started<'_> {
     fn signal(&self) -> Option<i32> {
         Some(self.signal.load(Ordering::Relaxed) as i32).filter(|&it| it != 0)
     }
-
-    fn is_ended_by(&self, news: Desired) -> bool {
-        (news.id, news.is_removed) > (self.desired.id, false)
-    }
 }
 
 impl FromStr for Listen {
@@ -289,6 +295,14 @@ impl FromStr for Listen {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let (node, address) = text.split_once('=').map_or((None, text), |it| (Some(it.0), it.1));
         Ok(Self(node.map(String::from), address.parse()?))
+    }
+}
+
+fn warn_if_left(Key { name, .. }: &Key, removal: Result<()>) {
+    if removal.is_err() {
+        output::warning(format_args!(
+            "`{name}` may go on; `driftline service remove {name}` ends it"
+        ));
     }
 }
 

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::options::{Format, Listing};
 use crate::output::{self, Row};
-use crate::services::{self, Log, POLL, Service, key_of};
+use crate::services::{self, Log, POLL, Service, Survey, key_of};
 
 /// List, scale and remove the services that `serve` has started
 ///
@@ -51,7 +51,7 @@ enum Action {
         #[arg(value_parser = key_of)]
         name: Key,
     },
-    /// Print what a service's workers have lately written to stderr
+    /// Print a service's log, with what a detached one's workers have lately written to stderr
     Logs {
         #[arg(value_parser = key_of)]
         name: Key,
@@ -99,14 +99,16 @@ impl Args {
     pub fn run(self, dir: &ClusterDir) -> Result<()> {
         match self.action {
             Action::List(listing) => {
-                let (all, unheard) = services::survey_all(dir, None)?;
+                let Survey { services, unheard, doubt } = services::survey_all(dir, None)?;
+                if let Some(doubt) = doubt {
+                    output::warning(format_args!("the list may be out of date: {doubt:#}"));
+                }
                 if !unheard.is_empty() {
                     let nodes =
                         output::some_of(&Vec::from_iter(unheard.iter().map(String::as_str)));
                     output::warning(format_args!("leaving out {nodes}, from which no list came"));
                 }
-                let live = all.iter().filter(|it| it.is_shown());
-                listing.print(&Vec::from_iter(live.map(Shown::from)))
+                listing.print(&Vec::from_iter(services.iter().map(Shown::from)))
             }
             Action::Show { name, format } => {
                 format.print(&Shown::from(&services::find(dir, &name)?))
@@ -122,11 +124,11 @@ impl Args {
 
 fn logs(dir: &ClusterDir, service: &Service, follow: bool, verbose: bool) -> Result<()> {
     let copies = service.current().map(|(node, _)| node.clone()).collect();
-    let mut log = Log::new(dir, service.key.clone(), verbose, copies);
+    let mut log = Log::new(dir, service.key.clone(), service.desired, verbose, copies);
     loop {
         match log.poll(&mut io::stdout())? {
-            Some((desired, _)) if desired.is_removed => return Ok(()),
-            Some((_, Some(_))) if !follow => return Ok(()),
+            _ if log.desired.is_removed => return Ok(()),
+            Some(_) if !follow => return Ok(()),
             _ if !follow && !log.has_leader() => {
                 bail!("the service has no leader just now; try again")
             }
@@ -142,9 +144,7 @@ impl From<&Service> for Shown {
             .current()
             .filter_map(|(node, it)| Some(format!("{node}: {}", it.problem.as_ref()?)))
             .collect();
-        if service.desired.is_removed {
-            problems.push("it has been removed, and some nodes have yet to hear of that".into());
-        } else if service.current().next().is_none() {
+        if service.current().next().is_none() {
             problems.push("no node with a copy of it answers".into());
         }
         let mut doors = Vec::new();
@@ -166,7 +166,7 @@ impl From<&Service> for Shown {
         let mut workers: Vec<_> = status.workers.into_iter().map(Worker::from).collect();
         workers.sort_by_key(|it| it.number);
         let is_saved = |it: &&(_, driftline_node::control::service::Replica)| {
-            it.1.is_saved && it.1.desired == service.desired
+            it.1.is_saved && it.1.is_confirmed
         };
         Self {
             name: service.key.name.clone(),

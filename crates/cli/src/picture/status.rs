@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use super::nodes::{self, Node, State};
 use crate::output::{size, some_of};
+use crate::services::{self, Service};
 use crate::survey::TIMEOUT;
 
 /// A node that has spent this much of its budget is about to slow its streams down.
@@ -63,11 +64,14 @@ pub fn take(dir: &ClusterDir) -> Result<(Status, Vec<Node>)> {
     let roll =
         asker.and_then(|node| dir.client(&node.name).ok()?.call(Request::Arbiter, TIMEOUT).ok());
     let arbiter = if let Some(Response::Arbiter(roll)) = roll { roll } else { Vec::new() };
-    Ok((Status::new(&nodes, arbiter), nodes))
+    // To ask for the services would only wait for an arbiter that is lost.
+    let has_arbiter = arbiter.iter().any(|it| it.trouble.is_none());
+    let services = has_arbiter.then(|| services::survey_all(dir, None).ok()).flatten();
+    Ok((Status::new(&nodes, arbiter, &services.map(|it| it.services).unwrap_or_default()), nodes))
 }
 
 impl Status {
-    fn new(nodes: &[Node], roll: Vec<MemberHealth>) -> Self {
+    fn new(nodes: &[Node], roll: Vec<MemberHealth>, services: &[Service]) -> Self {
         let member = |MemberHealth { address, trouble, .. }| Member {
             address,
             serving: trouble.is_none(),
@@ -81,6 +85,7 @@ impl Status {
             arbiter_problems(&arbiter),
             register,
             node_problems(nodes),
+            service_problems(services),
             path_problems(&suspected, &detours),
         ]
         .concat();
@@ -152,6 +157,17 @@ fn register_problems(roll: &[MemberHealth]) -> Vec<String> {
         ))
     });
     closed.into_iter().chain(disks).collect()
+}
+
+fn service_problems(services: &[Service]) -> Vec<String> {
+    let is_up = |it: &Service| {
+        it.leader().is_some_and(|it| it.1.workers.iter().any(|it| it.is_ready && !it.is_retiring))
+    };
+    let down = services.iter().filter(|it| it.desired.workers > 0 && !is_up(it));
+    let names = Vec::from_iter(down.map(|it| format!("~{}/{}", it.key.owner, it.key.name)));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    let problem = || format!("services with no worker known to be up: {}", some_of(&names));
+    Vec::from_iter((!names.is_empty()).then(problem))
 }
 
 fn node_problems(nodes: &[Node]) -> Vec<String> {

@@ -1,23 +1,22 @@
 //! Starting a service on the nodes of this machine, and tying it to this command.
 
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use driftline_client::{Cause, Error, Node};
 use driftline_cluster::ClusterDir;
 use driftline_local::socket_beside;
-use driftline_node::control::service::{Definition, Desired, Key, Replica, Request};
+use driftline_node::control::service::{Definition, Desired, Key, Request};
 use driftline_node::control::{self, Client, Incoming};
-use driftline_service::{CONTROLLER_KIND, creation};
+use driftline_service::{CONTROLLER_KIND, creation, joining};
 
-use super::standing::{Held, establish, exclude_others};
-use super::{POLL, UNCHANGED, await_disks, listed_nodes, next_stamp, survey, tell};
+use super::{ask, await_controllers, call_register, now, replicas};
 use crate::survey::TIMEOUT;
 
 const TIE_RETRY: Duration = Duration::from_millis(200);
 
-/// A creation's error has this if the service may be on that node's disk.
+/// A creation's error has this if the register may have the service.
 #[derive(Debug, thiserror::Error)]
 #[error("{home} went away as it made the service `{name}`")]
 pub struct Interrupted {
@@ -25,44 +24,30 @@ pub struct Interrupted {
     name: String,
 }
 
-/// The identifier for a service whose name nobody else can have thought of.
-pub fn first_id() -> u64 {
-    next_stamp(0)
-}
-
-/// Returns the new service's identifier. No other command takes the name until the rest is dropped.
-pub fn reserve(dir: &ClusterDir, key: &Key) -> Result<(u64, Held)> {
-    let held = exclude_others(dir, key).context(UNCHANGED)?;
-    let earlier = establish(dir, key, None).context(UNCHANGED)?;
-    if let Some(earlier) = earlier.as_ref().filter(|it| it.is_live()) {
-        let place = earlier.current().next().map_or(", on nodes that do not answer", |_| "");
+/// Returns the new service's identifier, if the name is free for now.
+pub fn prepare(dir: &ClusterDir, key: &Key, homes: &[String]) -> Result<u64> {
+    if let Some((_, earlier)) = call_register(dir, Request::Registered(Some(key.clone())))?.pop() {
+        let seen = replicas(dir, super::listed_nodes(dir)?, key)?;
+        let has_copy = seen.iter().any(|(_, it)| it.has_copy && it.desired.id == earlier.id);
+        let place = if has_copy { "" } else { ", on nodes that do not answer" };
         bail!(
             "there is a service `{}` already{place}; remove it, or choose another name",
             key.name
         );
     }
-    // Every node hears of the identifier just below, as of a removed service's. So the next one is greater
-    // than this, though that machine's clock is behind and nobody hears of this service again.
-    let below = next_stamp(earlier.map_or(0, |it| it.desired.id.saturating_add(1)));
-    let floor = Desired { id: below, is_removed: true, version: below, workers: 0 };
-    let told = tell(dir, listed_nodes(dir)?, key, floor)?;
     // A node runs one controller for each name.
-    await_controllers_ends(dir, told, key, below);
-    Ok((below.saturating_add(1), held))
+    await_controllers(dir, homes.to_vec(), key, |_| true);
+    Ok(now())
 }
 
-/// Tells every node that the name is taken, so that it stays so while all its copies are out of reach.
-pub fn publish(dir: &ClusterDir, key: &Key, desired: Desired) -> Result<()> {
-    await_disks(dir, tell(dir, listed_nodes(dir)?, key, desired)?, key, desired)
-}
-
-pub fn create(dir: &ClusterDir, home: &str, definition: &Definition) -> Result<()> {
+/// The first home gives it its name in the register.
+pub fn create(dir: &ClusterDir, home: &str, definition: &Definition, is_first: bool) -> Result<()> {
+    let arguments = if is_first { creation(definition) } else { joining(definition) };
     let id = dir.client(home)?.info(TIMEOUT)?.identity.id;
     let node = Node::connect_at(socket_beside(&dir.socket(home)))?;
     let (answer, writer) = node.pipe()?;
     let title = format!("service {}", definition.name);
-    let launch =
-        node.launch(CONTROLLER_KIND, &title, &creation(definition), vec![writer.into()], id.0);
+    let launch = node.launch(CONTROLLER_KIND, &title, &arguments, vec![writer.into()], id.0);
     let explain = |error: Error| match error.cause() {
         Cause::Disconnected => anyhow::Error::new(error)
             .context(Interrupted { home: home.to_owned(), name: definition.name.clone() }),
@@ -76,14 +61,14 @@ pub fn create(dir: &ClusterDir, home: &str, definition: &Definition) -> Result<(
 
 /// From now on `home` removes the service when this command ends, also after a restart of that node.
 /// With no home it is any node of this machine, which speaks for this command while the homes are off.
-pub fn tie(dir: &ClusterDir, home: Option<&String>, key: &Key, desired: Desired) {
+pub fn tie(dir: &ClusterDir, home: Option<&String>, key: &Key, id: u64) {
     let (dir, home) = (dir.clone(), home.cloned());
-    let requests = [Request::Change(key.clone(), desired), Request::Tie(key.clone(), desired.id)];
+    let tie = control::Request::Service(Request::Tie(key.clone(), id));
     // Never through a tunnel, whose end would not mean that this command has gone.
     let connect = move || {
         let nodes = home.clone().map_or_else(|| dir.names(), |home| vec![home]);
         let mut client = nodes.iter().find_map(|it| Client::connect(&dir.socket(it)).ok())?;
-        requests.iter().for_each(|it| _ = client.send(control::Request::Service(it.clone())));
+        client.send(tie.clone());
         client.flush().ok().map(|()| client)
     };
     let mut client = connect();
@@ -102,25 +87,12 @@ pub fn tie(dir: &ClusterDir, home: Option<&String>, key: &Key, desired: Desired)
 }
 
 /// Does what this command's end would, and waits until the nodes that answer have closed their doors.
-pub fn untie(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) -> Result<()> {
-    let told = tell(dir, nodes, key, desired.removed())?;
-    await_controllers_ends(dir, told, key, desired.id);
-    Ok(())
+pub fn untie(dir: &ClusterDir, nodes: Vec<String>, key: &Key, id: u64) {
+    dir.visit(nodes.clone(), |it| ask(it, Request::Untie(key.clone(), id)));
+    await_controllers(dir, nodes, key, |it| it.id == id);
 }
 
-/// Removes a service whose creation was interrupted. Its home hears of that from any node, when it is back.
+/// Removes a service that did not get ready, and that would outlive this command.
 pub fn retract(dir: &ClusterDir, key: &Key, desired: Desired) -> Result<()> {
-    publish(dir, key, desired.removed())
-}
-
-fn await_controllers_ends(dir: &ClusterDir, nodes: Vec<String>, key: &Key, last_id: u64) {
-    let runs = || {
-        let service = survey(dir, nodes.clone(), Some(key)).unwrap_or_default().pop();
-        let runs_still = |it: &Replica| it.desired.id <= last_id && it.is_running;
-        service.is_some_and(|it| it.replicas.iter().any(|it| runs_still(&it.1)))
-    };
-    let began = Instant::now();
-    while runs() && began.elapsed() < TIMEOUT {
-        thread::sleep(POLL);
-    }
+    call_register(dir, Request::Change(key.clone(), desired.removed())).map(drop)
 }

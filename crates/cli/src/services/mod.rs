@@ -1,38 +1,48 @@
-//! Services as commands see them: every node's copy put together, and changes made to all of them.
+//! Services as commands see them: what the arbiter's register says, with what each node's copy adds.
 
 pub mod creation;
 mod log;
-mod standing;
+mod stderr;
 
 use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use driftline_cluster::ClusterDir;
 use driftline_node::control::service::{Desired, Key, Replica, Request, Response, Status};
 use driftline_node::control::{self, Client, ClientError, Refusal};
+use driftline_node::register;
 
 pub use self::log::Log;
-use self::standing::{establish, next_version};
+pub use self::stderr::Stderr;
 use crate::survey;
 
 pub const POLL: Duration = Duration::from_millis(50);
-/// A change counts once it is on so many disks.
+/// A service has started once what it runs is on so many disks.
 pub const COPIES_MIN: usize = 2;
 /// A node that is silent for longer is left out, since every service is on several.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
-const SAVE_PATIENCE: Duration = Duration::from_secs(20);
+/// A node may have to wait twice for the register, which takes 5 s at most.
+const REGISTER_WITHIN: Duration = Duration::from_secs(12);
+/// Longer than the arbiter's members take to begin a new generation.
+const REGISTER_PATIENCE: Duration = Duration::from_secs(20);
 const UNCHANGED: &str = "nothing was changed";
 
-/// All that the nodes which answered know of one name.
 pub struct Service {
     pub key: Key,
     pub desired: Desired,
-    /// By node. Some may be behind.
+    /// By node, for those that have answered.
     pub replicas: Vec<(String, Replica)>,
-    /// Every node of the cluster has answered.
-    is_whole: bool,
+}
+
+/// The services, with what is not known of them.
+pub struct Survey {
+    pub services: Vec<Service>,
+    /// The known nodes that have not answered.
+    pub unheard: Vec<String>,
+    /// Why the register has not. The services are then those whose copies it has confirmed before.
+    pub doubt: Option<anyhow::Error>,
 }
 
 impl Service {
@@ -43,22 +53,9 @@ impl Service {
         leaders.max_by_key(|(_, status)| status.copies.len())
     }
 
-    /// The copies, without those of earlier services of the name.
+    /// The copies, without those of other services of the name.
     pub fn current(&self) -> impl Iterator<Item = &(String, Replica)> {
         self.replicas.iter().filter(|(_, it)| it.has_copy && it.desired.id == self.desired.id)
-    }
-
-    /// Also with no copy in sight: one may be on a machine that has been off for so long that nobody misses it.
-    pub fn is_live(&self) -> bool {
-        !self.desired.is_removed
-    }
-
-    /// Also one that has been removed, while its leader has yet to hear of that, or a node that is being told.
-    pub fn is_shown(&self) -> bool {
-        let any = |holds: fn(&Replica) -> bool| self.replicas.iter().any(|it| holds(&it.1));
-        self.is_live()
-            || any(|it| it.has_copy && it.status.is_some())
-            || (any(|it| it.is_telling) && any(|it| !it.desired.is_removed))
     }
 }
 
@@ -73,122 +70,113 @@ pub fn key_of(text: &str) -> Result<Key, String> {
     Ok(Key { owner, name: name.to_owned() })
 }
 
-/// Later than `last`, whatever the clock says.
-fn next_stamp(last: u64) -> u64 {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    now.max(last.saturating_add(1))
-}
-
-pub fn ask(client: &mut Client, request: Request) -> Result<Response, ClientError> {
-    match client.call(control::Request::Service(request), ANSWER_WITHIN)? {
-        control::Response::Service(response) => Ok(response),
-        _ => Err(client.unexpected()),
-    }
-}
-
-/// The nodes that may be up.
-pub fn listed_nodes(dir: &ClusterDir) -> Result<Vec<String>> {
-    let mut members = survey::members(dir, &[])?;
-    members.retain(|member| !member.departed);
-    Ok(survey::names(&members))
-}
-
-/// As `survey`, of the whole cluster. Also names the known nodes that have not answered.
-pub fn survey_all(dir: &ClusterDir, only: Option<&Key>) -> Result<(Vec<Service>, Vec<String>)> {
+pub fn survey_all(dir: &ClusterDir, only: Option<&Key>) -> Result<Survey> {
     let (departed, listed): (Vec<_>, Vec<_>) =
         survey::members(dir, &[])?.into_iter().partition(|member| member.departed);
-    let (mut services, mut unheard) = gather(dir, survey::names(&listed), only)?;
+    let (mut replicas, mut unheard) = gather(dir, survey::names(&listed), only)?;
+    let here = Vec::from_iter(dir.names().into_iter().filter(|it| !unheard.contains(it)));
     unheard.extend(survey::names(&departed));
-    services.iter_mut().for_each(|it| it.is_whole = unheard.is_empty());
-    Ok((services, unheard))
-}
-
-/// Services that have been removed are listed too. Nodes that do not answer are left out.
-pub fn survey(dir: &ClusterDir, nodes: Vec<String>, only: Option<&Key>) -> Result<Vec<Service>> {
-    Ok(gather(dir, nodes, only)?.0)
-}
-
-fn gather(
-    dir: &ClusterDir,
-    nodes: Vec<String>,
-    only: Option<&Key>,
-) -> Result<(Vec<Service>, Vec<String>)> {
-    let list = |client: &mut Client| match ask(client, Request::List(only.cloned()))? {
-        Response::Replicas(replicas) => Ok(replicas),
-        _ => Err(client.unexpected()),
+    let (registered, doubt) =
+        match ask_register(dir, here.first(), Request::Registered(only.cloned())) {
+            Ok(registered) => (registered, None),
+            Err(error) => {
+                let confirmed = |(key, all): (&Key, &Vec<(String, Replica)>)| {
+                    let desired = all.iter().filter(|it| it.1.is_confirmed).map(|it| it.1.desired);
+                    Some((key.clone(), desired.max().filter(|it| !it.is_removed)?))
+                };
+                (replicas.iter().filter_map(confirmed).collect(), Some(error))
+            }
+        };
+    let service = |(key, desired)| Service {
+        replicas: replicas.remove(&key).unwrap_or_default(),
+        key,
+        desired,
     };
-    let (mut all, mut failure, mut has_answer) = (BTreeMap::<_, Service>::new(), None, false);
-    let mut unheard = Vec::new();
-    for asked in dir.visit(nodes, list) {
-        unheard.extend(asked.answer.is_err().then(|| asked.name.clone()));
-        has_answer |= asked.answer.is_ok();
-        for replica in asked.answer.map_err(|it| _ = failure.get_or_insert(it)).unwrap_or_default()
-        {
-            let (key, desired) = (replica.key.clone(), replica.desired);
-            let new =
-                || Service { key: key.clone(), desired, replicas: Vec::new(), is_whole: false };
-            let service = all.entry(key.clone()).or_insert_with(new);
-            service.desired = service.desired.max(desired);
-            service.replicas.push((asked.name.clone(), replica));
-        }
-    }
-    match failure {
-        Some(error) if !has_answer => Err(error.into()),
-        _ => Ok((all.into_values().collect(), unheard)),
-    }
+    Ok(Survey { services: registered.into_iter().map(service).collect(), unheard, doubt })
 }
 
 pub fn find(dir: &ClusterDir, key: &Key) -> Result<Service> {
-    survey_all(dir, Some(key))?.0.pop().filter(Service::is_shown).with_context(|| missing(key))
+    let Survey { mut services, doubt, .. } = survey_all(dir, Some(key))?;
+    let unknown =
+        |it: anyhow::Error| it.context(format!("cannot tell whether `{}` exists", key.name));
+    services.pop().ok_or_else(|| doubt.map_or_else(|| anyhow!(missing(key)), unknown))
 }
 
 pub fn scale(dir: &ClusterDir, key: &Key, workers: u32) -> Result<()> {
-    let service = establish(dir, key, None).context(UNCHANGED)?.filter(Service::is_live);
-    let service = service.with_context(|| missing(key))?;
-    let version = next_version(dir, &service).context(UNCHANGED)?;
-    change(dir, &service, Desired { workers, version, ..service.desired })
+    // The clock is only to outrank what an earlier release has stored, on a node that is still off.
+    change(dir, key, |it| Desired {
+        workers,
+        version: now().max(it.version.saturating_add(1)),
+        ..it
+    })
 }
 
 pub fn remove(dir: &ClusterDir, key: &Key) -> Result<()> {
-    let service = establish(dir, key, None).context(UNCHANGED)?.filter(Service::is_shown);
-    let service = service.with_context(|| missing(key))?;
-    let version = next_stamp(service.desired.version);
-    change(dir, &service, Desired { version, ..service.desired.removed() })
+    change(dir, key, Desired::removed)
 }
 
-fn missing(key: &Key) -> String {
-    format!("there is no service `{}`; `driftline service list` lists them", key.name)
-}
-
-/// Returns the nodes that have taken it.
-fn tell(dir: &ClusterDir, nodes: Vec<String>, key: &Key, desired: Desired) -> Result<Vec<String>> {
-    let told = dir.visit(nodes, |client| ask(client, Request::Change(key.clone(), desired)));
-    let (told, failed): (Vec<_>, Vec<_>) = told.into_iter().partition(|it| it.answer.is_ok());
-    if let (true, Some(failed)) = (told.is_empty(), failed.into_iter().next()) {
-        failed.answer?;
+/// Makes the request of the register through this machine's nodes in turn, until it has an answer.
+pub fn call_register(dir: &ClusterDir, request: Request) -> Result<Vec<(Key, Desired)>> {
+    let (began, mut may_have_changed) = (Instant::now(), false);
+    for turn in 0.. {
+        let live = dir.live_here(ANSWER_WITHIN).map_err(anyhow::Error::from);
+        let was_sent = live.is_ok();
+        let answer =
+            live.and_then(|it| ask_register(dir, it.get(turn % it.len()), request.clone()));
+        let Err(error) = answer else { return answer };
+        let is_final = match (error.downcast_ref(), error.downcast_ref()) {
+            (Some(register::Error::Full(_) | register::Error::TooLarge), _) => true,
+            (Some(register::Error::Unavailable | register::Error::Closed(_)), _) => false,
+            (_, Some(ClientError::Refused(why))) => *why != Refusal::Overloaded,
+            _ => {
+                may_have_changed |= was_sent && !matches!(request, Request::Registered(_));
+                !was_sent
+            }
+        };
+        if is_final || began.elapsed() > REGISTER_PATIENCE {
+            let doubt = "the change may have taken effect, or may yet";
+            return Err(error.context(if may_have_changed { doubt } else { UNCHANGED }));
+        }
+        thread::sleep(4 * POLL);
     }
-    Ok(told.into_iter().map(|it| it.name).collect())
+    unreachable!("its patience ends first")
 }
 
-/// Every node is told, so that those which were down or cut off can learn of it from any other.
-fn change(dir: &ClusterDir, service: &Service, desired: Desired) -> Result<()> {
-    let key = &service.key;
+fn ask_register(
+    dir: &ClusterDir,
+    node: Option<&String>,
+    request: Request,
+) -> Result<Vec<(Key, Desired)>> {
+    let node = node.context("no node of this machine answers")?;
+    let asked = dir.visit(vec![node.clone()], |client| {
+        match client.call(control::Request::Service(request.clone()), REGISTER_WITHIN)? {
+            control::Response::Service(Response::Registered(answer)) => Ok(answer),
+            _ => Err(client.unexpected()),
+        }
+    });
+    Ok(asked.into_iter().next().context("no node was asked")?.answer??)
+}
+
+fn change(dir: &ClusterDir, key: &Key, change: impl FnOnce(Desired) -> Desired) -> Result<()> {
+    let registered = call_register(dir, Request::Registered(Some(key.clone())))?.pop();
+    let desired = change(registered.with_context(|| missing(key))?.1);
     if key.owner != rustix::process::geteuid().as_raw() {
-        check_may_change_anothers(dir, service).context(UNCHANGED)?;
+        check_may_change_anothers(dir).context(UNCHANGED)?;
     }
-    await_disks(dir, tell(dir, listed_nodes(dir)?, key, desired)?, key, desired)?;
-    establish(dir, key, Some(desired)).context("the change is saved, but may take effect late")?;
+    call_register(dir, Request::Change(key.clone(), desired))?;
+    let is_behind = |it: Desired| it.id == desired.id && (it < desired || desired.is_removed);
+    await_controllers(dir, listed_nodes(dir).unwrap_or_default(), key, is_behind);
     Ok(())
 }
 
-/// An administrator of this machine may be none elsewhere. A change that only its nodes took would fail, and yet spread later.
-fn check_may_change_anothers(dir: &ClusterDir, service: &Service) -> Result<()> {
-    let probe = |it: &mut Client| ask(it, Request::Update(service.key.clone(), Desired::NOTHING));
+/// An administrator of this machine may be none elsewhere.
+fn check_may_change_anothers(dir: &ClusterDir) -> Result<()> {
+    let probe = |it: &mut Client| it.call(control::Request::DrainReport, ANSWER_WITHIN);
     let asked = dir.visit(listed_nodes(dir)?, probe);
     let takers = asked.iter().filter(|it| it.answer.is_ok()).count();
     let denier =
         asked.iter().find(|it| matches!(it.answer, Err(ClientError::Refused(Refusal::Denied(_)))));
-    match denier.filter(|_| takers < COPIES_MIN || service.leader().is_none()) {
+    match denier.filter(|_| takers < COPIES_MIN) {
         Some(node) => bail!(
             "you are no administrator on {}; to change another user's service takes the \
              administrator's key in ~/.config/driftline, as SECURITY.md says",
@@ -198,41 +186,75 @@ fn check_may_change_anothers(dir: &ClusterDir, service: &Service) -> Result<()> 
     }
 }
 
-/// Returns once it is on the disks of all of these nodes that answer, or of enough of them.
-fn await_disks(
+/// Gives the nodes that answer a moment to hear from the register, so that what follows this command finds it done.
+fn await_controllers(
     dir: &ClusterDir,
     mut nodes: Vec<String>,
     key: &Key,
-    desired: Desired,
-) -> Result<()> {
+    is_behind: impl Fn(Desired) -> bool,
+) {
     let began = Instant::now();
-    loop {
-        let replicas = survey(dir, nodes.clone(), Some(key))
-            .unwrap_or_default()
-            .pop()
-            .map(|it| it.replicas)
-            .unwrap_or_default();
-        let saved = replicas.iter().filter(|(_, it)| it.is_saved && it.desired >= desired).count();
-        let is_busy = |it: &Replica| {
-            (it.desired.is_removed && it.is_running) || !(it.is_saved || it.problem.is_some())
-        };
-        let is_late = began.elapsed() > SAVE_PATIENCE;
-        if saved >= COPIES_MIN && (is_late || !replicas.iter().any(|(_, it)| is_busy(it))) {
-            return Ok(());
+    while !nodes.is_empty() && began.elapsed() < survey::TIMEOUT {
+        let behind = replicas(dir, nodes, key).unwrap_or_default().into_iter();
+        nodes = behind
+            .filter(|(_, it)| it.is_running && is_behind(it.desired))
+            .map(|it| it.0)
+            .collect();
+        thread::sleep(if nodes.is_empty() { Duration::ZERO } else { POLL / 5 });
+    }
+}
+
+fn missing(key: &Key) -> String {
+    format!("there is no service `{}`; `driftline service list` lists them", key.name)
+}
+
+/// In nanoseconds, where earlier releases had microseconds.
+fn now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
+}
+
+fn ask(client: &mut Client, request: Request) -> Result<Response, ClientError> {
+    match client.call(control::Request::Service(request), ANSWER_WITHIN)? {
+        control::Response::Service(response) => Ok(response),
+        _ => Err(client.unexpected()),
+    }
+}
+
+/// The nodes that may be up.
+fn listed_nodes(dir: &ClusterDir) -> Result<Vec<String>> {
+    let mut members = survey::members(dir, &[])?;
+    members.retain(|member| !member.departed);
+    Ok(survey::names(&members))
+}
+
+/// What those of these nodes that answer have of the name.
+fn replicas(dir: &ClusterDir, nodes: Vec<String>, key: &Key) -> Result<Vec<(String, Replica)>> {
+    Ok(gather(dir, nodes, Some(key))?.0.remove(key).unwrap_or_default())
+}
+
+type Replicas = BTreeMap<Key, Vec<(String, Replica)>>;
+
+/// With the nodes that have not answered. It fails if none has.
+fn gather(
+    dir: &ClusterDir,
+    nodes: Vec<String>,
+    only: Option<&Key>,
+) -> Result<(Replicas, Vec<String>)> {
+    let list = |client: &mut Client| match ask(client, Request::List(only.cloned()))? {
+        Response::Replicas(replicas) => Ok(replicas),
+        _ => Err(client.unexpected()),
+    };
+    let (mut all, mut failure, mut unheard, count) =
+        (Replicas::new(), None, Vec::new(), nodes.len());
+    for asked in dir.visit(nodes, list) {
+        unheard.extend(asked.answer.is_err().then(|| asked.name.clone()));
+        for replica in asked.answer.map_err(|it| _ = failure.get_or_insert(it)).unwrap_or_default()
+        {
+            all.entry(replica.key.clone()).or_default().push((asked.name.clone(), replica));
         }
-        if is_late {
-            let problem = replicas
-                .iter()
-                .find_map(|(node, it)| Some(format!("; {node}: {}", it.problem.as_ref()?)));
-            bail!(
-                "the change is on {saved} disks, and could be lost with a machine{}",
-                problem.unwrap_or_default()
-            );
-        }
-        // The leader makes further copies on nodes that did not answer.
-        nodes.extend(replicas.into_iter().filter_map(|(_, it)| it.status).flat_map(|it| it.copies));
-        nodes.sort();
-        nodes.dedup();
-        thread::sleep(POLL);
+    }
+    match failure {
+        Some(error) if unheard.len() == count => Err(error.into()),
+        _ => Ok((all, unheard)),
     }
 }

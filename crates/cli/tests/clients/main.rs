@@ -62,6 +62,7 @@ fn main() -> std::io::Result<()> {
     arguments.test_threads.get_or_insert(6);
     let all = [
         rolling::TESTS,
+        services::register::TESTS,
         services::restarts::TESTS,
         services::faults::TESTS,
         services::partitions::TESTS,

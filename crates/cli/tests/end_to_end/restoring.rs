@@ -49,12 +49,15 @@ fn a_restored_disk_learns_what_kill_from_has_ended() {
     });
 }
 
-/// A service runs from its disk at once, and only then asks the other nodes. The pause makes that last.
+/// The only other node that has carried the command out is silent.
 #[test]
-#[should_panic(expected = "the service is back")]
-fn known_issue_nor_does_that_run_until_then() {
+fn nor_does_that_run_until_then() {
     let sandbox = restore_a_planted_service();
     sandbox.signal_node("n1", Signal::STOP);
     eventually("n0 starts", || sandbox.run("join n0").status.success());
     assert!(!has_a_copy(&sandbox), "the service is back");
+    eventually("its copy has gone", || {
+        assert!(sandbox.list("ps").is_empty(), "it runs");
+        !is_on_the_disk_of_n0(&sandbox)
+    });
 }

@@ -70,14 +70,14 @@ impl Client {
         }
     }
 
-    pub fn over(socket: UnixStream, node: String) -> Self {
+    pub(crate) fn over(socket: UnixStream, node: String) -> Self {
         let mut pipe = Pipe::new(socket, REPLY_BYTES_MAX);
         pipe.queue_version();
         Self { node, pipe, requests_made: 0, set_aside: VecDeque::new() }
     }
 
     /// For a daemon, which must not hold as much for another node as a command may.
-    pub fn with_replies_of(mut self, bytes_max: usize) -> Self {
+    pub(crate) fn with_replies_of(mut self, bytes_max: usize) -> Self {
         self.pipe.message_bytes_max = bytes_max;
         self
     }

@@ -27,8 +27,8 @@ use serde::{Deserialize, Serialize};
 pub use client::{Client, ClientError};
 pub use drain::{DrainReport, Straggler};
 pub(crate) use rights::Right;
-pub use server::Departing;
-pub(crate) use server::{Asker, Notice, Server};
+pub use server::Asker;
+pub(crate) use server::{Departing, Notice, Server};
 
 use crate::Identity;
 use crate::demand::{Candidate, NodeLoad};
@@ -39,6 +39,8 @@ use crate::users::Who;
 /// Added to the name of a node's control socket, it names the socket through which a restarted node
 /// takes back its doors.
 pub const DOORS_SOCKET_SUFFIX: &str = ".doors";
+/// Ends the name of the file, among the control sockets, that keeps a door closed after a drain.
+pub const CLOSED_DOOR_SUFFIX: &str = ".closed";
 
 /// The words of an encoded reply that refuses a request.
 pub fn refusal_in(reply: &[u8]) -> String {
@@ -131,8 +133,6 @@ pub enum Request {
     Load { with_candidates: bool },
     /// As `KillFrom`, but no other node hears of it. It is for an administrator of only this machine.
     KillHereFrom(service::Purge),
-    /// Replies `HasLeader` among the services' answers, on the arbiter's word.
-    HasLeader(service::Key),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

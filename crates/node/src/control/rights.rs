@@ -37,7 +37,7 @@ impl Request {
             Self::OpenInboundDoor { listen, .. } if is_privileged(listen.port()) => Right::Admin,
             Self::OpenInboundDoor { .. } => Right::User,
             // The daemon goes on to check whose the service is.
-            Self::Service(_) | Self::HasLeader(_) => Right::User,
+            Self::Service(_) => Right::User,
             Self::Move { process, .. } | Self::Kill(process) => Right::Manager(process),
             Self::Share { process, .. } => Right::Owner(process),
             // These run inside the node, or reach the network in its name.

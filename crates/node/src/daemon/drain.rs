@@ -223,6 +223,7 @@ impl Daemon {
 
     /// The connections that they have let in are processes of their own, and go on.
     fn close_doors(&mut self) {
+        self.front.on_change(Change::ClosingDoors);
         let doors = self.host.residents().filter(|&(.., anchor)| anchor == Some(Anchor::Door));
         let doors: Vec<_> = doors.map(|(door, command, _)| (door, command.to_owned())).collect();
         for (door, command) in doors {

@@ -169,11 +169,8 @@ impl Daemon {
                 self.open_outbound_door(asker, caller, &name, allow)?;
                 return Ok(None);
             }
-            Request::HasLeader(key) => {
-                return self.ask_for_leader(asker, &caller, &key).map(|()| None);
-            }
             Request::Service(request) => {
-                Response::Service(self.on_service_request(asker, caller, request)?)
+                return Ok(self.on_service_request(asker, caller, request)?.map(Response::Service));
             }
             Request::Share { process, with } => {
                 self.host.share(process, with)?;

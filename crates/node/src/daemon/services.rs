@@ -4,8 +4,8 @@ use std::rc::Rc;
 
 use super::Daemon;
 use crate::control::service::{Request, Response};
-use crate::control::{self, Asker, Refusal};
-use crate::front::{Client, Dormant};
+use crate::control::{self, Asker, Notice, Refusal};
+use crate::front::{Answer, Client, Dormant};
 use crate::program::Anchor;
 use crate::users::{Owner, Source};
 
@@ -13,12 +13,12 @@ impl Daemon {
     pub(super) fn attend_services(&mut self) {
         let is_isolated = self.links.liveness.is_isolated();
         self.host.roster().refresh(|| self.peers.listed().collect());
-        let orders = self.front.attend(self.host.identity().id, self.links.losses, is_isolated);
-        for (node, user, client) in orders.tunnels {
-            if let Some(entry) = self.peers.find(node) {
-                let is_admin = self.host.users().is_admin(&user);
-                self.links.open_tunnel(entry, client, &user, is_admin, &self.peers);
-            }
+        let orders = self.front.attend(self.links.losses, is_isolated);
+        let reply = |(asker, it)| Notice::Reply(asker, Ok(control::Response::Service(it)));
+        self.host.notices.extend(orders.replies.into_iter().map(reply));
+        orders.to_wake.into_iter().for_each(|it| self.host.wake_one(it));
+        if orders.has_dormant {
+            self.wake_services();
         }
         for door in orders.doors_to_close {
             self.host.abort(door);
@@ -54,18 +54,22 @@ impl Daemon {
         launched.map(drop).map_err(|refusal| refusal.to_string())
     }
 
+    /// `None` means that the reply comes later.
     pub(super) fn on_service_request(
         &mut self,
         asker: Asker,
         caller: Rc<Owner>,
         request: Request,
-    ) -> Result<Response, Refusal> {
+    ) -> Result<Option<Response>, Refusal> {
         let is_admin = self.host.users().is_admin(&caller);
-        let client = Client { user: &caller, is_admin, pid: self.control.pid_of(asker) };
-        let (response, last_will) = self.front.on_request(client, request)?;
-        if let Some(request) = last_will {
-            self.control.tie(asker, caller, control::Request::Service(request));
-        }
-        Ok(response)
+        let client = Client { asker, user: &caller, is_admin, pid: self.control.pid_of(asker) };
+        Ok(match self.front.on_request(client, request)? {
+            Answer::Now(response) => Some(response),
+            Answer::Tied(request) => {
+                self.control.tie(asker, caller, control::Request::Service(request));
+                Some(Response::Done)
+            }
+            Answer::Later => None,
+        })
     }
 }

@@ -8,7 +8,6 @@ mod busy;
 mod lookup;
 mod names;
 mod tenants;
-mod unshown;
 mod warrant;
 
 use std::os::fd::{AsFd, AsRawFd};
@@ -25,14 +24,16 @@ pub(crate) use self::lookup::Lookups;
 pub use self::names::Use;
 pub use self::tenants::AT_THE_QUOTA;
 pub(crate) use self::tenants::Place;
-pub use self::tenants::{Orphan, Tenants};
-pub use self::unshown::{Rest, Testament, Unshown};
+pub use self::tenants::Tenants;
 pub use self::warrant::Warrant;
 use crate::cgroup::Cgroup;
 use crate::sys;
 
 /// Such users own the machine's services and files.
 const SYSTEM_IDS_BELOW: u32 = 1000;
+const NOT_LISTED: &str = "may not use this node";
+const NOT_ON_A_PEERS_WORD: &str = "this node takes no other node's word for a system user";
+const NOT_AS_ROOT: &str = "this node runs no programs as root";
 /// Root's own number is that of the account without a quota, and no user has this one.
 const ROOT_OF_A_PEER: Account = Account(u32::MAX);
 
@@ -190,11 +191,11 @@ impl Users {
         match user.source {
             _ if self.is_admin(user) => Ok(()),
             Source::Claimed(_) => Err(format!("user {uid} has not been looked up")),
-            Source::Peer(_) if uid == 0 || (uid < SYSTEM_IDS_BELOW && !is_named) => Err(format!(
-                "this node takes no other node's word for a system user, such as user {uid}"
-            )),
+            Source::Peer(_) if uid == 0 || (uid < SYSTEM_IDS_BELOW && !is_named) => {
+                Err(format!("{NOT_ON_A_PEERS_WORD}, such as user {uid}"))
+            }
             _ if user.is_among(&self.admitted) => Ok(()),
-            _ => Err(format!("user {uid} may not use this node; its `--users` says who may")),
+            _ => Err(format!("user {uid} {NOT_LISTED}; its `--users` says who may")),
         }
     }
 
@@ -208,12 +209,15 @@ impl Users {
     /// Whether a program of the operating system may run here for this user.
     pub(crate) fn check_runs(&self, user: &Owner) -> Result<(), String> {
         if user.uid == 0 && !self.allow_root {
-            return Err("this node runs no programs as root; be another user, or give the node \
-                        `--allow-root`"
-                .to_owned());
+            return Err(format!("{NOT_AS_ROOT}; be another user, or give the node `--allow-root`"));
         }
         self.check_admits(user)
     }
+}
+
+/// Whether a node's reason for refusing a process is one of `Users::check_runs`, and so will not pass by itself.
+pub fn is_unwelcome(why: &str) -> bool {
+    [NOT_LISTED, NOT_ON_A_PEERS_WORD, NOT_AS_ROOT].iter().any(|it| why.contains(it))
 }
 
 impl FromStr for Who {

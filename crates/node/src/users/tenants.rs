@@ -1,14 +1,11 @@
 //! What a node keeps for each user: how many processes they have here, and their turns to move.
 
-use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::rc::Weak;
 
 use driftline_core::{Input, Shares};
 use rustc_hash::FxHashMap;
 
 use super::busy::Busy;
-use super::unshown::Unshown;
 use super::{Owner, Users};
 
 /// Few moves leave a node at a time, and a user's program can make its own slow.
@@ -19,22 +16,11 @@ pub const AT_THE_QUOTA: &str = "is at the quota of";
 pub struct Tenants {
     pub users: Users,
     pub(crate) busy: Busy,
-    pub unshown: Unshown,
-    pub orphans: RefCell<Vec<Weak<Orphan>>>,
     pub bytes: Shares,
     places: Shares,
     places_taken: usize,
     /// Only those with a quota, and with something here.
     tenants: FxHashMap<u32, Tenant>,
-}
-
-/// A worker whose service has no leader.
-pub struct Orphan {
-    pub user: Owner,
-    /// These are the service's.
-    pub name: String,
-    pub id: u64,
-    pub is_removed: Cell<bool>,
 }
 
 /// Whom a place is for.
@@ -57,13 +43,11 @@ struct Tenant {
 }
 
 impl Tenants {
-    pub fn new(users: Users, processes_max: usize, bytes_max: u64, unshown: Unshown) -> Self {
+    pub fn new(users: Users, processes_max: usize, bytes_max: u64) -> Self {
         let places = Shares::of(processes_max as u64);
         Self {
             users,
             busy: Busy::default(),
-            unshown,
-            orphans: RefCell::default(),
             bytes: Shares::of(bytes_max),
             places,
             places_taken: 0,

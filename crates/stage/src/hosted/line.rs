@@ -47,26 +47,6 @@ impl Line {
         }
     }
 
-    /// Only a worker that has retired waits for its caller. Another's clients and successor wait for its end.
-    pub fn may_end(&self, has_retired: bool) -> bool {
-        self.has_told_all()
-            && !matches!(self, Self::Service(it) if has_retired && it.has_unshown_output())
-    }
-
-    /// See `Membership::wind_up`.
-    pub fn wind_up(&mut self, cx: &mut Context) -> bool {
-        match self {
-            Self::Client(_) => true,
-            Self::Service(service) => service.wind_up(cx),
-        }
-    }
-
-    pub fn on_departed(&mut self) {
-        if let Self::Service(service) = self {
-            service.on_departed();
-        }
-    }
-
     pub fn is_telling(&self, is_it: impl Fn(&Report) -> bool) -> bool {
         matches!(self, Self::Client(line) if line.is_telling(is_it))
     }
@@ -89,7 +69,7 @@ impl Line {
                 Some(ToWorker::Move(target)) => Ok(Some(Order::Move(target))),
                 Some(ToWorker::Retire) => Ok(Some(Order::Retire)),
                 Some(ToWorker::Abort) => Err(HungUp),
-                Some(ToWorker::Shown(_)) | None => Ok(None),
+                None => Ok(None),
             },
         }
     }

@@ -28,7 +28,7 @@ crate::tests! {
     one_machines_administrator_is_refused_and_changes_nothing,
     nor_does_that_ones_kill_from_end_it_on_other_machines,
     many_removals_at_once_all_take_effect,
-    known_issue_so_it_does_if_no_node_with_a_copy_admits_that,
+    its_owner_removes_one_though_no_node_with_a_copy_admits_her,
     root_with_the_key_removes_one_while_a_node_is_down,
     its_leader_gives_way_on_a_node_that_no_longer_admits_its_user,
 }
@@ -54,7 +54,11 @@ fn another_user_can_neither_see_nor_change_it() {
     for request in [
         service::Request::Change(key.clone(), removal),
         service::Request::Tie(key.clone(), 0),
-        service::Request::Log { key, from: 0, caller_of: Some(0) },
+        service::Request::Log { key: key.clone(), from: 0 },
+        service::Request::Untie(key.clone(), 0),
+        service::Request::Streams(key.clone(), 0),
+        service::Request::Stderr { key, id: 0, stream: 0, offset: 0 },
+        service::Request::Purge(service::Purge { node: "n0".into(), nonce: 1 }),
     ] {
         let refusal = ask(&mut BOB.control(&rig, 1), Request::Service(request));
         assert!(matches!(refusal, Err(Refusal::Denied(_))), "{refusal:?}");
@@ -101,19 +105,17 @@ fn nor_does_that_ones_kill_from_end_it_on_other_machines() {
     ANN.runs(&rig, &["service", "scale", "who", "2"]).unwrap();
 }
 
-/// No follower could lead in its place, and none is made on another node.
-fn known_issue_so_it_does_if_no_node_with_a_copy_admits_that() {
-    crate::rig::should_panic("the node that leads the service `who` does not answer", || {
-        let rig = Rig::with(USERS);
-        let far = ["one", "two", "three"].map(|name| Remote::start_for(&rig, name, ANN));
-        ROOT.runs(&rig, &["cordon", "n0", "n1", "n2"]).unwrap();
-        let doors = "--listen two=127.0.0.1:0 --listen three=127.0.0.1:0";
-        serve(&rig, ANN, &format!("--dir {} {doors}", far[0].dir.path().display())).unwrap();
-        far.iter().for_each(|it| it.turn_away(&rig, ANN));
-        let machine = rig.machine_with_only(0);
-        ANN.runs(&rig, &["--dir", machine.path().to_str().unwrap(), "service", "remove", "who"])
-            .unwrap();
-    });
+fn its_owner_removes_one_though_no_node_with_a_copy_admits_her() {
+    let rig = Rig::with(USERS);
+    let far = ["one", "two", "three"].map(|name| Remote::start_for(&rig, name, ANN));
+    ROOT.runs(&rig, &["cordon", "n0", "n1", "n2"]).unwrap();
+    let doors = "--listen two=127.0.0.1:0 --listen three=127.0.0.1:0";
+    let door = serve(&rig, ANN, &format!("--dir {} {doors}", far[0].dir.path().display())).unwrap();
+    far.iter().for_each(|it| it.turn_away(&rig, ANN));
+    let machine = rig.machine_with_only(0);
+    ANN.runs(&rig, &["--dir", machine.path().to_str().unwrap(), "service", "remove", "who"])
+        .unwrap();
+    eventually("its door closes", || TcpStream::connect(door.lines().next()?).err());
 }
 
 /// On a node without `--allow-root`, root can have no process.
@@ -242,8 +244,7 @@ fn a_made_up_worker_cannot_report_to_another_users_service() {
     let bob = BOB.node(&rig, 0);
     let his_own = bob.listen("service/who", Framing::Messages, 1).unwrap();
     let plan = Plan { input: Input::Listener, ..Plan::default() }.to_stored();
-    // Her leader would take this identifier for that of a later service, and end hers.
-    let spec = postcard::to_stdvec(&(plan, "who", u64::MAX, 1_u64, false)).unwrap();
+    let spec = postcard::to_stdvec(&(plan, ("who", u64::MAX, 0_u64), 1_u64, false)).unwrap();
     let ((line, leader), (errors, writer)) =
         (bob.socket_pair(Framing::Messages).unwrap(), bob.pipe().unwrap());
     let listener = bob.listen("any", Framing::Bytes, 1).unwrap();
@@ -316,7 +317,6 @@ fn made_up_messages_to_its_leader_do_not_grow_a_node() {
     let words = "serve --name who --listen 127.0.0.1:0 --workers 1 -- cat";
     let mut serve = rig.run(0, &mut BOB.command(&rig, &Vec::from_iter(words.split(' '))));
     serve.0.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-    // It shows nothing more, so the log must keep all that it takes.
     let caller = rustix::process::Pid::from_child(&serve.0);
     rustix::process::kill_process(caller, rustix::process::Signal::STOP).unwrap();
     let bob = BOB.node(&rig, 0);

@@ -10,6 +10,7 @@ use super::*;
 
 crate::tests! {
     a_drain_closes_the_door_and_waits_and_the_door_comes_back,
+    no_other_node_opens_it_though_none_has_heard_of_the_drain,
     a_drain_waits_for_a_node_that_cannot_save_its_copy,
     a_copy_that_cannot_be_saved_stands_for_no_zone,
     names_that_cannot_be_saved_keep_no_new_service_out,
@@ -48,6 +49,23 @@ fn a_drain_closes_the_door_and_waits_and_the_door_comes_back() {
     copies.into_iter().for_each(|node| rig.0.kill(node));
     assert_eq!(list(&rig)[0]["copies"].as_array().unwrap().len(), 2);
     assert_eq!(count_workers(&rig), 3);
+}
+
+/// n0 is cut off, so the other homes learn of its drain only from their machine.
+fn no_other_node_opens_it_though_none_has_heard_of_the_drain() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let door = ok(&rig, "serve --name echo --detach --listen 127.0.0.1:0 --workers 1 -- cat");
+    let door: SocketAddr = door.trim().parse().unwrap();
+    settled(&rig, 1, 1);
+    let _heal = super::partitions::cut_off(&rig, &[0]);
+    rig.ask(0, Request::Drain { close_doors: true });
+    // The others try the port twice a second.
+    for _ in 0..20 {
+        std::thread::sleep(Duration::from_millis(100));
+        assert!(TcpStream::connect(door).is_err(), "it is open again");
+    }
+    rig.ask(0, Request::Uncordon);
+    eventually("it opens", || TcpStream::connect(door).ok());
 }
 
 fn a_drain_waits_for_a_node_that_cannot_save_its_copy() {

@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader, ErrorKind};
 use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
 
+use driftline_node::control::{self, service};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::*;
@@ -22,10 +23,11 @@ crate::tests! {
     and_a_crashed_workers_last_line_after_a_new_leader,
     and_though_the_crashed_workers_node_has_restarted,
     or_is_down_when_the_caller_resumes,
-    it_says_so_if_that_node_had_not_saved_the_line,
-    no_disk_keeps_those_lines_once_the_caller_has_ended,
-    nor_if_that_ended_while_its_nodes_were_down,
-    a_stopped_caller_says_that_a_restart_may_have_cost_lines,
+    and_a_running_workers_lines_after_each_node_has_crashed_in_turn,
+    no_node_keeps_those_lines_once_the_caller_has_ended,
+    nor_if_that_ended_after_the_removal,
+    a_stopped_caller_says_that_a_crash_of_every_node_may_have_cost_lines,
+    a_worker_whose_stderr_is_lost_is_replaced,
     one_whose_caller_is_stopped_outlives_a_restart_of_its_homes,
     one_whose_caller_died_with_its_nodes_leaves_the_port_free_and_ends,
     serve_dies_of_a_signal_unless_that_is_the_end_of_its_work,
@@ -120,8 +122,9 @@ fn and_though_the_service_is_removed() {
     shows_all_late(30_000, |_| "service remove echo".to_owned());
 }
 
+/// That is more than the stream alone takes of one worker's.
 fn and_though_it_is_removed_with_a_full_log() {
-    shows_all_late(72_000, |_| "service remove echo".to_owned());
+    shows_all_late(48_000, |_| "service remove echo".to_owned());
 }
 
 fn and_with_a_worker_that_waits_to_write() {
@@ -129,9 +132,12 @@ fn and_with_a_worker_that_waits_to_write() {
     let mut serve = stopped_caller(&rig);
     let mut socket = connect(([127, 0, 0, 1], 7000).into()).unwrap();
     socket.write_all(b"eval while printf %4000s @ >&2; do echo; done\n").unwrap();
-    // That is more than the worker keeps, so the rest is in its pipe.
-    let mut written = vec![0; 76];
+    // The stream takes no more than 256 KiB of one worker's, so it is soon full.
+    let mut written = vec![0; 60];
     socket.read_exact(&mut written).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(1))).unwrap();
+    assert_eq!(socket.read_to_end(&mut written).unwrap_err().kind(), ErrorKind::WouldBlock);
+    socket.set_read_timeout(Some(PATIENCE / 2)).unwrap();
     ok(&rig, "service remove echo");
     socket.read_to_end(&mut written).unwrap_err();
     let shown = io::read_to_string(resume(&mut serve)).unwrap().matches("  @").count();
@@ -173,7 +179,7 @@ fn stopped_caller(rig: &Rig) -> crate::rig::Running {
 }
 
 fn call(line: &str) -> Result<String, ErrorKind> {
-    let mut socket = connect(([127, 0, 0, 1], 7000).into()).unwrap();
+    let mut socket = connect(([127, 0, 0, 1], 7000).into()).map_err(|it| it.kind())?;
     socket.write_all(line.as_bytes()).map_err(|it| it.kind())?;
     io::read_to_string(socket).map_err(|it| it.kind())
 }
@@ -216,13 +222,15 @@ fn stopped_caller_that_has_missed_a_crash() -> (Rig, crate::rig::Running, usize)
     (rig, serve, node)
 }
 
-fn await_files_of_stderr(rig: &Rig, node: usize, count: usize) {
-    let directory = ClusterDir::new(rig.0.dir()).state(&format!("n{node}")).join("stderr");
-    eventually("the files of its stderr", || {
-        let files = std::fs::read_dir(&directory).ok()?.flatten();
-        let whole = files.filter(|it| it.path().extension().is_some_and(|it| it == "msgpack"));
-        (whole.count() == count).then_some(())
-    });
+/// The nodes of the processes that keep the workers' stderr, once there are so many.
+fn await_collectors(rig: &Rig, count: usize) -> Vec<usize> {
+    let has_one = |&node: &usize| {
+        let all =
+            Client::connect(&rig.0.node(node).socket).and_then(|mut it| it.processes(PATIENCE));
+        all.is_ok_and(|all| all.iter().any(|it| it.command == "stderr of echo"))
+    };
+    let nodes = || Vec::from_iter((0..rig.0.size()).filter(has_one));
+    eventually("its collectors", || Some(nodes()).filter(|it| it.len() == count))
 }
 
 fn await_last_line(stderr: impl BufRead + Send + 'static) {
@@ -239,63 +247,109 @@ fn and_a_crashed_workers_last_line_after_a_new_leader() {
 
 fn and_though_the_crashed_workers_node_has_restarted() {
     let (rig, mut serve, node) = stopped_caller_that_has_missed_a_crash();
-    await_files_of_stderr(&rig, node, 1);
     rig.0.kill(node);
+    wipe_disk(&rig, node);
     rig.0.restart(node).unwrap();
     ok(&rig, "service remove echo");
     let shown = io::read_to_string(resume(&mut serve)).unwrap();
     assert_eq!(shown.matches("eval kill").count(), 1, "{shown}");
-    await_files_of_stderr(&rig, node, 0);
-}
-
-fn it_says_so_if_that_node_had_not_saved_the_line() {
-    let (rig, mut serve, node) = stopped_caller_that_has_missed_a_crash();
-    rig.0.kill(node);
-    std::fs::remove_dir_all(ClusterDir::new(rig.0.dir()).state(&format!("n{node}")).join("stderr"))
-        .ok();
-    rig.0.restart(node).unwrap();
-    ok(&rig, "service remove echo");
-    let shown = io::read_to_string(resume(&mut serve)).unwrap();
-    assert!(shown.contains("eval kill") || shown.contains("may be missing"), "{shown}");
+    await_collectors(&rig, 0);
 }
 
 fn or_is_down_when_the_caller_resumes() {
     let (rig, mut serve, node) = stopped_caller_that_has_missed_a_crash();
-    await_files_of_stderr(&rig, node, 1);
     ok(&rig, &format!("drain --close-doors n{node}"));
     rig.0.kill(node);
-    let mut stderr = BufReader::new(resume(&mut serve));
-    // It says this just before it asks every node.
-    assert!(stderr.by_ref().lines().any(|it| it.unwrap().contains("was lost on node")));
-    rig.0.restart(node).unwrap();
-    await_last_line(stderr);
+    await_last_line(BufReader::new(resume(&mut serve)));
 }
 
-fn no_disk_keeps_those_lines_once_the_caller_has_ended() {
-    let (rig, serve, node) = stopped_caller_that_has_missed_a_crash();
-    await_files_of_stderr(&rig, node, 1);
+/// Each crash takes the worker, the leader or a collector, with lines that nobody has shown.
+fn and_a_running_workers_lines_after_each_node_has_crashed_in_turn() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let mut serve = stopped_caller(&rig);
+    let has_two_copies = |it: &Value| it["streams_with_one_copy"] == 0;
+    let mut written = Vec::new();
+    for node in 0..3 {
+        written.push(eventually("an answer", || {
+            let line = format!("echo line-{}", rand::random::<u64>());
+            call(&format!("{line}\n")).ok().filter(|it| !it.is_empty()).map(|_| line)
+        }));
+        // One crash at a time is what any stream outlives.
+        eventually("each stream has two collectors", || {
+            let status = serde_json::from_str(&ok(&rig, "status --json")).unwrap();
+            (has_two_copies(&status) && every_stream_has_two_collectors(&rig)).then_some(())
+        });
+        rig.0.kill(node);
+        rig.0.restart(node).unwrap();
+    }
+    ok(&rig, "service remove echo");
+    let shown = io::read_to_string(resume(&mut serve)).unwrap();
+    assert!(written.iter().all(|it| shown.matches(it).count() == 1), "{written:?}: {shown}");
+}
+
+fn every_stream_has_two_collectors(rig: &Rig) -> bool {
+    let ask = |node, request| match rig.ask(node, control::Request::Service(request)) {
+        control::Response::Service(response) => response,
+        other => panic!("{other:?}"),
+    };
+    let service::Response::Registered(Ok(all)) = ask(0, service::Request::Registered(None)) else {
+        return false;
+    };
+    let request = service::Request::Streams(all[0].0.clone(), all[0].1.id);
+    let on = |node| match ask(node, request.clone()) {
+        service::Response::Streams(streams) => streams,
+        other => panic!("{other:?}"),
+    };
+    let nodes = Vec::from_iter((0..rig.0.size()).map(on));
+    nodes.iter().flatten().all(|stream| nodes.iter().filter(|it| it.contains(stream)).count() > 1)
+}
+
+fn no_node_keeps_those_lines_once_the_caller_has_ended() {
+    let (rig, serve, _) = stopped_caller_that_has_missed_a_crash();
     drop(serve);
-    await_files_of_stderr(&rig, node, 0);
+    await_collectors(&rig, 0);
 }
 
-fn nor_if_that_ended_while_its_nodes_were_down() {
-    let (rig, serve, node) = stopped_caller_that_has_missed_a_crash();
-    await_files_of_stderr(&rig, node, 1);
-    rig.0.kill_all();
+fn nor_if_that_ended_after_the_removal() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let serve = stopped_caller(&rig);
+    call("true last\n").unwrap();
+    ok(&rig, "service remove echo");
+    await_collectors(&rig, 2);
     drop(serve);
-    (0..rig.0.size()).for_each(|node| rig.0.restart(node).unwrap());
-    await_files_of_stderr(&rig, node, 0);
+    await_collectors(&rig, 0);
 }
 
-fn a_stopped_caller_says_that_a_restart_may_have_cost_lines() {
+fn a_stopped_caller_says_that_a_crash_of_every_node_may_have_cost_lines() {
     let rig = start(3, ArbiterKind::Embedded);
     let mut serve = stopped_caller(&rig);
     call("true last\n").unwrap();
     rig.0.kill_all();
     (0..3).for_each(|node| rig.0.restart(node).unwrap());
     eventually("its next worker", || list(&rig).pop().filter(|it| it["ready"] == 1));
-    let said = BufReader::new(resume(&mut serve)).lines().next().unwrap().unwrap();
+    let said = BufReader::new(resume(&mut serve)).lines().map(Result::unwrap);
+    let said = said.filter(|it| !it.contains("was lost on node")).take(1).collect::<String>();
     assert!(said.contains("may be missing"), "{said}");
+}
+
+/// Otherwise each later connection would die of `SIGPIPE` at its first line.
+fn a_worker_whose_stderr_is_lost_is_replaced() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let mut serve = stopped_caller(&rig);
+    eventually("the worker's successor", || {
+        for collector in
+            processes(&rig).filter(|it| it.command == "stderr of echo").collect::<Vec<_>>()
+        {
+            let kill = control::Request::Kill(collector.id);
+            (0..3).for_each(|it| {
+                _ = Client::connect(&rig.0.node(it).socket).unwrap().call(kill.clone(), PATIENCE)
+            });
+        }
+        list(&rig)[0]["workers"].get(0).is_none_or(|it| it["number"] != 1).then_some(())
+    });
+    assert_eq!(eventually("an answer", || call("echo on\n").ok()), "on\n");
+    let mut lines = BufReader::new(resume(&mut serve)).lines();
+    assert!(lines.any(|it| it.unwrap() == "echo on"));
 }
 
 /// A stopped caller cannot tie itself again.
@@ -345,7 +399,6 @@ fn a_removed_ones_caller_takes_none_of_its_successors_stderr() {
     ok(&rig, "service remove echo");
     let mut second = stopped_caller(&rig);
     call("true second\n").unwrap();
-    eventually("its line", || ok(&rig, "service logs echo").find("second"));
     let counts = |serve| {
         let shown = io::read_to_string(resume(serve)).unwrap();
         ["true first", "true second"].map(|it| shown.matches(it).count())

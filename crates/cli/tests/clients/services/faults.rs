@@ -14,13 +14,14 @@ crate::tests! {
     known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made,
     known_issue_a_worker_that_dies_with_its_leader_is_replaced_in_time,
     another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead,
-    known_issue_but_not_one_that_a_drain_has_closed,
+    but_not_one_that_a_drain_has_closed,
     it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk,
     a_leader_that_is_cut_off_starts_nothing_and_the_surplus_retires,
     it_survives_a_crash_of_every_node_and_of_the_arbiter,
     a_node_that_was_down_undoes_neither_a_scaling_nor_a_removal,
     it_is_scaled_and_a_worker_too_many_finishes_its_connection,
     no_connection_waits_for_a_worker_that_retires,
+    status_is_not_healthy_while_it_has_no_worker_up,
 }
 
 fn it_outlives_its_leader_and_a_door_comes_back_with_an_empty_disk() {
@@ -83,7 +84,7 @@ fn it_survives_a_crash_of_every_node_and_of_the_arbiter() {
     );
     ok(&rig, "service scale echo 3");
     rig.0.kill_all();
-    // The arbiter starts empty whatever is on its members' disks, and one node has lost its own.
+    // One node has lost its disk.
     wipe_disk(&rig, 3);
     std::thread::scope(|scope| {
         let rig = &rig;
@@ -125,8 +126,7 @@ fn a_node_that_was_down_undoes_neither_a_scaling_nor_a_removal() {
     come_back_with_old_disk();
     eventually("it hears of the removal", || {
         assert_eq!(count_workers(&rig), 0);
-        // Only a service that has not been removed has a command.
-        (!fs::read(&file).unwrap().windows(3).any(|it| it == b"cat")).then_some(())
+        (!has_on_disk(&rig, leader)).then_some(())
     });
     assert_eq!(list(&rig).len(), 0);
     eventually("its door closes", || connect(doors[leader]).err());
@@ -210,19 +210,18 @@ fn another_node_of_the_machine_opens_a_door_whose_nodes_are_all_dead() {
     serves(door);
 }
 
-/// No copy records that it was closed on purpose.
-fn known_issue_but_not_one_that_a_drain_has_closed() {
-    crate::rig::should_panic("it is open again", || {
-        let rig = start(6, ArbiterKind::Embedded);
-        ok(&rig, "serve --name echo --detach --listen 127.0.0.1:7000 --workers 1 -- cat");
-        ok(&rig, "drain --close-doors n0 n1 n2");
-        (0..3).for_each(|node| rig.0.kill(node));
-        let began = Instant::now();
-        while began.elapsed() < PATIENCE / 2 {
-            assert!(TcpStream::connect("127.0.0.1:7000").is_err(), "it is open again");
-            std::thread::sleep(Duration::from_millis(100));
-        }
-    });
+fn but_not_one_that_a_drain_has_closed() {
+    let rig = start(6, ArbiterKind::Embedded);
+    ok(&rig, "serve --name echo --detach --listen 127.0.0.1:7000 --workers 1 -- cat");
+    ok(&rig, "drain --close-doors n0 n1 n2");
+    (0..3).for_each(|node| rig.0.kill(node));
+    let began = Instant::now();
+    while began.elapsed() < PATIENCE / 2 {
+        assert!(TcpStream::connect("127.0.0.1:7000").is_err(), "it is open again");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    rig.0.restart(0).unwrap();
+    eventually("a restart opens it", || TcpStream::connect("127.0.0.1:7000").ok());
 }
 
 /// Another node does so only once the roster has dropped those.
@@ -232,8 +231,9 @@ fn known_issue_a_door_outlives_the_nodes_on_which_its_service_was_made() {
         ok(&rig, "cordon n0 n1 n2");
         ok(&rig, "serve --name echo --detach --listen 127.0.0.1:7000 --workers 1 -- cat");
         ok(&rig, "uncordon n0 n1 n2");
-        ok(&rig, "drain --close-doors n3 n4 n5");
-        (3..6).for_each(|node| rig.0.kill(node));
+        [4, 5].into_iter().for_each(|node| rig.0.kill(node));
+        eventually("a copy elsewhere", || (0..3).find(|&node| has_on_disk(&rig, node)));
+        rig.0.kill(3);
         soon("another node opens it", || TcpStream::connect("127.0.0.1:7000").is_ok());
     });
 }
@@ -249,4 +249,24 @@ fn known_issue_a_worker_that_dies_with_its_leader_is_replaced_in_time() {
         rig.0.kill(leader);
         soon("its successor", || count_workers(&rig) == 1);
     });
+}
+
+fn status_is_not_healthy_while_it_has_no_worker_up() {
+    let rig = start(3, ArbiterKind::Embedded);
+    let mut serve = driftline(
+        &rig,
+        "serve --name echo -d --workers 1 --port 8000 --listen 127.0.0.1:0 -- sh -c",
+    );
+    serve.arg("[ ! -e broken ] && exec python3 -m http.server 8000").current_dir(rig.0.dir());
+    rig.run(0, &mut serve).finish();
+    let problems = || {
+        serde_json::from_str::<Value>(&ok(&rig, "status --json")).unwrap()["problems"].to_string()
+    };
+    assert!(!problems().contains("~0/echo"));
+    ok(&rig, "service scale echo 0");
+    eventually("its worker ends", || list(&rig)[0]["workers"].get(0).is_none().then_some(()));
+    assert!(!problems().contains("~0/echo"), "it is to have none");
+    fs::write(rig.0.dir().join("broken"), "").unwrap();
+    ok(&rig, "service scale echo 1");
+    assert!(problems().contains("no worker known to be up: ~0/echo"));
 }

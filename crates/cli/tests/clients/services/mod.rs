@@ -5,6 +5,7 @@ pub mod drains;
 pub mod endings;
 pub mod faults;
 pub mod partitions;
+pub mod register;
 pub mod restarts;
 pub mod seeded;
 pub mod servers;
@@ -87,7 +88,14 @@ fn index(name: &Value) -> usize {
 }
 
 fn wipe_disk(rig: &Rig, node: usize) {
-    std::fs::remove_dir_all(ClusterDir::new(rig.0.dir()).state(&format!("n{node}"))).unwrap();
+    let state = ClusterDir::new(rig.0.dir()).state(&format!("n{node}"));
+    assert!(std::fs::remove_dir_all(&state).is_ok() || !state.exists());
+}
+
+fn has_on_disk(rig: &Rig, node: usize) -> bool {
+    let state = ClusterDir::new(rig.0.dir()).state(&format!("n{node}"));
+    let file = std::fs::read(state.join("services/0.echo.msgpack")).unwrap_or_default();
+    file.windows(3).any(|it| it == b"cat")
 }
 
 fn copy_disk(rig: &Rig, node: usize, from: &str, to: &str) {
@@ -98,7 +106,7 @@ fn copy_disk(rig: &Rig, node: usize, from: &str, to: &str) {
         .recursive(true)
         .create(place(to))
         .unwrap();
-    for file in std::fs::read_dir(place(from)).unwrap().flatten() {
+    for file in std::fs::read_dir(place(from)).into_iter().flatten().flatten() {
         // One that is being written may have gone.
         std::fs::copy(file.path(), place(to).join(file.file_name())).ok();
     }

@@ -15,7 +15,7 @@ crate::tests! {
     its_name_stays_taken_while_all_its_copies_are_cut_off,
     and_on_a_node_that_has_restarted_since_they_went_down,
     and_on_nodes_that_no_command_has_told,
-    known_issue_and_on_empty_disks_while_all_that_know_it_are_down,
+    and_on_empty_disks_while_all_that_know_it_are_down,
     a_removal_that_only_cordoned_nodes_have_reaches_its_copies,
     a_removal_reaches_copies_that_were_all_cut_off,
     a_scaling_reaches_copies_that_were_all_down,
@@ -164,24 +164,22 @@ fn and_on_nodes_that_no_command_has_told() {
         wipe_disk(&rig, node);
         rig.0.restart(node).unwrap();
     }
-    let state = ClusterDir::new(rig.0.dir()).state("n0");
-    eventually("it hears of it", || state.join("services/0.echo.msgpack").exists().then_some(()));
     FAR.into_iter().for_each(|node| rig.0.kill(node));
     Machine::of(&rig, 0).refuses(SERVE_NEAR, "already, on nodes that do not answer");
 }
 
-fn known_issue_and_on_empty_disks_while_all_that_know_it_are_down() {
-    crate::rig::should_panic("the name was given twice", || {
-        let rig = start(6, ArbiterKind::Embedded);
-        serve_far(&rig, 1);
-        rig.0.kill_all();
-        for node in 0..3 {
-            wipe_disk(&rig, node);
-            rig.0.restart(node).unwrap();
-        }
-        await_roster(&rig, 3);
-        assert!(!Machine::of(&rig, 0).run(SERVE_NEAR).status.success(), "the name was given twice");
-    });
+fn and_on_empty_disks_while_all_that_know_it_are_down() {
+    let rig = start(6, ArbiterKind::Embedded);
+    serve_far(&rig, 1);
+    rig.0.kill_all();
+    for node in 0..3 {
+        wipe_disk(&rig, node);
+        rig.0.restart(node).unwrap();
+    }
+    await_roster(&rig, 3);
+    Machine::of(&rig, 0).refuses(SERVE_NEAR, "already, on nodes that do not answer");
+    FAR.into_iter().for_each(|node| rig.0.restart(node).unwrap());
+    settled(&rig, 1, 3);
 }
 
 fn a_removal_that_only_cordoned_nodes_have_reaches_its_copies() {
@@ -191,9 +189,7 @@ fn a_removal_that_only_cordoned_nodes_have_reaches_its_copies() {
     FAR.into_iter().for_each(|node| rig.0.kill(node));
     Machine::of(&rig, 0).does("service remove echo");
     FAR.into_iter().for_each(|node| rig.0.restart(node).unwrap());
-    let file = ClusterDir::new(rig.0.dir()).state("n3").join("services/0.echo.msgpack");
-    // Only a service that has not been removed has a command.
-    soon("it ends in time", || !fs::read(&file).unwrap().windows(3).any(|it| it == b"cat"));
+    soon("it ends in time", || !has_on_disk(&rig, 3));
 }
 
 fn a_removal_reaches_copies_that_were_all_cut_off() {
@@ -283,15 +279,28 @@ fn restored_disks_start_no_worker_of_a_planted_one_with_a_forged_origin() {
     await_end_of_copies(&rig, &[4, 5]);
 }
 
+/// A library that puts a command's clock ten minutes ahead.
+fn clock_ahead(rig: &Rig) -> std::path::PathBuf {
+    const AHEAD: &str = "#include <time.h>\n#include <unistd.h>\n#include <sys/syscall.h>
+        int clock_gettime(clockid_t clock, struct timespec *time) {
+            int result = syscall(SYS_clock_gettime, clock, time);
+            if (clock == CLOCK_REALTIME) time->tv_sec += 600;
+            return result;
+        }";
+    fs::write(rig.0.dir().join("ahead.c"), AHEAD).unwrap();
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", "-o", "ahead.so", "ahead.c"]).current_dir(rig.0.dir());
+    assert!(cc.status().unwrap().success());
+    rig.0.dir().join("ahead.so")
+}
+
 fn a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name() {
     let rig = start(6, ArbiterKind::Etcd);
-    // A machine whose clock is ahead would give its service such an identifier.
-    let key = service::Key { owner: 0, name: NAME.into() };
-    let ahead = service::Desired { id: 1 << 60, is_removed: true, version: 1 << 60, workers: 0 };
-    rig.ask(3, control::Request::Service(service::Request::Change(key, ahead)));
     let far = Machine::of(&rig, 3);
     let serve = format!("serve --name echo {FAR_DOORS} --workers 1 -- cat");
-    let tied = crate::rig::Running(far.command(&serve).spawn().unwrap());
+    let tied = crate::rig::Running(
+        far.command(&serve).env("LD_PRELOAD", clock_ahead(&rig)).spawn().unwrap(),
+    );
     await_only_far_copies(&rig);
     drop(tied);
     eventually("it ends", || list(&rig).is_empty().then_some(()));
@@ -306,24 +315,14 @@ fn a_clock_that_was_ahead_does_not_end_the_next_service_of_the_name() {
 }
 
 fn nor_does_it_make_an_earlier_scaling_win() {
-    const AHEAD: &str = "#include <time.h>\n#include <unistd.h>\n#include <sys/syscall.h>
-        int clock_gettime(clockid_t clock, struct timespec *time) {
-            int result = syscall(SYS_clock_gettime, clock, time);
-            if (clock == CLOCK_REALTIME) time->tv_sec += 600;
-            return result;
-        }";
     let rig = start(5, ArbiterKind::Embedded);
-    fs::write(rig.0.dir().join("ahead.c"), AHEAD).unwrap();
-    let mut cc = Command::new("cc");
-    cc.args(["-shared", "-fPIC", "-o", "ahead.so", "ahead.c"]).current_dir(rig.0.dir());
-    assert!(cc.status().unwrap().success());
     let far = Machine::of(&rig, 3);
     far.does("serve --name echo -d --listen n4=127.0.0.1:7004 --workers 1 -- cat");
     for (victim, other) in [3, 4].into_iter().flat_map(|it| (0..3).map(move |other| (it, other))) {
         rig.0.cut(&Cut::Between { victim, other, one_way: false }, Traffic::All).unwrap();
     }
     let mut early = far.command("service scale echo 3");
-    assert!(early.env("LD_PRELOAD", rig.0.dir().join("ahead.so")).status().unwrap().success());
+    assert!(early.env("LD_PRELOAD", clock_ahead(&rig)).status().unwrap().success());
     [3, 4].into_iter().for_each(|node| rig.0.pause(node));
     Machine::of(&rig, 0).does("service scale echo 2");
     [3, 4].into_iter().for_each(|node| rig.0.resume(node));

@@ -52,7 +52,8 @@ fn a_second_sigterm_just_after_a_restart_loses_no_connection() {
         echo(&open, b"before").unwrap();
         let old = rig.0.node(0);
         terminate(&rig, 0);
-        let starts = || std::fs::read_to_string(&old.log).unwrap().matches("service echo").count();
+        let starts =
+            || std::fs::read_to_string(&old.log).unwrap().matches(r#"command="service""#).count();
         let before = starts();
         thread::scope(|scope| {
             // It may end before it has been seen to be ready.

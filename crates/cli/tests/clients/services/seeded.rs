@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 use std::thread;
 
-use driftline_node::control::{self, service};
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -45,7 +44,7 @@ fn what_runs_and_what_is_listed_agree_with_what_was_confirmed() {
     use Fault::*;
     let seed = std::env::var("SERVICES_SEED").map_or(1, |it| it.parse().unwrap());
     let (rig, mut random) = (start(NODES, ArbiterKind::Etcd), StdRng::seed_from_u64(seed));
-    let mut names = Vec::from_iter((0..NAMES).map(|it| Name::new(&rig, it, random.next_u64())));
+    let mut names = Vec::from_iter((0..NAMES).map(|it| Name::new(it, random.next_u64())));
     let all = Vec::from_iter(0..NODES);
     each(&mut names, |it| it.command(&rig, &all));
     FAR.into_iter().for_each(|node| copy_disk(&rig, node, "", ".old"));
@@ -104,18 +103,8 @@ impl Fault {
 }
 
 impl Name {
-    fn new(rig: &Rig, number: usize, seed: u64) -> Self {
+    fn new(number: usize, seed: u64) -> Self {
         let name = format!("s{number}");
-        if number % 2 == 1 {
-            // As a machine whose clock is far ahead would have left it.
-            let key = service::Key { owner: 0, name: name.clone() };
-            let ahead =
-                service::Desired { id: 1 << 60, is_removed: true, version: 1 << 60, workers: 0 };
-            rig.ask(
-                number % NODES,
-                control::Request::Service(service::Request::Change(key, ahead)),
-            );
-        }
         Self { name, random: StdRng::seed_from_u64(seed), possible: vec![None] }
     }
 

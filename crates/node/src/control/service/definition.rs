@@ -52,18 +52,18 @@ pub struct DoorSpec {
     pub fails_over: bool,
 }
 
-/// The part that changes. Of two copies the greater wins, so they can meet in any order: a service
-/// that was made later replaces an earlier one of its name, and no scaling undoes a removal.
+/// The part that changes, which the arbiter's register holds. Of two changes to one service the greater
+/// wins, so one can be repeated, and no scaling undoes a removal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Desired {
-    /// Greater than that of any earlier service of the name.
+    /// The time of its creation, which tells it from every other service of the name.
     pub id: u64,
     pub is_removed: bool,
     pub version: u64,
     pub workers: u32,
 }
 
-/// One `kill --from`. Nodes pass it on, so that it also reaches the copies on disks that were off or in a backup.
+/// One `kill --from`. The register has it, so that it also reaches the copies on disks that were off or in a backup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Purge {
     pub node: String,
@@ -87,11 +87,6 @@ pub fn check_name(name: &str) -> Result<(), String> {
     Err(format!("a service's name is 1 to {NAME_BYTES_MAX} letters, digits, `-`, `_` or `.`"))
 }
 
-/// The name at the arbiter that a service's leader holds, as a client writes it.
-pub fn leader_name_of(key: &Key) -> String {
-    format!("~{}/service/{}", key.owner, key.name)
-}
-
 impl Spec {
     pub fn is_home(&self, node: &str) -> bool {
         self.homes.iter().any(|home| home == node)
@@ -112,9 +107,6 @@ impl Spec {
 }
 
 impl Desired {
-    /// Every node knows more than this, so to be told it changes nothing.
-    pub const NOTHING: Self = Self { id: 0, is_removed: false, version: 0, workers: 0 };
-
     pub fn check(&self) -> Result<(), String> {
         let too_many = || format!("a service has at most {WORKERS_MAX} workers");
         (self.workers <= WORKERS_MAX).then_some(()).ok_or_else(too_many)

@@ -1,5 +1,5 @@
-//! What a control client may ask a node about services. A node answers only for its own copies, so a
-//! command asks every node and puts the answers together.
+//! What a control client may ask a node about services. Any node speaks for the arbiter's register. Of
+//! what runs it knows only its own copies, so a command asks every node and puts the answers together.
 
 mod definition;
 
@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 pub use definition::{
     DOORS_MAX, Definition, Desired, DoorSpec, Key, Purge, Spec, WORKERS_MAX, check_name,
-    leader_name_of,
 };
 
 /// A user reaches only their own services, and an administrator everyone's.
@@ -20,48 +19,44 @@ pub use definition::{
 pub enum Request {
     /// Replies `Replicas`: all, or the one with this key.
     List(Option<Key>),
+    /// Replies `Registered`, likewise.
+    Registered(Option<Key>),
+    /// Scales or removes the service with that identifier, unless a greater change has. Replies `Registered`.
+    Change(Key, Desired),
+    /// Puts a `kill --from` in the register, for the copies on disks that are off. Replies `Registered`, with none.
+    Purge(Purge),
     /// Replies `Done`, and removes the service that has this identifier when this client goes,
     /// however that happens.
     Tie(Key, u64),
-    /// Replies `Known` before it is saved. A node with no copy takes note of it too.
-    Change(Key, Desired),
-    /// As `Change`, but a node that does not know the name takes no note of it.
-    Update(Key, Desired),
-    /// As `Update` with its removal, of which the node then tells all others. It is made in the name
-    /// of a client that was tied and has gone.
-    Untie(Key, Desired),
-    /// Replies `Unshown`, for the service with this identifier. What that worker has left need be kept no longer.
-    Unshown { key: Key, id: u64, shown: Option<ProcessId> },
+    /// Does that now. Replies `Done` once it has ended here, and the register follows when it can.
+    Untie(Key, u64),
     /// Replies `Log`, with the lines from this number on. Only the leader has any.
-    /// If the asker is the caller of the service with that identifier, the earlier lines have been shown, and need be kept no longer.
-    Log { key: Key, from: u64, caller_of: Option<u64> },
-    /// As `Update`. It is how a node passes an `Untie` on: what the service's workers leave need not be kept.
-    CallerEnded(Key, Desired),
+    Log { key: Key, from: u64 },
+    /// Replies `Streams`: those with the stderr of that attached service's workers which can be read here.
+    Streams(Key, u64),
+    /// Replies `Stderr`. The stream's bytes before `offset` have been shown, and are freed.
+    Stderr { key: Key, id: u64, stream: u64, offset: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
     Done,
     Replicas(Vec<Replica>),
+    /// Those that have not been removed, unless it answers their removal.
+    Registered(Result<Vec<(Key, Desired)>, crate::register::Error>),
     /// With the number of the first line.
     Log(u64, Vec<LogLine>),
-    /// None if the node did not know the name before.
-    Known(Option<Known>),
-    /// The output that one worker has left on this node, and whether any still run here.
-    Unshown {
-        next: Option<LogLine>,
-        has_workers: bool,
-    },
-    HasLeader(bool),
+    Streams(Vec<u64>),
+    Stderr(Piece),
 }
 
-/// What a leader can learn from any node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Known {
-    pub desired: Desired,
-    /// The service's caller is a client of the node.
-    pub has_caller: bool,
-    pub purges: Vec<Purge>,
+pub enum Piece {
+    /// There are none until the node has read some, which the request has made it do.
+    Bytes(Bytes),
+    End,
+    /// The stream cannot be read on this node.
+    Absent,
 }
 
 /// What one node knows of a service's name.
@@ -75,8 +70,8 @@ pub struct Replica {
     pub is_saved: bool,
     /// Its controller runs.
     pub is_running: bool,
-    /// This node has removed it, and is telling the others.
-    pub is_telling: bool,
+    /// The register has had it, at this node's last look.
+    pub is_confirmed: bool,
     /// Why it is not saved, or does not run.
     pub problem: Option<String>,
     /// Only from the node that leads it.
@@ -88,6 +83,8 @@ pub struct Replica {
 pub struct Status {
     /// Different each time that a node takes the lead, as the log then starts again.
     pub term: u64,
+    /// The stream that the workers which it starts have as their stderr, if the service has a caller.
+    pub stream: Option<u64>,
     /// The nodes that have what is desired on their disks.
     pub copies: Vec<String>,
     pub doors: Vec<DoorStatus>,
@@ -131,8 +128,7 @@ pub struct WorkerStatus {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogLine {
-    /// What a worker wrote to its standard error. It need not be a whole line. A new leader may
-    /// be given the same bytes again.
+    /// What a detached service's worker wrote to its standard error. It need not be a whole line.
     Output {
         worker: ProcessId,
         offset: u64,
@@ -141,8 +137,6 @@ pub enum LogLine {
     Info(String),
     Warning(String),
     Error(String),
-    /// A worker has ended on this node, and may have left output there. See `Request::Unshown`.
-    LeftOn(String),
 }
 
 impl LogLine {
@@ -151,9 +145,7 @@ impl LogLine {
         size_of::<Self>()
             + match self {
                 Self::Output { bytes, .. } => bytes.len(),
-                Self::Info(text) | Self::Warning(text) | Self::Error(text) | Self::LeftOn(text) => {
-                    text.len()
-                }
+                Self::Info(text) | Self::Warning(text) | Self::Error(text) => text.len(),
             }
     }
 }

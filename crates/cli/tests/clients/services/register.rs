@@ -1,0 +1,210 @@
+//! Between any two commands the arbiter's members restart, or a disk is wiped or put back from a backup.
+//! The results must be those of one sequential map. `SERVICES_SEED` chooses another story.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::thread;
+
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+
+use super::partitions::{Machine, await_roster};
+use super::*;
+
+crate::tests! {
+    commands_fit_one_map_whatever_befalls_the_disks_between_them,
+}
+
+const NODES: usize = 6;
+/// These have the arbiter's members, and no copy of a service unless one is short of nodes.
+const NEAR: [usize; 3] = [0, 1, 2];
+const FAR: [usize; 3] = [3, 4, 5];
+const NAMES: [&str; 3] = ["a", "b", "c"];
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    MembersRestart,
+    MemberWiped,
+    MemberRestored,
+    NodeRestored,
+    /// Every copy is off, and the other nodes come back with nothing, or with what they had at the start.
+    CopiesOff {
+        are_others_restored: bool,
+    },
+}
+
+/// By name, the command of the workers, which no other creation has, and their number.
+type Map = BTreeMap<&'static str, (String, usize)>;
+
+struct Story {
+    rig: Rig,
+    random: StdRng,
+    map: Map,
+}
+
+fn commands_fit_one_map_whatever_befalls_the_disks_between_them() {
+    use Fault::*;
+    let seed = std::env::var("SERVICES_SEED").map_or(1, |it| it.parse().unwrap());
+    let rig = start(NODES, ArbiterKind::Etcd);
+    let mut story = Story { rig, random: StdRng::seed_from_u64(seed), map: Map::new() };
+    NAMES.into_iter().for_each(|name| story.command(name, "serve"));
+    story.check();
+    story.back_up();
+    let [wiped, restored] =
+        [false, true].map(|are_others_restored| CopiesOff { are_others_restored });
+    let mut faults = [MembersRestart, MemberWiped, MemberRestored, NodeRestored, wiped, restored];
+    faults.shuffle(&mut story.random);
+    for fault in faults {
+        println!("seed {seed}: {fault:?}");
+        story.random_commands(&["serve", "scale", "remove"]);
+        story.suffer(fault);
+        story.check();
+    }
+}
+
+impl Story {
+    fn suffer(&mut self, fault: Fault) {
+        let (near, far) =
+            (*NEAR.choose(&mut self.random).unwrap(), *FAR.choose(&mut self.random).unwrap());
+        match fault {
+            Fault::MembersRestart | Fault::MemberWiped | Fault::MemberRestored => {
+                self.rig.0.kill_arbiter();
+                let disk = self.rig.0.dir().join(format!("arbiter/arbiter{near}"));
+                match fault {
+                    Fault::MemberWiped => {
+                        std::fs::remove_dir_all(&disk).unwrap();
+                        std::fs::create_dir(disk).unwrap();
+                    }
+                    Fault::MemberRestored => copy_tree(&disk.with_extension("old"), &disk),
+                    _ => {}
+                }
+                self.rig.0.restart_arbiter().unwrap();
+            }
+            Fault::NodeRestored => {
+                self.rig.0.kill(far);
+                copy_disk(&self.rig, far, ".old", "");
+                self.restart(&[far]);
+            }
+            Fault::CopiesOff { are_others_restored } => {
+                self.check();
+                self.rig.0.kill_all();
+                for node in NEAR {
+                    match are_others_restored {
+                        true => copy_disk(&self.rig, node, ".old", ""),
+                        false => wipe_disk(&self.rig, node),
+                    }
+                }
+                self.restart(&NEAR);
+                self.check_list();
+                // A new service's doors are on the nodes that are off.
+                for name in Vec::from_iter(self.map.keys().copied()) {
+                    self.command(name, "serve");
+                }
+                self.random_commands(&["scale", "remove"]);
+                self.restart(&FAR);
+            }
+        }
+        await_roster(&self.rig, NODES);
+    }
+
+    fn restart(&self, nodes: &[usize]) {
+        thread::scope(|scope| {
+            nodes
+                .iter()
+                .for_each(|&node| _ = scope.spawn(move || self.rig.0.restart(node).unwrap()))
+        });
+    }
+
+    fn back_up(&self) {
+        (0..NODES).for_each(|node| copy_disk(&self.rig, node, "", ".old"));
+        self.rig.0.kill_arbiter();
+        for disk in NEAR.map(|node| self.rig.0.dir().join(format!("arbiter/arbiter{node}"))) {
+            copy_tree(&disk, &disk.with_extension("old"));
+        }
+        self.rig.0.restart_arbiter().unwrap();
+        await_roster(&self.rig, NODES);
+    }
+
+    fn random_commands(&mut self, verbs: &[&str]) {
+        for name in NAMES {
+            let verb = *verbs.choose(&mut self.random).unwrap();
+            // A map that is nearly empty would show little.
+            let is_due = !self.map.contains_key(name) && verbs.contains(&"serve");
+            self.command(name, if is_due { "serve" } else { verb });
+        }
+    }
+
+    fn command(&mut self, name: &'static str, verb: &str) {
+        let (before, workers) =
+            (self.map.get(name).cloned(), *[1, 2].choose(&mut self.random).unwrap());
+        let (arguments, after) = match verb {
+            "serve" => {
+                let command = format!("env {name}={} cat", self.random.next_u32());
+                let doors = if before.is_some() { &NEAR[..1] } else { &FAR };
+                let doors = String::from_iter(
+                    doors.iter().map(|it| format!("--listen n{it}=127.0.0.1:0 ")),
+                );
+                (
+                    format!("serve --name {name} -d {doors} --workers {workers} -- {command}"),
+                    Some((command, workers)),
+                )
+            }
+            "scale" => (
+                format!("service scale {name} {workers}"),
+                before.clone().map(|it| (it.0, workers)),
+            ),
+            _ => (format!("service remove {name}"), None),
+        };
+        let is_due = before.is_none() == (verb == "serve");
+        let nodes = if is_due && verb == "serve" { FAR } else { NEAR };
+        let output =
+            Machine::of(&self.rig, *nodes.choose(&mut self.random).unwrap()).run(&arguments);
+        let said = String::from_utf8_lossy(&output.stderr);
+        println!("{arguments}: {}", output.status);
+        assert_eq!(output.status.success(), is_due, "`{arguments}` beside {before:?}: {said}");
+        match after {
+            _ if !is_due => {
+                assert!(said.contains("already") || said.contains("no service"), "{said}")
+            }
+            Some(after) => _ = self.map.insert(name, after),
+            None => _ = self.map.remove(name),
+        }
+    }
+
+    /// A list that comes with no doubt must be right at once.
+    fn check_list(&self) {
+        let sure = |it: &std::process::Output| {
+            !String::from_utf8_lossy(&it.stderr).contains("out of date")
+        };
+        let output = eventually("the register", || {
+            Some(Machine::of(&self.rig, 0).run("service list --json")).filter(sure)
+        });
+        let listed: Vec<Value> = serde_json::from_slice(&output.stdout).unwrap();
+        let listed =
+            Vec::from_iter(listed.iter().map(|it| format!("{} {}", it["name"], it["desired"])));
+        assert_eq!(
+            listed,
+            Vec::from_iter(self.map.iter().map(|it| format!("{:?} {}", it.0, it.1.1)))
+        );
+    }
+
+    fn check(&self) {
+        self.check_list();
+        let due = Vec::from_iter(
+            self.map.values().flat_map(|(command, workers)| vec![command.clone(); *workers]),
+        );
+        eventually(&format!("what runs is {due:?}"), || {
+            let workers = processes(&self.rig).filter(|it| it.command.starts_with("env "));
+            let running = BTreeSet::from_iter(workers.map(|it| (it.command, it.id)));
+            let has_copies = |it: &Value| it["copies"].to_string().contains(r#""n3","n4","n5""#);
+            (running.iter().map(|it| &it.0).eq(&due) && list(&self.rig).iter().all(has_copies))
+                .then_some(())
+        });
+    }
+}
+
+fn copy_tree(from: &Path, to: &Path) {
+    std::fs::remove_dir_all(to).ok();
+    assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
