@@ -1,6 +1,6 @@
 # A new copy took far longer than five seconds
 
-Status: partly fixed
+Status: the loss is fixed, by [a third copy for a backlog](#a-third-copy-for-a-backlog). Two bounds on moves and places remain.
 
 **How it showed.** The holder of 200 FIFOs with 100 MiB unread died, on links of 100 Mbit/s. When their standby died 7 s later, about a quarter of them lost their bytes.
 
@@ -74,9 +74,60 @@ No budget can keep 5 s on a link that slows down after the bytes were saved. Onl
 With every link at half the speed and two deaths 5 s apart, the simulator then delivered every saved byte, where it had not. But 32 of 832 scenarios failed, many at a step that expects one standby.
 They were not traced, and the cost of a second standby for each shared write and read was not measured, so it was taken back. It remains the fix to finish. Three deaths would still lose such bytes.
 
+## A third copy for a backlog
+
+**Problem.** Two deaths 5 s apart lost saved bytes on any link slower than the budget assumes, and no bound can know a link's future speed.
+
+**Fix.** A node whose exposed inboxes hold over 3% of `shared-budget` has a *backlog*. Each of them that has bytes then takes a second standby.
+Every call that can leave a saved byte to a reader elsewhere waits for it: a write's receipt, an opening, the passing of an end, and a move. The first three already waited in one queue for a second copy, so that queue got one more condition.
+The write is appended at once, and only its receipt waits. A reader that takes it ends the wait, so a stream that is being read never stands still for a copy.
+
+- The threshold counts what a node *holds*. That bounds what its own death or its standby's leaves to be copied. Counting its standbys too would have let third copies push other nodes over theirs.
+- Every copy but the second of an exposed stream now starts only while under 3% is on its way. That rule had applied only past 122%, so on a slow link a pinned queue could hold an exposed one up.
+- With no further node in reach there is no wait, as there could be no new copy either. That was read from the whole roster, and is now read from the nodes that would be asked: in a large cluster most of the others are never suspected.
+
+| option | result |
+| --- | --- |
+| A third copy for every exposed byte | It closes the window wholly, and costs every work queue 22 frames a write in place of 15 (below). `backlog_percent: 0` is that, and the random runs use it. |
+| Decline the write until the copy is there, as for one beyond the budget | Not built. It sends the write twice, and does nothing for openings and moves. |
+| Let the write wait while every other node is full | Not built. A merge has read a part of such a write, and would wait for itself. A full node takes the copy at the second asking. |
+| **Three copies past 3%** | Chosen. |
+
+**Measured,** in the simulator with six machines and a hundredth of the budget and of 100 Mbit/s. Twenty streams had 8 KiB each, half the budget. All links slowed down, and the holder and its standby died. Streams delivered, of 20, for the two orders of the deaths:
+
+| link | deaths apart | third copy turned off | with it |
+| --- | --- | --- | --- |
+| full speed, or half | 5 s | 20, 20 | 20, 20 |
+| a tenth | 5 s | 6, 4 | 20, 20 |
+| a fiftieth | 5 s | 0, 0 | 20, 20 |
+| any of those | 0 or 1 s | 0, 0 | 20, 20 |
+
+It was the same whether writes or moves had exposed the bytes, and for the holder's death with that of any other machine.
+
+**Cost,** in the simulator, for work queues of the peak's shape: 16 sinks, ten writes of 512 bytes a second each, 32 machines, 1 ms each way. Frames are all that the cores handled, divided by the writes.
+
+| | frames a write | copies of each byte sent by the holder | median wait | longest wait |
+| --- | --- | --- | --- | --- |
+| No third copy | 15 | 1 | 4 ms | 4 ms |
+| The default, with no backlog, as at the peak | 15 | 1 | 4 ms | 4 ms |
+| The default, beside 2 MiB of stalled FIFOs on each holder | 23 | 2 | 4 ms | 6 ms |
+| A third copy for every exposed byte | 22 | 2 | 4 ms | 6 ms |
+
+The bytes follow from the number of standbys, and were not counted. Of the peak's other groups, the logs have one reader and the stalled pipelines are not shared, so neither is exposed.
+A busy, empty queue beside a backlog gives its third copy up once a second and takes a new one (54 times in 60 s of queues), which is the longer wait. Third copies count in the budgets of their nodes, so a cluster holds about a third less backlog before writers wait.
+A stream with three copies does not rest, and is ticked four times a second.
+
+**What went wrong.** At first any full node had to take the third copy at the second asking. The readers' node then did, the inboxes moved there, and `queues_that_follow_their_readers_to_one_node_stay_within_its_budget` failed. A reader's node is now pressed only if there is no other.
+That test then showed that a move's full target was asked for ever, and no other node, until the move was refused as not quiet.
+The first random runs found an older fault (seed 9000000363): if a standby on a draining node had to stay, its replacement was recruited and demoted without end. The two that are kept are now chosen in one place.
+Seed 9000000281 had a plain pipe wait for its turn to copy a loan that had come back. That wait is old and intended, but no random run had reached it, and the holder did not report it as the making of a copy. It does now.
+Three scenarios test the budget by counting streams with one or two copies. They now run with no third copy for a backlog, and assert what they did.
+
+**Tests.** `third_copies::`, and `recopying::so_it_does_on_a_link_of_half_the_speed`, which was expected to fail. The random runs from seed 9000000000 on, and a kind of the stories, give every exposed byte a third copy. Those with a small budget also overdraw it.
+
 ## What is left
 
-- The defaults suit 100 Mbit/s. No bound keeps 5 s on a link or a processor that slows down after the bytes were saved.
+- Up to 3% of the budget, 1 MiB by default, rests on two copies at each holder. After a death that needs a link of a thirtieth of the assumed speed, about 3 Mbit/s. A smaller `shared-budget` lowers it.
 - After a death, a full node takes the copies for which no other has room, since they would otherwise stay single. It is then over its ceiling until they are read, so a further death can take longer.
 - A process whose FIFOs hold more than the reserve does not move until it has read them.
 - If every node with a reader of a stream is out of places, the queue cannot follow there, and writes wait.

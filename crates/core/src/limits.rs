@@ -23,6 +23,8 @@ pub struct Limits {
     /// The same for the bytes of shared inboxes, held here or standing by, but their reserve ends at about
     /// a fifth more. If this node dies they must all be copied again within 5 s, which the default allows at 100 Mbit/s.
     pub shared_bytes: u64,
+    /// Once the exposed inboxes that a node holds have more than this part of that, each has a third copy.
+    pub backlog_percent: u64,
     /// How many of them may have a reader away from their holder, or none yet. They all fail over at once.
     pub shared_streams: u64,
     pub references_max: usize,
@@ -58,6 +60,7 @@ impl Default for Limits {
         Self {
             budget_bytes: 256 << 20,
             shared_bytes: Self::SHARED_BYTES_DEFAULT,
+            backlog_percent: 3,
             shared_streams: Self::SHARED_STREAMS_DEFAULT,
             references_max: 100_000,
             window_bytes: 256 << 10,

@@ -50,6 +50,8 @@ marks! {
     MirrorReplaced,
     StandbySeeded,
     StandbyDemoted,
+    ThirdCopyMade,
+    Overdrawn,
     QuestionRenewed,
     QuestionRefused,
     Swapped,

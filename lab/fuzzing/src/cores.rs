@@ -56,6 +56,7 @@ fn id(node: usize) -> NodeId {
 impl Cluster {
     fn new(cramped: bool) -> Self {
         let tiny = Limits {
+            backlog_percent: 3,
             budget_bytes: 8 << 10,
             shared_bytes: 6 << 10,
             shared_streams: 4,

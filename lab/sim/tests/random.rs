@@ -4,16 +4,26 @@ use std::sync::mpsc;
 
 use driftline_core::Mark;
 use driftline_sim::{
-    FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_ON_TCP, FIRST_SIEGE, FIRST_STRAINED,
-    FIRST_VIGIL, PINNED, Trace, run_seed, sweep,
+    FIRST_BACKLOG, FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_ON_TCP, FIRST_SIEGE,
+    FIRST_STRAINED, FIRST_VIGIL, PINNED, Trace, run_seed, sweep,
 };
+
+const OF_BACKLOGS: [Mark; 2] = [Mark::ThirdCopyMade, Mark::Overdrawn];
 
 #[test]
 fn seeds_pass_and_take_every_rare_path() {
     let summary = sweep(0..3_000, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
-    let missed: Vec<_> = Mark::ALL.iter().filter(|&&mark| summary.marks.count(mark) == 0).collect();
+    let is_missed = |mark: &&Mark| summary.marks.count(**mark) == 0 && !OF_BACKLOGS.contains(mark);
+    let missed: Vec<_> = Mark::ALL.iter().filter(is_missed).collect();
     assert!(missed.is_empty(), "no seed reached {missed:?}");
+}
+
+#[test]
+fn seeds_with_third_copies_pass() {
+    let summary = sweep(FIRST_BACKLOG..FIRST_BACKLOG + 600, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
+    assert!(OF_BACKLOGS.iter().all(|&mark| summary.marks.count(mark) > 0), "{summary}");
 }
 
 #[test]

@@ -45,6 +45,7 @@ struct Sim {
     /// 3000000000 on are sieges, which aim at the copies of shared streams.
     /// Those from 4000000000 on have faults of more than ten minutes, and an arbiter that restarts.
     /// Those from 5000000000 on are of all these kinds in turn, with sharers that borrow.
+    /// So are those from 9000000000 on, in which all exposed bytes have a third copy.
     /// Every eighth has links of TCP, and the rest channels of datagrams. Add 10000000000 to any
     /// seed for channels, 20000000000 for TCP, or 30000000000 for a `give-up` of 8 to 30 s.
     #[arg(long, default_value_t = 0, value_name = "SEED")]

@@ -194,9 +194,7 @@ impl Budget {
     /// Whether an inbox that is not exposed may be offered for a new copy now. Its seed must not hold up
     /// those of the exposed ones, so on a node with too much to copy in time it waits until the link is free.
     pub fn may_copy_unexposed(&self) -> bool {
-        self.exposed.is_empty()
-            || self.exposed.is_copied_in_time(self.bytes)
-            || self.exposed.is_copied_at_once(self.copying_bytes)
+        self.exposed.is_empty() || self.exposed.is_copied_at_once(self.copying_bytes)
     }
 
     /// Whether a copy may be begun that is needed only if an unreachable node turns out to be dead.

@@ -19,6 +19,7 @@ pub(crate) struct Tally {
 
 pub(crate) struct Pool {
     max: Tally,
+    backlog_percent: u64,
     /// Of holders and of standbys.
     all: Tally,
     /// Of holders alone.
@@ -36,7 +37,8 @@ impl Tally {
 impl Pool {
     pub fn new(limits: &Limits) -> Self {
         let max = Tally { bytes: limits.shared_bytes, inboxes: limits.shared_streams };
-        Self { max, all: Tally::default(), held: Tally::default(), accounts: BTreeMap::new() }
+        let (all, held) = Default::default();
+        Self { max, backlog_percent: limits.backlog_percent, all, held, accounts: BTreeMap::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -124,6 +126,11 @@ impl Pool {
     /// Whether so many bytes would hold a seed behind them up for only a moment.
     pub fn is_copied_at_once(&self, bytes: u64) -> bool {
         bytes <= self.ceiling(3)
+    }
+
+    /// Whether the inboxes that are held here have more bytes than a slow link would carry in time.
+    pub fn has_backlog(&self) -> bool {
+        self.held.bytes > self.ceiling(self.backlog_percent)
     }
 
     fn ceiling(&self, percent: u64) -> u64 {

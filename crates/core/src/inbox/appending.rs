@@ -251,7 +251,8 @@ impl Holder {
     pub(super) fn blockage(&self, cx: &Context) -> Option<Blockage> {
         let replication = &self.replication;
         let uncopied = replication.election.is_open(self.ledger.questions())
-            || !replication.mirrors.iter().any(|it| it.seeded);
+            || !replication.mirrors.iter().any(|it| it.seeded)
+            || self.awaits_third_copy(cx);
         if self.state.is_stalled() {
             Some(Blockage::NoVerdict)
         } else if replication.owes() && uncopied {

@@ -86,12 +86,17 @@ impl Holder {
         !offers.nodes().is_empty() || mirrors.iter().any(awaits_seed)
     }
 
+    /// A late copy of it could lose no byte, and the link is busy with others.
+    pub(super) fn awaits_turn_to_copy(&self, cx: &Context) -> bool {
+        self.ledger.bytes() > 0
+            && (!self.is_exposed() || self.has_spare_copy(cx))
+            && !self.is_recruiting()
+            && !cx.budget.may_copy_unexposed()
+    }
+
     /// Asks `node` to take a copy, unless the exposed inboxes need the link.
     pub(super) fn offer(&mut self, cx: &mut Context, node: Option<NodeId>, burden: Burden) {
-        let may_wait = node.is_some()
-            && self.ledger.bytes() > 0
-            && (!self.is_exposed() || self.has_spare_copy(cx));
-        if may_wait && !self.is_recruiting() && !cx.budget.may_copy_unexposed() {
+        if node.is_some() && self.awaits_turn_to_copy(cx) {
             return cx.tick_soon();
         }
         self.replication.offers.make(cx, self.id, node, burden);

@@ -1,63 +1,70 @@
-//! A third copy, for an exposed inbox whose awaited write the `shared-budget` has no room for.
+//! A third copy, for an exposed inbox whose bytes might not be copied again within 5 s of a death.
 //!
-//! The budget bounds what must be copied again within 5 s of a death. A reader that merges many streams would
-//! wait for itself at that bound, and cannot be told from readers that are only slow. So such a write is taken
-//! once the inbox has a second standby. Its bytes then outlive two deaths however late a new copy is, since an
-//! outbid standby stays until the nominee has made one. They count against no budget, and are copied last.
+//! No budget bounds a copy's time on a link that slows down after the bytes were saved. So a node keeps
+//! only a small part of its `shared-budget` in two copies. Past that it has a *backlog*, and each exposed inbox
+//! that has bytes takes a second standby before it saves a write or lets a reader go elsewhere. Its bytes then
+//! outlive two deaths however late a new copy is, since an outbid standby stays until the nominee has made one.
+//!
+//! A reader that merges many streams would wait for itself at the end of the budget, and cannot be told from
+//! readers that are only slow. So an inbox with a third copy also takes an awaited write that the budget has
+//! no room for. It is then *overdrawn*, and its bytes count against no budget.
 
 use super::election;
 use super::holder::Holder;
 use super::placement::{self, Plan};
 use crate::context::Context;
 use crate::id::NodeId;
-use crate::ledger::Command;
+use crate::ledger::{Command, Spares};
+use crate::marks::Mark;
+use crate::timing::SWEEP;
 
 impl Holder {
-    /// It has two standbys, or no node is in reach for a second, and so none for a new copy either.
+    /// Its node has a backlog, and it has yet to get its second standby.
+    pub(super) fn awaits_third_copy(&self, cx: &Context) -> bool {
+        self.is_in_backlog(cx) && self.lacks_second_standby(cx)
+    }
+
+    /// Whether `node` is to take the third copy though it is full, once the others have refused too.
+    /// A reader's node comes last, since the inbox would move there and add to what that node holds.
+    pub(super) fn insists_on(&self, cx: &Context, node: NodeId) -> bool {
+        let attracts = |node| {
+            self.ledger.readers().any(|seat| seat.node == node || seat.destination == Some(node))
+                || self.destinations().any(|it| it == node)
+        };
+        self.awaits_third_copy(cx)
+            && (!attracts(node) || self.candidate(cx, |it| !attracts(it)).is_none())
+    }
+
     pub(super) fn may_overdraw(&self, cx: &Context) -> bool {
-        match self.sound_standbys().count() {
-            0 => false,
-            1 => self.is_on_every_fit_node(cx),
-            _ => true,
-        }
+        self.sound_standbys().next().is_some() && !self.lacks_second_standby(cx)
     }
 
-    fn is_on_every_fit_node(&self, cx: &Context) -> bool {
-        let has_copy = |node| node == cx.id || self.sound_standbys().any(|it| it == node);
-        let is_unfit =
-            |node| cx.peers.is_dead(node) || cx.suspects(node) || cx.roster.is_leaving(node);
-        cx.roster.nodes().all(|node| has_copy(node) || is_unfit(node))
-    }
-
-    /// Tells the standbys of each other.
     pub(super) fn overdraw(&mut self, cx: &mut Context) {
-        let standbys = Vec::from_iter(self.sound_standbys());
-        if !standbys.is_empty() && self.ledger.overdraft() != standbys {
-            self.apply(cx, Command::Overdraft(standbys));
+        if self.sound_standbys().next().is_some() {
+            cx.mark(Mark::Overdrawn);
+            self.name_spares(cx, true);
         }
     }
 
     /// Adds the second standby to the `plan` for as long as it is needed.
     pub(super) fn plan_third_copy(&mut self, cx: &mut Context, plan: &mut Plan) {
         let is_settled = self.replication.standbys().all(|it| it.seeded && it.overdue.is_none());
-        if self.ledger.is_overdrawn() && is_settled {
-            match self.ledger.queued() == 0 && self.ledger.loans().next().is_none() {
-                true => self.apply(cx, Command::Overdraft(Vec::new())),
-                false => self.overdraw(cx),
-            }
+        if is_settled {
+            self.update_spares(cx);
         }
-        if !self.ledger.is_overdrawn() && !self.has_write_beyond_reserve(cx) {
+        let has_spares = !self.ledger.spares().is_empty();
+        if !has_spares && !self.is_in_backlog(cx) && !self.has_write_beyond_reserve(cx) {
             return;
         }
         // One on a draining node stays only until it is replaced, and not if no node could replace it.
-        let may_stay = |node| !cx.roster.is_leaving(node) || !self.is_on_every_fit_node(cx);
-        let spare =
-            self.sound_standbys().find(|&node| !plan.keep.contains(&node) && may_stay(node));
-        if self.sound_standbys().filter(|node| plan.keep.contains(node)).count() < 2 {
-            plan.keep.extend(spare);
-        }
+        let may_stay = |node| !cx.roster.is_leaving(node) || self.candidate(cx, |_| true).is_some();
+        let mut standbys = Vec::from_iter(self.sound_standbys().filter(|&node| may_stay(node)));
+        standbys.sort_by_key(|node| (cx.roster.is_leaving(*node), !plan.keep.contains(node)));
+        plan.keep.extend(standbys.into_iter().take(2));
         let staying = self.sound_standbys().filter(|&node| !cx.roster.is_leaving(node));
-        if plan.recruit.is_none() && is_settled && staying.count() < 2 {
+        // A reader's destination is asked again and again, though it may be full or silent.
+        let is_vain = |node| self.awaits_third_copy(cx) && cx.buddies.is_shunned(cx.now, node);
+        if plan.recruit.is_none_or(is_vain) && is_settled && staying.count() < 2 {
             plan.recruit = placement::buddy(cx, |&node| {
                 !cx.roster.is_leaving(node) && self.replication.standbys().all(|it| it.node != node)
             });
@@ -66,14 +73,14 @@ impl Holder {
 
     /// A nominee puts its new copy off for their sake, so it must notice if they fail.
     pub(super) fn watch_spare_copies(&self, cx: &mut Context) {
-        for &node in self.ledger.overdraft() {
+        for &node in self.ledger.spares() {
             if node != cx.id && self.replication.is_provisional() {
                 election::silence(cx, node);
             }
         }
     }
 
-    /// It is overdrawn, and its bytes are on a second node though one copy may have died.
+    /// It has had a third copy, and its bytes are on a second node though one copy may have died.
     pub(super) fn has_spare_copy(&self, cx: &Context) -> bool {
         let is_outbid = |&node: &NodeId| {
             node != cx.id
@@ -82,10 +89,59 @@ impl Holder {
                 && !cx.suspects(node)
                 && !cx.peers.is_dead(node)
         };
-        self.ledger.is_overdrawn()
+        let spares = self.ledger.spares();
+        !spares.is_empty()
             && (self.sound_standbys().next().is_some()
-                || self.replication.is_provisional()
-                    && self.ledger.overdraft().iter().any(is_outbid))
+                || self.replication.is_provisional() && spares.iter().any(is_outbid))
+    }
+
+    fn is_in_backlog(&self, cx: &Context) -> bool {
+        cx.budget.exposed.has_backlog() && self.has_exposed_bytes()
+    }
+
+    fn has_exposed_bytes(&self) -> bool {
+        self.is_exposed() && self.ledger.bytes() > 0 && self.ledger.ending().is_none()
+    }
+
+    /// If no node is in reach for a second standby, none is for a new copy after a death either.
+    fn lacks_second_standby(&self, cx: &Context) -> bool {
+        self.sound_standbys().count() < 2 && self.candidate(cx, |_| true).is_some()
+    }
+
+    /// A node in reach that could be a further standby, or is about to be one.
+    fn candidate(&self, cx: &Context, suits: impl Fn(NodeId) -> bool) -> Option<NodeId> {
+        placement::buddy(cx, |&node| {
+            suits(node)
+                && cx.roster.contains(node)
+                && !cx.roster.is_leaving(node)
+                && self.sound_standbys().all(|it| it != node)
+        })
+    }
+
+    /// Keeps the ledger's list of standbys current for as long as it is to have a third copy.
+    fn update_spares(&mut self, cx: &mut Context) {
+        let is_unread = self.ledger.queued() > 0 || self.ledger.loans().next().is_some();
+        let is_overdrawn = self.ledger.is_overdrawn() && is_unread;
+        if self.ledger.spares().is_empty() {
+            if self.is_in_backlog(cx) && self.sound_standbys().count() > 1 {
+                cx.mark(Mark::ThirdCopyMade);
+                self.name_spares(cx, false);
+            }
+        // A stream that is read as fast as it is written would otherwise take a new copy for each write.
+        } else if is_overdrawn || self.has_exposed_bytes() || cx.now.since(self.regrouped) < SWEEP {
+            self.name_spares(cx, is_overdrawn);
+        } else {
+            self.apply(cx, Command::Spares(Spares::default()));
+        }
+    }
+
+    /// Tells the standbys of each other.
+    fn name_spares(&mut self, cx: &mut Context, is_overdrawn: bool) {
+        let nodes = Vec::from_iter(self.sound_standbys());
+        let is_news = self.ledger.spares() != nodes || self.ledger.is_overdrawn() != is_overdrawn;
+        if !nodes.is_empty() && is_news {
+            self.apply(cx, Command::Spares(Spares { nodes, is_overdrawn }));
+        }
     }
 
     /// The latest first, since that one replaces any whose node drains.

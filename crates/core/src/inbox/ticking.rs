@@ -113,8 +113,9 @@ impl Holder {
             && replication.offers.nodes().is_empty()
             && replication.successor.is_none()
             && ledger.succession().is_none()
-// It looks for a node to take its third copy.
-&& !ledger.is_overdrawn()
+            // It looks for a node to take its third copy.
+            && ledger.spares().is_empty()
+            && !self.awaits_third_copy(cx)
             && self.leaving.is_empty()
             && is_in_place
             && self.has_warned_of_suspects(cx, standby.node)

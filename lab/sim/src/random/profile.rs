@@ -25,6 +25,8 @@ pub const FIRST_SIEGE: u64 = 3_000_000_000;
 pub const FIRST_LONG: u64 = 4_000_000_000;
 /// The seeds from here on are of each of the kinds above in turn, with sharers that borrow.
 pub const FIRST_LENDING: u64 = 5_000_000_000;
+/// The seeds from here on are of each of the kinds above in turn, and all exposed bytes have a third copy.
+pub const FIRST_BACKLOG: u64 = 9_000_000_000;
 /// The seeds from here on are those from zero once more, all with channels for their direct links.
 pub const FIRST_ON_CHANNELS: u64 = 10_000_000_000;
 /// And those from here on are all on TCP, as where UDP is blocked.
@@ -102,12 +104,27 @@ impl Profile {
     }
 
     fn draw_kind(seed: u64, rng: &mut Rng) -> Self {
+        if seed >= FIRST_BACKLOG {
+            return Self::draw_kind(seed % 6 * FIRST_VIGIL + seed % 1_000, rng).with_backlog(seed);
+        }
         if seed >= FIRST_LENDING {
             let kinds = [0, FIRST_VIGIL, FIRST_STRAINED, FIRST_SIEGE, FIRST_LONG];
             return Self::draw_kind(kinds[seed as usize % kinds.len()], rng).with_loans(seed);
         }
         let profile = Self::draw_any(seed, rng);
         if (FIRST_SIEGE..FIRST_LONG).contains(&seed) { profile.besieged(rng) } else { profile }
+    }
+
+    fn with_backlog(mut self, seed: u64) -> Self {
+        let limits = &mut self.setup.limits;
+        limits.backlog_percent = 0;
+        // Only a run that counts as overloaded may have calls refused for want of room.
+        if limits.budget_bytes < Limits::default().budget_bytes {
+            limits.shared_bytes = limits.budget_bytes / 16;
+        }
+        self.ops.extend([Op::Duplicate, Op::Start].repeat(2));
+        self.setup.seed = seed;
+        Self { grain: 8, ..self }
     }
 
     fn with_loans(mut self, seed: u64) -> Self {

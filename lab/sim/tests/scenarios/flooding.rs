@@ -5,6 +5,7 @@ use crate::support::*;
 /// A sixteenth of the real limits, with the least budget.
 const WRITE_BYTES: usize = 256 << 10;
 const LIMITS: Limits = Limits {
+    backlog_percent: 3,
     shared_bytes: Limits::SHARED_BYTES_DEFAULT,
     shared_streams: Limits::SHARED_STREAMS_DEFAULT,
     budget_bytes: 4 * WRITE_BYTES as u64,

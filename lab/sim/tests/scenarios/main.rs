@@ -56,5 +56,6 @@ mod stragglers;
 mod stranded;
 mod support;
 mod surviving_copy;
+mod third_copies;
 mod trails;
 mod writing;

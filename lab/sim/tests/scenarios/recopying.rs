@@ -18,6 +18,11 @@ fn scaled() -> Scenario {
     limited(MACHINES, Limits { shared_bytes: SHARED_BYTES, ..Limits::default() })
 }
 
+/// No backlog gets a third copy, so the budget alone must keep a new copy in time.
+fn without_backlog(shared_bytes: u64) -> Scenario {
+    limited(MACHINES, Limits { shared_bytes, backlog_percent: u64::MAX, ..Limits::default() })
+}
+
 #[test]
 fn a_standby_that_takes_over_sends_its_queue_only_to_a_reader() {
     for away in 1..MACHINES {
@@ -39,18 +44,17 @@ fn a_standby_that_takes_over_sends_its_queue_only_to_a_reader() {
 /// The writers offer three times what the slow link could copy in time.
 #[test]
 fn a_full_backlog_outlives_a_second_death_five_seconds_after_the_first() {
-    outlive_two_deaths(SLOW);
+    outlive_two_deaths(without_backlog(SHARED_BYTES), SLOW, true);
+    outlive_two_deaths(scaled(), SLOW, false);
 }
 
-/// An open defect, asserted to fail: nothing fits the budget to the link's real speed.
 #[test]
-#[should_panic(expected = "some have one copy")]
 fn so_it_does_on_a_link_of_half_the_speed() {
-    outlive_two_deaths(Impairment { bytes_per_second: SLOW.bytes_per_second / 2, ..SLOW });
+    let link = Impairment { bytes_per_second: SLOW.bytes_per_second / 2, ..SLOW };
+    outlive_two_deaths(scaled(), link, false);
 }
 
-fn outlive_two_deaths(link: Impairment) {
-    let mut s = scaled();
+fn outlive_two_deaths(mut s: Scenario, link: Impairment, has_two_copies: bool) {
     (0..120).for_each(|number| _ = fifo(&mut s, 0, number, Direction::Read));
     s.run(SECOND);
     let standby = s.mirrors()[0];
@@ -70,7 +74,7 @@ fn outlive_two_deaths(link: Impairment) {
     s.strike(Fault::PowerLoss(0));
     let due = s.now() + PROMISED;
     s.stop_on(Mark::StandbyWon);
-    assert!(s.node(standby).single_copies() > 0);
+    assert!(!has_two_copies || s.node(standby).single_copies() > 0);
     s.run(due - s.now());
     assert_eq!(s.node(standby).single_copies(), 0, "some have one copy");
     s.strike(Fault::PowerLoss(standby));
@@ -287,7 +291,7 @@ fn a_merge_beyond_the_budget_ends_in_any_cluster_and_leaves_no_third_copy() {
 
 #[test]
 fn a_stream_takes_one_write_beyond_the_budget_and_only_for_a_reader_that_waits() {
-    let mut s = scaled();
+    let mut s = without_backlog(SHARED_BYTES);
     let readers = Vec::from_iter((0..60).map(|number| {
         let [reader, writer] =
             [Direction::Read, Direction::Write].map(|it| fifo(&mut s, 0, number, it));
@@ -363,7 +367,7 @@ fn stall_in_writes_of(s: &mut Scenario, sharers_on: Option<Machine>) -> Vec<End>
 #[test]
 fn small_writes_for_waiting_readers_stay_within_the_reserve() {
     let shared_bytes = 32 << 10;
-    let mut s = limited(MACHINES, Limits { shared_bytes, ..Limits::default() });
+    let mut s = without_backlog(shared_bytes);
     let writers = Vec::from_iter((0..60).map(|number| {
         let reader = fifo(&mut s, 0, number, Direction::Read);
         s.start_read(reader, 8);

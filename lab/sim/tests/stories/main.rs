@@ -35,6 +35,14 @@ fn one_death_costs_no_saved_byte_in_a_harsh_series_of_faults() {
 }
 
 #[test]
+fn one_death_costs_no_saved_byte_of_a_stream_with_a_third_copy() {
+    play(|seed| {
+        let kind = [Kind::Varied, Kind::Harsh, Kind::Faultless][seed as usize % 3];
+        varied::story(kind, driftline_sim::FIRST_BACKLOG + seed)
+    });
+}
+
+#[test]
 fn a_failover_with_no_fault_loses_no_end() {
     play(|seed| varied::story(Kind::Faultless, seed));
 }

@@ -2,6 +2,7 @@
 //! nodes drain and the arbiter fails. Faults aim at the steps of moves too, and so leave some in doubt.
 
 use bytes::Bytes;
+use driftline_sim::FIRST_BACKLOG;
 use driftline_sim::{FaultId, Impairment};
 use fastrand::Rng;
 
@@ -102,6 +103,9 @@ impl Story {
             ..Setup::plain(machines)
         };
         setup.conditions.latency = MS..=rng.u64(1..4) * MS;
+        if seed >= FIRST_BACKLOG {
+            setup.limits.backlog_percent = 0;
+        }
         let mut s = Scenario::with(setup);
         let [near, far, post] = [(); 3].map(|()| rng.usize(..machines));
         let (writer, first) = match rng.bool() {
