@@ -87,7 +87,7 @@ impl Holder {
     }
 
     /// A late copy of it could lose no byte, and the link is busy with others.
-    pub(super) fn awaits_turn_to_copy(&self, cx: &Context) -> bool {
+    fn awaits_turn_to_copy(&self, cx: &Context) -> bool {
         self.ledger.bytes() > 0
             && (!self.is_exposed() || self.has_spare_copy(cx))
             && !self.is_recruiting()
@@ -96,7 +96,8 @@ impl Holder {
 
     /// Asks `node` to take a copy, unless the exposed inboxes need the link.
     pub(super) fn offer(&mut self, cx: &mut Context, node: Option<NodeId>, burden: Burden) {
-        if node.is_some() && self.awaits_turn_to_copy(cx) {
+        self.replication.offers.is_put_off = node.is_some() && self.awaits_turn_to_copy(cx);
+        if self.replication.offers.is_put_off {
             return cx.tick_soon();
         }
         self.replication.offers.make(cx, self.id, node, burden);
