@@ -12,6 +12,19 @@ Each of these came from using the product as a newcomer would. None needed a fau
 | `down` discarded jobs in silence. | Refuse without a flag, which breaks every script's cleanup and leaves its cluster running. | It names them, and asks only at a terminal. |
 | `config check` passed what a daemon could not open. | Try the real `bind` and `mkdir`, which fails while the daemon runs, and that is when the check is used. | It compares the file's addresses, and looks at the directories. An empty path, an empty entry and a `~` are refused, as each silently meant another place. |
 
+## A build that is wider than the quota
+
+`make -j160` failed at `quota-processes`, 128, on make's own node, though other nodes had room. Each `driftline sh` is a client there.
+
+| option | outcome |
+| --- | --- |
+| Wait while the node turns the client away | Built first, and wrong. A stage is born on its launcher's node, so it needs a second place for a moment. With a quota of 4, four clients got in and all four launches failed. |
+| Wait for the launch too | Deadlocks, once waiting clients hold every place. |
+| Do not count a stage that is bound elsewhere | A stage whose placement is refused starts where it was born, so the quota would no longer be a bound. |
+| **Reserve the second place at once, or give up both** | Chosen. The node already kept a place for a spawn in progress, and `Reserve` takes that place earlier. |
+
+Test: `recipes::recipes_beyond_the_callers_quota_wait_for_a_place`. It costs each recipe one more call to its own node. `run` still fails at the quota, since nothing else limits how many a script starts.
+
 ## A target that make does not name
 
 Without an answer from the dry run, an old file that the recipe had rewritten after an interrupt got its earlier time back. That was right for a target and wrong for a source, and the recipe

@@ -135,6 +135,10 @@ impl Node {
         self.block_on(self.0.launch(kind, title, arguments, give, on))
     }
 
+    pub fn reserve(&self) -> Result<()> {
+        self.block_on(self.0.reserve())
+    }
+
     pub fn nodes(&self) -> Result<Vec<u64>> {
         self.block_on(self.0.nodes())
     }

@@ -116,6 +116,9 @@ numbered! {
         /// `[descriptor]`. Replies `Data` or `Message` with a loan that was `Withheld`, whole and with its
         /// descriptors, or fails with `WouldBlock` if that is no longer the client's.
         Redeem = 42,
+        /// `[]`. Sets one of the user's processes on this node aside for the client's next `Spawn` or
+        /// `Launch`, until the client moves or ends. Replies `Done`, or fails with `OverQuota`.
+        Reserve = 43,
 
         /// `[version, the two halves of the process's identifier, descriptors inherited, arriving]`
         /// the node's name. Comes first. If the process is arriving, `Restore` follows.

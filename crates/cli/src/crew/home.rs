@@ -91,16 +91,22 @@ pub fn join_open_node(sockets: &Sockets) -> Result<(Node, PathBuf)> {
     }
 }
 
-/// As `join_open_node`, but it waits for one of the user's other processes to end if the quota is full.
+/// As `join_open_node`, but it waits until the user's quota has room for this command and for one stage,
+/// which is born on this node. It holds neither place meanwhile, or waiting commands could take them all.
 fn await_place(sockets: &Sockets) -> Result<(Node, PathBuf)> {
     let mut tell_at = Some(Instant::now() + SILENT_WAIT_MAX);
     loop {
-        match join_open_node(sockets) {
+        let reserve = |(node, socket): (Node, _)| match node.reserve() {
+            Ok(()) => Ok((node, socket)),
+            Err(error) => node.exit().and(Err(error)).map_err(Into::into),
+        };
+        match join_open_node(sockets).and_then(reserve) {
             Err(error) if error.to_string().contains(AT_THE_QUOTA) => {
                 if tell_at.take_if(|at| Instant::now() >= *at).is_some() {
                     output::note(format_args!("driftline: waiting for a place: {error}"));
                 }
-                thread::sleep(RETRY);
+                // Commands that tried in step would keep taking each other's second place.
+                thread::sleep(RETRY.mul_f64(rand::random_range(0.5..1.5)));
             }
             joined => return joined,
         }

@@ -1,7 +1,7 @@
 //! How `driftline sh` takes make's arguments, and what it does when it cannot run a recipe at once.
 
 use super::Rig;
-use super::builds::bash;
+use super::builds::{bash, driftline_as_nobody};
 
 #[test]
 fn it_takes_the_options_that_bash_does() {
@@ -20,6 +20,20 @@ fn it_takes_the_options_that_bash_does() {
             .map(|it| bash(&rig, &format!("HOME=$PWD make SHELL={it}")).finish().expect(0, &[]));
         assert_eq!(ours, theirs, "{flags}");
     }
+}
+
+#[test]
+fn recipes_beyond_the_callers_quota_wait_for_a_place() {
+    let up = "up --detach --nodes 4 --users everyone --quota-processes 4";
+    let rig = Rig::with(|sandbox| sandbox.command(up));
+    let recipe = "@until [ -e go ]; do sleep 0.05; done; echo $@";
+    rig.write("Makefile", &format!("T := 1 2 3 4 5 6 7\nall: $(T)\n$(T):\n\t{recipe}"));
+    let shell = format!("SHELL='{} sh'", driftline_as_nobody(&rig));
+    let script = format!("DRIFTLINE_SOCKET=cluster/sockets/n0.clients make -j7 {shell} | sort");
+    let make = bash(&rig, &script);
+    make.await_said(&["waiting for a place"], 3);
+    rig.write("go", "");
+    assert_eq!(make.finish().expect(0, &[]), "1\n2\n3\n4\n5\n6\n7\n");
 }
 
 /// The `/proc` here has only make's `exe`.

@@ -152,6 +152,12 @@ impl Node {
         self.bear(Kind::Launch, on, give, data.ok_or_else(too_long))
     }
 
+    /// Sets one of its user's processes on this node aside, so that the quota cannot refuse the next
+    /// `spawn` or `launch`. That lasts until this program moves.
+    pub async fn reserve(&self) -> Result<()> {
+        self.0.call(Kind::Reserve, &[], &[]).await.map(drop)
+    }
+
     /// The identifier of each node of the cluster, this program's own first.
     pub async fn nodes(&self) -> Result<Vec<u64>> {
         Ok(self.0.call(Kind::Nodes, &[], &[]).await?.values)

@@ -476,6 +476,10 @@ impl Charge {
         Self { bytes: CALL_BYTES, refusal: Some(failure), ..Self::default() }
     }
 
+    pub fn done() -> Self {
+        Self { form: Form::Done, ..Self::listing() }
+    }
+
     pub fn listing() -> Self {
         Self { bytes: CALL_BYTES, form: Form::ListsNodes, ..Self::default() }
     }

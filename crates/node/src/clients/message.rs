@@ -27,6 +27,7 @@ pub enum Message {
     Spawn { give: Vec<Descriptor>, on: Option<String>, command: Command },
     Launch { give: Vec<Descriptor>, on: NodeId, kind: String, title: String, arguments: Bytes },
     Nodes,
+    Reserve,
     Abandon(Descriptor),
 }
 
@@ -72,6 +73,7 @@ impl Message {
                 }
             }
             (Kind::Nodes, []) => Self::Nodes,
+            (Kind::Reserve, []) => Self::Reserve,
             (Kind::Abandon, &[descriptor]) => Self::Abandon(Descriptor(descriptor)),
             _ => {
                 let (numbers, form) = match (kind, &numbers[..]) {

@@ -20,6 +20,8 @@ pub enum Form {
     /// A status says that too, and then which node is unreachable, or 0.
     ShowsUnreachable,
     ListsNodes,
+    /// The node has done what was asked, and the core's answer to a stand-in does not matter.
+    Done,
 }
 
 pub(super) fn frame(

@@ -46,6 +46,8 @@ pub(super) struct Process {
     pub has_place: bool,
     /// So do the children of these calls.
     pub kept_places: BTreeSet<CallId>,
+    /// One more is kept for its next spawn.
+    pub has_reserved_place: bool,
     /// For the programs of the operating system that it starts.
     pub cgroup: OnceCell<Arc<Lease>>,
     pub books: Entry,
@@ -130,6 +132,7 @@ impl Process {
             watch: None,
             opener: None,
             has_place: false,
+            has_reserved_place: false,
             cgroup: OnceCell::new(),
             books: Entry::new(),
         }

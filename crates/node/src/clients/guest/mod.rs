@@ -250,7 +250,8 @@ impl Guest {
                 );
                 self.bear(cx, give, child, Ok(Some(on)));
             }
-            Message::Nodes => self.list_nodes(cx),
+            Message::Nodes => self.answer(cx, Charge::listing()),
+            Message::Reserve => self.reserve(cx),
         }
         Ok(())
     }
@@ -327,7 +328,7 @@ impl Guest {
     ) {
         let mut accounts = self.commons.accounts.borrow_mut();
         let request = Request::Spawn { give: give.clone() };
-        let place = cx.tenants.check_place(cx.owner, cx.spawns);
+        let place = cx.check_place();
         let (charge, target) = match place.map_err(|why| Failure(Cause::OverQuota, why)).and(on) {
             Ok(target) => {
                 (self.papers.calls.quote(&accounts, &request, child.arguments.len()), target)
@@ -341,11 +342,17 @@ impl Guest {
         self.papers.calls.begin(&mut accounts, call, charge);
     }
 
+    fn reserve(&mut self, cx: &mut Context) {
+        let refusal = |why| Charge::refused(Failure(Cause::OverQuota, why));
+        let charge = cx.reserve_place().map_or_else(refusal, |()| Charge::done());
+        self.answer(cx, charge);
+    }
+
     /// The core knows no such call, so one that it answers at once stands in for it.
-    fn list_nodes(&mut self, cx: &mut Context) {
+    fn answer(&mut self, cx: &mut Context, charge: Charge) {
         let call = cx.call(Request::Status(NO_DESCRIPTOR));
         let mut accounts = self.commons.accounts.borrow_mut();
-        self.papers.calls.begin(&mut accounts, call, Charge::listing());
+        self.papers.calls.begin(&mut accounts, call, charge);
     }
 
     fn on_trouble(&mut self, cx: &mut Context, trouble: Trouble) {
@@ -392,10 +399,10 @@ impl Program for Guest {
     fn completed(&mut self, cx: &mut Context, call: CallId, result: Result<Reply, CallError>) {
         let form = self.papers.calls.form(call);
         let result = self.papers.calls.end(&mut self.commons.accounts.borrow_mut(), call, result);
-        let (kind, numbers, data) = if form == Form::ListsNodes {
-            reply::nodes(call, cx.node().id, self.commons.names.open())
-        } else {
-            reply::frame(call, form, result)
+        let (kind, numbers, data) = match form {
+            Form::ListsNodes => reply::nodes(call, cx.node().id, self.commons.names.open()),
+            Form::Done => (Kind::Done, vec![call.0], Vec::new()),
+            _ => reply::frame(call, form, result),
         };
         self.send(cx, kind, &numbers, &data);
         self.wire.iter().for_each(|wire| wire.bound_replies(&self.papers.calls));
