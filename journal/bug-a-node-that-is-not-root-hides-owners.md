@@ -24,3 +24,6 @@ A node that is root maps every id to itself, and needs none of this.
 ## Open
 
 A static program, or one in Go, still sees 65534, for the reasons in the table. Expected to fail: `carried::so_does_a_static_program_there`.
+
+A stage that is never to move needs no user namespace, so `--no-moves` goes without, and every program then sees the true owners: `carried::it_does_in_a_stage_that_is_never_to_move`.
+It is off by default, since such a stage holds up a drain and has no `$TMPDIR` of its own. For a stage that can move there is no fix.

@@ -1,6 +1,6 @@
 # A lock that names a pid excludes no other stage
 
-Status: partly fixed
+Status: fixed for `kill` and `pidfd_open`; see the last section
 
 **Found by** an independent test of `run` and make.
 
@@ -24,7 +24,7 @@ With PostgreSQL 15, a second line now stops at `postmaster.pid`, and a line that
 
 **Cost.** A `kill` that finds nothing takes a round trip to the warden. For a pid that is not the stage's own, that also looks at each of the machine's processes, which took 7 ms for 660 of them on a busy machine.
 
-## Open
+## What that left open
 
 - Two stages may be on different machines, and the machine's own processes have other pids than a stage's. A right answer there takes pids that are unique in the cluster, which [they are not](bug-two-stages-had-one-pid.md).
 - A program that looks in `/proc`, or that the preloaded library does not reach, still finds nothing. Nor does one whose stage has no filter, as on a node without the CRIU of `scripts/install-criu`.
@@ -32,3 +32,29 @@ With PostgreSQL 15, a second line now stops at `postmaster.pid`, and a line that
 - While a stage moves within a machine, its other copy can keep an ended process's pid alive for a moment.
 
 Expected to fail, of `/proc`: `callers::a_line_finds_that_the_pid_of_another_lives`.
+
+## Pids fail safe
+
+The first fix still called a pid dead whenever it found nothing, which is a guess in the unsafe direction: the holder may be a plain process, or on another machine. And a static program never asked.
+Unique pids would answer it exactly, but there are about 2,000 for each node of a large cluster, and a namespace cannot be kept in a range.
+
+So the seccomp filter now reports each `kill` with no signal, and the warden never says "dead" without knowing (`supervisor/pids.rs`). It searches the plain processes of the machine and its other stages.
+If that finds nothing and the cluster has ever listed a node at another machine's address, the call succeeds, and the line fails with 125 and names the pid. `--unknown-pids` gives the answer instead.
+
+| choice | why |
+| --- | --- |
+| Succeed, and not `EPERM` | PostgreSQL takes `EPERM` for a stale lock. |
+| Kill a line that asks twice about one such pid | `while kill -0 $pid` would never end, so its 125 would never come. A worker is spared, as it has other clients. |
+| Do not remember that a pid was found here, and call it dead once it has gone | Its stage may only have moved to another machine. |
+| Report `pidfd_open` too, and fail it with `EPERM` | Go's `FindProcess` believes its `ESRCH`, and goes back to `kill` on any other error. |
+| Leave real signals out of the filter | A handler could then fail a static program's `kill` of its own child with `EINTR`, and the warden injects such calls in a move. The library follows an `ESRCH` with a probe. |
+| A probe from `/tmp/hsperfdata_*` is no failure | A JVM goes there to ask about each stale file. The preloaded library keeps it out of that directory, but `env -i java` has no library. |
+| Count how often the stage's pids have run out | By first and last pid alone, a stage that had used all of them once took its own dead children for strangers'. That was harmless before, and would now fail it. |
+
+Every stage with namespaces now has the filter. Before, a node whose CRIU was not that of `scripts/install-criu` went without, since only that CRIU can move a program that has it. Safety of locks was put first: such a node still moves by twins.
+
+**Wrong guess.** The search had told machines apart by `/proc/PID/ns/net`. A warden in a user namespace may not read that link of any process outside, so it now compares the inode of `/proc/PID/net/unix`.
+
+**Tests.** `pids::`, against bash where one machine can show it.
+
+**Still open.** A program that looks in `/proc` finds nothing. A holder is missed whose pid the asking stage has also given out. A handler without `SA_RESTART` can fail a static program's `kill -0` with `EINTR`, as it can [its other reported calls](bug-a-signal-failed-calls-that-the-filter-reports.md).

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::record::Loan;
 use super::source::Remainder;
+use driftline_stage::group_signals::Received;
 use driftline_stage::{Activity, Exit};
 
 /// Under which the job's keepers listen, among the names of its owner.
@@ -157,6 +158,7 @@ pub struct StageSummary {
     pub has_ended: bool,
     /// The first reason why its result is not to be trusted.
     pub failure: Option<String>,
+    pub(crate) group_signals: Received,
     pub activity: Activity,
 }
 

@@ -87,6 +87,7 @@ impl Record {
                 (stage.node, stage.run) = (Some(name), Some(node));
                 stage.has_begun |= frozen.is_some();
             }
+            Ok(Report::GroupSignal(signal)) => _ = stage.group_signals.note(signal),
             Ok(Report::Begun) => stage.has_begun = true,
             Ok(Report::Lingers) => stage.lingers = true,
             Ok(Report::StoppedLingering) => stage.lingers = false,

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 use std::rc::Rc;
 
+use driftline_arbiter::Entry;
 use driftline_core::NodeId;
 
 use crate::Identity;
@@ -15,6 +16,7 @@ pub struct RosterCache {
     is_used: Cell<bool>,
     is_due: Cell<bool>,
     has_news: Cell<bool>,
+    has_other_machines: Cell<bool>,
     declared_dead: RefCell<HashSet<NodeId>>,
 }
 
@@ -39,9 +41,17 @@ impl RosterCache {
         self.has_news.set(true);
     }
 
-    /// The operator was wrong, and that run's next silence proves nothing.
-    pub(crate) fn on_joined(&self, node: NodeId) {
-        self.declared_dead.borrow_mut().remove(&node);
+    /// Whether any node has been listed at another machine's address. One that has left may still run programs.
+    pub fn has_other_machines(&self) -> bool {
+        self.has_other_machines.get()
+    }
+
+    pub(crate) fn on_joined(&self, node: &Entry, here: &Identity) {
+        // The operator was wrong, and that run's next silence proves nothing.
+        self.declared_dead.borrow_mut().remove(&node.id);
+        let address = node.address.ip();
+        self.has_other_machines
+            .update(|it| it || !address.is_loopback() && address != here.address.ip());
     }
 
     /// Whether anything has changed since this was last asked.

@@ -1,25 +1,18 @@
-//! Asking about a pid that the stage's own namespace lacks. `stage/src/supervisor/neighbours.rs` answers.
+//! `kill`, of which the filter reports some calls. `stage/src/supervisor/pids.rs` answers those with no signal.
 
-use crate::layout::PID_DESCRIPTOR;
-use crate::system::{ask_warden, errno, set_errno};
+use crate::files::repeat;
+use crate::system::{errno, set_errno};
 
 const EPERM: i32 = 1;
 const ESRCH: i32 = 3;
 
 interpose! {
-    /// Another stage's process can be found, but gets no signal.
+    /// A process outside the stage gets no signal, but must not be taken for dead.
     fn kill(pid: i32, signal: i32) -> i32 {
-        let (earlier, result) = (errno(), next!(kill(pid, signal) -> i32));
-        if result == 0 || pid <= 0 || errno() != ESRCH {
-            return result;
-        }
-        match -ask_warden(PID_DESCRIPTOR, [pid as usize, 0, 0]) as i32 {
-            0 if signal == 0 => {
-                set_errno(earlier);
-                return 0;
-            }
-            0 | EPERM => set_errno(EPERM),
-            _ => {}
+        let send = |signal: i32| repeat(&|| next!(kill(pid, signal) -> i32));
+        let result = send(signal);
+        if result != 0 && signal != 0 && errno() == ESRCH && send(0) == 0 {
+            set_errno(EPERM);
         }
         result
     }

@@ -27,12 +27,12 @@ pub use protocol::activity::{Activity, Change, Observe, OutputFile};
 pub use protocol::attributes::Attributes;
 pub use protocol::plan::{
     Exit, FileRange, FileState, Inherited, Input, NamedJobserver, OWN_TMPDIR_PREFIX, Order, Plan,
-    Report, StdinFile, UnixPath, Want, fatal_signal,
+    Report, StdinFile, UnixPath, UnknownPids, Want, fatal_signal,
 };
 pub use protocol::tmpdir::{
     KEPT_PREFIX, LeftFile, Manifest, NameUse, Piece, TemporaryNames, Tmpdir,
 };
-pub use protocol::{copying, numbered};
+pub use protocol::{copying, group_signals, numbered};
 pub use supervisor::attend;
 pub use supervisor::kernel::check_kernel;
 pub use supervisor::reserved_ids::check_reserved_ids;
@@ -46,7 +46,7 @@ pub fn register(programs: &mut Programs, paths: Paths) {
     if !paths.is_shared("/".as_ref()) {
         files::scratch::lay_way_back().ok();
     }
-    let site = Rc::new(site::Site { paths, ..Default::default() });
+    let site = Rc::new(site::Site { paths, roster: programs.roster(), ..Default::default() });
     let its_site = site.clone();
     programs.offer(
         remote_caches::KIND,

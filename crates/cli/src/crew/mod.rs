@@ -31,7 +31,8 @@ use driftline_client::{Direction, Endpoint, Framing, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::NodeId;
 use driftline_stage::copying::{Fate, Label, OutputCall};
-use driftline_stage::{Activity, Exit, Input, Order, Plan, Report, UnixPath, Want};
+use driftline_stage::group_signals::{Received, Relay, relays};
+use driftline_stage::{Activity, Exit, Input, Order, Plan, Report, UnixPath, UnknownPids, Want};
 use rand::seq::SliceRandom;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
@@ -83,9 +84,26 @@ pub struct Options {
     /// A program that connects to this Unix socket reaches one that listens under --listen-unix, on any node
     #[arg(long, value_name = "PATH", value_parser = name_of_path)]
     pub connect_unix: Vec<String>,
+    /// Keep each program on the node where it starts. Without root it then sees the true owners of files
+    // It gains no speed. On a node that is not root it spares the user namespace, in which a static program sees
+    // other users as 65534. Off, since such a program holds up a drain. Turn it on for a static or Go program that
+    // archives or checks owners. See `journal/bug-a-node-that-is-not-root-hides-owners.md`.
+    #[arg(long, conflicts_with = "churn")]
+    pub no_moves: bool,
+    /// What a program is told of a pid that its machine lacks, though another machine of the cluster may have it
+    ///
+    /// Without this it is told that the process lives, which keeps a lock safe, and the line fails with 125.
+    #[arg(long, value_name = "ANSWER")]
+    unknown_pids: Option<PidAnswer>,
     /// Say on stderr where each program starts, and each move
     #[arg(short, long)]
     pub verbose: bool,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum PidAnswer {
+    Alive,
+    Dead,
 }
 
 /// What the cluster calls a path: its absolute form.
@@ -114,6 +132,12 @@ impl Options {
                 .unwrap_or_default(),
             input,
             buffered: self.buffered_writes,
+            stays: self.no_moves,
+            unknown_pids: match self.unknown_pids {
+                None => UnknownPids::Fail,
+                Some(PidAnswer::Alive) => UnknownPids::Alive,
+                Some(PidAnswer::Dead) => UnknownPids::Dead,
+            },
             ..Plan::default()
         })
     }
@@ -134,6 +158,8 @@ pub struct Crew {
     probe: Probe,
     /// Nodes that the members are to outlive.
     avoided: Vec<NodeId>,
+    /// What the members have last been told of their `kill 0`.
+    relayed: Vec<Relay>,
 }
 
 struct Member {
@@ -147,6 +173,7 @@ struct Member {
     moving: Option<Instant>,
     /// When it will have run for as long as its last move stopped it.
     rested: Instant,
+    group_signals: Received,
 }
 
 enum Event {
@@ -228,6 +255,7 @@ impl Crew {
             events,
             probe: Probe::new(),
             avoided: Vec::new(),
+            relayed: Vec::new(),
         })
     }
 
@@ -303,6 +331,7 @@ impl Crew {
             name: None,
             moving: None,
             rested: Instant::now(),
+            group_signals: Received::default(),
         };
         self.members.push(member);
         thread::spawn(move || {
@@ -447,6 +476,11 @@ impl Crew {
                 member.settle(stopped);
                 return member.name.replace(name).is_none().then_some(News::Started);
             }
+            Ok(Some(Report::GroupSignal(signal))) => {
+                member.group_signals.note(signal);
+                self.relay_group_signals();
+                return None;
+            }
             Ok(Some(Report::Leaving)) => {
                 member.moving.get_or_insert_with(Instant::now);
                 return None;
@@ -508,7 +542,16 @@ impl Crew {
             _ => complain(format!("{who} was lost on node {at}")),
         }
         member.line = None;
+        self.relay_group_signals();
         Some(News::Ended(index, exit))
+    }
+
+    fn relay_group_signals(&mut self) {
+        let due = relays(self.members.iter().map(|it| (&it.group_signals, it.line.is_none())));
+        for &relay in due.iter().filter(|it| !self.relayed.contains(it)) {
+            self.members.iter().for_each(|member| member.order(Order::GroupSignal(relay)));
+        }
+        self.relayed = due;
     }
 }
 

@@ -419,9 +419,7 @@ fn a_kill_of_the_process_group_ends_every_stage() {
     abort_a_pipeline("kill 0");
 }
 
-/// Expected to fail: the line does not show it, and so is split.
 #[test]
-#[should_panic(expected = "driftline run: ")]
 fn so_does_one_in_a_script() {
     abort_a_pipeline("sh abort");
 }

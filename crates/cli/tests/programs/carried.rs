@@ -264,6 +264,10 @@ fn a_pipe_without_a_reader_moves_by_criu() {
 
 /// Runs it with and without a node that is not root, and has further groups.
 fn expect_true_owners(line: &str) {
+    expect_true_owners_under("./driftline run --buffered-writes", line);
+}
+
+fn expect_true_owners_under(run: &str, line: &str) {
     let as_member = |sandbox: &Sandbox, program: &str| {
         let (model, mut command) = (as_nobody(sandbox, ""), Command::new("setpriv"));
         command.args(["--reuid=65534", "--regid=65534", "--groups=12,34"]).args(program.split(' '));
@@ -275,7 +279,7 @@ fn expect_true_owners(line: &str) {
     let source = "#include <sys/stat.h>\nint main() { struct stat it; stat(\"f\", &it); printf(\"%d\", it.st_uid); }";
     compile_with(&rig, "static", source, &["-static"]);
     bash(&rig, "touch f; chown 5:34 f; ln -s f l; chown -h 6:7 l").finish().expect(0, &[]);
-    let [ours, plain] = ["./driftline run --buffered-writes", "bash -c"]
+    let [ours, plain] = [run, "bash -c"]
         .map(|it| Job::start(as_member(&rig, it).arg(line)).finish().expect(0, &[]));
     assert_eq!(ours, plain, "the owner is hidden");
 }
@@ -342,4 +346,17 @@ os.setxattr('g', 'system.posix_acl_access', struct.pack('<I' + 'HHi' * 5, 2, *en
 #[should_panic(expected = "the owner is hidden")]
 fn so_does_a_static_program_there() {
     expect_true_owners("./static");
+}
+
+#[test]
+fn it_does_in_a_stage_that_is_never_to_move() {
+    expect_true_owners_under("./driftline run --buffered-writes --no-moves", "./static; id -G");
+}
+
+#[test]
+fn such_a_stage_stays_on_any_node() {
+    let rig = Rig::new();
+    let job = rig.start("--no-moves", "cat");
+    rig.fails(&rig.move_command("cat"), 1, &["--no-moves"]);
+    job.finish().expect(0, &[]);
 }

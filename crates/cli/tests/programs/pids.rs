@@ -1,15 +1,26 @@
-//! A lock that names only a pid excludes the other lines on its machine, for just as long as its holder lives.
+//! A pid is called dead only if that is known, and `kill 0` reaches a whole pipeline.
 
-use super::builds::driftline_as_nobody;
+use std::process::{Command, Stdio};
+
+use super::builds::{bash, driftline_as_nobody};
 use super::callers::{STRICT, assert_as_with_bash};
 use super::shell::open_to_all;
+use super::signals::compile_with;
 use super::{Job, Rig, as_nobody};
+use crate::sandbox::eventually;
+
+/// No kernel gives this one out, though only just.
+const UNKNOWN: &str = "4194304";
+/// Asks in the way of Go, by `pidfd_open` and then by `kill`.
+const ASKER: &str = "int main(int count, char **words) { int pid = atoi(words[1]);
+    return puts(syscall(434, pid, 0) < 0 && errno == ESRCH || kill(pid, 0) ? \"dead\" : \"alive\") < 0; }";
 
 #[test]
 fn a_line_finds_another_lines_process_alive_until_that_is_killed() {
     let script = r#"rm -f pid go; mkfifo -m 666 pid go
         $R 'sleep 600 & echo $! >pid; cat go; kill -9 $!; wait' 2>/dev/null &
-        pid=$(cat pid); $R "kill -0 $pid; echo \$?"; : >go; wait; $R "kill -0 $pid; echo \$?""#;
+        pid=$(cat pid); $R "kill -0 $pid; echo \$?"; : >go; wait
+        if [ -e /proc/$pid ]; then echo 1; else $R "kill -0 $pid; echo \$?"; fi"#;
     let rig = open_to_all();
     let nobodys = format!("{} run", driftline_as_nobody(&rig));
     assert_as_with_bash(&rig, &[STRICT[0], STRICT[1], &nobodys], &[script]);
@@ -50,4 +61,143 @@ fn a_lines_own_ended_child_is_gone_though_another_line_has_its_pid() {
         format!("echo $(({pid} - 1)) >/proc/sys/kernel/ns_last_pid; : & wait; echo $!; kill -0 $!");
     assert_eq!(rig.start("", &line).finish().expect(1, &["No such process"]).trim(), pid);
     holder.finish().expect(0, &[]);
+}
+
+#[test]
+fn any_program_finds_the_processes_of_other_lines_and_of_plain_shells() {
+    let rig = Rig::new();
+    compile_with(&rig, "asker", ASKER, &["-static"]);
+    let of_line = r#"rm -f pid go; mkfifo pid go; $R 'echo $$ >pid; cat go' & $R "./asker $(cat pid)"; : >go; wait"#;
+    let of_shell = r#"$R "./asker $$; kill -0 $$; echo \$?""#;
+    let of_nobody = format!("$R './asker {UNKNOWN}; kill -0 {UNKNOWN}; echo $?'");
+    assert_as_with_bash(&rig, &STRICT, &[of_line, of_shell, &of_nobody]);
+}
+
+#[test]
+fn so_it_does_on_a_node_that_is_not_root() {
+    let rig = Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
+    let start = |line: &str| Job::start(as_nobody(&rig, "run --buffered-writes").arg(line));
+    let mut holder = start("echo $$; cat");
+    start(&format!("kill -0 {}", holder.read_line())).finish().expect(0, &[]);
+    start(&format!("kill -0 {}", holder.child.id())).finish().expect(0, &[]);
+    holder.finish().expect(0, &[]);
+}
+
+/// One more node has an address that is not of the loopback network, and takes no stage.
+fn with_another_machine() -> Rig {
+    let rig = Rig::new();
+    bash(&rig, "ip address add 10.9.0.2/32 dev lo").finish().expect(0, &[]);
+    rig.ok("certs --out cluster/pki far");
+    let arbiter = rig.json("status")["arbiter"][0]["address"].as_str().unwrap().to_owned();
+    let mut node: Command = rig.command(&format!(
+        "node --name far --listen 10.9.0.2:0 --arbiter {arbiter} --allow-root --shared-paths / \
+         --cacert cluster/pki/ca.pem --cert cluster/pki/far.pem --key cluster/pki/far.key"
+    ));
+    let mut node = node.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    std::thread::spawn(move || node.wait());
+    eventually("it joins", || {
+        rig.list("nodes").iter().any(|it| it["name"] == "far" && it["state"] == "up")
+    });
+    rig.ok("cordon far");
+    rig
+}
+
+#[test]
+fn a_pid_that_another_machine_may_have_lives_and_fails_the_line_unless_a_flag_says() {
+    let rig = with_another_machine();
+    compile_with(&rig, "asker", ASKER, &["-static"]);
+    let named = format!("process {UNKNOWN}");
+    for line in
+        [format!("./asker {UNKNOWN}"), format!("kill -0 {UNKNOWN} && echo alive || echo dead")]
+    {
+        assert_eq!(
+            rig.start("", &line).finish().expect(125, &[&named, "--unknown-pids"]),
+            "alive\n"
+        );
+        for answer in ["alive", "dead"] {
+            let ended = rig.start(&format!("--unknown-pids {answer}"), &line).finish();
+            assert_eq!(ended.expect(0, &[]).trim(), answer);
+        }
+    }
+    rig.start("", &format!("kill {UNKNOWN}")).finish().expect(125, &[&named, "not permitted"]);
+    let wait = format!("while kill -0 {UNKNOWN}; do sleep 0.1; done");
+    rig.start("", &wait).finish().expect(125, &["asking again"]);
+    let known = "$R 'sleep 0.2 & while kill -0 $!; do sleep 0.05; done; kill -0 99999999; echo $?' 2>/dev/null";
+    assert_as_with_bash(&rig, &STRICT, &[known]);
+}
+
+/// With the preloaded library it does not even look.
+#[test]
+fn a_jvm_may_ask_about_its_stale_files() {
+    let rig = with_another_machine();
+    let line = format!(
+        "mkdir -pm 755 /tmp/hsperfdata_root; head -c 32768 /dev/zero >/tmp/hsperfdata_root/{UNKNOWN}
+         java -version && env -i java -version; status=$?; rm -f /tmp/hsperfdata_root/{UNKNOWN}; exit $status"
+    );
+    rig.start("", &line).finish().expect(0, &[]);
+}
+
+/// Each of the others would act on the end of its stream. `$LINE` has the pipeline.
+const ABORTED: &str = r#"
+    rm -f began? acted*; mkfifo -m 666 began1 began2 began3
+    export LINE="{ : >began1; yes; : >acted1; } | { cat began? >/dev/null; echo half; $ABORT; } |
+        { : >began3; cat; : >acted3; } | { : >began2; cat; : >acted4; }"
+    "#;
+
+fn expect_all_stages_to_die(rig: &Rig, abort: &str, runs: &[&str]) {
+    for run in ["bash -c \"$LINE\""].iter().chain(runs) {
+        let script = format!(
+            "ABORT='{abort}'{ABORTED}setsid -w {run} 2>&1 >/dev/null | cat >&2; echo acted*"
+        );
+        assert_eq!(bash(rig, &script).finish().expect(0, &[]), "acted*\n", "{run}: {abort}");
+    }
+}
+
+#[test]
+fn a_kill_of_the_process_group_ends_every_stage_before_any_sees_a_stream_end() {
+    let rig = Rig::new();
+    compile_with(&rig, "abort", "int main() { kill(0, SIGKILL); }", &["-static"]);
+    compile_with(&rig, "by_number", "int main() { killpg(getpgrp(), SIGHUP); }", &[]);
+    let runs = [
+        r#"driftline run "$LINE""#,
+        r#"driftline run --buffered-writes --churn 20 "$LINE""#,
+        r#"driftline attach $(driftline run --detach "$LINE" </dev/null)"#,
+    ];
+    for abort in ["kill 0", "./abort", "./by_number"] {
+        expect_all_stages_to_die(&rig, abort, &runs);
+    }
+}
+
+#[test]
+fn so_it_does_without_namespaces() {
+    let rig = Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
+    let run = format!("{} run --buffered-writes --no-moves \"$LINE\"", driftline_as_nobody(&rig));
+    expect_all_stages_to_die(&rig, "kill 0", &[&run]);
+}
+
+/// The reader blocks the signal, so the kernel counts each one.
+#[test]
+fn each_stage_has_had_such_a_signal_once_when_the_call_returns() {
+    let rig = Rig::new();
+    let start = "import os, signal, sys; signal.pthread_sigmask(signal.SIG_BLOCK, [40])";
+    rig.write(
+        "sender.py",
+        &format!(
+            "{start}; open('began').read()\nfor _ in range(20): os.kill(0, 40); print(flush=True)"
+        ),
+    );
+    let count = "count = 0\nwhile signal.sigtimedwait([40], 0): count += 1\nprint(count)";
+    rig.write(
+        "counter.py",
+        &format!("{start}; open('began', 'w').close(); sys.stdin.read()\n{count}"),
+    );
+    let script = "rm -f began; mkfifo began; trap '' 40
+        setsid -w $R '/usr/bin/python3 sender.py | /usr/bin/python3 counter.py'";
+    assert_as_with_bash(&rig, &["driftline run", "driftline run --churn 20"], &[script]);
+}
+
+#[test]
+fn a_group_of_a_stages_own_is_spared_that() {
+    let script = "setsid -w $R 'timeout 0.1 sleep 600 | { cat; echo went on; }'; echo $?";
+    assert_as_with_bash(&Rig::new(), &["driftline run"], &[script]);
 }

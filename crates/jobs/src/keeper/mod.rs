@@ -2,6 +2,7 @@
 
 mod handover;
 mod parting;
+mod relaying;
 mod serving;
 mod succession;
 mod terms;
@@ -19,6 +20,7 @@ use driftline_node::{Identity, RosterCache};
 use driftline_service::{Channel, Heard};
 use serde::{Deserialize, Serialize};
 
+use self::relaying::Relayed;
 use self::serving::Reception;
 use self::succession::Succession;
 use self::terms::Term;
@@ -66,6 +68,8 @@ pub(super) struct Keeper {
     is_resting: bool,
     #[serde(skip)]
     search: Search,
+    #[serde(skip)]
+    relayed: Relayed,
     /// A move was refused while its node is being drained, so it looks for a node itself.
     #[serde(skip)]
     was_held_back: bool,
@@ -163,6 +167,7 @@ impl Keeper {
             is_resting: false,
             is_displaced: false,
             search: Search::default(),
+            relayed: Relayed::default(),
             was_held_back: false,
             stalled_at: None,
         }
@@ -184,6 +189,7 @@ impl Keeper {
             Role::Paired(_) => {
                 self.tell_peer(cx, is_full);
                 self.read_sources(cx, is_full);
+                self.relay_group_signals(cx);
                 self.keep_apart(cx);
                 self.serve(cx);
                 if self.is_removed {
@@ -257,6 +263,9 @@ impl Keeper {
         }
         if let Some(source) = self.sources.iter_mut().find(|it| it.watching == Some(call)) {
             return source.on_watched(result);
+        }
+        if let Some(outcome) = self.relayed.completed(call, &result) {
+            return outcome;
         }
         if let Some(index) = self.terms.iter().position(|it| it.awaits(call)) {
             self.on_term(cx, index, result);

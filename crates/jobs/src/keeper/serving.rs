@@ -260,7 +260,7 @@ impl Keeper {
     }
 
     /// An end counts once both keepers have met it at one offset. One alone may just have been cut off.
-    fn agreed_position(&self, index: usize) -> Position {
+    pub(super) fn agreed_position(&self, index: usize) -> Position {
         let own = self.sources[index].position;
         let theirs = self.heard().and_then(|it| it.positions.get(index));
         match theirs.filter(|it| own.has_ended && it.has_ended && it.offset == own.offset) {

@@ -161,7 +161,8 @@ impl Warden {
         if let Some(place) = &tree.readings.stdin {
             self.stdin = Stdin::restored(place, self.cell.processes()?)?;
         }
-        self.cell.set_last_pid(tree.last_pid);
+        self.cell.set_last_pid(tree.pids.last);
+        self.pids.given = tree.pids;
         if self.twin.is_none() {
             self.twin = locks::Venue::visit(tree, self)?;
         }

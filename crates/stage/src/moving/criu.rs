@@ -147,7 +147,12 @@ impl Criu {
             .split_inclusive([',', '.', '(']);
         let why: String = clauses.take_while(|clause| !clause.contains(" --")).collect();
         let why = why.trim().trim_end_matches([',', '.', '(', ' ']);
-        io::Error::other(format!("CRIU failed: {why}"))
+        let advice = if overlooks_filter() {
+            ""
+        } else {
+            "; it may take the CRIU that scripts/install-criu builds"
+        };
+        io::Error::other(format!("CRIU failed: {why}{advice}"))
     }
 
     fn complete<'a>(

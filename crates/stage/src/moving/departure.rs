@@ -167,7 +167,7 @@ impl Warden {
         let parked = self.threads.plan_twins()?;
         let tree = Tree {
             root: root.as_raw_pid(),
-            last_pid: self.cell.last_pid()?,
+            pids: self.pids.look()?,
             stream_names: self.plumbing.names(),
             clocks: self.threads.clocks.read(),
             raw_lead: self.past.raw_lead(),

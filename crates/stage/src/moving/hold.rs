@@ -124,6 +124,7 @@ impl Warden {
         self.wait_until(patience, |warden| {
             let are_stopped = warden.threads.hold(&all);
             warden.put_off_announced_calls();
+            warden.release_group_calls(usize::MAX);
             if !are_stopped && listed_at.elapsed() < LIST_EVERY {
                 return Ok(false);
             }

@@ -31,6 +31,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::sockets::*;
+use super::group_signals::GroupSignal;
 use crate::files::devices::Devices;
 use crate::files::linkable::Linkable;
 use crate::files::stdin_file::StdinPlace;
@@ -46,11 +47,15 @@ use crate::moving::threads::Lot;
 use crate::sockets::SavedSockets;
 use crate::supervisor::host_name::HostName;
 use crate::supervisor::maker::OWNER_VARIABLE;
+use crate::supervisor::pids::GivenPids;
 use crate::{Activity, Paths, Plan, WARDEN_ARGUMENT};
 
 /// How long a program runs without `ToWarden::Renew`. Peers wait for longer before they give a node up.
 pub(crate) const LEASE: Duration = Duration::from_millis(3500);
 pub(crate) const RENEW_EVERY: Duration = Duration::from_millis(500);
+
+/// Has `Plan::stays`, which a warden needs before it reads its first message.
+pub(crate) const STAYS_VARIABLE: &str = "DRIFTLINE_STAYS";
 
 /// A longer message goes in a file, so that sending never has to wait.
 const PACKET_BYTES_MAX: usize = 1 << 10;
@@ -70,6 +75,8 @@ pub(crate) struct Begin {
     pub paths: Paths,
     /// The last `FromWarden::Findings` of this user's on this node, or empty.
     pub findings: Bytes,
+    /// The cluster has had a node on another machine.
+    pub has_other_machines: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -77,6 +84,10 @@ pub(crate) struct Begin {
 pub(crate) enum ToWarden {
     Sockets(SocketOrder),
     Signal(i32),
+    /// Another stage's signal for the pipeline's process group. Answered by `GroupSignalled`.
+    SignalGroup(GroupSignal),
+    /// Answers the earliest `SignalsGroup`, once every stage has had that signal.
+    GroupSignalDelivered,
     /// SIGKILL for every process of the program, whatever its group.
     KillAll,
     /// The same with SIGTERM.
@@ -93,6 +104,8 @@ pub(crate) enum ToWarden {
     /// The node is running. It is late if it has itself been silent for longer than the lease.
     Renew {
         is_late: bool,
+        /// As in `Begin`.
+        has_other_machines: bool,
     },
     /// Answers `LeaseExpired`, once the node has reached the client.
     GrantLease,
@@ -155,6 +168,15 @@ pub(crate) enum FromWarden {
         warden: Option<i32>,
     },
     Begun(Result<(), String>),
+    /// The program sends this signal to its process group, and is about to get it.
+    SignalsGroup(i32),
+    GroupSignalled(GroupSignal),
+    /// The program has been told that this pid lives, though no process of this machine has it.
+    GuessedPid {
+        pid: i32,
+        /// It has asked about that one before.
+        is_repeated: bool,
+    },
     Ready(Failure),
     Describe(Stat),
     /// Brings the thread's files `wchan` and `syscall`.
@@ -347,7 +369,7 @@ impl Image {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Tree {
     pub root: i32,
-    pub last_pid: i32,
+    pub pids: GivenPids,
     /// What the files call each of the plan's ports.
     pub stream_names: Vec<String>,
     /// What its monotonic clocks showed once it had stopped.
@@ -445,11 +467,12 @@ impl Leash {
 
     /// The warden makes a session of its own, so that it outlives the node long enough to kill
     /// the program before that can take the node's death for the end of its input.
-    pub fn start_warden(owner: u32, pid: Arc<OnceLock<u32>>) -> io::Result<Self> {
+    pub fn start_warden(owner: u32, stays: bool, pid: Arc<OnceLock<u32>>) -> io::Result<Self> {
         let (ours, theirs) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let mut command = Command::new("/proc/self/exe");
         command.arg0("driftline").arg(WARDEN_ARGUMENT).env(OWNER_VARIABLE, owner.to_string());
+        command.env(STAYS_VARIABLE, stays.to_string());
         command.stdin(theirs).stdout(Stdio::null());
         // If it cannot start, its end closes.
         let attend = move || {

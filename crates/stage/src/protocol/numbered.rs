@@ -13,6 +13,7 @@ const DATA: u8 = 0;
 const END: u8 = 1;
 const CUT_SHORT: u8 = 2;
 const DRY: u8 = 3;
+const REPEATABLE: u8 = 4;
 
 #[derive(Clone, Copy)]
 pub enum Message<'a> {
@@ -21,6 +22,8 @@ pub enum Message<'a> {
     CutShort,
     /// See [`crate::Want::AtOnce`].
     Dry,
+    /// Data that does no harm if it comes twice or late. Its number is ignored.
+    Repeatable(&'a [u8]),
 }
 
 /// The lowest number that is still to be sent, or to come.
@@ -38,6 +41,7 @@ impl Sequence {
             Message::End => (&[][..], END),
             Message::CutShort => (&[][..], CUT_SHORT),
             Message::Dry => (&[][..], DRY),
+            Message::Repeatable(data) => (data, REPEATABLE),
         };
         self.0 += 1;
         [data, &(self.0 - 1).to_le_bytes(), &[kind]].concat()
@@ -58,12 +62,13 @@ impl Sequence {
         };
         last.truncate(last.len() - TRAILER_BYTES);
         let number = u64::from_le_bytes(number);
-        if number < self.0 {
-            return None;
+        match kind {
+            REPEATABLE => {}
+            _ if number < self.0 => return None,
+            _ => self.0 = number.saturating_add(1),
         }
-        self.0 = number.saturating_add(1);
         Some(match kind {
-            DATA => Ok(Reply::Data { chunks, passed, is_message: true }),
+            DATA | REPEATABLE => Ok(Reply::Data { chunks, passed, is_message: true }),
             DRY => Err(CallError::WouldBlock),
             END => Ok(Reply::End),
             _ => Err(CallError::WriterLost),

@@ -13,6 +13,7 @@ use driftline_node::control::JobId;
 use serde::{Deserialize, Serialize};
 
 use super::copying::{Copied, Fate, Label, OutputCall};
+use super::group_signals::{GroupSignal, Relay};
 use crate::supervisor::preload;
 use crate::{Activity, Attributes, Observe, Paths, Tmpdir};
 
@@ -57,8 +58,23 @@ pub struct Plan {
     pub job: Option<JobId>,
     /// Stages with different keys from one machine get different pids. Without one, the pid is random.
     pub pid_key: Option<u64>,
+    pub unknown_pids: UnknownPids,
+    /// Its place among the stages of a pipeline, unless it is the only one.
+    pub place_in_pipeline: Option<u32>,
+    /// It is never to move, and so needs no namespaces.
+    pub stays: bool,
     /// The stage fills this in. It moves along, as a program needs the very bytes that it has mapped.
     pub preload: Bytes,
+}
+
+/// What a program is told of a pid that its machine does not have, if another machine might.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UnknownPids {
+    /// That it lives, which keeps a lock safe. The guess is reported as a loss.
+    #[default]
+    Fail,
+    Alive,
+    Dead,
 }
 
 /// A standard input that is a regular file, or `/dev/null`.
@@ -286,6 +302,8 @@ pub enum Order {
         number: i32,
         error: u8,
     },
+    /// Answered by [`Report::GroupSignal`], unless that has been sent already.
+    GroupSignal(Relay),
 }
 
 /// How the program's first process has ended. All that it wrote is saved.
@@ -365,6 +383,8 @@ pub enum Report {
         number: i32,
         call: OutputCall,
     },
+    /// The program has had this signal, which may be its own.
+    GroupSignal(GroupSignal),
 }
 
 /// See [`Report::Wants`].

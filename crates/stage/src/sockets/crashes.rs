@@ -115,7 +115,8 @@ impl Crashes {
 
     pub fn follow_new(&mut self, cell: &Cell) -> io::Result<()> {
         if self.accounts.is_none()
-            && std::mem::replace(&mut self.last_pid, cell.last_pid()?) != self.last_pid
+            && std::mem::replace(&mut self.last_pid, crate::supervisor::cell::last_pid()?)
+                != self.last_pid
         {
             let all = Vec::from_iter(cell.processes()?);
             self.processes.retain(|pid, file| file.is_some() || all.contains(pid));

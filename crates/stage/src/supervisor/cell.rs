@@ -41,7 +41,7 @@ use driftline_twin::trace::Thread;
 const LAST_PID: &str = "/proc/sys/kernel/ns_last_pid";
 pub(crate) const WARDEN: i32 = 2;
 /// The number of every program's process group, after those of the init and the warden.
-const GROUP: i32 = 3;
+pub(crate) const GROUP: i32 = 3;
 /// No process of a program has a lower one.
 pub(crate) const LOWEST_PID: i32 = 300;
 const KINDS: Kinds = (Kinds::PROCESS_ID.union(Kinds::MOUNT))
@@ -67,13 +67,19 @@ pub(crate) struct Cell {
 impl Cell {
     /// If the namespaces can be made, this returns in a child, and the caller only waits for that. Standard input
     /// must be the caller's only copy of the node's socket.
-    pub fn enter() -> io::Result<Self> {
+    pub fn enter(stays: bool) -> io::Result<Self> {
         let leash = rustix::stdio::stdin();
         // SAFETY: the call takes three numbers. Descriptors that the node inherited must not reach
         // the program.
         unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC) };
-        let owners = (!geteuid().is_root()).then(Owners::start).transpose()?;
-        let made = Init::start(KINDS | Kinds::USER, leash).or_else(|_| Init::start(KINDS, leash));
+        // Without root a user namespace hides the owners of files, and only a move is worth that.
+        let hides_owners = !geteuid().is_root() && !stays;
+        let owners = hides_owners.then(Owners::start).transpose()?;
+        let mut made = Err(Errno::PERM);
+        if geteuid().is_root() || hides_owners {
+            made = Init::start(KINDS | Kinds::USER, leash);
+        }
+        let made = made.or_else(|_| Init::start(KINDS, leash));
         let cell = match made {
             Err(error) => {
                 owners.into_iter().for_each(|it| end(it.pid));
@@ -175,10 +181,6 @@ impl Cell {
         let max = fs::read_to_string("/proc/sys/kernel/pid_max").ok();
         let max = max.and_then(|max| max.trim().parse().ok()).unwrap_or(0).max(32_768);
         self.set_last_pid(first_pid(key, max) as i32 - 2);
-    }
-
-    pub fn last_pid(&self) -> io::Result<i32> {
-        fs::read_to_string(LAST_PID)?.trim().parse().map_err(io::Error::other)
     }
 
     pub fn set_last_pid(&self, pid: i32) {
@@ -304,6 +306,11 @@ impl Cell {
             children.into_iter().for_each(|it| _ = waitpid(Some(it), WaitOptions::empty()));
         }
     }
+}
+
+/// The latest that the caller's namespace has given out.
+pub(crate) fn last_pid() -> io::Result<i32> {
+    fs::read_to_string(LAST_PID)?.trim().parse().map_err(io::Error::other)
 }
 
 /// A permutation of the pids that the kernel uses again and again, which leaves the lowest for CRIU. It steps by the

@@ -17,10 +17,11 @@ use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_RET, sock_filter};
 use rustix::event::PollFlags;
 use rustix::io::Errno;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+use rustix::process::geteuid;
+use rustix::thread::set_no_new_privs;
 
-use super::{Warden, neighbours, owners};
+use super::{Warden, group_signals, owners, pids};
 use crate::files::file_calls;
-use crate::moving::criu;
 use crate::moving::holdings::{duplicate, field};
 use crate::protocol::leash::Leash;
 use crate::sockets::Name;
@@ -191,16 +192,20 @@ impl Warden {
         if !rules.is_empty() && !is_needed && self.observer.file_calls.is_none() {
             OPTIONAL.get_or_init(|| program(&rules));
         }
+        // Only so may a warden without namespaces or root install a filter, which a pipeline needs for `kill 0`.
+        if self.is_in_pipeline && !self.cell.has_namespaces() && !geteuid().is_root() {
+            // SAFETY: the closure only makes a system call.
+            unsafe { command.pre_exec(|| Ok(set_no_new_privs(true)?)) };
+        }
         (!rules.is_empty()).then(|| install_in(command, &rules, is_needed)).transpose()
     }
 
     fn rules(&self) -> (Vec<Rule>, bool) {
         let (mut rules, is_needed) = self.sockets.rules();
         rules.extend(self.observer.file_calls.iter().flat_map(|_| file_calls::rules()));
-        let is_harmless = |_: &_| !rules.is_empty() || criu::overlooks_filter();
-        let of_owners = self.cell.owners.as_ref().filter(is_harmless).map(|_| owners::rules());
-        rules.extend(of_owners.into_iter().flatten());
-        rules.extend((!rules.is_empty() && self.cell.has_namespaces()).then_some(neighbours::RULE));
+        rules.extend(self.cell.owners.iter().flat_map(|_| owners::rules()));
+        rules.extend(pids::RULES.into_iter().filter(|_| self.cell.has_namespaces()));
+        rules.extend(group_signals::RULES.into_iter().filter(|_| self.is_in_pipeline));
         (rules, is_needed)
     }
 
@@ -231,8 +236,10 @@ impl Warden {
             {
                 owners.answer(&call, &calls, &self.user);
             }
-            Some(call) if neighbours::includes(&call) => {
-                calls.answer(&call, Some(self.answer_for_neighbours(&call)));
+            Some(call) if pids::includes(&call) => calls.answer(&call, self.answer_for_pid(&call)?),
+            Some(call) if group_signals::includes(&call) => {
+                self.calls = Some(calls);
+                return self.on_group_call(call);
             }
             Some(call) => calls.answer(&call, self.answer_for_sockets(&call, &calls)),
             None => {}
@@ -269,13 +276,18 @@ impl Listener {
     }
 
     pub fn answer_with(&self, id: u64, result: Option<io::Result<i64>>) {
+        self.try_answer(id, result).ok();
+    }
+
+    /// Fails if the thread no longer waits.
+    pub fn try_answer(&self, id: u64, result: Option<io::Result<i64>>) -> io::Result<()> {
         let mut answer = libc::seccomp_notif_resp { id, val: 0, error: 0, flags: 0 };
         match result {
             None => answer.flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32,
             Some(Err(error)) => answer.error = -error.raw_os_error().unwrap_or(libc::EIO),
             Some(Ok(value)) => answer.val = value,
         }
-        self.request(libc::SECCOMP_IOCTL_NOTIF_SEND, &mut answer).ok();
+        self.request(libc::SECCOMP_IOCTL_NOTIF_SEND, &mut answer)
     }
 
     /// Gives the program `socket` in place of the caller's descriptor with this number.

@@ -43,6 +43,10 @@ impl Lease {
         }
     }
 
+    pub fn is_unlimited(&self) -> bool {
+        matches!(self, Self::Unlimited)
+    }
+
     pub fn time_left(&self) -> Option<Duration> {
         match self {
             Self::Until(end) => Some(end.saturating_duration_since(Instant::now())),

@@ -6,14 +6,15 @@ pub(crate) mod adopter;
 pub(crate) mod cell;
 pub(crate) mod disguise;
 pub(crate) mod filter;
+pub(crate) mod group_signals;
 pub(crate) mod host_name;
 pub(crate) mod inquiry;
 pub(crate) mod kernel;
 pub(crate) mod lease;
 pub(crate) mod maker;
-pub(crate) mod neighbours;
 pub(crate) mod output_openings;
 pub(crate) mod owners;
+pub(crate) mod pids;
 pub(crate) mod plumbing;
 pub(crate) mod preload;
 pub(crate) mod reserved_ids;
@@ -40,7 +41,9 @@ use rustix::process::{
 };
 
 use self::cell::Cell;
+use self::group_signals::GroupCalls;
 use self::lease::Lease;
+use self::pids::Pids;
 use self::plumbing::Plumbing;
 use self::preload::Installed;
 use self::trace::Thread;
@@ -66,7 +69,7 @@ use crate::moving::piped::PipeCopier;
 use crate::moving::precopy::Precopy;
 use crate::moving::threads::Threads;
 use crate::moving::{criu, departure, uncarried};
-use crate::protocol::leash::{Begin, FromWarden, Image, Leash, ToWarden};
+use crate::protocol::leash::{Begin, FromWarden, Image, Leash, STAYS_VARIABLE, ToWarden};
 use crate::sockets::Sockets;
 use crate::sockets::sender::Sender;
 use crate::{Input, Paths, Plan, Tmpdir};
@@ -90,7 +93,7 @@ pub fn attend() -> io::Result<()> {
         set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     }
     let nodes_proc = NodesProc::open()?;
-    let cell = Cell::enter()?;
+    let cell = Cell::enter(std::env::var_os(STAYS_VARIABLE).is_some_and(|it| it == "true"))?;
     let leash = Leash::new(io::stdin().as_fd().try_clone_to_owned()?);
     match serve(leash, cell, nodes_proc) {
         Err(error) if matches!(error.kind(), ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe) => {
@@ -101,7 +104,8 @@ pub fn attend() -> io::Result<()> {
 }
 
 fn serve(leash: Leash, mut cell: Cell, nodes_proc: NodesProc) -> io::Result<()> {
-    let (Begin { plan, host_name, warrant, paths, findings }, files) = leash.await_message()?;
+    let (Begin { plan, host_name, warrant, paths, findings, has_other_machines }, files) =
+        leash.await_message()?;
     let settle = || {
         let user = User::new(warrant, cell.user_namespace.take())?;
         let mount = || Scratch::mount(&user, &host_name, &plan, &paths, &cell);
@@ -163,6 +167,9 @@ fn serve(leash: Leash, mut cell: Cell, nodes_proc: NodesProc) -> io::Result<()> 
         observer: Observer::default(),
         announcements: Announcements::default(),
         calls: None,
+        pids: Pids::new(plan.unknown_pids, has_other_machines),
+        is_in_pipeline: plan.place_in_pipeline.is_some(),
+        group_calls: GroupCalls::default(),
         shared_memory: BTreeSet::new(),
         orders: VecDeque::new(),
         tools: HashMap::new(),
@@ -216,6 +223,10 @@ pub(crate) struct Warden {
     pub(crate) plumbing: Plumbing,
     pub(crate) stdin: Stdin,
     pub(crate) calls: Option<filter::Listener>,
+    pub(crate) pids: Pids,
+    /// Its line has other stages.
+    is_in_pipeline: bool,
+    group_calls: GroupCalls,
     pub(crate) sockets: Sockets,
     /// See `holdings::shared_memory`.
     pub(crate) shared_memory: BTreeSet<String>,
@@ -382,6 +393,11 @@ impl Warden {
             ToWarden::Signal(signal) => {
                 self.groups().into_iter().for_each(|group| self.cell.signal(group, signal))
             }
+            ToWarden::SignalGroup(it) => {
+                self.root.iter().for_each(|root| self.cell.signal(root.group, it.signal));
+                self.tell(&FromWarden::GroupSignalled(it))?;
+            }
+            ToWarden::GroupSignalDelivered => self.release_group_calls(1),
             ToWarden::TerminateAll => self.cell.terminate_program(&self.groups()),
             ToWarden::KillAll => self.cell.kill_program(),
             ToWarden::Inspect => self.inspect()?,
@@ -390,6 +406,7 @@ impl Warden {
             ToWarden::EndLease => {
                 self.lookups.iter().try_for_each(Lookups::close)?;
                 self.on_announced(u64::MAX);
+                self.release_group_calls(usize::MAX);
                 self.replace_lease(Lease::Unlimited)?;
             }
             ToWarden::Resume => {
@@ -421,6 +438,7 @@ impl Warden {
         let read_writes_in = self.writes.as_ref().map(|_| WRITES_READ_EVERY);
         let timeout = self.lease.time_left().into_iter().chain(read_writes_in);
         let ready = self.watch(&watched, timeout.chain([hosts::LOOK_EVERY]).min())?;
+        self.pids.look_if_due();
         let mounted = self.hosts.as_mut().and_then(|it| it.follow().ok()?);
         self.mounts.extend(mounted.map(|it| it.display().to_string()));
         if let Some(venue) = venue {
@@ -524,7 +542,8 @@ impl Warden {
                     }
                     inquiry::answer(asked, &self.leash)?;
                 }
-                ToWarden::Renew { is_late } => {
+                ToWarden::Renew { is_late, has_other_machines } => {
+                    self.pids.has_other_machines = has_other_machines;
                     self.lease.renew(is_late);
                     self.report_activity()?;
                 }

@@ -30,6 +30,7 @@ impl Warden {
         let (ours, theirs) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let pid = self.spawn_program(plan, founder.0, streams, theirs)?;
+        self.pids.given.last = pid.as_raw_pid();
         self.root = Some(Root { pid, group: founder.0, exited: false });
         if plan.stdin_file.as_ref().is_some_and(|it| it.path != StdinFile::NOTHING) {
             let passed = Leash::new(ours).receive::<u8>()?.and_then(|(_, mut files)| files.pop());

@@ -184,15 +184,7 @@ fn may_tell_the_difference(line: &[u8]) -> bool {
     let may_fail = |text: &[u8]| {
         text.starts_with(b"{") && text.iter().take_while(|&&it| it != b'}').any(|&it| it == b'?')
     };
-    TELLING.iter().any(|it| has(&line, it))
-        || line.split(|&it| it == b'$').skip(1).any(may_fail)
-        || line.split(|it| b";&|\n".contains(it)).any(kills_its_group)
-}
-
-/// Each stage has a process group of its own.
-fn kills_its_group(command: &[u8]) -> bool {
-    let words = command.split(|it| b" \t'\"`()<>/".contains(it));
-    words.skip_while(|&it| it != b"kill").any(|it| it == b"0")
+    TELLING.iter().any(|it| has(&line, it)) || line.split(|&it| it == b'$').skip(1).any(may_fail)
 }
 
 /// After any blank lines and comments.
@@ -245,7 +237,7 @@ mod tests {
             r#"grep 'a|b' "c|d" e\|f"#,
             "echo $(ls | wc) `ls | wc` ${x:-|} $((1 | 2))",
             "(a | b; c) 2>&1 >|file",
-            "while kill -0 7; do echo 0; done",
+            "{ a || kill 0; }",
             "while read x; do case $x in a|b) c || d;; esac; done",
             "{ cat <<END\n|\nEND\n}",
         ] {
@@ -288,8 +280,6 @@ mod tests {
             "a | time b",
             "a |\\\n| b",
             "a >/tmp/$$ | b /tmp/$$",
-            "{ a || kill 0; } | b",
-            "(trap '/bin/kill -s TERM 0' ERR; a) | b",
         ] {
             assert_eq!(stages(line).unwrap(), [line]);
         }

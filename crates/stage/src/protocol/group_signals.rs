@@ -1,0 +1,60 @@
+//! A signal that a program sends to its process group, as by `kill 0`. Under a shell that group has the whole pipeline.
+//!
+//! Each stage has a group of its own, so whoever hears the stages' reports relays the signal. A stage that has had it
+//! ends none of its streams until all have, or a neighbour would take its death for the end of its input.
+//! A job's two keepers both relay it, so every message here may be repeated, or come late.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupSignal {
+    /// The place in the pipeline of the stage that has sent it.
+    pub sender: u32,
+    /// It sends the next only once all stages have had this one.
+    pub ordinal: u64,
+    pub signal: i32,
+}
+
+/// What every stage is to be told.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relay {
+    pub signal: GroupSignal,
+    /// Each stage has had the signal, or has ended.
+    pub is_delivered: bool,
+}
+
+/// The latest signal of each sender that one stage has reported.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Received(BTreeMap<u32, GroupSignal>);
+
+impl Received {
+    /// Says whether that was news.
+    pub fn note(&mut self, signal: GroupSignal) -> bool {
+        let is_news = !self.has(signal);
+        if is_news {
+            self.0.insert(signal.sender, signal);
+        }
+        is_news
+    }
+
+    pub(crate) fn next_ordinal(&self, sender: u32) -> u64 {
+        self.0.get(&sender).map_or(0, |it| it.ordinal.saturating_add(1))
+    }
+
+    fn has(&self, signal: GroupSignal) -> bool {
+        signal.ordinal < self.next_ordinal(signal.sender)
+    }
+}
+
+/// From what each stage has received, and whether it has ended.
+pub fn relays<'a>(stages: impl Iterator<Item = (&'a Received, bool)> + Clone) -> Vec<Relay> {
+    let mut latest = Received::default();
+    stages.clone().flat_map(|it| it.0.0.values()).for_each(|&signal| _ = latest.note(signal));
+    let relay = |signal| Relay {
+        signal,
+        is_delivered: stages.clone().all(|(received, has_ended)| has_ended || received.has(signal)),
+    };
+    latest.0.into_values().map(relay).collect()
+}

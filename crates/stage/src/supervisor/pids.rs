@@ -1,0 +1,194 @@
+//! Answering a program that asks whether a pid lives, which its own stage does not have.
+//!
+//! A lock that names only a pid counts as stale if `kill` finds no such process. Its holder may be in another stage, or
+//! outside all of them, or on another machine. So a pid is called dead only if that is known.
+
+use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
+
+use super::filter::{Call, Rule, When};
+use super::{Warden, cell};
+use crate::UnknownPids;
+use crate::protocol::leash::FromWarden;
+
+/// Go tries the second before the first, and believes it.
+pub(super) const RULES: [Rule; 2] =
+    [(libc::SYS_kill, When::Is(1, 0)), (libc::SYS_pidfd_open, When::Always)];
+
+/// No machine has a higher pid.
+const HIGHEST_PID: i32 = 1 << 22;
+/// No stage uses all pids up in this time.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+pub(crate) struct Pids {
+    pub given: GivenPids,
+    looked_at: Instant,
+    unknown: UnknownPids,
+    pub has_other_machines: bool,
+    /// Those that it has been told live, as a guess.
+    guessed: BTreeSet<i32>,
+}
+
+/// The pids that the stage's namespace has given out. It moves with the program.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct GivenPids {
+    pub last: i32,
+    /// How often they have run out, and begun again from below.
+    laps: u8,
+}
+
+pub(super) fn includes(call: &Call) -> bool {
+    let is_probe = call.number == libc::SYS_kill && call.arguments[1] as u32 == 0;
+    !call.is_32_bit && (is_probe || call.number == libc::SYS_pidfd_open)
+}
+
+impl Pids {
+    pub fn new(unknown: UnknownPids, has_other_machines: bool) -> Self {
+        let (given, guessed) = Default::default();
+        Self { given, looked_at: Instant::now(), unknown, has_other_machines, guessed }
+    }
+
+    /// The program must have begun.
+    pub fn look(&mut self) -> io::Result<GivenPids> {
+        self.given.advance(cell::last_pid()?);
+        self.looked_at = Instant::now();
+        Ok(self.given)
+    }
+
+    pub fn look_if_due(&mut self) {
+        if self.looked_at.elapsed() >= LOOK_EVERY {
+            self.look().ok();
+        }
+    }
+}
+
+impl GivenPids {
+    fn advance(&mut self, last: i32) {
+        *self = Self { last, laps: self.laps.saturating_add((last < self.last).into()) };
+    }
+
+    fn include(self, pid: i32, first: i32) -> bool {
+        pid >= cell::LOWEST_PID
+            && match self.laps {
+                0 => (first..=self.last).contains(&pid),
+                1 => pid >= first || pid <= self.last,
+                _ => true,
+            }
+    }
+}
+
+impl Warden {
+    /// What the call would say if all machines had one namespace. With `None` the kernel's own answer is right.
+    pub(super) fn answer_for_pid(&mut self, call: &Call) -> io::Result<Option<io::Result<()>>> {
+        // A process group has the number of its leader.
+        let pid = (call.arguments[0] as i32).saturating_abs();
+        if !self.is_foreign(pid, call) {
+            return Ok(None);
+        }
+        let holder = self.status_on_machine(pid);
+        if holder.is_none()
+            && (!self.pids.has_other_machines || self.pids.unknown == UnknownPids::Dead)
+        {
+            return Ok(None);
+        } else if call.number == libc::SYS_pidfd_open {
+            // There is no descriptor to give. Programs then go back to `kill`.
+            return Ok(Some(Err(Errno::PERM.into())));
+        } else if let Some(holder) = holder {
+            return Ok(Some(check_may_signal(&call.thread.text("status"), &holder)));
+        }
+        if self.pids.unknown == UnknownPids::Fail && !is_jvms_cleanup(call) {
+            let is_repeated = !self.pids.guessed.insert(pid);
+            if is_repeated || self.pids.guessed.len() == 1 {
+                self.tell(&FromWarden::GuessedPid { pid, is_repeated })?;
+            }
+        }
+        Ok(Some(Ok(())))
+    }
+
+    /// Whether the pid can only have come from outside the stage. A process of its own has ended, whoever else has that number.
+    fn is_foreign(&mut self, pid: i32, call: &Call) -> bool {
+        let namespace = |who: &str| fs::read_link(format!("/proc/{who}/ns/pid")).ok();
+        // While a program arrives, the only processes are CRIU's.
+        let Some(root) = self.root else { return false };
+        (1..=HIGHEST_PID).contains(&pid)
+            && pid != root.group.as_raw_pid()
+            && !Path::new(&format!("/proc/{pid}")).exists()
+            && self.pids.look().is_ok_and(|it| !it.include(pid, root.pid.as_raw_pid()))
+            && namespace(&call.thread.0.to_string()).is_none_or(|it| Some(it) == namespace("self"))
+    }
+
+    /// That of the plain process with this pid, or else of another stage's. Stages have their machine's network, and a pid
+    /// namespace just below its own. As few are read as can be, since that borrows a process's memory.
+    fn status_on_machine(&self, pid: i32) -> Option<String> {
+        let all = PathBuf::from(self.nodes_proc.path(""));
+        let status_if_it = |process: PathBuf, depth: usize| {
+            let status =
+                String::from_utf8_lossy(&fs::read(process.join("status")).ok()?).into_owned();
+            (numbers(&status, "NSpid:").get(depth..)? == [pid as u32]).then_some(status)
+        };
+        // Unlike the link in `ns`, anybody may look at this.
+        let network = |process: &Path| process.join("net/unix").metadata().ok().map(|it| it.ino());
+        let ours = network(&all.join("self"));
+        let may_be_stages = |process: &PathBuf| {
+            let namespace = process.join("ns/pid").read_link().ok();
+            (namespace.is_none() || namespace != self.nodes_proc.namespace)
+                && network(process) == ours
+        };
+        status_if_it(all.join(pid.to_string()), 0).or_else(|| {
+            let others = cell::numbers(fs::read_dir(&all).ok()?).map(|it| all.join(it.to_string()));
+            others.filter(may_be_stages).find_map(|it| status_if_it(it, 1))
+        })
+    }
+}
+
+/// Every JVM that the preloaded library does not reach goes into this directory, and asks about the pid in the name of each
+/// file there. Nothing depends on the answer, except whether that stale file is removed.
+fn is_jvms_cleanup(call: &Call) -> bool {
+    let directory = fs::read_link(format!("/proc/{}/cwd", call.thread.0)).unwrap_or_default();
+    directory.as_os_str().as_encoded_bytes().starts_with(b"/tmp/hsperfdata_")
+}
+
+/// By the `status` of each.
+fn check_may_signal(sender: &str, receiver: &str) -> io::Result<()> {
+    match (&numbers(sender, "Uid:")[..], &numbers(receiver, "Uid:")[..]) {
+        ([_, 0, ..], _) => Ok(()),
+        ([ours @ .., _, _], [real, _, saved, _]) if ours.contains(real) || ours.contains(saved) => {
+            Ok(())
+        }
+        _ => Err(Errno::PERM.into()),
+    }
+}
+
+fn numbers(status: &str, name: &str) -> Vec<u32> {
+    let line = status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or_default();
+    line.split_whitespace().flat_map(str::parse).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pid_stays_the_stages_own_however_often_they_run_out() {
+        let mut given = GivenPids::default();
+        for (last, expected) in [
+            (2000, [false, false, true, false]),
+            (400, [true, false, true, true]),
+            (1200, [true, true, true, true]),
+            (320, [true, true, true, true]),
+        ] {
+            given.advance(last);
+            assert_eq!(
+                [350, 999, 1500, 9000].map(|pid| given.include(pid, 1000)),
+                expected,
+                "{last}"
+            );
+        }
+    }
+}
