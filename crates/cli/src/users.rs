@@ -38,6 +38,10 @@ pub struct Options {
     // `journal/bug-a-program-had-its-node-killed-for-memory.md`.
     #[arg(long, env = "DRIFTLINE_QUOTA_PROGRAM_MEMORY", value_name = "SIZE", value_parser = memory_limit)]
     quota_program_memory: Option<ByteSize>,
+    /// What each such program may have in a temporary directory of its own, which is memory [default:
+    /// --quota-program-memory, or else a quarter of the machine's]
+    #[arg(long, env = "DRIFTLINE_QUOTA_TMP", value_name = "SIZE", value_parser = memory_limit)]
+    quota_tmp: Option<ByteSize>,
     /// Such programs cannot fork once a user's have this many processes and threads between them
     #[arg(long, env = "DRIFTLINE_QUOTA_TASKS", default_value_t = Quota::DEFAULT.tasks, value_name = "N")]
     quota_tasks: u64,
@@ -54,6 +58,7 @@ impl Options {
             processes: self.quota_processes,
             memory_bytes: self.quota_memory.as_u64(),
             program_bytes: self.quota_program_memory.map(|size| size.as_u64()),
+            temporary_bytes: self.quota_tmp.map(|size| size.as_u64()),
             tasks: self.quota_tasks,
         };
         Users { admitted: self.users, admins: self.admins, allow_root, quota }
@@ -69,6 +74,7 @@ impl Options {
         ];
         let program = self.quota_program_memory;
         flags.extend(program.map(|size| format!("--quota-program-memory={}B", size.as_u64())));
+        flags.extend(self.quota_tmp.map(|size| format!("--quota-tmp={}B", size.as_u64())));
         flags.extend(self.users.iter().map(|who| format!("--users={who}")));
         flags.extend(self.admins.iter().map(|who| format!("--admins={who}")));
         flags

@@ -17,8 +17,7 @@ use driftline_node::program::Programs;
 
 use self::keeper::{Keeper, Site};
 pub use self::protocol::{
-    Answer, Chunk, Description, Handover, Query, Reading, StageSummary, TmpdirSnapshot,
-    Whereabouts, name_of,
+    Answer, Chunk, Description, Handover, Query, Reading, StageSummary, Whereabouts, name_of,
 };
 
 /// A client starts a job by launching this kind with [`creation`]. It gives the reading ends of the

@@ -2,8 +2,6 @@
 //!
 //! A keeper begins each connection with a `Greeting`, and then gives an [`Answer`] to each [`Query`].
 
-use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::time::SystemTime;
 
 use bytes::Bytes;
@@ -31,15 +29,8 @@ pub struct Description {
     pub feeds_a_fifo: bool,
     /// The nodes of the caller's machine, with the caller's own last.
     pub callers_nodes: Vec<NodeId>,
-    /// It may be large, so an answer has it only if the job has exited and the answer brings no bytes.
-    pub callers_tmpdir: TmpdirSnapshot,
-}
-
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub struct TmpdirSnapshot {
-    pub path: OsString,
-    /// A hash of each entry's path.
-    pub names: BTreeSet<u64>,
+    /// See `View::this_kernel`. Only there can a command tell whether a stage has missed a file of its caller's.
+    pub callers_kernel: String,
 }
 
 /// Each may be repeated, to either keeper, with no further effect.
@@ -160,6 +151,8 @@ pub struct StageSummary {
     pub failure: Option<String>,
     pub(crate) group_signals: Received,
     pub activity: Activity,
+    /// See `Report::LeftFiles`.
+    pub left_files: Vec<String>,
 }
 
 impl StageSummary {

@@ -96,6 +96,7 @@ impl Record {
             Ok(Report::Wants { .. } | Report::WantsRange { .. }) => {
                 stage.failure.get_or_insert(NO_STDIN.into());
             }
+            Ok(Report::LeftFiles(place)) => stage.left_files.push(place),
             Ok(Report::Activity(activity)) => stage.activity.merge(activity),
             _ => {}
         }

@@ -21,17 +21,16 @@ use std::rc::Rc;
 use driftline_node::program::Programs;
 use driftline_service::WORKER_KIND;
 pub use files::paths::Paths;
-pub use files::{emptied, remote_caches};
+pub use files::remote_caches;
 use hosted::Stage;
-pub use protocol::activity::{Activity, Change, Observe, OutputFile};
+pub use protocol::activity::{Activity, Change, Denials, Observe, OutputFile};
 pub use protocol::attributes::Attributes;
 pub use protocol::plan::{
-    Exit, FileRange, FileState, Inherited, Input, NamedJobserver, OWN_TMPDIR_PREFIX, Order, Plan,
-    Report, StdinFile, UnixPath, UnknownPids, Want, fatal_signal,
+    Exit, FileRange, FileState, Inherited, Input, NamedJobserver, Order, Plan, Report, StdinFile,
+    UnixPath, UnknownPids, Want, fatal_signal,
 };
-pub use protocol::tmpdir::{
-    KEPT_PREFIX, LeftFile, Manifest, NameUse, Piece, TemporaryNames, Tmpdir,
-};
+pub use protocol::tmpdir::{TEMPORARY_PLACES, Tmpdir};
+pub use protocol::view::View;
 pub use protocol::{copying, group_signals, numbered};
 pub use supervisor::attend;
 pub use supervisor::kernel::check_kernel;
@@ -43,9 +42,6 @@ pub const KIND: &str = "stage";
 pub const WARDEN_ARGUMENT: &str = "warden";
 
 pub fn register(programs: &mut Programs, paths: Paths) {
-    if !paths.is_shared("/".as_ref()) {
-        files::scratch::lay_way_back().ok();
-    }
     let site = Rc::new(site::Site { paths, roster: programs.roster(), ..Default::default() });
     let its_site = site.clone();
     programs.offer(

@@ -94,6 +94,13 @@ pub struct Args {
     /// reading, and still move
     #[arg(long, env = "DRIFTLINE_SAME_PATHS", value_delimiter = ',', value_name = "DIR,...", value_parser = absolute_or_none, default_value = "/usr,/etc,/bin,/sbin,/lib,/lib64")]
     same_paths: Vec<Option<PathBuf>>,
+    /// Directories of this machine's own that any stage may use, besides /tmp, /var/tmp and /dev/shm. A
+    /// stage from another machine sees no other undeclared file [default: none]
+    // It lets stages use a local disk, as for spills; nothing was measured. Off, since a result that
+    // is written there stays on whichever machine its stage ran on. Name each directory that users
+    // know to be scratch. See `journal/bug-a-stage-got-another-machines-files.md`.
+    #[arg(long, env = "DRIFTLINE_SCRATCH_PATHS", value_delimiter = ',', value_name = "DIR,...", value_parser = absolute)]
+    scratch_paths: Vec<PathBuf>,
     /// Start no real program, as a node of `driftline machine` must not
     // It keeps whoever holds the bench's key from running code on this machine; nothing was
     // measured. Off, since such a node is of no use for real work. `driftline machine` turns it on,
@@ -130,13 +137,14 @@ impl Args {
         crate::sample::register(&mut programs);
         (lab.register)(&mut programs, dir.path());
         driftline_service::register(&mut programs);
-        driftline_stage::register(&mut programs, self.paths());
+        // A command inside a stage must find this machine's nodes.
+        driftline_stage::register(&mut programs, self.paths(&[std::path::absolute(dir.path())?]));
         driftline_jobs::register(&mut programs);
         if self.simulated_only {
             programs.forbid_real_programs();
         }
         self.monitor.start(monitor::node::watch(dir.socket(&self.name)))?;
-        let fixed = (self.monitor.clone(), self.logging.log_format, self.paths());
+        let fixed = (self.monitor.clone(), self.logging.log_format, self.paths(&[]));
         let mut is_open = self.users.names_others();
         let reread = Box::new(move || {
             reread(&log, &fixed, &mut is_open).map_err(|error| format!("{error:#}"))
@@ -144,8 +152,9 @@ impl Args {
         Ok(driftline_node::serve(self.config(dir)?, programs, reread)?)
     }
 
-    fn paths(&self) -> Paths {
-        Paths::new(&self.shared_paths, &Vec::from_iter(self.same_paths.iter().flatten().cloned()))
+    fn paths(&self, more_scratch: &[PathBuf]) -> Paths {
+        let same = Vec::from_iter(self.same_paths.iter().flatten().cloned());
+        Paths::new(&self.shared_paths, &same, &[&self.scratch_paths, more_scratch].concat())
     }
 
     pub fn config(self, dir: &ClusterDir) -> Result<Config> {
@@ -189,7 +198,7 @@ fn reread(
     let parsed = Cli::try_parse_from(settings::arguments()?);
     let Cli { cluster, command, .. } = parsed.map_err(|error| anyhow!(settings::gist(&error)))?;
     let Some(Command::Node(args)) = command else { unreachable!("our arguments have not changed") };
-    if (args.monitor.clone(), args.logging.log_format, args.paths()) != *fixed {
+    if (args.monitor.clone(), args.logging.log_format, args.paths(&[])) != *fixed {
         tracing::warn!(
             "`metrics`, `log-format` and the paths take effect only when the node restarts"
         );

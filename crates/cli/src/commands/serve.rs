@@ -172,7 +172,7 @@ impl Args {
         let input = self.port.map_or(Input::Listener, |port| Input::Server { port });
         let mut plan = self.options.plan(program.into(), self.command[1..].to_vec(), input)?;
         let command = self.command.join(" ".as_ref());
-        super::run::temporary::arrange_for_worker(&mut plan, &command);
+        super::run::temporary::arrange_for_worker(&mut plan, self.options.tmp, &command)?;
         Ok(Spec {
             title: command.to_string_lossy().chars().take(TITLE_CHARS_MAX).collect(),
             plan: plan.to_stored(),

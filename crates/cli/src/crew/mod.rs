@@ -45,6 +45,7 @@ pub use self::outlet::Outlet;
 pub use self::places::{Place, Places};
 pub use self::portable::Portable;
 pub use self::sockets::{Found, LOOK_EVERY, Sockets};
+use crate::commands::run::temporary;
 use crate::output;
 use crate::placement::Inquiry;
 
@@ -95,6 +96,9 @@ pub struct Options {
     /// Without this it is told that the process lives, which keeps a lock safe, and the line fails with 125.
     #[arg(long, value_name = "ANSWER")]
     unknown_pids: Option<PidAnswer>,
+    /// Whose temporary files the programs have [default: the caller's if the command asks for those]
+    #[arg(long, value_name = "WHOSE")]
+    pub tmp: Option<temporary::Choice>,
     /// Say on stderr where each program starts, and each move
     #[arg(short, long)]
     pub verbose: bool,
@@ -127,9 +131,6 @@ impl Options {
             environment: env::vars_os().collect(),
             directory: directory.into(),
             attributes: ATTRIBUTES.clone(),
-            tmpdir: env::var_os("TMPDIR")
-                .map(driftline_stage::Tmpdir::CallersIfShared)
-                .unwrap_or_default(),
             input,
             buffered: self.buffered_writes,
             stays: self.no_moves,
@@ -400,8 +401,15 @@ impl Crew {
         self.members.iter().take(1).for_each(|member| member.order(Order::Inspect));
     }
 
-    pub fn order(&self, member: usize, order: Order) {
-        self.members[member].order(order);
+    /// With its node.
+    pub fn describe(&self, index: usize) -> String {
+        let Member { title, name, .. } = &self.members[index];
+        format!(
+            "{} {} (`{title}`) on {}",
+            self.noun,
+            index + 1,
+            name.as_deref().unwrap_or("its node")
+        )
     }
 
     pub fn signal(&self, signal: i32) {
@@ -512,6 +520,10 @@ impl Crew {
             Ok(Some(Report::Loss(how))) => {
                 complain(format!("{who} on {at}: {how}"));
                 return Some(News::Loss);
+            }
+            Ok(Some(Report::LeftFiles(place))) => {
+                output::warning(format_args!("{who} on {at}: {place}"));
+                return None;
             }
             Ok(Some(Report::WantsRange { offset, bytes })) => {
                 return Some(News::WantsRange { offset, bytes });

@@ -2,22 +2,25 @@
 
 use anyhow::{Error, anyhow};
 use driftline_jobs::{Answer, Description, StageSummary};
+use driftline_stage::View;
 
-use crate::commands::run::{OUR_FAILURE, pipefail, temporary_names};
+use crate::commands::run::{OUR_FAILURE, named_files, pipefail};
 use crate::output;
 
 pub struct Outcome {
     pub status: u8,
     /// What was lost, or went otherwise than under a shell.
     pub errors: Vec<Error>,
+    warnings: Vec<String>,
 }
 
 impl Outcome {
     /// None until each stage has exited or been lost.
     pub fn of(answer: &Answer) -> Option<Self> {
         Some(answer).filter(|it| it.has_exited())?;
-        let Description { stages: titles, feeds_a_fifo, callers_tmpdir, .. } = &answer.description;
-        let mut errors = Vec::new();
+        let Description { stages: titles, feeds_a_fifo, callers_kernel, .. } = &answer.description;
+        let (mut errors, mut warnings, mut has_diverged) = (Vec::new(), Vec::new(), false);
+        let is_callers_machine = View::this_kernel().is_ok_and(|it| it == *callers_kernel);
         for ((stage, title), number) in answer.stages.iter().zip(titles).zip(1..) {
             let (who, at) =
                 (format!("stage {number} (`{title}`)"), stage.node.as_deref().unwrap_or("unknown"));
@@ -28,10 +31,17 @@ impl Outcome {
                 (_, Some(why)) => errors.push(anyhow!("{who} on {at}: {why}")),
                 (Some(_), None) => {}
             }
+            let (who, denials) = (format!("{who} on {at}"), &stage.activity.denials);
+            warnings.extend(stage.left_files.iter().map(|it| format!("{who}: {it}")));
+            if is_callers_machine {
+                let checked = named_files::check_unmissed(&who, denials);
+                has_diverged |= checked.map_err(|error| errors.push(error)).is_err();
+            } else {
+                warnings.extend(denials.paths().map(|it| {
+                    format!("{who} could not look for {} on its caller's machine", it.display())
+                }));
+            }
         }
-        let names = answer.stages.iter().filter_map(|it| it.activity.temporary_names.as_ref());
-        let checked = temporary_names::check_job(callers_tmpdir, names);
-        let has_diverged = checked.map_err(|error| errors.push(error)).is_err();
         let is_cut_short = is_cut_short(answer);
         if is_cut_short {
             errors
@@ -42,10 +52,12 @@ impl Outcome {
         Some(Self {
             status: status.filter(|_| !has_diverged && !is_cut_short).unwrap_or(OUR_FAILURE),
             errors,
+            warnings,
         })
     }
 
     pub fn report(self) -> u8 {
+        self.warnings.iter().for_each(output::warning);
         self.errors.iter().for_each(output::error);
         self.status
     }

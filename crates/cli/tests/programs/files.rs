@@ -69,6 +69,8 @@ impl Apart {
     /// As an ordinary user, whose `TMPDIR` is each node's own.
     fn start(&self, flags: &str, pipeline: &str) -> Job {
         let mut run = as_nobody(self, &format!("run --verbose {flags}"));
+        // Only that node has the caller's `local`.
+        run.env("DRIFTLINE_SOCKET", "cluster/sockets/n0.clients");
         Job::start(run.arg(pipeline).env("TMPDIR", self.path().join("local")))
     }
 
@@ -174,12 +176,12 @@ fn a_line_that_empties_its_tmpdir_leaves_the_callers_files_alone() {
 }
 
 #[test]
-fn a_line_that_may_have_meant_the_callers_tmpdir_fails_and_harms_nothing() {
+fn so_does_one_that_works_the_names_of_its_files_out() {
     let apart = Apart::new();
     apart.write("local/kept", "one\n");
     std::os::unix::fs::chown(apart.path().join("local/kept"), Some(super::NOBODY), None).unwrap();
-    for line in ["d=$TMPDIR; rm -rf $d/*", "echo two >>$TMPDIR/$(echo kept)", "cat $TMPDIR/k*"] {
-        apart.start("", line).finish().expect(125, &["missed", "/local/kept"]);
+    for line in ["d=$TMPDIR; rm -rf $d/*", "echo two >>$TMPDIR/$(echo kept); rm $TMPDIR/k*"] {
+        apart.start("", line).finish().expect(0, &[]);
         assert_eq!(fs::read_to_string(apart.path().join("local/kept")).unwrap(), "one\n");
     }
 }
@@ -309,15 +311,13 @@ fn a_database_in_tmpdir_can_be_written_after_moves() {
     const CLERK: &str = "
 import os, sqlite3, sys, tempfile
 for _ in range(50): tempfile.TemporaryFile().close()
-base = sqlite3.connect(tempfile.mkdtemp() + '/data.db')
+place = tempfile.TemporaryDirectory(); base = sqlite3.connect(place.name + '/data.db')
 base.execute('create table t(a)'); base.commit()
 print('ready'); sys.stdin.read()
 base.execute('insert into t values (7)'); base.commit()
 print(*base.execute('select a from t').fetchone())
 ";
     let apart = Apart::new();
-    // The database is left behind, and so ends up in the caller's directory.
-    std::os::unix::fs::chown(apart.path().join("local"), Some(super::NOBODY), None).unwrap();
     apart.write("shared/clerk.py", CLERK);
     let mut job = apart.start("--churn 20", "/usr/bin/python3 -u shared/clerk.py");
     assert_eq!(job.read_line(), "ready");

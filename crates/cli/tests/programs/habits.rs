@@ -116,45 +116,6 @@ fn a_script_finds_its_callers_temporary_file_by_a_fixed_name() {
     assert_eq!(bash(&rig, script).finish().status, 0, "it finds the file");
 }
 
-/// No text shows what the script does, since the line works its name out.
-#[test]
-fn a_fixed_name_that_ends_up_in_a_stages_own_directory_fails_the_line() {
-    let rig = with_local_tmp();
-    let run = |script: &str| {
-        rig.write("script", script);
-        let line = r#"unset TMPDIR; file=$(mktemp); trap "rm $file" EXIT; export NAME=${file##*/}
-            driftline run 'bash $(echo tpircs | rev)'"#;
-        bash(&rig, line).finish()
-    };
-    for missing in [
-        "[ -e ${TMPDIR:-/tmp}/$NAME ]",
-        "cd ${TMPDIR:-/tmp}; [ -r $NAME ]",
-        "cd ${TMPDIR:-/tmp}; sed p $NAME",
-        "echo more >>${TMPDIR:-/tmp}/$NAME; rm $TMPDIR/$NAME",
-        "mkdir -m 700 ${TMPDIR:-/tmp}/$NAME",
-    ] {
-        run(missing).expect(125, &["has missed /tmp/"]);
-    }
-    for leaving in ["echo one >", "seq 999999 >", "umask 77; mkdir "] {
-        let script = format!("{leaving}${{TMPDIR:-/tmp}}/$NAME.left; printf /tmp/$NAME.left");
-        let left = run(&script).expect(0, &[]);
-        fs::remove_file(&left).or_else(|_| fs::remove_dir(&left)).expect("the caller has it");
-    }
-    let private =
-        "echo leaked >$(mktemp); touch $(mktemp -d)/leaked; seq 99999 | sort -S 9k | tail -n 1
-        mkdir $TMPDIR/pytest-of-me; touch $TMPDIR/$NAME.$$; rm $TMPDIR/$NAME.$$; echo 'int main() {}' | cc -xc -";
-    assert_eq!(run(private).expect(0, &[]), "99999\n");
-}
-
-#[test]
-fn so_does_one_that_such_a_script_only_looks_for_without_the_preloaded_library() {
-    let rig = with_local_tmp();
-    rig.write("script", "[ -e ${TMPDIR:-/tmp}/$1 ]");
-    let script = r#"unset TMPDIR; file=$(mktemp); trap "rm $file" EXIT
-        driftline run "LD_PRELOAD= sh \$(echo tpircs | rev) ${file##*/}""#;
-    bash(&rig, script).finish().expect(125, &["has missed /tmp/"]);
-}
-
 #[test]
 fn a_stage_that_reads_a_file_on_stdin_together_with_another_process_fails() {
     let rig = Rig::new();

@@ -23,6 +23,7 @@ mod jobs;
 mod large;
 mod likeness;
 mod loss;
+mod machines;
 mod moves;
 mod output_locks;
 mod pids;

@@ -403,36 +403,31 @@ fn reset(socket: TcpStream) {
 }
 
 #[test]
-fn a_workers_temporary_files_are_in_the_callers_directory_or_else_are_kept() {
+fn a_workers_temporary_files_are_kept() {
     let store = "import tempfile; it = tempfile.NamedTemporaryFile('w', delete=False); it.write(input()); print(it.name)";
     let local = super::temporary::with_local_tmp as fn() -> Rig;
-    for (start, place) in [(local, "/var/tmp/left-by-a-stage.*"), (Rig::new, "/tmp")] {
+    for (start, place) in [(local, "/var/tmp/left-by-a-stage.*"), (Rig::new, "/tmp/stage-*")] {
         let rig = start();
         let mut command = rig.command("serve --listen 127.0.0.1:0 --workers 1 -- python3 -c");
         let mut server = Job::start(command.arg(store).env_remove("TMPDIR"));
         let path = exchange(&server.read_line(), "stored\n");
         let name = path.trim().rsplit('/').next().unwrap();
-        let take = format!(
-            "it=$(grep -lx stored {place}/{name}) && rm $it && {{ [ ${{it%/*}} = /tmp ] || rmdir ${{it%/*}}; }}"
-        );
-        eventually(place, || super::builds::bash(&rig, &take).finish().status == 0);
+        server.await_said(&["worker 1", "it has left", place.trim_end_matches('*')], 1);
+        let take = format!("it=$(grep -lx stored {place}/{name}) && rm $it && rmdir ${{it%/*}}");
+        super::builds::bash(&rig, &take).finish().expect(0, &[]);
         stop(server);
     }
 }
 
-/// Expected to fail: where `/tmp` is not shared, each run of a worker has a directory of its own.
 #[test]
-#[should_panic(expected = "it is gone")]
-fn a_later_connection_finds_them() {
+fn a_later_connection_finds_them_in_the_callers_directory() {
     let rig = super::temporary::with_local_tmp();
-    let mut command = rig.command("serve --listen 127.0.0.1:0 --workers 1 -- sh -c");
-    // A cache is not kept, so the test leaves nothing in `/var/tmp`.
-    let count = "cd ${TMPDIR:-/tmp}; echo >>pytest-of-it; wc -l <pytest-of-it";
-    let mut server = Job::start(command.arg(count).env_remove("TMPDIR"));
+    let mut command = rig.command("serve --tmp=caller --listen 127.0.0.1:0 --workers 1 -- sh -c");
+    let mut server = Job::start(command.arg("cd $TMPDIR; echo >>count; wc -l <count"));
     let address = server.read_line();
     let counts = [(); 2].map(|()| exchange(&address, ""));
     stop(server);
-    assert_eq!(counts, ["1\n", "2\n"], "it is gone");
+    assert_eq!(counts, ["1\n", "2\n"]);
 }
 
 #[test]
@@ -452,17 +447,16 @@ it.write(input()); print(os.path.basename(it.name))";
     stop(server);
 }
 
-/// Expected to fail: it might empty that directory, and so gets one of its own.
 #[test]
-#[should_panic(expected = "it has its own")]
-fn a_worker_that_only_looks_for_tmpdir_has_the_callers() {
+fn a_worker_that_is_given_the_callers_directory_has_tmpdir_as_the_caller_has() {
     let rig = Rig::new();
-    let mut command = rig.command("serve --listen 127.0.0.1:0 --workers 1 -- python3 -c");
-    let show = "import os; print(os.environ.get('TMPDIR'))";
+    let mut command =
+        rig.command("serve --tmp=caller --listen 127.0.0.1:0 --workers 1 -- python3 -c");
+    let show = "import os, tempfile; print(os.environ.get('TMPDIR'), tempfile.gettempdir())";
     let mut server = Job::start(command.arg(show).env_remove("TMPDIR"));
     let shown = exchange(&server.read_line(), "");
     stop(server);
-    assert_eq!(shown, "/tmp\n", "it has its own");
+    assert_eq!(shown, "None /tmp\n");
 }
 
 #[test]

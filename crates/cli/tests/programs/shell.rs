@@ -18,7 +18,7 @@ fn stages_have_the_callers_directory_environment_and_stderr() {
     let ended = Job::start(&mut command).finish();
     assert_eq!(
         ended.expect(0, &[]),
-        format!("sea green /run/driftline-stage/of-a-stage/stage\n{}/here\n", rig.path().display())
+        format!("sea green /run/driftline-stage/private-to-stage\n{}/here\n", rig.path().display())
     );
     assert_eq!(ended.stderr, "oh");
 }

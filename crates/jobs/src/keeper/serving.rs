@@ -241,7 +241,7 @@ impl Keeper {
             bytes: std::mem::take(&mut bytes[index]),
             ..self.record.spools[index].summary(position(index))
         };
-        let mut answer = Answer {
+        Answer {
             description: self.record.description.clone(),
             stages: stages.collect(),
             outputs: from_fn(output),
@@ -252,11 +252,7 @@ impl Keeper {
             is_in_doubt: (0..self.sources.len()).any(is_in_doubt),
             tombstones: u8::from(self.is_removed)
                 + u8::from(self.heard().is_some_and(|it| it.is_removed)),
-        };
-        if !answer.has_exited() || answer.outputs.iter().any(|it| !it.bytes.is_empty()) {
-            answer.description.callers_tmpdir = Default::default();
         }
-        answer
     }
 
     /// An end counts once both keepers have met it at one offset. One alone may just have been cut off.

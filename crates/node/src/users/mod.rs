@@ -93,6 +93,9 @@ pub struct Quota {
     pub memory_bytes: u64,
     /// The memory of each program that the node starts, with all its descendants.
     pub program_bytes: Option<u64>,
+    /// What each such program may have in a temporary directory of its own, which is memory. The default is a
+    /// quarter of the machine's.
+    pub temporary_bytes: Option<u64>,
     /// The user's processes and threads on the machine, past which such programs cannot fork.
     pub tasks: u64,
 }
@@ -103,6 +106,7 @@ impl Quota {
         processes: 128,
         memory_bytes: 64 << 20,
         program_bytes: None,
+        temporary_bytes: None,
         tasks: 4096,
     };
 }

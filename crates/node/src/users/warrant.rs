@@ -68,6 +68,13 @@ impl Warrant {
         self.quota?.program_bytes
     }
 
+    /// The most that it may have in a temporary directory of its own. That counts as its memory too.
+    pub fn temporary_bytes_max(&self) -> io::Result<u64> {
+        let total = crate::memory::total_bytes()?;
+        let Some(quota) = self.quota else { return Ok(total / 2) };
+        Ok(quota.temporary_bytes.or(quota.program_bytes).unwrap_or(total / 4))
+    }
+
     /// The process must have one thread.
     pub fn assume(&self) -> io::Result<()> {
         self.check()?;

@@ -1,9 +1,6 @@
 //! Gathering what a program does to its caller's files. It is reported whenever the node renews the lease,
 //! before the program leaves or its exit is told, and when the client asks.
 
-mod leftovers;
-mod sent_files;
-
 use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
@@ -12,11 +9,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io, mem};
 
-use self::leftovers::Leftovers;
 use super::fanotify::mark;
 use super::file_calls::FileCalls;
 use super::file_log::{self, FileLog};
-use super::lookups::Lookups;
+use super::mask::Mask;
 use super::reads::Reads;
 use super::scratch::Scratch;
 use super::stdin_file::Stdin;
@@ -46,7 +42,6 @@ pub(crate) struct Observer {
     reported_offset: Option<u64>,
     /// What the next report is to have besides.
     pending: Activity,
-    leftovers: Leftovers,
 }
 
 impl Observer {
@@ -81,7 +76,6 @@ impl Warden {
             unfinished: Vec::new(),
             reported_offset: None,
             pending: Activity::default(),
-            leftovers: Leftovers::new(plan),
         };
         Ok(())
     }
@@ -119,11 +113,10 @@ impl Warden {
 
     /// The first process has ended with this status.
     pub(crate) fn report_exit(&mut self, status: u8, is_killed: bool) -> io::Result<()> {
-        let may_leave_files = self.may_leave_files(status)?;
         self.report_activity()?;
         self.observer.file_calls = None;
         let holds_stdin_file = matches!(self.stdin, Stdin::Open(_));
-        self.tell(&FromWarden::Exited { status, is_killed, holds_stdin_file, may_leave_files })
+        self.tell(&FromWarden::Exited { status, is_killed, holds_stdin_file })
     }
 
     pub(crate) fn report_activity(&mut self) -> io::Result<()> {
@@ -168,10 +161,7 @@ impl Warden {
                 |pid| used.extend(open_files(pid, libc::S_IRUSR | libc::S_IWUSR).filter(is_output));
             self.user.with_file_rights(|| self.cell.visit_processes(look));
         }
-        // A program that is held may be about to leave.
-        let may_wait = !self.threads.is_holding() && !observer.leftovers.is_job;
-        let take = |it: &mut Lookups| it.take(may_wait && !it.blank().is_asked_for);
-        activity.temporary_names = self.lookups.as_mut().map_or(Ok(None), take)?;
+        activity.denials = self.mask.as_mut().map(Mask::take).transpose()?.unwrap_or_default();
         for path in used.into_iter().filter(|_| !observer.are_outputs_current) {
             let is_it = |it: &&OutputFile| self.user.with_file_rights(|| is_inode(&path, it.inode));
             activity.used_outputs.extend(observer.outputs.iter().filter(is_it).map(|it| it.number));
@@ -205,7 +195,7 @@ impl Warden {
 
     pub(crate) fn is_callers(&self, path: &Path) -> bool {
         (self.observer.is_anchored || self.paths.is_shared(path))
-            && !self.scratch.iter().any(|it| path.starts_with(it.path()))
+            && !self.scratch.iter().any(|it| it.has(path))
     }
 
     /// `None` if there are none, or this node is not root.

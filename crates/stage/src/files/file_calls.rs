@@ -186,16 +186,21 @@ impl FileCalls {
 
 /// An absolute path. `None` if the thread may not be looked into.
 pub(crate) fn path_at(call: &Call, (directory, path): Place) -> Option<PathBuf> {
-    let (thread, mut bytes) = (call.thread.0, [0; libc::PATH_MAX as usize]);
-    let memory = fs::File::open(format!("/proc/{thread}/mem")).ok()?;
-    let size = memory.read_at(&mut bytes, call.arguments[path]).ok()?;
-    let path = Path::new(OsStr::from_bytes(bytes[..size].split(|&it| it == 0).next()?));
+    let (thread, path) = (call.thread.0, string_at(call.thread, call.arguments[path])?);
     let link = match directory.map(|index| call.arguments[index] as i32) {
-        _ if path.is_absolute() => return Some(path.into()),
+        _ if path.is_absolute() => return Some(path),
         None | Some(libc::AT_FDCWD) => format!("/proc/{thread}/cwd"),
         Some(number) => format!("/proc/{thread}/fd/{number}"),
     };
     Some(fs::read_link(link).ok()?.join(path))
+}
+
+/// As long as a path can be.
+pub(crate) fn string_at(thread: Thread, address: u64) -> Option<PathBuf> {
+    let mut bytes = [0; libc::PATH_MAX as usize];
+    let memory = fs::File::open(format!("/proc/{}/mem", thread.0)).ok()?;
+    let size = memory.read_at(&mut bytes, address).ok()?;
+    Some(OsStr::from_bytes(bytes[..size].split(|&it| it == 0).next()?).into())
 }
 
 pub(crate) fn as_seen_by(thread: Thread, path: PathBuf) -> PathBuf {

@@ -60,6 +60,8 @@ pub(crate) struct Asides {
     prefix: u64,
     /// With whether each is a directory.
     made: BTreeMap<u64, bool>,
+    /// The directories with numbers up to this are there from the start, on every node.
+    fixed: u64,
     /// The file system has given out the numbers up to this.
     last: u64,
 }
@@ -70,28 +72,26 @@ impl Asides {
         if self.last == 0 {
             // The library is the last file that was made here.
             (self.prefix, self.last) = (fastrand::u64(..), scratch.preload().metadata()?.ino());
+            self.fixed = self.last;
         }
-        // Each new name in an overlay costs a round trip to its lower layer, and it has yet to look any up.
-        // But a socket is found only through the file system in which it was bound.
-        let tmpfs = scratch.tmpdir_in_tmpfs();
-        self.directory = if inodes.has_socket() { scratch.tmpdir() } else { tmpfs.clone() };
+        self.directory = scratch.tmpdir();
         for (number, is_directory) in
             Vec::from_iter(self.made.extract_if(.., |it, _| !inodes.named.contains_key(it)))
         {
             let remove = if is_directory { fs::remove_dir } else { fs::remove_file };
             remove(self.path(number))?;
         }
-        for (&number, inode) in &inodes.named {
+        for (&number, inode) in inodes.named.range(self.fixed + 1..) {
             if self.made.insert(number, inode.kind == Kind::Directory).is_some() {
                 continue;
             }
-            use_up(&tmpfs, self.last, number.saturating_sub(1))?;
+            use_up(&self.directory, self.last, number.saturating_sub(1))?;
             let aside = |number| self.path(number);
             match &inode.kind {
                 Kind::Directory => fs::create_dir(aside(number))?,
                 Kind::File => drop(File::create_new(aside(number))?),
                 Kind::Fifo => mknodat(CWD, aside(number), FileType::Fifo, Mode::RUSR, 0)?,
-                Kind::Socket => inodes.at_its_path(&self.directory, inode, &aside, |path| {
+                Kind::Socket => inodes.at_its_path(self, inode, |path| {
                     if !bind(number, path)? {
                         mknodat(CWD, path, FileType::Socket, Mode::RUSR, 0)?;
                     }
@@ -106,7 +106,7 @@ impl Asides {
 
     /// Gives the files their names, after the last `make`. The caller must have only the user's rights.
     pub fn place(&self, inodes: &Inodes, scratch: &Scratch) -> io::Result<()> {
-        use_up(&scratch.tmpdir_in_tmpfs(), self.last, inodes.highest)?;
+        use_up(&scratch.tmpdir(), self.last, inodes.highest)?;
         // In this order a directory comes before what is in it.
         let mut directories = BTreeSet::from([Path::new("")]);
         for (path, (number, inode)) in inodes.by_path() {
@@ -115,6 +115,11 @@ impl Asides {
                 || !path.parent().is_some_and(|it| directories.contains(it))
             {
                 return Err(io::Error::other(format!("{path:?} is not in its $TMPDIR")));
+            }
+            if number <= self.fixed {
+                directories
+                    .extend(self.directory.join(path).symlink_metadata()?.is_dir().then_some(path));
+                continue;
             }
             let is_directory =
                 inode.kind == Kind::Directory && self.made.get(&number) == Some(&true);
@@ -203,18 +208,24 @@ impl Inodes {
     /// A socket keeps the path by which it was bound. So its directories are put in their places meanwhile.
     fn at_its_path(
         &self,
-        tmpdir: &Path,
+        asides: &Asides,
         inode: &Inode,
-        aside: &dyn Fn(u64) -> PathBuf,
         make: impl FnOnce(&Path) -> io::Result<()>,
     ) -> io::Result<()> {
         let (all, path) = (self.by_path(), inode.paths.first().map_or(Path::new(""), Path::new));
-        let mut directories = Vec::new();
+        let (tmpdir, mut directories) = (&asides.directory, Vec::new());
         for above in path.ancestors().skip(1).filter(|it| *it != "") {
             let found = all.get(above).filter(|it| it.1.kind == Kind::Directory);
-            let made = found.map(|it| aside(it.0)).filter(|it| it.exists()).ok_or_else(|| {
-                io::Error::other(format!("its socket $TMPDIR/{} has been renamed", path.display()))
-            })?;
+            if found.is_some_and(|it| it.0 <= asides.fixed) {
+                break;
+            }
+            let made =
+                found.map(|it| asides.path(it.0)).filter(|it| it.exists()).ok_or_else(|| {
+                    io::Error::other(format!(
+                        "its socket $TMPDIR/{} has been renamed",
+                        path.display()
+                    ))
+                })?;
             directories.push((made, tmpdir.join(above)));
         }
         directories.iter().rev().try_for_each(|(aside, place)| fs::rename(aside, place))?;

@@ -1,25 +1,40 @@
 //! What the operator has declared about this node's files. A program that depends on any other file
-//! would find something else at that path on another node, so it does not move.
+//! would find something else at that path on another node, so it does not move, and another machine masks its own.
 
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::TEMPORARY_PLACES;
+use crate::moving::criu::Criu;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Paths {
     shared: Vec<PathBuf>,
     same: Vec<PathBuf>,
+    scratch: Vec<PathBuf>,
 }
 
 impl Paths {
     /// What is under `shared` is one file system for all nodes. What is under `same` is a copy on
-    /// each, with equal contents.
-    pub fn new(shared: &[PathBuf], same: &[PathBuf]) -> Self {
+    /// each, with equal contents. What is under `scratch` is each machine's own, and any stage may use it.
+    pub fn new(shared: &[PathBuf], same: &[PathBuf], scratch: &[PathBuf]) -> Self {
         // The kernel names an open file by a path without symbolic links.
         let resolve = |paths: &[PathBuf]| {
             paths.iter().map(|path| path.canonicalize().unwrap_or_else(|_| path.clone())).collect()
         };
-        Self { shared: resolve(shared), same: resolve(same) }
+        // A warden runs CRIU in its stage's sight.
+        let usual = TEMPORARY_PLACES.map(PathBuf::from).into_iter().chain(Criu::find());
+        let scratch = Vec::from_iter(usual.chain(scratch.iter().cloned()));
+        Self { shared: resolve(shared), same: resolve(same), scratch: resolve(&scratch) }
+    }
+
+    pub(crate) fn declared(&self) -> impl Iterator<Item = &Path> {
+        [&self.shared, &self.same, &self.scratch].into_iter().flatten().map(PathBuf::as_path)
+    }
+
+    pub(crate) fn is_scratch(&self, path: &Path) -> bool {
+        self.scratch.iter().any(|top| path.starts_with(top))
     }
 
     pub(crate) fn shared(&self) -> &[PathBuf] {

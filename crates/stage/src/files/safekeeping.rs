@@ -1,48 +1,114 @@
-//! Saving what is in a stage's own `TMPDIR` on this machine, if the stage ends and its caller has not got that.
+//! Keeping what a stage leaves in its temporary directory, since a program may have moved the only copy of a file there.
 //!
-//! A program may have moved the only copy of a file there. The warden dies with the stage, so the process outside
-//! does this, as its last act. Only the node knows whether it is due.
+//! The warden does that when the program has ended, and names the place. But it dies with a stage that is killed or
+//! that nobody listens to any more, so the process outside the stage then does the same, as its last act.
 
 use std::fs::{self, DirBuilder, File, Metadata, Permissions};
-use std::io;
-use std::os::fd::OwnedFd;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::io::{self, Read};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, PermissionsExt};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use driftline_node::users::Warrant;
 use rustix::fs::statvfs;
+use rustix::process::Pid;
+use rustix::thread::CapabilitySet;
+use serde::{Deserialize, Serialize};
 
-use crate::protocol::leash::KeepSwitch;
+use crate::files::private_places;
+use crate::files::scratch::Scratch;
+use crate::files::writes::Writes;
+use crate::protocol::leash::{FromWarden, Left, file_of};
+use crate::protocol::tmpdir::TEMPORARY_PLACES;
+use crate::supervisor::Warden;
 use crate::supervisor::user::TOOLS;
-use crate::{KEPT_PREFIX, TemporaryNames};
+use crate::{Paths, Plan};
 
-/// The first that has room is used.
-const PLACES: [&str; 3] = ["/var/tmp", "/tmp", "/dev/shm"];
+/// Starts the name of a directory that has what a stage has left.
+const KEPT_PREFIX: &str = "left-by-a-stage.";
 
+/// A file by which the node says whether the stage has ended here, and has not moved on with its files. No message
+/// could, since the warden dies the moment that the leash is let go. After that one byte it has a [`Safekeeping`].
+pub(crate) struct KeepSwitch(pub File);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Safekeeping {
-    pub tmpdir: OwnedFd,
-    /// See [`KeepSwitch`].
-    pub switch: File,
+    tag: u32,
+    /// See `Scratch::tmpdir`.
+    in_memory: Option<PathBuf>,
+    /// See `Tmpdir::NewIfHere`. What is in it stays there.
+    new_directory: Option<PathBuf>,
+}
+
+impl KeepSwitch {
+    /// It is off.
+    pub fn new() -> io::Result<Self> {
+        file_of(&[0]).map(Self)
+    }
+
+    pub fn set(&self, is_on: bool) {
+        self.0.write_at(&[is_on.into()], 0).ok();
+    }
+
+    /// No process of the stage may be left. It returns only if it copies nothing.
+    pub fn carry_out(mut self) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        self.0.read_to_end(&mut bytes)?;
+        let [1, rest @ ..] = &bytes[..] else { return Ok(()) };
+        let (warrant, files): (Warrant, Safekeeping) =
+            postcard::from_bytes(rest).map_err(io::Error::other)?;
+        files.in_memory.iter().for_each(|it| private_places::uncover(it));
+        warrant.assume()?;
+        files.remove_new_directory();
+        let Some((_, mut copy)) = files.prepare_copy()? else { return Ok(()) };
+        copy.env_clear().env("PATH", TOOLS);
+        Err(copy.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).exec())
+    }
+}
+
+impl AsFd for KeepSwitch {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
 }
 
 impl Safekeeping {
-    /// No process of the stage may be left. It returns only if it copies nothing.
-    pub fn carry_out(self) -> io::Result<()> {
-        let Some((warrant, tag)): Option<(Warrant, u32)> = KeepSwitch(self.switch).read_if_on()?
-        else {
-            return Ok(());
-        };
-        rustix::process::fchdir(&self.tmpdir)?;
-        warrant.assume()?;
-        let (mut count, mut bytes) = (0, 0);
-        walk(".".as_ref(), warrant.owner.uid, |path, found| {
+    pub fn new(tag: u32, scratch: Option<&Scratch>, plan: &Plan, paths: &Paths) -> Self {
+        let has_none = scratch.is_none() && !plan.has_callers_tmpdir(paths);
+        let place = plan.new_tmpdir_in(paths).or(has_none.then_some(Path::new("/tmp")));
+        // Its name is short, as the path of a socket there must be.
+        let new_directory = place.map(|it| it.join(format!("stage-{tag:08x}")));
+        Self { tag, in_memory: scratch.map(Scratch::tmpdir), new_directory }
+    }
+
+    /// The caller must have only the user's rights, as for all that follows.
+    pub fn make_new_directory(&self) -> Option<PathBuf> {
+        self.new_directory.clone().filter(|it| make_private(it))
+    }
+
+    /// Returns it if it is not empty, and so stays.
+    fn remove_new_directory(&self) -> Option<&Path> {
+        self.new_directory.as_deref().filter(|it| fs::remove_dir(it).is_err() && it.exists())
+    }
+
+    /// Makes a directory in the first place that has room. Returns that, and the command that fills it.
+    fn prepare_copy(&self) -> io::Result<Option<(PathBuf, Command)>> {
+        let Some(top) = &self.in_memory else { return Ok(None) };
+        let (mut count, mut bytes, mut has_files) = (0, 0, false);
+        let mut unread = vec![top.clone()];
+        while let Some(path) = unread.pop() {
+            let found = path.symlink_metadata()?;
             (count, bytes) = (count + 1, bytes + found.blocks() * 512);
-            make_readable(path, found)
-        });
-        if count == 0 {
-            return Ok(());
+            has_files |= !found.is_dir();
+            make_readable(&path, &found);
+            if found.is_dir() {
+                unread.extend(fs::read_dir(path)?.flatten().map(|it| it.path()));
+            }
+        }
+        if !has_files {
+            return Ok(None);
         }
         let has_room = |place: &&str| {
             statvfs(*place).is_ok_and(|it| {
@@ -50,40 +116,79 @@ impl Safekeeping {
                     && (it.f_files == 0 || it.f_favail > count)
             })
         };
-        let name = format!("{KEPT_PREFIX}{tag:08x}.{:08x}", fastrand::u32(..));
-        let mut paths = PLACES.into_iter().filter(has_room).map(|it| Path::new(it).join(&name));
-        let kept = (paths.find(|it| DirBuilder::new().mode(0o700).create(it).is_ok()))
-            .ok_or_else(|| io::Error::other("nothing has room for what is in a stage's $TMPDIR"))?;
+        let name = format!("{KEPT_PREFIX}{:08x}", self.tag);
+        let places = TEMPORARY_PLACES.into_iter().filter(has_room);
+        let kept = (places.map(|it| Path::new(it).join(&name)).find(|it| make_private(it)))
+            .ok_or_else(|| io::Error::other("none of /var/tmp, /tmp and /dev/shm has room"))?;
         let mut copy = Command::new("cp");
-        copy.env_clear().env("PATH", TOOLS).args(["--archive", "."]).arg(kept);
-        Err(copy.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).exec())
+        copy.args(["--archive", "--no-target-directory"]).args([top, &kept]);
+        Ok(Some((kept, copy)))
     }
 }
 
-/// Visits all below `top` but this user's caches, by paths from there, and enters a directory if `visit` says so.
-pub(crate) fn walk(top: &Path, uid: u32, mut visit: impl FnMut(&Path, &Metadata) -> bool) {
-    let names_in =
-        |path: PathBuf| fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.file_name());
-    let names = names_in(top.into()).filter(|it| !TemporaryNames::is_a_cache(it, uid));
-    let mut paths = Vec::from_iter(names.map(PathBuf::from));
-    while let Some(path) = paths.pop() {
-        if top.join(&path).symlink_metadata().is_ok_and(|it| visit(&path, &it) && it.is_dir()) {
-            paths.extend(names_in(top.join(&path)).map(|it| path.join(it)));
+impl Warden {
+    /// Must come before the program starts or arrives.
+    pub(crate) fn arm_safekeeping(&self, is_arrival: bool) -> io::Result<()> {
+        let (switch, needed) = (&self.cell.keep_switch, (&self.user.warrant, &self.safekeeping));
+        switch.0.write_all_at(&postcard::to_stdvec(&needed).map_err(io::Error::other)?, 1)?;
+        switch.set(!is_arrival);
+        self.leash.send_now(&FromWarden::MayKeepFiles, &[switch.as_fd()])
+    }
+
+    /// Answers `ToWarden::KeepFiles`.
+    pub(crate) fn keep_files(&mut self) -> io::Result<()> {
+        let has_own = self.scratch.as_ref().is_some_and(|it| it.has_files().unwrap_or(true));
+        let mut left = Left { is_final: self.is_empty, ..Left::default() };
+        let Safekeeping { tag, in_memory, new_directory } = &self.safekeeping;
+        let new = self.user.with_file_rights(|| match new_directory {
+            _ if self.is_empty => self.safekeeping.remove_new_directory(),
+            Some(it) if it.read_dir().is_ok_and(|mut it| it.next().is_some()) => Some(it.as_path()),
+            _ => None,
+        });
+        left.notes.extend(new.map(|it| format!("it has left files in {}", it.display())));
+        left.notes.extend(self.writes.as_mut().map_or(Ok(None), Writes::left_in_scratch)?);
+        if has_own && !self.is_empty {
+            left.notes.push(format!(
+                "what it has left running has temporary files; those that remain at its end will be \
+                 kept in /var/tmp/{KEPT_PREFIX}{tag:08x} on that node's machine"
+            ));
+        } else if has_own {
+            in_memory.iter().for_each(|it| private_places::uncover(it));
+            match self.copy_out() {
+                Ok(kept) => left.notes.extend(kept.map(|it| {
+                    let it = it.display();
+                    format!(
+                        "it has left temporary files, which are kept in {it} on that node's machine"
+                    )
+                })),
+                Err(why) => left.loss = Some(format!("cannot keep its temporary files: {why}")),
+            }
         }
+        self.tell(&FromWarden::KeptFiles(left))
+    }
+
+    fn copy_out(&mut self) -> io::Result<Option<PathBuf>> {
+        let prepared = self.user.with_file_rights(|| self.safekeeping.prepare_copy())?;
+        let Some((kept, copy)) = prepared else { return Ok(None) };
+        let copier = self.spawn(&mut self.user.as_tool(copy, CapabilitySet::empty()))?;
+        if !self.await_tool(Pid::from_child(&copier))? {
+            return Err(io::Error::other(format!(
+                "only some could be copied to {}",
+                kept.display()
+            )));
+        }
+        Ok(Some(kept))
     }
 }
 
-/// To its owner.
-pub(crate) fn is_readable(found: &Metadata) -> bool {
-    found.mode() == readable_mode(found)
+fn make_private(directory: &Path) -> bool {
+    DirBuilder::new().mode(0o700).create(directory).is_ok()
 }
 
-/// Says whether it is now.
-pub(crate) fn make_readable(path: &Path, found: &Metadata) -> bool {
-    is_readable(found)
-        || fs::set_permissions(path, Permissions::from_mode(readable_mode(found))).is_ok()
-}
-
-fn readable_mode(found: &Metadata) -> u32 {
-    found.mode() | if found.is_dir() { 0o500 } else { 0o400 }
+/// To its owner. A link always is.
+fn make_readable(path: &Path, found: &Metadata) {
+    let mode = found.mode() | if found.is_dir() { 0o500 } else { 0o400 };
+    if mode != found.mode() {
+        fs::set_permissions(path, Permissions::from_mode(mode)).ok();
+    }
 }

@@ -2,146 +2,112 @@
 
 use std::fs::{self, DirBuilder, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::fd::AsFd;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{chown, statvfs, unlink};
 use rustix::mount::{MountFlags, UnmountFlags, mount, unmount};
 use rustix::process::geteuid;
 
-use super::lookups::Lookups;
-use crate::protocol::leash::KeepSwitch;
-use crate::protocol::tmpdir::{CAN_WATCH, LINKS, WAY_BACK};
+use crate::files::private_places::PrivatePlaces;
+use crate::protocol::tmpdir::OWN_PREFIX;
 use crate::supervisor::cell::Cell;
-use crate::supervisor::host_name::HostName;
 use crate::supervisor::user::User;
-use crate::{OWN_TMPDIR_PREFIX, Paths, Plan, TemporaryNames, Tmpdir};
+use crate::{Paths, Plan, Tmpdir};
 
 /// A move reads every file, even if it is then refused, and that must not show in their times.
 const FLAGS: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV).union(MountFlags::NOATIME);
 
 pub(crate) struct Scratch {
-    /// The path is the same on every node. Outside a stage it has only the `WAY_BACK`.
+    /// The path is the same on every node. Outside a stage it is empty.
     path: PathBuf,
     tmpdir: PathBuf,
-    tmpfs: fs::File,
+    places: PrivatePlaces,
 }
 
 impl Scratch {
-    /// The `cell` must have namespaces. There are `Lookups` if the plan calls for a watch.
+    /// `None` if the node may make no namespaces.
     pub fn mount(
+        cell: &Cell,
         user: &User,
-        name: &HostName,
+        tag: u32,
         plan: &Plan,
         paths: &Paths,
-        cell: &Cell,
-    ) -> io::Result<(Self, Option<Lookups>)> {
-        let callers = plan.callers_tmpdir(paths).map(|it| Path::new(&plan.directory).join(it));
-        let watches_others = callers.is_some() && plan.observe.others_directories;
-        // Neither has anything to hand over.
-        let is_asked_for = plan.tmpdir == Tmpdir::Own || watches_others;
-        let is_watched = plan.observe.temporary_names
-            && (callers.is_none() || watches_others)
-            && (*CAN_WATCH || !is_asked_for);
-        let path = mount_point(is_watched);
-        let mount = || {
-            let tmpdir = if is_watched && !is_asked_for {
-                path.join(WAY_BACK).join(Tmpdir::name_of(name.tag))
+    ) -> io::Result<Option<Self>> {
+        if !cell.has_namespaces() {
+            let why = "--tmp=own needs namespaces, and this node may not make them";
+            return if plan.tmpdir == Tmpdir::AllOwn {
+                Err(io::Error::other(why))
             } else {
-                path.join(format!("{OWN_TMPDIR_PREFIX}{:08x}", name.tag))
+                Ok(None)
             };
-            let scratch = Self::mount_at(path.clone(), tmpdir, user)?;
-            let blank = TemporaryNames { directory: name.tag, is_asked_for, ..Default::default() };
-            let lookups = is_watched.then(|| {
-                Lookups::watch(
-                    &path,
-                    &scratch.tmpdir(),
-                    callers.as_deref(),
-                    FLAGS,
-                    cell,
-                    user,
-                    blank.clone(),
-                )
-            });
-            let mut lookups = lookups.transpose().map_err(|error| {
-                io::Error::other(format!(
-                    "that takes /dev/fuse and overlayfs ({error}); a TMPDIR under the node's \
-                     --shared-paths needs neither"
-                ))
-            })?;
-            let way_back = path.join(WAY_BACK);
-            if plan.observe.temporary_names
-                && !is_watched
-                && let Some(callers) = plan.callers_tmpdir(paths).filter(|it| !paths.is_shared(it))
-            {
-                // A node that cannot do this gives no stage a directory to hand over.
-                lookups = Lookups::watch_way_back(
-                    &way_back,
-                    &Path::new(&plan.directory).join(callers),
-                    cell,
-                    user,
-                    blank,
-                )
-                .ok();
+        }
+        let path = PathBuf::from(match geteuid().as_raw() {
+            0 => "/run/driftline-stage".to_owned(),
+            uid => format!("/tmp/driftline-stage-{uid}"),
+        });
+        let tmpdir = path.join(format!("{OWN_PREFIX}{tag:08x}"));
+        let mut scratch = Self { path, tmpdir, places: PrivatePlaces::default() };
+        let mut mount = || {
+            scratch.furnish(user)?;
+            if plan.tmpdir == Tmpdir::AllOwn {
+                let needed = [&scratch.path, Path::new(&plan.directory)];
+                let kept = needed.into_iter().chain(paths.declared());
+                scratch.places = PrivatePlaces::mount(&scratch.tmpdir, kept, user)?;
             }
-            if lookups.is_none() {
-                fs::remove_dir(&way_back).ok();
-                symlink(LINKS, way_back)?;
-            }
-            scratch.furnish(user).map(|()| (scratch, lookups))
+            io::Result::Ok(())
         };
-        mount().map_err(|error| {
-            io::Error::other(format!("cannot make its $TMPDIR in {}: {error}", path.display()))
-        })
-    }
-
-    fn mount_at(path: PathBuf, tmpdir: PathBuf, user: &User) -> io::Result<Self> {
-        make_mount_point(&path)?;
-        let half_of_all = || driftline_node::memory::total_bytes().map(|it| it / 2);
-        let size = user.warrant.memory_bytes_max().map_or_else(half_of_all, Ok)?;
-        let options = std::ffi::CString::new(format!("mode=755,size={size}"))?;
-        mount("tmpfs", &path, "tmpfs", FLAGS, &*options)?;
-        DirBuilder::new().mode(0o700).recursive(true).create(&tmpdir)?;
-        fs::set_permissions(tmpdir.join(".."), Permissions::from_mode(0o755))?;
-        Ok(Self { tmpfs: fs::File::open(&tmpdir)?, path, tmpdir })
+        match mount() {
+            Ok(()) => Ok(Some(scratch)),
+            Err(error) => Err(io::Error::other(format!(
+                "cannot make its $TMPDIR in {}: {error}",
+                scratch.path.display()
+            ))),
+        }
     }
 
     fn furnish(&self, user: &User) -> io::Result<()> {
+        make_mount_point(&self.path)?;
+        let size = user.warrant.temporary_bytes_max()?;
+        let options = std::ffi::CString::new(format!("mode=755,size={size}"))?;
+        mount("tmpfs", &self.path, "tmpfs", FLAGS, &*options)?;
         let (uid, gid) = user.ids();
-        DirBuilder::new().mode(0o700).create(self.nameless())?;
         for directory in [self.tmpdir(), self.nameless()] {
+            DirBuilder::new().mode(0o700).create(&directory)?;
             chown(directory, uid, gid)?;
         }
         fs::create_dir(self.file_log())?;
         let adopters = self.path.join("adopter");
         fs::create_dir(&adopters)?;
-        fs::set_permissions(adopters, Permissions::from_mode(0o755))?;
-        Ok(())
-    }
-
-    /// For a directory that is not watched, and whose files are to have `safekeeping` all the same.
-    pub fn keep_switch(&self, user: &User, name: &HostName, cell: &Cell) -> io::Result<KeepSwitch> {
-        let switch = KeepSwitch::new(&(&user.warrant, name.tag))?;
-        cell.serve_lower_layer(
-            [&[]; 2],
-            user.warrant.owner.uid,
-            &[self.tmpfs.as_fd(), switch.0.as_fd()],
-        )
-        .map(|()| switch)
+        fs::set_permissions(adopters, Permissions::from_mode(0o755))
     }
 
     pub fn path(&self) -> &Path {
         &self.path
     }
 
+    /// Everything that a move carries is in this.
     pub fn tmpdir(&self) -> PathBuf {
         self.tmpdir.clone()
     }
 
-    /// The same below any overlay, which has no `O_TMPFILE` before Linux 6.10.
-    pub fn tmpdir_in_tmpfs(&self) -> PathBuf {
-        super::fanotify::link_to(&self.tmpfs)
+    /// What the program's `TMPDIR` names, if it has its own.
+    pub fn programs_tmpdir(&self) -> PathBuf {
+        self.places.tmpdir().unwrap_or_else(|| self.tmpdir())
+    }
+
+    /// Whether the stage's path leads into this file system.
+    pub fn has(&self, path: &Path) -> bool {
+        path.starts_with(&self.path) || self.places.have(path)
+    }
+
+    pub fn has_in_tmpdir(&self, path: &Path) -> bool {
+        path.starts_with(&self.tmpdir) || self.places.have(path)
+    }
+
+    /// By which the program knows a file in `tmpdir`.
+    pub fn programs_path(&self, path: &Path) -> PathBuf {
+        self.places.programs_path(path).unwrap_or_else(|| path.into())
     }
 
     /// Where the files that are open and have no name are made again after a move.
@@ -173,8 +139,19 @@ impl Scratch {
         self.path.join("adopter").join(crate::supervisor::preload::FILE_NAME)
     }
 
+    /// Besides the directories that it had at the start.
     pub fn has_files(&self) -> io::Result<bool> {
-        Ok(fs::read_dir(self.tmpdir())?.next().is_some())
+        let mut unread = vec![self.tmpdir()];
+        while let Some(directory) = unread.pop() {
+            for entry in fs::read_dir(directory)? {
+                let path = entry?.path();
+                if !self.places.were_made_with(&path) {
+                    return Ok(true);
+                }
+                unread.push(path);
+            }
+        }
+        Ok(false)
     }
 
     /// With the files that are open and have no name.
@@ -182,23 +159,6 @@ impl Scratch {
         let usage = statvfs(&self.path)?;
         Ok((usage.f_blocks - usage.f_bfree) * usage.f_frsize)
     }
-}
-
-/// For the callers on this machine, though no stage may ever run here.
-pub(crate) fn lay_way_back() -> io::Result<()> {
-    let path = mount_point(true);
-    make_mount_point(&path)?;
-    fs::set_permissions(&path, Permissions::from_mode(0o755))?;
-    symlink(LINKS, path.join(WAY_BACK))
-}
-
-fn mount_point(is_watched: bool) -> PathBuf {
-    PathBuf::from(match geteuid().as_raw() {
-        0 => "/run/driftline-stage".to_owned(),
-        // A move needs the same path, and so cannot take a stage to a node that would not watch it.
-        uid if is_watched => format!("/tmp/driftline-stage-{uid}-watched"),
-        uid => format!("/tmp/driftline-stage-{uid}"),
-    })
 }
 
 fn make_mount_point(path: &Path) -> io::Result<()> {
@@ -211,12 +171,4 @@ fn make_mount_point(path: &Path) -> io::Result<()> {
         return Err(io::Error::other("that is another user's"));
     }
     Ok(())
-}
-
-/// `scratch` is where the stage's file system is mounted.
-pub(crate) fn is_in_tmpdir(scratch: &Path, path: &Path) -> bool {
-    let inside = path.strip_prefix(scratch).map(|it| it.as_os_str().as_encoded_bytes());
-    inside.is_ok_and(|it| {
-        [OWN_TMPDIR_PREFIX, WAY_BACK].iter().any(|name| it.starts_with(name.as_bytes()))
-    })
 }

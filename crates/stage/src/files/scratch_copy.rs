@@ -217,7 +217,9 @@ impl Warden {
     ) -> io::Result<Inodes> {
         let (inodes, updates): (Inodes, Vec<Update>) = tunnel.receive_value(self)?;
         let scratch = self.scratch.as_ref().ok_or_else(|| io::Error::other("it has no $TMPDIR"))?;
-        let mut bind = |inode, path: &_| self.sockets.bind_in_tmpdir(sockets, inode, path);
+        let mut bind = |inode, path: &_| {
+            self.sockets.bind_in_tmpdir(sockets, inode, &scratch.programs_path(path))
+        };
         let updates = self.user.with_file_rights(|| {
             self.asides.make(&inodes, scratch, &mut bind)?;
             let place = |update: Update| {

@@ -23,6 +23,7 @@ use super::fanotify::{
     Event, Handle, Mount, link_to, mark, mounts, open_group, open_handle, path_of, read_events,
 };
 use super::reads::Reads;
+use super::sight::{Access, Sight};
 use crate::Paths;
 use crate::supervisor::plumbing::mount_detached;
 use crate::supervisor::user::User;
@@ -59,6 +60,7 @@ pub(crate) struct Writes {
     /// By path and by file, since one name may be given to several files in turn.
     changes: BTreeMap<(PathBuf, Option<Handle>), Change>,
     paths: Paths,
+    sight: Option<Sight>,
     /// What it has read, here or on an earlier node, that is not declared to be on every node.
     pub read: BTreeSet<PathBuf>,
     /// The names that need not be looked up when they are read again.
@@ -88,6 +90,7 @@ impl Writes {
     /// `None` if every path is shared. `outside` has the roots of mount namespaces that are not the stage's.
     pub fn watch(
         paths: &Paths,
+        sight: Option<Sight>,
         scratch: Option<&Path>,
         outside: &[String],
         user: &User,
@@ -100,6 +103,8 @@ impl Writes {
             paths,
             scratch,
         )?;
+        writes.sight = sight;
+        writes.mounts = writes.mounts_in_sight()?;
         if let Ok(group) = &writes.group {
             let local = writes.mounts.iter().filter(|it| !writes.is_portable(&it.point));
             let local = local.filter(|it| it.is_writable || !writes.paths.is_same(&it.point));
@@ -128,7 +133,8 @@ impl Writes {
             fences: VecDeque::new(),
             is_behind: false,
             watched: BTreeMap::new(),
-            mounts: mounts()?,
+            mounts: Vec::new(),
+            sight: None,
             changes: BTreeMap::new(),
             paths: paths.clone(),
             read: BTreeSet::new(),
@@ -196,6 +202,30 @@ impl Writes {
         self.check_watched(user)
     }
 
+    /// Names what the program has written in a scratch directory that is not its caller's, if that is still there.
+    pub fn left_in_scratch(&mut self) -> io::Result<Option<String>> {
+        let Some(sight) = self.sight.clone().filter(Sight::has_foreign_scratch) else {
+            return Ok(None);
+        };
+        self.fence(false)?;
+        while self.awaits_fence() {
+            self.read_some()?;
+        }
+        let paths = self.changes.keys().map(|it| &it.0);
+        let mut left =
+            paths.filter(|it| sight.is_foreign_scratch(it) && it.symlink_metadata().is_ok());
+        Ok(left.next().map(|first| {
+            let more = if left.any(|it| !it.starts_with(first)) { " and more" } else { "" };
+            format!("it has left {}{more} on that node's machine", first.display())
+        }))
+    }
+
+    fn mounts_in_sight(&self) -> io::Result<Vec<Mount>> {
+        let is_masked =
+            |it: &Mount| self.sight.iter().any(|sight| sight.access(&it.point) == Access::Masked);
+        Ok(mounts()?.into_iter().filter(|it| !is_masked(it)).collect())
+    }
+
     fn take_reads(&mut self) -> io::Result<()> {
         let Some(reads) = &mut self.reads else { return Ok(()) };
         let is_moving = self.fences.back().copied().unwrap_or(self.is_moving);
@@ -258,7 +288,7 @@ impl Writes {
         let ids = marks.split_whitespace().filter_map(|it| it.strip_prefix("mnt_id:"));
         let marked: BTreeSet<_> = ids.flat_map(|it| u64::from_str_radix(it, 16)).collect();
         let is_declared = |point| self.is_portable(point) || self.paths.is_everywhere(point);
-        let mounts = mounts()?;
+        let mounts = self.mounts_in_sight()?;
         let unmarked =
             mounts.iter().filter(|it| !marked.contains(&it.id) && !is_declared(&it.point));
         Ok(unmarked.filter(|it| !it.is_hidden()).cloned().collect())

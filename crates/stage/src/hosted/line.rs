@@ -32,7 +32,7 @@ impl Line {
             Report::Listening => service.on_ready(),
             Report::Leaving => service.on_leaving(),
             Report::Stayed(why) => service.on_stayed(why),
-            Report::Loss(how) => service.on_loss(how),
+            Report::Loss(how) | Report::LeftFiles(how) => service.on_loss(how),
             Report::Failed(why) => service.on_ended(why),
             Report::Exited(it) => service.on_ended(format!("it exited with status {}", it.status)),
             // That includes `Alive`: a worker that was given up goes on, and reports to the next leader.

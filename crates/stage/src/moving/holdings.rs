@@ -19,6 +19,7 @@ use super::sigio::Sigio;
 use crate::Paths;
 use crate::files::linkable::Linkable;
 use crate::files::removed::Removed;
+use crate::files::scratch::Scratch;
 use crate::sockets::Listing;
 use crate::supervisor::filter::{is_needed as needs_own_filter, is_sandboxed};
 use crate::supervisor::user::User;
@@ -34,7 +35,7 @@ pub(crate) const USES_A_SEMAPHORE: &str = "uses an eventfd as a semaphore, which
 
 pub(crate) struct Rules<'a> {
     pub paths: &'a Paths,
-    pub scratch: Option<&'a Path>,
+    pub scratch: Option<&'a Scratch>,
     /// Where the stage was started, which might as well have been on any node.
     pub directory: &'a Path,
     /// What CRIU calls the descriptors that the node serves.
@@ -278,8 +279,7 @@ impl Rules<'_> {
         let path = old_path.unwrap_or(&path).clone();
         let writes = flags.intersects(OFlags::ACCMODE);
         let (is_own, shown) = (self.is_own(&path), path.display());
-        let is_in_tmpdir =
-            self.scratch.is_some_and(|it| crate::files::scratch::is_in_tmpdir(it, &path));
+        let is_in_tmpdir = self.scratch.is_some_and(|it| it.has_in_tmpdir(&path));
         if is_in_tmpdir {
             (held.uses_tmpdir, held.highest_inode) = (true, held.highest_inode.max(file.stx_ino));
         }
@@ -446,7 +446,7 @@ impl Rules<'_> {
     }
 
     pub fn is_own(&self, path: &Path) -> bool {
-        self.scratch.is_some_and(|scratch| path.starts_with(scratch))
+        self.scratch.is_some_and(|scratch| scratch.has(path))
     }
 
     fn is_readable_everywhere(&self, path: &Path) -> bool {

@@ -81,7 +81,7 @@ impl Warden {
     fn holding_rules<'a>(&'a self, streams: &'a [String], is_held: bool) -> Rules<'a> {
         Rules {
             paths: &self.paths,
-            scratch: self.scratch.as_ref().map(|it| it.path()),
+            scratch: self.scratch.as_ref(),
             directory: &self.directory,
             streams,
             handed_over: &self.handed_over,

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::holdings::{duplicate, field, known_as, statx_cached};
 use super::mapping::Mapping;
 use crate::Paths;
+use crate::files::scratch::Scratch;
 use driftline_twin::trace::Thread;
 
 /// The other flags of an open file matter only while it is being opened.
@@ -37,7 +38,7 @@ pub(crate) struct Inventory {
 
 pub(crate) struct Clerk<'a> {
     pub paths: &'a Paths,
-    pub scratch: Option<&'a Path>,
+    pub scratch: Option<&'a Scratch>,
     /// What CRIU calls the descriptors that the node serves.
     pub streams: &'a [String],
     /// The paths of locked files that came from another node, by what CRIU calls them.
@@ -144,7 +145,7 @@ impl Clerk<'_> {
 
     /// Only a shared file has the same number everywhere. Its name may be another file's by now.
     fn inode(&self, path: &Path, number: u64) -> String {
-        let is_own = self.scratch.is_some_and(|scratch| path.starts_with(scratch));
+        let is_own = self.scratch.is_some_and(|scratch| scratch.has(path));
         let is_shared = self.paths.is_shared(path) && !is_own;
         if is_shared { format!(" (inode {number})") } else { String::new() }
     }

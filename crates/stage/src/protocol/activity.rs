@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
-
-use crate::TemporaryNames;
 
 /// The node holds a report outside any quota.
 const PATH_BYTES_MAX: usize = 256 << 10;
@@ -14,11 +13,6 @@ const PATH_BYTES_MAX: usize = 256 << 10;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Observe {
     pub writes: bool,
-    /// The names that the program uses in its own `TMPDIR`, if it is given one.
-    pub temporary_names: bool,
-    /// Another stage of its line may have its own directory even where the caller's is shared, and pass it a path in that.
-    #[serde(default)]
-    pub others_directories: bool,
     pub output_files: Vec<OutputFile>,
     /// Nothing can be on its way to those before this program's first write, so earlier uses do not count.
     pub from_first_write: bool,
@@ -38,7 +32,7 @@ pub struct OutputFile {
 pub struct Activity {
     /// The caller's files that it may have changed, the earliest first.
     pub written: Vec<(OsString, Change)>,
-    pub temporary_names: Option<TemporaryNames>,
+    pub denials: Denials,
     /// It may have changed files that `written` lacks.
     pub is_partial: bool,
     /// The numbers of the `output_files` that it has used by their names.
@@ -57,11 +51,32 @@ pub enum Change {
     Modified,
 }
 
+/// The paths that a program could not use, since its node masks its own machine's files there.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Denials {
+    paths: BTreeSet<OsString>,
+    bytes: usize,
+}
+
+impl Denials {
+    pub fn paths(&self) -> impl Iterator<Item = &Path> {
+        self.paths.iter().map(Path::new)
+    }
+
+    /// Returns what is new. Once there are too many, the root stands for the rest, as every caller has that.
+    pub(crate) fn add(&mut self, path: OsString) -> Option<OsString> {
+        let path = if self.bytes > PATH_BYTES_MAX { "/".into() } else { path };
+        let new = self.paths.insert(path.clone()).then_some(path)?;
+        self.bytes = self.bytes.saturating_add(new.len() + size_of_val(&new));
+        Some(new)
+    }
+}
+
 impl Activity {
     /// Adds what came later. The oldest paths are dropped if there are too many.
     pub fn merge(&mut self, later: Self) {
         self.written.extend(later.written);
-        TemporaryNames::merge(&mut self.temporary_names, later.temporary_names);
+        later.denials.paths.into_iter().for_each(|it| _ = self.denials.add(it));
         self.is_partial |= later.is_partial | keep_latest(&mut self.written);
         self.used_outputs.extend(later.used_outputs);
         self.stdin_offset = later.stdin_offset.or(self.stdin_offset);

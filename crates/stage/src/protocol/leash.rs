@@ -9,7 +9,6 @@ use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Seek, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
@@ -94,11 +93,8 @@ pub(crate) enum ToWarden {
     TerminateAll,
     /// Answered by `Activity`.
     Inspect,
-    /// For what the program has left in its `TMPDIR`. Answered by `Activity`, and then `HandedOver`.
-    HandOver {
-        /// The stage would end now, but for those files.
-        is_last: bool,
-    },
+    /// The program has ended, or has let go of its streams. Answered by `KeptFiles`.
+    KeepFiles,
     /// The client's node has saved each `Announce` up to this one.
     Announced(u64),
     /// The node is running. It is late if it has itself been silent for longer than the lease.
@@ -209,10 +205,9 @@ pub(crate) enum FromWarden {
         is_killed: bool,
         /// What it has left running has its `stdin_file`, until `StdinFileClosed`.
         holds_stdin_file: bool,
-        may_leave_files: bool,
     },
-    HandedOver(StillOwed),
-    /// Brings a [`KeepSwitch`], before `Begun`.
+    KeptFiles(Left),
+    /// Brings a `KeepSwitch`, before `Begun`.
     MayKeepFiles,
     StdinFileClosed,
     /// Nothing that the program has left running holds the pipe of its standard input.
@@ -291,12 +286,14 @@ pub(crate) struct Failure {
     pub kept_bytes: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum StillOwed {
-    Nothing,
-    More,
-    /// Those that the program's remaining processes may yet make.
-    Changes,
+/// What has become of the files that a program has left.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Left {
+    /// See `Report::LeftFiles`.
+    pub notes: Vec<String>,
+    pub loss: Option<String>,
+    /// Nothing remains to be kept when the warden ends.
+    pub is_final: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -335,27 +332,6 @@ pub(crate) struct Piped {
     pub contents: Vec<Bytes>,
     /// Its size in bytes, if the program has chosen that.
     pub size: Option<usize>,
-}
-
-/// A file by which the node says whether the stage's own `TMPDIR` has files that exist nowhere else. No message could,
-/// since the warden dies the moment that the leash is let go. After that one byte it has what is needed to keep them.
-pub(crate) struct KeepSwitch(pub File);
-
-impl KeepSwitch {
-    pub fn new(needed: &impl Serialize) -> io::Result<Self> {
-        file_of(&postcard::to_stdvec(&(false, needed)).map_err(io::Error::other)?).map(Self)
-    }
-
-    pub fn set(&self, is_on: bool) {
-        self.0.write_at(&[is_on.into()], 0).ok();
-    }
-
-    pub fn read_if_on<T: DeserializeOwned>(mut self) -> io::Result<Option<T>> {
-        let mut bytes = Vec::new();
-        self.0.read_to_end(&mut bytes)?;
-        let (is_on, needed): (bool, T) = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
-        Ok(is_on.then_some(needed))
-    }
 }
 
 impl Image {

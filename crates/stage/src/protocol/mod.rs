@@ -9,3 +9,4 @@ pub mod numbered;
 pub(crate) mod parcel;
 pub(crate) mod plan;
 pub(crate) mod tmpdir;
+pub(crate) mod view;

@@ -15,11 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::copying::{Copied, Fate, Label, OutputCall};
 use super::group_signals::{GroupSignal, Relay};
 use crate::supervisor::preload;
-use crate::{Activity, Attributes, Observe, Paths, Tmpdir};
-
-/// Starts the name of a stage's own `TMPDIR`. The rest differs for each, so that a path from one stage
-/// never means another file in the next.
-pub const OWN_TMPDIR_PREFIX: &str = "private-to-stage-";
+use crate::{Activity, Attributes, Observe, Paths, Tmpdir, View};
 
 /// What to run. The stage is given, in this order: a socket of messages for [`Order`]s and
 /// [`Report`]s, its standard error, its input and, unless that is a listener, its output and a
@@ -35,6 +31,10 @@ pub struct Plan {
     pub tmpdir: Tmpdir,
     /// Paths that must mean the caller's files. Unless all are shared, it runs on the caller's node.
     pub callers_files: Vec<OsString>,
+    /// Paths that it will probably use. It runs only where its node masks none of them.
+    pub named_files: Vec<OsString>,
+    /// See [`Sight`](crate::files::sight::Sight).
+    pub callers_view: Option<View>,
     pub observe: Observe,
     pub input: Input,
     /// The program opens this itself if it can, and otherwise reads it through [`Report::WantsRange`].
@@ -216,23 +216,34 @@ impl Plan {
 
     /// A file for which the stage must stay on its caller's node.
     pub(crate) fn anchor(&self, paths: &Paths) -> Option<&Path> {
-        let mut files = self.callers_files.iter().map(Path::new).chain(self.tmpdir.needed());
-        // An equal copy of standard input would be another file.
-        let is_stdin = |path: &Path| self.stdin_file.as_ref().is_some_and(|it| it.path == path);
-        files.find(
-            |path| !if is_stdin(path) { paths.is_shared(path) } else { paths.is_everywhere(path) },
-        )
+        let tmpdir = if let Tmpdir::Callers(it) = &self.tmpdir { Some(it) } else { None };
+        // An equal copy of one of these would be another file.
+        let is_unique = |path: &Path| {
+            self.stdin_file.iter().map(|it| &it.path).chain(tmpdir).any(|it| it == path)
+        };
+        let mut files = self.callers_files.iter().chain(tmpdir).map(Path::new);
+        files.find(|it| !if is_unique(it) { paths.is_shared(it) } else { paths.is_everywhere(it) })
     }
 
-    /// `None` if the program is to have a temporary directory of its own.
-    pub(crate) fn callers_tmpdir(&self, paths: &Paths) -> Option<&Path> {
+    /// Whether the program is to have `TMPDIR` as its caller has it.
+    pub(crate) fn has_callers_tmpdir(&self, paths: &Paths) -> bool {
         match &self.tmpdir {
-            Tmpdir::Own | Tmpdir::OwnAndKept | Tmpdir::OwnIfWatched(_) => self.tmpdir.needed(),
-            Tmpdir::CallersIfHere(it) if self.anchor(paths).is_some() => Some(it.as_ref()),
-            Tmpdir::CallersIfHere(it) | Tmpdir::CallersIfShared(it) => {
-                Some(Path::new(it)).filter(|it| paths.is_shared(it))
-            }
+            Tmpdir::Own | Tmpdir::AllOwn | Tmpdir::NewIfHere(_) => false,
+            Tmpdir::Callers(_) => true,
+            Tmpdir::CallersIfShared(it) => paths.is_shared(it.as_ref()),
+            Tmpdir::CallersIfHere(it) => self.reaches(it.as_ref(), paths),
         }
+    }
+
+    /// The caller's directory, if the program is to have a new one in that.
+    pub(crate) fn new_tmpdir_in(&self, paths: &Paths) -> Option<&Path> {
+        let Tmpdir::NewIfHere(callers) = &self.tmpdir else { return None };
+        Some(Path::new(callers)).filter(|it| self.reaches(it, paths))
+    }
+
+    /// Whether it has this directory of its caller's wherever it may run.
+    fn reaches(&self, directory: &Path, paths: &Paths) -> bool {
+        paths.is_shared(directory) || self.anchor(paths).is_some()
     }
 
     /// Checks a plan that has come from a client, and adds the preloaded library.
@@ -293,10 +304,6 @@ pub enum Order {
     /// For a worker: take no more connections, and end with the last.
     Retire,
     Fate(Label, Fate),
-    /// Answers [`crate::Piece::End`].
-    Unpacked {
-        is_stored: bool,
-    },
     /// Answers [`Report::OutputCall`], with an `errno` or zero.
     Returned {
         number: i32,
@@ -359,6 +366,8 @@ pub enum Report {
     },
     /// Bytes may be missing, in the way that this says.
     Loss(String),
+    /// Where it has left files that its caller would not find, as a sentence. It comes before `Exited`.
+    LeftFiles(String),
     /// The program could not be run. Like `Exited`, it is the last.
     Failed(String),
     Activity(Activity),

@@ -96,7 +96,7 @@ impl Warden {
             let socket = call.socket().filter(|it| socket_domain(it) == Ok(AddressFamily::UNIX))?;
             let path = call.path();
             let is_private = path.as_ref().is_some_and(|path| {
-                is_of_the_library(path) || self.scratch.iter().any(|it| path.starts_with(it.path()))
+                is_of_the_library(path) || self.scratch.iter().any(|it| it.has(path))
             });
             let is_bind = call.number == libc::SYS_bind;
             if !(is_bind || is_declared || is_private || contacts.has_strayed) {

@@ -91,12 +91,8 @@ impl Factory {
         self.0.send_now(&(warrant, order), files)
     }
 
-    /// Until the warden has ended. `await_news` returns once that file is readable, and may do other work meanwhile.
-    pub fn serve(
-        warden: &Leash,
-        kept: &mut Vec<OwnedFd>,
-        mut await_news: impl FnMut(&OwnedFd) -> io::Result<()>,
-    ) -> io::Result<()> {
+    /// Until the warden has ended.
+    pub fn serve(warden: &Leash, kept: &mut Vec<OwnedFd>) -> io::Result<()> {
         let (mut has_joined, mut has_network) = (false, false);
         let mut networks = Vec::from_iter(Diagnostics::open());
         let (news, mut accountant) =
@@ -106,7 +102,7 @@ impl Factory {
         };
         watch(warden.as_fd())?;
         loop {
-            await_news(&news)?;
+            rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(&news, PollFlags::IN)], None))?;
             accountant.take_if(|it| it.serve(&networks).is_err());
             let Some(((warrant, order), files)) = warden.receive::<(Warrant, Order)>()? else {
                 continue;

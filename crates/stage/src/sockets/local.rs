@@ -67,7 +67,7 @@ impl Warden {
                 let path = self.user.with_file_rights(|| call.path()?.canonicalize().ok())?;
                 let is_harmless = is_of_the_library(&call.path()?)
                     || path.starts_with(NAME_CACHE)
-                    || self.scratch.iter().any(|it| path.starts_with(it.path()));
+                    || self.scratch.iter().any(|it| it.has(&path));
                 let directory = path.parent().filter(|_| !is_harmless)?.as_os_str();
                 Some((!known.directories.contains_key(directory)).then(|| directory.to_owned())?)
             }

@@ -1,7 +1,7 @@
 //! The namespaces that keep a program's processes together, and the view of those processes.
 //!
 //! Three processes of ours stand behind a stage. The one that the node starts stays outside,
-//! makes sockets for it, serves its `lookups` and its `accounts`, and sees to the `safekeeping` of its files.
+//! makes sockets for it, serves its `accounts`, and sees to the `safekeeping` of its files.
 //! The *init* is the first process of the stage's user, pid, mount, IPC and UTS namespaces. It
 //! only watches the node's socket, and its exit makes the kernel kill everything inside, so nothing
 //! that the warden may be waiting for can keep a stage alive. The warden joins those namespaces, but
@@ -31,8 +31,7 @@ use rustix::thread::{ThreadNameSpaceType as Kinds, move_into_thread_name_spaces}
 
 use super::maker::Account;
 use super::owners::Owners;
-use crate::files::lookups::LowerLayer;
-use crate::files::safekeeping::Safekeeping;
+use crate::files::safekeeping::KeepSwitch;
 use crate::moving::holdings::field;
 use crate::protocol::leash::Leash;
 use crate::sockets::Factory;
@@ -61,7 +60,7 @@ pub(crate) struct Cell {
     factory: Option<Factory>,
     /// If the user namespace hides ids.
     pub owners: Option<Owners>,
-    to_lower_layer: Option<Leash>,
+    pub keep_switch: KeepSwitch,
 }
 
 impl Cell {
@@ -75,6 +74,7 @@ impl Cell {
         // Without root a user namespace hides the owners of files, and only a move is worth that.
         let hides_owners = !geteuid().is_root() && !stays;
         let owners = hides_owners.then(Owners::start).transpose()?;
+        let keep_switch = KeepSwitch::new()?;
         let mut made = Err(Errno::PERM);
         if geteuid().is_root() || hides_owners {
             made = Init::start(KINDS | Kinds::USER, leash);
@@ -92,12 +92,11 @@ impl Cell {
                     helpers: Vec::new(),
                     factory: None,
                     owners: None,
-                    to_lower_layer: None,
+                    keep_switch,
                 }
             }
             Ok(init) => {
                 let (wardens, ours) = Leash::pair()?;
-                let (to_layer, layers) = Leash::pair()?;
                 // SAFETY: the process has one thread.
                 match unsafe { libc::fork() } {
                     -1 => return Err(io::Error::last_os_error()),
@@ -109,24 +108,19 @@ impl Cell {
                         helpers: Vec::new(),
                         factory: Some(Factory(wardens)),
                         owners,
-                        to_lower_layer: Some(to_layer),
+                        keep_switch,
                     },
                     warden => {
                         drop(wardens);
                         rustix::stdio::dup2_stdin(fs::File::open("/dev/null")?)?;
                         continue_stopped_children()?;
                         // What is kept is closed only once the init has ended.
-                        let (mut layer, mut safekeeping, mut kept) = (None, None, Vec::new());
-                        Factory::serve(&ours, &mut kept, |news| {
-                            LowerLayer::serve_until(&mut layer, &mut safekeeping, &layers, news)
-                        })
-                        .ok();
-                        // A process that waits for an answer could not be killed.
-                        drop(layer);
+                        let mut kept = Vec::new();
+                        Factory::serve(&ours, &mut kept).ok();
                         retry_on_intr(|| waitpid(Pid::from_raw(warden), WaitOptions::empty())).ok();
                         init.dismiss();
                         owners.into_iter().for_each(|it| end(it.pid));
-                        safekeeping.into_iter().try_for_each(Safekeeping::carry_out)?;
+                        keep_switch.carry_out()?;
                         std::process::exit(0);
                     }
                 }
@@ -152,16 +146,6 @@ impl Cell {
     /// itself, as it may be waiting for the node on that very device when the node dies.
     pub fn keep_open(&self, files: &[BorrowedFd]) -> io::Result<()> {
         if files.is_empty() { Ok(()) } else { self.to_keeper.send_now(&0_u8, files) }
-    }
-
-    /// With only the first two `files`, there is `safekeeping` and no layer.
-    pub fn serve_lower_layer(
-        &self,
-        names: [&[u8]; 2],
-        uid: u32,
-        files: &[BorrowedFd],
-    ) -> io::Result<()> {
-        self.to_lower_layer.as_ref().ok_or(Errno::NOTCONN)?.send_now(&(names, uid), files)
     }
 
     pub fn check_movable(&self) -> io::Result<()> {
@@ -209,6 +193,12 @@ impl Cell {
     /// any other would stay open behind the warden's back.
     pub fn fork_helper(&mut self, kept: Vec<i32>, work: impl FnOnce()) -> io::Result<()> {
         fork_with_only(kept, work).map(|pid| self.helpers.push(pid))
+    }
+
+    /// For a helper that comes before the program's group, and must not take that one's number.
+    pub fn fork_first_helper(&mut self, kept: Vec<i32>, work: impl FnOnce()) -> io::Result<()> {
+        self.set_last_pid(GROUP);
+        self.fork_helper(kept, work)
     }
 
     /// CRIU can put processes into the warden's session only by way of the first one.
@@ -589,7 +579,7 @@ mod tests {
             helpers: Vec::new(),
             factory: None,
             owners: None,
-            to_lower_layer: None,
+            keep_switch: KeepSwitch::new().unwrap(),
         };
         let start = |script| {
             let mut shell = Command::new("sh");

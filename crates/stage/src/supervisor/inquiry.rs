@@ -70,7 +70,7 @@ fn identify(inquiry: &Inquiry, limit: Option<u64>) -> Call {
 }
 
 /// The thread may have yet to fall asleep after its request.
-fn await_call(thread: Thread) -> Option<SystemCall> {
+pub(crate) fn await_call(thread: Thread) -> Option<SystemCall> {
     let mut first_ticks = None;
     loop {
         let shown = thread.text("syscall");

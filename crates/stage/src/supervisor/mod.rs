@@ -56,8 +56,10 @@ use crate::files::hosts::Hosts;
 use crate::files::inodes::Asides;
 use crate::files::lock_table::NodesProc;
 use crate::files::locks::{Twin, Venue};
-use crate::files::lookups::Lookups;
+use crate::files::mask::Mask;
+use crate::files::safekeeping::Safekeeping;
 use crate::files::scratch::Scratch;
+use crate::files::sight::Sight;
 use crate::files::stdin_file::Stdin;
 use crate::files::writes::Writes;
 use crate::files::{hosts, remote_caches};
@@ -72,7 +74,7 @@ use crate::moving::{criu, departure, uncarried};
 use crate::protocol::leash::{Begin, FromWarden, Image, Leash, STAYS_VARIABLE, ToWarden};
 use crate::sockets::Sockets;
 use crate::sockets::sender::Sender;
-use crate::{Input, Paths, Plan, Tmpdir};
+use crate::{Input, Paths, Plan};
 
 /// Every process of the machine adds to the queue of writes, so it is read by the clock.
 const WRITES_READ_EVERY: Duration = Duration::from_millis(250);
@@ -108,39 +110,34 @@ fn serve(leash: Leash, mut cell: Cell, nodes_proc: NodesProc) -> io::Result<()> 
         leash.await_message()?;
     let settle = || {
         let user = User::new(warrant, cell.user_namespace.take())?;
-        let mount = || Scratch::mount(&user, &host_name, &plan, &paths, &cell);
-        let (scratch, lookups) = cell.has_namespaces().then(mount).transpose()?.unzip();
+        let sight = Sight::new(&plan, &paths)?;
+        sight.iter().try_for_each(|it| it.check_start(&plan))?;
+        let scratch = Scratch::mount(&cell, &user, host_name.tag, &plan, &paths)?;
+        let mask =
+            sight.as_ref().map_or(Ok(None), |it| Mask::mount(it, &plan, &mut cell, &user))?;
         let hosts = scratch.as_ref().map(|it| Hosts::new(it.path(), &host_name));
         let hosts = hosts.transpose().map_err(|error| {
             io::Error::other(format!("cannot give it a host name of its own: {error}"))
         })?;
-        io::Result::Ok((user, scratch, hosts, lookups.flatten()))
+        io::Result::Ok((user, scratch, hosts, sight, mask))
     };
-    let (user, scratch, hosts, lookups) = match settle() {
+    let (user, scratch, hosts, sight, mask) = match settle() {
         Ok(settled) => settled,
         Err(error) => return leash.send_now(&FromWarden::Begun(Err(error.to_string())), &[]),
     };
-    let is_unwatched = matches!(plan.tmpdir, Tmpdir::CallersIfShared(_) | Tmpdir::OwnAndKept)
-        && plan.callers_tmpdir(&paths).is_none()
-        && lookups.is_none();
-    let unwatched = scratch.as_ref().filter(|_| is_unwatched);
-    let unwatched = unwatched.map(|it| it.keep_switch(&user, &host_name, &cell)).transpose()?;
-    let watched = lookups.as_ref().filter(|it| !it.blank().is_asked_for);
-    if let Some(switch) = watched.map(|it| &it.keep_switch).or(unwatched.as_ref()) {
-        switch.set(files.is_empty());
-        leash.send_now(&FromWarden::MayKeepFiles, &[switch.0.as_fd()])?;
-    }
     let (alarm, bell) = UnixStream::pair()?;
     alarm.set_nonblocking(true)?;
     signal_hook::low_level::pipe::register(libc::SIGCHLD, bell)?;
     let mut warden = Warden {
         writes: Writes::watch(
             &paths,
+            sight,
             scratch.as_ref().map(Scratch::path),
             &nodes_proc.roots(),
             &user,
         )?,
         writes_read_at: Instant::now(),
+        safekeeping: Safekeeping::new(host_name.tag, scratch.as_ref(), &plan, &paths),
         directory: plan.directory.clone().into(),
         threads: Threads::new(user.confined_ids()),
         sockets: Sockets::new(&plan, cell.check_movable().is_ok() && criu::overlooks_filter()),
@@ -156,7 +153,7 @@ fn serve(leash: Leash, mut cell: Cell, nodes_proc: NodesProc) -> io::Result<()> 
         paths,
         scratch,
         hosts,
-        lookups,
+        mask,
         findings,
         devices: Devices::default(),
         mounts: BTreeSet::new(),
@@ -208,7 +205,8 @@ pub(crate) struct Warden {
     pub(crate) directory: PathBuf,
     pub(crate) scratch: Option<Scratch>,
     hosts: Option<Hosts>,
-    pub(crate) lookups: Option<Lookups>,
+    pub(crate) mask: Option<Mask>,
+    pub(crate) safekeeping: Safekeeping,
     pub(crate) writes: Option<Writes>,
     writes_read_at: Instant,
     /// What CRIU has found out about this machine, if it has run here.
@@ -276,6 +274,7 @@ pub(crate) struct Root {
 impl Warden {
     /// Starts the program or, given a tunnel and perhaps an image, restores it.
     fn begin(&mut self, plan: &Plan, files: Vec<OwnedFd>) -> io::Result<()> {
+        self.arm_safekeeping(!files.is_empty())?;
         // A worker starts its program for each connection, and is no later step of anybody's work.
         if !(files.is_empty() && plan.input == Input::Listener) {
             self.drop_remote_caches()?;
@@ -330,15 +329,21 @@ impl Warden {
         if self.has_adopter {
             preload::install(&plan.preload, &scratch.adopter(), Path::new(""), &[], None)?;
         }
-        preload::install(&plan.preload, &scratch.preload(), &scratch.tmpdir(), &exchanges, device)
-            .map(Some)
+        preload::install(
+            &plan.preload,
+            &scratch.preload(),
+            &scratch.programs_tmpdir(),
+            &exchanges,
+            device,
+        )
+        .map(Some)
     }
 
     /// The program must be held.
     pub(crate) fn take_inventory(&self) -> io::Result<Inventory> {
         let clerk = Clerk {
             paths: &self.paths,
-            scratch: self.scratch.as_ref().map(Scratch::path),
+            scratch: self.scratch.as_ref(),
             streams: &self.plumbing.names(),
             handed_over: &self.handed_over,
         };
@@ -401,10 +406,9 @@ impl Warden {
             ToWarden::TerminateAll => self.cell.terminate_program(&self.groups()),
             ToWarden::KillAll => self.cell.kill_program(),
             ToWarden::Inspect => self.inspect()?,
-            ToWarden::HandOver { is_last } => self.hand_over(is_last)?,
+            ToWarden::KeepFiles => self.keep_files()?,
             ToWarden::GrantLease => self.replace_lease(Lease::new())?,
             ToWarden::EndLease => {
-                self.lookups.iter().try_for_each(Lookups::close)?;
                 self.on_announced(u64::MAX);
                 self.release_group_calls(usize::MAX);
                 self.replace_lease(Lease::Unlimited)?;

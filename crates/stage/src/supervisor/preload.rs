@@ -116,7 +116,6 @@ impl Installed {
             ));
         }
         let key = |&(kind, id): &(u8, u64)| (u64::from(kind) << 56 | id).cast_signed();
-        // An overlay sets the top bit of an inode number.
         let mut notes = Vec::from_iter(notes);
         notes.sort_by_key(|it| key(it.0).cast_unsigned());
         let words =

@@ -42,10 +42,12 @@ impl Warden {
     fn environment(&self, plan: &Plan) -> Vec<(OsString, OsString)> {
         let mut environment = plan.environment.clone();
         preload::set(&mut environment, self.scratch.as_ref().map(Scratch::preload).as_deref());
-        let callers = plan.callers_tmpdir(&self.paths).map(PathBuf::from);
-        // It is set even if the caller has none, or `rm -r $TMPDIR/*` would start at the root.
-        let tmpdir = callers.or_else(|| self.scratch.as_ref().map(Scratch::tmpdir));
-        environment.extend(tmpdir.map(|path| ("TMPDIR".into(), path.into())));
+        if !plan.has_callers_tmpdir(&self.paths) {
+            let new = self.user.with_file_rights(|| self.safekeeping.make_new_directory());
+            // It is set even if the caller has none, or `rm -r $TMPDIR/*` would start at the root.
+            let tmpdir = new.or_else(|| self.scratch.as_ref().map(Scratch::programs_tmpdir));
+            environment.extend(tmpdir.map(|path| ("TMPDIR".into(), path.into())));
+        }
         self.observer.set_variables(&mut environment);
         if let Some((jobserver, scratch)) = plan.jobserver.as_ref().zip(self.scratch.as_ref()) {
             let ((before, after), path) = (&jobserver.flags, scratch.jobserver());

@@ -9,7 +9,7 @@ use driftline_cluster::ClusterDir;
 use driftline_core::{MoveOutcome, NodeId};
 use driftline_jobs::{self as jobs, Answer, Description, Query};
 use driftline_node::control::{JobId, Request, Response};
-use driftline_stage::{Input, Plan};
+use driftline_stage::{Input, Plan, View};
 
 use super::stdin_file::LentFile;
 use crate::crew::{self, Crew};
@@ -82,7 +82,7 @@ impl<'a> NewJob<'a> {
             started: SystemTime::now(),
             feeds_a_fifo,
             callers_nodes,
-            callers_tmpdir: super::temporary_names::snapshot(),
+            callers_kernel: View::this_kernel()?,
         };
         let (mut jobs, place) =
             (Jobs::expecting(dir, PLACED_WITHIN), stages.last().expect("a pipeline has a stage").3);

@@ -7,8 +7,7 @@ mod first_program;
 mod foreground;
 mod fragments;
 mod jobserver;
-mod leftovers;
-mod name_register;
+pub mod named_files;
 mod one_shell;
 mod output_files;
 mod pid_keys;
@@ -21,7 +20,6 @@ mod stdin_file;
 mod supervision;
 mod targets;
 pub mod temporary;
-pub mod temporary_names;
 mod words;
 
 use std::ffi::OsString;

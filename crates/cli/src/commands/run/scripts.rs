@@ -32,7 +32,7 @@ pub fn named_in(line: &[u8]) -> Vec<Vec<u8>> {
     let (mut seen, mut texts) = (BTreeSet::new(), Vec::new());
     while let Some(path) = wanted.pop_front().filter(|_| seen.len() < LOOKUPS_MAX) {
         let Some(text) = seen.insert(path.clone()).then(|| read(&path)).flatten() else { continue };
-        if text.len() <= SHORT_BYTES_MAX && !text.contains(&0) {
+        if is_short(&text) {
             let is_path =
                 |word: &PathBuf| word.as_os_str().as_bytes().iter().any(|it| b"./".contains(it));
             for word in
@@ -46,6 +46,11 @@ pub fn named_in(line: &[u8]) -> Vec<Vec<u8>> {
         texts.push(text);
     }
     texts
+}
+
+/// Whether it is text in which names are followed.
+pub fn is_short(text: &[u8]) -> bool {
+    text.len() <= SHORT_BYTES_MAX && !text.contains(&0)
 }
 
 fn may_be_a_program(word: &Path) -> bool {

@@ -7,15 +7,14 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Error, Result};
-use driftline_stage::{Activity, Exit, Order, OutputFile, remote_caches};
+use driftline_stage::{Activity, Exit, OutputFile, remote_caches};
 use signal_hook::consts::{SIGCONT, SIGINT, SIGKILL, SIGSTOP, SIGTSTP};
 
 use super::foreground::{Foreground, OUR_FAILURE, Status, die_of};
 use super::fragments::{Fragments, Invalidated};
 use super::pipes::Pipes;
 use super::stdin_file::LentFile;
-use super::temporary_names::Names;
-use super::{calling_shell, output_files};
+use super::{calling_shell, named_files, output_files};
 use crate::crew::{Crew, ENDING, News, Outlet};
 use crate::output;
 
@@ -27,7 +26,6 @@ pub struct Supervision<'a> {
     pub pipes: &'a mut Pipes,
     pub foreground: &'a Foreground,
     pub stages: usize,
-    pub temporary_names: Names,
     pub feeds_a_fifo: bool,
     pub is_recipe: bool,
     /// For a recipe, until it has exited or been stopped for an interrupt. Those of a lost one are left.
@@ -48,10 +46,6 @@ struct Progress {
     has_loss: bool,
     /// A signal that came when only the output was left, which nobody may be taking.
     ending: Option<Status>,
-    /// One that came when only that and temporary files were left. It waits for those.
-    late_signal: Option<Status>,
-    /// The stages that have begun to send such files, and so have no first process any more.
-    handing_over: BTreeSet<usize>,
     is_interrupted: bool,
     /// The signals that a recipe is yet to get, while it is stopped.
     held_signals: Vec<i32>,
@@ -126,11 +120,11 @@ impl Supervision<'_> {
                 progress.exits.insert(index, exit);
                 progress.ended += 1;
                 self.pipes.on_stage_ended(index);
-                if progress.ended == self.stages && progress.exits.values().all(Option::is_some) {
-                    self.temporary_names.on_all_ended();
-                    if !self.crew.options.buffered_writes {
-                        self.pipes.on_writers_ended();
-                    }
+                if progress.ended == self.stages
+                    && progress.exits.values().all(Option::is_some)
+                    && !self.crew.options.buffered_writes
+                {
+                    self.pipes.on_writers_ended();
                 }
                 self.pipes.stdin_file.take_if(|_| index == 0);
             }
@@ -164,7 +158,6 @@ impl Supervision<'_> {
             self.invalidate_fragments();
             std::mem::take(&mut progress.invalidated).repeat();
         }
-        self.temporary_names.finish().unwrap_or_else(|error| progress.diverge(&error));
         // Under `run`, the caller is then left with what NFS itself promises. Make cannot work with that.
         if let (Err(error), true) = (self.drop_remote_caches(), self.is_recipe) {
             output::error(&error);
@@ -203,11 +196,6 @@ impl Supervision<'_> {
             self.crew.signal(signal);
         } else if progress.exits.len() == self.stages {
             progress.ending = Some(Status::Killed(signal));
-        } else if (0..self.stages)
-            .all(|it| progress.exits.contains_key(&it) || progress.handing_over.contains(&it))
-        {
-            progress.late_signal = Some(Status::Killed(signal));
-            self.crew.signal(signal);
         } else if self.fragments.is_none() {
             self.crew.signal(signal);
         } else {
@@ -222,13 +210,7 @@ impl Supervision<'_> {
         if let Some((file, offset)) = self.pipes.stdin_file.as_mut().zip(activity.stdin_offset) {
             file.follow(offset).unwrap_or_else(|error| progress.diverge(&error));
         }
-        let has_files = activity.temporary_names.iter().any(|it| !it.leftovers.is_empty());
-        progress.handing_over.extend(has_files.then_some(member));
-        let answer = |is_stored| self.crew.order(member, Order::Unpacked { is_stored });
-        let checked = activity
-            .temporary_names
-            .iter()
-            .try_for_each(|it| self.temporary_names.check(it, answer));
+        let checked = named_files::check_unmissed(&self.crew.describe(member), &activity.denials);
         checked.unwrap_or_else(|error| progress.diverge(&error));
         progress.used_outputs.extend(&activity.used_outputs);
         self.fragments.iter_mut().for_each(|fragments| fragments.note(activity));
@@ -292,7 +274,6 @@ impl Supervision<'_> {
         Some(
             progress
                 .ending
-                .or(progress.late_signal)
                 .or(interrupted)
                 .or(progress.has_diverged.then_some(ours))
                 .unwrap_or(status),

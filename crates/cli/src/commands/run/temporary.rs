@@ -1,138 +1,138 @@
-//! Whose temporary files a stage has: its caller's, or its own.
+//! Whose temporary directory a stage has: its caller's real one, or a private one.
 //!
-//! Where the caller's directory is shared, a stage has that, unless it counts on one of its own. Elsewhere its own
-//! `TMPDIR` moves with it, but nobody else sees that. So a stage that may share a temporary file with its caller, or with another line, gets the
-//! caller's directory, and runs on the caller's node unless that directory is shared.
-//!
-//! The text of the line and its scripts only hints at that. With the caller's directory a stage does what it
-//! would under a shell, and with its own `temporary_names` fails the command wherever that has mattered.
+//! `--tmp` says which. Without it, a stage has the caller's if its line or its scripts ask for that, or if the
+//! caller has set `TMPDIR` to a shared path. `docs/run.md` has the table.
 
 use std::collections::BTreeSet;
 use std::env;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
-use driftline_stage::{Plan, Tmpdir};
+use anyhow::{Result, bail, ensure};
+use driftline_stage::{Plan, TEMPORARY_PLACES, Tmpdir};
 
 use super::scripts;
 use super::words::{self, Variable};
 
-/// Besides `TMPDIR`.
-const PLACES: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
 /// How Python, Node.js, Ruby, Perl and PHP ask for the directory.
 const FUNCTIONS: [&str; 5] =
     ["gettempdir", ".tmpdir()", "Dir.tmpdir", "Spec->tmpdir", "sys_get_temp_dir"];
-/// How Python, Ruby, awk and a compiled program read the variable itself.
-const READINGS: [&str; 3] = ["['TMPDIR']", "[\"TMPDIR\"]", "\0TMPDIR\0"];
 const RANDOM_NAMES: [&str; 5] = ["mktemp", "mkstemp", "mkostemp", "mkdtemp", "XXXXXX"];
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Choice {
+    /// The caller's $TMPDIR or /tmp, as under a shell. Unless that is shared, nothing leaves this machine
+    Caller,
+    /// An empty $TMPDIR, /tmp, /var/tmp and /dev/shm for each program, which move with it
+    Own,
+}
 
 /// What a text shows of its use of the temporary directory.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Usage {
-    /// It counts on a `TMPDIR`, as only a stage may, and so may empty that or overwrite what is in it.
+    /// It counts on a `TMPDIR`, and so may empty that or overwrite what is in it.
     Own,
-    /// It names the variable in some other way, and so might do the same.
-    Unclear,
     /// It makes random names in the caller's directory, and would do as well in any other.
     RandomNames,
     FixedNames,
 }
 
 /// The lines of a makefile pass files to each other as a matter of course, so more is assumed of those.
-pub fn arrange(plan: &mut Plan, line: &OsStr, scripts: &[Vec<u8>], is_recipe: bool) -> Result<()> {
-    let (line, tmpdir) = (line.as_bytes(), env::temp_dir());
-    let (is_set, mut files) = (env::var_os("TMPDIR").is_some(), named_files(line, &tmpdir));
+pub fn arrange(
+    plan: &mut Plan,
+    choice: Option<Choice>,
+    line: &OsStr,
+    scripts: &[Vec<u8>],
+    is_recipe: bool,
+) -> Result<()> {
+    let (line, tmpdir) = (line.as_bytes(), callers_directory());
+    let is_private = Tmpdir::is_a_stages(&tmpdir);
+    let mut files = named_files(line, &tmpdir);
+    if let Some(path) = files.iter().find(|it| Tmpdir::is_a_stages(it)) {
+        bail!(unreachable(path));
+    }
     let uses = Vec::from_iter(words::variables_in(line).filter(|it| it.name == "TMPDIR"));
     let has_default =
         uses.iter().any(|it| it.default.is_some_and(|it| Path::new(it).is_absolute()));
     let has_mktemp = words::paths_in(line).iter().any(|word| word.ends_with("mktemp"));
     let texts = scripts.iter().map(Vec::as_slice).chain([line]);
     let usages = BTreeSet::from_iter(texts.filter_map(usage_in));
-    let says_own = usages.contains(&Usage::Own) || uses.iter().any(|it| it.default.is_none());
-    let wants_own = !has_default && (says_own || usages.contains(&Usage::Unclear));
-    // Such a line means nothing to a shell, so it is not held to what it would do there.
-    let asks_for_own = wants_own && says_own && !usages.contains(&Usage::FixedNames);
-    let passes_names_on =
-        usages.contains(&Usage::FixedNames) || (is_recipe && has_mktemp) || links_with_lto(line);
-    files.iter().try_for_each(|it| check_reachable(it, wants_own))?;
-    if (has_default || (!wants_own && passes_names_on)) && !Tmpdir::is_a_stages(&tmpdir) {
-        files.push(tmpdir.clone());
-    }
+    let wants_own = usages.contains(&Usage::Own) || uses.iter().any(|it| it.default.is_none());
+    let passes_names_on = usages.contains(&Usage::FixedNames) || (is_recipe && has_mktemp);
+    let is_set = env::var_os("TMPDIR").is_some_and(|it| !it.is_empty());
+    let sets_it = ["TMPDIR=", "TMPDIR:="].iter().any(|it| has(line, it));
+    ensure!(
+        choice.is_some() || is_set || sets_it || !(has_default && wants_own),
+        "the line asks for its caller's temporary directory, and also counts on a $TMPDIR, which \
+         the caller has not set; set that, or choose with --tmp"
+    );
     // Every machine has such a directory, so a stage would start in another one without a word.
-    files.extend(PLACES.iter().map(PathBuf::from).filter(|it| *it == plan.directory));
-    plan.observe.temporary_names = true;
-    plan.tmpdir = match tmpdir {
-        _ if wants_own && is_set && !Tmpdir::is_a_stages(&tmpdir) => {
-            Tmpdir::CallersIfShared(tmpdir.into())
+    files.extend(TEMPORARY_PLACES.iter().map(PathBuf::from).filter(|it| *it == plan.directory));
+    let callers = OsString::from(&tmpdir);
+    plan.tmpdir = match choice {
+        Some(Choice::Own) => {
+            files.retain(|file| !TEMPORARY_PLACES.iter().any(|it| file.starts_with(it)));
+            Tmpdir::AllOwn
         }
-        _ if asks_for_own => Tmpdir::Own,
-        _ if wants_own || Tmpdir::is_a_stages(&tmpdir) => Tmpdir::OwnIfWatched(tmpdir.into()),
-        _ => Tmpdir::CallersIfHere(tmpdir.into()),
+        Some(Choice::Caller) if is_private => bail!(unreachable(&tmpdir)),
+        Some(Choice::Caller) => Tmpdir::Callers(callers),
+        None if is_private => Tmpdir::Own,
+        None if has_default || (passes_names_on && !wants_own) => Tmpdir::Callers(callers),
+        None if wants_own && is_set => Tmpdir::CallersIfShared(callers),
+        None if wants_own => Tmpdir::Own,
+        None if is_set => Tmpdir::CallersIfHere(callers),
+        None => Tmpdir::NewIfHere(callers),
     };
     plan.callers_files.extend(files.into_iter().map(Into::into));
     Ok(())
 }
 
-/// For all the stages of one line, once each is arranged.
-pub fn watch_neighbours<'a>(plans: impl Iterator<Item = &'a mut Plan>) {
-    let plans = Vec::from_iter(plans);
-    let has_own = plans.iter().any(|it| it.tmpdir == Tmpdir::Own);
-    plans.into_iter().for_each(|it| it.observe.others_directories = has_own);
-}
-
 /// A worker has no caller's node to stay on, so it has the caller's directory only where that is shared.
-pub fn arrange_for_worker(plan: &mut Plan, command: &OsStr) {
-    let mut as_a_stage = Plan::default();
-    arrange(&mut as_a_stage, command, &scripts::named_in(command.as_bytes()), false).ok();
-    plan.tmpdir = match as_a_stage.tmpdir {
-        Tmpdir::CallersIfHere(callers) => Tmpdir::CallersIfShared(callers),
-        Tmpdir::OwnIfWatched(_) => Tmpdir::OwnAndKept,
-        _ => return,
-    };
+pub fn arrange_for_worker(plan: &mut Plan, choice: Option<Choice>, command: &OsStr) -> Result<()> {
+    arrange(plan, choice, command, &scripts::named_in(command.as_bytes()), false)?;
+    plan.callers_files.clear();
+    if let (Tmpdir::Callers(callers), None) = (&plan.tmpdir, choice) {
+        plan.tmpdir = Tmpdir::CallersIfShared(callers.clone());
+    }
+    Ok(())
 }
 
-/// GCC then runs make on a file in the directory, and that lists it.
-fn links_with_lto(line: &[u8]) -> bool {
-    let words = || line.split(u8::is_ascii_whitespace);
-    words().any(|it| it.starts_with(b"-flto=")) && !words().any(|it| it == b"-c")
+/// Nodes compare it with their own paths, which have no symbolic links.
+fn callers_directory() -> PathBuf {
+    let named = Some(env::temp_dir()).filter(|it| *it != Path::new("")).unwrap_or("/tmp".into());
+    named.canonicalize().unwrap_or(named)
+}
+
+fn unreachable(path: &Path) -> String {
+    format!(
+        "{} is in the $TMPDIR of another stage, which only that stage can see; run that one with \
+         --tmp=caller, or set TMPDIR to a directory under the nodes' --shared-paths",
+        path.display()
+    )
 }
 
 /// The caller's temporary files that the line names outright.
 fn named_files(line: &[u8], tmpdir: &Path) -> Vec<PathBuf> {
+    let named = env::temp_dir();
     let is_temporary = |path: &PathBuf| {
-        let mut places = PLACES.iter().map(Path::new).chain([tmpdir]);
-        Tmpdir::is_a_stages(path) || places.any(|place| path.starts_with(place))
+        let mut places = TEMPORARY_PLACES.iter().map(Path::new).chain([tmpdir, &named]);
+        Tmpdir::is_a_stages(path) || places.any(|it| it.is_absolute() && path.starts_with(it))
     };
     let but_tmpdir = |it: Variable| env::var_os(it.name).filter(|_| it.name != "TMPDIR");
     let existing = words::paths_in(line)
         .into_iter()
-        .filter(|it| is_temporary(it) && it != tmpdir && it.exists());
+        .filter(|it| is_temporary(it) && *it != named && it.exists());
     Vec::from_iter(
         words::paths_with(line, but_tmpdir).into_iter().filter(is_temporary).chain(existing),
     )
 }
 
-/// A stage has a path into another's own directory only as its caller has it, once that has been handed over.
-fn check_reachable(path: &Path, has_own: bool) -> Result<()> {
-    let is_handed_over = || {
-        let mut stages =
-            path.ancestors().take_while(|it| it.parent().is_some_and(Tmpdir::is_a_stages));
-        stages.any(|it| it.canonicalize().is_ok_and(|it| !Tmpdir::is_a_stages(&it)))
-    };
-    if Tmpdir::is_a_stages(path) && (has_own || !is_handed_over()) {
-        bail!(
-            "{} is in the $TMPDIR of another stage, which only that stage can see; set TMPDIR to a \
-             directory under the nodes' --shared-paths",
-            path.display()
-        );
-    }
-    Ok(())
+fn has(text: &[u8], word: &str) -> bool {
+    memchr::memmem::find(text, word.as_bytes()).is_some()
 }
 
 fn usage_in(text: &[u8]) -> Option<Usage> {
-    let has = |text: &[u8], word: &str| memchr::memmem::find(text, word.as_bytes()).is_some();
     let has_any = |text: &[u8], words: &[&str]| words.iter().any(|word| has(text, word));
     let asks = |text: &&[u8]| has(text, "TMPDIR") || has_any(text, &FUNCTIONS);
     Some(text).filter(asks)?;
@@ -140,14 +140,7 @@ fn usage_in(text: &[u8]) -> Option<Usage> {
     let is_binary = text.contains(&0);
     let lines = Vec::from_iter(text.split(|&byte| byte == b'\n' && !is_binary).filter(asks));
     if !lines.iter().any(|line| has(line, "/tmp") || has_any(line, &FUNCTIONS)) {
-        let reads_it = |line: &&[u8]| {
-            let mut variables = words::variables_in(line);
-            !line.trim_ascii_start().starts_with(b"#")
-                && (has_any(line, &READINGS)
-                    || variables.any(|it| it.name == "TMPDIR" && it.default.is_none()))
-        };
-        let usage = if lines.iter().any(reads_it) { Usage::Own } else { Usage::Unclear };
-        return (!has(text, "/tmp")).then_some(usage);
+        return (!has(text, "/tmp")).then_some(Usage::Own);
     }
     // A long script, such as `libtool`, builds its random names over several lines.
     let parts = if text.len() > scripts::SHORT_BYTES_MAX { vec![text] } else { lines };

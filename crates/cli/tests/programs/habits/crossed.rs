@@ -88,5 +88,5 @@ fn as_an_ordinary_user_where_each_node_has_its_own_tmp() {
     let rig = with_local_tmp();
     let command = driftline_as_nobody(&rig);
     let (user, program) = command.rsplit_once(' ').unwrap();
-    compare_all(&rig, &format!("FLAGS= AS='{user}' DRIFTLINE={program}"));
+    compare_all(&rig, &format!("FLAGS=--tmp=caller AS='{user}' DRIFTLINE={program}"));
 }

@@ -1,0 +1,228 @@
+//! Machines with disks of their own. A line does what it does under bash, or fails and names the path.
+
+use std::ops::Deref;
+use std::process::Command;
+
+use rustix::thread::UnshareFlags;
+
+use super::builds::{bash, driftline_as_nobody};
+use super::{Ended, Job, Rig};
+use crate::sandbox::eventually;
+
+/// Node `a` is on the caller's machine. `b` has other disks in `/srv`, and `c` has another root too, with its own
+/// `/tmp`. All have `local/data`, with other contents, and only the caller's machine has `local/flag`.
+const MACHINES: &str = r#"
+set -e; cd $RIG; mkdir root
+disks() { for it in local same scratch; do mkdir -p /srv/$it; mount -t tmpfs -o mode=777 none /srv/$it; done; echo $1 >/srv/local/data; echo equal >/srv/same/data; chmod 666 /srv/*/data; }
+other_root() {
+    mount -t tmpfs -o mode=755 none root; mkdir -m 1777 root/{tmp,var,var/tmp}; mkdir root/old; ln -s /run root/var/run
+    for it in /{bin,sbin,lib*,usr,etc,proc,sys,dev,run,srv/shared} $RIG; do
+        if [ -L $it ]; then cp -P $it root; else mkdir -p root$it; mount --rbind $it root$it; fi
+    done
+    pivot_root root root/old; cd $RIG; umount -l /old root
+}
+node() {
+    exec ./driftline node --name $1 --listen 127.0.0.1:0 --arbiter $ARBITER --users everyone --allow-root --shared-paths /srv/shared \
+        --same-paths /usr,/etc,/bin,/lib,/lib64,/srv/same --scratch-paths /srv/scratch --cacert cluster/pki/ca.pem --cert cluster/pki/$1.pem --key cluster/pki/$1.key
+}
+export -f disks other_root node; mkdir -m 777 /srv/shared; disks a; touch /srv/local/flag; exec </dev/null &>log
+node a &
+unshare --mount bash -ec 'disks b; node b' &
+unshare --mount bash -ec 'other_root; disks c; node c' &
+"#;
+/// Each use of the caller's disk at `$P`.
+const USES: [&str; 10] = [
+    "cat $P/data",
+    "echo new >$P/new; true",
+    "echo more >>$P/data",
+    "test -e $P/flag && echo found; true",
+    "echo $P/*",
+    "rm -f $P/flag",
+    "mkdir -p $P/made/below",
+    "cd $P && pwd && cat data",
+    "ln -s $P link; cat link/data; rm link",
+    "echo moved >file; mv file $P/new",
+];
+
+struct Machines {
+    rig: Rig,
+    /// Defines `run` as an ordinary user's, and `root` as root's.
+    prelude: String,
+}
+
+impl Machines {
+    /// The calling thread gets a `/srv` of its own.
+    fn new() -> Self {
+        // SAFETY: this flag leaves the table of descriptors shared.
+        unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }.unwrap();
+        let own = "mount --make-rprivate / && mount -t tmpfs -o mode=755 none /srv";
+        assert!(Command::new("sh").args(["-c", own]).status().unwrap().success());
+        let rig = Rig::with(|sandbox| sandbox.command("up --detach --nodes 1 --users everyone"));
+        // Its one node shares everything, so it only lends its arbiter.
+        rig.ok("cordon n0");
+        rig.ok("certs --out cluster/pki a b c");
+        let (nobody, path) = (driftline_as_nobody(&rig), rig.path().display());
+        let arbiter = rig.json("status")["arbiter"][0]["address"].as_str().unwrap().to_owned();
+        bash(&rig, &format!("export RIG={path} ARBITER={arbiter}\n{MACHINES}"))
+            .finish()
+            .expect(0, &[]);
+        let are_up = || rig.list("nodes").iter().filter(|it| it["state"] == "up").count() == 4;
+        eventually("the nodes have joined", are_up);
+        let prelude = format!(
+            r#"unset TMPDIR LD_LIBRARY_PATH; export DRIFTLINE_SOCKET={path}/cluster/sockets/a.clients PATH=/usr/bin:/bin; cd /srv/shared
+            run() {{ {nobody} run "$@"; }}; root() {{ {path}/driftline run "$@"; }}; driftline={path}/driftline"#
+        );
+        Self { rig, prelude }
+    }
+
+    fn start(&self, script: &str) -> Job {
+        bash(self, &format!("{}\n{script}", self.prelude))
+    }
+
+    fn script(&self, script: &str) -> Ended {
+        self.start(script).finish()
+    }
+
+    /// What the script prints and leaves on the caller's disk, which is then put back as it was.
+    fn effects(&self, script: &str) -> Ended {
+        self.script(&format!(
+            "{script}; status=$?; rm -f file link; cd /srv/local; grep -rH '' . | sort; ls -R
+            rm -r *; echo a >data; touch flag; chmod 666 *; exit $status"
+        ))
+    }
+
+    /// Leaves only this node and the caller's open, so that a stage goes there if it can.
+    fn prefer(&self, node: &str) {
+        self.ok("uncordon b c");
+        self.ok(if node == "b" { "cordon c" } else { "cordon b" });
+        let is_there = || self.started_on("true") == node;
+        eventually("stages go there", is_there);
+    }
+
+    fn started_on(&self, line: &str) -> String {
+        let said = self.script(&format!("run -v '{line}' 2>&1 | grep -o 'started on .*'"));
+        said.expect(0, &[]).replace("started on ", "").trim().to_owned()
+    }
+}
+
+impl Deref for Machines {
+    type Target = Rig;
+
+    fn deref(&self) -> &Rig {
+        &self.rig
+    }
+}
+
+#[test]
+fn a_line_that_works_on_its_callers_disk_or_names_it_does_what_bash_does() {
+    let machines = Machines::new();
+    machines.effects("true");
+    machines.script("printf '#!/bin/sh\necho mine' >/srv/tool; chmod +x /srv/tool; mkdir /srv/bin; mv /srv/tool /srv/bin/rev");
+    let named = USES.map(|it| format!("P=/srv/local run '{it}'"));
+    let others = [
+        "cd /srv/local; run 'seq 1000 | sort -r >result'",
+        "cd /srv/local; printf 'result:\n\t@seq 9 >$@' >Makefile; make SHELL=$shell",
+        "run 'cat ../local/data | tee ../local/copy'",
+        "HOME=/srv/local run 'cat ~/data'",
+        "echo 'cat /srv/local/data' >script; run 'sh script'",
+        "LD_LIBRARY_PATH=/srv/local run 'echo one | cat'",
+        "PATH=/srv/bin:$PATH run 'rev </dev/null'",
+    ];
+    for script in named.iter().map(String::as_str).chain(others) {
+        let by_bash = format!(r#"run() {{ bash -c "$1"; }}; shell=bash; {script}"#);
+        let wanted = machines.effects(&by_bash).expect(0, &[]);
+        let got = machines.effects(&format!("shell=$driftline; {script}")).expect(0, &[]);
+        assert_eq!(got, wanted, "{script}");
+    }
+    let job = "cd /srv/local; $driftline wait $(root --detach 'seq 3 | tac >result') && cat result";
+    assert_eq!(machines.script(job).expect(0, &[]), "3\n2\n1\n");
+}
+
+#[test]
+fn one_that_hides_such_a_use_fails_on_another_machine_and_names_the_path() {
+    let machines = Machines::new();
+    let untouched = machines.effects("true").expect(0, &[]);
+    for (node, run) in [("b", "run"), ("c", "run"), ("c", "root")] {
+        machines.prefer(node);
+        for line in USES {
+            let script = format!("{run} 'P=$(echo lacol/vrs/ | rev); {line}' >/dev/null");
+            let Ended { status, stdout, stderr, .. } = machines.effects(&script);
+            assert!(status != 0 && stderr.contains("/srv/local"), "{line}: {status}, {stderr}");
+            assert_eq!(stdout, untouched.as_bytes(), "{line}");
+        }
+    }
+    let line = "'test -e $(echo galf/lacol/vrs/ | rev); true'";
+    for script in [
+        format!("$driftline wait $(root --detach {line})"),
+        format!(
+            r"printf 'all:\n\t%s' {} >Makefile; make SHELL=$driftline || exit 125",
+            line.replace('$', "$$")
+        ),
+        format!(
+            r#"echo {line} | rev >line; run "$(printf '$(echo %s | rev) run "$(rev line)"' $(rev <<<$driftline))""#
+        ),
+    ] {
+        machines.script(&script).expect(125, &["/srv/local/flag"]);
+    }
+}
+
+#[test]
+fn so_does_one_that_has_moved_there() {
+    let machines = Machines::new();
+    let mut job = machines.start("run 'echo ready; cat; cat $(echo atad/lacol/vrs/ | rev)'");
+    assert_eq!(job.read_line(), "ready");
+    for node in ["b", "a", "c", "a", "b", "c"] {
+        if machines.stage("echo ready")["node"] != node {
+            machines.ok(&format!("{} --to {node}", machines.move_command("echo ready")));
+        }
+    }
+    assert_eq!(job.finish().expect(125, &["on c could not use /srv/local/data"]), "");
+}
+
+#[test]
+fn a_stage_that_works_on_its_callers_disk_does_not_move_away() {
+    let machines = Machines::new();
+    let job = machines.start("cd /srv/local; run cat");
+    let command = format!("{} --to b", machines.move_command("cat"));
+    machines.fails(&command, 1, &["/srv/local, which only its caller's machine has"]);
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn ordinary_programs_run_and_move_there_though_they_look_for_files_that_nobody_has() {
+    let machines = Machines::new();
+    machines.prefer("c");
+    let line = r#"{ echo "int main() {}" | cc -xc - && ./a.out && python3 -c "print(1)" && id -un && cat /srv/same/data; }"#;
+    let setting =
+        "cd /srv/local; cd /srv/shared; export HOME=/srv/local PATH=/srv/local:/opt/none:$PATH";
+    let said = machines
+        .script(&format!("{setting}; run '{line}; hostname >/srv/scratch/mark'"))
+        .expect(0, &["on c: it has left"]);
+    assert_eq!(said, "1\nnobody\nequal\n");
+    machines.ok("uncordon b");
+    for flags in ["", "--tmp=own"] {
+        let job = machines.start(&format!(
+            "cd /; run -v --churn 20 {flags} '{{ seq 99999; cat; }} | sort -S 99K | tail -n 1'"
+        ));
+        ["b", "c"].iter().for_each(|it| _ = job.await_said(&["`sort", &format!(" to {it},")], 1));
+        assert_eq!(job.finish().expect(0, &[]), "99999\n");
+    }
+}
+
+#[test]
+fn an_equal_copy_cannot_be_changed_and_what_is_left_in_scratch_is_named() {
+    let machines = Machines::new();
+    machines.prefer("c");
+    for line in ["cd /srv/same; run 'echo >result'", "root 'echo >>/srv/same/data'"] {
+        machines.script(line).expect(1, &["Read-only file system"]);
+    }
+    for place in ["/srv/scratch", "/var/tmp"] {
+        let write = format!(
+            "it=$(echo {} | rev)/result; echo >$it",
+            String::from_iter(place.chars().rev())
+        );
+        let named = format!("on c: it has left {place}/result on that node's machine");
+        machines.script(&format!("run '{write}'")).expect(0, &[&named]);
+        assert_eq!(machines.script(&format!("run '{write}; rm $it'")).stderr, "");
+    }
+}

@@ -1,0 +1,158 @@
+//! Mounts that give a stage only the `Sight` that it may have.
+//!
+//! A masked directory is covered by a FUSE file system, since no mode would stop root, and a name that is missing
+//! here must not pass for one that the caller lacks. That has only the ways to what is in sight below it, which is
+//! mounted there again. `mask_server` answers for it.
+
+use std::collections::BTreeSet;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{FileType, MemfdFlags, fstat, memfd_create};
+use rustix::process::{chroot, fchdir};
+
+use crate::files::mask_server::{self, Entry, Outline};
+use crate::files::mounts;
+use crate::files::sight::{Access, Sight};
+use crate::supervisor::cell::Cell;
+use crate::supervisor::plumbing::mount_fuse;
+use crate::supervisor::user::User;
+use crate::{Denials, Plan};
+
+/// The warden's end of the log of what the program was denied.
+pub(crate) struct Mask {
+    log: File,
+    read_bytes: u64,
+    /// A shell looks at these two directories as it starts, and does without them.
+    shells_own: Vec<OsString>,
+}
+
+struct Region {
+    path: PathBuf,
+    access: Access,
+    /// What the node has there.
+    original: OwnedFd,
+    is_directory: bool,
+}
+
+impl Mask {
+    /// Fails unless this node's machine lets it mask files, if it has any to mask.
+    pub fn check_possible(sight: &Sight) -> Result<(), String> {
+        let fuse = || File::options().read(true).write(true).open("/dev/fuse").map(drop);
+        let is_needed = sight.regions().iter().any(|it| it.1 == Access::Masked);
+        if is_needed { fuse().map_err(explain) } else { Ok(()) }
+    }
+
+    /// `None` if nothing is masked. It must come before the warden has a child.
+    pub fn mount(
+        sight: &Sight,
+        plan: &Plan,
+        cell: &mut Cell,
+        user: &User,
+    ) -> io::Result<Option<Self>> {
+        let find = |(path, access): (PathBuf, _)| {
+            let original = mounts::find(&path).ok()?;
+            let is_directory = FileType::from_raw_mode(fstat(&original).ok()?.st_mode).is_dir();
+            Some(Region { path, access, original, is_directory })
+        };
+        let regions = Vec::from_iter(sight.regions().into_iter().filter_map(find));
+        if regions.is_empty() {
+            return Ok(None);
+        }
+        if !cell.has_namespaces() {
+            return Err(io::Error::other(explain(io::ErrorKind::PermissionDenied.into())));
+        }
+        let log = Self::cover(&regions, sight, cell, user);
+        let log = log.map_err(|error| io::Error::other(explain(error)))?;
+        let variables = plan.environment.iter().filter(|it| it.0 == "PWD" || it.0 == "OLDPWD");
+        let shells_own = variables.map(|it| it.1.clone()).collect();
+        Ok(log.map(|log| Self { log, read_bytes: 0, shells_own }))
+    }
+
+    /// Returns the log, if there is a server to write it.
+    fn cover(
+        regions: &[Region],
+        sight: &Sight,
+        cell: &mut Cell,
+        user: &User,
+    ) -> io::Result<Option<File>> {
+        let (mut trees, mut outlines) = (Vec::new(), Vec::new());
+        for region in regions {
+            trees.push(if region.access == Access::Masked {
+                let kind = if region.is_directory { libc::S_IFDIR } else { libc::S_IFREG };
+                let (device, root) = mount_fuse(kind)?;
+                outlines.push((device, outline(region, regions, sight)));
+                root
+            } else {
+                mounts::clone_tree(&region.original)?
+            });
+            if region.access == Access::ReadOnly {
+                trees.last().into_iter().try_for_each(mounts::make_read_only)?;
+            }
+        }
+        let log = File::from(memfd_create("denials", MemfdFlags::CLOEXEC)?);
+        let is_served = !outlines.is_empty();
+        if is_served {
+            let kept =
+                outlines.iter().map(|it| it.0.as_raw_fd()).chain([log.as_raw_fd()]).collect();
+            let ids = user.confined_ids();
+            cell.fork_first_helper(kept, || _ = mask_server::serve(&outlines, &log, ids))?;
+        }
+        // What follows waits for the server, and must fail if that dies.
+        drop(outlines);
+        for (region, tree) in regions.iter().zip(&trees) {
+            mounts::attach(tree, &region.path)?;
+            if region.path.parent().is_none() {
+                fchdir(tree).and_then(|()| chroot("."))?;
+            }
+        }
+        Ok(is_served.then_some(log))
+    }
+
+    /// What the program has been denied since the last call.
+    pub fn take(&mut self) -> io::Result<Denials> {
+        let mut bytes = vec![0; (self.log.metadata()?.len() - self.read_bytes) as usize];
+        self.log.read_exact_at(&mut bytes, self.read_bytes)?;
+        let (mut denials, mut unread) = (Denials::default(), &bytes[..]);
+        // The last entry may be half written.
+        while let Ok((path, rest)) = postcard::take_from_bytes(unread) {
+            if !self.shells_own.contains(&path) {
+                denials.add(path);
+            }
+            unread = rest;
+        }
+        self.read_bytes += (bytes.len() - unread.len()) as u64;
+        Ok(denials)
+    }
+}
+
+/// The ways from a masked directory to the regions below it, and the links on those ways that lead into sight,
+/// as `/bin` and `/var/run` do.
+fn outline(top: &Region, regions: &[Region], sight: &Sight) -> Outline {
+    let entry = |it: &Region| if it.is_directory { Entry::Directory } else { Entry::File };
+    let below = || regions.iter().filter(|it| it.path.starts_with(&top.path));
+    let ways = below().flat_map(|it| it.path.ancestors().skip(1));
+    let ways = BTreeSet::from_iter(ways.filter(|it| it.starts_with(&top.path)));
+    let link = |path: PathBuf| {
+        let target = fs::read_link(&path).ok()?;
+        let is_in_sight = sight.access(&path.canonicalize().ok()?) != Access::Masked;
+        is_in_sight.then_some((path, Entry::Link(target)))
+    };
+    let masked = ways.iter().filter(|it| sight.access(it) == Access::Masked);
+    let names = masked.flat_map(fs::read_dir).flatten().flatten();
+    let links = names.filter(|it| it.file_type().is_ok_and(|it| it.is_symlink()));
+    let ways = ways.iter().map(|it| (Path::to_path_buf(it), Entry::Directory));
+    let others = ways.chain(links.filter_map(|it| link(it.path())));
+    Outline::new(below().map(|it| (it.path.clone(), entry(it))).chain(others))
+}
+
+fn explain(error: io::Error) -> String {
+    format!(
+        "this node cannot keep its own machine's files from a stage of another's ({error}); that \
+         takes Linux 5.12, /dev/fuse and namespaces, or --scratch-paths /"
+    )
+}

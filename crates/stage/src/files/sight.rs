@@ -1,0 +1,126 @@
+//! What a stage may see of its node's files. It must never get another machine's in place of its caller's.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::files::mask::Mask;
+use crate::{Paths, Plan, Tmpdir, View};
+
+/// A program finds its machine's kernel, devices and services there, and no user's files. Without the
+/// last it could not look users up where SSSD knows them.
+const MACHINES: [&str; 5] = ["/proc", "/sys", "/dev", "/run", "/var/lib/sss"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Access {
+    Full,
+    /// The node has an equal copy, and a change would be made only to that.
+    ReadOnly,
+    Masked,
+}
+
+#[derive(Clone)]
+pub(crate) struct Sight {
+    paths: Paths,
+    callers: View,
+    nodes: View,
+}
+
+/// Fails, with the reason, if the stage should not come to this node.
+pub(crate) fn check_node(plan: &Plan, paths: &Paths) -> Result<(), String> {
+    let Some(sight) = Sight::new(plan, paths).map_err(|it| it.to_string())? else { return Ok(()) };
+    let mut named = plan.named_files.iter().map(Path::new);
+    let missed = sight.lacked(plan).or_else(|| named.find(|it| sight.access(it) == Access::Masked));
+    missed.map_or_else(|| Mask::check_possible(&sight), |it| Err(only_callers(it)))
+}
+
+/// A worker has no caller's node to fall back on.
+pub(crate) fn check_worker(plan: &Plan, paths: &Paths) -> Result<(), String> {
+    match &plan.tmpdir {
+        Tmpdir::Callers(it) if plan.callers_view.is_none() && !paths.is_shared(it.as_ref()) => {
+            Err(format!(
+                "a worker can have its caller's {} only if that is under the nodes' --shared-paths",
+                it.display()
+            ))
+        }
+        _ => Ok(()),
+    }
+}
+
+pub(crate) fn only_callers(path: &Path) -> String {
+    format!(
+        "it uses {}, which only its caller's machine has; it moves if that is under the nodes' \
+         --shared-paths",
+        path.display()
+    )
+}
+
+impl Sight {
+    /// `None` for a worker, which has no caller and uses the files of whichever machine it runs on.
+    pub fn new(plan: &Plan, paths: &Paths) -> io::Result<Option<Self>> {
+        let Some(callers) = plan.callers_view.clone() else { return Ok(None) };
+        Ok(Some(Self { paths: paths.clone(), callers, nodes: View::of_this_process()? }))
+    }
+
+    /// Whether this node has the very file that the caller has, in the same kernel.
+    pub fn is_callers(&self, path: &Path) -> bool {
+        self.nodes.agrees_with(&self.callers, path)
+    }
+
+    /// Whether what a stage writes there stays out of its caller's sight.
+    pub fn is_foreign_scratch(&self, path: &Path) -> bool {
+        self.paths.is_scratch(path) && !self.paths.is_shared(path) && !self.is_callers(path)
+    }
+
+    pub fn has_foreign_scratch(&self) -> bool {
+        self.borders().any(|it| self.is_foreign_scratch(it))
+    }
+
+    pub fn access(&self, path: &Path) -> Access {
+        let is_machines = MACHINES.iter().any(|it| path.starts_with(it));
+        if is_machines
+            || self.paths.is_scratch(path)
+            || self.paths.is_shared(path)
+            || self.is_callers(path)
+        {
+            Access::Full
+        } else if self.paths.is_same(path) {
+            Access::ReadOnly
+        } else {
+            Access::Masked
+        }
+    }
+
+    /// Each path whose access is not its parent's, parents first. Above the root it is `Full`.
+    pub fn regions(&self) -> Vec<(PathBuf, Access)> {
+        let regions = BTreeSet::from_iter(self.borders()).into_iter().filter_map(|path| {
+            let (access, above) = (self.access(path), path.parent().map(|it| self.access(it)));
+            (access != above.unwrap_or(Access::Full)).then(|| (path.into(), access))
+        });
+        regions.collect()
+    }
+
+    fn borders(&self) -> impl Iterator<Item = &Path> {
+        let fixed = MACHINES.iter().chain(&["/"]).map(Path::new);
+        fixed.chain(self.paths.declared()).chain(self.nodes.borders(&self.callers))
+    }
+
+    /// A stage whose placement is refused starts on its caller's node, which may lack the caller's files too.
+    pub fn check_start(&self, plan: &Plan) -> io::Result<()> {
+        self.lacked(plan).map_or(Ok(()), |path| {
+            Err(io::Error::other(format!(
+                "it needs {}, where no node has what its caller has; work under one of the nodes' \
+                 --shared-paths",
+                path.display()
+            )))
+        })
+    }
+
+    /// A file that the stage cannot do without, and that this node lacks.
+    fn lacked<'a>(&self, plan: &'a Plan) -> Option<&'a Path> {
+        // A program that works in the root reaches by relative paths just what it does by absolute ones.
+        let directory = Some(Path::new(&plan.directory)).filter(|it| it.parent().is_some());
+        let mut needed = directory.into_iter().chain(plan.anchor(&self.paths));
+        needed.find(|it| !self.paths.is_everywhere(it) && !self.is_callers(it))
+    }
+}

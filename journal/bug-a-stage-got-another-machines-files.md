@@ -1,0 +1,47 @@
+# A stage got another machine's files
+
+Status: fixed
+
+**Found by** an independent test on nodes with disks of their own.
+
+**How it showed.** In a directory that every machine has and none shares, `driftline run 'seq 1000 | sort -r >result'` exited with 0, and the file was on another machine. `make` succeeded with no target. Reads went wrong in the same way.
+
+**Cause.** The declared paths were consulted only for moves. A start took any path that existed.
+
+## Options
+
+| | |
+| --- | --- |
+| Watch with fanotify, and fail afterwards | The write has happened by then, and the kernel reports no failed lookup, so a file that only the caller has is missed in silence. It needs root, and does not work on an overlay. |
+| Cover undeclared directories with an empty tmpfs of mode 0 | No mode stops root, who would list an empty directory and succeed. A name that only the caller has in `/` or `/mnt` would pass for absent. |
+| Cover them with FUSE, and deny every name | Each use fails, for root too. But `test -e` and a glob take the error for absence, with status 0. |
+| The same, and fail the line at any denial | Every search of a `PATH` that has `~/bin` would fail it, and every start of Python. |
+| **The same, and fail the line if the caller has that path** | The caller's kernel answers, so nothing is guessed. |
+
+Only the last was built; the others were dropped on paper.
+
+## The design
+
+- **Whose file is it?** The plan has the caller's boot id and mount table. A node has the caller's own file at a path if both lead to the same place in one file system of one kernel. One rule so covers other machines,
+  several nodes on one machine, a caller in a container, and a `run` inside a stage, whose masks differ from the node's mounts. Comparing mount namespaces would have called every sandboxed daemon another machine.
+- **Mounts.** Equal paths become read-only, since `cd /opt/app; run '… >result'` is the same bug. Undeclared ones are masked. If the root is, the stage gets a FUSE root with the declared trees mounted in it.
+- **Which path?** The kernel asks FUSE for one name at a time, and the first is denied. The server reads the whole path from the call in which the thread sleeps. Where that shows none, the denied name stands for it, which errs towards 125.
+- **`EACCES`,** because `execvp` goes on to the next directory after that, and not after `EREMOTE`. `ENOENT` would let `rm -f` succeed in a job that nobody judges.
+- **Placement.** A node refuses a stage whose directory it lacks, or whose line names a path that it would mask, and the stage then starts on its caller's node. The search of the text is only a courtesy: what it misses fails.
+
+## Wrong guesses
+
+- A shell looks at `$OLDPWD` and `$PWD` as it starts, so every line would fail after a `cd` from an unshared home. Those two paths are not reported.
+- The first run of the tests failed every line for `LD_LIBRARY_PATH`, which Cargo sets: the loader looks at each of its directories. Such a directory may well have the libraries, so it now keeps the stage with it.
+- `mv` to a masked directory gets `EXDEV` before the last name is looked up. It then fails by itself and names the path, with status 1 and not 125.
+
+## Tests
+
+`machines::*`, on three nodes: one beside the caller, one with other disks, and one with another root. Ten uses of the caller's disk are compared with bash when the line names the path, and must fail and change nothing when it hides the path,
+as a user and as root, and in a job, a recipe, a nested command and after moves.
+
+## Limits
+
+- A job is judged only by a `wait` or an `attach` on its caller's machine, by the files that are there at that time.
+- A service's workers use their machines' files, as stored services rely on.
+- A line fails with 125 for a file that its program would have done without, such as `~/.gitconfig` in a home that is not shared. Nothing shows whether that would have changed the result.
