@@ -12,6 +12,11 @@ groups:
         for: 1m
         annotations:
           summary: "{{ $labels.instance }} does not serve. See 'A lost arbiter'."
+      - alert: DriftlineRegisterInTrouble
+        expr: driftline_arbiter_register_closed > 0 or driftline_arbiter_disk_trouble > 0
+        for: 1m
+        annotations:
+          summary: "The register is closed, or the disk of {{ $labels.instance }} is full. See 'A closed register'."
       - alert: DriftlineStreamsLost
         expr: sum(increase(driftline_events_total{event=~"reference_lost|seat_lost"}[5m])) > 0
         annotations:

@@ -30,3 +30,5 @@ To let no keeper take over after such a loss until its peer is proved dead would
 The rules have not been checked in a model.
 
 **Tests.** `jobs::two_pairs_of_keepers_become_one_that_knows_what_was_read`, `jobs::a_pair_that_gives_way_hands_over_the_output_that_only_it_has`, `jobs::a_revived_keeper_does_not_repeat_what_its_successors_have_given`, and `jobs::known_issue_nor_does_it_if_the_arbiter_has_restarted`, which is expected to fail.
+
+**Since then** a term is a record in the arbiter's durable register, which closed what was left. The lasting names and the merging of two pairs are gone, and two of these tests changed with them: see [register.md](register.md).

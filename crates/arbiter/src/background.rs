@@ -76,7 +76,7 @@ fn server_threads() -> impl Iterator<Item = Pid> {
 /// Renewals cost little, but on a full machine they would wait past their deadlines. Every node would
 /// then dial again and again, and the arbiter would do nothing but greet callers who have left.
 /// It takes `CAP_SYS_NICE` or a suitable `RLIMIT_NICE`.
-fn raise_priority() {
+pub fn raise_priority() {
     if let Err(error) = setpriority_process(None, NICENESS) {
         tracing::debug!("the arbiter's threads keep the daemon's own priority: {error}");
     }

@@ -29,7 +29,6 @@ use std::path::PathBuf;
 
 pub use client::{Client, ClientConfig, Event};
 pub use embedded::Embedded;
-pub use ledger::LASTING_SUFFIX;
 pub use member::{MemberConfig, run_member};
 pub use ration::Ration;
 pub use survey::{MemberHealth, survey};

@@ -68,11 +68,6 @@ impl Names {
         }
     }
 
-    pub fn kept_by(&self, node: NodeId) -> Vec<(String, Binding)> {
-        let names = self.kept.get(&node).into_iter().flatten();
-        names.map(|name| (name.clone(), self.bound[name].binding)).collect()
-    }
-
     pub fn release_all(&mut self, node: NodeId) {
         for name in self.kept.remove(&node).unwrap_or_default() {
             self.drop_keeper(&name, node);

@@ -7,6 +7,7 @@ use driftline_core::{Binding, Id, InboxId, Question};
 use super::roster::CHANGES_KEPT;
 use super::verdicts::ERAS_KEPT;
 use super::*;
+use crate::register::{Expect, Key, Table, Value};
 
 const ID: Id = Id { birth: NodeId(1), serial: 1 };
 const MEMBER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
@@ -98,34 +99,50 @@ fn a_silent_keeper_has_its_name_for_a_whole_lease() {
 }
 
 #[test]
-fn a_lasting_name_waits_until_its_keeper_is_back_or_dead() {
-    let name = format!("term{LASTING_SUFFIX}");
-    let keep = |binding| Query::Keep { name: name.clone(), binding, had_it: false };
+fn a_record_lasts_while_any_node_may_keep_its_name() {
+    let key = Key::new(Table::Terms, "job");
+    let save = |ledger: &mut Ledger| {
+        let revision = ledger.store.contents().unwrap().revision;
+        ledger.apply(vec![Command::Saved { seat: 0, result: Ok(revision) }]);
+    };
+    let is_gone = |ledger: &Ledger| !ledger.store.contents().unwrap().records.contains_key(&key);
     let mut ledger = first();
     register(&mut ledger, 1, 1, false);
-    ask(&mut ledger, 1, 2, keep(FIFO));
-    pass(&mut ledger, 100 * LEASE_TICKS);
-    let is_free = |ledger: &Ledger| {
-        let mut ledger = ledger.clone();
-        register(&mut ledger, 2, 1, false);
-        ask(&mut ledger, 2, 2, keep(Binding::Datagram(InboxId(ID)))) != Answer::Unavailable
-    };
-    assert!(!is_free(&ledger));
-    let mut declared = ledger.clone();
-    declared.obey(Command::DeclareDead(NodeId(1)));
-    assert!(is_free(&declared));
+    save(&mut ledger);
+    ask(&mut ledger, 1, 2, keep());
+    let value = Value { while_kept: Some("jobs".to_owned()), ..Value::new(Vec::new()) };
+    let operation = Operation::Set { key: key.clone(), expect: Expect::Absent, value };
+    ledger.obey(Command::Operate { node: NodeId(1), serial: Serial(3), operation });
 
-    // It is cut off again before it has kept anything.
-    register(&mut ledger, 1, 3, true);
-    pass(&mut ledger, 2 * LEASE_TICKS);
-    assert!(!is_free(&ledger));
-    register(&mut ledger, 1, 4, true);
-    for _ in 0..=LEASE_TICKS {
-        assert!(!is_free(&ledger));
-        ledger.obey(Command::Renew(NodeId(1)));
-        pass(&mut ledger, 1);
+    let mut released = ledger.clone();
+    ask(&mut released, 1, 4, Query::Release { name: "jobs".to_owned(), binding: FIFO });
+    pass(&mut released, 1);
+    assert!(is_gone(&released));
+
+    let mut restarted = Ledger::new(8, &[MEMBER]);
+    let found = Found::Contents(ledger.store.contents().unwrap().clone().into());
+    restarted.apply(vec![Command::Found { seat: 0, found }]);
+    save(&mut restarted);
+    for mut ledger in [ledger, restarted] {
+        pass(&mut ledger, 100 * LEASE_TICKS);
+        assert!(!is_gone(&ledger));
+        let mut declared = ledger.clone();
+        declared.obey(Command::DeclareDead(NodeId(1)));
+        pass(&mut declared, 1);
+        assert!(is_gone(&declared));
+
+        // It is cut off again before it has kept anything.
+        register(&mut ledger, 1, 5, true);
+        pass(&mut ledger, 2 * LEASE_TICKS);
+        assert!(!is_gone(&ledger));
+        register(&mut ledger, 1, 6, true);
+        for _ in 0..=LEASE_TICKS {
+            assert!(!is_gone(&ledger));
+            ledger.obey(Command::Renew(NodeId(1)));
+            pass(&mut ledger, 1);
+        }
+        assert!(is_gone(&ledger));
     }
-    assert!(is_free(&ledger));
 }
 
 fn stamp(ledger: &mut Ledger, clock: u64) -> u64 {

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio::time::sleep;
 
 use crate::Error;
+use crate::background::raise_priority;
 use crate::ledger::{Command, TICK};
 use crate::register::contents::{Contents, Found};
 use crate::service::Service;
@@ -40,7 +41,10 @@ impl Disk {
         let mut directory = Directory { path: path.to_owned(), lineage: None };
         directory.read().map_err(|source| Error::Register { path: path.join(FILE), source })?;
         let (jobs, queue) = mpsc::channel::<Job>();
-        let work = move || queue.into_iter().for_each(|job| job(&mut directory));
+        let work = move || {
+            raise_priority();
+            queue.into_iter().for_each(|job| job(&mut directory));
+        };
         thread::Builder::new().name("register".into()).spawn(work).map_err(Error::Thread)?;
         Ok(Self(jobs))
     }

@@ -100,7 +100,7 @@ impl Plan {
         check_room(subjects)?;
         // First for all of them, or each would send processes to the others.
         for subject in subjects.iter_mut().filter(|it| it.report.duty == Duty::Open) {
-            subject.ask(Request::Cordon)?;
+            subject.ask(Request::CordonForDrain)?;
         }
         for subject in subjects.iter_mut() {
             subject.ask(Request::Drain { close_doors: self.close_doors })?;

@@ -1,5 +1,7 @@
 //! An operator's commands and signals lose nothing unasked, and say what is so.
 
+mod register;
+
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -11,10 +13,13 @@ use driftline_node::control::{Client, Request, Response};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
+use self::register::*;
 use crate::rig::{PATIENCE, Rig, Running, eventually};
 use crate::services::{driftline, ok, start};
 
 crate::tests! {
+    a_cordon_outlasts_restarts_and_a_drain_does_not,
+    status_says_why_the_register_is_closed_and_an_administrator_reopens_it,
     sigterm_waits_for_a_reader_that_cannot_leave,
     sigterm_waits_for_a_stage_whose_input_is_in_its_pipe,
     a_restarted_node_shows_those_that_left_before_it_started,

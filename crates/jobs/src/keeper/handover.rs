@@ -34,10 +34,6 @@ impl Keeper {
         wants: &[Option<u64>],
     ) -> (Handover, Vec<Descriptor>) {
         let (mut handover, mut pass) = (Handover::empty(cx.process()), Vec::new());
-        if matches!(&self.role, Role::Alone(it) if it.has_abdicated) {
-            (handover.loan, handover.is_removed) =
-                (Some(self.record.as_one_loan()), self.is_removed);
-        }
         for (source, offset) in self.sources.iter().zip(wants) {
             handover.sources.push(offset.map(|it| source.remainder_from(it)));
             pass.extend(offset.and(source.descriptor));
@@ -53,22 +49,13 @@ impl Keeper {
     }
 
     /// Leaves in `passed` what is to be closed.
-    pub(super) fn take_over(
-        &mut self,
-        cx: &mut Context,
-        handover: Handover,
-        passed: &mut [Option<Descriptor>],
-    ) {
+    pub(super) fn take_over(&mut self, handover: Handover, passed: &mut [Option<Descriptor>]) {
         self.replaced.retain(|it| it.process != handover.from);
         let mut passed = passed.iter_mut();
         for (index, (source, theirs)) in self.sources.iter_mut().zip(handover.sources).enumerate() {
             let Some(theirs) = theirs else { continue };
             let descriptor = if theirs.position.has_ended { None } else { passed.next() };
             self.record.add(index, source.take_over(theirs, descriptor));
-        }
-        handover.loan.iter().for_each(|it| _ = self.record.lend(it));
-        if handover.is_removed {
-            self.become_tombstone(cx);
         }
     }
 

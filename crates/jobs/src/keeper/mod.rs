@@ -5,7 +5,7 @@ mod parting;
 mod relaying;
 mod serving;
 mod succession;
-mod terms;
+mod term;
 
 use std::rc::Rc;
 use std::time::{Duration, Instant};
@@ -22,11 +22,11 @@ use serde::{Deserialize, Serialize};
 
 use self::relaying::Relayed;
 use self::serving::Reception;
-use self::succession::Succession;
-use self::terms::Term;
+use self::succession::{Succession, full_name};
+use self::term::{Standing, Term};
 use super::Description;
 use super::placement::Search;
-use super::protocol::{Handover, Lead, Whereabouts};
+use super::protocol::{Handover, Whereabouts};
 use super::record::{Loan, OUTPUTS, Record};
 use super::source::{Position, Refused, Source};
 use super::usage::{Charge, Usage};
@@ -49,9 +49,7 @@ pub(super) struct Site {
 pub(super) struct Keeper {
     record: Record,
     sources: Vec<Source>,
-    /// How often a keeper of the job has been replaced.
-    term: u64,
-    terms: Vec<Term>,
+    term: Term,
     role: Role,
     /// The keepers of earlier terms that may still exist.
     replaced: Vec<Whereabouts>,
@@ -101,8 +99,6 @@ enum ToPeer {
     Progress(Box<Progress>),
     Handover(Handover),
     Loan(Loan),
-    Abdicate,
-    Lead(Lead),
     StoppedLingering(usize),
 }
 
@@ -113,7 +109,6 @@ struct Progress {
     positions: Vec<Position>,
     is_full: bool,
     replaced: Vec<ProcessId>,
-    displaced_terms: Vec<u64>,
     is_removed: bool,
     /// See `Peer::checks`.
     checks: u64,
@@ -156,8 +151,7 @@ impl Keeper {
         Self {
             record,
             sources,
-            term: 0,
-            terms: Vec::new(),
+            term: Term::default(),
             role: Role::Alone(Succession::new(true)),
             replaced: Vec::new(),
             is_removed: false,
@@ -176,11 +170,10 @@ impl Keeper {
     /// Does whatever is due.
     fn step(&mut self, cx: &mut Context) {
         let is_full = self.is_at_quota(cx);
-        if self.is_left_behind() {
+        if self.is_left_behind() || self.is_superseded(cx) {
             self.part_from_peer(cx);
         }
         self.forget_the_dead(cx);
-        self.watch_terms(cx);
         match self.role {
             Role::Exiting => {}
             Role::Alone(_) if self.is_removed && self.replaced.is_empty() => self.exit(cx),
@@ -216,10 +209,8 @@ impl Keeper {
     }
 
     fn tell_peer(&mut self, cx: &mut Context, is_full: bool) {
-        let displaced_terms = self.displaced_terms();
         let Role::Paired(peer) = &mut self.role else { return };
         let progress = Progress {
-            displaced_terms,
             node: cx.node().clone(),
             positions: self.sources.iter().map(|it| it.position).collect(),
             is_full,
@@ -267,19 +258,11 @@ impl Keeper {
         if let Some(outcome) = self.relayed.completed(call, &result) {
             return outcome;
         }
-        if let Some(index) = self.terms.iter().position(|it| it.awaits(call)) {
-            self.on_term(cx, index, result);
-            return Ok(());
-        }
         match &mut self.role {
             Role::Paired(peer) if peer.channel.awaits(call) => {
                 match peer.channel.completed(call, result) {
                     Heard::Message(ToPeer::Progress(progress)) => self.on_progress(cx, *progress),
-                    Heard::Message(ToPeer::Handover(handover)) => {
-                        self.take_over(cx, handover, passed)
-                    }
-                    Heard::Message(ToPeer::Abdicate) => self.abdicate(cx),
-                    Heard::Message(ToPeer::Lead(lead)) => self.catch_up(lead),
+                    Heard::Message(ToPeer::Handover(handover)) => self.take_over(handover, passed),
                     Heard::Message(ToPeer::Loan(loan)) => _ = self.record.lend(&loan),
                     Heard::Message(ToPeer::StoppedLingering(stage)) => {
                         self.record.on_stopped_lingering(stage)
@@ -296,7 +279,6 @@ impl Keeper {
     }
 
     fn on_progress(&mut self, cx: &mut Context, progress: Progress) {
-        self.give_up_terms(cx, &progress.displaced_terms);
         if progress.is_removed {
             self.become_tombstone(cx);
         }
@@ -314,6 +296,15 @@ impl Keeper {
         both.any(|(own, theirs)| own.has_ended && own.offset < theirs.offset)
     }
 
+    fn is_superseded(&mut self, cx: &mut Context) -> bool {
+        let (Role::Paired(_), id) = (&self.role, self.record.description.id) else { return false };
+        let standing = self.term.check(cx, |cx| full_name(cx, id));
+        if let Standing::Unknown = standing {
+            wake_later(cx);
+        }
+        matches!(standing, Standing::Superseded)
+    }
+
     fn part_from_peer(&mut self, cx: &mut Context) {
         self.reception.iter_mut().for_each(|it| it.turn_all_away(cx));
         if let Role::Paired(peer) =
@@ -328,6 +319,9 @@ impl Keeper {
 
     /// An orderly exit would wait for every command to take its answer.
     fn exit(&mut self, cx: &mut Context) {
+        if self.is_removed && self.replaced.is_empty() {
+            self.term.remove_record(cx, &full_name(cx, self.record.description.id));
+        }
         self.role = Role::Exiting;
         cx.abort();
     }
@@ -394,13 +388,12 @@ impl Program for Keeper {
         }
     }
 
-    fn timer(&mut self, cx: &mut Context, key: u64) {
+    fn timer(&mut self, cx: &mut Context, _: u64) {
         self.is_resting = false;
-        self.terms.iter_mut().for_each(|it| it.is_resting &= key != terms::RETRY_TIMER);
         self.step(cx);
     }
 
-    /// The roster has changed.
+    /// The roster has changed, or the register has answered.
     fn ready(&mut self, cx: &mut Context) {
         self.search.paused_until = None;
         self.step(cx);

@@ -1,10 +1,10 @@
 //! How a keeper without a peer gets one: it wins the next term, and starts a copy of itself.
 //!
-//! Its peer may only be cut off, and be trying the same. A term is a name, which the arbiter gives to one
-//! of them. The other exits once it meets a later term. Until then neither begins a read, nor answers a command.
+//! Its peer may only be cut off, and be trying the same. The arbiter's register gives the term to one
+//! of them (`term`). The other exits once it meets a later term. Until then neither begins a read, nor answers a command.
 //! A keeper bids only when it has duplicated its streams, which one that is cut off from them cannot do.
 //! It also tries each, since one that was given up learns of its loss only by reading. Whichever wins gets
-//! what it lacks from the other: see `handover`. If both win, since the name has lapsed, see `terms`.
+//! what it lacks from the other: see `handover`.
 
 use std::time::Duration;
 
@@ -14,20 +14,18 @@ use driftline_node::program::{Context, Launch};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Keeper, Reception, Refused, Role, Source, Term, write};
+use super::{Keeper, Reception, Refused, Role, Source, Standing, write};
 use crate::placement::Separation;
 use crate::protocol::Greeting;
 use crate::{KIND, Query, Whereabouts, name_of};
 
-pub(super) const ANSWER_WITHIN: Option<Duration> = Some(Duration::from_secs(2));
+const ANSWER_WITHIN: Option<Duration> = Some(Duration::from_secs(2));
 const BACKLOG: u32 = 64;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Succession {
     pending: Option<(CallId, Purpose)>,
     has_won: bool,
-    /// It was one of a second pair. See `terms`.
-    pub has_abdicated: bool,
     /// For the new keeper, each after its original.
     duplicates: Vec<(Descriptor, Descriptor)>,
     /// How many of the sources it has tried.
@@ -41,7 +39,8 @@ enum Purpose {
     Listener,
     Duplicate(Descriptor),
     Probe,
-    Bid,
+    /// The listener with which it will bid, by its name.
+    Claim(String),
     Sockets,
     /// It is meant for this node.
     Child(Box<Identity>),
@@ -56,11 +55,7 @@ enum Purpose {
 impl Succession {
     pub fn new(has_won: bool) -> Self {
         let (pending, duplicates, sockets) = Default::default();
-        Self { pending, has_won, has_abdicated: false, duplicates, probed: 0, sockets }
-    }
-
-    pub fn abdicated() -> Self {
-        Self { has_abdicated: true, ..Self::new(false) }
+        Self { pending, has_won, duplicates, probed: 0, sockets }
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
@@ -76,15 +71,10 @@ impl Keeper {
         let Role::Alone(succession @ Succession { pending: None, .. }) = &mut self.role else {
             return;
         };
-        let Succession { pending, has_won, has_abdicated, duplicates, probed, sockets } =
-            succession;
+        let Succession { pending, has_won, duplicates, probed, sockets } = succession;
         let id = self.record.description.id;
         let open = self.sources.iter().filter_map(|it| it.descriptor);
-        let listeners = self
-            .reception
-            .iter()
-            .map(|it| it.listener)
-            .chain(self.terms.iter().filter_map(|it| it.listener));
+        let listeners = self.reception.iter().map(|it| it.listener).chain(self.term.listener());
         let originals = Vec::from_iter(open.chain(listeners));
         for (_, ended) in duplicates.extract_if(.., |it| !originals.contains(&it.0)) {
             cx.call(Request::Close(ended));
@@ -95,7 +85,6 @@ impl Keeper {
         let listen = |name| Request::Listen { name, framing: Framing::Messages, backlog: BACKLOG };
         let name = full_name(cx, id);
         *pending = Some(match (originals.get(duplicates.len()), *sockets) {
-            _ if *has_abdicated => look_for_rival(cx, name),
             _ if self.reception.is_none() => (cx.call(listen(name)), Purpose::Listener),
             (Some(&next), _) => (cx.call(Request::Duplicate(next)), Purpose::Duplicate(next)),
             // At offset 0 it frees nothing.
@@ -103,10 +92,17 @@ impl Keeper {
                 let probe = Request::ReadAt { from, offset: 0, max: 1, is_patient: true };
                 (cx.call_within(probe, Some(Duration::ZERO)), Purpose::Probe)
             }
-            _ if !*has_won => {
-                let name = Term::name(cx, id, self.term);
-                (cx.call(listen(name)), Purpose::Bid)
+            _ if !*has_won && let Some(claim) = self.term.name_to_bid(cx, &name) => {
+                (cx.call(listen(claim.clone())), Purpose::Claim(claim))
             }
+            _ if !*has_won => match self.term.bid(cx, &name) {
+                Standing::Asking => return,
+                Standing::Holds => {
+                    *has_won = true;
+                    return self.seek_peer(cx);
+                }
+                Standing::Superseded | Standing::Unknown => look_for_rival(cx, name),
+            },
             (None, None) => (cx.call(Request::SocketPair(Framing::Messages)), Purpose::Sockets),
             (None, Some((_, theirs))) => {
                 let mut numbers = 0..;
@@ -115,9 +111,8 @@ impl Keeper {
                     |it: &Source| Source::new(it.descriptor.map(|_| next()), it.position);
                 let sources = self.sources.iter().map(renumber).collect();
                 let copy = Self {
-                    term: self.term,
                     reception: Some(Reception::new(next())),
-                    terms: self.terms.iter().map(|it| it.renumbered(&mut next)).collect(),
+                    term: self.term.renumbered(&mut next),
                     role: Role::paired(Whereabouts::own(cx), next()),
                     replaced: self.replaced.clone(),
                     is_removed: self.is_removed,
@@ -140,7 +135,7 @@ impl Keeper {
         result: Result<Reply, CallError>,
     ) -> Result<(), Refused> {
         let Role::Alone(succession) = &mut self.role else { return Ok(()) };
-        let Succession { pending, has_won, duplicates, probed, sockets, .. } = succession;
+        let Succession { pending, duplicates, probed, sockets, .. } = succession;
         let name = full_name(cx, self.record.description.id);
         match (pending.take().ok_or(Refused)?.1, result) {
             (Purpose::Listener, Ok(Reply::Opened(it))) => {
@@ -166,11 +161,10 @@ impl Keeper {
                     *pending = Some(look_for_rival(cx, name));
                 }
             }
-            (Purpose::Bid, Ok(Reply::Opened(it))) => {
-                *has_won = true;
-                self.begin_term(cx, it.descriptor);
+            (Purpose::Claim(claim), Ok(Reply::Opened(it))) => {
+                self.term.on_listening(claim, it.descriptor)
             }
-            (Purpose::Bid, Err(_)) => *pending = Some(look_for_rival(cx, name)),
+            (Purpose::Claim(_), Err(_)) => *pending = Some(look_for_rival(cx, name)),
             (Purpose::Sockets, Ok(Reply::Pair(ours, theirs))) => {
                 *sockets = Some((ours.descriptor, theirs.descriptor))
             }
@@ -184,7 +178,8 @@ impl Keeper {
             (Purpose::RivalsTerm(socket), result) => {
                 *probed = 0;
                 let rival = message::<Greeting>(result);
-                let Some(rival) = rival.filter(|it| it.term > self.term || it.is_removed) else {
+                let Some(rival) = rival.filter(|it| it.term > self.term.number || it.is_removed)
+                else {
                     cx.call(Request::Close(socket));
                     return Err(Refused);
                 };
@@ -207,24 +202,13 @@ impl Keeper {
     fn give_way(&mut self, cx: &mut Context, socket: Descriptor, rival: &Greeting) {
         let (handover, pass) = self.handover(cx, &rival.wants);
         let is_awaited = rival.awaited.contains(&cx.process());
-        let lead = self.lead_over(&rival.offsets).filter(|_| !rival.is_removed);
         match &mut self.role {
-            Role::Alone(succession)
-                if succession.has_abdicated
-                    && let Some(lead) = lead =>
-            {
-                let lead = write(socket, &Query::CatchUp(lead), Vec::new());
-                let purpose = Purpose::Handover { socket, is_last: false };
-                succession.pending = Some((cx.call_within(lead, ANSWER_WITHIN), purpose));
-            }
-            Role::Alone(succession) if is_awaited || succession.has_abdicated => {
+            Role::Alone(succession) if is_awaited => {
                 let call =
                     cx.call_within(write(socket, &Query::HandOver(handover), pass), ANSWER_WITHIN);
                 // A tombstone goes as soon as it has heard, and could not be asked again.
-                succession.pending = Some((
-                    call,
-                    Purpose::Handover { socket, is_last: rival.is_removed || !is_awaited },
-                ));
+                succession.pending =
+                    Some((call, Purpose::Handover { socket, is_last: rival.is_removed }));
             }
             _ => self.exit(cx),
         }

@@ -102,6 +102,8 @@ pub enum Request {
     Subscribe,
     /// No process may move here. A drain ends, with what it has not moved staying. Replies `Drain`.
     Cordon,
+    /// As `Cordon`, but like the drain that follows, it does not outlast the daemon.
+    CordonForDrain,
     /// Starts handing everything over, and goes on without the client. Replies `Drain`.
     Drain { close_doors: bool },
     /// Ends a cordon or a drain. Replies `Drain`.

@@ -73,9 +73,6 @@ impl Daemon {
             return Err(Refusal::AwaitsConnections);
         }
         self.give(Input::Duty(duty));
-        if !duty.is_leaving() {
-            self.save_cordon(duty == Duty::Cordoned);
-        }
         if close_doors {
             self.close_doors();
         }

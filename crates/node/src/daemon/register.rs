@@ -29,7 +29,13 @@ enum Saving {
 
 impl Daemon {
     /// For an operator's `cordon` or `uncordon`.
-    pub(super) fn save_cordon(&mut self, is_cordoned: bool) {
+    pub(super) fn set_cordon(&mut self, is_cordoned: bool) -> Result<Response, Refusal> {
+        self.take_duty(if is_cordoned { Duty::Cordoned } else { Duty::Open }, false)?;
+        self.save_cordon(is_cordoned);
+        Ok(Response::Drain(self.drain_report()))
+    }
+
+    fn save_cordon(&mut self, is_cordoned: bool) {
         let (key, expect) = (Key::new(Table::Cordons, &self.host.identity().name), Expect::Any);
         let operation = match is_cordoned {
             true => Operation::Set { key, expect, value: Value::new(Vec::new()) },

@@ -180,9 +180,10 @@ impl Daemon {
                 self.control.subscribe(asker);
                 Response::Done
             }
-            Request::Cordon => self.take_duty(Duty::Cordoned, false)?,
+            Request::Cordon => self.set_cordon(true)?,
+            Request::CordonForDrain => self.take_duty(Duty::Cordoned, false)?,
             Request::Drain { close_doors } => self.take_duty(Duty::Draining, close_doors)?,
-            Request::Uncordon => self.take_duty(Duty::Open, false)?,
+            Request::Uncordon => self.set_cordon(false)?,
             Request::Namesake(at) => self.on_namesake(&caller, at).map(|()| Response::Done)?,
             Request::Missed => {
                 let by_programs = self

@@ -210,15 +210,16 @@ impl Arbiter {
         self.verdicts.retain(|question, _| question.era.number + ERAS_KEPT > self.era.number);
     }
 
-    /// Starts a new generation, which knows nothing and nobody.
+    /// Starts a new generation, which knows only the nodes that its register has.
     pub fn forget(&mut self, env: &mut Env) {
         self.era = Era { generation: env.rng.u64(2..), number: ERAS_KEPT };
         self.verdicts.clear();
         self.lapsed.extend(self.names.values().map(|&(binding, _)| owner(binding)));
         self.names.clear();
         self.reclaiming_until = env.now + env.conditions.lease;
-        self.leases.clear();
-        self.missing.clear();
+        for host in Vec::from_iter(self.leases.keys().copied()) {
+            self.expel(env, host);
+        }
         self.roster_version += 1;
     }
 

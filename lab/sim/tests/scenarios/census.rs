@@ -182,9 +182,8 @@ fn the_operator_is_told_which_nodes_such_a_sharer_waits_for() {
     assert!([5, 6].iter().all(|&it| missed.contains(&s.node(it).id())));
 }
 
-/// An open defect, asserted to fail: nothing that runs has ever heard of the paused nodes.
+/// Nothing that runs has ever heard of the paused nodes. Only the arbiter's register has them.
 #[test]
-#[should_panic(expected = "it is lost too soon")]
 fn so_they_may_if_the_arbiter_has_forgotten_them_too() {
     handed_to_strangers(Some(Fault::ArbiterForgets));
 }

@@ -160,7 +160,7 @@ fn run(seed: u64) -> usize {
     let (mut world, mut open) = (World::new(count), None);
     let (last_read, last_revision, confirmed) = Default::default();
     let mut caller = Caller { maps: [Map::new()].into(), last_read, last_revision, confirmed };
-    let (calm, slow) = (rng.usize(8..60), rng.usize(..count));
+    let (calm, patience, slow) = (rng.usize(8..60), rng.usize(2..30), rng.usize(..count));
     for step in 0..STEPS {
         let at = rng.usize(..count);
         match rng.usize(..calm) {
@@ -184,6 +184,8 @@ fn run(seed: u64) -> usize {
         });
         match awaited <= world.store.durable() {
             true => caller.hear(operation, outcome),
+            // Its patience can end first, so that unconfirmed changes pile up.
+            false if rng.usize(..patience) == 0 => caller.hear(operation, Err(Error::Unknown)),
             false => open = Some((operation, (outcome, awaited))),
         }
         assert!(!caller.maps.is_empty(), "seed {seed}, step {step}: no sequential map does that");
@@ -206,6 +208,32 @@ fn with_a_lagging_member() -> World {
     world.set("late", Value::new(vec![])).unwrap();
     world.seats[2].is_up = true;
     world
+}
+
+/// Only the last member saves the key `ghost`, many times over, and perhaps a new generation's choice of it.
+/// Its disk is then lost for a generation, and found again. Random runs seldom get this far.
+#[test]
+fn results_fit_though_a_disk_comes_back_with_what_was_never_confirmed() {
+    for has_died_settling in [false, true] {
+        let mut world = World::new(3);
+        world.settle();
+        for _ in 0..10 {
+            let (key, value) = (key("ghost"), Value::new(vec![]));
+            world.store.operate(Operation::Set { key, expect: Expect::Any, value }, 0).0.unwrap();
+        }
+        (0..6).for_each(|_| world.work(2));
+        if has_died_settling {
+            world.restart();
+            [0, 1, 2, 2, 2].into_iter().for_each(|at| world.work(at));
+        }
+        let lost = world.seats[2].file.clone();
+        assert!(lost.contents().unwrap().records.contains_key(&key("ghost")));
+        for file in [Found::Nothing, lost] {
+            world.replace_disk(2, file);
+            world.restart();
+            assert_eq!(world.has("ghost"), Ok(false));
+        }
+    }
 }
 
 #[test]

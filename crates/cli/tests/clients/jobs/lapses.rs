@@ -42,7 +42,7 @@ fn await_leases(rig: &Rig, nodes: &[usize]) -> Vec<driftline_core::NodeId> {
     })
 }
 
-/// The arbiter is made to forget the successors' names, and nothing else.
+/// An operator declares the successors dead, though they are only cut off.
 fn await_a_second_pair(rig: &Rig, cut: Cut, successors: &[usize]) {
     rig.ask(0, Request::DeclareDead(await_leases(rig, successors)));
     rig.0.heal(&cut, Traffic::All).unwrap();
@@ -55,6 +55,18 @@ fn revive_a_replaced_keeper(rig: &Rig, first: usize) -> Cut {
     let second_cut = cut_off(rig, successors.clone());
     await_a_second_pair(rig, cut, &successors);
     second_cut
+}
+
+fn restart_the_arbiter(rig: &Rig) {
+    rig.0.kill_arbiter();
+    rig.0.restart_arbiter().unwrap();
+}
+
+fn await_names(rig: &Rig, node: usize) {
+    let node = rig.node(node);
+    eventually("it can take names", || {
+        node.listen("any", driftline_client::Framing::Bytes, 1).ok()
+    });
 }
 
 /// Through `n0`, which is never cut off.
@@ -73,15 +85,19 @@ pub fn two_pairs_of_keepers_become_one_that_knows_what_was_read() {
     assert!(again.status.code() == Some(143) && again.stdout.is_empty(), "{again:?}");
 }
 
-/// The successors lack only the arbiter, so both pairs have the streams. The one that is read takes bytes from the other.
-pub fn a_pair_that_gives_way_hands_over_the_output_that_only_it_has() {
+/// The successors lack only the arbiter, so they and the keeper that they have replaced all have the streams.
+pub fn successors_that_lack_a_restarted_arbiter_get_no_rival_and_lose_no_output() {
     let dir = tempfile::tempdir().unwrap();
     let (rig, id, [_, first]) = start_and_fill_the_quota(dir.path());
     let (cut, successors) = replace_a_keeper(&rig, first);
     let cuts = Vec::from_iter(successors.iter().flat_map(|&it| cut_from_the_arbiter(&rig, it)));
     let adrift = || ok(&rig, "nodes").matches("adrift").count();
     eventually("their leases end", || (adrift() == 3).then_some(()));
-    await_a_second_pair(&rig, cut, &successors);
+    restart_the_arbiter(&rig);
+    rig.0.heal(&cut, Traffic::All).unwrap();
+    await_names(&rig, first);
+    assert!(keepers(&rig).len() <= 3, "the replaced keeper has made a second pair");
+    cuts.iter().for_each(|it| rig.0.heal(it, Traffic::All).unwrap());
 
     let machine = rig.machine_with_only(0);
     let mut reader = driftline(&rig, &format!("attach {id}"));
@@ -91,7 +107,6 @@ pub fn a_pair_that_gives_way_hands_over_the_output_that_only_it_has() {
     kill_process(Pid::from_child(&reader), Signal::TERM).unwrap();
     read.extend(reader.wait_with_output().unwrap().stdout);
 
-    cuts.iter().for_each(|it| rig.0.heal(it, Traffic::All).unwrap());
     eventually("one pair", || (keepers(&rig).len() == 2).then_some(()));
     let Output { status, stdout, stderr } = attach(&rig, &id);
     assert!(status.success(), "{} bytes: {}", stdout.len(), String::from_utf8_lossy(&stderr));
@@ -103,13 +118,8 @@ pub fn a_revived_keeper_does_not_repeat_what_its_successors_have_given() {
 }
 
 /// Nothing on that side of the cut knows of the successors.
-pub fn known_issue_nor_does_it_if_the_arbiter_has_restarted() {
-    crate::rig::should_panic("the output is repeated", || {
-        revive_one_after_reading(|rig| {
-            rig.0.kill_arbiter();
-            rig.0.restart_arbiter().unwrap();
-        })
-    });
+pub fn nor_does_it_if_the_arbiter_has_restarted() {
+    revive_one_after_reading(restart_the_arbiter);
 }
 
 fn revive_one_after_reading(meanwhile: fn(&Rig)) {
@@ -120,10 +130,7 @@ fn revive_one_after_reading(meanwhile: fn(&Rig)) {
     await_leases(&rig, &successors);
     meanwhile(&rig);
     rig.0.heal(&cut, Traffic::All).unwrap();
-    let node = rig.node(first);
-    eventually("it can take names", || {
-        node.listen("any", driftline_client::Framing::Bytes, 1).ok()
-    });
+    await_names(&rig, first);
     let again = std::thread::scope(|scope| {
         let (reader, began) = (scope.spawn(|| attach(&rig, &id)), std::time::Instant::now());
         while !reader.is_finished() && began.elapsed().as_secs() < 15 {
