@@ -285,6 +285,9 @@ fn a_drain_leaves_no_job_on_one_node() {
     // A node that admits nobody keeps streams' copies, and so it does a job's.
     rig.0.kill(0);
     let _closed = start_by_hand(&rig, "n0", "closed");
+    let mut uncordon = driftline(&rig, "uncordon n0");
+    uncordon.env("DRIFTLINE_DIR", rig.0.dir().join("closed"));
+    eventually("its cordon ends", || uncordon.output().unwrap().status.success().then_some(()));
     ok(&rig, "drain n1 --timeout 50s");
     rig.0.kill(2);
     rig.0.restart(2).unwrap();
