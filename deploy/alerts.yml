@@ -17,6 +17,11 @@ groups:
         for: 1m
         annotations:
           summary: "The register is closed, or the disk of {{ $labels.instance }} is full. See 'A closed register'."
+      - alert: DriftlineNodeUnreachable
+        expr: driftline_unreachable_nodes > 0
+        for: 1m
+        annotations:
+          summary: "{{ $labels.instance }} has streams that wait for a silent node. See 'A stuck pipeline'."
       - alert: DriftlineStreamsLost
         expr: sum(increase(driftline_events_total{event=~"reference_lost|seat_lost"}[5m])) > 0
         annotations:

@@ -22,7 +22,8 @@ const ROSTER_PERIOD: Duration = Duration::from_millis(500);
 /// Print what happens in the cluster, a line an event, until interrupted
 ///
 /// Processes are `started`, `moved`, `exited` and `killed`. Nodes have `joined` and `left`, are
-/// `adrift`, and change their `duty`. Between `watching` and `lost_touch`, no event of a node's processes is missed.
+/// `adrift`, and change their `duty`. A node finds a peer `unreachable`, and then `reachable` or `lost`.
+/// Between `watching` and `lost_touch`, no event of a node's processes is missed.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   driftline events
@@ -48,6 +49,8 @@ struct Line {
     from: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     duty: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    peer: Option<String>,
 }
 
 struct Feed<'a> {
@@ -118,6 +121,7 @@ impl Feed<'_> {
             id: Some(ShownId(process.0)),
             ..Line::new(event, &node)
         };
+        let about = |event, peer| Some(Line { peer: Some(peer), ..Line::new(event, &node) });
         Ok(match heard {
             Ok(Incoming::Reply(_, Ok(Response::Info(_)))) => {
                 let answered = Dropped { heard: Instant::now(), has_answered: true };
@@ -136,6 +140,9 @@ impl Feed<'_> {
             }
             Ok(Incoming::Event(Event::Exited(process))) => Some(of("exited", process)),
             Ok(Incoming::Event(Event::Killed(process))) => Some(of("killed", process)),
+            Ok(Incoming::Event(Event::Unreachable { peer })) => about("unreachable", peer),
+            Ok(Incoming::Event(Event::Reachable { peer })) => about("reachable", peer),
+            Ok(Incoming::Event(Event::Lost { peer })) => about("lost", peer),
             Ok(Incoming::Event(Event::Emitted { .. } | Event::Placed { .. })) => None,
             Err(error) => {
                 if matches!(error, ClientError::Refused(_)) && self.denying.insert(node.clone()) {
@@ -193,11 +200,12 @@ impl Line {
     }
 
     fn text(&self) -> String {
-        let Self { time, event, node, id, from, duty } = self;
+        let Self { time, event, node, id, from, duty, peer } = self;
         let details = [
             id.map(|id| id.to_string()),
             from.as_ref().map(|from| format!("from {from}")),
             duty.map(str::to_owned),
+            peer.clone(),
         ];
         let details: Vec<_> = details.into_iter().flatten().collect();
         format!("{time}  {node:<6} {event:<10} {}", details.join(" ")).trim_end().to_owned()

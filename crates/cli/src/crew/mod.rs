@@ -11,6 +11,7 @@ mod outlet;
 mod output_calls;
 mod places;
 mod portable;
+mod silence;
 mod sockets;
 pub mod stdio;
 mod waiting;
@@ -44,6 +45,7 @@ use self::isolation::Probe;
 pub use self::outlet::Outlet;
 pub use self::places::{Place, Places};
 pub use self::portable::Portable;
+use self::silence::Silences;
 pub use self::sockets::{Found, LOOK_EVERY, Sockets};
 use crate::commands::run::temporary;
 use crate::output;
@@ -157,6 +159,7 @@ pub struct Crew {
     post: Sender<Event>,
     events: Receiver<Event>,
     probe: Probe,
+    silences: Silences,
     /// Nodes that the members are to outlive.
     avoided: Vec<NodeId>,
     /// What the members have last been told of their `kill 0`.
@@ -255,6 +258,7 @@ impl Crew {
             post,
             events,
             probe: Probe::new(),
+            silences: Silences::new(),
             avoided: Vec::new(),
             relayed: Vec::new(),
         })
@@ -425,7 +429,9 @@ impl Crew {
             if let Some(signal) = self.probe.look(&self.home.node, is_beside) {
                 return Err(Interrupted(signal).into());
             }
-            let Some(news) = self.next_within(self.probe.time_left()) else { continue };
+            self.silences.look(&self.home, &self.members, self.noun);
+            let timeout = self.probe.time_left().min(self.silences.time_left());
+            let Some(news) = self.next_within(timeout) else { continue };
             if let News::Signal(signal) = news
                 && ENDING.contains(&signal)
             {

@@ -116,10 +116,15 @@ impl Streams {
 
     /// The streams on which this process has seen a loss.
     pub fn losses_of(&self, node: &Node) -> Result<BTreeSet<Key>> {
+        self.showing(node, Interest::Loss)
+    }
+
+    /// The streams of this process on which that interest is met now.
+    pub fn showing(&self, node: &Node, interest: Interest) -> Result<BTreeSet<Key>> {
         let streams = Vec::from_iter(self.held_by(node));
-        let interests = streams.iter().map(|(_, it)| ((**it).as_ref(), Interest::Loss));
-        let lost = node.wait(&Vec::from_iter(interests), Some(Duration::ZERO))?;
-        Ok(lost.into_iter().map(|at| streams[at].0).collect())
+        let interests = streams.iter().map(|(_, it)| ((**it).as_ref(), interest));
+        let met = node.wait(&Vec::from_iter(interests), Some(Duration::ZERO))?;
+        Ok(met.into_iter().map(|at| streams[at].0).collect())
     }
 
     fn held_by(&self, node: &Node) -> BTreeMap<Key, Arc<Stream>> {
@@ -138,6 +143,10 @@ impl Duplicate {
 }
 
 impl Portable {
+    pub fn key(&self) -> Key {
+        self.key
+    }
+
     /// For one thread only. After `close`, the stream has ended.
     pub fn receive(&self, max: usize) -> Result<Option<Message>> {
         let message = self.call(|stream| self.receive_from(stream, max))?.flatten();

@@ -107,6 +107,11 @@ fn metrics(info: &Info, usage: &NodeUsage) -> Exposition {
             "Nodes that it depends on, and that have left a probe unanswered.",
             links.suspected.len() as u64,
         ),
+        (
+            "unreachable_nodes",
+            "Nodes that have not answered for 4.4 s, and whose streams wait.",
+            links.unreachable.len() as u64,
+        ),
         ("lost_nodes_total", "Times that it gave up a node that it depended on.", links.losses),
         ("datagrams_sent_total", "Heartbeats, probes and their answers.", links.datagrams_sent),
     ]

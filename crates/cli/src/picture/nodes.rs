@@ -46,6 +46,8 @@ pub struct Node {
     pub links: Option<u64>,
     /// The nodes that it depends on, and that have left a probe unanswered.
     pub suspects: Option<Vec<String>>,
+    /// Those of them whose streams wait, until they answer or are given up.
+    pub unreachable: Option<Vec<String>>,
     pub detours: Option<Vec<Detour>>,
     /// Links between other nodes that pass through it.
     pub relayed_links: Option<u64>,
@@ -137,6 +139,7 @@ impl Node {
             streams_with_one_copy: Some(usage.single_copies),
             links: Some(usage.links.open),
             suspects: Some(usage.links.suspected.clone()),
+            unreachable: Some(usage.links.unreachable.clone()),
             detours: Some(usage.links.detours.clone()),
             relayed_links: Some(usage.links.relayed),
             buffered_bytes: Some(usage.core.buffered_bytes),

@@ -28,6 +28,8 @@ pub struct Status {
     cordoned: usize,
     /// The nodes that some other node suspects.
     suspected: BTreeSet<String>,
+    /// Those whose streams wait, until they answer or are given up.
+    unreachable: BTreeSet<String>,
     detours: BTreeSet<Detour>,
     arbiter: Vec<Member>,
     processes: u64,
@@ -80,13 +82,14 @@ impl Status {
         let register = register_problems(&roll);
         let arbiter: Vec<_> = roll.into_iter().map(member).collect();
         let suspected = nodes.iter().flat_map(|node| node.suspects.clone()).flatten().collect();
+        let unreachable = nodes.iter().flat_map(|it| it.unreachable.clone()).flatten().collect();
         let detours = nodes.iter().flat_map(detours_of).collect();
         let problems = [
             arbiter_problems(&arbiter),
             register,
             node_problems(nodes),
             service_problems(services),
-            path_problems(&suspected, &detours),
+            path_problems(&suspected, &unreachable, &detours),
         ]
         .concat();
         let mut nodes_by_state = BTreeMap::new();
@@ -99,6 +102,7 @@ impl Status {
             nodes_by_state,
             cordoned: nodes.iter().filter(|node| node.duty == Some(Duty::Cordoned)).count(),
             suspected,
+            unreachable,
             detours,
             arbiter,
             processes: sum(|node| node.processes),
@@ -121,10 +125,15 @@ fn detours_of(node: &Node) -> impl Iterator<Item = Detour> {
     })
 }
 
-fn path_problems(suspected: &BTreeSet<String>, detours: &BTreeSet<Detour>) -> Vec<String> {
+fn path_problems(
+    suspected: &BTreeSet<String>,
+    unreachable: &BTreeSet<String>,
+    detours: &BTreeSet<Detour>,
+) -> Vec<String> {
     let describe = |Detour { between: [a, b], through }: &Detour| format!("{a}-{b} via {through}");
-    let lists: [(_, Vec<_>); 2] = [
-        ("suspected by their peers", suspected.iter().cloned().collect()),
+    let lists: [(_, Vec<_>); 3] = [
+        ("unreachable, so their streams wait", unreachable.iter().cloned().collect()),
+        ("suspected by their peers", suspected.difference(unreachable).cloned().collect()),
         ("no direct path, so relayed", detours.iter().map(describe).collect()),
     ];
     let problem = |(what, items): (&str, Vec<String>)| {

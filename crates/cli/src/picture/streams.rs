@@ -28,6 +28,8 @@ pub struct Stream {
     copies: Vec<String>,
     /// Why its writers have to wait.
     pub blocked: Option<&'static str>,
+    /// A node that it depends on, and that does not answer.
+    unreachable: Option<String>,
     writers: Vec<End>,
     readers: Vec<End>,
 }
@@ -155,6 +157,7 @@ impl Reports<'_> {
             }
         }
         let blockage = inbox.blocked.or_else(|| self.references.iter().find_map(|it| it.1.blocked));
+        let unreachable = inbox.unreachable.or_else(|| self.unreachable());
         Some(Stream {
             id: ShownId(id.0),
             name: inbox.name.clone(),
@@ -166,7 +169,8 @@ impl Reports<'_> {
             queued_bytes: inbox.queued_bytes,
             outbox_bytes: self.outbox_bytes(),
             holder: holder.into(),
-            blocked: blockage.map(reason),
+            blocked: unreachable.map(|_| "unreachable").or(blockage.map(reason)),
+            unreachable: unreachable.map(|it| nodes.name(it)),
             mirrors,
             copies,
             writers,
@@ -195,9 +199,14 @@ impl Reports<'_> {
             mirrors: Vec::new(),
             copies: Vec::new(),
             blocked: if is_silent { Some("holder-silent") } else { waiting.blocked.map(reason) },
+            unreachable: self.unreachable().map(|it| nodes.name(it)),
             writers,
             readers,
         })
+    }
+
+    fn unreachable(&self) -> Option<NodeId> {
+        self.references.iter().find_map(|(_, reference)| reference.unreachable)
     }
 
     fn outbox_bytes(&self) -> u64 {
@@ -239,7 +248,10 @@ impl Row for Stream {
                 [holder, others @ ..] if others.len() > 2 => format!("{holder},+{}", others.len()),
                 few => few.join(","),
             },
-            or_dash(self.blocked),
+            match &self.unreachable {
+                Some(node) => format!("unreachable:{node}"),
+                None => or_dash(self.blocked),
+            },
         ]
     }
 }

@@ -26,6 +26,7 @@ mod loss;
 mod machines;
 mod moves;
 mod output_locks;
+mod patience;
 mod pids;
 mod pipelines;
 mod preload;

@@ -16,7 +16,7 @@ use driftline_core::{
 };
 use driftline_node::control::JobId;
 use driftline_node::program::{Context, Pace, Program};
-use driftline_node::{Identity, RosterCache};
+use driftline_node::{Identity, Reachability, RosterCache};
 use driftline_service::{Channel, Heard};
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,8 @@ pub(super) struct Keeper {
     /// When a read was last refused for want of a verdict, or of a copy in reach.
     #[serde(skip)]
     stalled_at: Option<Instant>,
+    /// Of the stages, and of the other copies of their streams.
+    reachability: Reachability,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -164,6 +166,7 @@ impl Keeper {
             relayed: Relayed::default(),
             was_held_back: false,
             stalled_at: None,
+            reachability: Reachability::default(),
         }
     }
 
@@ -227,6 +230,7 @@ impl Keeper {
 
     fn read_sources(&mut self, cx: &mut Context, is_full: bool) {
         let Some(theirs) = self.heard().map(|it| it.positions.clone()) else { return };
+        self.reachability.watch(cx, self.sources.iter().filter_map(|it| it.descriptor));
         for (index, (source, peer)) in self.sources.iter_mut().zip(theirs).enumerate() {
             source.watch(cx);
             match self.record.spools.get(index).filter(|_| is_full && !source.position.has_ended) {
@@ -251,6 +255,10 @@ impl Keeper {
             }
             self.record.add(index, self.sources[index].completed(cx, result)?);
             return Ok(());
+        }
+        if self.reachability.awaits(call) {
+            self.reachability.completed(&result);
+            return result.map(drop).or(Err(Refused));
         }
         if let Some(source) = self.sources.iter_mut().find(|it| it.watching == Some(call)) {
             return source.on_watched(result);

@@ -240,7 +240,8 @@ impl Keeper {
             outputs: from_fn(output),
             copies,
             is_full,
-            is_stalled: self.stalled_at.is_some_and(|it| it.elapsed() < REFUSED_WITHIN),
+            is_stalled: self.reachability.is_unreachable()
+                || self.stalled_at.is_some_and(|it| it.elapsed() < REFUSED_WITHIN),
             replaced: self.replaced.clone(),
             is_in_doubt: (0..self.sources.len()).any(is_in_doubt),
             tombstones: u8::from(self.is_removed)

@@ -222,6 +222,17 @@ pub enum Event {
     },
     Exited(ProcessId),
     Killed(ProcessId),
+    /// A node that this one depends on has stopped answering. Nothing is lost by that.
+    Unreachable {
+        peer: String,
+    },
+    Reachable {
+        peer: String,
+    },
+    /// It has been given up, and the streams that depended on it have ended.
+    Lost {
+        peer: String,
+    },
 }
 
 /// What a node sends to a client.
@@ -330,6 +341,8 @@ pub struct LinkUsage {
     pub rejected: u64,
     /// The names of the nodes that this one depends on, and that have left a probe unanswered.
     pub suspected: Vec<String>,
+    /// Those that have not answered for so long that their streams say so.
+    pub unreachable: Vec<String>,
     pub detours: Vec<Detour>,
     /// How many links between other nodes pass through this one.
     pub relayed: u64,

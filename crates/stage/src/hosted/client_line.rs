@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use driftline_core::{CallError, CallId, Descriptor, Reply, Request};
+use driftline_node::Reachability;
 use driftline_node::program::Context;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +21,7 @@ pub(super) struct ClientLine {
     /// The call that writes the first report.
     telling: Option<CallId>,
     reports: VecDeque<Report>,
+    pub client: Reachability,
 }
 
 pub(super) struct HungUp;
@@ -54,7 +56,7 @@ impl ClientLine {
     }
 
     pub fn awaits(&self, call: CallId) -> bool {
-        [self.hearing, self.telling].contains(&Some(call))
+        [self.hearing, self.telling].contains(&Some(call)) || self.client.awaits(call)
     }
 
     pub fn completed(
@@ -62,6 +64,10 @@ impl ClientLine {
         call: CallId,
         result: Result<Reply, CallError>,
     ) -> Result<Option<Order>, HungUp> {
+        if self.client.awaits(call) {
+            self.client.completed(&result);
+            return Ok(None);
+        }
         self.hearing.take_if(|it| *it == call);
         self.telling.take_if(|it| *it == call);
         let Some(result) = self.orders.decode(result) else { return Ok(None) };
@@ -77,6 +83,7 @@ impl ClientLine {
     }
 
     pub fn pump(&mut self, cx: &mut Context) {
+        self.client.watch(cx, [SOCKET]);
         self.hearing.get_or_insert_with(|| cx.call(Request::Read { from: SOCKET, max: 1 }));
         if let (None, Some(report)) = (self.telling, self.reports.front()) {
             let data = postcard::to_stdvec(report).expect("reports can be encoded").into();

@@ -47,6 +47,11 @@ impl Line {
         }
     }
 
+    /// A worker serves on without its leader.
+    pub fn is_client_unreachable(&self) -> bool {
+        matches!(self, Self::Client(line) if line.client.is_unreachable())
+    }
+
     pub fn is_telling(&self, is_it: impl Fn(&Report) -> bool) -> bool {
         matches!(self, Self::Client(line) if line.is_telling(is_it))
     }

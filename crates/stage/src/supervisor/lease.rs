@@ -2,7 +2,7 @@
 //!
 //! Peers give up a node that is silent for over four seconds, though its daemon may be only paused. Make
 //! then deletes the target of a recipe there, and a user may run the line again. So the program runs only
-//! while the node renews its lease. Once that has run out it is held, until the node has reached the
+//! while the node renews its lease, which it does not while the client is unreachable. Once that has run out it is held, until the node has reached the
 //! client again. If the client has given it up, the node kills it instead.
 //!
 //! The hold is that of a move. A parent would hear of a `SIGSTOP`, and the `SIGCONT` after it would also

@@ -103,6 +103,7 @@ impl Harness<'_> {
                 self.on_half_heard(process, Unmatched::StartedOn(node));
             }
             Event::Started(_) | Event::Placed { .. } => {}
+            Event::Unreachable { .. } | Event::Reachable { .. } | Event::Lost { .. } => {}
         }
         Ok(())
     }
