@@ -23,3 +23,12 @@ A static program that copies a file's group still reads 65534, which is the othe
 
 - A file in the stage's own `$TMPDIR` cannot have a further group, since that file system belongs to the namespace: `carried::a_file_keeps_its_group_in_that_directory`.
 - A copy loses an access control list that names another id: `carried::it_can_name_another_user_in_an_access_control_list`. No fix was tried. The filter cannot tell attributes by name, so the preloaded library would have to ask.
+
+## Access control lists, later
+
+The lost list was a hole: `sed -i` falls back on the mode, whose group bits are the list's mask, so the owning group could read a file that it could not before.
+
+Making only `setxattr` outside would not have cured it, since `getxattr` shows each hidden id as -1 and the copy is made from that. So both are reported when they have a buffer, and the process outside makes them if the
+attribute is a list. The preloaded library need not ask after all: the warden reads the name and lets any other attribute through, so static programs are reached too. That costs a round trip to the warden for each such call, on a node that is not root.
+
+`carried::it_can_name_another_user_in_an_access_control_list` now compares `sed -i`, `cp -p`, Python's `copy2`, a default list and the errors with bash. A file in a private `$TMPDIR` can still have no hidden id, as its group or in a list, but nobody else can reach that directory.

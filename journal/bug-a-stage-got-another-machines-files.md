@@ -45,3 +45,5 @@ as a user and as root, and in a job, a recipe, a nested command and after moves.
 - A job is judged only by a `wait` or an `attach` on its caller's machine, by the files that are there at that time.
 - A service's workers use their machines' files, as stored services rely on.
 - A line fails with 125 for a file that its program would have done without, such as `~/.gitconfig` in a home that is not shared. Nothing shows whether that would have changed the result.
+
+With the binary of `c7121f03` the five of those that concern other machines' files fail: `cat /srv/local/data` prints node `b`'s contents with status 0, and the changes succeed.

@@ -49,3 +49,7 @@ empty directories. Both run where `/tmp` is shared and where it is not. `habits:
 
 A program that works out a fixed name in `$TMPDIR` where no text shows it, as a lock, now has a private one and no error, as under a batch system. Before, the line failed with 125, if the other party was on the same machine.
 The caches of pytest, Jest and Node.js are kept and named like any other file.
+
+## Before
+
+`c7121f03` has no `--tmp`, so the two comparisons fail there for that alone. `temporary::tmpdir_has_no_files_of_others_unless_the_caller_has_set_it_so` fails there with 125, for a listing.

@@ -33,6 +33,7 @@ impl Outcome {
             }
             let (who, denials) = (format!("{who} on {at}"), &stage.activity.denials);
             warnings.extend(stage.left_files.iter().map(|it| format!("{who}: {it}")));
+            errors.extend(named_files::check_met(&who, &stage.activity).err());
             if is_callers_machine {
                 let checked = named_files::check_unmissed(&who, denials);
                 has_diverged |= checked.map_err(|error| errors.push(error)).is_err();

@@ -330,14 +330,19 @@ fn a_file_keeps_its_group_in_that_directory() {
     expect_true_owners("t=$(mktemp -p \"$TMPDIR\"); cp -p f $t; stat -c %g $t; rm $t");
 }
 
-/// Expected to fail: the kernel takes no list that names a hidden id.
 #[test]
-#[should_panic(expected = "the owner is hidden")]
 fn it_can_name_another_user_in_an_access_control_list() {
     expect_true_owners(
         r#"touch g; /usr/bin/python3 -c "import os, struct
 entries = 1,6,-1, 2,6,1234, 4,0,-1, 16,6,-1, 32,0,-1
-os.setxattr('g', 'system.posix_acl_access', struct.pack('<I' + 'HHi' * 5, 2, *entries))" 2>&1; rm g"#,
+os.setxattr('g', 'system.posix_acl_access', struct.pack('<I' + 'HHi' * 5, 2, *entries))" 2>&1
+        mkdir d; sed -i s/a/b/ g; cp -p g d/copy; ln -s g d/link; /usr/bin/python3 -c "import os, shutil
+shutil.copy2('g', 'd/python'); os.setxattr('d', 'system.posix_acl_default', os.getxattr('g', 'system.posix_acl_access'))
+os.setxattr('g', 'user.other', b'x'); os.mkdir('d/later')
+for it in 'g', 'd', 'd/copy', 'd/python', 'd/later': print(it, [os.getxattr(it, name) for name in sorted(os.listxattr(it))])
+for it in 'd/link', 'absent', 'f':
+    try: os.getxattr(it, 'system.posix_acl_access', follow_symlinks=False)
+    except OSError as error: print(error)" 2>&1; rm -r g d"#,
     );
 }
 

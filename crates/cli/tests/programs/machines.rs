@@ -10,10 +10,12 @@ use super::{Ended, Job, Rig};
 use crate::sandbox::eventually;
 
 /// Node `a` is on the caller's machine. `b` has other disks in `/srv`, and `c` has another root too, with its own
-/// `/tmp`. All have `local/data`, with other contents, and only the caller's machine has `local/flag`.
+/// `/tmp`. Each has a mount of its own of `nfs`, and so its own pipes there. All have `local/data`, with other contents, and only the caller's machine has `local/flag`.
 const MACHINES: &str = r#"
 set -e; cd $RIG; mkdir root
-disks() { for it in local same scratch; do mkdir -p /srv/$it; mount -t tmpfs -o mode=777 none /srv/$it; done; echo $1 >/srv/local/data; echo equal >/srv/same/data; chmod 666 /srv/*/data; }
+disks() { for it in local same scratch; do mkdir -p /srv/$it; mount -t tmpfs -o mode=777 none /srv/$it; done; echo $1 >/srv/local/data; echo equal >/srv/same/data; chmod 666 /srv/*/data
+    mkdir -p /srv/nfs $RIG/{export,upper-$1,work-$1}; [ $1 != a ] || mkfifo -m 666 $RIG/export/fifo
+    mount -t overlay -o lowerdir=$RIG/export,upperdir=$RIG/upper-$1,workdir=$RIG/work-$1 none /srv/nfs; }
 other_root() {
     mount -t tmpfs -o mode=755 none root; mkdir -m 1777 root/{tmp,var,var/tmp}; mkdir root/old; ln -s /run root/var/run
     for it in /{bin,sbin,lib*,usr,etc,proc,sys,dev,run,srv/shared} $RIG; do
@@ -22,8 +24,8 @@ other_root() {
     pivot_root root root/old; cd $RIG; umount -l /old root
 }
 node() {
-    exec ./driftline node --name $1 --listen 127.0.0.1:0 --arbiter $ARBITER --users everyone --allow-root --shared-paths /srv/shared \
-        --same-paths /usr,/etc,/bin,/lib,/lib64,/srv/same --scratch-paths /srv/scratch --cacert cluster/pki/ca.pem --cert cluster/pki/$1.pem --key cluster/pki/$1.key
+    DRIFTLINE_SCRATCH_PATHS=/srv/scratch exec ./driftline node --name $1 --listen 127.0.0.1:0 --arbiter $ARBITER --users everyone --allow-root --shared-paths /srv/shared,/srv/nfs \
+        --same-paths /usr,/etc,/bin,/lib,/lib64,/srv/same --cacert cluster/pki/ca.pem --cert cluster/pki/$1.pem --key cluster/pki/$1.key
 }
 export -f disks other_root node; mkdir -m 777 /srv/shared; disks a; touch /srv/local/flag; exec </dev/null &>log
 node a &
@@ -225,4 +227,35 @@ fn an_equal_copy_cannot_be_changed_and_what_is_left_in_scratch_is_named() {
         machines.script(&format!("run '{write}'")).expect(0, &[&named]);
         assert_eq!(machines.script(&format!("run '{write}; rm $it'")).stderr, "");
     }
+}
+
+#[test]
+fn stages_that_show_a_fifo_meet_there() {
+    let machines = Machines::new();
+    for script in [
+        "run 'seq 3 | tee fifo | paste - fifo | tail -n 1'",
+        "root 'mkfifo new && echo new && seq 3 | tee new >/dev/null' | { read; sed -n '$s/.*/&\t&/p' new; }",
+        "root '{ mkfifo other; echo other; seq 3 >other; } | { read it; sed -n \"\\$s/.*/&\t&/p\" $it; }'",
+        r"printf 'all: a b\na:\n\t@echo 3 >fifo\nb:\n\t@sed p fifo | paste -s\n' >Makefile; make -j2 SHELL=$driftline",
+    ] {
+        assert_eq!(
+            machines.script(&format!("cd /srv/nfs; {script}")).expect(0, &[]),
+            "3\t3\n",
+            "{script}"
+        );
+    }
+}
+
+#[test]
+fn those_that_hide_it_fail_with_the_reason() {
+    let machines = Machines::new();
+    let line = "'echo >$(echo ofif | rev) | cat $(echo ofif | rev)'";
+    let jobs = [format!("root {line}"), format!("$driftline wait $(root --detach {line})")];
+    for script in jobs {
+        let ended = machines.script(&format!("cd /srv/nfs; {script}"));
+        ended.expect(125, &["the other end of the FIFO /srv/nfs/fifo"]);
+    }
+    machines.prefer("b");
+    let own = "cd /srv/nfs; run 'it=$(echo ofif | rev); echo one >$it & cat $it'";
+    assert_eq!(machines.script(own).expect(0, &[]), "one\n");
 }

@@ -72,7 +72,7 @@ fn with_its_own_directories_it_does_what_it_does_under_bash_with_fresh_ones() {
         mkdir -p $PWD /run/own; mount --no-canonicalize --bind /proc/self/fd/9 $PWD; TMPDIR=/run/own exec bash -c "$0"' "$1"; }"#;
     let scripts = [
         "touch {/tmp,/var/tmp,/dev/shm}/$NAME; run 'ls /tmp /var/tmp /dev/shm; ls $TMPDIR; stat -c %a /tmp'",
-        "echo one >/tmp/$NAME; run 'cat /tmp/$NAME; echo two >/tmp/$NAME; rm -rf /tmp/* $TMPDIR/*'; cat /tmp/$NAME",
+        "echo one >/tmp/$NAME; run 'cat /tmp/$NAME; echo two >/tmp/$NAME; rm /tmp/$NAME'; cat /tmp/$NAME",
         "run 'for it in /tmp /var/tmp /dev/shm $TMPDIR; do mkdir $it/$NAME || exit; done'; ls /tmp/$NAME",
         "mkdir /tmp/$NAME; hidden 'mkdir /tmp/$NAME && echo locked >result'; cat result; rm result",
     ];

@@ -10,11 +10,13 @@ use std::time::Duration;
 use std::{fs, io, mem};
 
 use super::fanotify::mark;
+use super::fifo_waits::FifoWaits;
 use super::file_calls::FileCalls;
 use super::file_log::{self, FileLog};
 use super::mask::Mask;
 use super::reads::Reads;
 use super::scratch::Scratch;
+use super::sight::Sight;
 use super::stdin_file::Stdin;
 use crate::protocol::leash::FromWarden;
 use crate::supervisor::Warden;
@@ -30,6 +32,7 @@ pub(crate) struct Observer {
     /// The stage is on its caller's node, so every file there is the caller's.
     is_anchored: bool,
     log: Option<FileLog>,
+    fifo_waits: Option<FifoWaits>,
     /// Those that this machine has.
     outputs: Vec<OutputFile>,
     output_uses: Option<Reads>,
@@ -69,6 +72,10 @@ impl Warden {
             file_calls: wanted.writes.then(FileCalls::default),
             is_anchored: plan.anchor(&self.paths).is_some(),
             log: log.map(FileLog::mount).transpose()?,
+            fifo_waits: scratch
+                .and(Sight::new(plan, &self.paths)?)
+                .as_ref()
+                .and_then(FifoWaits::new),
             output_uses: scratch.and_then(|_| self.watch_outputs(&outputs)),
             outputs,
             awaits_first_write: wanted.from_first_write,
@@ -162,6 +169,11 @@ impl Warden {
             self.user.with_file_rights(|| self.cell.visit_processes(look));
         }
         activity.denials = self.mask.as_mut().map(Mask::take).transpose()?.unwrap_or_default();
+        if let Some(waits) = &mut observer.fifo_waits {
+            let threads = self.cell.threads()?.map(|it| it.1);
+            activity.unmet_fifo = waits.look(threads, &self.user).map(Into::into);
+            activity.unmet_fifo.iter().for_each(|_| self.cell.kill_program());
+        }
         for path in used.into_iter().filter(|_| !observer.are_outputs_current) {
             let is_it = |it: &&OutputFile| self.user.with_file_rights(|| is_inode(&path, it.inode));
             activity.used_outputs.extend(observer.outputs.iter().filter(is_it).map(|it| it.number));

@@ -3,8 +3,10 @@
 //! The warden may be root, and the paths are the user's word. So it covers only a FIFO that is the user's
 //! own, and goes by descriptors from then on.
 
+use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
 
 use driftline_node::users::Owner;
 use rustix::fs::{CWD, FileType, Mode, OFlags, fstat, mknodat, open};
@@ -17,6 +19,13 @@ use crate::supervisor::user::with_file_rights;
 pub(crate) struct Cover(OwnedFd);
 
 impl Cover {
+    /// For a path in a directory of the warden's own.
+    pub fn of_new_file(path: &Path, mount: &OwnedFd) -> io::Result<Self> {
+        File::create(path)?;
+        move_mount(mount, "", CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
+        mount.try_clone().map(Self)
+    }
+
     /// A mount needs something to cover, so a FIFO is made if there is none. That stays.
     pub fn new(path: &str, mount: &OwnedFd, owner: &Owner) -> io::Result<Self> {
         let cover = || {

@@ -13,6 +13,7 @@ use std::{fs, io, mem};
 use crate::Change;
 use crate::supervisor::filter::{Call, Rule, When};
 use crate::supervisor::user::User;
+use crate::system_call::SystemCall;
 use driftline_twin::trace::Thread;
 
 const WRITING: u32 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u32;
@@ -193,6 +194,19 @@ pub(crate) fn path_at(call: &Call, (directory, path): Place) -> Option<PathBuf> 
         Some(number) => format!("/proc/{thread}/fd/{number}"),
     };
     Some(fs::read_link(link).ok()?.join(path))
+}
+
+/// For a thread that sleeps in a call. `None` unless that opens a file.
+pub(crate) fn opened_path(thread: Thread, call: &SystemCall) -> Option<PathBuf> {
+    let (number, [one, two, three]) = (call.number, call.arguments);
+    let call =
+        Call { id: 0, thread, is_32_bit: false, number, arguments: [one, two, three, 0, 0, 0] };
+    let (Effect::Open(place, _) | Effect::OpenIndirectly(place, _) | Effect::Write(place, _)) =
+        effect_of(&call)?
+    else {
+        return None;
+    };
+    Some(as_seen_by(thread, path_at(&call, place)?))
 }
 
 /// As long as a path can be.

@@ -1,11 +1,13 @@
 //! Which files a stage sees, what it has done to them, and how they follow it in a move.
 
+pub(crate) mod access_lists;
 pub(crate) mod activity;
 pub(crate) mod announcements;
 pub(crate) mod attributes;
 pub(crate) mod copies;
 pub(crate) mod devices;
 pub(crate) mod fanotify;
+mod fifo_waits;
 pub(crate) mod fifos;
 pub(crate) mod file_calls;
 pub(crate) mod file_log;

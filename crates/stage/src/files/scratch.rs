@@ -119,6 +119,10 @@ impl Scratch {
         self.path.join("file-log")
     }
 
+    pub fn stdin(&self) -> PathBuf {
+        self.path.join("stdin")
+    }
+
     pub fn jobserver(&self) -> PathBuf {
         self.path.join("jobserver")
     }

@@ -29,6 +29,12 @@ pub(crate) struct Sight {
 /// Fails, with the reason, if the stage should not come to this node.
 pub(crate) fn check_node(plan: &Plan, paths: &Paths) -> Result<(), String> {
     let Some(sight) = Sight::new(plan, paths).map_err(|it| it.to_string())? else { return Ok(()) };
+    if let Some(path) = plan.named_fifos.iter().find(|it| sight.is_remote_share(it.as_ref())) {
+        let path = path.display();
+        return Err(format!(
+            "it may use a FIFO at {path}, and would meet nobody there on another machine"
+        ));
+    }
     let mut named = plan.named_files.iter().map(Path::new);
     let missed = sight.lacked(plan).or_else(|| named.find(|it| sight.access(it) == Access::Masked));
     missed.map_or_else(|| Mask::check_possible(&sight), |it| Err(only_callers(it)))
@@ -70,6 +76,16 @@ impl Sight {
     /// Whether what a stage writes there stays out of its caller's sight.
     pub fn is_foreign_scratch(&self, path: &Path) -> bool {
         self.paths.is_scratch(path) && !self.paths.is_shared(path) && !self.is_callers(path)
+    }
+
+    /// Whether the caller has that file too, but in another kernel or by another mount, and so with another pipe
+    /// behind a FIFO.
+    pub fn is_remote_share(&self, path: &Path) -> bool {
+        self.paths.is_shared(path) && !self.is_callers(path)
+    }
+
+    pub fn has_remote_share(&self) -> bool {
+        self.borders().any(|it| self.is_remote_share(it))
     }
 
     pub fn has_foreign_scratch(&self) -> bool {

@@ -33,6 +33,8 @@ pub struct Activity {
     /// The caller's files that it may have changed, the earliest first.
     pub written: Vec<(OsString, Change)>,
     pub denials: Denials,
+    /// It has been killed, since it waited in vain to open this shared FIFO on another machine than its caller's.
+    pub unmet_fifo: Option<OsString>,
     /// It may have changed files that `written` lacks.
     pub is_partial: bool,
     /// The numbers of the `output_files` that it has used by their names.
@@ -77,6 +79,7 @@ impl Activity {
     pub fn merge(&mut self, later: Self) {
         self.written.extend(later.written);
         later.denials.paths.into_iter().for_each(|it| _ = self.denials.add(it));
+        self.unmet_fifo = self.unmet_fifo.take().or(later.unmet_fifo);
         self.is_partial |= later.is_partial | keep_latest(&mut self.written);
         self.used_outputs.extend(later.used_outputs);
         self.stdin_offset = later.stdin_offset.or(self.stdin_offset);

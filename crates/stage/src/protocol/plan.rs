@@ -33,6 +33,8 @@ pub struct Plan {
     pub callers_files: Vec<OsString>,
     /// Paths that it will probably use. It runs only where its node masks none of them.
     pub named_files: Vec<OsString>,
+    /// FIFOs that it will probably open, or directories in which its line makes some.
+    pub named_fifos: Vec<OsString>,
     /// See [`Sight`](crate::files::sight::Sight).
     pub callers_view: Option<View>,
     pub observe: Observe,

@@ -363,8 +363,8 @@ impl Warden {
         if let Some(writes) = &mut self.writes {
             plan.fifos.values().for_each(|path| writes.overlook(path.as_ref()));
         }
-        let jobserver = self.scratch.as_ref().map(Scratch::jobserver);
-        let ends = self.plumbing.lay(plan, &self.user.warrant.owner, jobserver, hand_over)?;
+        let ends =
+            self.plumbing.lay(plan, &self.user.warrant.owner, self.scratch.as_ref(), hand_over)?;
         self.mounts = uncarried::own_mounts()?;
         Ok(ends)
     }

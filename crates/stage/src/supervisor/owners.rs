@@ -2,7 +2,7 @@
 //!
 //! A node that is not root may map only its own ids, and the kernel shows any other as 65534. The preloaded library then
 //! asks through the `filter`. The warden is in that namespace too, so it passes the file to a process that has stayed outside.
-//! That process also makes each `chown` to such an id, which the kernel would call invalid.
+//! That process also makes each `chown` to such an id, which the kernel would call invalid, and sees to `access_lists`.
 
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::{io, thread};
@@ -18,6 +18,7 @@ use super::cell;
 use super::filter::{Call, Listener, Rule, When};
 use super::preload::OWNER_QUESTION;
 use super::user::User;
+use crate::files::access_lists::{self, ListCall};
 use crate::files::file_calls;
 use crate::protocol::leash::Leash;
 
@@ -41,6 +42,8 @@ enum Errand {
     Tell(u64),
     /// Comes with the file, and the listener on which that call is to be answered.
     Change { call: u64, ids: [u32; 2] },
+    /// Comes with the same, and then the program's memory.
+    List { call: u64, asked: ListCall },
 }
 
 pub(crate) fn rules() -> impl Iterator<Item = Rule> {
@@ -48,12 +51,12 @@ pub(crate) fn rules() -> impl Iterator<Item = Rule> {
     let changes = CHANGES.iter().flat_map(move |&(number, at)| {
         [(number, hidden(at, geteuid().as_raw())), (number, hidden(at + 1, getegid().as_raw()))]
     });
-    changes.chain([QUESTION])
+    changes.chain([QUESTION]).chain(access_lists::rules())
 }
 
 /// Whether the call was heard for one of those `rules`.
 pub(crate) fn includes(call: &Call) -> bool {
-    call.number == QUESTION.0 || CHANGES.iter().any(|it| it.0 == call.number)
+    rules().any(|it| it.0 == call.number)
 }
 
 /// The way to that process.
@@ -75,16 +78,31 @@ impl Owners {
     }
 
     pub fn answer(&self, call: &Call, calls: &Listener, user: &User) {
-        let Some(&(_, at)) = CHANGES.iter().find(|it| it.0 == call.number) else {
+        if call.number == QUESTION.0 {
             return calls.answer_with(call.id, Some(self.tell(call, user)));
-        };
-        let ids = [at, at + 1].map(|at| call.arguments[at] as u32);
-        let hand_on = |file: OwnedFd| {
-            let errand = Errand::Change { call: call.id, ids };
-            self.socket.send_now(&errand, &[file.as_fd(), calls.as_fd()]).ok()
+        }
+        let hand_on = |call: &Call| {
+            let (errand, memory) = match CHANGES.iter().find(|it| it.0 == call.number) {
+                Some(&(_, at)) => {
+                    let ids = [at, at + 1].map(|at| call.arguments[at] as u32);
+                    (Errand::Change { call: call.id, ids }, None)
+                }
+                None => {
+                    let errand = Errand::List { call: call.id, asked: ListCall::of(call)? };
+                    let memory = format!("/proc/{}/mem", call.thread.0);
+                    (
+                        errand,
+                        Some(open(memory, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok()?),
+                    )
+                }
+            };
+            let file = file_to_change(call)?;
+            let files =
+                [file.as_fd(), calls.as_fd()].into_iter().chain(memory.iter().map(AsFd::as_fd));
+            self.socket.send_now(&errand, &Vec::from_iter(files)).ok()
         };
         let call_here = Some(call).filter(|it| user.has_in_namespace(it.thread.0));
-        if call_here.and_then(file_to_change).and_then(hand_on).is_none() {
+        if call_here.and_then(hand_on).is_none() {
             calls.answer(call, None);
         }
     }
@@ -115,7 +133,8 @@ impl Owners {
 
 fn file_to_change(call: &Call) -> Option<OwnedFd> {
     let (place, flags) = match call.number {
-        libc::SYS_fchown => (None, 0),
+        libc::SYS_fchown | libc::SYS_fsetxattr | libc::SYS_fgetxattr => (None, 0),
+        libc::SYS_lsetxattr | libc::SYS_lgetxattr => (Some((None, 0)), libc::AT_SYMLINK_NOFOLLOW),
         libc::SYS_fchownat => (Some((Some(0), 1)), call.arguments[4] as i32),
         #[cfg(target_arch = "x86_64")]
         libc::SYS_lchown => (Some((None, 0)), libc::AT_SYMLINK_NOFOLLOW),
@@ -139,17 +158,25 @@ fn file_to_change(call: &Call) -> Option<OwnedFd> {
     openat2(CWD, seen, how, Mode::empty(), ways).ok()
 }
 
+fn change(file: &OwnedFd, ids: [u32; 2]) -> io::Result<i64> {
+    let [user, group] = ids.map(|id| Some(id).filter(|&id| id != UNCHANGED));
+    chownat(file, "", user.map(Uid::from_raw), group.map(Gid::from_raw), AtFlags::EMPTY_PATH)?;
+    Ok(0)
+}
+
 /// In a thread of its own, since one of the stage's FUSE files may wait for the warden.
-fn change(call: u64, ids: [u32; 2], passed: Vec<OwnedFd>) -> io::Result<()> {
+fn make_call(
+    call: u64,
+    passed: Vec<OwnedFd>,
+    make: impl FnOnce(&OwnedFd) -> io::Result<i64> + Send + 'static,
+) -> io::Result<()> {
     let [file, calls] = <[_; 2]>::try_from(passed).map_err(|_| Errno::BADF)?;
     let (calls, spare) = (Listener(calls.try_clone()?), Listener(calls));
-    let [user, group] = ids.map(|id| Some(id).filter(|&id| id != UNCHANGED));
-    let (user, group) = (user.map(Uid::from_raw), group.map(Gid::from_raw));
     let begun = thread::Builder::new().spawn(move || {
-        let result = chownat(file, "", user, group, AtFlags::EMPTY_PATH);
         // The stage's own file systems have no such id, and the kernel says so in the usual words.
-        let result = Some(result).filter(|it| *it != Err(Errno::OVERFLOW));
-        calls.answer_with(call, result.map(|it| it.map(|()| 0).map_err(io::Error::from)));
+        let is_unmapped = |error: &io::Error| error.raw_os_error() == Some(libc::EOVERFLOW);
+        calls
+            .answer_with(call, Some(make(&file)).filter(|it| !it.as_ref().is_err_and(is_unmapped)));
     });
     if let Err(error) = begun {
         spare.answer_with(call, Some(Err(error)));
@@ -160,7 +187,13 @@ fn change(call: u64, ids: [u32; 2], passed: Vec<OwnedFd>) -> io::Result<()> {
 fn answer_warden(warden: &Leash) -> io::Result<()> {
     let (number, files) = match warden.await_message()? {
         (Errand::Tell(number), files) => (number, files),
-        (Errand::Change { call, ids }, passed) => return change(call, ids, passed),
+        (Errand::Change { call, ids }, passed) => {
+            return make_call(call, passed, move |file| change(file, ids));
+        }
+        (Errand::List { call, asked }, mut passed) => {
+            let memory = passed.pop().ok_or(Errno::BADF)?.into();
+            return make_call(call, passed, move |file| asked.make(file, &memory));
+        }
     };
     // From the cache, which the program has just filled. One of the stage's FUSE files would wait for the warden.
     let cached = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;

@@ -1,12 +1,11 @@
 //! A program's descriptors that lead to streams: each a kernel pipe, or a FUSE file system of one file.
 //!
-//! Such a file system is attached nowhere, but for a jobserver's or a FIFO's. So nothing can be left mounted, and it
+//! Such a file system is attached nowhere, but for a jobserver's, a FIFO's, or a served file's. So nothing can be left mounted, and it
 //! ends when its last descriptor is closed, which is how the node learns of that.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::path::PathBuf;
 
 use driftline_node::users::Owner;
 pub(crate) use driftline_twin::procfs::mount_detached;
@@ -20,6 +19,7 @@ use rustix::process::{getegid, geteuid};
 
 use crate::Plan;
 use crate::files::fifos::Cover;
+use crate::files::scratch::Scratch;
 use crate::pipe_buffers::whole_buffers;
 use crate::protocol::leash::Piped;
 
@@ -43,17 +43,24 @@ pub(crate) struct Plumbing {
 
 impl Plumbing {
     /// Gives `hand_over` the node's ends, and returns the program's. If the plan
-    /// has a `jobserver`, that is also put at this path.
+    /// has a `jobserver`, that is also put in the `scratch`, as is a file that is served on stdin.
     pub fn lay(
         &mut self,
         plan: &Plan,
         owner: &Owner,
-        jobserver: Option<PathBuf>,
+        scratch: Option<&Scratch>,
         hand_over: impl FnOnce(&[BorrowedFd]) -> io::Result<()>,
     ) -> io::Result<Vec<OwnedFd>> {
         let (mut nodes, mut programs) = (Vec::new(), Vec::new());
         let ports = plan.ports();
-        let is_attached = |number| plan.is_jobserver(number) || plan.fifos.contains_key(&number);
+        let jobserver = scratch.map(Scratch::jobserver);
+        // A program may follow the link `/dev/stdin` by itself, as PHP does.
+        let stdin = plan.served_file().and(scratch).map(Scratch::stdin);
+        let is_attached = |number| {
+            plan.is_jobserver(number)
+                || plan.fifos.contains_key(&number)
+                || (number == 0 && stdin.is_some())
+        };
         self.names.resize_with(ports.len(), String::new);
         self.pipes.resize_with(ports.len(), || None);
         for (stream, port) in ports.iter().enumerate() {
@@ -90,6 +97,9 @@ impl Plumbing {
             {
                 File::create(path)?;
                 move_mount(&*program, "", CWD, path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
+            }
+            if let Some(path) = stdin.as_ref().filter(|_| stream == 0) {
+                self.covers.push(Cover::of_new_file(path, program)?);
             }
             if let Some(path) = plan.fifos.get(&ports[stream].number) {
                 self.covers.push(Cover::new(path, program, owner)?);

@@ -4,16 +4,35 @@
 
 use std::collections::BTreeSet;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Error, anyhow};
-use driftline_stage::Denials;
+use driftline_stage::{Activity, Denials, Plan};
 
-use super::{scripts, words};
+use super::scripts;
+use super::words::{self, has};
+
+/// Says whether the stage makes a FIFO for others to open. One in a temporary directory is the stage's own affair.
+pub fn arrange(plan: &mut Plan, line: &[u8], scripts: &[Vec<u8>]) -> bool {
+    let named = in_line(line, scripts, plan.directory.as_ref());
+    let is_fifo = |it: &&PathBuf| it.metadata().is_ok_and(|it| it.file_type().is_fifo());
+    plan.named_fifos = named.iter().filter(is_fifo).map(Into::into).collect();
+    plan.named_files = named.into_iter().map(Into::into).collect();
+    let mut texts =
+        scripts.iter().map(Vec::as_slice).filter(|it| scripts::is_short(it)).chain([line]);
+    texts.any(|it| has(it, "mkfifo") && !has(it, "TMPDIR") && !has(it, "mktemp"))
+}
+
+/// For a stage whose line makes a FIFO, which may be in any directory that it works in or names.
+pub fn expect_fifos(plan: &mut Plan) {
+    let directories = plan.named_files.iter().filter(|it| Path::new(it).is_dir());
+    plan.named_fifos.extend(directories.chain([&plan.directory]).cloned());
+}
 
 /// Without symbolic links. A path that does not exist stands for the nearest directory above it that does.
-pub fn in_line(line: &[u8], scripts: &[Vec<u8>], directory: &Path) -> BTreeSet<PathBuf> {
+fn in_line(line: &[u8], scripts: &[Vec<u8>], directory: &Path) -> BTreeSet<PathBuf> {
     let home = env::var_os("HOME").map(PathBuf::from);
     let expand = |word: PathBuf| match (word.strip_prefix("~"), &home) {
         (Ok(rest), Some(home)) => home.join(rest),
@@ -42,6 +61,18 @@ pub fn in_line(line: &[u8], scripts: &[Vec<u8>], directory: &Path) -> BTreeSet<P
     let all = all.filter(|it| !it.starts_with("/dev") && !it.starts_with("/proc"));
     let found = all.filter_map(|path| path.ancestors().find(|it| it.exists())?.canonicalize().ok());
     found.filter(|it| it.parent().is_some()).collect()
+}
+
+/// Fails if the stage has been killed for a FIFO.
+pub fn check_met(who: &str, activity: &Activity) -> Result<(), Error> {
+    activity.unmet_fifo.as_ref().map_or(Ok(()), |path| {
+        Err(anyhow!(
+            "{who} was killed, since nobody on that machine opened the other end of the FIFO {}, and \
+             nobody on another can; name that path or `mkfifo` in the line, which then stays on its \
+             caller's machine, or use --read-fifo and --write-fifo",
+            path.display()
+        ))
+    })
 }
 
 /// Fails if it has mattered that a stage could not see one of these paths. It has not if its caller, on whose

@@ -210,7 +210,13 @@ impl Supervision<'_> {
         if let Some((file, offset)) = self.pipes.stdin_file.as_mut().zip(activity.stdin_offset) {
             file.follow(offset).unwrap_or_else(|error| progress.diverge(&error));
         }
-        let checked = named_files::check_unmissed(&self.crew.describe(member), &activity.denials);
+        let who = self.crew.describe(member);
+        if let Err(error) = named_files::check_met(&who, activity) {
+            progress.diverge(&error);
+            // Another stage may be waiting at the other end.
+            self.crew.signal(SIGKILL);
+        }
+        let checked = named_files::check_unmissed(&who, &activity.denials);
         checked.unwrap_or_else(|error| progress.diverge(&error));
         progress.used_outputs.extend(&activity.used_outputs);
         self.fragments.iter_mut().for_each(|fragments| fragments.note(activity));

@@ -13,7 +13,7 @@ use anyhow::{Result, bail, ensure};
 use driftline_stage::{Plan, TEMPORARY_PLACES, Tmpdir};
 
 use super::scripts;
-use super::words::{self, Variable};
+use super::words::{self, Variable, has};
 
 /// How Python, Node.js, Ruby, Perl and PHP ask for the directory.
 const FUNCTIONS: [&str; 5] =
@@ -126,10 +126,6 @@ fn named_files(line: &[u8], tmpdir: &Path) -> Vec<PathBuf> {
     Vec::from_iter(
         words::paths_with(line, but_tmpdir).into_iter().filter(is_temporary).chain(existing),
     )
-}
-
-fn has(text: &[u8], word: &str) -> bool {
-    memchr::memmem::find(text, word.as_bytes()).is_some()
 }
 
 fn usage_in(text: &[u8]) -> Option<Usage> {

@@ -30,6 +30,10 @@ impl<'a> From<&Captures<'a>> for Variable<'a> {
     }
 }
 
+pub fn has(text: &[u8], word: &str) -> bool {
+    memchr::memmem::find(text, word.as_bytes()).is_some()
+}
+
 pub fn variables_in(text: &[u8]) -> impl Iterator<Item = Variable<'_>> {
     VARIABLE.captures_iter(text).map(|found| Variable::from(&found))
 }

@@ -83,14 +83,13 @@ fn it_has_its_own_mode_and_owner() {
     assert_eq!(bash(&apart, &script).finish().expect(0, &[]), "640-65534-7\n");
 }
 
-/// Expected to fail: the stage's machine has no such file.
+/// PHP follows the link by itself.
 #[test]
-#[should_panic(expected = "left: 1")]
 fn its_link_leads_to_it() {
     let apart = Apart::new();
     let driftline = driftline_as_nobody(&apart);
     let script = format!(
-        "echo >local/file; cd shared; {driftline} run 'cat $(realpath /dev/stdin)' <../local/file"
+        "echo one >local/file; cd shared; {driftline} run 'cat $(realpath /dev/stdin)' <../local/file"
     );
-    bash(&apart, &script).finish().expect(0, &[]);
+    assert_eq!(bash(&apart, &script).finish().expect(0, &[]), "one\n");
 }
