@@ -69,7 +69,7 @@ impl Directory {
                 entries.entry(shard).or_default().push((inbox, address));
             }
         }
-        entries.into_iter().for_each(|(shard, batch)| cx.send(shard, Message::Publish(batch)));
+        entries.into_iter().for_each(|(shard, batch)| cx.remind(shard, Message::Publish(batch)));
         let mut lookups = BTreeMap::<_, Vec<_>>::new();
         for inbox in take(&mut self.to_look_up) {
             cx.mark(Mark::DirectoryLookup);
@@ -81,7 +81,7 @@ impl Directory {
             asked.extend(&companions);
             asked.into_iter().for_each(|node| lookups.entry(node).or_default().push(inbox));
         }
-        lookups.into_iter().for_each(|(node, batch)| cx.send(node, Message::Lookup(batch)));
+        lookups.into_iter().for_each(|(node, batch)| cx.remind(node, Message::Lookup(batch)));
     }
 
     pub fn on_publish(&mut self, now: Time, batch: Vec<(InboxId, Address)>) {

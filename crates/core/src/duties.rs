@@ -70,7 +70,7 @@ impl Duties {
         let mut is_known = tells_all;
         for (&node, _) in self.told.iter().filter(|(_, has_confirmed)| !**has_confirmed) {
             if cx.roster.contains(node) {
-                cx.send(node, Message::Duty { duty, serial });
+                cx.remind(node, Message::Duty { duty, serial });
                 // A drained node may have been switched off. Only a drain depends on being known.
                 is_known &= cx.roster.duty(node) == Duty::Drained || !duty.is_leaving();
             }

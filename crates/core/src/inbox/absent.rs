@@ -58,6 +58,8 @@ pub(super) struct Parked {
     pub body: ToInbox,
     /// Its sender has been told that the inbox waits for a verdict, having last been held at this address.
     pub stalled_at: Option<Box<Address>>,
+    /// Its sender has been told of an unreachable node for which it waits.
+    pub is_reported: bool,
     /// A serial number from when it first waited for a word of the holder's.
     pub serial: Option<u64>,
     /// The throttle had no room for this much of a write. Unless that is 0, the write must be declined.
@@ -150,6 +152,22 @@ impl Absent {
         self.parked.keys().copied().filter(|&inbox| !self.is_expected(inbox)).collect()
     }
 
+    /// Tells each reference whose attach waits here if `silent` gives an unreachable node that it waits for.
+    pub fn report(
+        &mut self,
+        cx: &mut Context,
+        silent: impl Fn(&Context, InboxId) -> Option<NodeId>,
+    ) {
+        for (&inbox, frames) in &mut self.parked {
+            let Some(node) = silent(cx, inbox) else { continue };
+            for frame in frames.iter_mut().filter(|it| matches!(it.body, ToInbox::Attach { .. })) {
+                if !std::mem::replace(&mut frame.is_reported, true) {
+                    cx.tell(frame.node, inbox, frame.from, ToReference::Unreachable(Some(node)));
+                }
+            }
+        }
+    }
+
     /// Its references will attach again, or are lost.
     pub fn drop_frames_of(&mut self, node: NodeId) {
         self.parked.retain(|_, parked| {
@@ -180,6 +198,6 @@ impl Absent {
         for (&inbox, &Tombstone { address, .. }) in &self.tombstones {
             batches.entry(address.node).or_default().push((inbox, address.rank()));
         }
-        batches.into_iter().for_each(|(node, batch)| cx.send(node, Message::AskFloors(batch)));
+        batches.into_iter().for_each(|(node, batch)| cx.remind(node, Message::AskFloors(batch)));
     }
 }

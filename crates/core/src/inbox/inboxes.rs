@@ -82,6 +82,19 @@ impl Inboxes {
         }
     }
 
+    /// References wait here for a move to end or for a standby to take over. `partner` gives the other node of
+    /// such a move, if that is unreachable.
+    pub fn report_to_parked(
+        &mut self,
+        cx: &mut Context,
+        partner: impl Fn(&Context, InboxId) -> Option<NodeId>,
+    ) {
+        self.absent.report(cx, |cx, inbox| {
+            let holder = self.mirrors.address(inbox).map(|address| address.node);
+            partner(cx, inbox).or(holder.filter(|&node| cx.peers.is_unreachable(node)))
+        });
+    }
+
     /// The node has become unreachable, or has ceased to be.
     pub fn on_reachability(&mut self, node: NodeId) {
         self.holders.naming(node).into_iter().for_each(|id| self.holders.mark_changed(id, false));

@@ -4,7 +4,9 @@
 //! other ends are. Its report changes nothing in the ledger, so it waits for no standby: that may be the
 //! very node that is silent.
 
+use super::health::Health;
 use super::holder::Holder;
+use super::replication::Sequel;
 use crate::call::Direction;
 use crate::context::Context;
 use crate::id::{NodeId, ReferenceId};
@@ -13,10 +15,12 @@ use crate::stream::Party;
 use crate::wire::ToReference;
 
 /// What the two kinds of end have last been told.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Report {
     readers: Option<NodeId>,
     writers: Option<NodeId>,
+    /// It stands until the standbys have this command, since the news of a loss waits for them.
+    until: u64,
 }
 
 impl Report {
@@ -31,10 +35,20 @@ impl Report {
 impl Holder {
     /// Tells the references what has changed. Follows every step.
     pub(super) fn report(&mut self, cx: &mut Context) {
-        let report =
-            if cx.peers.unreachable().is_empty() { Report::default() } else { self.silent(cx) };
-        let earlier = std::mem::replace(&mut self.report, report);
-        if report != earlier {
+        let earlier = self.report;
+        if cx.peers.unreachable().is_empty() && earlier.readers.or(earlier.writers).is_none() {
+            return;
+        }
+        let mut report = self.silent(cx);
+        // A report does not end with its node's loss before the references have heard of that.
+        let has_news = self.has_untold_loss();
+        report.until = if has_news { self.replication.index() } else { earlier.until };
+        if has_news || self.replication.agreed() < report.until {
+            report.readers = report.readers.or(earlier.readers);
+            report.writers = report.writers.or(earlier.writers);
+        }
+        self.report = report;
+        if (report.readers, report.writers) != (earlier.readers, earlier.writers) {
             let due = self.ledger.seats.iter().filter(|(_, it)| report.to(it) != earlier.to(it));
             due.for_each(|(id, _)| self.report_to(cx, id));
         }
@@ -60,6 +74,13 @@ impl Holder {
         self.replication.standbys().map(|it| it.node).find(|&node| cx.peers.is_unreachable(node))
     }
 
+    fn has_untold_loss(&self) -> bool {
+        self.owes_losses()
+            || self.replication.sequels().any(|it| matches!(it, Sequel::Vanished { .. }))
+            || self.replication.standbys().any(|it| matches!(it.health, Health::Lost(_)))
+            || !self.spared().is_empty()
+    }
+
     /// Readers wait for every open writer, and before their end for a sharer that has yet to confirm a read.
     /// Writers need only one reader.
     fn silent(&self, cx: &Context) -> Report {
@@ -71,6 +92,6 @@ impl Holder {
         let awaited = self.ledger.seats.values().filter(is_awaited).find_map(silent);
         let all_readers = self.ledger.readers().map(silent).reduce(Option::and).flatten();
         let standby = self.unreachable_standby(cx);
-        Report { readers: awaited.or(standby), writers: all_readers.or(standby) }
+        Report { readers: awaited.or(standby), writers: all_readers.or(standby), until: 0 }
     }
 }

@@ -21,7 +21,15 @@ impl Inboxes {
         body: ToInbox,
     ) {
         let payer = self.crowd(inbox).map(|(account, _)| account);
-        let message = Parked { node, from, body, stalled_at: None, serial: None, shed_bytes: 0 };
+        let message = Parked {
+            node,
+            from,
+            body,
+            stalled_at: None,
+            is_reported: false,
+            serial: None,
+            shed_bytes: 0,
+        };
         let seats = self.holders.get(&inbox).map(|holder| &holder.ledger.seats);
         let has_seat = seats.is_some_and(|seats| seats.get(from.reference).is_some());
         if let Some(message) = self.throttle.admit(cx, inbox, payer, has_seat, message) {

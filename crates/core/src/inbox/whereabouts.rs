@@ -155,7 +155,7 @@ impl Holder {
         })
     }
 
-    fn spared(&self) -> Vec<ReferenceId> {
+    pub(super) fn spared(&self) -> Vec<ReferenceId> {
         let is_spared = |seat: &Seat| seat.presence == Presence::Lost && !seat.is_straggler();
         self.ledger.seats.iter().filter(|(_, seat)| is_spared(seat)).map(|(id, _)| id).collect()
     }

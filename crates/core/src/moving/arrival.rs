@@ -398,7 +398,9 @@ impl Arrival {
                 if is_silent(cx, self.source, TARGET_HANDICAP, seal.urgent) && doubt.is_none() {
                     *doubt = Some(Doubt::new(cx, self.id, self.process));
                 }
-                if doubt.as_mut().is_some_and(|doubt| doubt.pursue(cx, self.id, seal.question)) {
+                if doubt.as_mut().is_some_and(|doubt| doubt.pursue(cx, self.id, seal.question))
+                    && !cx.peers.is_unreachable(self.source)
+                {
                     self.send(cx, ToSource::Prepared);
                 }
             }

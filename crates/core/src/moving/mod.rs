@@ -86,6 +86,15 @@ impl Moves {
         self.prepared().any(|cargo| cargo.inboxes.iter().any(|it| it.id == inbox))
     }
 
+    /// The other node of a move that has the inbox sealed or prepared here, if that node is unreachable.
+    pub fn unreachable_partner(&self, cx: &Context, inbox: InboxId) -> Option<NodeId> {
+        let sealed = self.departures.values().map(|it| (it.target, it.awaited_cargo()));
+        let prepared = self.arrivals.values().map(|it| (it.source, it.awaited_cargo()));
+        let mut silent = sealed.chain(prepared).filter(|&(node, _)| cx.peers.is_unreachable(node));
+        let has_inbox = |cargo: &Cargo| cargo.inboxes.iter().any(|it| it.id == inbox);
+        silent.find(|(_, cargo)| cargo.is_some_and(has_inbox)).map(|(node, _)| node)
+    }
+
     pub fn may_bring_listener(&self, id: ListenerId) -> bool {
         self.prepared().any(|cargo| cargo.has_listener(id))
     }
@@ -412,7 +421,7 @@ impl Moves {
                 Winner::Source => to_source(ToSource::Yield(MoveRefusal::TargetSilent)),
                 Winner::Target => to_source(ToSource::Taken),
             };
-            cx.send(other, message);
+            cx.remind(other, message);
         }
     }
 

@@ -434,6 +434,14 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
         opening.started = opening.started + waited;
         opening.excused = opening.excused.saturating_add(waited);
     }
+    // Under a longer `give-up`, a keeper may have been silent for long and never lost. The opening then starts afresh.
+    let (grace, has_lost_any) = (calls.cx.limits.grace(), calls.cx.peers.has_just_lost_any(now));
+    if let Some(opening) = opening(calls, call).filter(|it| it.has_met_fault && !has_lost_any)
+        && !grace.is_zero()
+        && now < opening.started + grace + LAST_TRY
+    {
+        (opening.started, opening.excused, opening.has_met_fault) = (now, Duration::ZERO, false);
+    }
     // The slow node may have been waiting for the one that is lost now.
     if let Some(opening) = opening(calls, call).filter(|_| !has_answered) {
         opening.started = opening.started - std::mem::take(&mut opening.excused);
@@ -456,8 +464,7 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
     } else {
         CallError::Lost
     };
-    let grace = if has_answered { Duration::ZERO } else { calls.cx.limits.grace() };
-    retry(calls, call, LAST_TRY + grace, error);
+    retry(calls, call, LAST_TRY, error);
 }
 
 fn connect(calls: &mut Calls, call: CallId, listener: Listener, doubtful: bool) {

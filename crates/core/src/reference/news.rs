@@ -1,4 +1,4 @@
-//! The losses and the silences that a reference knows of. A move must not hold news of a loss up.
+//! The losses that a reference knows of. A move must not hold news of them up.
 
 use super::forewarning::Forewarning;
 use super::hold::{Reference, Side};
@@ -15,20 +15,6 @@ impl Reference {
         let mut status = Status::default();
         self.add_status(&mut status);
         u64::from(status.writers_lost) + u64::from(self.tether.outcome() == Some(Ending::Lost))
-    }
-
-    /// See `Status::unreachable`.
-    pub fn unreachable(&self, cx: &Context) -> Option<NodeId> {
-        let holder =
-            self.tether.holder().filter(|_| !self.intake().is_some_and(Intake::is_at_end))?;
-        cx.peers.is_unreachable(holder).then_some(holder).or(self.reported)
-    }
-
-    /// A new attachment keeps the last holder's report, so that the status does not flicker, and has it confirmed.
-    pub(super) fn question_report(&self, cx: &mut Context) {
-        if self.reported.is_some() {
-            self.tether.send(cx, ToInbox::AskUnreachable);
-        }
     }
 
     /// A loss has ended its stream.

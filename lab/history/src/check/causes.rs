@@ -8,7 +8,7 @@ use super::adrift::hit_adrift;
 use super::copies;
 use super::hindrances::{alone, before_running, pauses};
 use super::limits::{Case, Limit};
-use super::reach::{loses, maybe_apart};
+use super::reach::{as_if_given_up, loses, maybe_apart};
 use super::stalls::awaiting_verdict;
 use super::verdicts::in_doubt;
 use crate::call::Direction;
@@ -136,7 +136,9 @@ fn may_have_inherited(model: &Model, heir: &Hold, unread: Span) -> bool {
 fn out_of_touch(case: &Case, stream: &Stream, user: &Process, window: Span) -> Spans {
     let off_holder = copies::maybe_off_holder(case, stream, user, window);
     let off_holder = off_holder.or(&pauses(case, user, window).within(window));
-    off_holder.or(&alone(case, user, window)).or(&in_doubt(case, user, window))
+    off_holder
+        .or(&as_if_given_up(&case.faults, &alone(case, user, window)))
+        .or(&in_doubt(case, user, window))
 }
 
 /// Whether every hold in `end` may be gone by `at`, in order or not.

@@ -6,7 +6,6 @@
 use rustc_hash::FxHashMap;
 
 use super::PROMISED;
-use super::dependencies::LINGER;
 use super::reach::{lasts, loses, maybe_cut_from};
 use super::stalls::lacking_verdict;
 use crate::event::Fault;
@@ -238,7 +237,7 @@ fn failures<'a>(
     window: Span,
 ) -> Vec<Failure<'a>> {
     let faults = &model.faults;
-    let needed = |tenure: &Tenure| tenure.during.widened(0, LINGER).within(window);
+    let needed = |tenure: &Tenure| tenure.during.widened(0, model.given_up()).within(window);
     let copies: Vec<&Tenure> = stream.tenures.iter().filter(|it| !needed(it).is_empty()).collect();
     // A stream can have hundreds of tenures on a few nodes, most of which were never cut from each other.
     let mut parted = FxHashMap::default();

@@ -10,7 +10,7 @@ use super::watch::Watch;
 use super::{PROMISED, Verdict, breach};
 use crate::call::Direction;
 use crate::id::Nanos;
-use crate::model::{Cargo, Hold, Kind, Model, Read, Stream, Write};
+use crate::model::{Cargo, Hold, Kind, Model, Process, Read, Stream, Write};
 use crate::report::Broken;
 use crate::span::{NEVER, Span, Spans, span};
 
@@ -44,7 +44,8 @@ pub fn check<'a>(delivery: &Delivery<'a>, watches: &mut Vec<Watch<'a>>) -> Verdi
         let mut silences = Vec::new();
         if model.faults.grace() > 0 && !writer.is_unseen() {
             silences.extend(since_joined(&alone.or(&stuck), writer, readers.clone()));
-            let died = span(model.owner(writer).died, NEVER);
+            let Process { died, killed, .. } = *model.owner(writer);
+            let died = span(if killed == NEVER { died } else { NEVER }, NEVER);
             let open = span(writer.opened, writer.closing.min(writer.told_lost));
             let unheard = silences.iter().copied().filter(|it| is_due(it.from)).chain([died]);
             silent_writers

@@ -12,9 +12,6 @@ use crate::id::{Nanos, Node};
 use crate::model::{Call, Duty, Kind, Model, Process, REROUTING, Stream, Strike, Tenure};
 use crate::span::{NEVER, Span, Spans, span};
 
-/// A node still counts for this long after it has given a duty or a process up: others may not have
-/// heard yet, and it may have been the one to tell them.
-pub const LINGER: Nanos = PROMISED;
 /// A fault that lasts holds things up for this long. By then the node must have been passed over, or
 /// be about to be given up, and the five seconds begin.
 const PASSING_OVER: Nanos = PROMISED / 2;
@@ -51,15 +48,17 @@ impl<'a> Dependencies<'a> {
         }
     }
 
+    /// A node still counts until a deadline after it has given a duty or a process up: others may not have
+    /// heard yet, and it may have been the one to tell them.
     pub fn node(mut self, node: Node, during: Span) -> Self {
         if self.model.faults.grace() > 0 {
-            self.vital.push((node, during.widened(0, LINGER)));
+            self.vital.push((node, during.widened(0, PROMISED)));
         }
         self.replaceable_node(node, during)
     }
 
     fn replaceable_node(mut self, node: Node, during: Span) -> Self {
-        let during = during.widened(0, LINGER);
+        let during = during.widened(0, self.model.given_up());
         if during.meets(self.window) && node != Node::OUTSIDE {
             self.nodes.entry(node).or_default().push(during);
         }
@@ -73,7 +72,7 @@ impl<'a> Dependencies<'a> {
 
     /// The same, for a process that was needed only until then.
     pub fn process_until(self, process: &Process, until: Nanos) -> Self {
-        let (model, lately) = (self.model, self.window.widened(LINGER, 0));
+        let (model, lately) = (self.model, self.window.widened(self.model.given_up(), 0));
         let stays = process.stays_in(lately).iter();
         let stays = stays.flat_map(|stay| stay.nodes().map(|node| (node, stay.during)));
         let attempts = model.processes.attempts_in(process, lately);
@@ -124,7 +123,8 @@ impl<'a> Dependencies<'a> {
         let (model, window) = (self.model, self.window);
         let process = &model.processes.all[row];
         let holds = model.holds_of(&process.holds);
-        let open = holds.filter(|hold| span(hold.asked, hold.closed + LINGER).meets(window));
+        let open =
+            holds.filter(|hold| span(hold.asked, hold.closed + model.given_up()).meets(window));
         let all =
             open.fold(self.process(process), |all, hold| all.stream(&model.streams[hold.stream]));
         let names = model.openings_of(row, window).filter_map(|call| call.request.name());
@@ -134,15 +134,16 @@ impl<'a> Dependencies<'a> {
     /// The processes at the stream's ends.
     pub fn ends(self, stream: &Stream) -> Self {
         let (model, window) = (self.model, self.window);
-        let open =
-            model.ends(stream).filter(|end| span(end.asked, end.closed + LINGER).meets(window));
+        let open = model
+            .ends(stream)
+            .filter(|end| span(end.asked, end.closed + model.given_up()).meets(window));
         open.fold(self, |all, end| all.process(model.owner(end)).process(model.place(end)))
     }
 
     pub fn tenures(self, tenures: &[Tenure]) -> Self {
         tenures.iter().fold(self, |all, tenure| {
             // A node may be asked for a copy just after it has failed, and before that is known.
-            let unaware = if tenure.duty == Duty::Recruit { PROMISED } else { 0 };
+            let unaware = if tenure.duty == Duty::Recruit { all.model.given_up() } else { 0 };
             all.replaceable_node(tenure.node, tenure.during.widened(unaware, 0))
         })
     }

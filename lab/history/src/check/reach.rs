@@ -3,7 +3,7 @@
 use super::limits::Case;
 use super::verdicts::in_doubt;
 use crate::id::{Nanos, Node};
-use crate::model::{Cargo, Faults, Model, Process, SHORT_FAULT, Stay};
+use crate::model::{Cargo, Faults, Model, Process, SHORT_FAULT, Stay, Strike};
 use crate::span::{MILLISECOND, NEVER, Span, Spans, span};
 
 /// Faults count as one if no heartbeat need have passed between them. A link backs off for up to twice
@@ -13,22 +13,34 @@ const RECOVERY_MAX: Nanos = 2_250 * MILLISECOND;
 
 /// Whether the spans add up to a fault that is not short.
 pub fn lasts(spans: &Spans) -> bool {
-    lasts_beyond(spans, 0)
+    lasts_beyond(spans, |_| 0)
 }
 
 /// Whether they add up to one for which a node may be given up.
 pub fn loses(model: &Model, spans: &Spans) -> bool {
-    lasts_beyond(spans, model.faults.grace())
+    // A stream can be made across a cut that small frames pass, and the nodes' clock has been running by then.
+    let age = |at: Nanos| at - model.faults.oldest_data_cut(at).unwrap_or(at);
+    lasts_beyond(spans, |first| model.faults.grace().saturating_sub(age(first)))
 }
 
-fn lasts_beyond(spans: &Spans, grace: Nanos) -> bool {
+/// Of the times at which a node was `alone`. A crash can be proved, so those that may stem from one count as if
+/// they had lasted until the `give-up`.
+pub fn as_if_given_up(faults: &Faults, alone: &Spans) -> Spans {
+    let has_crash =
+        |during: Span| faults.nodes().any(|node| faults.of(node, during).any(Strike::is_crash));
+    let is_proved = |during| faults.grace() > 0 && lasts(alone) && has_crash(during);
+    alone.iter().map(|it| it.widened(0, if is_proved(it) { faults.grace() } else { 0 })).collect()
+}
+
+/// `grace` gives how much longer than a short fault one must last that begins at a given time.
+fn lasts_beyond(spans: &Spans, grace: impl Fn(Nanos) -> Nanos) -> bool {
     let (mut total, mut first, mut last) = (0, 0, 0);
     spans.iter().any(|span| {
         if total == 0 || span.from >= last + RECOVERY_MAX.min(RECOVERY_MIN + 2 * total) {
             (total, first) = (0, span.from);
         }
         (total, last) = (total + span.length(), span.to);
-        total >= SHORT_FAULT && last - first >= SHORT_FAULT + grace
+        total >= SHORT_FAULT && last - first >= SHORT_FAULT + grace(first)
     })
 }
 
@@ -93,7 +105,7 @@ pub fn maybe_apart(case: &Case, one: &Process, other: &Process, window: Span) ->
         for (a, b) in pairs(mine, its) {
             if a == b {
                 // Ends on one node still need a second node.
-                apart.extend(faults.alone(a).within(during).iter());
+                apart.extend(as_if_given_up(faults, &faults.alone(a).within(during)).iter());
             }
             apart.extend(faults.maybe_cut_off(a, b, during).iter());
             let pauses = faults.pauses(a, during).chain(faults.pauses(b, during));

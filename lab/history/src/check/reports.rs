@@ -3,7 +3,7 @@
 
 use super::causes::may_be_lost;
 use super::dependencies::Dependencies;
-use super::hindrances::stopped;
+use super::hindrances::{pauses, stopped};
 use super::limits::{Case, Limit};
 use super::reach::lasts;
 use super::stalls::awaiting_verdict;
@@ -11,7 +11,7 @@ use super::watch::{PROMPT, Watch, after_waking};
 use super::{Breach, Lateness, PROMISED, Verdict, breach};
 use crate::call::Direction;
 use crate::event::Seconds;
-use crate::model::{Awaits, Hold, Model, Stream};
+use crate::model::{Awaits, Hold, Inquiry, Model, SHORT_FAULT, Stream};
 use crate::report::Broken;
 use crate::span::{NEVER, Span, Spans, span};
 
@@ -19,64 +19,51 @@ use crate::span::{NEVER, Span, Spans, span};
 pub fn check_in_time(case: &Case, watch: &Watch) -> Verdict {
     let hold = &case.holds[watch.row];
     let stream = &case.streams[hold.stream];
-    for silence in watch.silences.iter().map(|it| it.first(case.given_up() - PROMPT)) {
+    // Nobody is silent to a node that is paused.
+    let silences = watch.silences.iter().flat_map(|silence| {
+        let silence = silence.first(SHORT_FAULT + case.faults.grace());
+        Vec::from_iter(pauses(case, case.owner(hold), silence).gaps(silence).iter())
+    });
+    for silence in silences.filter(|it| it.length() > PROMISED) {
         for inquiry in &hold.inquiries {
-            let caller = &case.processes.all[inquiry.process];
-            let asked = case.witnessed(caller, inquiry.during).within(span(0, hold.closing));
-            // The last moment of the silence at which it surely had not been told.
-            let untold = |due| match inquiry.awaits {
-                Awaits::ReportOrLoss
-                    if asked.to.min(silence.to) > due
-                        && asked.within(silence).length() > PROMPT =>
-                {
-                    Some(asked.to.min(silence.to))
-                }
-                Awaits::Report => None,
-                _ => (inquiry.reported == Some(false)
-                    && span(due, silence.to).covers(Span::at(inquiry.during.to))
-                    && asked.from > due)
-                    .then_some(asked.from),
-            };
-            let due = silence.from + PROMISED;
-            if due >= silence.to || untold(due).is_none() {
-                continue;
-            }
-            let stops = stopped(case, caller, span(silence.from, NEVER));
-            let waking = after_waking(&stops, due.max(asked.from + PROMPT));
-            let untold = match untold(due) {
-                Some(at)
-                    if stops.meets(span(due - PROMPT, at))
-                        && at <= waking
-                        && case.allows(Limit::NotRunning) =>
-                {
-                    continue;
-                }
-                Some(at) => at,
-                None => continue,
-            };
+            let Some(untold) = untold(case, hold, inquiry, silence) else { continue };
             // A node may have been given up sooner, on proof of its death, and that news waits for a verdict.
-            if !awaiting_verdict(case, stream, span(silence.from, untold)).is_empty()
-                && case.ends(stream).any(|end| may_be_lost(case, end, untold))
+            if !awaiting_verdict(case, stream, untold).is_empty()
+                && case.ends(stream).any(|end| may_be_lost(case, end, untold.to))
                 && case.allows(Limit::CopiesFailed)
             {
                 continue;
             }
-            let (name, since) = (case.name(hold), Seconds(silence.from));
+            let (name, since, asked) = (case.name(hold), Seconds(silence.from), inquiry.during);
             let evidence = format!(
-                "{name} had a silent peer from {since}, but was told nothing of it {}",
-                inquiry.during
+                "{name} had a silent peer from {since}, but was told nothing of it {asked}"
             );
-            let late = Lateness {
-                caller: inquiry.process,
-                during: span(silence.from, untold),
-                of_watch: true,
-                of_reader: hold.direction == Direction::Read,
-            };
-            let (broken, late) = (Broken::LateError, Some(late));
-            return Err(Breach { broken, at: due, evidence, late, written: None });
+            let of_reader = hold.direction == Direction::Read;
+            let late =
+                Lateness { caller: inquiry.process, during: untold, of_watch: true, of_reader };
+            let (broken, at) = (Broken::LateError, silence.from + PROMISED);
+            return Err(Breach { broken, at, evidence, late: Some(late), written: None });
         }
     }
     Ok(())
+}
+
+/// For how long the call shows the silence to have gone unreported, if that is too long.
+fn untold(case: &Case, hold: &Hold, inquiry: &Inquiry, silence: Span) -> Option<Span> {
+    let caller = &case.processes.all[inquiry.process];
+    let asked = case.witnessed(caller, inquiry.during).within(span(0, hold.closing));
+    let due = silence.from + PROMISED;
+    let (until, due) = match inquiry.awaits {
+        Awaits::ReportOrLoss if inquiry.reported != Some(false) || asked.length() > PROMPT => {
+            (asked.to.min(silence.to), due.max(asked.from + PROMPT))
+        }
+        Awaits::Report => return None,
+        _ if inquiry.reported == Some(false) && inquiry.during.to < silence.to => (asked.to, due),
+        _ => return None,
+    };
+    let waking = || after_waking(&stopped(case, caller, span(silence.from, NEVER)), due);
+    let is_late = until > due && !(until <= waking() && case.allows(Limit::NotRunning));
+    is_late.then_some(span(silence.from, until))
 }
 
 /// While a report stands, a node of the stream is or has lately been in trouble.

@@ -2,6 +2,7 @@
 //! verdict that would let the process run. That is limit B.
 
 use super::limits::{Case, Limit};
+use super::reach::lasts;
 use crate::id::{Nanos, Node};
 use crate::model::{Attempt, Process};
 use crate::span::{NEVER, SECOND, Span, Spans, span};
@@ -12,7 +13,23 @@ pub const ERA: Nanos = 60 * SECOND;
 /// When in `window` a move of the process was in doubt.
 pub fn in_doubt(case: &Case, process: &Process, window: Span) -> Spans {
     let moves = process.stays_in(window).iter().filter_map(|stay| stay.attempt);
-    let each = moves.map(|row| undecided(case, &case.processes.attempts[row], window));
+    let each = moves.map(|row| {
+        let attempt = &case.processes.attempts[row];
+        // A crash can be proved, so a doubt that stems from one counts as if it had lasted until the `give-up`.
+        let has_crashed = |node| {
+            case.faults.crash(node, attempt.begun).is_some_and(|it| it.maybe.from < window.to)
+        };
+        let grace = if has_crashed(attempt.source) || has_crashed(attempt.target) {
+            case.faults.grace()
+        } else {
+            0
+        };
+        let undecided = undecided(case, attempt, window);
+        undecided
+            .iter()
+            .map(|it| it.widened(0, if lasts(&undecided) { grace } else { 0 }))
+            .collect::<Spans>()
+    });
     each.fold(Spans::NONE, |all, undecided| all.or(&undecided))
 }
 

@@ -41,7 +41,7 @@ pub struct Faults {
     /// The strikes that list no victims, such as an outage of the whole arbiter.
     unlisted: Vec<usize>,
     arbiter: Vec<Node>,
-    has_data_cuts: bool,
+    data_cuts: Vec<usize>,
     grace: Nanos,
 }
 
@@ -83,7 +83,7 @@ impl Faults {
         if listed.is_empty() {
             self.unlisted.push(row);
         }
-        self.has_data_cuts |= matches!(strike.fault, Fault::DataCut { .. });
+        self.data_cuts.extend(matches!(strike.fault, Fault::DataCut { .. }).then_some(row));
         self.unhealed.insert(id, row);
         self.all.push(strike);
     }
@@ -132,7 +132,13 @@ impl Faults {
     }
 
     pub fn has_data_cuts(&self) -> bool {
-        self.has_data_cuts
+        !self.data_cuts.is_empty()
+    }
+
+    /// When the first of those began that may be in force `at` that time.
+    pub fn oldest_data_cut(&self, at: Nanos) -> Option<Nanos> {
+        let mut cuts = self.data_cuts.iter().map(|&row| self.all[row].maybe);
+        cuts.find(|cut| cut.meets(Span::at(at))).map(|cut| cut.from.min(at))
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = Node> + Clone + '_ {

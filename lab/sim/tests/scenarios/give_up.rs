@@ -235,7 +235,7 @@ fn a_move_in_doubt_tells_no_peer_of_a_loss() {
     s.heal(faults[1]);
     s.within(PROMISED, write).unwrap();
     let back = await_news(&mut s, writer, Interest::Reachable);
-    s.within(SECOND, back).unwrap();
+    s.within(PROMISED, back).unwrap();
     s.finish();
 }
 
