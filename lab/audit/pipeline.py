@@ -14,10 +14,12 @@ class Pipeline(threading.Thread):
     def __init__(self, machines, record, number, node):
         super().__init__(name=f"pipeline{number}", daemon=True)
         self._machines, self._record, self._node = machines, record, node
+        #: Every second one ends in a stage that writes only at the end of its input.
+        self._last_stage = "sort -rn" if number % 2 else "cat"
 
     def run(self):
         path, began = f"{self._record.directory}/{self.name}", now()
-        self._record.add("pipeline", name=self.name, home=self._node, began=began)
+        self._record.add("pipeline", name=self.name, home=self._node, began=began, last_stage=self._last_stage)
         open(f"{path}.saved", "w").close()
         command = [
             self._machines.binary,
@@ -25,7 +27,7 @@ class Pipeline(threading.Thread):
             "--churn",
             "1",
             "--verbose",
-            f"{_COUNTER.format(self.name)} | cat",
+            f"{_COUNTER.format(self.name)} | {self._last_stage}",
         ]
         environment = {"PATH": os.defpath, "DRIFTLINE_SOCKET": self._machines.client_socket(self._node)}
         with open(f"{path}.out", "w") as output:

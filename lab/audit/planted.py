@@ -299,7 +299,8 @@ def _refuse_a_move(site):
 
 def _spoil_a_pipeline(field, spoil):
     def plant(site):
-        run = next((it for it in site.played.pipelines.values() if it.status == 0), None)
+        ended_well = (it for it in site.played.pipelines.values() if it.status == 0)
+        run = next((it for it in ended_well if it.last_stage == "cat"), None)
         is_it = lambda event: event["event"] == "pipeline" and event["t"] == run.t
         return run and [it | {field: spoil(it[field])} if is_it(it) else it for it in site.events]
 

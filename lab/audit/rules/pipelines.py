@@ -1,7 +1,9 @@
-"""The rules about `driftline run 'counter | cat'`, which is known only by its output and its exit status."""
+"""The rules about `driftline run 'counter | cat'` and `'counter | sort -rn'`, which are known only by output and exit status."""
 
+import functools
 import math
 import re
+import subprocess
 
 from ..model import DEADLINE, PROMPTLY, Finding
 
@@ -26,15 +28,27 @@ def _output(played, run):
     summary = (
         f"{run.name} exited {run.status} with {len(run.output.split())} of {len(run.saved.split())} lines"
     )
-    if not _counts(run.output):
-        yield Finding("corrupt", run.t, f"{summary}, which do not count up")
+    last_stage = run.last_stage
+    # A stage may take the loss of its writer for the end of its input, as it does under bash when that is killed.
+    # So a line that failed is held against bash on the input as far as it got, and not on all of it.
+    taken = max((int(it) for it in run.output.split() if it.isdigit()), default=0)
+    is_cut_in_a_line = last_stage == "cat" and run.output[-1:] not in ("", "\n")
+    is_too_long = taken > len(run.saved.split()) + 1
+    if is_cut_in_a_line or is_too_long or not _under_bash(last_stage, taken).startswith(run.output):
+        yield Finding("corrupt", run.t, f"{summary}, which are not what bash gives for the first {taken}")
     if not _counts(run.saved):
         yield Finding("two-places", run.t, f"{summary}; its first stage repeated or skipped a step")
-    if run.status == 0 and (run.output != run.saved or run.t < played.stopped):
+    is_whole = run.output == _under_bash(last_stage, len(run.saved.split()))
+    if run.status == 0 and (not is_whole or run.t < played.stopped):
         yield Finding("false-end", run.t, summary)
-    if run.status != 0 and not run.output.startswith(run.saved):
+    if run.status != 0 and last_stage == "cat" and not run.output.startswith(run.saved):
         if not outages_of(played, run, "2", [run.home], run.t):
             yield Finding("lost", run.t, summary)
+
+
+@functools.cache
+def _under_bash(last_stage: str, lines: int) -> str:
+    return subprocess.check_output(["bash", "-c", f"seq {lines} | {last_stage}"], text=True)
 
 
 def _failure(played, run):
