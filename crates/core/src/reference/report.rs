@@ -27,7 +27,9 @@ impl Report {
 impl Reference {
     /// See `Status::unreachable`.
     pub fn unreachable(&self, cx: &Context) -> Option<NodeId> {
-        let is_live = self.tether.can_send() && !self.intake().is_some_and(Intake::is_at_end);
+        let is_live = self.tether.can_send()
+            && !self.tether.is_straggler()
+            && !self.intake().is_some_and(Intake::is_at_end);
         let reported = self.report.as_ref().map(|report| report.node);
         self.unreachable_holder(cx).or(reported).filter(|_| is_live)
     }

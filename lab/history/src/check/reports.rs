@@ -105,5 +105,10 @@ fn causes(model: &Model, hold: &Hold, during: Span) -> Spans {
         false => it.strike.maybe,
     });
     let troubles: Spans = troubles.collect();
-    if lasts(&troubles) { troubles.or(&needs.strained()) } else { needs.strained() }
+    // A report stands while the news of the node's loss waits for a verdict.
+    if lasts(&troubles) {
+        troubles.or(&needs.strained()).or(&needs.stalls())
+    } else {
+        needs.strained()
+    }
 }

@@ -1,0 +1,79 @@
+# Two verdicts in the core and in the checkers
+
+The mesh now says two things of a silent node: that it is *unreachable*, within 5 s and with no excuse, and that it is *lost*, once nobody has heard it for the cluster's `give-up`.
+This is about what the core does between the two, and how the checkers know that it is right.
+
+## The problem
+
+One event had to come within 5 s, and it ended streams. So a switch that restarts for 12 s ended every pipe across it, and overload could pass for a death.
+To put that event off is not enough. The core used it for four different things:
+
+| what the loss did | what it has to act on now |
+| --- | --- |
+| Ends references, evicts seats, tells the peers of a move in doubt not to wait, has a stream with no verdict refuse calls | the loss |
+| Ends the waits of moves, and passes over a mirror or a matchmaker whose frames are stuck | the report |
+| Gives the unread bytes of a lost writer a new second copy | the report |
+| Tells the program | both |
+
+## What was chosen
+
+**An unreachable node counts as suspected.** Elections, offers of copies, matchmakers and the doubts of moves already steered by suspicion, and waited for the loss only where a node
+answers the mesh while its frames are stuck. One condition in `Peers::is_suspected` has all of them act on the report. The plan had been to go through each; none of the failovers needed a change of its own.
+
+**Nothing that refuses or abandons a call had to be moved.** The wait for a verdict is announced, a sent write is given up, an empty shared stream ends and limit B tells its peers only after a loss, so those
+became patient with the mesh's setting. Three timers did end streams without one: a timed write on a node that reaches no other (2 s), a holder whose last reader has gone (4 s),
+and an opening by name (4.4 s), whose abandoned seat can count as a lost writer. Each is lengthened by what `give-up` has over its default, so at the default nothing has changed.
+
+**A reference does not turn to its standby on the report.** That looked like the natural way to fail over. But a standby that still hears the holder answers "gone", which is final.
+The standby's own election, which takes 1.2 s, needs no help.
+
+**The holder's report goes out at once, past the answers that wait for the standby,** since the standby may be the silent node. So it is in no ledger, and a new holder works it out anew.
+
+**A move after its commit answers `Unconfirmed`, and keeps its cargo.** To settle, as at a loss, would drop the second copy of the moved bytes for a node that may be only slow.
+
+**A mirror stands in for an unreachable writer's outbox.** Under overload thousands of streams may want one at once. They begin only while the node has under 3% of `shared-budget` on its way to new mirrors, so the
+receivers' answers set the pace. One that is made stays for 30 s after the node is back. In the simulator, a writer's node that falls silent three times in 45 s costs one snapshot.
+
+**Reminders are not sent into a silence.** A link keeps its queue until the loss, which may now be ten minutes away. In 300 random runs, these frames went to nodes that had been unreachable for over 3 s:
+
+| frame | in all | most in one run |
+| --- | --: | --: |
+| addresses for the directory | 8,334 | 1,066 |
+| lookups | 5,651 | 725 |
+| "the holder is overdue" | 3,353 | 637 |
+| a mirror's "am I still wanted" | 2,339 | 237 |
+| questions about tombstones | 1,427 | 153 |
+
+A timer repeats each of them, so `Context::remind` drops them, and so the reminders of moves and of duties. The first idea was to drop by the kind of message in `send`. But a mirror asks only every 30 s unless it has a reason, and
+a dropped question would have held a parked reference up for that long. So the mirror now keeps its reason until the node answers.
+
+## What the random runs found
+
+Seeds from 30,000,000,000 have a `give-up` of 8, 15 or 30 s, faults up to and past it, and a watch on every stream. Their brief weather has faults of up to 3 s less than `give-up`, and any loss fails it.
+
+| cause | how it showed | cure |
+| --- | --- | --- |
+| The report ended at the loss, and the news of the loss then waited for the standby or for the next holder | "Answers again", and a loss 10 ms later. It was the commonest failure, in about 30 of 8,900 seeds | A report stands until a holder takes it back, and the holder does so only behind the news |
+| A move forgot the report | The same, for 350 ms | It travels with the reference, and is questioned half a second later |
+| A reference waited at a node whose move was in doubt, or at a standby | Nothing was reported, and a move did not settle until the `give-up` | A node tells those whose attach it has parked |
+| An opening had used up its time on a keeper that then answered "gone" | `Lost` for a cut of 4.7 s under a `give-up` of 8 s | It starts afresh |
+| A standby had won and was then paused, with the arbiter down. The old holder heard "won" and "gone", and gave up for want of a verdict | A write failed as unknown with no node lost | The winner's word does for the verdict, as it did already for a forgotten one |
+| A move waited for a connection that waited for a paused matchmaker | Refused after 6 s | After 2 s, while any peer is unreachable |
+
+A wrong guess: openings were first tried again for the whole `give-up` after their keeper was *lost*, so that they would outlast its name's lease. But a killed daemon is lost within 5 s whatever the setting, and
+its callers then waited for no fault that was still in force. That was taken out.
+
+## The checker
+
+A history may name its `give-up`, and a status may carry the report. Both are new variants at the ends of their enums, so stored histories open as before and are judged as before.
+
+- A loss needs a fault that is longer by the extra time, and is due as much later. Three things had to be allowed for, each found by a seed: a crash can be proved at once, so a move in doubt or a lone node may lose a stream early;
+  a stream can be made across a wrong MTU when the nodes' clock is already running; and a node counts as depended on for a whole `give-up` after it has handed its part on.
+- A report is owed from 5 s into a silence. It must have a cause on a node of the stream, and end within 5 s of that.
+- To lengthen every excuse for a wait would have let a failover wait for the `give-up` unnoticed. So a lone fault of one copy's node excuses no more than by default, and no fault does for a move.
+- Overload now excuses a move that ends as unconfirmed, but only after 4 s.
+
+## What is not lengthened
+
+The arbiter's lease stays at 10 s. If it grew with `give-up`, a dead node would keep its names for as long, and with them a service's leadership. So a partition of more than 10 s lets another process take the name of a FIFO or a listener
+on its far side, as an outage of the arbiter for that node always has.
