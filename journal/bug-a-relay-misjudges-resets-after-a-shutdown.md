@@ -1,6 +1,6 @@
 # A relay misjudges resets after a shutdown
 
-Status: open. Tests: `sockets::connections::that_reset_reaches_a_client_that_has_shut_down_both_ways` and the three after it, which are expected to fail.
+Status: fixed, but for one case at a declared path. Tests: `sockets::connections::that_reset_reaches_a_client_that_has_shut_down_both_ways` and the three after it, which failed before.
 
 An independent test compared random calls on carried connections with the kernel's own. No bytes were lost, but these endings differ.
 
@@ -11,6 +11,21 @@ An independent test compared random calls on carried connections with the kernel
 | After such a half-close a TCP server hears of the reset only once it has sent again. | That stream has ended cleanly. |
 | A Unix server is reset for nothing if the connection is shut down both ways while its client has bytes to read. | The anchor closes with the byte that it keeps for a true reset. |
 
-**Fix.** None has been tried. The stage would have to send its half-close as a record, as an anchor does, and learn from the warden whether its program still has the socket.
+**The first plan.** The stage would have to send its half-close as a record, as an anchor does, and learn from the warden whether its program still has the socket.
+
+That was not built. A record waits behind bytes that a server does not read, which is also why [a server with a small buffer was reset after 4.5 s](unix-servers.md#a-reset-for-unread-bytes).
+A window of unconfirmed bytes would let records overtake. But its receipts would wait behind a download, so a client that uploads before it reads would hang, unless both sides buffered a whole window outside the core's quota.
+
+**Fix.** A half-close and a close now travel apart.
+
+- A carried Unix connection has a second stream, which has the stage's receipts and ends only at a close: cleanly, or as a loss for a reset. The timer of 4.5 s is gone, and so is the refusal to move a client whose server has a small buffer.
+- A relay stays for as long as a close could still be a reset. The kernel's `unix_diag` tells it a peer that has closed from one that has shut down both ways, and the filter reports every `shutdown`, so that such a socket has its seal too.
+- Over TCP and at a declared path, a reset after a half-close abandons the stream. The other side's wait for its reader then asks whether that was lost, and resets its socket once it has passed on the end.
+  `sockets::endings::a_close_with_bytes_unread_resets_a_declared_connection_after_a_half_close` compares that with the kernel.
+
+**Cost.** A carried Unix connection takes four streams of the quota, and not two.
+
+**What remains.** A declared connection has no second stream, since its peer may be a program on the client libraries. Once it has ended in both directions, nothing can carry a later reset: `so_it_does_after_both_sides_have_shut_down` is expected to fail.
+The kernel too shows the end first, to a peer that reads before that close.
 
 **In debug builds** the same test ends the warden, by `shutdown` of descriptor -1 in a program with a carried Unix connection: rustix asserts that the number is not negative. A release build answers `EBADF`.

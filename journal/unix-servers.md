@@ -21,6 +21,7 @@ The kernel resets a Unix socket whose peer is closed with bytes unread. So the a
 A kept byte keeps its whole buffer charged to the server, and a receipt waits behind an upload. So a server with a small send buffer refuses the move. If it shrinks that later, or one message takes a quarter of it,
 the server can be left without room to write while it reads nothing. At first the anchor then took the byte, and a server that wrote no more missed its reset, in silence.
 Now the byte stays, and both sides are reset once that has lasted 4.5 s. That error is needless: a second stream for receipts would avoid it, and has not been built.
+[It has been built since](bug-a-relay-misjudges-resets-after-a-shutdown.md), and a small buffer no longer refuses the move.
 Each receipt is a write to the stream. What that adds to a round trip has not been measured.
 
 ## Files that were passed earlier

@@ -87,10 +87,12 @@ fn send_past_limit(
 }
 
 impl Warden {
-    /// The thread waits in a `shutdown` for writing.
+    /// The thread waits in a `shutdown`.
     pub(super) fn seal_before_shutdown(&self, call: &Call) -> Option<()> {
-        let near =
-            (!self.sockets.unix.is_empty()).then(|| call.socket())?.filter(|it| is_unix(it))?;
+        let ends_writing = [libc::SHUT_WR, libc::SHUT_RDWR].contains(&(call.arguments[1] as i32));
+        let near = (ends_writing && !self.sockets.unix.is_empty())
+            .then(|| call.socket())?
+            .filter(|it| is_unix(it))?;
         let inode = fstat(&near).ok()?.st_ino;
         let peer = super::peer_of(inode).ok().flatten();
         let is_it = |far: &&FarUnix| far.near == Some(inode) || Some(far.inode) == peer;

@@ -52,7 +52,7 @@ pub(crate) use self::factory::Factory;
 use self::far_unix::FarUnix;
 use self::inside::SavedInside;
 use self::local::LocalServers;
-pub(crate) use self::netlink::is_peer_blocked;
+pub(crate) use self::netlink::{has_peer_closed, is_peer_blocked};
 use self::port::{Port, SavedAtPort};
 use self::queue::Queue;
 use self::socket_calls::{Ends, is_unix, readiness, state, tcp_info, unacknowledged_bytes};
@@ -182,9 +182,9 @@ impl Sockets {
         let count = if self.declared.is_empty() { self.port.as_ref().map(|_| 2) } else { Some(3) };
         let needed = calls[..count.unwrap_or(0)].iter().map(|&call| (call, filter::When::Always));
         let of_exits = self.port.iter().flat_map(|_| crashes::rules());
-        let of_reading = filter::When::IsNeither(1, [libc::SHUT_WR as u32; 2]);
-        let of_listeners = self.port.iter().map(|_| (libc::SYS_shutdown, of_reading));
-        let mut more = vec![(libc::SYS_shutdown, filter::When::Is(1, libc::SHUT_WR as u32))];
+        let shutdown = (libc::SYS_shutdown, filter::When::Always);
+        let of_listeners = self.port.iter().map(|_| shutdown);
+        let mut more = vec![shutdown];
         more.extend(local::RULES.into_iter().filter(|_| self.port.is_none()));
         (
             needed.chain(of_exits).chain(of_listeners).chain(self.contacts.rules(more)).collect(),
@@ -378,11 +378,9 @@ impl Warden {
     ) -> Option<io::Result<()>> {
         // While the program is being dumped or restored, it is CRIU that calls.
         let is_programs = self.root.is_some() && !self.threads.has_parked();
-        if call.number == libc::SYS_shutdown && call.arguments[1] as i32 != libc::SHUT_WR {
-            return self.shut_listener(call);
-        } else if call.number == libc::SYS_shutdown {
+        if call.number == libc::SYS_shutdown {
             self.seal_before_shutdown(call);
-            return None;
+            return self.shut_listener(call);
         } else if let Some(datagram) = local::as_connect(call) {
             is_programs.then(|| self.note_datagram(&datagram));
             return (call.number == libc::SYS_close).then_some(Ok(()));
@@ -448,12 +446,6 @@ impl Warden {
             0 => format!("connection of `{}` to {peer}", holder.trim_end()),
             more => format!("connection of `{}` to {peer}, and {more} more", holder.trim_end()),
         };
-        if own.iter().any(|it| is_unix(&it.socket) && netlink::has_peer_little_room(&it.socket)) {
-            return Err(io::Error::other(
-                "it has a connection to a Unix server whose send buffer is too small to be relayed; it \
-                 can move once it has closed that",
-            ));
-        }
         // Its stand-in would be over before it began, and could not show the reset of the server's close.
         let may_yet_be_reset = |socket| {
             readiness(socket).contains(PollFlags::HUP)
@@ -465,9 +457,9 @@ impl Warden {
                  its last bytes; it can move once either has closed that",
             ));
         }
-        let has_unix = own.iter().any(|it| is_unix(&it.socket));
+        let are_unix = own.iter().map(|it| is_unix(&it.socket)).collect();
         let sockets =
-            Unanchored { has_unix, inodes: own.iter().map(|it| it.inode).collect(), summary };
+            Unanchored { are_unix, inodes: own.iter().map(|it| it.inode).collect(), summary };
         self.sockets.withdraw_offer();
         let parcel = parcel::pack(&Vec::from_iter(own.iter().map(|it| &it.socket)))?;
         let news = FromWarden::Sockets(SocketNews::Unanchored { attempt, sockets });

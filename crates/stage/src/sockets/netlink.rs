@@ -177,10 +177,13 @@ pub(crate) fn is_peer_blocked(socket: &OwnedFd) -> bool {
     peers_memory(socket).is_none_or(|[_, _, used, size]| used >= size / 4)
 }
 
-/// Whether one of the kernel's buffers, which an anchor keeps unread, could be enough for that.
-pub(super) fn has_peer_little_room(socket: &OwnedFd) -> bool {
-    const BUFFER_BYTES_MAX: u32 = 40 << 10;
-    peers_memory(socket).is_some_and(|[.., size]| size / 4 <= BUFFER_BYTES_MAX)
+/// A peer that has yet to be accepted looks the same. False for a socket of another network.
+pub(crate) fn has_peer_closed(socket: &OwnedFd) -> bool {
+    let ask = || {
+        let (kernel, inode) = (Diagnostics::open()?, rustix::fs::fstat(socket)?.st_ino);
+        io::Result::Ok(kernel.peer(inode)?.is_none() && kernel.cookie(inode)?.is_some())
+    };
+    ask().unwrap_or(false)
 }
 
 /// What is used of its buffer for receiving, that buffer's size, and the same for sending.

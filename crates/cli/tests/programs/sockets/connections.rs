@@ -95,30 +95,22 @@ fn a_stage_stays_while_its_own_connection_may_yet_be_reset_in_that_way() {
     holds(&rig(), "both_ended_at_home", "unix");
 }
 
-/// Expected to fail: its relay takes that shutdown for a close.
 #[test]
-#[should_panic(expected = "AssertionError: it has had no reset")]
 fn that_reset_reaches_a_client_that_has_shut_down_both_ways() {
     holds(&rig(), "deaf", "unix");
 }
 
-/// Expected to fail: at a half-close the anchor lets go of the byte that would reset its server.
 #[test]
-#[should_panic(expected = "AssertionError: it has had no reset")]
 fn a_clients_close_with_bytes_unread_resets_its_server_after_a_half_close() {
     holds(&rig(), "aborts_after_end", "unix");
 }
 
-/// Expected to fail: the stream to the anchor has ended cleanly by then.
 #[test]
-#[should_panic(expected = "AssertionError: it has had no reset")]
 fn so_it_does_over_tcp_before_the_server_sends_again() {
     holds(&rig(), "aborts_after_end", "tcp");
 }
 
-/// Expected to fail: the anchor closes with a byte that it has kept unread.
 #[test]
-#[should_panic(expected = "AssertionError: it was reset for nothing")]
 fn a_unix_server_that_shuts_down_both_ways_before_its_client_reads_is_not_reset() {
     holds(&rig(), "reads_late", "unix");
 }

@@ -170,9 +170,7 @@ fn a_unix_server_is_reset_if_its_client_leaves_bytes_unread() {
     }
 }
 
-/// Expected to fail: the receipt that would give the server room waits behind the upload, so both sides are reset.
 #[test]
-#[should_panic(expected = "the echo is cut short")]
 fn a_unix_server_with_a_small_buffer_echoes_a_large_upload() {
     const PROGRAM: &str = "
 import threading
@@ -182,12 +180,8 @@ print(len(it.recv(8 << 20, socket.MSG_WAITALL)) >> 20)
 ";
     let rig = rig();
     let (mut job, server) = start(&rig, PROGRAM);
-    let resize = |size| rustix::net::sockopt::set_socket_send_buffer_size(&server, size).unwrap();
-    resize(4096);
-    rig.fails(&rig.move_command(CLIENT), 1, &["send buffer is too small"]);
-    resize(100_000);
+    rustix::net::sockopt::set_socket_send_buffer_size(&server, 4096).unwrap();
     rig.ok(&rig.move_command(CLIENT));
-    resize(4096);
     job.feed(b"\n");
     assert_eq!(io::copy(&mut &server, &mut &server).expect("the echo is cut short"), 8 << 20);
     assert_eq!(job.finish().expect(0, &[]), "8\n");

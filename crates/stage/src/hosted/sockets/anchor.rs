@@ -25,7 +25,7 @@ use crate::sockets::sender::Sender;
 
 const STACK_BYTES: usize = 128 << 10;
 
-/// Its descriptors are the streams, in the order of the sockets.
+/// Its descriptors are the `streams_of_each` of its sockets.
 pub(super) struct Anchor {
     /// The thread has it from a word on `errands` until it rings the bell.
     table: Arc<Mutex<Table>>,
@@ -48,11 +48,13 @@ impl Anchor {
         cx: &Context,
         parcel: OwnedFd,
         charges: Vec<Charge>,
-        has_unix: bool,
+        are_unix: &[bool],
     ) -> io::Result<(Self, Release)> {
         let mut table = Table::default();
-        for (stream, charge) in (0..).map(Descriptor).zip(charges) {
-            let mut relay = Relay::of_anchor(stream);
+        for ((stream, control), charge) in
+            streams_of_each(are_unix, (0..).map(Descriptor)).zip(charges)
+        {
+            let mut relay = Relay::of_anchor(stream, control);
             relay.charge = Some(charge);
             table.insert(relay);
         }
@@ -60,7 +62,8 @@ impl Anchor {
         bell.set_nonblocking(true)?;
         let ((release, released), (errands, asked)) = (mpsc::channel(), mpsc::channel());
         let ((done, outcomes), shared) = (mpsc::channel(), table.clone());
-        let owner = Some(cx.warrant().owner).filter(|_| has_unix && geteuid().is_root());
+        let owner =
+            Some(cx.warrant().owner).filter(|_| are_unix.contains(&true) && geteuid().is_root());
         let work = move || {
             // A node that is not root is the user itself.
             let sender = owner.map(|it| Sender::new(it.uid, it.gid)).transpose();
@@ -139,6 +142,16 @@ impl Program for Anchor {
     fn timer(&mut self, cx: &mut Context, _: u64) {
         self.ready(cx);
     }
+}
+
+/// Each socket takes the next of the streams, and a Unix socket also the one after that, as its `control`.
+pub(super) fn streams_of_each(
+    are_unix: &[bool],
+    mut streams: impl Iterator<Item = Descriptor>,
+) -> impl Iterator<Item = (Descriptor, Option<Descriptor>)> {
+    are_unix
+        .iter()
+        .map_while(move |it| Some((streams.next()?, it.then(|| streams.next()).flatten())))
 }
 
 fn take_over(

@@ -9,7 +9,7 @@ use driftline_core::{CallError, CallId, Descriptor, Framing, Reply, Request};
 use driftline_node::program::Context;
 
 use super::allowance::Allowance;
-use super::anchor::{Anchor, Release};
+use super::anchor::{Anchor, Release, streams_of_each};
 use super::relay::Relay;
 use super::table::Table;
 use crate::protocol::leash::{RelayId, Unanchored};
@@ -20,7 +20,7 @@ pub(super) struct Handover {
     parcel: Option<OwnedFd>,
     has_begun: bool,
     calls: Vec<CallId>,
-    /// The stage's ends of the streams, and the anchor's until it has them.
+    /// The stage's ends of the streams, and the anchor's until it has them. See `streams_of_each` for their order.
     ours: Vec<Descriptor>,
     theirs: Vec<Descriptor>,
     release: Option<Release>,
@@ -51,7 +51,8 @@ impl Handover {
     pub fn begin(&mut self, cx: &mut Context) {
         if !std::mem::replace(&mut self.has_begun, true) {
             let pair = |_| cx.call(Request::SocketPair(Framing::Bytes));
-            self.calls = self.sockets.inodes.iter().map(pair).collect();
+            self.calls =
+                self.sockets.are_unix.iter().flat_map(|&it| 0..=u8::from(it)).map(pair).collect();
         }
     }
 
@@ -79,8 +80,9 @@ impl Handover {
         match self.parcel.take() {
             Some(parcel) => self.failure = self.spawn(cx, parcel, allowance).err(),
             None => {
-                let insert = |&stream| table.insert(Relay::to_anchor(stream));
-                self.relays = self.ours.iter().map(insert).collect();
+                let insert = |(stream, control)| table.insert(Relay::to_anchor(stream, control));
+                let each = streams_of_each(&self.sockets.are_unix, self.ours.iter().copied());
+                self.relays = each.map(insert).collect();
             }
         }
     }
@@ -102,9 +104,9 @@ impl Handover {
     }
 
     fn spawn(&mut self, cx: &mut Context, parcel: OwnedFd, all: &Allowance) -> Result<(), String> {
-        let charges = self.ours.iter().map(|_| all.admit()).collect::<Result<_, _>>()?;
-        let (anchor, release) =
-            Anchor::new(cx, parcel, charges, self.sockets.has_unix).map_err(|it| it.to_string())?;
+        let charges = self.sockets.inodes.iter().map(|_| all.admit()).collect::<Result<_, _>>()?;
+        let (anchor, release) = Anchor::new(cx, parcel, charges, &self.sockets.are_unix)
+            .map_err(|it| it.to_string())?;
         self.release = Some(release);
         let command = self.sockets.summary.replace(char::is_control, "?");
         self.calls.push(cx.spawn_pinned(self.theirs.clone(), command, Box::new(anchor)));

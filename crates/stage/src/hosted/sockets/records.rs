@@ -23,8 +23,7 @@ pub(super) enum Kind {
     Bytes,
     Urgent,
     Message,
-    /// For a Unix connection, with a count. A stage's says what its program has read (`unread`), and an anchor's
-    /// what its socket has taken (`delivery`).
+    /// From the anchor of a Unix connection, with the count of what its socket has taken (`delivery`).
     Receipt,
     /// An anchor's last receipt. Its socket takes nothing more.
     Refusal,

@@ -6,6 +6,7 @@
 //! plain data that moves with its calls, so at a move each byte is in the stream, here, or in the kernel.
 
 mod calls;
+mod control;
 mod lent;
 mod unix;
 
@@ -20,6 +21,7 @@ use rustix::io::Errno;
 use rustix::net::{Shutdown, shutdown};
 use serde::{Deserialize, Serialize};
 
+use self::control::Control;
 use super::allowance::{CHUNK_BYTES_MAX, Charge};
 use super::delivery::Delivery;
 use super::records::{self, Decoder, Kind, Piece};
@@ -45,6 +47,8 @@ pub(super) struct Relay {
     /// `None` while it is being connected, and once it is closed.
     stream: Option<Descriptor>,
     connecting: Option<Connecting>,
+    /// For a Unix connection that has an anchor.
+    control: Option<Control>,
     /// `None` if the stream leads to no anchor, and has only the connection's bytes.
     decoder: Option<Decoder>,
     /// For a connection from a door, whose stream begins with that.
@@ -57,6 +61,8 @@ pub(super) struct Relay {
     is_lost: bool,
     /// The socket has been closed. Before that, it is missing only while the stage arrives.
     is_closed: bool,
+    /// No process of the program is left.
+    is_deserted: bool,
     /// The call that gives the stream to a child which nothing runs, so that its peer sees a loss.
     abandoning: Option<CallId>,
     #[serde(skip)]
@@ -94,7 +100,7 @@ struct ToSocket {
     /// With the most that it may bring.
     reading: Option<(CallId, u32)>,
     last_read_bytes: u32,
-    /// What the socket has taken, as a receipt counts it, and the last receipt.
+    /// What the socket has taken, as a receipt counts it, and an anchor's last receipt.
     taken: u64,
     receipt: Option<u64>,
     /// Nothing follows the pieces.
@@ -103,9 +109,8 @@ struct ToSocket {
     /// The socket takes nothing more.
     is_refused: bool,
     has_told_refusal: bool,
-    /// When the `standstill` began, and what had been `taken` by then.
-    #[serde(skip)]
-    stuck: Option<(Instant, u64)>,
+    /// The other side was reset or lost, perhaps after a clean end of this direction.
+    ends_in_reset: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -114,14 +119,15 @@ struct ToStream {
     /// The call that makes the first of them.
     writing: Option<CallId>,
     ending: Option<Ending>,
-    /// A write to the socket has taken its error, so that its end only looks clean.
+    /// The socket has had a reset that no read shows: a write has taken the error, or it came after the end.
     was_reset: bool,
     /// Its end, which is yet to be read, may be that of a crash.
     is_suspect: bool,
     is_shut: bool,
-    /// Waits for the stream's reader to go.
+    /// Waits for the stream's reader to go, and then asks whether that was lost.
     watching: Option<CallId>,
-    /// It has. What the socket brings is discarded, as its program may read only once it has sent all.
+    has_no_reader: bool,
+    /// It has gone. What the socket brings is discarded, as its program may read only once it has sent all.
     is_refused: bool,
     has_discarded: bool,
     /// A Unix socket has been made to fail its program's sends.
@@ -156,12 +162,13 @@ pub(super) enum Next {
 }
 
 impl Relay {
-    pub fn to_anchor(stream: Descriptor) -> Self {
-        Self { role: Role::Caller, decoder: Some(Decoder::default()), ..Self::plain(stream) }
+    pub fn to_anchor(stream: Descriptor, control: Option<Descriptor>) -> Self {
+        let (decoder, control) = (Some(Decoder::default()), control.map(Control::new));
+        Self { role: Role::Caller, decoder, control, ..Self::plain(stream) }
     }
 
-    pub fn of_anchor(stream: Descriptor) -> Self {
-        Self { role: Role::Anchor, ..Self::to_anchor(stream) }
+    pub fn of_anchor(stream: Descriptor, control: Option<Descriptor>) -> Self {
+        Self { role: Role::Anchor, ..Self::to_anchor(stream, control) }
     }
 
     pub fn plain(stream: Descriptor) -> Self {
@@ -171,6 +178,7 @@ impl Relay {
             delivery: Delivery::default(),
             stream: Some(stream),
             connecting: None,
+            control: None,
             decoder: None,
             offer: None,
             lent: None,
@@ -178,6 +186,7 @@ impl Relay {
             to_stream: ToStream::default(),
             is_lost: false,
             is_closed: false,
+            is_deserted: false,
             abandoning: None,
             socket: None,
             ends: None,
@@ -264,7 +273,7 @@ impl Relay {
 
     /// Nobody is left to read the socket.
     pub fn on_deserted(&mut self) {
-        self.to_socket.is_refused = true;
+        (self.is_deserted, self.to_socket.is_refused) = (true, true);
     }
 
     /// Moves what it can between the socket and this.
@@ -277,29 +286,23 @@ impl Relay {
             self.socket = Some(socket);
             return Next::Event;
         }
-        self.note_reset_after_end(ready);
+        self.pass_late_reset();
         let is_readable = ready.intersects(PollFlags::IN | PollFlags::HUP | PollFlags::ERR);
-        if self.to_stream.writes.is_empty() || self.unsent_word().is_some() {
-            if is_readable {
-                self.receive(&socket, ready, buffer);
-            }
-            self.give_receipt(&socket);
+        if is_readable && (self.to_stream.writes.is_empty() || self.unsent_word().is_some()) {
+            self.receive(&socket, ready, buffer);
         }
-        if self.to_socket.is_refused {
-            socket.unblock_peer();
-        }
-        let standstill = self.standstill(&socket);
+        self.note_reset_after_end(ready);
+        self.exchange_receipts(&socket);
         self.account();
         let Self { to_socket, to_stream, .. } = &*self;
         let (discarded, stalled) =
             to_stream.discarded.map_or((0, Duration::ZERO), |(bytes, at)| (bytes, at.elapsed()));
-        let is_hopeless =
-            discarded > DISCARDED_BYTES_MAX && stalled > STALL_MAX || standstill > Some(STALL_MAX);
+        let is_hopeless = discarded > DISCARDED_BYTES_MAX && stalled > STALL_MAX;
         let is_spent = to_socket.is_refused
             || to_socket.is_shut
             || (to_socket.has_ended && to_socket.pieces.is_empty());
         let is_over = is_spent
-            && (to_stream.ending.is_some() || to_stream.is_refused && !self.awaits_anchors_end())
+            && (to_stream.ending.is_some() || to_stream.is_refused)
             && !self.may_yet_be_reset(&socket);
         if is_over && self.must_hold_reset_back(&socket) {
             let next = self.hold_reset_back(&socket);
@@ -312,7 +315,7 @@ impl Relay {
         let is_discarding = to_stream.has_discarded && to_stream.ending.is_none();
         let next = self.pass_refusal(&socket);
         self.socket = Some(socket);
-        let must_look = is_over || is_discarding || standstill.is_some();
+        let must_look = is_over || is_discarding;
         if must_look && next == Next::Event { Next::Look } else { next }
     }
 
@@ -320,7 +323,8 @@ impl Relay {
     pub fn empty(&mut self, buffer: &mut [u8]) -> Next {
         let Some(socket) = self.socket.take() else { return Next::Event };
         while self.receive(&socket, readiness(&socket), buffer) {}
-        self.give_receipt(&socket);
+        self.note_reset_after_end(readiness(&socket));
+        self.exchange_receipts(&socket);
         self.account();
         if self.to_stream.ending.is_some() {
             return self.close(socket);
@@ -362,6 +366,29 @@ impl Relay {
         }
         if *is_refused {
             self.drop_pieces();
+        }
+    }
+
+    /// A peer that has shut down for writing can still close with bytes unread, and no read would show that.
+    fn note_reset_after_end(&mut self, ready: PollFlags) {
+        let is_reset = self.to_stream.was_reset || ready.contains(PollFlags::ERR);
+        // A server's reset after its end answers bytes that the stage has sent, which knows that they were in vain.
+        let is_news = self.is_unix || self.role != Role::Anchor;
+        if is_reset && is_news && self.to_stream.ending.is_some() {
+            (self.to_stream.was_reset, self.to_socket.is_refused) = (true, true);
+            // Over TCP the end still comes first.
+            if self.is_unix {
+                self.to_stream.ending = Some(Ending::Reset);
+            }
+        }
+    }
+
+    /// Such a reset on the other side counts here once all that came before it has been passed on.
+    fn pass_late_reset(&mut self) {
+        let ToSocket { ends_in_reset, has_ended, is_shut, is_refused, has_told_refusal, .. } =
+            self.to_socket;
+        if ends_in_reset && (has_ended && (is_shut || is_refused) || has_told_refusal) {
+            self.on_lost();
         }
     }
 
@@ -411,7 +438,7 @@ impl Relay {
         } else if to_socket.has_ended && to_socket.pieces.is_empty() && !self.is_lost {
             if !to_socket.is_shut {
                 // A program that has read the end of a peer that has closed must not be able to send.
-                let is_closed = socket.is_unix && to_stream.is_refused;
+                let is_closed = socket.is_unix && to_stream.is_refused && !to_socket.ends_in_reset;
                 shutdown(socket, if is_closed { Shutdown::Both } else { Shutdown::Write }).ok();
             }
             to_socket.is_shut = true;
@@ -474,7 +501,7 @@ impl Relay {
         self.note_if_told(&socket);
         (self.is_closed, self.to_socket.is_refused) = (true, true);
         if self.role == Role::Anchor {
-            self.give_receipt(&socket);
+            self.exchange_receipts(&socket);
         }
         self.drop_pieces();
         socket.close(is_reset);
@@ -504,26 +531,6 @@ mod tests {
             assert!(!relay.is_lost && !relay.to_socket.has_ended);
             assert_eq!(relay.to_stream.writes, ["unsaved"]);
         }
-    }
-
-    #[test]
-    fn a_server_that_a_kept_byte_blocks_behind_an_upload_is_reset_and_so_is_its_client() {
-        use std::io::{ErrorKind, Read, Write};
-        let (mut server, ours) = std::os::unix::net::UnixStream::pair().unwrap();
-        let mut socket = Socket::new(ours.into(), None).unwrap();
-        socket.anchor(0).unwrap();
-        let (mut relay, mut buffer) = (Relay::plain(Descriptor(0)), vec![0; CHUNK_BYTES_MAX]);
-        relay.take_in(&vec![0; 1 << 20]);
-        relay.socket = Some(socket);
-        rustix::net::sockopt::set_socket_send_buffer_size(&server, 1).unwrap();
-        server.write_all(&[1; 2000]).unwrap();
-        relay.exchange(&mut buffer);
-        relay.to_stream.writes.clear();
-        assert!(relay.exchange(&mut buffer) == Next::Look && !relay.is_lost);
-        relay.to_socket.stuck.as_mut().unwrap().0 -= STALL_MAX;
-        assert!(relay.exchange(&mut buffer) == Next::Closed { is_unix: true, is_reset: true });
-        let error = server.read_to_end(&mut Vec::new()).unwrap_err();
-        assert_eq!(error.kind(), ErrorKind::ConnectionReset);
     }
 
     #[test]

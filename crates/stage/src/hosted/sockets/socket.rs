@@ -18,11 +18,11 @@ use rustix::net::{
 
 use super::records::{Kind, Piece};
 use super::unread::Unread;
-use crate::sockets::is_peer_blocked;
 use crate::sockets::socket_calls::{
-    expects_seal, is_at_mark, readiness, refuses_bytes, seal_ahead, seal_message, set_number,
-    state, tcp_info, unacknowledged_bytes,
+    expects_seal, is_at_mark, readiness, seal_ahead, seal_message, set_number, state, tcp_info,
+    unacknowledged_bytes,
 };
+use crate::sockets::{has_peer_closed, is_peer_blocked};
 
 /// A peer that vanishes in silence must not hold a relay for ever.
 const KEEPALIVE_AFTER: Duration = Duration::from_secs(60);
@@ -31,8 +31,6 @@ pub(super) struct Socket {
     file: OwnedFd,
     pub is_unix: bool,
     pub has_messages: bool,
-    /// An anchor's Unix socket, which could send nothing more when it was taken over.
-    pub was_shut: bool,
     /// A Unix server may ask who has sent each message, and must not be told that it was the node.
     sender: Option<UCred>,
     /// Only an anchor's Unix socket has it.
@@ -62,24 +60,12 @@ impl Socket {
             }
         }
         let has_messages = socket_type(&file)? != SocketType::STREAM;
-        Ok(Self {
-            file,
-            is_unix,
-            has_messages,
-            was_shut: false,
-            sender: sender.filter(|_| is_unix),
-            unread: None,
-        })
+        Ok(Self { file, is_unix, has_messages, sender: sender.filter(|_| is_unix), unread: None })
     }
 
     /// Makes it an anchor's. Its first `copied` bytes have gone along with the program.
     pub fn anchor(&mut self, copied: usize) -> Result<()> {
         self.unread = self.is_unix.then(Unread::default);
-        self.was_shut = self.is_unix && refuses_bytes(&self.file);
-        // After a half-close the server reads a clean end, whatever is left unread.
-        if let Some(unread) = self.unread.as_ref().filter(|_| self.was_shut) {
-            unread.on_receipt(self.as_fd(), u64::MAX);
-        }
         let mut skipped = vec![0; copied];
         if copied == 0 {
             return Ok(());
@@ -87,11 +73,7 @@ impl Socket {
             return Err(Errno::NODATA);
         }
         let Some(unread) = &self.unread else { return Ok(()) };
-        unread.keep_last(self.as_fd(), &mut skipped, false)?;
-        if refuses_bytes(&self.file) {
-            unread.release(self.as_fd());
-        }
-        Ok(())
+        unread.keep_last(self.as_fd(), &mut skipped, false)
     }
 
     /// For a Unix socket. The kernel counts one byte too many while it frees the last buffer. A close
@@ -101,22 +83,25 @@ impl Socket {
             && !readiness(self).contains(PollFlags::ERR)
     }
 
-    /// Whether what is kept leaves a server with a small buffer no room to write.
-    pub fn blocks_peer(&self) -> bool {
-        self.unread.as_ref().is_some_and(|it| it.is_kept() && is_peer_blocked(&self.file))
+    /// For a Unix socket whose peer has accepted it. False if that cannot be told.
+    pub fn has_peer_closed(&self) -> bool {
+        has_peer_closed(&self.file)
     }
 
-    /// For a server that has stopped reading for good, and so would read no reset.
-    pub fn unblock_peer(&self) {
-        self.unread.iter().filter(|_| self.blocks_peer()).for_each(|it| it.release(self.as_fd()));
+    pub fn keeps_unread(&self) -> bool {
+        self.unread.as_ref().is_some_and(Unread::is_kept)
+    }
+
+    /// Whether what is kept leaves a server with a small buffer no room to write.
+    pub fn blocks_peer(&self) -> bool {
+        self.keeps_unread() && is_peer_blocked(&self.file)
+    }
+
+    pub fn on_receipt(&self, count: u64) {
+        self.unread.iter().for_each(|it| it.on_receipt(self.as_fd(), count));
     }
 
     pub fn send(&self, piece: &Piece) -> Result<usize> {
-        if piece.kind == Kind::Receipt {
-            let count = u64::from_be_bytes(piece.data[..].try_into().map_err(|_| Errno::PROTO)?);
-            self.unread.iter().for_each(|it| it.on_receipt(self.as_fd(), count));
-            return Ok(piece.data.len());
-        }
         let mut flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
         flags.set(SendFlags::OOB, piece.kind == Kind::Urgent);
         let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];

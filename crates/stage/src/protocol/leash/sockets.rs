@@ -112,7 +112,7 @@ pub(crate) enum Fate {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Unanchored {
     pub inodes: Vec<u64>,
-    pub has_unix: bool,
+    pub are_unix: Vec<bool>,
     /// For `ps`.
     pub summary: String,
 }

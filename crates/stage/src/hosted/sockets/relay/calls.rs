@@ -1,7 +1,7 @@
 //! A relay's calls on its stream.
 
 use bytes::Bytes;
-use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request};
+use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request, Status};
 
 use super::{Connecting, Ending, READ_BYTES_MIN, Relay, Role, ToSocket};
 use crate::hosted::sockets::records::{self, Kind};
@@ -16,6 +16,7 @@ impl Relay {
         let Some(stream) = self.stream else { return };
         let (next_read, awaits_receipt) = (self.next_read(), self.awaits_receipt());
         let is_short = self.is_short();
+        self.control.iter_mut().for_each(|it| it.call(caller, !self.is_closed));
         let Self { to_socket, to_stream, .. } = self;
         let is_ending = to_stream.ending == Some(Ending::Clean)
             && to_stream.writes.is_empty()
@@ -23,7 +24,7 @@ impl Relay {
             && !std::mem::replace(&mut to_stream.is_shut, true);
         if is_ending && self.role == Role::Anchor && self.is_unix && !self.is_closed {
             to_stream.writes.push_back(records::encode(Kind::End, &[]));
-        } else if is_ending && (awaits_receipt || !self.is_closed) {
+        } else if is_ending && (awaits_receipt || !self.is_closed || to_stream.was_reset) {
             caller.cx.call(Request::Shutdown(stream, Direction::Write));
         }
         if let (Some(data), None) = (to_stream.writes.front().cloned(), to_stream.writing) {
@@ -47,7 +48,10 @@ impl Relay {
         let is_watched = (to_socket.has_ended || self.is_unix) && to_stream.ending.is_none()
             || self.role == Role::Anchor && self.is_unix;
         if is_watched && !to_stream.is_refused && to_stream.watching.is_none() {
-            to_stream.watching = Some(caller.call(Request::Wait(vec![(stream, Interest::Broken)])));
+            to_stream.watching = Some(caller.call(match to_stream.has_no_reader {
+                false => Request::Wait(vec![(stream, Interest::Broken)]),
+                true => Request::Status(stream),
+            }));
         }
         self.account();
     }
@@ -56,6 +60,10 @@ impl Relay {
     pub fn completed(&mut self, call: CallId, result: Result<Reply, CallError>) -> bool {
         let is_passing = result.as_ref().is_err_and(CallError::may_be_retried);
         let is_it = |it: &mut CallId| *it == call;
+        if let Some(control) = &mut self.control {
+            control.completed(call, &result);
+            self.to_socket.ends_in_reset |= control.is_lost;
+        }
         if let Some(connecting) = self.connecting.take_if(|it| it.call == Some(call)) {
             let is_vacant =
                 matches!(result, Err(CallError::NoSuchName(_) | CallError::ConnectionRefused));
@@ -85,7 +93,15 @@ impl Relay {
                 }
             }
         } else if self.to_stream.watching.take_if(is_it).is_some() {
-            self.to_stream.is_refused |= !is_passing && result != Err(CallError::Cancelled);
+            match result {
+                Ok(Reply::Ready(_)) => self.to_stream.has_no_reader = true,
+                Ok(Reply::Status(Status { writing_lost: true, .. })) => {
+                    (self.to_stream.is_refused, self.to_socket.ends_in_reset) = (true, true);
+                }
+                _ => {
+                    self.to_stream.is_refused |= !is_passing && result != Err(CallError::Cancelled)
+                }
+            }
         } else if self.abandoning.take_if(is_it).is_some() && !is_passing {
             self.stream = None;
         }
@@ -128,16 +144,22 @@ impl Relay {
         let is_clean = match self.to_stream.ending {
             Some(Ending::Unproved) => return,
             Some(Ending::Reset) => false,
-            Some(Ending::Clean) | None => !self.is_lost,
+            Some(Ending::Clean) | None => !self.is_lost && !self.to_stream.was_reset,
         };
-        let waiting = [self.to_socket.reading.map(|it| it.0), self.to_stream.watching];
+        let control = self.control.as_ref();
+        let streams = [stream].into_iter().chain(control.map(|it| it.stream));
+        let reading = self.to_socket.reading.map(|it| it.0);
+        let waiting = [reading, self.to_stream.watching, control.and_then(|it| it.reading)];
+        if control.is_some_and(|it| !it.is_flushed()) {
+            return;
+        }
         if is_clean {
-            caller.cx.call(Request::Close(stream));
+            streams.for_each(|it| _ = caller.cx.call(Request::Close(it)));
             self.stream = None;
-        } else if waiting != [None, None] {
+        } else if waiting != [None; 3] {
             waiting.into_iter().flatten().for_each(|call| caller.cx.cancel(call));
         } else if self.abandoning.is_none() {
-            self.abandoning = Some(caller.call(Request::Spawn { give: vec![stream] }));
+            self.abandoning = Some(caller.call(Request::Spawn { give: streams.collect() }));
         }
     }
 }

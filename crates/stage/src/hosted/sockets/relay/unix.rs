@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 use rustix::event::PollFlags;
 use rustix::net::{Shutdown, shutdown};
 
-use super::{Ending, Next, Relay, Role, ToSocket};
+use super::{Ending, Next, Relay, Role};
 use crate::hosted::sockets::records::{self, Kind};
 use crate::hosted::sockets::socket::Socket;
-use crate::sockets::socket_calls::{expects_seal, readiness};
+use crate::sockets::socket_calls::readiness;
 
 /// A peer that reads no more has mostly closed or been lost. That news may follow, and says more.
 const REFUSE_AFTER: Duration = Duration::from_secs(1);
@@ -41,36 +41,16 @@ impl Relay {
             && !(self.to_socket.has_ended || self.is_lost)
     }
 
-    /// A server that has shut down for writing can still close with bytes unread. No read of its anchor's would show that.
-    pub(super) fn note_reset_after_end(&mut self, ready: PollFlags) {
-        let is_reset = self.to_stream.was_reset || ready.contains(PollFlags::ERR);
-        if self.is_unix && self.role == Role::Anchor && is_reset && self.to_stream.ending.is_some()
-        {
-            (self.to_stream.ending, self.to_socket.is_refused) = (Some(Ending::Reset), true);
-        }
-    }
-
-    /// Only the end of the stream says whether such a server's close was a reset.
-    pub(super) fn awaits_anchors_end(&self) -> bool {
-        let ToSocket { is_shut, is_refused, has_ended, .. } = self.to_socket;
-        self.hears_receipts() && is_shut && !is_refused && !has_ended
-    }
-
-    /// Though both sides have shut down for writing, that can happen until the server has read all.
+    /// Though no more bytes pass either way, a close still resets the peer of a side that leaves some unread.
     pub(super) fn may_yet_be_reset(&self, socket: &Socket) -> bool {
-        let Self { to_socket, to_stream, .. } = self;
-        let has_ended = matches!(to_stream.ending, Some(Ending::Unproved | Ending::Clean));
-        match self.role {
-            _ if !socket.is_unix || !has_ended || self.is_lost => false,
-            Role::Anchor => {
-                (to_socket.is_shut || socket.was_shut)
-                    && !to_stream.is_refused
-                    && !socket.has_peer_read_all()
-            }
-            // A program that has closed its socket with no shutdown has left no seal.
-            Role::Caller => self.awaits_anchors_end() && expects_seal(socket),
-            Role::Callee => false,
+        if self.is_lost || self.to_stream.ending == Some(Ending::Reset) {
+            return false;
         }
+        // A server may yet reset its client, and a client its server until it has read what the anchor keeps.
+        let is_at_risk = self.role == Role::Caller && !self.is_deserted || socket.keeps_unread();
+        self.to_socket.ends_in_reset
+            || self.control.as_ref().is_some_and(|it| !it.has_ended)
+                && (is_at_risk && !socket.has_peer_closed() || !socket.has_peer_read_all())
     }
 
     pub(super) fn note_if_told(&mut self, socket: &Socket) {
@@ -106,7 +86,8 @@ impl Relay {
         let is_idle = to_socket.reading.is_some() && to_socket.pieces.is_empty();
         let is_due =
             to_stream.is_refused && to_stream.ending.is_none() && !to_stream.has_passed_refusal;
-        if !(socket.is_unix && !self.is_lost && is_idle && is_due) {
+        // A server that waits for room to write would never read the rest.
+        if !(socket.is_unix && is_due && (!self.is_lost && is_idle || socket.blocks_peer())) {
             return Next::Event;
         } else if to_stream.refused_at.get_or_insert_with(Instant::now).elapsed() < REFUSE_AFTER {
             return Next::Look;
@@ -119,21 +100,19 @@ impl Relay {
         Next::Refuse
     }
 
-    /// How long a server has had no room to write for what is kept, while the receipt that would free that waits
-    /// behind an upload which the server does not read. To free it unasked could hide a reset from the server.
-    pub(super) fn standstill(&mut self, socket: &Socket) -> Option<Duration> {
-        let ToSocket { pieces, stuck, taken, .. } = &mut self.to_socket;
-        let is_stuck =
-            !pieces.is_empty() && self.to_stream.writes.is_empty() && socket.blocks_peer();
-        stuck.take_if(|it| !is_stuck || it.1 != *taken);
-        is_stuck.then(|| stuck.get_or_insert_with(|| (Instant::now(), *taken)).0.elapsed())
-    }
-
-    pub(super) fn give_receipt(&mut self, socket: &Socket) {
-        match self.role {
-            _ if !socket.is_unix || self.decoder.is_none() || self.to_stream.is_refused => {}
-            Role::Anchor => self.confirm_delivery(),
-            Role::Caller | Role::Callee => self.confirm_reading(socket),
+    pub(super) fn exchange_receipts(&mut self, socket: &Socket) {
+        let Some(control) = &mut self.control else { return };
+        if self.role == Role::Anchor {
+            control.passed.inspect(|&count| socket.on_receipt(count));
+            if !self.to_stream.is_refused && (self.to_stream.writing.is_none() || self.is_closed) {
+                self.confirm_delivery();
+            }
+        } else if self.to_stream.ending != Some(Ending::Reset)
+            && !self.to_stream.was_reset
+            && socket.has_peer_read_all()
+        {
+            // See `unread`.
+            control.due = Some(self.to_socket.taken);
         }
     }
 
@@ -147,24 +126,6 @@ impl Relay {
         if receipt > to_socket.receipt.unwrap_or(0) {
             to_socket.receipt = Some(receipt);
             to_stream.writes.push_back(records::encode(kind, &to_socket.taken.to_be_bytes()));
-        }
-    }
-
-    /// See `unread`. After a half-close the server reads a clean end, whatever is left unread.
-    fn confirm_reading(&mut self, socket: &Socket) {
-        let Self { to_socket, to_stream, .. } = self;
-        if to_stream.is_shut || to_stream.was_reset {
-            return;
-        }
-        let count = match to_stream.ending {
-            Some(Ending::Reset) => return,
-            Some(_) if to_socket.is_shut || !readiness(socket).contains(PollFlags::HUP) => u64::MAX,
-            _ if socket.has_peer_read_all() => to_socket.taken,
-            _ => return,
-        };
-        if Some(count) > to_socket.receipt {
-            to_socket.receipt = Some(count);
-            to_stream.writes.push_back(records::encode(Kind::Receipt, &count.to_be_bytes()));
         }
     }
 }
