@@ -12,6 +12,10 @@ use crate::system;
 const AF_UNIX: u16 = 1;
 const AF_INET: u16 = 2;
 const AF_INET6: u16 = 10;
+const GETSOCKOPT: usize = system::number(55, 209);
+const SOL_SOCKET: usize = 1;
+const SO_TYPE: usize = 3;
+const SOCK_DGRAM: u32 = 2;
 const IP_SIZES: [u32; 2] = [16, 28];
 const PADDED_BYTES: usize = 32;
 
@@ -60,6 +64,20 @@ unsafe fn announce(socket: usize, address: *const u8, size: u32) -> Option<u64> 
         word.fetch_or(bit, Relaxed);
     }
     None
+}
+
+/// A socket for datagrams that the program connects is one on which it will send. Those that the C library connects
+/// only to sort addresses do not come here. The address must be null or have that size.
+pub unsafe fn announce_connect(socket: usize, address: *const u8, size: u32) {
+    let (mut kind, mut length) = (0_u32, size_of::<u32>() as u32);
+    let places = [(&raw mut kind).expose_provenance(), (&raw mut length).expose_provenance()];
+    // SAFETY: the kernel writes those two numbers, and the rest is the caller's promise.
+    unsafe {
+        system::call(GETSOCKOPT, [socket, SOL_SOCKET, SO_TYPE, places[0], places[1]]);
+        if kind == SOCK_DGRAM && IP_SIZES.contains(&size) {
+            announce(socket, address, size);
+        }
+    }
 }
 
 fn remember(announced: Option<u64>, sent: isize) -> isize {

@@ -38,6 +38,7 @@ fn without_waiting(socket: usize, call: &dyn Fn() -> i32) -> i32 {
 interpose! {
     /// A program may count on a signal to end its wait for a server, so the error stands if there is such a wait.
     fn connect(socket: usize, address: usize, size: usize) -> i32 {
+        crate::datagrams::announce_connect(socket, address as *const u8, size as u32);
         let call = || next!(connect(socket, address, size) -> i32);
         loop {
             let result = call();

@@ -91,7 +91,7 @@ impl Warden {
     pub(super) fn note_contact(&mut self, call: &Call, is_declared: bool) -> Option<()> {
         let contacts = &mut self.sockets.contacts;
         if call.number == libc::SYS_socket {
-            contacts.made += 1;
+            contacts.made += usize::from(call.arguments[0] as i32 == libc::AF_UNIX);
         } else if call.number != libc::SYS_listen {
             let socket = call.socket().filter(|it| socket_domain(it) == Ok(AddressFamily::UNIX))?;
             let path = call.path();

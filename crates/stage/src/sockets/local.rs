@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::io::{BufRead, BufReader};
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixDatagram;
@@ -48,11 +48,11 @@ const NAME_CACHE: &str = "/run/nscd";
 pub(super) struct LocalServers {
     /// The id of the kernel's boot.
     machine: String,
-    /// A network, with the first address that was called in it.
+    /// A network, and what the program has done in it that ties it there.
     network: Option<(u64, String)>,
     /// The local addresses to which it has sent datagrams that no other program took, by their ports. Later ones are
-    /// not announced, so each move looks for a server again.
-    unanswered: BTreeMap<u16, String>,
+    /// not announced, so each move looks for a server again. Each comes with whether the program had the port itself.
+    unanswered: BTreeMap<u16, (String, bool)>,
     /// The directories that have Unix sockets which were called, each with the first, and with its device and inode.
     /// A socket's own would change when its server restarts.
     directories: BTreeMap<OsString, (String, Option<(u64, u64)>)>,
@@ -77,10 +77,7 @@ impl Warden {
             Name::Ip(_) | Name::Abstract(_) => None,
         };
         let (socket, network) = (call.socket()?, own_network().ok()?);
-        let is_own = || {
-            let mut all = self.cell.processes().into_iter().flatten().flat_map(sockets_of);
-            all.any(|it| serves(&it, &socket, &name))
-        };
+        let is_own = || self.is_own_server(&socket, &name);
         let is_stream = socket_type(&socket) == Ok(SocketType::STREAM);
         // Its own server may begin to listen just before the probe.
         let is_forwarded = |it| {
@@ -93,7 +90,7 @@ impl Warden {
         let known = &mut self.sockets.local;
         match directory {
             Some(directory) => _ = known.directories.insert(directory, (name.to_string(), None)),
-            None => known.network = Some((network, name.to_string())),
+            None => known.network = Some((network, has_called(&name))),
         }
         Some(())
     }
@@ -103,19 +100,17 @@ impl Warden {
         let name = call.address()?.canonical();
         if let Name::Ip(address) = name {
             let is_new = !self.sockets.local.unanswered.contains_key(&address.port());
-            (is_local(address) && is_new && network_of(call.socket()?) == own_network().ok()?)
-                .then_some(())?;
-            self.sockets.local.unanswered.insert(address.port(), name.to_string());
+            let socket = (is_local(address) && is_new).then(|| call.socket())??;
+            (network_of(&socket) == own_network().ok()?).then_some(())?;
+            let is_own = self.is_own_server(&socket, &name);
+            self.sockets.local.unanswered.insert(address.port(), (name.to_string(), is_own));
         }
         self.note_local_server(call)
     }
 
     pub(super) fn save_local_servers(&mut self) -> io::Result<LocalServers> {
-        if self.sockets.local.network.is_none() && !self.sockets.local.unanswered.is_empty() {
-            let (network, own, known) =
-                (own_network()?, self.own_sockets(), &mut self.sockets.local);
-            let name = servers_ports(false, &own).find_map(|port| known.unanswered.get(&port));
-            known.network = name.map(|name| (network, name.clone()));
+        if self.sockets.local.network.is_none() {
+            self.sockets.local.network = Some(own_network()?).zip(self.tie_by_datagrams());
         }
         let mut saved = LocalServers { machine: machine()?, ..self.sockets.local.clone() };
         saved.directories.iter_mut().for_each(|(path, it)| it.1 = self.identify(path.as_ref()));
@@ -128,14 +123,41 @@ impl Warden {
         let by_network = saved.network.iter().filter(|it| is_elsewhere || it.0 != network);
         let by_path = (saved.directories.iter())
             .filter(|(path, it)| is_elsewhere || self.identify(path.as_ref()) != it.1);
-        if let Some(name) = by_network.map(|it| &it.1).chain(by_path.map(|it| &it.1.0)).next() {
+        let mut ties =
+            by_network.map(|it| it.1.clone()).chain(by_path.map(|it| has_called(&it.1.0)));
+        if let Some(tie) = ties.next() {
             return Err(io::Error::other(format!(
-                "it has called its machine's own server at {name}, which on the target would be \
-                 another; it moves if it calls an address that means the same everywhere"
+                "{tie}, which on the target would be another; it moves if it calls an address that \
+                 means the same everywhere"
             )));
         }
         self.sockets.local = saved.clone();
         Ok(())
+    }
+
+    /// Why the datagrams that no server was seen to take may have reached one all the same.
+    fn tie_by_datagrams(&self) -> Option<String> {
+        if let Some(program) = self.sockets.unheard.maker() {
+            return Some(format!(
+                "`{program}` has had a socket for datagrams that it never connected, and is out of \
+                 the preloaded library's reach, so it may have called its machine's own server"
+            ));
+        }
+        let unanswered = Some(&self.sockets.local.unanswered).filter(|it| !it.is_empty())?;
+        let served = servers_ports(false, &self.own_sockets()).find_map(|it| unanswered.get(&it));
+        served.map(|it| has_called(&it.0)).or_else(|| {
+            let is_vacant = |it: &(&u16, &(_, bool))| *it.0 != NAME_SERVERS_PORT && !it.1.1;
+            let (_, (name, _)) = unanswered.iter().find(is_vacant).filter(|_| may_forward())?;
+            Some(format!(
+                "it has sent datagrams to {name}, which the packet filter may lead to its machine's \
+                 own server"
+            ))
+        })
+    }
+
+    fn is_own_server(&self, caller: &OwnedFd, name: &Name) -> bool {
+        let mut all = self.cell.processes().into_iter().flatten().flat_map(sockets_of);
+        all.any(|it| serves(&it, caller, name))
     }
 
     /// By their inodes.
@@ -159,6 +181,21 @@ pub(super) fn as_connect(call: &Call) -> Option<Call> {
         _ => return None,
     });
     Some(connect)
+}
+
+fn has_called(name: impl std::fmt::Display) -> String {
+    format!("it has called its machine's own server at {name}")
+}
+
+/// The packet filter forwards a port only where it tracks connections, as it then does that of a datagram to ourselves.
+/// To probe the port itself would give its server a datagram that the program never sent.
+fn may_forward() -> bool {
+    let tracks = || {
+        let probe = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0))?;
+        probe.send_to(&[], probe.local_addr()?)?;
+        fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count")
+    };
+    tracks().is_ok_and(|count| count.trim() != "0")
 }
 
 fn is_local(address: SocketAddr) -> bool {

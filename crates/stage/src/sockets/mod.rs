@@ -25,6 +25,7 @@ pub(crate) mod sender;
 pub(crate) mod socket_calls;
 mod survey;
 mod swap;
+mod unheard;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -58,6 +59,7 @@ use self::queue::Queue;
 use self::socket_calls::{Ends, is_unix, readiness, state, tcp_info, unacknowledged_bytes};
 pub(crate) use self::survey::Listing;
 use self::survey::{Found, Survey};
+use self::unheard::Unheard;
 use crate::Plan;
 use crate::protocol::leash::{FromWarden, RelayId, SocketNews, SocketOrder, Unanchored};
 use crate::protocol::parcel;
@@ -99,6 +101,7 @@ pub(crate) struct Sockets {
     declared: Vec<Declared>,
     contacts: Contacts,
     local: LocalServers,
+    unheard: Unheard,
     /// The program's listeners at the plan's Unix paths, with their places among those.
     served_paths: Vec<(usize, Watch)>,
     /// The TCP sockets that an anchor may be about to get, each with the `SO_LINGER` that the program gave it.
@@ -185,7 +188,9 @@ impl Sockets {
         let shutdown = (libc::SYS_shutdown, filter::When::Always);
         let of_listeners = self.port.iter().map(|_| shutdown);
         let mut more = vec![shutdown];
-        more.extend(local::RULES.into_iter().filter(|_| self.port.is_none()));
+        more.extend(
+            local::RULES.into_iter().chain(unheard::rules()).filter(|_| self.port.is_none()),
+        );
         (
             needed.chain(of_exits).chain(of_listeners).chain(self.contacts.rules(more)).collect(),
             count.is_some(),
@@ -382,6 +387,7 @@ impl Warden {
             self.seal_before_shutdown(call);
             return self.shut_listener(call);
         } else if let Some(datagram) = local::as_connect(call) {
+            (call.number == libc::SYS_sendto).then(|| self.sockets.unheard.on_addressed(call));
             is_programs.then(|| self.note_datagram(&datagram));
             return (call.number == libc::SYS_close).then_some(Ok(()));
         } else if crashes::rules().any(|it| it.0 == call.number) {
@@ -394,8 +400,16 @@ impl Warden {
         let answer = is_ours.then(answer).flatten();
         is_programs.then(|| self.note_contact(call, answer.is_some()));
         // A worker may be started on any node, so it cannot count on one machine's servers.
-        let is_call = call.number == libc::SYS_connect && self.sockets.port.is_none();
-        (is_programs && is_call && answer.is_none()).then(|| self.note_local_server(call));
+        if is_programs && self.sockets.port.is_none() && answer.is_none() {
+            match call.number {
+                libc::SYS_socket => self.sockets.unheard.on_made(call),
+                libc::SYS_connect => {
+                    self.sockets.unheard.on_addressed(call).then(|| self.note_datagram(call));
+                    self.note_local_server(call);
+                }
+                _ => {}
+            }
+        }
         answer
     }
 

@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -214,18 +215,36 @@ fn a_tcp_server_is_reset_if_the_node_dies_before_its_anchor_has_the_connection()
     [mover, job].into_iter().for_each(|it| drop(it.finish()));
 }
 
-/// Expected to fail: only bytes of the server's own that lie unread can reset it.
+/// Only bytes of the server's own that lie unread can reset it. Its client is told, which goes beyond the kernel.
 #[test]
-#[should_panic(expected = "it passed for a clean end")]
-fn a_unix_server_is_reset_if_its_clients_anchor_is_lost() {
-    let rig = cluster("--nodes 3");
-    let (job, server) = start_with(&rig, "", "pause()");
+fn a_unix_server_reads_the_loss_of_its_clients_anchor_as_it_reads_any_clients_death() {
+    let rig = cluster("--nodes 5");
+    let program = "it.send(b'half'); pause()
+try: it.recv(1)
+except ConnectionResetError: print('reset')";
+    let (mut job, mut server) = start_with(&rig, "", program);
     let left = rig.stage(CLIENT)["node"].as_str().unwrap().to_owned();
-    rig.ok(&rig.move_command(CLIENT));
+    rig.move_to_empty_node(CLIENT);
     rig.signal_node(&left, Signal::KILL);
-    let ending = io::read_to_string(server);
-    job.finish();
-    assert!(ending.is_err(), "it passed for a clean end");
+    let seen = |server: &mut UnixStream| io::read_to_string(server).map_err(|it| it.kind());
+    let after_the_loss = seen(&mut server);
+    job.feed(
+        b"
+",
+    );
+    assert_eq!(
+        job.finish().expect(0, &[]),
+        "reset
+"
+    );
+
+    fs::remove_file(rig.path().join("server.sock")).unwrap();
+    let listener = super::differences::listen(&rig, "server.sock");
+    let mut plain = Job::start(Command::new("env").args(CLIENT.split(' ')).current_dir(rig.path()));
+    assert_eq!(plain.read_line(), "paused");
+    plain.signal(Signal::KILL);
+    assert_eq!(after_the_loss, seen(&mut listener.accept().unwrap().0));
+    assert_eq!(after_the_loss.unwrap(), "half");
 }
 
 /// A program with a sandbox goes on without the filter after a move, so its half-close gets no seal.

@@ -13,7 +13,7 @@ mkdir own; "$0" certs --out pki arbiter here there
 keys() { echo --cacert pki/ca.pem --cert "pki/$1.pem" --key "pki/$1.key"; }
 node() { echo node --name "$1" --listen "$2:7400" --arbiter 10.9.0.1:7401 --allow-root --shared-paths "$PWD" "$(keys "$1")"; }
 ip link add near type veth peer name far; ip address add 10.9.0.1/24 dev near; ip link set near up
-nft 'add table ip own; add chain ip own out { type nat hook output priority 0; }; add rule ip own out tcp dport 7004 redirect to :7000'
+[ -z "$1" ] || nft "add table ip own; add chain ip own out { type nat hook output priority 0; }; add rule ip own out $1"
 exec </dev/null >log 2>&1
 "$0" arbiter --listen 10.9.0.1:7401 --members 10.9.0.1:7401 --data-dir arbiter $(keys arbiter) &
 "$0" $(node here 10.9.0.1) &
@@ -26,10 +26,14 @@ ip link set far netns $!
 const CLIENT: &str = "/usr/bin/python3 client.py";
 const SENDER: &str = r#"
 #include <netinet/in.h>
-int main(int count) {
-    struct sockaddr_in server = {AF_INET, htons(7003), {htonl(INADDR_LOOPBACK)}};
-    int it = socket(AF_INET, SOCK_DGRAM, 0);
-    if (count > 1) return sendto(it, 0, 0, 0, (void *)&server, sizeof server);
+#include <sys/un.h>
+int main(int count, char **arguments) {
+    struct sockaddr_in server = {AF_INET, htons(atoi(arguments[2])), {htonl(INADDR_LOOPBACK)}};
+    struct sockaddr_un log = {AF_UNIX, "own/log.sock"};
+    int way = *arguments[1], it = socket(way == 'u' ? AF_UNIX : AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+    if (way == 'u') return sendto(it, 0, 0, 0, (void *)&log, sizeof log);
+    if (way == 't') return sendto(it, 0, 0, 0, (void *)&server, sizeof server);
+    if (way == 'c') return connect(it, (void *)&server, sizeof server) || send(it, 0, 0, 0);
     return sendmsg(it, &(struct msghdr){&server, sizeof server}, 0);
 }
 "#;
@@ -37,57 +41,93 @@ int main(int count) {
 #[test]
 fn a_stage_that_has_called_its_machines_own_server_moves_only_where_that_is_the_same() {
     let own = "with socket.create_server(('127.0.0.1', 7001)): socket.create_connection(('127.0.0.1', 7001)).close()";
-    moves_unless_refused(&[
-        ("socket.create_connection(('localhost', 7000)).close()", Some("127.0.0.1:7000")),
-        ("socket.socket(socket.AF_UNIX).connect('own/it.sock')", Some("own/it.sock")),
-        ("socket.socket(socket.AF_UNIX).connect('it.sock')", None),
-        ("socket.create_connection(('10.9.0.1', 7000)).close()", None),
-        ("socket.getaddrinfo('localhost', None)", None),
-        ("socket.getaddrinfo(None, 7000, flags=socket.AI_PASSIVE)", None),
-        ("socket.socket().connect_ex(('127.0.0.1', 7002))", None),
-        (own, None),
-    ]);
+    moves_unless_refused(
+        "",
+        &[
+            ("socket.create_connection(('localhost', 7000)).close()", Some("127.0.0.1:7000")),
+            ("socket.socket(socket.AF_UNIX).connect('own/it.sock')", Some("own/it.sock")),
+            ("socket.socket(socket.AF_UNIX).connect('it.sock')", None),
+            ("socket.create_connection(('10.9.0.1', 7000)).close()", None),
+            ("socket.getaddrinfo('localhost', None)", None),
+            ("socket.getaddrinfo(None, 7000, flags=socket.AI_PASSIVE)", None),
+            ("socket.socket().connect_ex(('127.0.0.1', 7002))", None),
+            (own, None),
+        ],
+    );
 }
 
 #[test]
 fn so_does_one_that_has_sent_it_a_datagram() {
     let late = "socket.socket(type=2).sendto(b'x', ('127.0.0.1', 7005)); open('late', 'w').close()";
-    moves_unless_refused(&[
-        ("socket.socket(type=2).sendto(b'x', ('127.0.0.1', 7003))", Some("127.0.0.1:7003")),
-        (
-            "socket.socket(10, 2).sendmsg([b'x'], [], 0, ('::ffff:127.0.0.1', 7003))",
-            Some("127.0.0.1:7003"),
-        ),
-        ("socket.socket(1, 2).sendto(b'x', 'own/log.sock')", Some("own/log.sock")),
-        ("assert os.system('./sender sendto') == 0", Some("127.0.0.1:7003")),
-        ("socket.socket(type=2).sendto(b'x', ('10.9.0.1', 7003))", None),
-        ("socket.socket(type=2).sendto(b'x', ('127.0.0.1', 7002))", None),
-        (
-            "it = socket.socket(type=2); it.bind(('', 0)); it.sendto(b'x', it.getsockname()); it.recv(1); it.close()",
-            None,
-        ),
-        (late, Some("127.0.0.1:7005")),
-    ]);
+    moves_unless_refused(
+        "",
+        &[
+            ("socket.socket(type=2).sendto(b'x', ('127.0.0.1', 7003))", Some("127.0.0.1:7003")),
+            (
+                "socket.socket(10, 2).sendmsg([b'x'], [], 0, ('::ffff:127.0.0.1', 7003))",
+                Some("127.0.0.1:7003"),
+            ),
+            ("socket.socket(1, 2).sendto(b'x', 'own/log.sock')", Some("own/log.sock")),
+            ("assert os.system('./sender to 7003') == 0", Some("127.0.0.1:7003")),
+            ("socket.socket(type=2).sendto(b'x', ('10.9.0.1', 7003))", None),
+            ("socket.socket(type=2).sendto(b'x', ('127.0.0.1', 7002))", None),
+            (
+                "it = socket.socket(type=2); it.bind(('', 0)); it.sendto(b'x', it.getsockname()); it.recv(1); it.close()",
+                None,
+            ),
+            (late, Some("127.0.0.1:7005")),
+        ],
+    );
 }
 
-/// Expected to fail: a filter cannot tell such a call from one on a connection.
 #[test]
-#[should_panic(expected = "it has left its server")]
-fn so_does_a_static_one_that_has_used_sendmsg() {
-    moves_unless_refused(&[("assert os.system('./sender') == 0", Some("127.0.0.1:7003"))]);
+fn so_does_a_static_one_unless_its_datagrams_are_known_to_have_gone_elsewhere() {
+    let unheard = Some("`sender` has had a socket for datagrams that it never connected");
+    moves_unless_refused(
+        "",
+        &[
+            ("assert os.system('./sender message 7003') == 0", unheard),
+            ("assert os.system('./sender unix 0') == 0", unheard),
+            ("assert os.system('./sender connect 7003') == 0", Some("127.0.0.1:7003")),
+            ("assert os.system('./sender connect 7002 && ./sender to 7002') == 0", None),
+            ("socket.socket(type=2).close(); socket.if_nametoindex('lo')", None),
+        ],
+    );
 }
 
 #[test]
 fn so_does_one_whose_server_is_behind_the_packet_filter() {
     let call = "socket.create_connection(('127.0.0.1', 7004)).close()";
-    moves_unless_refused(&[(call, Some("127.0.0.1:7004"))]);
+    moves_unless_refused("tcp dport 7004 redirect to :7000", &[(call, Some("127.0.0.1:7004"))]);
 }
 
-/// Each case is a line of Python, and the address that is then to keep its stage on its machine.
-fn moves_unless_refused(cases: &[(&str, Option<&str>)]) {
+#[test]
+fn so_does_one_whose_datagrams_the_packet_filter_may_have_forwarded() {
+    let forwarded = Some("127.0.0.1:7004, which the packet filter may lead");
+    moves_unless_refused(
+        "udp dport 7004 redirect to :7003",
+        &[
+            ("socket.socket(type=2).sendto(b'x', ('127.0.0.1', 7004))", forwarded),
+            (
+                "with socket.socket(type=2) as it: it.connect(('127.0.0.1', 7004)); it.send(b'x')",
+                forwarded,
+            ),
+            ("assert os.system('./sender connect 7004') == 0", forwarded),
+            ("socket.getaddrinfo(None, 7004, flags=socket.AI_PASSIVE)", None),
+            (
+                "with socket.socket(type=2) as it: it.bind(('', 0)); it.sendto(b'x', it.getsockname())",
+                None,
+            ),
+        ],
+    );
+}
+
+/// Each case is a line of Python, and the address that is then to keep its stage on its machine. `rule` is one
+/// for that machine's packet filter.
+fn moves_unless_refused(rule: &str, cases: &[(&str, Option<&str>)]) {
     let rig = Rig::with(|sandbox| {
         let (model, mut bash) = (sandbox.command(""), Command::new("bash"));
-        bash.args(["-c", CLUSTER]).arg(model.get_program()).current_dir(sandbox.path());
+        bash.args(["-c", CLUSTER]).arg(model.get_program()).arg(rule).current_dir(sandbox.path());
         bash.envs(model.get_envs().map(|(name, value)| (name, value.unwrap())));
         bash
     });
@@ -120,7 +160,7 @@ fn moves_unless_refused(cases: &[(&str, Option<&str>)]) {
         match refusal {
             Some(name) => {
                 assert!(!rig.run(&leave).status.success(), "it has left its server");
-                rig.fails(&leave, 1, &["has called its machine's own server at", name])
+                rig.fails(&leave, 1, &["its machine's own server", name])
             }
             None => drop(rig.ok(&leave)),
         }

@@ -306,24 +306,36 @@ int main(void) {
     resets_each_connection(rig(), SERVER, &["-static"], 40);
 }
 
-fn resets_at_any_signal(rig: &Rig) {
-    let service = Service::forking(rig);
-    let answers = [libc::SIGTERM, libc::SIGHUP, libc::SIGALRM, libc::SIGPIPE]
-        .map(|signal| io::read_to_string(service.call(&format!("end signal {signal}"))));
-    service.stop();
-    assert!(answers.iter().all(Result::is_err), "it passed for a clean end: {answers:?}");
+/// What clients read if the child that serves each is ended by a signal that is no crash.
+fn after_terminations(address: &str) -> [Result<String, ErrorKind>; 4] {
+    [libc::SIGTERM, libc::SIGHUP, libc::SIGALRM, libc::SIGPIPE].map(|signal| {
+        io::read_to_string(call(address, &format!("end signal {signal}"))).map_err(|it| it.kind())
+    })
 }
 
 #[test]
 fn so_is_the_termination_of_such_a_child() {
-    resets_at_any_signal(&rig());
+    let rig = rig();
+    let service = Service::forking(&rig);
+    let answers = after_terminations(&service.1);
+    service.stop();
+    assert!(answers.iter().all(Result::is_err), "it passed for a clean end: {answers:?}");
 }
 
-/// Expected to fail: nothing tells such a node the child from a helper that has none of the server's connections.
+/// Nothing tells such a node the child from a helper that has none of the server's connections.
 #[test]
-#[should_panic(expected = "it passed for a clean end")]
-fn so_is_its_termination_on_a_node_that_is_not_root() {
-    resets_at_any_signal(&without_root());
+fn on_a_node_that_is_not_root_its_termination_ends_the_connection_as_the_kernel_does() {
+    let rig = without_root();
+    let service = Service::forking(&rig);
+    let answers = after_terminations(&service.1);
+    service.stop();
+    let mut plain = std::process::Command::new("env");
+    let plain = Job::start(plain.args(WORKER.split(' ')).arg("forks").current_dir(rig.path()));
+    eventually("it listens", || TcpStream::connect("127.0.0.1:80").is_ok());
+    let kernels = after_terminations("127.0.0.1:80");
+    plain.signal(Signal::KILL);
+    assert_eq!(answers, kernels);
+    assert_eq!(kernels[0].as_deref(), Ok("half"));
 }
 
 #[test]
