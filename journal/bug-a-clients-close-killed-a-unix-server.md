@@ -22,6 +22,12 @@ so that of a lost anchor now waits for them too. `a_socket_for_messages_shows_it
 But a receive that has some bytes stops before an urgent byte without looking at the error, and the next one skips that byte. So the warden sends one just before each reset.
 `sockets::unix::a_peers_crash_is_a_reset_also_after_a_receive_that_got_only_a_part` failed before. A socket with `SO_OOBINLINE` would read the byte, so it gets none, and its receive drops the reset as under the plain kernel.
 
-**What remains.** A stream gets no seal before Linux 5.15, nor in a program that has moved with a sandbox, which goes on without the filter. That program is still killed: `sockets::endings::such_a_program_gets_a_reset_and_lives` is expected to fail.
+**A kernel without urgent bytes.** Linux can be built without them for Unix sockets (`CONFIG_AF_UNIX_OOB`). On such a kernel, version 6.18, nine tests of the sockets failed: programs were killed for want of a seal, and a crash passed for an end. Neither use needs them now.
+
+- Every seal is the sixteen bytes that a socket for messages had. A stream's reader could take them along with the program's bytes. So it counts what is queued before it asks whether a seal is expected, and reads no more than that; once one is expected, it peeks first.
+- A receive also stops after a byte that brings a descriptor. So before a reset the supervisor takes back what the program has yet to read, and sends it again with `/dev/null` on the last byte. That works with `SO_OOBINLINE` too. A `recvmsg` with room for descriptors gets that one.
+- To hold every reset back until the program has read all was written first, and needs no such trick. But the test's program waits for the hang-up before it reads, and would have waited for ever.
+
+**What remains.** A stream gets no seal in a program that has moved with a sandbox, which goes on without the filter. That program is still killed: `sockets::endings::such_a_program_gets_a_reset_and_lives` is expected to fail.
 
 **Cost.** Each half-close of any stage waits for the warden, which was not measured.

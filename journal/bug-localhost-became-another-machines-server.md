@@ -1,6 +1,6 @@
 # After a move, `localhost` was another machine's server
 
-Status: partly fixed. Test: `sockets::local::`, whose first refusal was a move before the fix.
+Status: fixed. Test: `sockets::local::`, whose first refusal was a move before the fix.
 
 **How it showed.** An independent test gave each node a network of its own, with a counter on 127.0.0.1. A program stored 10 records, was moved after five, and counted 5, with status 0.
 
@@ -26,8 +26,16 @@ To block the signals for every lookup would keep an alarm from ending the wait f
 Since later ones are not announced, a move also looks whether a server has appeared at such a port. Where no socket listens at a TCP port, the warden begins a handshake of its own, and counts an answer.
 Tests: `so_does_one_that_has_sent_it_a_datagram` and `so_does_one_whose_server_is_behind_the_packet_filter`. Both failed before.
 
-**What remains.** In a program that the library does not reach, a `sendto` to a Unix address is not heard, nor is any `sendmsg`: `so_does_a_static_one_that_has_used_sendmsg` is expected to fail. A filter cannot see whether that call has an address,
+**What still escaped.** In a program that the library does not reach, a `sendto` to a Unix address is not heard, nor is any `sendmsg`: a test of that was expected to fail. A filter cannot see whether that call has an address,
 so every write of many programs to their connections would wait for the warden. A UDP port that only the packet filter forwards does not count, as a probe would be a datagram that its server reads.
-Nor is any call heard where the filter could not be installed.
+
+**Those now refuse the move,** since nothing can prove them harmless. Tests: `so_does_a_static_one_unless_its_datagrams_are_known_to_have_gone_elsewhere` and `so_does_one_whose_datagrams_the_packet_filter_may_have_forwarded`.
+
+- The filter reports the making of a socket for datagrams, which is rare. If the call comes from the program's own code, as in Go, or the program lacks the library, the socket counts as unheard until a `connect` or a `sendto` shows where it leads.
+  So the resolvers of Go, musl and glibc leave nothing unheard. To report every `sendmsg` that the library has not marked would be exact, but would slow and interrupt each write of a static program that uses that call on connections.
+- A datagram to a vacant local port counts where the network tracks connections, without which nothing is forwarded. An ordinary user can read that count, and cannot read the rules. So a stage that sends metrics to nobody now stays on a machine with a stateful firewall.
+  The library announces the `connect` of a datagram socket for this, because the filter cannot tell it from those with which glibc sorts addresses.
+
+**What remains.** A socket counts as heard from its first `connect` or `sendto`, so a later `sendmsg` on it to another address is missed. No call is heard where the filter could not be installed.
 
 **Cost.** Such a stage holds up its machine's drain until it ends. Each `connect` of any stage waits for the warden, and so does each `sendto` of a static program. Neither was measured.

@@ -112,13 +112,19 @@ fn so_does_what_it_would_change_in_an_eventfd_an_epoll_or_a_pair_of_sockets() {
     let pair = "one, other = socket.socketpair()\n";
     let fired = "poller = select.epoll(); poller.register(one, select.EPOLLOUT | select.EPOLLONESHOT)\n\
                  assert poller.poll(0)";
+    // A kernel may be built without them for Unix sockets, and then no program can have one.
+    let (one, _other) = std::os::unix::net::UnixStream::pair().unwrap();
+    let sent = rustix::net::send(one, b"x", rustix::net::SendFlags::OOB);
+    let has_urgent_bytes = sent != Err(rustix::io::Errno::OPNOTSUPP);
     for (code, said) in [
         ("os.eventfd_write(os.eventfd(0), 1 << 32)", "over 32 bits"),
         (fired, "one-shot entry"),
         ("one.send(b'x', socket.MSG_OOB)", "an urgent byte"),
         ("one.setsockopt(socket.SOL_SOCKET, 42, 0)", "SO_PEEK_OFF"),
     ] {
-        stays(&rig, &format!("{pair}{code}"), &[said]);
+        if has_urgent_bytes || !code.contains("MSG_OOB") {
+            stays(&rig, &format!("{pair}{code}"), &[said]);
+        }
     }
     moves(
         &rig,

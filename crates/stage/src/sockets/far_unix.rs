@@ -3,21 +3,26 @@
 //! A Unix socket is reset only if its peer is closed with bytes unread. So if only the node had a far end,
 //! the program could take the node's death for a clean end. And to show a loss, the warden first sends a
 //! byte from the program's own end. That cannot be done once that end is shut down for writing. So just before, the
-//! warden sends a *seal*: an urgent byte or a message that the node leaves unread, and that is taken out for a clean end.
+//! warden sends a *seal*: a few bytes that the node knows and leaves unread, and that is taken out for a clean end.
 
-use std::os::fd::OwnedFd;
+use std::io::IoSlice;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
 use std::{fs, io};
 
 use rustix::event::PollFlags;
 use rustix::fs::fstat;
 use rustix::io::{Errno, ioctl_fionread};
-use rustix::net::sockopt::{socket_oobinline, socket_type};
-use rustix::net::{RecvFlags, SendFlags, Shutdown, SocketType, recv, send, shutdown};
+use rustix::net::sockopt::socket_type;
+use rustix::net::{
+    RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags, Shutdown, SocketType, recv,
+    send, sendmsg, shutdown,
+};
 
 use super::description::Name;
 use super::netlink::Diagnostics;
 use super::options::{SO_PASSRIGHTS, with_room_for};
-use super::socket_calls::{expect_seal, is_unix, readiness, seal_ahead, seal_message, set_number};
+use super::socket_calls::{expect_seal, is_unix, readiness, seal_ahead, seal_of, set_number};
 use crate::moving::holdings::duplicate;
 use crate::protocol::leash::{FromWarden, RelayId, SocketNews};
 use crate::supervisor::filter::Call;
@@ -49,41 +54,42 @@ impl FarUnix {
     }
 }
 
-/// Does nothing to a stream on a kernel without urgent bytes for Unix sockets, or while one of the program's own is
-/// unread.
+/// Does nothing to a socket that can no longer send.
 pub(super) fn seal(near: &OwnedFd, far: &OwnedFd) {
-    let (seal, kind, is_futile) = match socket_type(near) {
-        Ok(SocketType::STREAM) => {
-            (vec![0], SendFlags::OOB, readiness(far).contains(PollFlags::PRI))
-        }
-        _ => (seal_message(far), SendFlags::empty(), false),
-    };
-    if !is_futile && expect_seal(far).is_ok() {
-        send_past_limit(near, far, &seal, kind).ok();
+    let send = || send(near, &seal_of(far), SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
+    if expect_seal(far).is_ok() && send() == Err(Errno::AGAIN) {
+        let unread = ioctl_fionread(far).unwrap_or(0) as usize;
+        with_room_for(near, 2 * unread.max(ROOM_BYTES_MIN), send).ok();
     }
 }
 
 /// A receive that has a part of the bytes that it waits for would take the reset, and return only their count. But it
-/// stops before an urgent byte, which the next receive skips. Says whether one is now behind the last byte.
-fn shield_reset(near: &OwnedFd, far: &OwnedFd) -> bool {
-    // A second urgent byte would make an ordinary one of the first.
-    let is_skipped =
-        socket_oobinline(near) == Ok(false) && !readiness(near).contains(PollFlags::PRI);
-    is_skipped && send_past_limit(far, near, &[0], SendFlags::OOB).is_ok()
-}
-
-fn send_past_limit(
-    from: &OwnedFd,
-    to: &OwnedFd,
-    bytes: &[u8],
-    kind: SendFlags,
-) -> Result<usize, Errno> {
-    let send = || send(from, bytes, kind | SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-    let unread = ioctl_fionread(to).unwrap_or(0) as usize;
-    match send() {
-        Err(Errno::AGAIN) => with_room_for(from, 2 * unread.max(ROOM_BYTES_MIN), send),
-        sent => sent,
-    }
+/// stops after a byte that brings a descriptor. So this takes back all that is unread, and sends it again with
+/// `/dev/null` on the last byte. Says whether it has.
+fn shield_reset(near: &OwnedFd, far: &OwnedFd) -> io::Result<bool> {
+    let mut unread = vec![0; ioctl_fionread(near)? as usize];
+    let is_open =
+        socket_type(near)? == SocketType::STREAM && !readiness(near).contains(PollFlags::RDHUP);
+    let (size, null) = (unread.len(), fs::File::open("/dev/null")?);
+    let mut take =
+        |flags| recv(near, &mut unread[..], flags | RecvFlags::DONTWAIT).map_or(0, |it| it.0);
+    // Unless one call takes all, the program could read later bytes meanwhile.
+    let count = if is_open && size > 0 && take(RecvFlags::PEEK) == size {
+        take(RecvFlags::empty())
+    } else {
+        0
+    };
+    let Some((last, others)) = unread[..count].split_last() else { return Ok(false) };
+    let flags = SendFlags::DONTWAIT | SendFlags::NOSIGNAL;
+    Ok(with_room_for(far, 2 * count.max(ROOM_BYTES_MIN), || {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let (mut extras, files) = (SendAncillaryBuffer::new(&mut space), [null.as_fd()]);
+        extras.push(SendAncillaryMessage::ScmRights(&files));
+        send(far, others, flags) == Ok(others.len())
+            && (sendmsg(far, &[IoSlice::new(&[*last])], &mut extras, flags))
+                .inspect_err(|_| _ = send(far, &[*last], flags))
+                .is_ok()
+    }))
 }
 
 impl Warden {
@@ -111,7 +117,7 @@ impl Warden {
         match self.sockets.unix.remove(&relay) {
             Some(far) if is_reset => self.sockets.lost_unix.push(far),
             Some(far) if seal_ahead(&far.end).is_some() => {
-                recv(&far.end, &mut [0], RecvFlags::DONTWAIT).ok();
+                recv(&far.end, &mut seal_of(&far.end)[..], RecvFlags::DONTWAIT).ok();
             }
             _ => {}
         }
@@ -128,7 +134,7 @@ impl Warden {
                 continue;
             };
             let sent = send(&near, &[0], SendFlags::DONTWAIT | SendFlags::NOSIGNAL);
-            if !shield_reset(&near, &far.end) {
+            if !shield_reset(&near, &far.end)? {
                 self.interrupt_receivers(&near)?;
             }
             let is_unseen = sent == Err(Errno::PIPE) && ioctl_fionread(&far.end)? == 0;

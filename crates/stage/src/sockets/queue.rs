@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::options::with_room_for;
 use super::socket_calls::{
-    expects_seal, is_at_mark, number, readiness, refuses_bytes, seal_ahead, set_number, state,
-    tcp_info, unacknowledged_bytes,
+    expects_seal, is_at_mark, number, readiness, refuses_bytes, seal_ahead, seal_of, set_number,
+    state, tcp_info, unacknowledged_bytes,
 };
 
 const TCP_RECEIVE_QUEUE: i32 = 1;
@@ -41,7 +41,7 @@ impl Queue {
         if !is_tcp(sender) {
             let is_ended = readiness(receiver).contains(PollFlags::RDHUP);
             let bytes = if expects_seal(receiver) {
-                before_seal(receiver)
+                without_seal(receiver)
             } else {
                 unread(receiver, usize::MAX)
             };
@@ -132,16 +132,15 @@ fn unread(socket: &OwnedFd, most: usize) -> io::Result<Vec<u8>> {
     Some(peek(socket, count)?).filter(|it| it.len() == count).ok_or_else(uncopied)
 }
 
-/// A peek ends at the seal, so it comes short if the program has sent more behind that.
-fn before_seal(far: &OwnedFd) -> io::Result<Vec<u8>> {
-    if socket_type(far)? != SocketType::STREAM {
-        let is_alone = seal_ahead(far) == Some(ioctl_fionread(far)?);
-        return if is_alone { Ok(Vec::new()) } else { unread(far, usize::MAX) };
+fn without_seal(far: &OwnedFd) -> io::Result<Vec<u8>> {
+    if seal_ahead(far) == Some(ioctl_fionread(far)?) {
+        return Ok(Vec::new());
     }
-    let has_seal = readiness(far).contains(PollFlags::PRI);
-    let count = (ioctl_fionread(far)? as usize).saturating_sub(has_seal.into());
-    let is_whole = |it: &Vec<u8>| it.len() == count && !(count > 0 && is_at_mark(far));
-    Some(peek(far, count)?).filter(is_whole).ok_or_else(uncopied)
+    let (mut bytes, seal) = (unread(far, usize::MAX)?, seal_of(far));
+    if let Some(start) = memchr::memmem::find(&bytes, &seal) {
+        bytes.drain(start..start + seal.len());
+    }
+    Ok(bytes)
 }
 
 /// With the number that follows them.

@@ -77,8 +77,8 @@ pub(crate) fn refuses_bytes(socket: impl AsFd) -> bool {
         && send(socket, &[], SendFlags::DONTWAIT | SendFlags::NOSIGNAL) == Err(Errno::PIPE)
 }
 
-/// For the far end of a Unix stand-in: from now on an urgent byte in it is the warden's *seal*, and not the
-/// program's. See `far_unix`. The option means nothing else to such a socket, and both halves of a stage see it.
+/// For the far end of a Unix stand-in: from now on it may have the supervisor's *seal* behind the program's
+/// bytes. See `far_unix`. The option means nothing else to such a socket, and both halves of a stage see it.
 pub(crate) fn expect_seal(far: impl AsFd) -> io::Result<()> {
     set_number(far, libc::SOL_SOCKET, libc::SO_PRIORITY, 1)
 }
@@ -87,23 +87,20 @@ pub(crate) fn expects_seal(far: impl AsFd) -> bool {
     number(far, libc::SOL_SOCKET, libc::SO_PRIORITY).is_ok_and(|it| it == 1)
 }
 
-/// A socket for messages has no urgent bytes. Its seal is this message, which no program has a reason to send.
-pub(crate) fn seal_message(far: impl AsFd) -> Vec<u8> {
+/// No program has a reason to send these bytes.
+pub(crate) fn seal_of(far: impl AsFd) -> Vec<u8> {
     [b"\xd2\x1fsealed", &cookie(far).unwrap_or_default().to_ne_bytes()[..]].concat()
 }
 
 /// The size of the seal, if that is the next thing to be read from this far end.
 pub(crate) fn seal_ahead(far: impl AsFd) -> Option<u64> {
-    if !expects_seal(&far) {
-        return None;
-    } else if socket_type(&far) == Ok(SocketType::STREAM) {
-        return is_at_mark(far).then_some(1);
-    }
+    // On a socket for messages, a peek would take the error.
+    let is_sound =
+        socket_type(&far) == Ok(SocketType::STREAM) || !readiness(&far).contains(PollFlags::ERR);
     let (mut next, flags) = ([0; 32], RecvFlags::PEEK | RecvFlags::DONTWAIT);
-    // A peek would take the error.
-    let is_sound = !readiness(&far).contains(PollFlags::ERR);
-    let (size, _) = is_sound.then(|| recv(&far, &mut next, flags))?.ok()?;
-    (next[..size] == seal_message(far)).then_some(size as u64)
+    let (size, _) = (is_sound && expects_seal(&far)).then(|| recv(&far, &mut next, flags))?.ok()?;
+    let seal = seal_of(far);
+    next[..size].starts_with(&seal).then_some(seal.len() as u64)
 }
 
 fn long_number(socket: impl AsFd, name: i32) -> io::Result<u64> {

@@ -69,11 +69,14 @@ impl Survey {
                 (holder.text(&format!("fdinfo/{number}")), socket_domain(&socket)?);
             let is_nameless =
                 (Name::of(&socket), Name::of_peer(&socket)) == (Name::None, Name::None);
+            let has_reset =
+                readiness(&socket).contains(PollFlags::ERR) && getpeername(&socket).is_ok();
             let found = Found { inode, holder, name: known_as(&info, inode), socket };
             let verdict = match family {
                 AddressFamily::UNIX if is_nameless => judge_queue(&found.socket, &info)?,
                 _ if let Err(why) = judge_options(&found.socket) => Err(why),
-                _ if has_descriptors(&info) => {
+                // A reset comes behind a descriptor of the supervisor's, and is the truer reason.
+                _ if has_descriptors(&info) && !has_reset => {
                     Err("has descriptors waiting in a socket; it can move once it has read them"
                         .into())
                 }

@@ -7,12 +7,12 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use driftline_twin::trace::Thread;
 use rustix::net::SocketType;
 use rustix::net::sockopt::socket_type;
 
 use super::socket_calls::cookie;
 use crate::supervisor::filter::{Call, Rule, When};
+use crate::supervisor::inquiry::await_call;
 use crate::supervisor::preload;
 
 const FLAGS: [i32; 4] =
@@ -27,6 +27,8 @@ pub(super) struct Unheard {
     maker: String,
     /// The cookies of those that no longer count, since one socket may be addressed many times.
     explained: BTreeSet<u64>,
+    /// The thread and the place of the last call that came through the library, as each lookup's does.
+    last_heard: Option<(i32, u64)>,
 }
 
 pub(super) fn rules() -> impl Iterator<Item = Rule> {
@@ -43,7 +45,7 @@ impl Unheard {
         let [family, kind, ..] = call.arguments.map(|it| it as i32);
         let is_for_datagrams =
             FAMILIES.contains(&family) && FLAGS.contains(&(kind ^ libc::SOCK_DGRAM));
-        if is_for_datagrams && bypasses_library(call.thread) {
+        if is_for_datagrams && self.bypasses_library(call) {
             self.count += 1;
             self.maker = call.thread.text("comm").trim_end().to_owned();
         }
@@ -55,7 +57,7 @@ impl Unheard {
         let socket = socket.filter(|it| socket_type(it) == Ok(SocketType::DGRAM));
         let is_first = socket.and_then(|it| cookie(it).ok()).is_some_and(|it| {
             !self.explained.contains(&it)
-                && bypasses_library(call.thread)
+                && self.bypasses_library(call)
                 && self.explained.insert(it)
         });
         self.count -= usize::from(is_first);
@@ -64,17 +66,26 @@ impl Unheard {
         }
         is_first
     }
-}
 
-/// Whether the thread's program lacks the library, or makes this call from its own code, as one in Go does.
-fn bypasses_library(thread: Thread) -> bool {
-    let is_in_own_code = || {
-        let call = thread.text("syscall");
-        let place = u64::from_str_radix(call.trim_end().rsplit("0x").next()?, 16).ok()?;
-        let stat = thread.text("stat");
-        let mut code = stat.rsplit(')').next()?.split_whitespace().skip(23).flat_map(str::parse);
-        Some((code.next()?..code.next()?).contains(&place))
-    };
-    is_in_own_code() == Some(true)
-        || !preload::reaches(Path::new(&format!("/proc/{}", thread.0))).unwrap_or(false)
+    /// Whether the thread's program lacks the library, or makes this call from its own code, as one in Go does.
+    fn bypasses_library(&mut self, &Call { thread, .. }: &Call) -> bool {
+        // The address of the calling instruction is shown last, once the thread sleeps.
+        let shown = await_call(thread).map(|_| thread.text("syscall")).unwrap_or_default();
+        let place = shown.trim_end().rsplit("0x").next();
+        let place = place.and_then(|it| u64::from_str_radix(it, 16).ok());
+        let caller = Some(thread.0).zip(place);
+        if caller.is_some() && caller == self.last_heard {
+            return false;
+        }
+        let is_in_own_code = || {
+            let stat = thread.text("stat");
+            let mut code =
+                stat.rsplit(')').next()?.split_whitespace().skip(23).flat_map(str::parse);
+            Some((code.next()?..code.next()?).contains(&place?))
+        };
+        let bypasses = is_in_own_code() == Some(true)
+            || !preload::reaches(Path::new(&format!("/proc/{}", thread.0))).unwrap_or(false);
+        self.last_heard = caller.filter(|_| !bypasses);
+        bypasses
+    }
 }

@@ -19,7 +19,7 @@ use rustix::net::{
 use super::records::{Kind, Piece};
 use super::unread::Unread;
 use crate::sockets::socket_calls::{
-    expects_seal, is_at_mark, readiness, seal_ahead, seal_message, set_number, state, tcp_info,
+    expects_seal, is_at_mark, readiness, seal_ahead, seal_of, set_number, state, tcp_info,
     unacknowledged_bytes,
 };
 use crate::sockets::{has_peer_closed, is_peer_blocked};
@@ -133,20 +133,14 @@ impl Socket {
 
     fn read(&self, ready: PollFlags, buffer: &mut [u8]) -> Result<Option<(Kind, usize)>> {
         let is_urgent = ready.contains(PollFlags::PRI) && is_at_mark(self);
-        if (is_urgent || self.has_messages)
-            && self.is_unix
-            && self.unread.is_none()
-            && expects_seal(self)
-        {
-            if is_urgent {
-                return self.pass_seal(1, ready, buffer);
-            }
-            let (size, _) = recv(self, &mut *buffer, RecvFlags::PEEK | RecvFlags::DONTWAIT)?;
-            if buffer[..size] == seal_message(self) {
-                return self.pass_seal(size as u64, ready, buffer);
+        let mut most = if is_urgent { 1 } else { buffer.len() };
+        if self.is_unix && self.unread.is_none() {
+            match self.bytes_before_seal(ready, buffer)? {
+                Some(count) => most = most.min(count),
+                None => return Ok(None),
             }
         }
-        let buffer = IoSliceMut::new(if is_urgent { &mut buffer[..1] } else { buffer });
+        let buffer = IoSliceMut::new(&mut buffer[..most]);
         let mut extras = RecvAncillaryBuffer::default();
         let read = recvmsg(self, &mut [buffer], &mut extras, self.read_flags())?;
         if self.is_unix && read.flags.contains(ReturnFlags::CTRUNC) {
@@ -161,18 +155,29 @@ impl Socket {
         })
     }
 
-    /// The warden's seal stays unread, unless another thread of the program has sent more behind it.
-    fn pass_seal(
-        &self,
-        seal_bytes: u64,
-        ready: PollFlags,
-        buffer: &mut [u8],
-    ) -> Result<Option<(Kind, usize)>> {
-        if rustix::io::ioctl_fionread(self)? > seal_bytes {
-            recv(self, &mut [0], RecvFlags::DONTWAIT)?;
-            return self.read(readiness(self), buffer);
+    /// How much can be read from a far end without taking any of its seal. `None` at the end. The seal stays unread,
+    /// unless another thread of the program has sent more behind it.
+    fn bytes_before_seal(&self, ready: PollFlags, buffer: &mut [u8]) -> Result<Option<usize>> {
+        // A seal is announced before it is sent, so one that is not expected after this count lies beyond it.
+        let queued = rustix::io::ioctl_fionread(self)? as usize;
+        if queued > 0 && !expects_seal(self) {
+            return Ok(Some(if self.has_messages { buffer.len() } else { queued }));
         }
-        if ready.contains(PollFlags::RDHUP) { Ok(None) } else { Err(Errno::AGAIN) }
+        let (size, _) = recv(self, &mut *buffer, RecvFlags::PEEK | RecvFlags::DONTWAIT)?;
+        let seal = seal_of(self);
+        match memchr::memmem::find(&buffer[..size], &seal) {
+            Some(0) if rustix::io::ioctl_fionread(self)? as usize > seal.len() => {
+                recv(self, &mut buffer[..seal.len()], RecvFlags::DONTWAIT)?;
+                self.bytes_before_seal(ready, buffer)
+            }
+            Some(0) if ready.contains(PollFlags::RDHUP) => Ok(None),
+            Some(0) => Err(Errno::AGAIN),
+            _ if self.has_messages => Ok(Some(buffer.len())),
+            Some(place) => Ok(Some(place)),
+            // The last bytes of a full buffer may be its first.
+            None if size == buffer.len() => Ok(Some(size - seal.len())),
+            None => Ok((size > 0).then_some(size)),
+        }
     }
 
     /// Whether all that was sent is in the peer's socket, or never will be.
@@ -185,8 +190,7 @@ impl Socket {
     /// Makes its peer's sends fail, and says whether that has left any unread.
     pub fn refuse_rest(&self) -> bool {
         rustix::net::shutdown(self, rustix::net::Shutdown::Read).ok();
-        let is_sealed = expects_seal(self) && readiness(self).contains(PollFlags::PRI);
-        rustix::io::ioctl_fionread(self).unwrap_or(0) > seal_ahead(self).unwrap_or(is_sealed.into())
+        rustix::io::ioctl_fionread(self).unwrap_or(0) > seal_ahead(self).unwrap_or(0)
     }
 
     pub fn close(self, is_reset: bool) {
