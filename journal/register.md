@@ -40,6 +40,8 @@ If all disks are empty the register opens empty, since that cannot be told from 
 **Membership.** The register has each node that may hold a copy, and a new generation counts those as missing until they are back, replaced or declared dead. While it is closed nobody knows them, and one placeholder in the list of missing nodes
 keeps every census from ending. A node is listed without waiting for the disks, as streams must not need the register. So one that joins just before all members die, or while the register stays closed, can be unknown to the next generation until it is back.
 
+A node repeats an operator's `declare-dead` whenever the arbiter still misses that run. It used to be sent once, and a new generation forgot the node anyway; now a lost word would leave it missing for good.
+
 **Cordons.** The node writes its own, and hears of it with its first roster, so it is cordoned before it answers anyone. To infer cordons in the ledger from a node's duty was dropped: a drain and SIGTERM change the duty too, and the client merges changes that come close together.
 `drain` cordons its nodes first, and in the first form that cordon lasted too, so a rolling restart left every node cordoned. The first test found that, and `drain` now has a request of its own.
 A node with parked connections stays open until they are back, because [a cordon would reset them](bug-a-cordon-after-a-restart-reset-connections.md).
@@ -71,3 +73,7 @@ every state that one sequential map could be in, and that set must never be empt
 The first form of the model missed the last three. Its one caller never gave up on an operation, so no read ever met an unconfirmed change. Letting it give up found one of them. The other two need one disk to be lost and found again at exact moments, and are staged by hand.
 
 `register::` in the arbiter's suite does the same with real members: twelve rounds in which only one sound disk has the last change.
+
+The first run of that suite failed one older test, `every_member_in_turn_returns_with_a_wiped_disk`: a member took 36 s from its predecessor's death to its first line of log. That was eight tests and the model on four cores, where CI gives the suite six to itself,
+and the machine's disks showed no pressure. The likely cause is that a member's first thread has no raised priority, and was starved by the other members' threads, which have. That is not proved.
+The thread that saves the register had the same weakness, and is now raised too. With five tests at a time on those cores all 61 passed.

@@ -148,6 +148,8 @@ fn a_new_generation_misses_the_nodes_of_the_last() {
     a.wait("it doubts the roster", |it| it.missing.len() == 1 && !ids.contains(&it.missing[0].0));
     a.declare_dead(ids[2]);
     await_refusal(&a);
-    rig.members().run(2);
+    // That word dies with the closed generation.
+    (0..2).for_each(|seat| rig.members().kill(seat));
+    rig.start_again();
     a.wait("it misses the silent one", |it| it.missing == [(ids[0], "b".to_owned())]);
 }
