@@ -345,10 +345,9 @@ class Lane:
             self.books.cancel(call)
         self._advance()
 
-    def forsake(self, sharer, counts, has_unread, ends, has_failed=False):
+    def forsake(self, sharer, counts, has_unread, has_failed=False):
         """Gives up what was taken for an endpoint that has had only `counts` of its replies. Says whether that has bytes."""
         had_forfeited, self.forfeits = self.forfeits, has_unread
-        self.discard(_wire.Reply(Kind.DATA, ends), has_failed)
         for kind, count in counts.items():
             if (slot := self.slots.get((kind, sharer))) and (reply := slot.untaken(count)):
                 self.discard(reply, has_failed)
@@ -492,7 +491,6 @@ class Lane:
             return self._mourners.append((job, reply))
         self.is_ending, self.has_failed, self._mourners = True, True, [(job, reply)]
         if self.proxy:
-            self.proxy.part_with_pool()
             forfeits = self.forfeits or self.proxy.holds_unlent()
             self.proxy.abort()
             # The node sets a lost borrower's loan aside, where the others can recover it.

@@ -5,7 +5,6 @@ The pump's thread serves them, and they are of no use to a movable program.
 
 import collections
 import contextlib
-import itertools
 import math
 import os
 import select
@@ -15,9 +14,8 @@ import time
 from . import _wire
 from ._books import Job, Output, Slot
 from ._children import Children
-from ._errors import BEFORE_THE_END, EXPIRED, REFUSED, Cause
+from ._errors import BEFORE_THE_END, EXPIRED, HOLDS_BYTES, REFUSED, Cause
 from ._marker import Marker, has_unread, queued
-from ._pool import Pool
 from ._wire import DONE, Kind, Reply, failed
 
 _CHUNK_BYTES = 64 << 10
@@ -72,9 +70,6 @@ class Proxy:
 
     def save_all(self):
         """Hands the lane all that has been written to `outer`."""
-
-    def part_with_pool(self) -> None:
-        """Leaves to its stream's duplicates the bytes that it only shows for them."""
 
     def holds_unlent(self) -> bool:
         """Whether it has unread bytes that could not go back to the stream."""
@@ -136,12 +131,13 @@ class Bridge(Proxy):
         #: How many bytes have been put into the socket pair for the program, and taken from it.
         self._fed = self._taken = 0
         #: What has been read from the stream, and has not fitted into the socket pair yet.
-        self._unfed = b"".join(it.data for it in unread)
+        self._unfed = unread
+        #: The first so many bytes were read ahead before `fileno()`, and have lost the bounds of their messages.
+        self._joined = len(unread)
         #: Where each message ends in those two counts. Incoming ones have the descriptors that came along,
         #: and say whether they are empty. Outgoing ones have their start, and what did not fit.
         self._incoming, self._outgoing = collections.deque(), collections.deque()
-        ends = itertools.accumulate(len(it.data) for it in unread)
-        self._incoming.extend((end, list(it.opened), False) for end, it in zip(ends, unread, strict=True))
+        self._incoming.extend([(len(unread), [], False)] if unread else [])
         #: An empty message follows all those. Nothing is read ahead of it, so it can go back.
         self._is_at_empty = False
         self._marker = Marker(self._inner, self.outer)
@@ -166,33 +162,6 @@ class Bridge(Proxy):
         self._refusal = None
         #: The loan came without its endpoints. Once the program wants it, it is dropped and fetched with them.
         self._is_withheld = self._is_redeeming = False
-        #: Its first so many bytes are that pool's, whose other readers may come for them.
-        self._pool, self._pool_bytes = None, 0
-
-    def borrow_pool(self, pool: Pool, reader: object) -> None:
-        """Before it has any other input."""
-        if data := pool.lend(self, reader):
-            self._pool, self._pool_bytes, self._unfed = pool, len(data), data
-            self._incoming.append((len(data), [], False))
-
-    def return_to_pool(self, size: float) -> None:
-        """Up to `size` of those that nobody has read."""
-        pool, position = self._pool, self._forget_what_was_read()
-        count = min(size, self._pool_bytes - position)
-        data = self._receive(position, count) if count > 0 else b""
-        pool.data += data
-        # Its last reader may have left just now, and found it empty.
-        self._lane.forfeits |= bool(data) and not pool.readers
-        if position + len(data) >= self._pool_bytes or len(data) < count:
-            self._pool = pool.borrower = None
-        self.stir()
-
-    def part_with_pool(self) -> None:
-        """While the outer end can still be read from here."""
-        if self._pool and self._pool.readers:
-            self.return_to_pool(math.inf)
-        elif self._pool:
-            self._pool.borrower, self._pool = None, None
 
     def adopt(self, reply):
         self._call = None
@@ -269,7 +238,6 @@ class Bridge(Proxy):
         self.stir()
 
     def stop_reading(self):
-        self.part_with_pool()
         if self._is_reading:
             self._take_out()
             self._leave_input()
@@ -495,6 +463,8 @@ class Bridge(Proxy):
         if self._is_withheld:
             self._redeem()
         position = self._forget_what_was_read()
+        if is_whole and self._lane.has_messages and position < self._joined:
+            return failed(Cause.BUSY, HOLDS_BYTES)
         if self._is_at_empty and not self._incoming and self._is_reading:
             self._marker.take_out()
             self._part_with_empty()
@@ -643,7 +613,6 @@ class Bridge(Proxy):
         self.stir()
 
     def _close_outer(self):
-        self.part_with_pool()
         self._take_out()
         super()._close_outer()
 

@@ -17,8 +17,7 @@ from threading import get_ident
 from typing import NamedTuple
 
 from . import _children, _endings, _wire
-from ._errors import EXPIRED, FINAL, NO_ROOM, Cause, cause_of, failure
-from ._pool import Pool
+from ._errors import EXPIRED, FINAL, HOLDS_BYTES, NO_ROOM, Cause, cause_of, failure
 from ._socketlike import SocketLike, StreamLike, check_flags
 from ._text import Text, has_unread
 from ._wire import Kind
@@ -50,11 +49,7 @@ class _Unread(NamedTuple):
     start: int = 0
     end: int = 0
     #: Once `fileno()` has been called: what was unread then, and so comes first out of that descriptor.
-    bridged: tuple[_wire.Reply, ...] | None = None
-    #: For messages, as long as the buffer, with a 1 at the last byte of each.
-    marks: bytes = b""
-    #: The descriptors that were passed with them, each lot with how far from `start` its first byte is.
-    passed: tuple[tuple[int, tuple[int, ...]], ...] = ()
+    bridged: bytes | None = None
 
     @property
     def size(self):
@@ -66,42 +61,16 @@ class _Unread(NamedTuple):
     def without(self, count):
         if count == self.size:
             return _Unread(bridged=self.bridged)
-        passed = self.passed and tuple([(at - count, ends) for at, ends in self.passed if at >= count])
-        return _Unread(self.buffer, self.start + count, self.end, self.bridged, self.marks, passed)
+        return _Unread(self.buffer, self.start + count, self.end, self.bridged)
 
-    def passed_with(self, count: float) -> tuple[int, ...]:
-        """The descriptors that came with the first `count` bytes."""
-        return tuple([end for at, ends in self.passed if at < count for end in ends])
-
-    def first_reply(self, size: int) -> _wire.Reply:
-        """What the node would have answered: the rest of one message, or up to `size` bytes."""
-        if self.marks:
-            kind, count = _wire.Message, self.marks.index(1, self.start) + 1 - self.start
-        else:
-            kind, count = _wire.Reply, min([size, self.size] + [at for at, _ in self.passed if at])
-        return kind(Kind.DATA, self.passed_with(count), self.first(count))
-
-    def replies(self) -> tuple[_wire.Reply, ...]:
-        replies, rest = [], self
-        while rest.size:
-            replies.append(rest.first_reply(rest.size))
-            rest = rest.without(len(replies[-1].data))
-        return tuple(replies)
-
-    def plus(self, data, is_message=False, ends=()):
-        marks = bytes(len(data) - 1) + b"\1" if is_message and data else b""
-        passed = (*self.passed, (self.size, ends)) if ends else self.passed
+    def plus(self, data):
         if not self.size:
-            return _Unread(data, 0, len(data), self.bridged, marks, passed)
-        marks = self.marks and self._extended(self.marks, marks)
-        return _Unread(self._extended(self.buffer, data), 0, self.size + len(data), self.bridged, marks, passed)
-
-    def _extended(self, buffer: bytes, data: bytes) -> bytearray:
-        is_shared = self.start == 0 and isinstance(buffer, bytearray)
-        buffer = buffer if is_shared else bytearray(buffer[self.start : self.end])
+            return _Unread(data, 0, len(data), self.bridged)
+        is_shared = self.start == 0 and isinstance(self.buffer, bytearray)
+        buffer = self.buffer if is_shared else bytearray(self.buffer[self.start : self.end])
         # Whoever else does this from the same state puts the same bytes in the same place.
         buffer[self.size : self.size + len(data)] = data
-        return buffer
+        return _Unread(buffer, 0, self.size + len(data), self.bridged)
 
 
 class Endpoint:
@@ -215,13 +184,7 @@ class Endpoint:
 
     def _identity(self):
         """For a job that ends its reading."""
-        return self._number(), self._sharer, dict(self._taken), self._leave_pool() or self._has_unread(), self._kept_ends()
-
-    def _kept_ends(self) -> tuple[int, ...]:
-        return ()
-
-    def _leave_pool(self) -> bool:
-        return False
+        return self._number(), self._sharer, dict(self._taken), self._has_unread()
 
     def _has_unread(self):
         return False
@@ -338,13 +301,11 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
     _has_lost_text = False
     #: The ways in which it has been shut down.
     _shut = frozenset()
-    #: Its bytes follow the stream's own unread ones.
-    _pool = None
 
     def __init__(self, session, descriptor, is_given=(True,)):
         #: The `vars` of its open text files, by token. The files themselves would be in a cycle with it.
         self._texts = {}
-        self._unread, self._token = _Unread(), object()
+        self._unread = _Unread()
         #: One token for each open file from `makefile`.
         self._views, self._closing = set(), False
         super().__init__(session, descriptor, is_given)
@@ -375,66 +336,31 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if self._fileno is None:
             self._check_may_have_fileno()
             while (unread := self._unread).bridged is None:
-                if self._pooled() and self._pool.may_go_whole_to(self._token):
-                    self._draw(unread, math.inf)
-                    continue
-                bridged = _Unread(bridged=unread.replies())
+                bridged = _Unread(bridged=unread.first(unread.size))
                 if self._unread is unread: self._unread = bridged  # fmt: skip
-            arguments = self._number(), self._sharer, unread.bridged, self._taken[_READ], self._is_shared, self._pool, self._token
+            arguments = self._number(), self._sharer, unread.bridged, self._taken[_READ], self._is_shared
             _children.watch(self._session)
             self._may_have_children = True
             self._fileno = self._session.run("bridge", *arguments).numbers[0]
         return -1 if self.closed else self._fileno
 
     def dup(self):
-        """Another sharer. After `fileno()` it shares that descriptor, and what was read into it."""
-        is_bridged, pool = self._is_bridged(), self._pool_unread()
+        """Another sharer. After `fileno()` it shares that descriptor, and what was read into it.
+
+        It fails with `EBUSY` while this stream holds bytes that it has read ahead, which the other would miss.
+        """
+        is_bridged = self._is_bridged()
+        self._check_holds_no_bytes()
         if not is_bridged:
             self._is_shared = True
-            return super().dup()._sharing(pool) if pool else super().dup()
+            return super().dup()
         is_given = [False]
         twin = Stream(self._session, self._number(), is_given)
         twin._sharer, is_given[0] = next(_sharers), True
         twin.fileno()
         for how in self._shut:
             twin.shutdown(how)
-        return twin._sharing(pool) if pool else twin
-
-    def _pool_unread(self) -> Pool | None:
-        """What `readline` has left, for a new duplicate. The rest of a message stays with its reader."""
-        if SHUT_RD in self._shut:
-            return None
-        while (unread := self._unread).size and not unread.marks and not self._pooled():
-            self._close_ends(unread.passed_with(math.inf))
-            pool, rest = Pool(self._token, unread.first(unread.size), {self._token}), unread.without(unread.size)
-            if self._unread is unread: self._pool, self._unread = pool, rest  # fmt: skip
-        return self._pool if self._pooled() else None
-
-    def _sharing(self, pool: Pool) -> "Stream":
-        self._pool = pool
-        pool.readers.add(self._token)
-        return self
-
-    def _pooled(self, wanted: float = 0) -> bool:
-        """Whether pooled bytes come next. If a duplicate's descriptor has them, the `wanted` ones are fetched back."""
-        pool = self._pool
-        if not pool or not pool.is_open_to(self._token):
-            return False
-        if pool.borrower and not pool.data:
-            self._session.run("reclaim", pool, wanted)
-        return bool(pool.borrower or pool.data)
-
-    def _draw(self, unread: _Unread, size: float) -> None:
-        """Adds up to `size` pooled bytes to `unread`, unless somebody else has changed either."""
-        if not self._pooled(size):
-            return
-        pool, data = self._pool, self._pool.data
-        count = min(size, len(data))
-        filled, rest = unread.plus(data[:count]), data[count:]
-        if self._unread is unread and pool.data is data: self._unread, pool.data = filled, rest  # fmt: skip
-
-    def _leave_pool(self) -> bool:
-        return bool(self._pool) and self._pool.leave(self._token)
+        return twin
 
     def detach(self):
         """Gives `fileno()` to the caller. The stream ends when that descriptor is closed."""
@@ -452,16 +378,12 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         return self._read(size)
 
     def receive(self, size=_READ_BYTES):
-        """One whole message, or up to `size` bytes, and the streams passed along. `None` at the end."""
-        _wire.check_size((size,), b"")
-        while self._pooled() and size and not (unread := self._unread).size:
-            self._draw(unread, size)
-        while (unread := self._unread).size:
-            reply, is_given = unread.first_reply(size), [False]
-            result = reply.data, [Stream(self._session, it, is_given) for it in reply.opened]
-            rest = unread.without(len(reply.data))
-            if self._unread is unread: self._unread = rest; is_given[0] = True; return result  # fmt: skip
+        """One whole message, or up to `size` bytes, and the streams passed along. `None` at the end.
+
+        It fails with `EBUSY` while another kind of read holds bytes, as those have no bounds and no streams any more.
+        """
         self._is_bridged()
+        self._check_holds_no_bytes()
         return self._take(_READ, _message, self._read_numbers(size, True))
 
     def send(self, data, flags=0, *, passing=()):
@@ -516,10 +438,6 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         if how != SHUT_WR:
             self._session.run("stop_reading", self._identity())
             self._shut |= {SHUT_RD}
-            while (unread := self._unread).passed:
-                self._close_ends(unread.passed_with(math.inf))
-                rest = unread._replace(passed=())
-                if self._unread is unread: self._unread = rest  # fmt: skip
 
     def makefile(self, mode="r", buffering=None, *, encoding=None, errors=None, newline=None):
         """As a socket's. What it returns cannot be part of a movable program's state."""
@@ -626,7 +544,7 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
 
     def _to_pass(self, session, timeout, stand_ins):
         number = self._number(session)
-        if self._has_unread() or self._pooled():
+        if self._has_unread():
             raise failure(Cause.BUSY, "a stream has taken what nobody has read yet")
         self._session.run("save_ahead", number, _wire.timeout(timeout))
         self._is_shared = True
@@ -648,21 +566,26 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         return duplicate._number()
 
     def _has_unread(self):
-        return bool(self._unread.size) or self._has_lost_text or any(map(has_unread, list(self._texts.values())))
+        return self._has_lost_text or self._holds_bytes()
 
-    def _kept_ends(self) -> tuple[int, ...]:
-        return self._unread.passed_with(math.inf)
+    def _holds_bytes(self) -> bool:
+        return bool(self._unread.size) or any(map(has_unread, list(self._texts.values())))
+
+    def _check_holds_no_bytes(self) -> None:
+        self._number()
+        if self._holds_bytes():
+            raise failure(Cause.BUSY, HOLDS_BYTES)
 
     def _close_ends(self, ends: tuple[int, ...]) -> None:
         for descriptor in ends:
-            self._session.attempt("close", (descriptor, 0, {}, False, ()), True)
+            self._session.attempt("close", (descriptor, 0, {}, False), True)
 
     def _is_bridged(self):
         """Also finishes a `fileno()` that was interrupted."""
         return self._unread.bridged is not None and self.fileno() is not None
 
     def _has_taken_ahead(self) -> bool:
-        return super()._has_taken_ahead() or bool(self._unread.size or self._pooled()) or self._is_bridged()
+        return super()._has_taken_ahead() or bool(self._unread.size) or self._is_bridged()
 
     def _check_not_shut(self) -> None:
         """The node cannot tell apart the streams that share a `fileno()`."""
@@ -693,8 +616,6 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
                 end = unread.buffer.find(b"\n", unread.start + max(searched, skipped), unread.start + count) + 1
                 count, is_enough = (end - unread.start, True) if end else (count, is_enough)
             if is_enough:
-                if unread.passed:
-                    self._close_ends(unread.passed_with(count))
                 result, rest = shape(unread.first(count)), unread.without(count)
                 if self._unread is unread: self._unread = rest; return result  # fmt: skip
             else:
@@ -711,18 +632,12 @@ class Stream(Endpoint, StreamLike, io.BufferedIOBase):
         count = taken[_READ]
         if self._unread is not unread:
             return None, None
-        if self._pooled():
-            self._draw(unread, size)
-            return None, None
         reply = self._peek(_READ, count, *self._read_numbers(size, False, is_line))
         if not reply or taken[_READ] != count or self._unread is not unread:
             return None, None
-        ends = reply.opened
-        # Their sender may wait for their close before it sends the rest, and nothing else would end this read.
-        if self._timeout is None:
-            self._close_ends(ends)
-            ends = ()
-        filled = unread.plus(reply.data, isinstance(reply, _wire.Message), ends)
+        # As the kernel's `read` does. Their sender may wait for their close before it sends the rest.
+        self._close_ends(reply.opened)
+        filled = unread.plus(reply.data)
         if self._unread is unread and taken[_READ] == count: self._unread, taken[_READ] = filled, count + 1  # fmt: skip
         return reply, filled
 

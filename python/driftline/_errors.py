@@ -44,6 +44,7 @@ class Cause(enum.IntEnum):
 EXPIRED = (Cause.CANCELLED, Cause.TIMED_OUT, Cause.WOULD_BLOCK)
 #: The node has turned a read away for now, and the stream goes on.
 REFUSED = (Cause.OVERLOADED, Cause.ARBITER_UNAVAILABLE, Cause.TOO_MANY_DESCRIPTORS)
+HOLDS_BYTES = "the stream holds bytes that `read`, `readline` or `recv` has taken ahead; read those first"
 #: Each reader is told of it once, and then gets the end.
 BEFORE_THE_END = (Cause.WRITER_LOST, Cause.SKIPPED)
 #: No later write on the endpoint can succeed.

@@ -10,7 +10,6 @@ from . import _endings, _wire
 from ._books import Books, Job, Output
 from ._bridge import Acceptor, Bridge
 from ._errors import Cause
-from ._pool import Pool
 from ._wire import DONE, Kind, Reply
 
 _PARTS_MAX = 256
@@ -20,7 +19,7 @@ _STOPPED = "the node has stopped, or has ended this process"
 _CLOSED = _wire.failed(Cause.CANCELLED, "the endpoint is closed")
 
 #: A descriptor, a sharer of it, and the other arguments of `Lane.forsake`.
-_Identity = tuple[int, int, dict[int, int], bool, tuple[int, ...]]
+_Identity = tuple[int, int, dict[int, int], bool]
 
 
 class Link:
@@ -129,7 +128,7 @@ class Link:
             lane.send(Output(job, Kind.SHUTDOWN, (1,)))
 
     def do_stop_reading(self, job, endpoint):
-        descriptor, sharer, counts, has_unread, _ = endpoint
+        descriptor, sharer, counts, has_unread = endpoint
         lane = self.books.lane(descriptor)
         if lane.proxy and not lane.proxy.shut_down(sharer, socket.SHUT_RD):
             self._forsake(endpoint, Reply(Kind.END))
@@ -177,20 +176,12 @@ class Link:
             self.books.lanes.pop(descriptor, None)
         job.finish(DONE)
 
-    def do_bridge(self, job, descriptor, sharer, unread, count, is_shared, pool, token):
+    def do_bridge(self, job, descriptor, sharer, unread, count, is_shared):
         lane = self.books.lane(descriptor)
         if not lane.proxy:
-            bridge = Bridge(self._pump, self._flush, lane, unread, count, is_shared)
-            if pool and not unread:
-                bridge.borrow_pool(pool, token)
-            bridge.start()
+            Bridge(self._pump, self._flush, lane, unread, count, is_shared).start()
         lane.proxy.sharers.add(sharer)
         job.finish(Reply(Kind.DONE, (lane.proxy.outer.fileno(),)))
-
-    def do_reclaim(self, job: Job, pool: Pool, size: float) -> None:
-        if isinstance(pool.borrower, Bridge):
-            pool.borrower.return_to_pool(size)
-        job.finish(DONE)
 
     def do_await_child(self, job, child, sockets):
         for lane in self.books.lanes.values():
@@ -213,7 +204,6 @@ class Link:
 
     def do_detach(self, job, descriptor, sharer):
         bridge = self._proxy(descriptor)
-        bridge.part_with_pool()
         outer = bridge.outer.dup() if bridge.sharers - {sharer} else bridge.outer
         bridge.sharers.discard(sharer)
         job.finish(Reply(Kind.DONE, (outer.detach(),)))
@@ -265,9 +255,9 @@ class Link:
 
     def _forsake(self, endpoint: _Identity, last_word: Reply = _CLOSED, has_failed: bool = False) -> bool:
         """Says whether other streams still have its `fileno()`."""
-        descriptor, sharer, counts, has_unread, ends = endpoint
+        descriptor, sharer, counts, has_unread = endpoint
         lane = self.books.lane(descriptor)
-        has_unused = lane.forsake(sharer, counts, has_unread, ends, has_failed)
+        has_unused = lane.forsake(sharer, counts, has_unread, has_failed)
         if has_twins := isinstance(lane.proxy, Bridge) and bool(lane.proxy.sharers - {sharer}):
             lane.proxy.part_with(sharer, counts[Kind.READ], last_word, has_unused)
         return has_twins

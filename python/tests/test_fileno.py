@@ -522,63 +522,23 @@ class Fileno(unittest.TestCase):
             self.assertEqual(os.read(near.fileno(), 3), b"one")
             self.assertEqual([data for data, _ in iter(near.receive, None)], [b"two", b"three", b"", b"four"])
 
-    def after_a_line(self, has_fileno: bool) -> tuple[driftline.Stream, driftline.Stream]:
-        """A stream whose `readline` has left `body`, and a duplicate of it."""
+    def test_a_duplicate_after_fileno_gets_what_readline_has_left(self) -> None:
         near, far = self.near.socketpair()
-        if has_fileno:
-            near.fileno()
         with far:
             far.send(b"head\nbody")
         self.assertEqual(near.readline(), b"head\n")
-        return near, near.dup()
+        self.assertRaisesRegex(OSError, "read those first", near.dup)
+        near.fileno()
+        twin = near.dup()
+        parts = os.read(twin.fileno(), 1), near.recv(1), twin.receive(1)[0], twin.dup().read(), near.read()
+        self.assertEqual(parts, (b"b", b"o", b"d", b"y", b""))
 
-    def test_a_duplicate_gets_what_readline_has_left(self) -> None:
-        for has_fileno in False, True:
-            near, twin = self.after_a_line(has_fileno)
-            parts = twin.recv(1), near.recv(1), twin.receive(1)[0], twin.dup().read(), near.read()
-            self.assertEqual(parts, (b"b", b"o", b"d", b"y", b""))
-            for order in 1, -1:
-                leaving, staying = self.after_a_line(has_fileno)[::order]
-                leaving.close()
-                self.assertEqual(staying.read(), b"body")
-        near, twin = self.after_a_line(False)
-        self.assertEqual(os.read(twin.fileno(), 9), b"body")
-        near, twin = self.after_a_line(False)
-        twin.fileno()
-        self.assertEqual(near.read(), b"body")
-        near, twin = self.after_a_line(False)
-        near.close()
-        self.assertEqual(os.read(twin.fileno(), 9), b"body")
-
-    def test_each_of_those_bytes_goes_to_the_first_that_reads_it(self) -> None:
-        near, twin = self.after_a_line(False)
-        parts = os.read(twin.fileno(), 1), near.recv(1), twin.recv(1), near.dup().read(), near.read(), twin.read()
-        self.assertEqual(parts, (b"b", b"o", b"d", b"y", b"", b""))
-
-    def test_a_duplicate_that_has_only_shown_them_leaves_them_to_its_original(self) -> None:
-        def detach(stream: driftline.Stream) -> None:
-            os.close(stream.detach())
-
-        for leave in driftline.Stream.close, driftline.Stream.abort, detach, lambda it: it.shutdown(socket.SHUT_RD):
-            near, twin = self.after_a_line(False)
-            self.assertEqual(os.read(twin.fileno(), 1), b"b")
-            leave(twin)
-            self.assertEqual(near.read(), b"ody")
-
-    def test_such_a_duplicate_is_not_handed_over_without_those_bytes(self) -> None:
-        (near, twin), (sender, _receiver) = self.after_a_line(False), self.near.socketpair()
-        self.assertRaisesRegex(OSError, "nobody has read", sender.send, b"x", passing=[twin])
-        self.assertRaisesRegex(OSError, "nobody has read", self.near.spawn, ["true"], [twin])
-        self.assertEqual(near.read(4), b"body")
-        sender.send(b"x", passing=[twin])
-
-    def test_earlier_sharers_are_told_if_neither_reads_those_bytes(self) -> None:
+    def test_earlier_sharers_are_told_if_nobody_reads_those_bytes(self) -> None:
         near, far = self.near.socketpair()
         earlier = near.dup()
         with far:
             far.send(b"head\nbody")
         near.readline()
-        near.dup().close()
         near.close()
         self.assertRaises(driftline.WriterLost, earlier.read)
 

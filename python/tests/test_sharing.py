@@ -1,7 +1,7 @@
 """What the library holds for a stream, as that is shared, waited for or given up. It needs what test_streams.py does."""
 
+import contextlib
 import faulthandler
-import itertools
 import os
 import select
 import socket
@@ -153,99 +153,33 @@ class Sharing(unittest.TestCase):
         other.settimeout(0)
         self.assertEqual(other.recv(1), b"o")
         self.assertRaises(BlockingIOError, other.read, 100)
-        self.assertEqual([other.receive()[0] for _ in range(3)], [b"ne", b"two", b"three"])
-
-    def test_nor_does_it_close_the_ends_that_came_with_them(self) -> None:
-        (one, other), (_answers, passed) = self.near.socketpair(messages=True), self.near.pipe()
-        one.send(b"one", passing=[passed])
-        other.settimeout(0)
-        self.assertRaises(BlockingIOError, other.read, 100)
-        self.assertEqual(len(other.receive()[1]), 1)
-
-    def timed_out(self, messages: bool = False, has_fileno: bool = False) -> list[driftline.Stream]:
-        """A stream that keeps `zero`, `one` and `two`, and the readers of the ends that came with the last two."""
-        (one, other), readers = self.near.socketpair(messages=messages), []
-        other.settimeout(0.1)
-        for data in b"zero", b"one", b"two":
-            reader, passed = self.near.pipe()
-            with passed:
-                one.send(data, passing=[passed] if readers else [])
-            readers.append(reader)
+        for has_fileno in False, True:
             if has_fileno:
-                select.select([other], [], [])
-            self.assertRaises(TimeoutError, other.readline)
-        one.close()
+                other.fileno()
+            self.assertRaisesRegex(OSError, "read those first", other.receive)
+        self.assertEqual(other.read(10), b"netwothree")
         other.settimeout(None)
-        return [other, *readers[1:]]
+        one.send(b"four")
+        self.assertEqual(other.receive(), (b"four", []))
 
-    def test_each_of_those_ends_is_received_with_its_own_bytes(self) -> None:
-        for messages, fileno in itertools.product((False, True), ("never", "before", "after")):
-            with self.subTest(messages=messages, fileno=fileno):
-                stream, *readers = self.timed_out(messages, fileno == "before")
-                if fileno == "after":
-                    stream.fileno()
-                self.assertEqual((stream.recv(1), stream.receive()), (b"z", (b"ero", [])))
-                for data, (end,) in iter(stream.receive, None):
-                    with end:
-                        end.write(data)
-                self.assertEqual([it.read() for it in readers], [b"one", b"two"])
-
-    def test_or_else_fares_as_those_bytes_do(self) -> None:
-        for is_aborted in False, True:
-            stream, first, second = self.timed_out()
-            self.assertEqual((stream.read(5), first.read()), (b"zeroo", b""))
-            if is_aborted:
-                stream.abort()
-                self.assertRaises(driftline.WriterLost, second.read)
-            else:
-                stream.close()
-                self.assertEqual(second.read(), b"")
-
-    def test_they_do_not_outlive_a_stream_that_was_duplicated(self) -> None:
-        stream, *readers = self.timed_out()
-        with stream, stream.dup():
-            self.assertEqual(stream.read(), b"zeroonetwo")
-        for reader in readers:
-            reader.settimeout(10)
-            self.assertEqual(reader.read(), b"")
-
-    def test_nor_a_shutdown_for_reading(self) -> None:
-        stream, *readers = self.timed_out()
-        stream.shutdown(socket.SHUT_RD)
-        for reader in readers:
-            reader.settimeout(10)
-            self.assertEqual(reader.read(), b"")
-
-    @unittest.expectedFailure
-    def test_a_duplicate_does_not_cost_those_ends(self) -> None:
-        stream, *_readers = self.timed_out()
-        with stream.dup():
-            self.assertEqual(sum(len(ends) for _, ends in iter(stream.receive, None)), 2)
-
-    @unittest.expectedFailure
-    def test_nor_does_a_shutdown_cost_those_ends(self) -> None:
-        stream, *_readers = self.timed_out()
-        stream.shutdown(socket.SHUT_RD)
-        self.assertEqual(sum(len(ends) for _, ends in iter(stream.receive, None)), 2)
-
-    @unittest.expectedFailure
-    def test_a_sender_may_wait_for_their_close_in_the_middle_of_a_line(self) -> None:
+    def test_a_sender_may_wait_for_the_close_of_an_end_in_the_middle_of_a_line(self) -> None:
         (one, other), (reader, passed) = self.near.socketpair(), self.near.pipe()
         with passed:
             one.send(b"half", passing=[passed])
         self.pool.submit(lambda: one.send(reader.read() + b"\n"))
         with other:
-            other.settimeout(1)
+            other.settimeout(60)
             self.assertEqual(other.readline(), b"half\n")
 
-    @unittest.expectedFailure
-    def test_a_read_that_runs_out_of_time_keeps_an_empty_message(self) -> None:
-        one, other = self.near.socketpair(messages=True)
-        with one:
-            one.send(b"")
-            other.settimeout(0)
-            self.assertRaises(BlockingIOError, other.read, 100)
-        self.assertEqual(other.receive(), (b"", []))
+    def test_a_read_of_bytes_takes_an_empty_message_as_the_kernels_does(self) -> None:
+        for one, other in self.near.socketpair(messages=True), socket.socketpair(type=socket.SOCK_SEQPACKET):
+            with one, other, other.makefile("rb") as file:
+                one.send(b"")
+                other.settimeout(0)
+                with contextlib.suppress(BlockingIOError):
+                    file.read(100)
+                one.send(b"next")
+                self.assertEqual(other.recv(100), b"next")
 
     def test_a_descriptor_may_hold_more_than_one_write_can(self) -> None:
         (source, sink), data = self.near.pipe(), os.urandom(12 << 20)
@@ -273,15 +207,17 @@ class Sharing(unittest.TestCase):
             self.assertEqual((len(source.readline()), source.readlines(7)), (len(HEAD) + 1, [b"body\n"] * 2))
             self.assertEqual(subprocess.check_output(["wc", "-c"], stdin=source), b"499990\n")
 
-    @unittest.expectedFailure
-    def test_a_descriptor_shows_what_a_read_that_ran_out_of_time_has_kept(self) -> None:
-        source, sink = self.near.pipe()
-        with sink:
-            sink.write(b"half")
-            select.select([source], [], [])
-            source.settimeout(0)
-            self.assertRaises(BlockingIOError, source.readline)
-        self.assertEqual(os.read(source.fileno(), 9), b"half")
+    def test_a_descriptor_lacks_what_a_failed_readline_has_taken_as_a_sockets_does(self) -> None:
+        for source, sink in self.near.socketpair(), socket.socketpair():
+            with source, source.makefile("rb") as file:
+                with sink:
+                    sink.send(b"half")
+                    select.select([source], [], [])
+                    source.settimeout(0.01)
+                    self.assertRaises(TimeoutError, file.readline)
+                    sink.send(b"rest")
+                os.set_blocking(source.fileno(), True)
+                self.assertEqual(subprocess.check_output(["cat"], stdin=source), b"rest")
 
     def test_an_abort_loses_the_ends_that_were_read_ahead(self) -> None:
         (near, far), (answers, passed) = self.connected(), self.far.pipe()

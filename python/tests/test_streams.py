@@ -237,15 +237,20 @@ os.wait()
             sink.close()
             self.assertEqual(len(file.read()), 100_000)
 
-    def test_receive_keeps_to_its_size_after_a_line_was_read(self):
-        source, sink = self.near.pipe()
-        sink.write(b"one\n" + bytes(1000))
-        source.readline()
-        self.assertEqual(len(source.receive(4)[0]), 4)
+    def test_receive_is_refused_while_a_file_holds_bytes(self):
+        for mode in "r", "rb":
+            source, sink = self.near.pipe()
+            sink.write(b"one\ntwo\n")
+            file = source.makefile(mode)
+            file.readline()
+            for call in source.receive, source.dup:
+                self.assertRaisesRegex(OSError, "read those first", call)
+            self.assertEqual(os.fsencode(file.readline()), b"two\n")
+            sink.write(bytes(1000))
+            self.assertEqual(len(source.receive(4)[0]), 4)
 
     def test_receive_cuts_bytes_and_no_message_however_they_were_read_ahead(self):
         ways = {
-            "a line": lambda it: it.readline(),
             "a line, then a descriptor": lambda it: (it.readline(), it.fileno()),
             "a descriptor, then a line": lambda it: (it.fileno(), it.readline()),
             "a descriptor": lambda it: os.read(it.fileno(), 4),
@@ -258,7 +263,11 @@ os.wait()
                 _, (source,) = receiver.receive()
                 sink.send(b"one\n" + bytes(1000))
                 read_ahead(source)
-                self.assertEqual(len(source.receive(4)[0]), 1000 if messages else 4)
+                if messages and way == "a line, then a descriptor":
+                    self.assertRaisesRegex(OSError, "read those first", source.receive)
+                    self.assertEqual(source.read(1000), bytes(1000))
+                else:
+                    self.assertEqual(len(source.receive(4)[0]), 1000 if messages else 4)
                 sink.close()
                 self.assertEqual(len(source.read()), 0 if messages else 996)
 

@@ -17,6 +17,7 @@ crate::tests! {
     it_does_not_wait_for_ever_to_join_a_paused_node,
     select_asyncio_ssl_and_subprocess_take_its_streams,
     cpythons_tests_of_sockets,
+    random_reads_give_what_a_kernel_sockets_file_gives,
     nothing_that_it_holds_is_lost_or_overtaken,
     it_keeps_the_directory_and_the_umask_that_it_has_set,
     it_survives_exceptions_handlers_and_finalizers,
@@ -104,6 +105,10 @@ fn it_keeps_the_directory_and_the_umask_that_it_has_set() {
 
 fn cpythons_tests_of_sockets() {
     Rig::start().run(0, &mut python("tests/test_cpython.py")).finish();
+}
+
+fn random_reads_give_what_a_kernel_sockets_file_gives() {
+    Rig::start().run(0, &mut python("tests/test_kernel.py")).finish();
 }
 
 fn it_survives_exceptions_handlers_and_finalizers() {
