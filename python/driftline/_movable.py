@@ -7,11 +7,14 @@ the move commits only once it is back where it was.
 
 import contextlib
 import gc
+import inspect
 import io
 import os
 import pickle
 import sys
 import threading
+import types
+import weakref
 import zlib
 
 from . import _endings, _wire
@@ -27,6 +30,7 @@ _READ_BYTES_MAX = 64 << 20
 #: The wrappers that hold nothing back after a flush.
 _FLUSHED_WHOLE = (io.FileIO, io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom)
 _EXITING = "it is exiting"
+_CUT_IN = "a signal handler or a finalizer is in a call, which no step would repeat; try again when that has returned"
 _DIVERGED = (
     "its step did not repeat the calls that it had made; "
     "a step's calls must depend only on the program's state and on their own results"
@@ -312,6 +316,9 @@ class _MovableSession(Session):
         problem = self._saved if isinstance(self._saved, str) else None
         if self._journal_bytes > _READ_BYTES_MAX:
             problem = f"its step has read over {_READ_BYTES_MAX} bytes; make steps shorter"
+        # A target would run the whole step in search of this call, and with it all that must happen only once.
+        if not problem and _is_in_a_handler():
+            problem = _CUT_IN
         # The target would never hear of an endpoint that the collector has yet to find.
         gc.collect()
         problem = problem or _unfinished_archive() or _flush_files()
@@ -336,6 +343,24 @@ class _MovableSession(Session):
         self.arriving = False
         if interruption:
             raise interruption
+
+
+def _is_in_a_handler() -> bool:
+    """Whether this thread is in a signal handler or a finalizer that has cut into the program."""
+    frame = sys._getframe()
+    while frame and frame.f_code is not run.__code__:
+        if frame.f_code is weakref.finalize.__call__.__code__ or _has_interrupted_its_caller(frame):
+            return True
+        frame = frame.f_back
+    return _endings.caller() is None
+
+
+def _has_interrupted_its_caller(frame: types.FrameType) -> bool:
+    """Python calls a handler, however that is wrapped, with the signal's number and the frame that it interrupts."""
+    names, more, _, values = inspect.getargvalues(frame)
+    rest = values.get(more)
+    arguments = [*map(values.get, names), *(rest if isinstance(rest, tuple) else ())]
+    return any(type(number) is int and it is frame.f_back for number, it in zip(arguments, arguments[1:], strict=False))
 
 
 def _unfinished_archive() -> str | None:

@@ -33,7 +33,7 @@ crate::tests! {
     what_steps_wrote_to_a_file_outlives_a_move,
     it_stays_while_it_writes_a_compressed_file,
     a_step_that_has_exited_is_not_run_again,
-    known_issue_nor_is_one_in_whose_end_a_handler_makes_a_call,
+    nor_is_one_in_whose_end_a_handler_makes_a_call,
     a_step_that_has_started_a_child_moves_and_still_gets_what_it_has_inherited,
     a_fileno_gives_the_saved_bytes_after_a_wait_for_a_verdict,
     a_stream_with_a_fileno_gets_its_saved_bytes_after_it_was_cut_off,
@@ -194,19 +194,20 @@ fn a_step_that_has_exited_is_not_run_again() {
     assert_eq!(entries().unwrap(), "done\n");
 }
 
-/// The handler's call counts as the step's.
-fn known_issue_nor_is_one_in_whose_end_a_handler_makes_a_call() {
-    crate::rig::should_panic("it has run twice", || {
-        let rig = Rig::start();
-        let (node, ledger) = (rig.node(0), rig.0.dir().join("ledger"));
-        let (_ours, theirs) = node.socket_pair(Framing::Bytes).unwrap();
+fn nor_is_one_in_whose_end_a_handler_makes_a_call() {
+    let rig = Rig::start();
+    for kind in ["lambda", "method", "partial", "__del__", "finalize"] {
+        let (node, ledger) = (rig.node(0), rig.0.dir().join(kind));
+        let (mut ours, theirs) = node.socket_pair(Framing::Bytes).unwrap();
         let mut program = python("tests/signalled.py");
-        let id = node.spawn(program.arg(&ledger), vec![theirs.into()], None).unwrap();
-        let entries = || fs::read_to_string(&ledger).ok().filter(|it| !it.is_empty());
-        eventually("its entry", entries);
-        rig.refuses(id, "did not repeat the calls");
-        assert_eq!(entries().unwrap(), "done\n", "it has run twice");
-    });
+        let id = node.spawn(program.arg(&ledger).arg(kind), vec![theirs.into()], None).unwrap();
+        ours.read_exact(&mut [0]).unwrap();
+        rig.refuses(id, "a signal handler or a finalizer is in a call");
+        ours.send(b"!").unwrap();
+        ours.read_exact(&mut [0]).unwrap();
+        rig.move_around(id, 1);
+        assert_eq!(fs::read_to_string(&ledger).unwrap(), "done\n", "{kind}");
+    }
 }
 
 /// Waits until `stalled_reader.py` has taken a step, and lets it take the next after `meanwhile`.
