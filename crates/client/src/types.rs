@@ -68,7 +68,8 @@ pub struct SetAside {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Status {
-    /// How many writers of the stream that this endpoint reads were lost. It is at least one for a
+    /// An upper bound on how many writers of the stream that this endpoint reads were lost: one that
+    /// was being opened or duplicated as its node died counts too. It is at least one for a
     /// sharer that was paused or cut off for too long, whose reads may still get saved bytes.
     pub writers_lost: u64,
     /// How many reads' worth of bytes have ever been set aside; see `Stream::recover`.

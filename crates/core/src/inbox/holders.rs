@@ -186,6 +186,9 @@ impl Holders {
             }
             holder.seek_stragglers(cx);
             holder.publish_for_stragglers(cx);
+            if holder.ledger.has_unheard_end() {
+                self.changed.entry(id).or_default();
+            }
             if holder.ledger.parcels().next().is_some() {
                 holder.report_stored(cx);
                 holder.readdress(cx, &hint);

@@ -103,6 +103,7 @@ impl Holder {
         let ([standby], [_]) = (&replication.mirrors[..], ledger.questions()) else { return None };
         let is_unread = ledger.is_open_fifo() && ledger.readers().next().is_none();
         let is_in_place = self.has_reader_here(cx)
+            || ledger.has_unheard_end()
             || is_unread && ledger.seats.values().any(|seat| seat.is_attached_at(cx.id));
         let is_idle = standby.is_sound()
             && standby.standing == Standing::Standby

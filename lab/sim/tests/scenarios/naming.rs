@@ -540,34 +540,97 @@ fn a_listener_that_has_moved_in_an_outage_keeps_its_name_in_the_next_generation(
     s.finish();
 }
 
-/// It begins as the test below does, and no node can know that a second writer is to come.
-#[test]
-fn a_writer_that_has_given_up_on_a_fifo_does_not_end_it_for_the_next() {
-    let mut s = Scenario::new(3);
-    let open = |end| Request::OpenFifo { name: "reused".to_owned(), end };
-    let earlier = s.open(0, open(Direction::Write));
-    s.start_close(earlier);
+/// The ways in which a FIFO's only writer on machine 0 can end, and how many lost writers each leaves.
+const EARLY_ENDS: [(fn(&mut Scenario, End), u32); 4] = [
+    (|s, writer| s.close(writer).unwrap(), 0),
+    (|s, writer| _ = s.strike(Fault::Kill(writer.process)), 1),
+    (
+        |s, writer| {
+            if s.holder().1.ends.len() == 1 {
+                s.start_write(writer, 8);
+                s.run(SECOND);
+            }
+            s.strike(Fault::Kill(writer.process));
+        },
+        1,
+    ),
+    (|s, _| _ = s.strike(Fault::PowerLoss(0)), 1),
+];
+
+fn early_fifo(s: &mut Scenario, on: Machine, end: Direction) -> End {
+    let end = s.open(on, Request::OpenFifo { name: "early".to_owned(), end });
     s.run(SECOND);
-    let reader = s.open(1, open(Direction::Read));
+    end
+}
+
+#[track_caller]
+fn assert_ended(s: &mut Scenario, reader: End, writers_lost: u32) {
     let read = s.start_read(reader, 8);
-    s.assert_waits(PROMISED, read);
-    let writer = s.open(0, open(Direction::Write));
+    let expected = if writers_lost > 0 { Err(CallError::WriterLost) } else { Ok(Reply::End) };
+    assert_eq!(s.within(PROMISED, read), expected);
+    assert_eq!(s.status(reader).writers_lost, writers_lost);
+}
+
+#[test]
+fn a_fifo_ends_alike_whether_its_reader_opened_before_its_writer_ended_or_after() {
+    for (end, writers_lost) in EARLY_ENDS {
+        for delay in [None, Some(0), Some(LONG), Some(9 * 60 * SECOND)] {
+            let mut s = Scenario::new(3);
+            let writer = early_fifo(&mut s, 0, Direction::Write);
+            let early = delay.is_none().then(|| early_fifo(&mut s, 1, Direction::Read));
+            end(&mut s, writer);
+            s.run(delay.unwrap_or(0));
+            let reader = early.unwrap_or_else(|| early_fifo(&mut s, 1, Direction::Read));
+            assert_ended(&mut s, reader, writers_lost);
+            s.finish();
+        }
+    }
+}
+
+#[test]
+fn a_later_writer_does_not_hide_the_death_of_an_early_one() {
+    let mut s = Scenario::new(3);
+    let earlier = early_fifo(&mut s, 0, Direction::Write);
+    s.strike(Fault::Kill(earlier.process));
+    s.run(LONG);
+    let [writer, reader] = [Direction::Write, Direction::Read].map(|it| early_fifo(&mut s, 1, it));
     s.write(writer, 8).unwrap();
-    assert_eq!(bytes(s.result(read)), 8);
+    s.close(writer).unwrap();
+    assert_eq!(s.read(reader, 8), Ok(8));
+    assert_ended(&mut s, reader, 1);
     s.finish();
 }
 
-/// An open defect, asserted to fail: the FIFO goes with its only end, and the reader makes a new one.
 #[test]
-#[should_panic(expected = "the reader gets no end")]
-fn a_fifo_ends_though_its_writer_closed_before_its_reader_opened() {
+fn that_end_outlives_the_drain_or_the_death_of_either_copy() {
+    for (is_holder, is_drained) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut s = Scenario::new(4);
+        let writer = early_fifo(&mut s, 0, Direction::Write);
+        s.strike(Fault::Kill(writer.process));
+        s.run(LONG);
+        let leaver = if is_holder { 0 } else { s.mirrors()[0] };
+        assert!(!is_drained || s.drains_within(LONG, &[leaver]));
+        s.strike(Fault::PowerLoss(leaver));
+        s.run(LONG);
+        let on = s.other_than(&[leaver]);
+        let reader = early_fifo(&mut s, on, Direction::Read);
+        assert_ended(&mut s, reader, 1);
+        s.finish();
+    }
+}
+
+#[test]
+fn a_writer_that_has_given_up_on_a_fifo_does_not_end_it_for_a_much_later_run() {
     let mut s = Scenario::new(3);
-    let open = |end| Request::OpenFifo { name: "empty".to_owned(), end };
-    let writer = s.open(0, open(Direction::Write));
-    s.start_close(writer);
-    s.run(SECOND);
-    let reader = s.open(1, open(Direction::Read));
+    let earlier = early_fifo(&mut s, 0, Direction::Write);
+    s.close(earlier).unwrap();
+    s.run(602 * SECOND);
+    assert!(s.node(0).inboxes().is_empty());
+    let reader = early_fifo(&mut s, 1, Direction::Read);
     let read = s.start_read(reader, 8);
-    s.run(PROMISED);
-    assert!(s.poll(read).is_some(), "the reader gets no end");
+    s.assert_waits(PROMISED, read);
+    let writer = early_fifo(&mut s, 0, Direction::Write);
+    s.write(writer, 8).unwrap();
+    assert_eq!(bytes(s.result(read)), 8);
+    s.finish();
 }
