@@ -24,5 +24,6 @@ A read of the kernel's descriptor closes the ends, as the kernel's own would. A 
 Now an urgent byte stands for it: that makes a Unix socket readable, a read skips it, and its going can be seen. Nothing is read ahead of it, and it goes back as a loan of one byte.
 Linux 7.3 goes on counting a skipped urgent byte in `FIONREAD`, so the byte is sent only into an empty socket, and the count is taken anew once it has gone.
 A kernel without urgent bytes on Unix sockets behaves as before. Tests: `test_an_empty_message_goes_back_from_an_idle_sharer` and the three after it.
+A kernel can also be built without them. Four tests failed on such a one, and now say that they need urgent bytes; `test_so_it_does_on_a_kernel_without_urgent_bytes` is expected to fail on any.
 
 **Tests.** `loans::`, from `a_loan_goes_back_with_its_end` on, and `test_a_datagram_that_passes_a_stream_goes_back_from_an_idle_sharer` with the two after it.

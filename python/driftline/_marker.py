@@ -18,7 +18,7 @@ class Marker:
         self._miscount = 0
 
     def send(self) -> bool:
-        """Before Linux 5.15 this fails."""
+        """This fails before Linux 5.15, and without `CONFIG_AF_UNIX_OOB`."""
         with contextlib.suppress(OSError):
             self._inner.send(b"\0", socket.MSG_OOB | socket.MSG_NOSIGNAL)
             self.is_sent = True

@@ -22,10 +22,15 @@ from test import test_ssl
 from unittest import mock
 
 import driftline
+from driftline._marker import Marker
 
 DATA = os.urandom(3 << 20)
 CLOSES_AFTER_A_HANDLER = "transport.close()" in inspect.getsource(asyncio.StreamReaderProtocol.connection_made)
 if_asyncio_closes = unittest.skipUnless(CLOSES_AFTER_A_HANDLER, "it closes none")
+
+with contextlib.ExitStack() as pair:
+    HAS_URGENT_BYTES = Marker(*map(pair.enter_context, socket.socketpair())).send()
+with_urgent_bytes = unittest.skipUnless(HAS_URGENT_BYTES, "this kernel's Unix sockets have no urgent bytes")
 
 
 def is_readable(endpoint, seconds=30):
@@ -476,6 +481,7 @@ class Fileno(unittest.TestCase):
         busy.settimeout(3)
         self.assertEqual(busy.receive()[0], b"request")
 
+    @with_urgent_bytes
     def test_an_empty_message_goes_back_from_an_idle_sharer(self) -> None:
         idle, far = self.near.socketpair(messages=True)
         busy = idle.dup()
@@ -486,6 +492,7 @@ class Fileno(unittest.TestCase):
         idle.close()
         self.assertEqual(busy.receive()[0], b"")
 
+    @with_urgent_bytes
     def test_so_it_does_while_that_sharer_stays(self) -> None:
         idle, far = self.near.socketpair(messages=True)
         busy = idle.dup()
@@ -494,6 +501,7 @@ class Fileno(unittest.TestCase):
         self.assertTrue(is_readable(idle))
         self.assertEqual((busy.receive(), busy.receive(), idle.receive()), ((b"", []), None, None))
 
+    @with_urgent_bytes
     def test_an_empty_message_makes_a_stream_readable(self) -> None:
         for is_shared in False, True:
             near, far = self.near.socketpair(messages=True)
@@ -566,6 +574,7 @@ class Fileno(unittest.TestCase):
             self.assertEqual(os.read(descriptor, 64), b"request")
             self.assertEqual(answers.read(), b"")
 
+    @with_urgent_bytes
     def test_a_message_that_an_idle_sharer_cannot_give_back_ends_nothing_cleanly(self) -> None:
         idle, far = self.near.socketpair(messages=True)
         other = idle.dup()
