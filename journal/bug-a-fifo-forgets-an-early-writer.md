@@ -1,6 +1,6 @@
 # A FIFO forgets a writer that ends before its reader opens
 
-Status: open
+Status: fixed
 
 **Found by** an independent test of the clients.
 
@@ -16,4 +16,23 @@ Status: open
 **Tried.** The close's receipt was held back until a reader had come. That cured it, and failed `naming::a_writer_that_has_given_up_on_a_fifo_does_not_end_it_for_the_next`: a consumer got a clean end in place of its own producer's bytes.
 The two tests make the same calls at the same times until that read is due, so no rule passes both. The second is what is documented, and a wait is the lesser harm.
 
-**Test.** `naming::a_fifo_ends_though_its_writer_closed_before_its_reader_opened` is expected to fail.
+**It was worse than a wait.** If the early writer had died and a second one then wrote and closed, the reader got a clean end, though an earlier reader would have been told of the loss.
+
+**Fix.** The outcome no longer depends on who opened first. A FIFO whose writers have all ended stays, on its two nodes and with its name, until a first reader has come, or for ten minutes.
+The time answers both objections above: something frees it, and tomorrow's consumer does not get today's end. A draining node hands it to its standby, or drops it if no node is to stay.
+
+| further option | why not |
+| --- | --- |
+| An opening for writing waits for a reader, as the kernel's does | It needs no timer, but a program that opens the FIFO and then starts its reader would hang, and the manual promises that it does not. |
+| Keep it until its place is needed | A consumer of next week would get a clean, empty end. |
+| Leave no trace of a writer that was killed while it waited, as the kernel does | The holder cannot tell a kill from a crash, and a second writer would hide both. |
+
+**Cost.** A producer that is interrupted before any consumer has come, and started again within ten minutes, counts as a lost writer to that consumer, as it would have to an earlier one.
+Each such FIFO takes one of its node's `shared-streams` meanwhile. A reader that comes later than ten minutes waits for the next writer.
+
+**Tests.** `naming::a_fifo_ends_alike_whether_its_reader_opened_before_its_writer_ended_or_after` and the three after it. The last is the test of a writer that has given up, with its reader ten minutes later in place of one second.
+
+## The count of lost writers is an upper bound
+
+If a node dies while it duplicates a writing end, the holder has heard the same whether or not the call had returned. It counts the duplicate, since to count too few could turn a loss into a clean end.
+The manual now defines the count so, and `found::traced::the_count_of_lost_writers_is_an_upper_bound_that_includes_a_duplicate_in_the_making` asserts it.
