@@ -1,6 +1,6 @@
 # A descriptor lacks what `readline` holds
 
-Status: partly fixed. Tests: `test_a_descriptor_shows_what_a_later_readline_has_left` and the two after it, of which the last is expected to fail; `test_a_duplicate_gets_what_readline_has_left` and the two after it.
+Status: closed. The pool that is described here is [gone](python-reads-one-way-at-a-time.md), and what remains is what CPython does. The tests then were `test_a_descriptor_shows_what_a_later_readline_has_left` and the two after it, of which the last is expected to fail; `test_a_duplicate_gets_what_readline_has_left` and the two after it.
 
 **How it showed.** In an independent test, a Python program called `select` and `readline`, and gave the stream to a child as its input. The child read 10,000 of 20,000 bytes, and a clean end.
 

@@ -1,6 +1,6 @@
 # A step that had exited ran again
 
-Status: partly fixed. Tests: `python::a_step_that_has_exited_is_not_run_again`, and the one after it, which is expected to fail.
+Status: fixed. Tests: `python::a_step_that_has_exited_is_not_run_again`, and the one after it.
 
 **How it showed.** In an independent test, a Python step wrote to a file after its last call, and called `sys.exit(0)`. While the exit waited for a slow reader, each refused move wrote that line again.
 
@@ -8,4 +8,10 @@ Status: partly fixed. Tests: `python::a_step_that_has_exited_is_not_run_again`, 
 
 **Fix.** Once a step has raised, the source refuses moves as "it is exiting".
 
-**What remains.** A call that a signal handler makes after a step's last one does the same, and by reading so does a finalizer's. No fix has been tried: Python does not say that a handler is running.
+**What remained.** A call that a signal handler makes after a step's last one does the same, and by reading so does a finalizer's. Python does not say that a handler is running.
+
+**Fix for that.** The source refuses a move, with the reason, while the call that it would hand over is a handler's or a finalizer's. Nothing has then been run again.
+A handler is known by its arguments, which are a number and the very frame that called it. The stack is looked at only when a move comes, so calls cost no more.
+A handler's call that has returned needs no rule: either the step makes another, so that nothing final has happened yet, or the step ends, and its journal with it.
+
+To compare frames with the installed handlers was not built: a handler can be wrapped, or replace itself. A handler that has deleted or rebound those arguments is not recognised.

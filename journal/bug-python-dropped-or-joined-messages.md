@@ -1,6 +1,6 @@
 # Python dropped an empty message, and joined others
 
-Status: partly fixed. Tests: `test_sendall_sends_an_empty_message` and the five after it, of which the last is expected to fail.
+Status: fixed, by [one way of reading at a time](python-reads-one-way-at-a-time.md), which replaced most of what follows. The tests then were `test_sendall_sends_an_empty_message` and the five after it, of which the last is expected to fail.
 
 **How it showed.** In an independent test of the libraries, `sendall(b"")` sent nothing. And after a `read` had run out of time, `receive` gave two messages as one.
 
