@@ -73,3 +73,16 @@ as `diff`'s can be, makes its stream a loss unless `close` is called. So does an
 that reads or calls `fileno()` at the exit loses every stream that is still open. One that closes its output early holds the end back until it exits.
 
 **Closed.** The cases that were left are those of a program that lives on and drops a stream, which ends a socket cleanly too. More guessing at why an object died was not tried again. Python got `Node.require_close` instead, and the tests that were expected to fail now pass with it.
+
+**Rust's default.** A program that had not called `require_close` still passed half an output for the whole when a `?` returned. The safe rule was opt-in, and nothing told a program that lacked it.
+
+| option | why not |
+| --- | --- |
+| Hold a drop back until the exit's status is known, as Python does | A server that handles the error lives on, and its streams would stay open. |
+| Lose every dropped endpoint | A reader that has had enough would give its writer a loss in place of a broken pipe, which protects no output. |
+| Lose only an endpoint that has been written to | An error before the first write would give a clean, empty output. |
+| **Lose a dropped endpoint that may write** | Chosen. |
+
+Programs that followed the guide call `require_close`, and are unchanged. One that ended its output by a drop now gives its reader an explicit error, and needs `close`, or one call of `close_on_drop`.
+The library is not told which way a passed or inherited stream leads, so those count as writers. `driftline`'s own commands and the lab's actors abort what fails, and call `close_on_drop`.
+Test: `endings::an_error_is_a_loss_unless_drops_are_to_close`, and the one after it.

@@ -7,7 +7,6 @@ use tokio::io::{self, AsyncWriteExt};
 #[tokio::main(flavor = "current_thread")]
 pub async fn main() -> io::Result<()> {
     let node = Node::connect().await?;
-    node.require_close();
     let listener = match node.listen("echo", Framing::Bytes, 128).await {
         Err(error) if error.cause() == Cause::NameInUse => node.join_listener("echo").await?,
         listener => listener?,

@@ -7,7 +7,6 @@ use driftline_client::{Direction, Framing, Node, Stream};
 
 pub fn main() -> io::Result<()> {
     let node = Node::connect()?;
-    node.require_close();
     if let Some(parent) = node.inherited().pop().map(Stream::from) {
         for line in BufReader::new(&parent).lines() {
             parent.send(format!("{}: {}\n", node.name(), line?.to_uppercase()).as_bytes())?;

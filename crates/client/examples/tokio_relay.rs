@@ -38,7 +38,6 @@ impl Relay {
 #[tokio::main(flavor = "current_thread")]
 pub async fn main() -> io::Result<()> {
     let (node, arrived) = Node::connect_movable().await?;
-    node.require_close();
     let mut relay = arrived.unwrap_or_else(|| {
         let [from, to] = node.inherited().try_into().expect("it is given two streams");
         let (from, to, unwritten) = (from.into(), to.into(), BytesMut::new());

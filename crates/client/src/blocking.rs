@@ -77,10 +77,14 @@ impl Node {
         self.0.inherited()
     }
 
-    /// From now on a dropped endpoint is lost. See [`asynchronous::Node::require_close`].
-    // The comment there says why it is off at first, and when to turn it on.
+    /// From now on any endpoint that is dropped is lost, also one that only reads or accepts.
     pub fn require_close(&self) {
         self.0.require_close();
+    }
+
+    /// From now on a drop is a clean close. See [`asynchronous::Node::close_on_drop`] for the risk.
+    pub fn close_on_drop(&self) {
+        self.0.close_on_drop();
     }
 
     pub fn pipe(&self) -> Result<(Stream, Stream)> {

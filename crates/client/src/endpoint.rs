@@ -13,15 +13,17 @@ use crate::{Error, Result};
 
 /// A stream or a listener that was passed or inherited. Turn it into whichever it is with `into`.
 ///
-/// Dropping it closes it, after any writes in flight, and tells nobody how that went. Dropped in a
-/// panic, or with a task that the runtime's shutdown cuts short, it is lost instead, so that its peer
-/// does not take a broken-off stream for a whole one. See also [`crate::Node::require_close`].
+/// End it with `close` or [`crate::Node::exit`]. A drop cannot tell finished work from an early return, so
+/// a dropped endpoint that may write is lost, and its peer does not take a broken-off stream for a whole
+/// one. A listener, or a reading end that this program has opened, is closed. See also [`crate::Node::close_on_drop`].
 pub struct Endpoint {
     pub(crate) session: Arc<Session>,
     pub(crate) descriptor: u64,
     owned: bool,
     /// The program has handed it to a call after which a clean end would be false.
     is_doomed: bool,
+    /// Nothing says which way a stream leads that was passed or inherited, so such a one may.
+    may_write: bool,
 }
 
 thread_local! {
@@ -48,7 +50,18 @@ impl Endpoint {
         if let Mode::Tokio(_) = session.mode {
             session.with(|books| books.held.insert(descriptor));
         }
-        Self { session: session.clone(), descriptor, owned: true, is_doomed: false }
+        Self {
+            session: session.clone(),
+            descriptor,
+            owned: true,
+            is_doomed: false,
+            may_write: true,
+        }
+    }
+
+    pub(crate) fn writing_if(mut self, may_write: bool) -> Self {
+        self.may_write = may_write;
+        self
     }
 
     /// The descriptors that a call has opened.
@@ -67,7 +80,7 @@ impl Endpoint {
 
     pub(crate) async fn duplicate(&self) -> Result<Self> {
         let reply = self.session.call(Kind::Duplicate, &[self.descriptor], &[]).await?;
-        Self::opened(&self.session, reply).map(|[duplicate]| duplicate)
+        Self::opened(&self.session, reply).map(|[duplicate]| duplicate.writing_if(self.may_write))
     }
 
     pub(crate) async fn close(mut self) -> Result<()> {
@@ -130,7 +143,7 @@ impl Drop for Endpoint {
             && !self.session.is_forked()
             && (thread::panicking() || RESTORING.with_borrow(Option::is_none))
         {
-            let is_lost = self.is_doomed || self.session.is_drop_a_loss();
+            let is_lost = self.is_doomed || self.session.is_drop_a_loss(self.may_write);
             self.end(if is_lost { Fate::Lost } else { Fate::Closed });
         }
     }
@@ -151,15 +164,15 @@ impl fmt::Debug for Endpoint {
 impl Serialize for Endpoint {
     fn serialize<S: Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
         SAVED.with_borrow_mut(|saved| saved.as_mut().map(|it| it.insert(self.descriptor)));
-        self.descriptor.serialize(serializer)
+        (self.descriptor, self.may_write).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Endpoint {
     fn deserialize<D: Deserializer<'de>>(from: D) -> std::result::Result<Self, D::Error> {
-        let descriptor = u64::deserialize(from)?;
+        let (descriptor, may_write) = Deserialize::deserialize(from)?;
         let made = RESTORING.with_borrow(|it| it.as_ref().map(|it| Self::new(it, descriptor)));
-        made.ok_or_else(|| {
+        made.map(|it| it.writing_if(may_write)).ok_or_else(|| {
             de::Error::custom("an endpoint can be restored only in `Movable::restore`")
         })
     }

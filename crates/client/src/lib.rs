@@ -8,10 +8,9 @@
 //! use std::io::Write;
 //!
 //! let node = driftline_client::Node::connect()?;
-//! node.require_close(); // So an early return is a loss to the reader, and no clean end.
 //! let mut log = node.open_fifo("log", driftline_client::Direction::Write)?;
 //! log.write_all(b"on two machines when this returns\n")?;
-//! log.close()?;
+//! log.close()?; // Without this the reader is told that the writer was lost.
 //! # Ok::<(), std::io::Error>(())
 //! ```
 

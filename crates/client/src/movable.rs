@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::greeting::{Greeting, Which};
-use crate::session::{Mode, Session};
+use crate::session::{Mode, OnDrop, Session};
 use crate::{Node, asynchronous, endpoint};
 
 /// A program that can move, as a state and a step that it takes again and again.
@@ -65,7 +65,7 @@ pub fn run<P: Movable>() -> io::Result<()> {
         session.refuse(&error.to_string());
     }
     // What the state still holds is for the exit to close.
-    session.with(|books| books.requires_close = false);
+    session.with(|books| books.on_drop = OnDrop::Close);
     let mut over = program.borrow_mut();
     drop(over.take());
     let exited = ended.and_then(|()| Ok(node.exit()?));

@@ -46,6 +46,7 @@ impl Movable for Actor {
     type Outcome = Result<Change, Error>;
 
     fn start(node: &Node) -> io::Result<Self> {
+        node.close_on_drop();
         let given = node.inherited().pop();
         let script = Script::begin(node.process(), node.name(), given.is_some());
         Ok(match PART.role.as_str() {

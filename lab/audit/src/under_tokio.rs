@@ -16,6 +16,7 @@ use crate::script::{ACCEPT_TIMEOUT, Call, Got, Script};
 pub fn act() -> anyhow::Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let node = Node::connect().await?;
+        node.close_on_drop();
         let given = node.inherited().pop();
         let mut script = Script::begin(node.process(), node.name(), given.is_some());
         let mut actor = match PART.role.as_str() {

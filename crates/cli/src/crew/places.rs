@@ -50,10 +50,12 @@ impl Place {
     }
 
     pub fn join(&self) -> Result<Node> {
-        Ok(match &self.way {
+        let node = match &self.way {
             Way::Local(socket) => Node::connect_at(socket)?,
             Way::Remote(dialler, node) => Node::connect_over(dialler.client_socket(node)?)?,
-        })
+        };
+        node.close_on_drop();
+        Ok(node)
     }
 
     pub fn duty(&self) -> Result<Duty> {

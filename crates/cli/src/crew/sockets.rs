@@ -45,6 +45,7 @@ impl Sockets {
         for socket in &self.all {
             let error = match Node::connect_at(socket) {
                 Ok(node) => {
+                    node.close_on_drop();
                     return check_protocol(socket).map(|()| Found::Joined(node, socket.clone()));
                 }
                 Err(error) => error,

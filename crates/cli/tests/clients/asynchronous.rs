@@ -37,7 +37,9 @@ fn on_a_cluster(test: impl AsyncFnOnce(&Rig, Node, Node)) {
     let rig = Rig::start();
     Builder::new_multi_thread().worker_threads(3).enable_all().build().unwrap().block_on(async {
         let near = Node::connect_at(rig.socket(0)).await.unwrap();
-        test(&rig, near, Node::connect_at(rig.socket(1)).await.unwrap()).await;
+        let far = Node::connect_at(rig.socket(1)).await.unwrap();
+        [&near, &far].into_iter().for_each(Node::close_on_drop);
+        test(&rig, near, far).await;
     });
 }
 

@@ -34,6 +34,8 @@ crate::tests! {
     an_abort_after_a_dropped_send_loses_only_that_stream,
     a_connection_that_was_never_taken_is_reset_at_the_exit,
     an_error_is_a_loss_once_closes_are_required,
+    an_error_is_a_loss_unless_drops_are_to_close,
+    what_only_reads_is_closed_by_a_drop,
     what_was_given_to_a_refused_spawn_is_lost,
     an_abort_or_a_spawn_that_is_cut_short_is_no_clean_close,
     a_spawn_that_was_sent_gives_its_child_the_stream_though_it_is_dropped,
@@ -57,12 +59,16 @@ enum Ending {
     Loss,
 }
 
-/// Runs `main` as `#[tokio::main]` does, and says whether it returned.
+/// Runs `main` as `#[tokio::main]` does, with drops that close unless they see a failure, and says whether it returned.
 fn run(rig: &Rig, main: impl AsyncFnOnce(Node) + Send) -> bool {
     let socket = rig.socket(0);
     let program = move || {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-        runtime.block_on(async { main(Node::connect_at(socket).await.unwrap()).await });
+        runtime.block_on(async {
+            let node = Node::connect_at(socket).await.unwrap();
+            node.close_on_drop();
+            main(node).await
+        });
     };
     thread::scope(|scope| scope.spawn(program).join().is_ok())
 }
@@ -229,6 +235,41 @@ fn an_error_is_a_loss_once_closes_are_required() {
             };
             assert_eq!(main().is_err(), fails);
         });
+    }
+}
+
+fn an_error_is_a_loss_unless_drops_are_to_close() {
+    let rig = Rig::start();
+    let cases =
+        [(true, false, Ending::Loss), (false, false, Ending::Clean), (true, true, Ending::Clean)];
+    for (round, (fails, closes_on_drop, ending)) in cases.into_iter().enumerate() {
+        let name = format!("report {round}");
+        let reader = rig.node(1).open_fifo(&name, Direction::Read).unwrap();
+        let main = || -> io::Result<()> {
+            let node = driftline_client::Node::connect_at(rig.socket(0))?;
+            if closes_on_drop {
+                node.close_on_drop();
+            }
+            let out = node.open_fifo(&name, Direction::Write)?;
+            out.send(b"some")?;
+            if fails {
+                return Err(ErrorKind::NotFound.into());
+            }
+            Ok(out.close()?)
+        };
+        assert_eq!(main().is_err(), fails);
+        assert_eq!(read_all(reader), (4, ending));
+    }
+}
+
+fn what_only_reads_is_closed_by_a_drop() {
+    let rig = Rig::start();
+    let node = driftline_client::Node::connect_at(rig.socket(0)).unwrap();
+    let fifo = [Direction::Read, Direction::Write].map(|it| node.open_fifo("f", it).unwrap());
+    for (reader, writer) in [node.pipe().unwrap(), fifo.into()] {
+        drop((reader.duplicate().unwrap(), reader));
+        let refusal = eventually("a refusal", || writer.send(b"!").err());
+        assert_eq!(refusal.cause(), Cause::BrokenPipe);
     }
 }
 

@@ -58,8 +58,11 @@ impl Rig {
         driftline_local::socket_beside(&self.0.node(node).socket)
     }
 
+    /// Tests end their streams by dropping them.
     pub fn node(&self, node: usize) -> Node {
-        Node::connect_at(self.socket(node)).unwrap()
+        let node = Node::connect_at(self.socket(node)).unwrap();
+        node.close_on_drop();
+        node
     }
 
     /// The two ends of a socket: one on the node `near`, and one on `far`.

@@ -16,7 +16,10 @@ pub struct Listener {
     timeout: Option<Duration>,
 }
 
-is_an_endpoint!(Listener, endpoint, |endpoint| Self { endpoint, timeout: None });
+is_an_endpoint!(Listener, endpoint, |endpoint: Endpoint| Self {
+    endpoint: endpoint.writing_if(false),
+    timeout: None
+});
 
 impl Listener {
     pub async fn accept(&self) -> Result<Stream> {

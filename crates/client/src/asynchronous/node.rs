@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use super::{Listener, Stream};
 use crate::endpoint::values;
 use crate::greeting::{Greeting, Which, describe};
-use crate::session::{Books, Mode, Session};
+use crate::session::{Books, Mode, OnDrop, Session};
 use crate::{Direction, Endpoint, Error, Framing, Interest, ProcessId, Result};
 
 /// One Driftline process. It exits when its last clone and its last endpoint are dropped; if the
@@ -54,20 +54,24 @@ impl Node {
         (0..count).map(|descriptor| Endpoint::new(&self.0, descriptor)).collect()
     }
 
-    /// From now on an endpoint that is dropped is lost, and only `close` and `exit` end one cleanly.
-    ///
-    /// A drop cannot tell a function that has finished from one that returns an error, or from a task
-    /// that was aborted. Call this first, and half an output never passes for the whole.
-    // Off at first, since a program that ends its streams by dropping them, as it would files,
-    // would lose them all. Turn it on in any program that closes them itself. It gains no speed,
-    // and nothing was measured. See `journal/bug-crash-looks-like-a-clean-close.md`.
+    /// From now on any endpoint that is dropped is lost, also one that only reads or accepts.
     pub fn require_close(&self) {
-        self.0.with(|books| books.requires_close = true);
+        self.0.with(|books| books.on_drop = OnDrop::Lose);
+    }
+
+    /// From now on a drop closes an endpoint cleanly, after its writes in flight, unless it comes from a
+    /// panic or from the runtime's shutdown.
+    ///
+    /// The output of a function that returns an error then looks whole to its reader. So this is for programs
+    /// whose peers can tell by other means, or that `abort` their streams when they fail.
+    pub fn close_on_drop(&self) {
+        self.0.with(|books| books.on_drop = OnDrop::Close);
     }
 
     /// The reading end and the writing end.
     pub async fn pipe(&self) -> Result<(Stream, Stream)> {
-        self.open_two(Kind::Pipe, &[]).await
+        let (reader, writer) = self.open_two(Kind::Pipe, &[]).await?;
+        Ok((Endpoint::from(reader).writing_if(false).into(), writer))
     }
 
     pub async fn socket_pair(&self, framing: Framing) -> Result<(Stream, Stream)> {
@@ -76,12 +80,14 @@ impl Node {
 
     /// One end of a named pipe, which is made if need be. Each byte goes to one of its readers.
     pub async fn open_fifo(&self, name: &str, end: Direction) -> Result<Stream> {
-        self.open(Kind::OpenFifo, &[end as u64], name).await
+        let opened: Endpoint = self.open(Kind::OpenFifo, &[end as u64], name).await?;
+        Ok(opened.writing_if(end == Direction::Write).into())
     }
 
     /// A named socket that many may send messages to, and that never ends.
     pub async fn bind_datagram(&self, name: &str) -> Result<Stream> {
-        self.open(Kind::BindDatagram, &[], name).await
+        let opened: Endpoint = self.open(Kind::BindDatagram, &[], name).await?;
+        Ok(opened.writing_if(false).into())
     }
 
     /// `backlog` bounds the connections that wait on each connecting node.

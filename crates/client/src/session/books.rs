@@ -38,8 +38,7 @@ pub(crate) struct Books {
     lanes: BTreeMap<u64, Lane>,
     openings: Vec<Opening>,
     exit: Exit,
-    /// The program has said that only `close` and `exit` end anything in good order.
-    pub requires_close: bool,
+    pub on_drop: OnDrop,
     /// Under tokio, the descriptors that the program has been given and that are not closed yet.
     #[serde(skip)]
     pub held: BTreeSet<u64>,
@@ -104,6 +103,16 @@ enum Exit {
     /// Nobody is left to make the call, so the books do.
     Due,
     Made,
+}
+
+/// What becomes of an endpoint that the program drops, if nothing shows that it is failing.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum OnDrop {
+    Close,
+    /// Its output may have been cut short.
+    #[default]
+    LoseWriters,
+    Lose,
 }
 
 /// How a descriptor that the program has let go of is to end.

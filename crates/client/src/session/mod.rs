@@ -26,7 +26,7 @@ use bytes::Bytes;
 use driftline_local::{Cause, DATA_BYTES_MAX, Frame, Kind, encode_timeout};
 use xxhash_rust::xxh3::Xxh3Default;
 
-pub(crate) use self::books::{Books, Fate, Portion, RETRY_MICROS, Reply, Slot};
+pub(crate) use self::books::{Books, Fate, OnDrop, Portion, RETRY_MICROS, Reply, Slot};
 pub(crate) use self::drive::Landing;
 use self::failing::Main;
 use self::journal::Turn;
@@ -79,9 +79,10 @@ impl Session {
     }
 
     /// Whether a drop at this moment says nothing of the work being finished.
-    pub fn is_drop_a_loss(&self) -> bool {
+    pub fn is_drop_a_loss(&self, may_write: bool) -> bool {
+        let is_lost = |rule| rule == OnDrop::Lose || rule == OnDrop::LoseWriters && may_write;
         thread::panicking()
-            || self.link.lock().books.requires_close
+            || is_lost(self.link.lock().books.on_drop)
             || self.is_main_failing()
             || matches!(&self.mode, Mode::Tokio(runtime) if failing::is_shutting_down(runtime))
     }
@@ -355,7 +356,7 @@ impl Drop for Session {
         }
         // Only what the program never took from its parent is left for the exit to close.
         let inherited = 0..self.inherited.load(Ordering::Relaxed);
-        if !inherited.is_empty() && self.is_drop_a_loss() {
+        if !inherited.is_empty() && self.is_drop_a_loss(true) {
             self.with(|books| inherited.for_each(|it| books.part_with(it, Fate::Lost)));
         }
         self.with(Books::exit_unattended);

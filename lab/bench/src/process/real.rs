@@ -137,6 +137,7 @@ impl Movable for Stage {
     type Outcome = Outcome;
 
     fn start(node: &Node) -> io::Result<Self> {
+        node.close_on_drop();
         let (brief, real) = brief()?;
         let (birth, serial) = node.process().numbers();
         Ok(Self {
