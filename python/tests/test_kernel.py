@@ -45,7 +45,7 @@ class Pair:
             self.sender.send(data, passing=[passed])
             socket.send_fds(self.their_sender, [data], [their_passed])
         reader.settimeout(0)
-        self.pipes.append((reader, open(their_reader, "rb", 0)))
+        self.pipes.append((reader, os.fdopen(their_reader, "rb", 0)))
 
     def send_if_empty(self):
         """With two writes queued on a socket of bytes, either side may choose where a read ends."""

@@ -540,8 +540,10 @@ fn a_listener_that_has_moved_in_an_outage_keeps_its_name_in_the_next_generation(
     s.finish();
 }
 
+type Deed = fn(&mut Scenario, End);
+
 /// The ways in which a FIFO's only writer on machine 0 can end, and how many lost writers each leaves.
-const EARLY_ENDS: [(fn(&mut Scenario, End), u32); 4] = [
+const EARLY_ENDS: [(Deed, u32); 4] = [
     (|s, writer| s.close(writer).unwrap(), 0),
     (|s, writer| _ = s.strike(Fault::Kill(writer.process)), 1),
     (
