@@ -317,6 +317,7 @@ fn a_write_ahead_that_was_refused_makes_every_end_a_loss() {
         let listener = UnixListener::bind(&path).unwrap();
         let program = thread::spawn(move || {
             let node = driftline_client::Node::connect_at(path).unwrap();
+            node.close_on_drop();
             let to = node.open_fifo("out", Direction::Write).unwrap();
             to.write_ahead("refused").unwrap();
             match way {

@@ -27,7 +27,11 @@ pub fn run(role: &str) -> io::Result<()> {
             Ok(())
         }
         "forker" => forker(),
-        "greeter" => Ok(Stream::from(Node::connect()?.inherited().remove(0)).send(b"hello")?),
+        "greeter" => {
+            let parent = Stream::from(Node::connect()?.inherited().remove(0));
+            parent.send(b"hello")?;
+            Ok(parent.close()?)
+        }
         "lingerer" => {
             let words = Node::connect()?.open_fifo("last words", Direction::Write)?;
             words.send(b"saved")?;
@@ -51,6 +55,7 @@ fn forker() -> io::Result<()> {
         // SAFETY: the status may be null.
         unsafe { libc::waitpid(child, std::ptr::null_mut(), 0) };
         to.send(b"after")?;
+        to.close()?;
     }
     Ok(())
 }
@@ -123,6 +128,7 @@ impl Movable for Latecomer {
     type Outcome = ();
 
     fn start(node: &Node) -> io::Result<Self> {
+        node.close_on_drop();
         Ok(Self(node.open_fifo("go", Direction::Read)?))
     }
 
@@ -356,7 +362,8 @@ impl Movable for Server {
         let is_kept_apart = log.to_string_lossy().starts_with("pipe:")
             && rustix::process::getsid(None)? == rustix::process::getpid();
         let answer = format!("{} {} {uid}:{gid} {is_kept_apart}", asked[0], self.served);
-        Ok(connection.send(answer.as_bytes())?)
+        connection.send(answer.as_bytes())?;
+        Ok(connection.close()?)
     }
 
     fn apply(&mut self, (): ()) -> ControlFlow<()> {

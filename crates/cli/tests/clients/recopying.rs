@@ -33,7 +33,7 @@ fn a_second_crash_loses_no_queue_that_was_full_when_it_was_shared() {
     let shared = Vec::from_iter(shared);
     assert!(shared.len() * QUEUE_BYTES >= 4 << 20, "only {} were shared", shared.len());
 
-    let standby = standby_of(&rig, 0);
+    let standby = standbys_of(&rig, 0, 1)[0];
     let survivor = rig.node((1..NODES).find(|&node| node != standby).unwrap());
     let mailbox = survivor.bind_datagram("ends").unwrap();
     let post = holder.connect_to("ends", None).unwrap();
@@ -42,7 +42,7 @@ fn a_second_crash_loses_no_queue_that_was_full_when_it_was_shared() {
         let passed = mailbox.receive(1).unwrap().unwrap().passed.remove(0);
         Stream::from(passed)
     }));
-    assert_eq!(standby_of(&rig, 0), standby);
+    assert!(standbys_of(&rig, 0, 2).contains(&standby));
 
     let narrow = Impairment { mbit_s: Some(12.5), ..Impairment::default() };
     (0..NODES).for_each(|node| rig.0.impair(node, narrow).unwrap());
@@ -52,16 +52,16 @@ fn a_second_crash_loses_no_queue_that_was_full_when_it_was_shared() {
     readers.iter().for_each(|reader| assert!(read_queue(reader) == pattern(QUEUE_BYTES)));
 }
 
-/// Waits until each of the node's shared inboxes has just one, and returns that of the first.
-fn standby_of(rig: &Rig, holder: usize) -> usize {
-    let standby = eventually("each stream has two copies", || {
+/// Waits until each of the node's shared inboxes has so many, and returns those of the first.
+fn standbys_of(rig: &Rig, holder: usize, count: usize) -> Vec<usize> {
+    let standbys = eventually("each stream has its copies", || {
         let mut client = Client::connect(&rig.0.node(holder).socket).unwrap();
         let mut inboxes = client.inboxes(PATIENCE).unwrap();
         inboxes.retain(|inbox| inbox.shared);
-        inboxes.iter().all(|inbox| inbox.mirrors.len() == 1).then(|| inboxes[0].mirrors[0])
+        inboxes.iter().all(|inbox| inbox.mirrors.len() == count).then(|| inboxes.remove(0).mirrors)
     });
-    let has_it = |&node: &usize| matches!(rig.ask(node, Request::Info), Response::Info(it) if it.identity.id == standby);
-    (0..NODES).find(has_it).unwrap()
+    let has_it = |&node: &usize| matches!(rig.ask(node, Request::Info), Response::Info(it) if standbys.contains(&it.identity.id));
+    (0..NODES).filter(has_it).collect()
 }
 
 fn read_queue(reader: &Stream) -> Vec<u8> {
