@@ -98,6 +98,7 @@ impl Movable for Hand {
     type Outcome = Did;
 
     fn start(node: &Node) -> io::Result<Self> {
+        node.close_on_drop();
         let mut given = node.inherited().into_iter();
         let mut next = || Stream::from(given.next().unwrap());
         let job = match &*job_and_name().0 {
