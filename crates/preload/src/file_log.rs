@@ -30,10 +30,7 @@ fn read_path_of(directory: i32, room: &mut [u8]) -> Option<usize> {
         return usize::try_from(unsafe { system::call(GETCWD, [to, room]) } - 1).ok();
     }
     let mut link = Text::<32>::EMPTY;
-    link.push(b"/proc/self/fd/")?;
-    for place in (0..=directory.checked_ilog10().unwrap_or(0)).rev() {
-        link.push(&[b'0' + (directory.checked_div(10_i32.pow(place))? % 10) as u8])?;
-    }
+    link.push(b"/proc/self/fd/")?.push_number(directory.try_into().ok()?)?;
     // SAFETY: as above, and the link's name ends in zero.
     let size = unsafe { system::call(READLINKAT, [AT_FDCWD as _, link.as_ptr() as _, to, room]) };
     size.try_into().ok()

@@ -8,6 +8,7 @@ use core::sync::atomic::AtomicBool;
 use core::sync::atomic::Ordering::Relaxed;
 
 use crate::file_log::log_opening;
+use crate::start_times;
 use crate::stat::{S_IFCHR, S_IFIFO, Stat};
 use crate::system::{self, AT_FDCWD, EINTR, errno};
 
@@ -67,6 +68,9 @@ unsafe fn open_with(directory: i32, path: Path, mut flags: i32, next: &dyn Fn(i3
         }
         loop {
             let file = next(flags);
+            if file >= 0 {
+                start_times::correct(file, path);
+            }
             if file >= 0 || !must_open_again(directory, path) {
                 return file;
             }
@@ -104,6 +108,9 @@ unsafe fn open_stream(
             plain.filter(|_| is_not_to_append(AT_FDCWD, path)).map_or(mode, |it| it.as_ptr());
         loop {
             let stream = next(mode);
+            if stream != 0 {
+                start_times::correct(start_times::file_of(stream), path);
+            }
             if stream != 0 || !must_open_again(AT_FDCWD, path) {
                 return stream;
             }

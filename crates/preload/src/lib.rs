@@ -30,6 +30,7 @@ mod semaphores;
 mod size_limit;
 mod sockets;
 mod splice;
+mod start_times;
 mod stat;
 mod symbols;
 mod syncs;

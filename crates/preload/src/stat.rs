@@ -29,7 +29,7 @@ pub struct Stat {
     inode: u64,
     #[cfg(target_arch = "x86_64")]
     links: u64,
-    mode: u32,
+    pub mode: u32,
     #[cfg(target_arch = "aarch64")]
     links: u32,
     owners: [u32; 2],
@@ -149,6 +149,14 @@ impl Stat {
         it
     }
 
+    /// The same.
+    pub fn of_descriptor(file: i32) -> Self {
+        let mut it = Self::default();
+        // SAFETY: the kernel has room for its answer.
+        unsafe { system::call(FSTAT, [file as _, &raw mut it as _]) };
+        it
+    }
+
     pub fn kind(&self) -> u32 {
         self.mode & S_IFMT
     }
@@ -246,9 +254,7 @@ amend!(statx: (at: i32, path: Path, flags: i32, mask: u32) -> Statx () of (at, p
 
 /// Whether the program is told that it is a pipe.
 pub fn seems_a_pipe(file: i32) -> bool {
-    let mut it = Stat::default();
-    // SAFETY: the kernel has room for its answer.
-    unsafe { system::call(FSTAT, [file as _, &raw mut it as _]) };
+    let mut it = Stat::of_descriptor(file);
     it.amend();
     it.kind() == S_IFIFO
 }

@@ -26,6 +26,13 @@ impl<const ROOM: usize> Text<ROOM> {
         })
     }
 
+    pub fn push_number(&mut self, number: u64) -> Option<&mut Self> {
+        for place in (0..=number.checked_ilog10().unwrap_or(0)).rev() {
+            self.push(&[b'0' + (number.checked_div(10_u64.pow(place))? % 10) as u8])?;
+        }
+        Some(self)
+    }
+
     /// `fill` says how much of the room it has used.
     pub fn push_with(
         &mut self,

@@ -116,7 +116,7 @@ fn what_a_twin_would_lack_goes_by_criu_with_the_reason() {
         ("fcntl.fcntl(os.pipe()[0], fcntl.F_SETOWN, os.getpid())", "a file that sends signals"),
         ("pair = socket.socketpair(); pair[0].setsockopt(1, 18, 5)", "has set option 18"),
         ("os.memfd_create('notes')", "/memfd:notes"),
-        ("file = open('/proc/self/stat')", "/stat open"),
+        ("file = open('/proc/self/statm')", "/statm open"),
         ("libc.timerfd_create(1, 0)", "a timerfd that is idle"),
         ("libc.syscall(222, 2, None, bytes(bytearray(8)))", "a timer on processor time"),
     ] {

@@ -40,6 +40,7 @@ mod shell;
 mod short_writes;
 mod signals;
 mod sockets;
+mod start_times;
 mod state;
 mod stdio;
 mod supervisors;

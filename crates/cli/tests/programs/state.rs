@@ -219,16 +219,6 @@ assert 0 <= resource.getrusage(-1).ru_minflt - reaped.ru_minflt - its.ru_minflt 
     moves(&rig(), code);
 }
 
-#[test]
-fn the_start_time_that_the_kernel_itself_reports_is_that_of_the_last_move() {
-    let rig = rig();
-    let code = "look = lambda: int(open('/proc/self/stat').read().split()[21])\n\
-                was = look(); time.sleep(0.5); pause(); print(look() - was >= 49)";
-    let job = start(&rig, code);
-    rig.ok(&rig.move_command(COMMAND));
-    assert_eq!(job.finish().expect(0, &[]), "True\n");
-}
-
 /// Some events have been reported before the pause, some wait through it, and one comes meanwhile.
 const EDGES: &str = "
 import signal

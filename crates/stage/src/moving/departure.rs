@@ -23,6 +23,7 @@ use super::guard::Tracks;
 use super::holdings::Holdings;
 use super::inspection::Inspection;
 use super::job_control::JobControl;
+use super::start_times::StartTimes;
 use super::threads::Lot;
 use super::transfer::{Copier, Part, Tunnel, Wait};
 use super::{closed_waits, past, signals, uncarried};
@@ -207,6 +208,7 @@ impl Warden {
         Ok(Readings {
             stdin: self.stdin.place(processes.iter().copied()),
             processor_time: self.past.processor_time(&mut self.threads)?,
+            start_times: StartTimes::of(&mut self.cell, self.past.arrivals.as_ref())?,
             pipe_numbers: self.past.pipe_numbers(processes.into_iter()),
             job_control: JobControl::of(&mut self.threads)?,
             inventory: self.take_inventory()?,

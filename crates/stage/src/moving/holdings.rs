@@ -328,6 +328,9 @@ impl Rules<'_> {
             FileType::Fifo => Some(format!(
                 "has the FIFO {shown} open, which others may use too; one in $TMPDIR would move"
             )),
+            _ if super::start_times::is_shown_by(&path) => Some(format!(
+                "has {shown} open, in which it would find another start time after a move; it can move once it has closed that"
+            )),
             _ if path.starts_with("/proc") => None,
             _ => self.judge_path("has open", &path, writes, held).or_else(|| {
                 let file =

@@ -30,6 +30,7 @@ pub(crate) mod sigio;
 pub(crate) mod signals;
 pub(crate) mod sleep;
 pub(crate) mod splits;
+pub(crate) mod start_times;
 pub(crate) mod threads;
 pub(crate) mod transfer;
 pub(crate) mod twin_site;

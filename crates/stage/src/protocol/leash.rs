@@ -42,6 +42,7 @@ use crate::moving::past::{PipeNumbers, ProcessorTime};
 use crate::moving::settings::Settings;
 use crate::moving::sigio::Sigio;
 use crate::moving::splits::Splits;
+use crate::moving::start_times::StartTimes;
 use crate::moving::threads::Lot;
 use crate::sockets::SavedSockets;
 use crate::supervisor::host_name::HostName;
@@ -387,6 +388,7 @@ pub(crate) struct Tree {
 pub(crate) struct Readings {
     pub stdin: Option<StdinPlace>,
     pub processor_time: ProcessorTime,
+    pub start_times: StartTimes,
     pub pipe_numbers: PipeNumbers,
     pub job_control: JobControl,
     pub inventory: Inventory,

@@ -172,7 +172,7 @@ assert fcntl.fcntl(it, fcntl.F_GETOWN) == os.getpid()",
         "pair = socket.socketpair(); pair[0].setsockopt(1, 18, 5); pause(); assert pair[0].getsockopt(1, 18) == 5",
         "it = os.memfd_create('notes', os.MFD_ALLOW_SEALING); os.write(it, b'ab'); fcntl.fcntl(it, fcntl.F_ADD_SEALS, 15)
 pause(); assert (os.pread(it, 9, 0), fcntl.fcntl(it, fcntl.F_GET_SEALS)) == (b'ab', 15)",
-        "it = os.open('/proc/self/stat', 0); pause(); assert int(os.read(it, 99).split()[0]) == os.getpid()",
+        "it = os.open('/proc/self/status', 0); pause(); assert os.read(it, 999).split(b'Tgid:')[1].split()[0] == b'%d' % os.getpid()",
         "signal.pthread_sigmask(0, [14]); libc.syscall(222, 2, None, bytes(bytearray(8))); pause()
 assert libc.syscall(223, 0, 0, struct.pack('4q', 0, 0, 0, 10**6), None) == 0
 while not signal.sigpending(): pass",

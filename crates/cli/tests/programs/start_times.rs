@@ -1,0 +1,89 @@
+//! A move changes nothing by which a program knows a process. What it has read before the move is the oracle.
+
+use super::shell::open_to_all;
+use super::signals::compile_with;
+use super::state::{moves, stays};
+use super::{Job, Rig};
+
+/// Prints its parent's start time, as its C library's streams read that.
+const READER: &str = r#"int main() { char path[40]; long long ticks; sprintf(path, "/proc/%d/stat", getppid());
+    fscanf(fopen(path, "r"), "%*d (%*[^)]) %*c %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %*s %lld", &ticks);
+    printf("%lld\n", ticks); }"#;
+
+/// Each round's child is born on another node, and each is read by `open`, by `fopen` and by `openat`.
+#[test]
+fn every_process_keeps_its_start_time_through_any_number_of_moves() {
+    let script = r#"
+        look() { read -ra it </proc/$1/stat; echo ${it[21]} $(cut -d' ' -f22 /proc/$1/stat) $(cd /proc/$1; awk '{ print $22 }' stat); }
+        declare -A was; was[$$]=$(look $$)
+        while sleep 600 & was[$!]=$(look $!); echo ready; read; do
+            for pid in ${!was[@]}; do [ "$(look $pid)" = "${was[$pid]}" ] || echo "$pid has changed" >&2; done
+        done
+        kill $(jobs -p)"#;
+    for rig in [open_to_all as fn() -> Rig, Rig::by_criu] {
+        let rig = rig();
+        rig.write("script", script);
+        let mut job = rig.start("", "bash script");
+        for _ in 0..4 {
+            assert_eq!(job.read_line(), "ready");
+            rig.ok(&rig.move_command("bash script"));
+            job.feed(b"\n");
+        }
+        assert_eq!(job.finish().stderr, "");
+    }
+}
+
+#[test]
+fn a_moved_jvm_can_kill_its_child() {
+    let rig = Rig::new();
+    let main = r#"Process child = new ProcessBuilder("sleep", "20").start();
+        System.out.println("ready"); System.in.read(); System.out.println(child.destroyForcibly().waitFor());"#;
+    rig.write(
+        "It.java",
+        &format!(
+            "class It {{ public static void main(String[] it) throws Exception {{ {main} }} }}"
+        ),
+    );
+    let mut job = rig.start("", "java It.java");
+    assert_eq!(job.read_line(), "ready");
+    rig.ok(&rig.move_command("java"));
+    assert_eq!(job.finish().expect(0, &[]), "137\n");
+}
+
+#[test]
+fn the_rest_of_that_file_stays_current_when_it_is_read_again() {
+    let code = "
+start = lambda line: line.split()[21]
+was = start(open('/proc/self/stat', 'rb').read()); pause(); file = os.open('/proc/self/stat', 0)
+for name, read in (b'one', lambda: os.pread(file, 999, 0)), (b'two', lambda: os.lseek(file, 0, 0) or os.read(file, 999)):
+    libc.prctl(15, name); line = read(); assert name in line and start(line) == was, line";
+    moves(&open_to_all(), code);
+}
+
+#[test]
+fn a_program_stays_while_it_has_the_kernels_own_file_open() {
+    stays(&open_to_all(), "file = open('/proc/self/stat')", &["another start time"]);
+}
+
+fn expect_same_start_time(flags: &[&str]) {
+    let rig = Rig::new();
+    compile_with(&rig, "reader", READER, flags);
+    let mut job: Job = rig.start("", "./reader; read; ./reader; :");
+    let before = job.read_line();
+    // The kernel counts in hundredths of a second.
+    std::thread::sleep(std::time::Duration::from_millis(20));
+    rig.ok(&rig.move_command("./reader"));
+    assert_eq!(job.finish().expect(0, &[]).trim(), before, "the start time has changed");
+}
+
+#[test]
+fn a_later_program_finds_the_same() {
+    expect_same_start_time(&[]);
+}
+
+/// Expected to fail: the preloaded library does not reach it, and nothing tells the warden what it has read.
+#[test]
+#[should_panic(expected = "the start time has changed")]
+fn so_does_a_static_one() {
+    expect_same_start_time(&["-static"]);
+}
