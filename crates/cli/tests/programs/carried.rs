@@ -216,16 +216,20 @@ assert libc.syscall(225, 0) == 7 and not signal.sigpending() and 600 < left[2] <
     moves(&Rig::by_criu(), code);
 }
 
-/// Expected to fail: only taking a signal sets that count, and here that would take the periods of the move too.
+/// Only taking a signal sets that count, and here that would take the periods of the move too.
 #[test]
-#[should_panic(expected = "the count has been reset")]
 fn a_timer_remembers_the_overruns_of_the_signal_that_was_taken_last() {
     let code = "
 import signal
 signal.pthread_sigmask(0, [40]); libc.syscall(222, 1, struct.pack('qii48x', 0, 40, 0), bytes(bytearray(8)))
 libc.syscall(223, 0, 0, struct.pack('4q', 0, 10**7, 0, 1), None); time.sleep(0.1); signal.sigwait([40])
-was = libc.syscall(225, 0); assert was > 0; pause(); assert libc.syscall(225, 0) == was, 'the count has been reset'";
-    moves(&open_to_all(), code);
+was = libc.syscall(225, 0); assert was > 0
+while not signal.sigpending(): pass
+pause(); assert libc.syscall(225, 0) == was, 'the count has been reset'";
+    let rig = open_to_all();
+    let job = start(&rig, code);
+    rig.fails(&rig.move_command(COMMAND), 1, &["`timer_getoverrun` would forget"]);
+    job.finish().expect(0, &[]);
 }
 
 /// Expected to fail: the periods are counted by taking the signal, and that could take the other timer's.

@@ -5,6 +5,7 @@
 //! the kernel counts them all again. The same is done to the copy.
 //!
 //! Setting a timer clears the count of the signal that was taken last. The copy gets that by taking one as late.
+//! No timer can be given both that count and a signal that waits, so a move is refused if one would need both.
 
 use std::io;
 use std::time::Duration;
@@ -20,6 +21,9 @@ use crate::trace::Thread;
 
 const UNCOUNTABLE: &str = "has a signal waiting from a periodic timer whose missed periods cannot be \
                            counted; it can move once it has taken that";
+
+const HAS_OVERRUNS: &str = "has missed periods of a timer, and `timer_getoverrun` would forget those in this move; \
+                            it can move once it has taken a signal of that timer in time";
 
 /// A timer that is overdue rings at the next interrupt.
 const RING_PATIENCE: Duration = Duration::from_millis(100);
@@ -89,9 +93,10 @@ impl Beat {
                 true => after + left - interval <= before || tries == READINGS_MAX,
                 false => !has_rung(taker, timer, is_countable)?,
             };
+            let last_overruns = if takes { 0 } else { done.result(last) as u32 };
+            require(last_overruns == 0 || is_settled && is_countable, process, HAS_OVERRUNS)?;
             if is_settled {
                 let due = after + left - taken * interval;
-                let last_overruns = if takes { 0 } else { done.result(last) as u32 };
                 break Self {
                     process,
                     timer: timer.id,
@@ -109,10 +114,10 @@ impl Beat {
     }
 
     fn restore(&self, run: Run) -> io::Result<()> {
-        if self.last_overruns > 0 && self.set(i128::from(self.last_overruns) + 1, run)? {
-            return Ok(());
+        if self.last_overruns == 0 {
+            return self.set(0, run).map(drop);
         }
-        self.set(0, run).map(drop)
+        require(self.set(i128::from(self.last_overruns) + 1, run)?, self.process, HAS_OVERRUNS)
     }
 
     /// Sets the timer so many periods `early`, and takes the signal for those. Says whether that stood for no others.
