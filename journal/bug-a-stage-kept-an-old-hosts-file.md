@@ -16,3 +16,8 @@ Status: partly fixed
 
 **Open.** A change takes up to a second to show: `hosts::it_does_at_once` is expected to fail. No copy can be exact, and nothing can keep a mount on a file that is replaced.
 If the file is renamed and a link to it takes its place, the warden takes its own mount for the program's. No fix has been tried. Expected to fail: `hosts::a_stage_moves_after_that_file_has_become_a_link`.
+
+## Renewing it on demand
+
+No copy can be exact by itself, but it need be only when it is read. The preloaded library now asks the warden to look before each lookup of a name, and before an `open` of that path, by a call that the filter reports.
+`hosts::it_does_at_once` and `so_do_its_lookups` both fail at c7121f03. Each lookup costs one round trip to the warden. A static program still depends on the look by the clock.

@@ -8,9 +8,9 @@ use core::sync::atomic::AtomicBool;
 use core::sync::atomic::Ordering::Relaxed;
 
 use crate::file_log::log_opening;
-use crate::start_times;
 use crate::stat::{S_IFCHR, S_IFIFO, Stat};
 use crate::system::{self, AT_FDCWD, EINTR, errno};
+use crate::{lookups, start_times};
 
 const EACCES: i32 = 13;
 pub const O_CLOEXEC: i32 = 0o2_000_000;
@@ -56,13 +56,23 @@ unsafe fn is_denied_to_jvm(path: Path, is_jvms_opening: bool) -> bool {
     is_denied
 }
 
+unsafe fn prepare_opening(directory: i32, path: Path) {
+    // SAFETY: the caller's promise.
+    unsafe {
+        log_opening(directory, path);
+        if system::text(path) == Some(b"/etc/hosts") {
+            lookups::renew_hosts();
+        }
+    }
+}
+
 unsafe fn open_with(directory: i32, path: Path, mut flags: i32, next: &dyn Fn(i32) -> i32) -> i32 {
     // SAFETY: the caller's promise.
     unsafe {
         if is_denied_to_jvm(path, flags & !O_CLOEXEC == O_NOFOLLOW) {
             return -1;
         }
-        log_opening(directory, path);
+        prepare_opening(directory, path);
         if flags & O_APPEND != 0 && is_not_to_append(directory, path) {
             flags &= !O_APPEND;
         }
@@ -98,7 +108,7 @@ unsafe fn open_stream(
 ) -> usize {
     // SAFETY: the caller's promise.
     unsafe {
-        log_opening(AT_FDCWD, path);
+        prepare_opening(AT_FDCWD, path);
         let plain = match system::text(mode) {
             Some(b"a" | b"ab" | b"at") => Some(c"w"),
             Some(b"ae" | b"abe") => Some(c"we"),
@@ -245,7 +255,7 @@ temporaries!(mkstemp64, mkostemp64, mkstemps64, mkostemps64, tmpfile64);
 interpose! {
     /// If this fails it has closed its stream, so it cannot be repeated.
     fn freopen(path: Path, mode: *const c_char, stream: usize) -> usize {
-        log_opening(AT_FDCWD, path);
+        prepare_opening(AT_FDCWD, path);
         next!(freopen(path, mode, stream) -> usize)
     }
 

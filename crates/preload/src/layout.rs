@@ -7,6 +7,8 @@ pub const MARK_NANOSECONDS: u32 = 271_828_183;
 pub const FAILURE_DESCRIPTOR: u32 = 0xd21f_71e0;
 /// One of this number tells the warden of a datagram: its address, the size of that, and its socket.
 pub const DATAGRAM_DESCRIPTOR: u32 = 0xd21f_71d6;
+/// One of this number has the warden bring the stage's `/etc/hosts` up to date.
+pub const HOSTS_DESCRIPTOR: u32 = 0xd21f_71d7;
 
 /// As the place for the answer of an `fstatat`, this asks the warden for ids that the stage's user namespace hides. The
 /// fifth argument has the file's inode or, without a path, the index of one of the process's groups. The result is one

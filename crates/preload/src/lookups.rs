@@ -4,6 +4,7 @@
 //! resolver takes the name server for unreachable. So a lookup that finds no server without having waited for one is
 //! made once more, while the signals that can interrupt a call are blocked.
 
+use crate::layout::HOSTS_DESCRIPTOR;
 use crate::system::{self, SECOND, Time};
 
 const SIGACTION: usize = system::number(13, 134);
@@ -21,6 +22,11 @@ const TRY_AGAIN: i32 = 2;
 
 /// The resolver waits for a server for at least this long. A program may count on a signal to end such a wait.
 const SHORTEST_TIMEOUT: i64 = SECOND;
+
+/// The stage has a copy of that file. See `stage/src/files/hosts.rs`.
+pub fn renew_hosts() {
+    system::tell_warden(HOSTS_DESCRIPTOR, [0; 3]);
+}
 
 fn now() -> i64 {
     let mut time: Time = [0; 2];
@@ -51,6 +57,7 @@ fn change_mask(how: usize, mask: u64) -> u64 {
 
 #[inline(never)]
 fn look_up(call: &dyn Fn() -> usize, found_no_server: &dyn Fn(usize) -> bool) -> usize {
+    renew_hosts();
     let (began, result) = (now(), call());
     if !found_no_server(result) || now() - began >= SHORTEST_TIMEOUT {
         return result;

@@ -38,9 +38,7 @@ fn a_stage_follows_changes_of_its_machines_hosts_file_and_still_moves() {
     job.finish().expect(0, &[]);
 }
 
-/// Expected to fail: the warden looks twice a second.
 #[test]
-#[should_panic(expected = "it lags")]
 fn it_does_at_once() {
     let (rig, node) = with_own_etc();
     let mut job = rig.start("", "while read; do read it </etc/hosts; echo $it; done");
@@ -50,6 +48,27 @@ fn it_does_at_once() {
         assert_eq!(job.read_line(), line, "it lags");
     }
     job.finish();
+}
+
+/// Every other change replaces the file, which takes the stage's copy off.
+#[test]
+fn so_do_its_lookups() {
+    let (rig, node) = with_own_etc();
+    let code = "import socket, sys\nfor _ in sys.stdin: print(*map(socket.gethostbyname, ['db', socket.gethostname()]))";
+    rig.write("look.py", code);
+    let mut job = rig.start("", "/usr/bin/python3 -u look.py");
+    let [hosts, new] = ["hosts", "new"].map(|it| format!("/proc/{node}/root/etc/{it}"));
+    for number in 1..40 {
+        std::fs::write([&hosts, &new][number % 2], format!("127.0.0.{number} db")).unwrap();
+        if number % 2 == 1 {
+            bash(&rig, &format!("nsenter -m -t {node} mv /etc/new /etc/hosts"))
+                .finish()
+                .expect(0, &[]);
+        }
+        job.feed(b"\n");
+        assert_eq!(job.read_line(), format!("127.0.0.{number} 127.0.0.1"));
+    }
+    job.finish().expect(0, &[]);
 }
 
 /// Expected to fail: the warden does not note where its mount has gone.

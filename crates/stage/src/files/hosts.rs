@@ -1,4 +1,6 @@
 //! A stage's `/etc/hosts`. Programs look their own host name up, so it is a copy of the machine's with that added.
+//!
+//! The preloaded library has that renewed before each lookup or opening. For other programs the warden looks by the clock.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Read, Seek};
@@ -10,7 +12,12 @@ use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use rustix::mount::{MountFlags, UnmountFlags, mount_bind, mount_remount, unmount};
 
 use super::fanotify::link_to;
+use crate::supervisor::Warden;
+use crate::supervisor::filter::{Call, Rule, When};
 use crate::supervisor::host_name::HostName;
+use crate::supervisor::preload::layout::HOSTS_DESCRIPTOR;
+
+pub(crate) const RULE: Rule = (libc::SYS_close, When::Is(0, HOSTS_DESCRIPTOR));
 
 const HOSTS: &str = "/etc/hosts";
 /// A user may have only a few inotify instances, and any number of stages.
@@ -29,6 +36,22 @@ pub(crate) struct Hosts {
     looked_at: Instant,
 }
 
+pub(crate) fn includes(call: &Call) -> bool {
+    !call.is_32_bit
+        && call.number == libc::SYS_close
+        && call.arguments[0] as u32 == HOSTS_DESCRIPTOR
+}
+
+impl Warden {
+    /// Takes in a change of the machine's file, unless nobody `is_asking` and the last look was recent.
+    pub(crate) fn follow_hosts(&mut self, is_asking: bool) {
+        let hosts =
+            self.hosts.as_mut().filter(|it| is_asking || it.looked_at.elapsed() >= LOOK_EVERY / 2);
+        let mounted = hosts.and_then(|it| it.follow().ok()?);
+        self.mounts.extend(mounted.map(|it| it.display().to_string()));
+    }
+}
+
 impl Hosts {
     /// Gives the stage its host name too. The copy goes in `directory`.
     pub fn new(directory: &Path, name: &HostName) -> io::Result<Self> {
@@ -42,11 +65,8 @@ impl Hosts {
         hosts.cover().map(|_| hosts)
     }
 
-    /// Takes in a change of the machine's file. Returns the path of a new mount.
-    pub fn follow(&mut self) -> io::Result<Option<PathBuf>> {
-        if self.looked_at.elapsed() < LOOK_EVERY / 2 {
-            return Ok(None);
-        }
+    /// Returns the path of a new mount.
+    fn follow(&mut self) -> io::Result<Option<PathBuf>> {
         self.looked_at = Instant::now();
         // The kernel takes a mount off a file that is replaced.
         let shown = statx(CWD, HOSTS, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;

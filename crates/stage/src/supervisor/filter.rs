@@ -21,7 +21,7 @@ use rustix::process::geteuid;
 use rustix::thread::set_no_new_privs;
 
 use super::{Warden, group_signals, owners, pids};
-use crate::files::file_calls;
+use crate::files::{file_calls, hosts};
 use crate::moving::holdings::{duplicate, field};
 use crate::protocol::leash::Leash;
 use crate::sockets::Name;
@@ -204,6 +204,7 @@ impl Warden {
         let (mut rules, is_needed) = self.sockets.rules();
         rules.extend(self.observer.file_calls.iter().flat_map(|_| file_calls::rules()));
         rules.extend(self.cell.owners.iter().flat_map(|_| owners::rules()));
+        rules.extend(self.hosts.iter().map(|_| hosts::RULE));
         rules.extend(pids::RULES.into_iter().filter(|_| self.cell.has_namespaces()));
         rules.extend(group_signals::RULES.into_iter().filter(|_| self.is_in_pipeline));
         (rules, is_needed)
@@ -235,6 +236,10 @@ impl Warden {
                     self.cell.owners.as_ref().filter(|_| owners::includes(&call)) =>
             {
                 owners.answer(&call, &calls, &self.user);
+            }
+            Some(call) if hosts::includes(&call) => {
+                self.follow_hosts(true);
+                calls.answer(&call, Some(Ok(())));
             }
             Some(call) if pids::includes(&call) => calls.answer(&call, self.answer_for_pid(&call)?),
             Some(call) if group_signals::includes(&call) => {

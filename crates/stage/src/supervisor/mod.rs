@@ -204,7 +204,7 @@ pub(crate) struct Warden {
     /// Where the program was started.
     pub(crate) directory: PathBuf,
     pub(crate) scratch: Option<Scratch>,
-    hosts: Option<Hosts>,
+    pub(crate) hosts: Option<Hosts>,
     pub(crate) mask: Option<Mask>,
     pub(crate) safekeeping: Safekeeping,
     pub(crate) writes: Option<Writes>,
@@ -443,8 +443,7 @@ impl Warden {
         let timeout = self.lease.time_left().into_iter().chain(read_writes_in);
         let ready = self.watch(&watched, timeout.chain([hosts::LOOK_EVERY]).min())?;
         self.pids.look_if_due();
-        let mounted = self.hosts.as_mut().and_then(|it| it.follow().ok()?);
-        self.mounts.extend(mounted.map(|it| it.display().to_string()));
+        self.follow_hosts(false);
         if let Some(venue) = venue {
             match venue.greet(&mut departure::Attempt(self, venue.attempt)) {
                 Some(twin) => self.twin = Some(twin),
