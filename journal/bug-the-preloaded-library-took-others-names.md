@@ -1,6 +1,6 @@
 # The preloaded library took other libraries' names
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent test of `run` and make.
 
@@ -27,3 +27,9 @@ A library that comes by `dlopen` is not mended. musl's own names come before its
 **Test.** `preload::it_leaves_a_library_its_own_names`, `it_gives_an_old_program_the_old_version_of_a_call` and `it_exports_only_what_glibc_does_and_each_name_under_a_version`. Each fails at 9078b33a.
 
 **Cost.** A sanitizer, or a library that is preloaded in front of this one, gets glibc's own `open` and `stat`. An independent test found that a sanitized program so saw a stream as a file, so the warden now corrects that as for a static one.
+
+## No more guessing who wraps
+
+That a library uses `dlsym` said nothing about whether its `times` is a wrapper. Now every library under musl gets its names back, and so comes first. A wrapper that asks for `RTLD_NEXT` is given this library's function, which goes on to the C library's.
+Both orders then work, and nothing need be guessed. `but_one_that_only_wraps_a_call_does_not_bypass_it` replaces the test that asked who comes first: it checks that both functions have run.
+If two libraries wrap one call, they bypass this one, since `dlsym` does not tell it who asks.

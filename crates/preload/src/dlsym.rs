@@ -5,17 +5,28 @@
 use core::ffi::c_char;
 
 use crate::symbols::{self, Object};
-use crate::system;
+use crate::{others_names, system};
 
-/// Only for a search of the whole program, in which no other library would have come first.
+const RTLD_NEXT: usize = usize::MAX;
+
+/// What to give in place of the loader's answer. For a search of the whole program that is this library's function, if
+/// no other library's would have come first. For one that wraps a call under musl, see `others_names`.
 #[inline(never)]
 unsafe fn find_ours(handle: *const Object, name: *const c_char) -> Option<usize> {
-    (handle.is_null() || core::ptr::eq(handle, symbols::objects().next()?)).then_some(())?;
     // SAFETY: the caller of `dlsym` gives a C string.
     let name = unsafe { system::text(name) }?;
     let ours = symbols::objects().find(|it| it.is_this_library())?.find(name)?;
-    let mut others = symbols::objects().filter(|it| !it.is_this_library());
-    others.find(|it| it.find(name).is_some())?.find(b"__libc_start_main").map(|_| ours)
+    if handle.is_null() || core::ptr::eq(handle, symbols::objects().next()?) {
+        let mut others = symbols::objects().filter(|it| !it.is_this_library());
+        let is_c_librarys = others.find(|it| it.find(name).is_some())?.is_c_library();
+        return if is_c_librarys {
+            Some(ours)
+        } else {
+            others_names::takers(name).next()?.find(name)
+        };
+    }
+    // Of several wrappers, nothing tells which one asks.
+    (handle as usize == RTLD_NEXT && others_names::takers(name).count() == 1).then_some(ours)
 }
 
 interpose! {

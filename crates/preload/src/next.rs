@@ -4,8 +4,8 @@ use core::ffi::{CStr, c_char};
 use core::sync::atomic::AtomicUsize;
 use core::sync::atomic::Ordering::Relaxed;
 
-use crate::symbols;
 use crate::system::{ENOSYS, set_errno};
+use crate::{others_names, symbols};
 
 /// Stands for a function that the program's libraries lack.
 pub extern "C" fn missing() -> isize {
@@ -20,8 +20,8 @@ pub unsafe fn address(cache: &AtomicUsize, name: *const c_char) -> usize {
         // SAFETY: the caller's promise.
         let name = unsafe { CStr::from_ptr(name) }.to_bytes();
         // musl has no twins for large files, and its loader takes the plain function for one.
-        let plain = || symbols::find_next(name.strip_suffix(b"64")?);
-        let found = symbols::find_next(name).or_else(plain);
+        let plain = || symbols::find_next(name.strip_suffix(b"64")?, 0);
+        let found = symbols::find_next(name, others_names::takers(name).count()).or_else(plain);
         cache.store(found.unwrap_or(missing as *const () as usize), Relaxed);
     }
     cache.load(Relaxed)

@@ -1,6 +1,7 @@
 //! Giving a library back a name of its own, such as `times`, for which musl's loader has taken this library's.
 //!
-//! glibc's tells the two apart by their versions.
+//! glibc's tells the two apart by their versions. Nothing tells a library's own function from one that only wraps
+//! the C library's. So each comes first, and a wrapper that looks the next one up is given this library's.
 
 use crate::symbols::{self, Object};
 use crate::system;
@@ -30,11 +31,17 @@ fn owners(name: &[u8]) -> impl Iterator<Item = &'static Object> {
     symbols::objects().filter(|it| it.find(name).is_some())
 }
 
-/// The definition that this library's hides, unless that is the C library's, or may only pass the call on to that.
+/// The definition that this library's hides, unless that is the C library's.
 fn find_others(name: &[u8]) -> Option<usize> {
     let mut later = owners(name).skip_while(|it| !it.is_this_library());
-    let owner = later.nth(1).filter(|it| it.find(b"__libc_start_main").is_none())?;
-    owner.find(name).filter(|_| owner.relocations().all(|it| it.1 != b"dlsym"))
+    later.nth(1).filter(|it| !it.is_c_library())?.find(name)
+}
+
+/// The libraries whose definitions come before this one's, though the loader has them after it.
+pub fn takers(name: &[u8]) -> impl Iterator<Item = &'static Object> {
+    let is_first =
+        symbols::is_under_musl() && owners(name).next().is_some_and(Object::is_this_library);
+    owners(name).skip(1).take_while(move |it| is_first && !it.is_c_library())
 }
 
 fn rebind(object: &Object, name: &[u8], theirs: usize) -> Option<()> {

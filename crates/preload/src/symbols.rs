@@ -109,15 +109,19 @@ pub fn is_under_musl() -> bool {
     driftline_loaders.glibc.is_none() && driftline_loaders.musl.is_some()
 }
 
-/// The first definition after this library's.
-pub fn find_next(name: &[u8]) -> Option<usize> {
-    let mut later = objects().skip_while(|it| !it.is_this_library()).skip(1);
-    later.find_map(|object| object.find(name))
+/// The first definition after this library's, but for so many that are `skipped`.
+pub fn find_next(name: &[u8], skipped: usize) -> Option<usize> {
+    let later = objects().skip_while(|it| !it.is_this_library()).skip(1);
+    later.filter_map(|object| object.find(name)).nth(skipped)
 }
 
 impl Object {
     pub fn is_this_library(&self) -> bool {
         self.dynamic == &raw const _DYNAMIC
+    }
+
+    pub fn is_c_library(&self) -> bool {
+        self.find(b"__libc_start_main").is_some()
     }
 
     /// The pages that the loader has made read-only after writing to them.

@@ -104,21 +104,24 @@ fn run_with_a_library_that_looks_names_up(own: &str, main: &str) {
     rig.start("", line).finish().expect(31, &[]);
 }
 
+/// The library makes `io_uring_setup` fail with `ENOSYS`, where the kernel would say `EFAULT`.
 #[test]
-fn but_it_stays_in_front_of_one_that_only_wraps_a_call() {
+fn but_one_that_only_wraps_a_call_does_not_bypass_it() {
     run_with_a_library_that_looks_names_up(
-        r#"long times(void *it) { return ((long (*)(void *))dlsym(RTLD_NEXT, "times"))(it); }"#,
-        "long times(); Dl_info it; dladdr(times, &it); return 30 + !!__builtin_strstr(it.dli_fname, \"driftline-stage\");",
+        r#"int calls; long syscall(long it, long a, long b) { return calls++, ((long (*)())dlsym(RTLD_NEXT, "syscall"))(it, a, b); }"#,
+        "extern int calls; int *__errno_location(); syscall(425, 1L, 0L); return 29 + calls + (*__errno_location() == 38);",
     );
 }
 
-/// Expected to fail: it is taken for such a wrapper.
 #[test]
-#[should_panic(expected = "left: 139")]
 fn a_musl_library_that_uses_dlsym_keeps_its_names_too() {
     run_with_a_library_that_looks_names_up(
         r#"int times; int count(void) { dlsym(RTLD_DEFAULT, "it"); return ++times; }"#,
         "int count(); return count() + 30;",
+    );
+    run_with_a_library_that_looks_names_up(
+        r#"long link(long one, long two, long three) { return three + (dlsym(RTLD_DEFAULT, "link") == link); }"#,
+        "long link(long, long, long); return link(1, 2, 30);",
     );
 }
 
