@@ -58,3 +58,6 @@ Every stage with namespaces now has the filter. Before, a node whose CRIU was no
 **Tests.** `pids::`, against bash where one machine can show it.
 
 **Still open.** A program that looks in `/proc` finds nothing. A holder is missed whose pid the asking stage has also given out. A handler without `SA_RESTART` can fail a static program's `kill -0` with `EINTR`, as it can [its other reported calls](bug-a-signal-failed-calls-that-the-filter-reports.md).
+
+**A regression.** With a filter in every stage, the move of a program that has a seccomp sandbox hung on its target, since CRIU cannot restore a sandbox beneath a filter. Only root's stages move with one. Such a stage again arrives without the node's filter,
+so its probes go unheard from then on: `pids::a_stage_that_has_moved_with_a_sandbox_finds_other_processes` is expected to fail. One of a pipeline stays instead, for the sake of `kill 0`.

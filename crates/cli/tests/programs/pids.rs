@@ -6,7 +6,7 @@ use super::builds::{bash, driftline_as_nobody};
 use super::callers::{STRICT, assert_as_with_bash};
 use super::shell::open_to_all;
 use super::signals::compile_with;
-use super::{Job, Rig, as_nobody};
+use super::{Job, Rig, as_nobody, state};
 use crate::sandbox::eventually;
 
 /// No kernel gives this one out, though only just.
@@ -200,4 +200,30 @@ fn each_stage_has_had_such_a_signal_once_when_the_call_returns() {
 fn a_group_of_a_stages_own_is_spared_that() {
     let script = "setsid -w $R 'timeout 0.1 sleep 600 | { cat; echo went on; }'; echo $?";
     assert_as_with_bash(&Rig::new(), &["driftline run"], &[script]);
+}
+
+const SANDBOX: &str =
+    "allow = ctypes.create_string_buffer(struct.pack('HBBI', 6, 0, 0, 0x7fff0000))
+assert libc.prctl(22, 2, struct.pack('HP', 1, ctypes.addressof(allow))) == 0; pause()";
+
+/// It would lose the node's filter, and with that its `kill 0`.
+#[test]
+fn a_stage_of_a_pipeline_stays_while_it_has_a_sandbox() {
+    let rig = Rig::new();
+    state::start_by(&rig, rig.command("run"), SANDBOX).finish();
+    let mut job = rig.start("", &format!("{} | cat", state::COMMAND));
+    assert_eq!(job.read_line(), "ready");
+    rig.fails(&rig.move_command(state::COMMAND), 1, &["seccomp sandbox"]);
+    job.finish().expect(0, &[]);
+}
+
+/// Expected to fail: CRIU cannot restore a sandbox beneath the node's filter, so the stage goes without.
+#[test]
+#[should_panic(expected = "ProcessLookupError")]
+fn a_stage_that_has_moved_with_a_sandbox_finds_other_processes() {
+    let rig = Rig::new();
+    let code = format!("{SANDBOX}; os.kill({}, 0)", std::process::id());
+    let job = state::start_by(&rig, rig.command("run"), &code);
+    rig.ok(&rig.move_command(state::COMMAND));
+    job.finish().expect(0, &[]);
 }

@@ -75,7 +75,7 @@ pub(crate) struct SavedSockets {
     inside: SavedInside,
     local: LocalServers,
     /// The program then goes on without the node's filter.
-    has_sandbox: bool,
+    pub has_sandbox: bool,
 }
 
 /// One that leads out of the stage.

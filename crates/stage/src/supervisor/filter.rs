@@ -189,7 +189,11 @@ impl Warden {
     /// must follow once it has been spawned and dropped, and no call is answered until then.
     pub(crate) fn intercept(&self, command: &mut Command) -> io::Result<Option<Promise>> {
         let (rules, is_needed) = self.rules();
-        if !rules.is_empty() && !is_needed && self.observer.file_calls.is_none() {
+        if !rules.is_empty()
+            && !is_needed
+            && self.observer.file_calls.is_none()
+            && !self.is_in_pipeline
+        {
             OPTIONAL.get_or_init(|| program(&rules));
         }
         // Only so may a warden without namespaces or root install a filter, which a pipeline needs for `kill 0`.
