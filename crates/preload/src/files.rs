@@ -196,7 +196,23 @@ repeat! {
     utimensat(at, path, times, flags);
     utime(path, times);
     utimes(path, times);
+    setxattr(path, name, value, size, flags);
+    lsetxattr(path, name, value, size, flags);
+    fsetxattr(file, name, value, size, flags);
 }
+
+/// These return a size, of 64 KiB at most.
+macro_rules! attribute_readings {
+    ($($name:ident),*) => {
+        interpose! {$(
+            fn $name(file: usize, name: usize, value: usize, size: usize) -> isize {
+                repeat(&|| next!($name(file, name, value, size) -> isize) as i32) as isize
+            }
+        )*}
+    };
+}
+
+attribute_readings!(getxattr, lgetxattr, fgetxattr);
 
 /// A failure leaves the last name that was tried in the template.
 unsafe fn repeat_with_template(
