@@ -34,6 +34,8 @@ Only the last was built; the others were dropped on paper.
 - A shell looks at `$OLDPWD` and `$PWD` as it starts, so every line would fail after a `cd` from an unshared home. Those two paths are not reported.
 - The first run of the tests failed every line for `LD_LIBRARY_PATH`, which Cargo sets: the loader looks at each of its directories. Such a directory may well have the libraries, so it now keeps the stage with it.
 - `mv` to a masked directory gets `EXDEV` before the last name is looked up. It then fails by itself and names the path, with status 1 and not 125.
+- `/run` was first treated like `/proc`, so a line that named `/run/user/1000/result` wrote on another machine without a word. It is now scratch, whose leftovers are named, and naming it keeps the stage with its caller.
+- CRIU could not dump a program from the test's overlay over `/usr` until that had `xino=on`. The mask had no part in it.
 
 ## Tests
 
@@ -42,6 +44,7 @@ as a user and as root, and in a job, a recipe, a nested command and after moves.
 
 ## Limits
 
+- Masking by a node that is not root has not been run. Such a node without `/dev/fuse` was, and refuses the stage, which then runs beside its caller.
 - A job is judged only by a `wait` or an `attach` on its caller's machine, by the files that are there at that time.
 - A service's workers use their machines' files, as stored services rely on.
 - A line fails with 125 for a file that its program would have done without, such as `~/.gitconfig` in a home that is not shared. Nothing shows whether that would have changed the result.

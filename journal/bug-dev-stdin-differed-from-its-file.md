@@ -17,4 +17,4 @@ Status: fixed
 **Left open at first.** A program that resolves the link of a served file finds nothing, since its machine has no path to that. Expected to fail: `files::stdin::its_link_leads_to_it`.
 
 **Later.** A served file is now mounted at a path in the stage's own file system, as a jobserver is, so its link leads to the file itself. The mount is taken off when the first process exits, and the file ends with its last
-descriptor as before. That test is now an ordinary one. PHP itself was not run again.
+descriptor as before. That test is now an ordinary one. PHP 8.2 reads such a file on another machine.

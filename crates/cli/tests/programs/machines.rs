@@ -10,7 +10,7 @@ use super::{Ended, Job, Rig};
 use crate::sandbox::eventually;
 
 /// Node `a` is on the caller's machine. `b` has other disks in `/srv`, and `c` has another root too, with its own
-/// `/tmp`. Each has a mount of its own of `nfs`, and so its own pipes there. All have `local/data`, with other contents, and only the caller's machine has `local/flag`.
+/// `/tmp`. Stages leave `b` by CRIU. Each has a mount of its own of `nfs`, and so its own pipes there. All have `local/data`, with other contents, and only the caller's machine has `local/flag`.
 const MACHINES: &str = r#"
 set -e; cd $RIG; mkdir root
 disks() { for it in local same scratch; do mkdir -p /srv/$it; mount -t tmpfs -o mode=777 none /srv/$it; done; echo $1 >/srv/local/data; echo equal >/srv/same/data; chmod 666 /srv/*/data
@@ -18,7 +18,8 @@ disks() { for it in local same scratch; do mkdir -p /srv/$it; mount -t tmpfs -o 
     mount -t overlay -o lowerdir=$RIG/export,upperdir=$RIG/upper-$1,workdir=$RIG/work-$1 none /srv/nfs; }
 other_root() {
     mount -t tmpfs -o mode=755 none root; mkdir -m 1777 root/{tmp,var,var/tmp}; mkdir root/old; ln -s /run root/var/run
-    for it in /{bin,sbin,lib*,usr,etc,proc,sys,dev,run,srv/shared} $RIG; do
+    for it in usr etc; do mkdir root/$it; mount -t overlay -o xino=on,lowerdir=/$it:root/old none root/$it; done
+    for it in /{bin,sbin,lib*,proc,sys,dev,run,srv/shared} $RIG; do
         if [ -L $it ]; then cp -P $it root; else mkdir -p root$it; mount --rbind $it root$it; fi
     done
     pivot_root root root/old; cd $RIG; umount -l /old root
@@ -29,7 +30,7 @@ node() {
 }
 export -f disks other_root node; mkdir -m 777 /srv/shared; disks a; touch /srv/local/flag; exec </dev/null &>log
 node a &
-unshare --mount bash -ec 'disks b; node b' &
+DRIFTLINE_NO_TWIN=1 unshare --mount bash -ec 'disks b; node b' &
 unshare --mount bash -ec 'other_root; disks c; node c' &
 "#;
 /// Each use of the caller's disk at `$P`.
@@ -226,6 +227,25 @@ fn an_equal_copy_cannot_be_changed_and_what_is_left_in_scratch_is_named() {
         let named = format!("on c: it has left {place}/result on that node's machine");
         machines.script(&format!("run '{write}'")).expect(0, &[&named]);
         assert_eq!(machines.script(&format!("run '{write}; rm $it'")).stderr, "");
+    }
+}
+
+#[test]
+fn a_served_file_and_a_named_fifo_reach_a_stage_there() {
+    let machines = Machines::new();
+    machines.prefer("c");
+    let mut job =
+        machines.start("run -v 'cat $(realpath /dev/stdin) /dev/fd/3' 3<&0 </srv/local/data");
+    assert_eq!(job.read_line(), "a");
+    job.await_said(&["started on c"], 1);
+    job.finish().expect(0, &[]);
+    for path in ["/srv/shared/fifo", "/srv/local/fifo"] {
+        let script = format!(
+            "export P=$(rev <<<{path}); run --write-fifo {path} 'echo one >$(rev <<<$P); cat >/dev/null' < <(cat /srv/shared/gate) &
+            run --read-fifo {path} 'head -n 1 $(rev <<<$P)' </dev/null; : >gate; wait $!"
+        );
+        let script = format!("rm -f gate; mkfifo gate; {script}");
+        assert_eq!(machines.script(&script).expect(0, &[]), "one\n");
     }
 }
 

@@ -10,7 +10,7 @@ const PRELUDE: &str = r#"unset TMPDIR; export NAME=$(mktemp -u name.XXXXXXXX); t
     rm -f began go; mkfifo -m 666 began go; export START='D=${TMPDIR:-/tmp};'
     run() { driftline run $FLAGS "$1"; }
     hidden() { CODE=$1 run 'LD_PRELOAD= sh -c "$START $CODE"'; }
-    kept() { grep -oE '/var/tmp/left-by-a-stage.[0-9a-f]+|/tmp/stage-[0-9a-f]+' said; }"#;
+    kept() { grep -oE '/var/tmp/left-by-a-stage.[0-9a-f.]+|/tmp/stage-[0-9a-f]+' said; }"#;
 
 /// A cluster whose nodes share only the rig's directory, as machines that each have their own `/tmp`.
 pub fn with_local_tmp() -> Rig {
@@ -167,7 +167,7 @@ fn so_it_is_if_the_stage_is_killed_or_leaves_a_daemon() {
         ),
     ] {
         ends(&rig, &script, 0, &[]);
-        let take = "it=/var/tmp/left-by-a-stage.$(cat tag); grep -x one $it/file && rm -r $it";
+        let take = "it=/var/tmp/left-by-a-stage.$(cat tag).*; grep -x one $it/file && rm -r $it";
         eventually("it is kept", || bash(&rig, take).finish().status == 0);
     }
 }
@@ -183,7 +183,7 @@ fn nothing_is_kept_where_a_stage_has_only_passed_through() {
     rig.await_idle();
     ends(
         &rig,
-        &format!("! ls -d /var/tmp/left-by-a-stage.{}", name.rsplit('-').next().unwrap()),
+        &format!("! ls -d /var/tmp/left-by-a-stage.{}.*", name.rsplit('-').next().unwrap()),
         0,
         &[],
     );

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::TEMPORARY_PLACES;
 use crate::moving::criu::Criu;
 
+/// Where a program finds its machine's services. Without the second it could not look users up where SSSD knows them.
+const SERVICES: [&str; 2] = ["/run", "/var/lib/sss"];
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Paths {
     shared: Vec<PathBuf>,
@@ -24,7 +27,8 @@ impl Paths {
             paths.iter().map(|path| path.canonicalize().unwrap_or_else(|_| path.clone())).collect()
         };
         // A warden runs CRIU in its stage's sight.
-        let usual = TEMPORARY_PLACES.map(PathBuf::from).into_iter().chain(Criu::find());
+        let criu = Criu::find().ok().filter(|it| !same.iter().any(|top| it.starts_with(top)));
+        let usual = TEMPORARY_PLACES.iter().chain(&SERVICES).map(PathBuf::from).chain(criu);
         let scratch = Vec::from_iter(usual.chain(scratch.iter().cloned()));
         Self { shared: resolve(shared), same: resolve(same), scratch: resolve(&scratch) }
     }

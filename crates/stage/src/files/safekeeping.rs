@@ -116,7 +116,8 @@ impl Safekeeping {
                     && (it.f_files == 0 || it.f_favail > count)
             })
         };
-        let name = format!("{KEPT_PREFIX}{:08x}", self.tag);
+        // Another user could learn the tag, and take that name first.
+        let name = format!("{KEPT_PREFIX}{:08x}.{:08x}", self.tag, fastrand::u32(..));
         let places = TEMPORARY_PLACES.into_iter().filter(has_room);
         let kept = (places.map(|it| Path::new(it).join(&name)).find(|it| make_private(it)))
             .ok_or_else(|| io::Error::other("none of /var/tmp, /tmp and /dev/shm has room"))?;
@@ -150,7 +151,7 @@ impl Warden {
         if has_own && !self.is_empty {
             left.notes.push(format!(
                 "what it has left running has temporary files; those that remain at its end will be \
-                 kept in /var/tmp/{KEPT_PREFIX}{tag:08x} on that node's machine"
+                 kept in /var/tmp/{KEPT_PREFIX}{tag:08x}.* on that node's machine"
             ));
         } else if has_own {
             in_memory.iter().for_each(|it| private_places::uncover(it));

@@ -7,9 +7,8 @@ use std::path::{Path, PathBuf};
 use crate::files::mask::Mask;
 use crate::{Paths, Plan, Tmpdir, View};
 
-/// A program finds its machine's kernel, devices and services there, and no user's files. Without the
-/// last it could not look users up where SSSD knows them.
-const MACHINES: [&str; 5] = ["/proc", "/sys", "/dev", "/run", "/var/lib/sss"];
+/// A program finds its machine's kernel and devices there, and no user's files.
+const MACHINES: [&str; 3] = ["/proc", "/sys", "/dev"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -35,8 +34,12 @@ pub(crate) fn check_node(plan: &Plan, paths: &Paths) -> Result<(), String> {
             "it may use a FIFO at {path}, and would meet nobody there on another machine"
         ));
     }
+    // Unlike other scratch, that is named for what the caller's machine has in it.
+    let is_callers_state = |it: &Path| it.starts_with("/run") && sight.is_foreign_scratch(it);
+    let is_masked = |it: &&Path| sight.access(it) == Access::Masked;
     let mut named = plan.named_files.iter().map(Path::new);
-    let missed = sight.lacked(plan).or_else(|| named.find(|it| sight.access(it) == Access::Masked));
+    let missed = (sight.lacked(plan).or_else(|| plan.stream_paths().find(is_masked)))
+        .or_else(|| named.find(|it| is_masked(it) || is_callers_state(it)));
     missed.map_or_else(|| Mask::check_possible(&sight), |it| Err(only_callers(it)))
 }
 

@@ -202,6 +202,11 @@ impl Plan {
         self.inherited.push(Inherited { number, direction });
     }
 
+    /// Those at which the program finds streams of the cluster, on any node.
+    pub fn stream_paths(&self) -> impl Iterator<Item = &Path> {
+        self.fifos.values().chain(self.unix_paths.iter().map(|it| &it.path)).map(Path::new)
+    }
+
     /// On which it listens, if it is a server.
     pub(crate) fn port(&self) -> Option<u16> {
         if let Input::Server { port } = self.input { Some(port) } else { None }

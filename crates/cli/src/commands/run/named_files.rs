@@ -15,8 +15,15 @@ use super::scripts;
 use super::words::{self, has};
 
 /// Says whether the stage makes a FIFO for others to open. One in a temporary directory is the stage's own affair.
-pub fn arrange(plan: &mut Plan, line: &[u8], scripts: &[Vec<u8>]) -> bool {
-    let named = in_line(line, scripts, plan.directory.as_ref());
+pub fn arrange<'a>(
+    plan: &mut Plan,
+    line: &[u8],
+    scripts: &[Vec<u8>],
+    fifos: impl Iterator<Item = &'a String>,
+) -> bool {
+    let mut streams = Vec::from_iter(fifos.map(PathBuf::from));
+    streams.extend(plan.stream_paths().map(PathBuf::from));
+    let named = in_line(line, scripts, plan.directory.as_ref(), &streams);
     let is_fifo = |it: &&PathBuf| it.metadata().is_ok_and(|it| it.file_type().is_fifo());
     plan.named_fifos = named.iter().filter(is_fifo).map(Into::into).collect();
     plan.named_files = named.into_iter().map(Into::into).collect();
@@ -32,7 +39,13 @@ pub fn expect_fifos(plan: &mut Plan) {
 }
 
 /// Without symbolic links. A path that does not exist stands for the nearest directory above it that does.
-fn in_line(line: &[u8], scripts: &[Vec<u8>], directory: &Path) -> BTreeSet<PathBuf> {
+/// `streams` are paths that mean the same on any node.
+fn in_line(
+    line: &[u8],
+    scripts: &[Vec<u8>],
+    directory: &Path,
+    streams: &[PathBuf],
+) -> BTreeSet<PathBuf> {
     let home = env::var_os("HOME").map(PathBuf::from);
     let expand = |word: PathBuf| match (word.strip_prefix("~"), &home) {
         (Ok(rest), Some(home)) => home.join(rest),
@@ -48,8 +61,7 @@ fn in_line(line: &[u8], scripts: &[Vec<u8>], directory: &Path) -> BTreeSet<PathB
     let short = scripts.iter().filter(|it| scripts::is_short(it));
     let of_scripts = short.flat_map(|it| words::paths_in(it)).map(expand).filter(|it| it.exists());
     // Every program looks there.
-    let libraries =
-        ["LD_LIBRARY_PATH", "LD_PRELOAD"].into_iter().flat_map(list).filter(|it| it.exists());
+    let libraries = list("LD_LIBRARY_PATH").into_iter().filter(|it| it.exists());
     let all = words
         .iter()
         .cloned()
@@ -59,6 +71,7 @@ fn in_line(line: &[u8], scripts: &[Vec<u8>], directory: &Path) -> BTreeSet<PathB
         .map(|it| directory.join(it));
     // Those lead to this command's own descriptors.
     let all = all.filter(|it| !it.starts_with("/dev") && !it.starts_with("/proc"));
+    let all = all.filter(|it| !streams.contains(it));
     let found = all.filter_map(|path| path.ancestors().find(|it| it.exists())?.canonicalize().ok());
     found.filter(|it| it.parent().is_some()).collect()
 }
