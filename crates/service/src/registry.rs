@@ -28,7 +28,7 @@ pub(super) struct Registry {
     commands: Vec<Command>,
     /// What the tables' hints were as the last good round began.
     seen: [Option<Revision>; 2],
-    /// After a failure, only a client's command begins a round before this.
+    /// After a failure, only news or a client's command begins a round before this.
     resting_until: Instant,
     pub replies: Vec<(Asker, Response)>,
 }
@@ -116,8 +116,9 @@ impl Registry {
         }
         let hints = TABLES.map(|it| self.register.last_change(it));
         let has_news = hints != self.seen && !hints.contains(&None);
-        let has_work = has_news || replicas.awaits_a_round() || !self.commands.is_empty();
-        self.commands.iter().any(|it| it.asker.is_some())
+        let has_work = replicas.awaits_a_round() || !self.commands.is_empty();
+        has_news
+            || self.commands.iter().any(|it| it.asker.is_some())
             || (has_work && self.resting_until <= Instant::now())
     }
 
