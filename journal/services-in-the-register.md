@@ -47,4 +47,6 @@ It also lets an owner remove a service when no node with a copy admits them any 
 
 `services::register` is the oracle. Between commands it restarts all members, wipes one, gives one its disk from the start, restores a node's, and switches off every copy while the other nodes come back empty or restored.
 Each command must succeed or fail exactly as a map says, a list must be right at once, and what runs must follow.
+At the last release it fails at its first fault: the list is empty while a service's copies are off. It takes 53 to 69 s, most of which is waiting for dead leaders' names to lapse.
+Once, with ten tests on four cores of an overloaded machine, it reached its last command only as the tests' two minutes ended.
 `services::stored` has files of both earlier releases, and brings their disks back after later changes.

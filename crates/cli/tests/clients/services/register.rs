@@ -14,6 +14,7 @@ use super::*;
 
 crate::tests! {
     commands_fit_one_map_whatever_befalls_the_disks_between_them,
+    the_nodes_put_their_services_back_in_a_register_that_is_lost_whole,
 }
 
 const NODES: usize = 6;
@@ -202,6 +203,29 @@ impl Story {
                 .then_some(())
         });
     }
+}
+
+fn the_nodes_put_their_services_back_in_a_register_that_is_lost_whole() {
+    let rig = start(4, ArbiterKind::Etcd);
+    let open = connect(serve(&rig, &[3], 1)[0]).unwrap();
+    ok(&rig, "service scale echo 2");
+    settled(&rig, 2, 1);
+    echo(&open, b"before").unwrap();
+    copy_disk(&rig, 3, "", ".old");
+    rig.0.kill_arbiter();
+    std::fs::remove_dir_all(rig.0.dir().join("arbiter")).unwrap();
+    rig.0.restart_arbiter().unwrap();
+    ok(&rig, "service scale echo 3");
+    settled(&rig, 3, 1);
+    echo(&open, b"after").unwrap();
+
+    // The new register has never confirmed that disk's copy.
+    rig.0.kill(3);
+    ok(&rig, "service remove echo");
+    copy_disk(&rig, 3, ".old", "");
+    rig.0.restart(3).unwrap();
+    eventually("its copy goes", || (!has_on_disk(&rig, 3)).then_some(()));
+    assert_eq!(list(&rig).len(), 0);
 }
 
 fn copy_tree(from: &Path, to: &Path) {
