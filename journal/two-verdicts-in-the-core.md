@@ -60,6 +60,9 @@ Seeds from 30,000,000,000 have a `give-up` of 8, 15 or 30 s, faults up to and pa
 | A standby had won and was then paused, with the arbiter down. The old holder heard "won" and "gone", and gave up for want of a verdict | A write failed as unknown with no node lost | The winner's word does for the verdict, as it did already for a forgotten one |
 | A move waited for a connection that waited for a paused matchmaker | Refused after 6 s | After 2 s, while any peer is unreachable |
 
+The bench on real nodes found one more, which the seeds had not: a writer was sealed for a move whose target never answered, with the arbiter out of reach. Its reader's node had no dealings with the target, and reported nothing.
+Now the source tells the holder.
+
 A wrong guess: openings were first tried again for the whole `give-up` after their keeper was *lost*, so that they would outlast its name's lease. But a killed daemon is lost within 5 s whatever the setting, and
 its callers then waited for no fault that was still in force. That was taken out.
 

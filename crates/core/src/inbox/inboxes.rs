@@ -121,6 +121,10 @@ impl Inboxes {
         }
     }
 
+    pub fn on_in_doubt(&mut self, cx: &mut Context, inbox: InboxId, sealed: Party, target: NodeId) {
+        self.holders.update(cx, inbox, |holder, _| holder.on_in_doubt(sealed, target));
+    }
+
     /// Evicts the inbox's seats on `node`, unless one has attached from there.
     pub fn give_up(&mut self, cx: &mut Context, inbox: InboxId, node: NodeId) {
         self.holders.update(cx, inbox, |holder, cx| {

@@ -36,7 +36,12 @@ impl Holder {
     /// Tells the references what has changed. Follows every step.
     pub(super) fn report(&mut self, cx: &mut Context) {
         let earlier = self.report;
-        if cx.peers.unreachable().is_empty() && earlier.readers.or(earlier.writers).is_none() {
+        let seats = &self.ledger.seats;
+        // However a move ends, its references attach in a later epoch.
+        self.in_doubt
+            .retain(|(it, _)| seats.get(it.reference).is_some_and(|at| at.epoch <= it.epoch));
+        let is_calm = cx.peers.unreachable().is_empty() && self.in_doubt.is_empty();
+        if is_calm && earlier.readers.or(earlier.writers).is_none() {
             return;
         }
         let mut report = self.silent(cx);
@@ -52,6 +57,12 @@ impl Holder {
             let due = self.ledger.seats.iter().filter(|(_, it)| report.to(it) != earlier.to(it));
             due.for_each(|(id, _)| self.report_to(cx, id));
         }
+    }
+
+    /// The source's word is taken: this node may have no dealings with the target, and so no verdict on it.
+    pub(super) fn on_in_doubt(&mut self, sealed: Party, target: NodeId) {
+        self.in_doubt.retain(|(it, _)| it.reference != sealed.reference);
+        self.in_doubt.push((sealed, target));
     }
 
     /// A reference that has no report is told only if there is one.
@@ -84,13 +95,17 @@ impl Holder {
     /// Readers wait for every open writer, and before their end for a sharer that has yet to confirm a read.
     /// Writers need only one reader.
     fn silent(&self, cx: &Context) -> Report {
-        let silent = |seat: &Seat| seat.nodes().find(|&node| cx.peers.is_unreachable(node));
-        let is_awaited = |seat: &&Seat| match seat.reading() {
+        let silent = |(id, seat): (ReferenceId, &Seat)| {
+            let doubt = || self.in_doubt.iter().find(|it| it.0.reference == id).map(|it| it.1);
+            seat.nodes().find(|&node| cx.peers.is_unreachable(node)).or_else(doubt)
+        };
+        let is_awaited = |seat: &Seat| match seat.reading() {
             Some(reading) => seat.is_reader() && reading.has_bytes(),
             None => seat.writing().is_some_and(|writing| !writing.closed),
         };
-        let awaited = self.ledger.seats.values().filter(is_awaited).find_map(silent);
-        let all_readers = self.ledger.readers().map(silent).reduce(Option::and).flatten();
+        let awaited = self.ledger.seats.iter().filter(|it| is_awaited(it.1)).find_map(silent);
+        let readers = self.ledger.seats.iter().filter(|it| it.1.is_reader());
+        let all_readers = readers.map(silent).reduce(Option::and).flatten();
         let standby = self.unreachable_standby(cx);
         Report { readers: awaited.or(standby), writers: all_readers.or(standby), until: 0 }
     }

@@ -240,6 +240,27 @@ fn a_move_in_doubt_tells_no_peer_of_a_loss() {
 }
 
 #[test]
+fn a_reader_hears_that_its_writer_waits_for_a_target_that_never_answered() {
+    for source in [0, 1] {
+        let mut s = patient(4);
+        let (writer, reader) = s.pipe(source, 1);
+        let tag = s.start_move(writer.process, 2);
+        s.stop_at(MoveStep::Sealed { buffered: 0 });
+        let faults = [Fault::ArbiterDown, isolation(2, 4)].map(|fault| s.strike(fault));
+        s.run(PROMISED);
+        assert_reports(&mut s, reader, Some(2));
+        s.run(OUTAGE - PROMISED);
+        s.heal(faults[0]);
+        assert_ne!(s.outcome(tag), MoveOutcome::Completed);
+        s.run(SECOND);
+        assert_reports(&mut s, reader, None);
+        s.write(writer, 8).unwrap();
+        s.heal(faults[1]);
+        s.finish();
+    }
+}
+
+#[test]
 fn a_silent_writers_unread_bytes_get_one_new_copy_however_often_it_falls_silent() {
     let mut s = patient(4);
     let (writer, _) = s.pipe(1, 0);
