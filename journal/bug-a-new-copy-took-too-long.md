@@ -104,6 +104,8 @@ The write is appended at once, and only its receipt waits. A reader that takes i
 
 It was the same whether writes or moves had exposed the bytes, and for the holder's death with that of any other machine.
 
+On five real nodes in debug builds, each sending at 20 Mbit/s, 56 FIFOs had 512 KiB each. Their holder was killed, and their first standby 5 s later. `c7121f03` lost 37 of them, and this design none, in one run each.
+
 **Cost,** in the simulator, for work queues of the peak's shape: 16 sinks, ten writes of 512 bytes a second each, 32 machines, 1 ms each way. Frames are all that the cores handled, divided by the writes.
 
 | | frames a write | copies of each byte sent by the holder | median wait | longest wait |
