@@ -40,10 +40,13 @@ sanitizers out, and makes ignored signals interrupt calls. `fanotify` names who 
 
 **What is no bug.** A child that dies while its parent keeps the connection ends nothing. The parent is told by `wait`, and its own close is clean, as under the plain kernel: `helpers` in `server.py` needs just that for a whole answer.
 
-**What remains.** Without root there are no accounts, so there the first fix and its gaps stand: `so_is_its_termination_on_a_node_that_is_not_root` and `nor_does_that_crash_on_a_node_that_is_not_root` are expected to fail.
+**What remains.** Without root there are no accounts, so there the first fix and its gaps stand: `nor_does_that_crash_on_a_node_that_is_not_root` is expected to fail, and `on_a_node_that_is_not_root_its_termination_ends_the_connection_as_the_kernel_does` compares the clean end with the kernel's.
 
 A background task that fails or is terminated as the last holder still resets a whole answer: `nor_does_the_failure_of_a_task_that_has_only_inherited_the_connection`. No rule can spare it.
 A server that sends a header, forks a child for the body and closes makes the same calls as one that sends a whole answer, forks a task and closes. If the child then fails without a write, the first needs the reset.
+
+Both needless resets were looked at again, and nothing was built. To spare the first, the node could note which slow answers are closed whenever it has work. That narrows the gap before a crash and does not close it.
+To spare the second, it would have to know which process wrote last. The kernel does not record that, so the preloaded library would have to mark a socket in every way of writing to it, and would still miss static programs.
 
 The test that held a failed child's end to be the kernel's is replaced by the first one above, which also runs helpers that fail or are killed beside a whole answer.
 

@@ -15,6 +15,6 @@ To excuse every client that was sent a reset left status 0 for one that sent jus
 
 **What cannot be fixed.** The server still reads the end. The kernel resets a Unix socket only if its peer is closed with bytes unread, and only the server can send those. [The ways round that](unix-servers.md#clean-ends-that-the-kernel-gives-too) all fail,
 and the server reads the same when an unmoved client dies. What is new is that its client never reports success then. `sockets::losses::each_is_to_a_unix_server_what_any_clients_death_is` compares a killed client, a lost node and a lost anchor with a client that is killed outside the cluster.
-`sockets::endings::a_unix_server_is_reset_if_its_clients_anchor_is_lost` is expected to fail.
+`sockets::endings::a_unix_server_reads_the_loss_of_its_clients_anchor_as_it_reads_any_clients_death` asserts that too, and that the client is reset.
 
 **Cost.** One more write to the stream for each chunk that a Unix server is sent, which was not measured. A client whose last words cross its server's close now ends with 125, even if it would have ignored the `EPIPE`.

@@ -40,6 +40,9 @@ A worker borrows one at a time at first, and twice as many, up to 16, each time 
 At first a move gave every waiting connection back to its door. `silent_connections_at_a_second_listener_move_too` then hung: its server serves in the order of arrival, and those that went back had lost their places.
 A frozen stage cannot tell the door anything, so the others gained nothing either. The stage now keeps the first bytes too, and dials again whatever was withdrawn and not recalled.
 
+With four workers that each exited with 0 after 100 to 300 requests, moves and scaling, 20 of about 2,300 requests were still reset, all at the end of the run.
+The leader took every server that ended within 10 s for a failure, and after nine of them waited longer than a door waits for a worker. One that has accepted a connection and exits with 0 is now replaced at once.
+
 ## Results
 
 `sockets::sharing` runs one static C server on one listener of the kernel's and under `--port`: with a blocking `accept`, `poll`, edge-triggered and exclusive `epoll`, `TCP_DEFER_ACCEPT`, and preforked. Each request must be answered, and served once.
@@ -49,6 +52,19 @@ A frozen stage cannot tell the door anything, so the others gained nothing eithe
 | The slowest of 40 quick requests beside a busy worker | 7.5 s | 147 ms | 9 ms |
 | Requests lost of 300, while workers exit | 27 | 0 | 0 |
 
+Four of its first five tests fail before the change. With exits, moves and scaling at once, 2,989 requests of up to 300 kB were each served once, and none was lost.
+
+`wrk` kept 32 connections busy for 4 s, before and after in turn, with debug builds on four cores of a machine whose load was 75 to 145. The figures are requests a second in each of five runs, and that noise hides any small change.
+
+| | before | after |
+| --- | --- | --- |
+| nginx | 7,286; 5,533; 4,660; 6,777; 7,336 | 5,884; 3,572; 6,223; 8,393; 7,206 |
+| nginx, a connection for each request | 1,199; 965; 671; 1,019; 910 | 667; 362; 517; 911; 942 |
+| gunicorn, two workers | 663; 381; 469; 1,045; 816 | 464; 570; 834; 1,267; 1,082 |
+
+New connections were slower in the first three runs. Each now waits for the supervisor's turn on a core. In the last two, the daemons' processor time for each request was within 6% of what it had been.
+
 ## What is left
 
 Stages that listen at one declared Unix path still take connections ahead. Their callers may be programs on the client libraries, which keep no copy of what they have sent.
+`sockets::unix::a_connection_at_a_declared_path_goes_from_a_busy_server_to_a_free_one` is expected to fail.

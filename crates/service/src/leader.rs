@@ -557,6 +557,7 @@ impl Leader {
             }
             ToLeader::Loss(how) => info.log(self.worker_pool.on_loss(socket, &how)),
             ToLeader::Stayed(why) => info.log(self.worker_pool.on_stayed(socket, &why)),
+            ToLeader::Finished => self.worker_pool.on_finished(socket),
             ToLeader::Ended(how) => self.worker_pool.on_last_words(socket, &how),
         }
         false

@@ -31,6 +31,8 @@ pub(super) enum ToLeader {
     Stayed(String),
     /// How the worker's program ended.
     Ended(String),
+    /// It has served connections and exited with 0, as a server does that limits its requests.
+    Finished,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]

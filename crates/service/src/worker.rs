@@ -44,6 +44,8 @@ pub struct Membership {
     ended: Option<Channel>,
     report: WorkerReport,
     is_reported: bool,
+    /// Its program is a server, and has accepted a connection.
+    pub has_served: bool,
     remarks: VecDeque<ToLeader>,
     output: Output,
     /// To follow the output.
@@ -78,6 +80,7 @@ impl Membership {
             report: WorkerReport { service: service.id, node: NodeId(0), status, frozen: None },
             service,
             is_reported: false,
+            has_served: false,
             remarks: VecDeque::new(),
             output: Output::new(has_caller),
             last_words: None,
@@ -112,6 +115,13 @@ impl Membership {
 
     pub fn on_ended(&mut self, how: String) {
         self.last_words = Some(ToLeader::Ended(how));
+    }
+
+    pub fn on_exited(&mut self, status: u8) {
+        self.last_words = Some(match status {
+            0 if self.has_served => ToLeader::Finished,
+            _ => ToLeader::Ended(format!("it exited with status {status}")),
+        });
     }
 
     pub fn has_told_all(&self) -> bool {

@@ -16,7 +16,7 @@ use super::{LogLine, Spec, WorkerStatus};
 
 /// Each is a process on the leader's node until it has been placed.
 const STARTING_MAX: usize = 16;
-/// A server that ends by itself sooner than this has failed, and its successor waits ever longer.
+/// A server that ends by itself sooner than this has failed, unless it has finished, and its successor waits ever longer.
 const SHORT_LIFE: Duration = Duration::from_secs(10);
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_secs(10);
@@ -50,6 +50,8 @@ struct Worker {
     rested: Instant,
     /// How its program ended.
     ended: Option<String>,
+    /// See `ToLeader::Finished`.
+    has_finished: bool,
 }
 
 impl WorkerPool {
@@ -145,11 +147,17 @@ impl WorkerPool {
         self.workers.entry(socket).and_modify(|worker| worker.ended = Some(how));
     }
 
+    pub fn on_finished(&mut self, socket: Descriptor) {
+        self.workers.entry(socket).and_modify(|worker| worker.has_finished = true);
+    }
+
     pub fn on_ended(&mut self, socket: Descriptor, placement: &mut Placement) -> Option<LogLine> {
         let worker = self.workers.remove(&socket)?;
         let who = self.who(worker.number);
         if worker.is_retired {
             return Some(LogLine::Info(format!("{who} has retired")));
+        } else if worker.has_finished {
+            return Some(LogLine::Info(format!("{who} has exited with status 0")));
         }
         let at = worker.report.as_ref().map(|it| &it.status.node);
         // A client may be able to crash a program that runs for its connection. That must delay no other.
@@ -272,6 +280,7 @@ impl Worker {
             moving,
             rested: now,
             ended,
+            has_finished: false,
         }
     }
 

@@ -34,9 +34,16 @@ impl Line {
             Report::Stayed(why) => service.on_stayed(why),
             Report::Loss(how) | Report::LeftFiles(how) => service.on_loss(how),
             Report::Failed(why) => service.on_ended(why),
-            Report::Exited(it) => service.on_ended(format!("it exited with status {}", it.status)),
+            Report::Exited(it) => service.on_exited(it.status),
             // That includes `Alive`: a worker that was given up goes on, and reports to the next leader.
             _ => {}
+        }
+    }
+
+    /// The program has accepted a connection at its port.
+    pub fn on_served(&mut self) {
+        if let Self::Service(service) = self {
+            service.has_served = true;
         }
     }
 

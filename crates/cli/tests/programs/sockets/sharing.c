@@ -35,10 +35,10 @@ static void serve(int client) {
     int log = open("served", O_WRONLY | O_APPEND | O_CREAT, 0666);
     dprintf(log, "%s\n", request), close(log), write(client, request, 4);
     if (*request == 'h') read(client, &byte, 1);
-    // The others act once a connection waits that this process has not accepted.
+    // These act once a connection waits that this process has not accepted.
     if (strchr("ekcs", *request)) poll(&(struct pollfd){listener, POLLIN}, 1, -1);
     close(client);
-    if (*request == 'e') exit(0);
+    if (*request == 'e' || *request == 'x') exit(0);
     if (*request == 'k') raise(SIGKILL);
     if (*request == 's') shutdown(listener, SHUT_RDWR);
     if (*request == 's' || *request == 'c') close(listener), open_listener(80);

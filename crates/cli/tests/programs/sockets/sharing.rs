@@ -143,8 +143,16 @@ fn connections_outlast_a_worker_that_exits_or_is_killed_without_accepting_them()
     }
 }
 
+/// As with a limit on each worker's requests. A server that keeps failing is replaced ever more slowly.
 #[test]
-fn they_also_outlast_a_listener_that_is_closed_or_shut_down() {
+fn a_worker_that_has_served_and_exits_with_0_is_replaced_at_once() {
+    as_on_one_listener(&rig(), "blocking", [1, 1], |clients| {
+        (0..10).for_each(|_| drop(clients.send('x').answered()));
+    });
+}
+
+#[test]
+fn connections_outlast_a_listener_that_is_closed_or_shut_down() {
     let rig = rig();
     for (way, letter) in [("blocking", 'c'), ("poll", 's')] {
         under_port(&rig, way, [1, 1], outlast(letter));

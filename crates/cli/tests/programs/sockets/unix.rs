@@ -245,3 +245,37 @@ fn a_move_grants_no_option_that_the_user_may_not_set_on_the_machine() {
 fn a_file_that_a_server_has_too_or_a_socket_for_datagrams_keeps_a_program_where_it_is() {
     holds(&rig(), "shares", "unix");
 }
+
+/// Expected to fail: only a door can recall a connection, since a caller at a path keeps no copy of what it has sent.
+#[test]
+#[should_panic(expected = "it waits for the busy server")]
+fn a_connection_at_a_declared_path_goes_from_a_busy_server_to_a_free_one() {
+    const BUSY: &str = "
+import select, socket, sys
+listener = socket.create_server('shared.sock', family=socket.AF_UNIX); print('ready', flush=True)
+select.select([listener], [], []); print('called', flush=True); sys.stdin.read()
+";
+    const CALLER: &str = "
+import select, socket
+it = socket.socket(socket.AF_UNIX); it.connect('shared.sock'); input()
+print('served' if select.select([it], [], [], 2)[0] else 'waiting')
+";
+    const FREE: &str = "
+import socket, sys, threading
+listener = socket.create_server('shared.sock', family=socket.AF_UNIX); print('ready', flush=True)
+threading.Thread(target=lambda: listener.accept()[0].send(b'x'), daemon=True).start(); sys.stdin.read()
+";
+    let rig = rig();
+    for (name, text) in [("busy.py", BUSY), ("caller.py", CALLER), ("free.py", FREE)] {
+        rig.write(name, text);
+    }
+    let mut busy = start(&rig, "--listen-unix shared.sock", "busy.py");
+    assert_eq!(busy.read_line(), "ready");
+    let mut caller = start(&rig, "--connect-unix shared.sock", "caller.py");
+    assert_eq!(busy.read_line(), "called");
+    let mut free = start(&rig, "--listen-unix shared.sock", "free.py");
+    assert_eq!(free.read_line(), "ready");
+    let said = answer(&mut caller, "");
+    [caller, busy, free].into_iter().for_each(|it| drop(it.finish()));
+    assert_eq!(said, "served", "it waits for the busy server");
+}

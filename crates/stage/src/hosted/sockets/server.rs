@@ -125,14 +125,19 @@ impl Server {
                 }
                 loan.place = Place::Expected(None);
             }
-            Fate::Undialled => relay.turn_away(),
+            Fate::Undialled => {
+                relay.turn_away();
+                self.loans.remove(&id);
+            }
         }
     }
 
     pub fn pump(&mut self, turn: &mut Turn, table: &mut Table, all: &Allowance) -> io::Result<()> {
         self.failure.take().map_or(Ok(()), |why| Err(io::Error::other(why)))?;
         let now = Instant::now();
-        self.forget_accepted(table);
+        if self.forget_accepted(table) {
+            turn.line.on_served();
+        }
         self.pass_on(table, all, now);
         self.rest.take_if(|&mut (until, closed)| until <= now || closed != table.closed);
         let kept_until = |it: &Loan| match it.place {
@@ -162,14 +167,15 @@ impl Server {
         Ok(())
     }
 
-    /// A program that has emptied its backlog is lent twice as many at a time.
-    fn forget_accepted(&mut self, table: &Table) {
+    /// Says whether there were any. A program that has emptied its backlog is lent twice as many at a time.
+    fn forget_accepted(&mut self, table: &Table) -> bool {
         let before = self.loans.len();
         self.loans.retain(|id, _| table.relays.get(id).is_some_and(Relay::is_lent));
         let waits = |it: &Loan| matches!(it.place, Place::Waiting | Place::Overdue);
         if self.loans.len() < before && !self.loans.values().any(waits) {
             self.window = (2 * self.window).min(WINDOW_MAX);
         }
+        self.loans.len() < before
     }
 
     /// Passes the doors' offers and recalls on to the supervisor.
