@@ -279,3 +279,32 @@ fn those_that_hide_it_fail_with_the_reason() {
     let own = "cd /srv/nfs; run 'it=$(echo ofif | rev); echo one >$it & cat $it'";
     assert_eq!(machines.script(own).expect(0, &[]), "one\n");
 }
+
+/// Expected to fail: nothing shows that the partner is to come from the stage itself.
+#[test]
+#[should_panic(expected = "the other end of the FIFO")]
+fn a_stage_may_wait_long_at_a_fifo_for_a_process_of_its_own() {
+    let machines = Machines::new();
+    machines.prefer("b");
+    let line = "it=$(echo ofif | rev); (sleep 50; echo >$it) & cat $it";
+    machines.script(&format!("cd /srv/nfs; run '{line}'")).expect(0, &[]);
+}
+
+/// Expected to fail: nothing shows that the file would have made no difference.
+#[test]
+#[should_panic(expected = "could not use /srv/local/flag")]
+fn a_file_that_a_program_does_without_fails_no_line() {
+    let machines = Machines::new();
+    machines.prefer("b");
+    machines.script("run 'cat $(echo galf/lacol/vrs/ | rev); true'").expect(0, &[]);
+}
+
+/// As between two hosts that share the directory.
+#[test]
+fn a_fifo_that_is_opened_both_ways_by_a_hidden_name_is_that_machines_own() {
+    let machines = Machines::new();
+    machines.prefer("b");
+    let script = "cd /srv/nfs; exec 9<>fifo; run 'echo stage 1<>$(echo ofif | rev)' 9>&-
+        echo caller >&9; head -n 1 <&9";
+    assert_eq!(machines.script(script).expect(0, &[]), "caller\n");
+}
