@@ -53,3 +53,7 @@ The caches of pytest, Jest and Node.js are kept and named like any other file.
 ## Before
 
 `c7121f03` has no `--tmp`, so the two comparisons fail there for that alone. `temporary::tmpdir_has_no_files_of_others_unless_the_caller_has_set_it_so` fails there with 125, for a listing.
+
+## After
+
+`scripts/real-programs` gave bash's output for all 14 jobs, with 790 moves. `scripts/real-builds` gave equal files for bzip2 and xz, with 9 and 101 moves; BusyBox and the text were not run. Both use `up`, where nothing is masked, and ran with a debug build on a busy machine.
