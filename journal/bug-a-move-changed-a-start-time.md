@@ -21,7 +21,7 @@ A move is refused while a process has the kernel's own file open. That closes th
 The warden cannot work out what a program has read. The kernel adds the offset of the reader's time namespace before it rounds to hundredths, and the warden is not in that namespace. So a child of the warden reads the times
 of processes that were born since the last move. That is one `fork` in such a move; its cost was not measured.
 
-**Tests.** `start_times::`, where what the program read before the move is the oracle.
+**Tests.** `start_times::`, where what the program read before the move is the oracle. All 14 jobs of `scripts/real-programs` still passed and moved, the JVM among them, with a debug build on four crowded cores.
 
 **Open.** A static or Go program, or one under `env -i`, reads the new time, and its move is not refused: `start_times::so_does_a_static_one` is expected to fail. A seccomp filter cannot see a path, so it would have to report every `open`.
 A fanotify mark on `/proc` takes root and one more group for each stage, and does not tell whether a reader that has ended had the library. A thread's own start time, under `task`, is not kept.

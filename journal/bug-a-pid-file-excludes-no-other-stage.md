@@ -55,7 +55,7 @@ Every stage with namespaces now has the filter. Before, a node whose CRIU was no
 
 **Wrong guess.** The search had told machines apart by `/proc/PID/ns/net`. A warden in a user namespace may not read that link of any process outside, so it now compares the inode of `/proc/PID/net/unix`.
 
-**Tests.** `pids::`, against bash where one machine can show it.
+**Tests.** `pids::`, against bash where one machine can show it. By hand, PostgreSQL 15 in a stage refused to start beside a plain server. With a stale pid file and a node at another address it refused too, with 125, and started under `--unknown-pids dead`.
 
 **Still open.** A program that looks in `/proc` finds nothing. A holder is missed whose pid the asking stage has also given out. A handler without `SA_RESTART` can fail a static program's `kill -0` with `EINTR`, as it can [its other reported calls](bug-a-signal-failed-calls-that-the-filter-reports.md).
 

@@ -31,7 +31,7 @@ The search of the line's text is gone. The seccomp filter of a pipeline's stage 
 
 Each message says all that is so about one sender, so a repeat does no harm, and a job's two keepers need not agree on who relays. A move lets a held call return early, since no report is saved meanwhile; the withholding moves along.
 
-**A race that the test found.** In one of its first runs under moves, the first stage died of `SIGPIPE`. By reading, the node had seen the sender's input pipe close before it had read the warden's word, which was already in its socket. It now hears the warden once more before it closes an input.
+**A race that the test found.** In one of its first runs under moves, the first stage died of `SIGPIPE`. By reading, the node had seen the sender's input pipe close before it had read the warden's word, which was already in its socket. It now hears the warden once more before it closes an input. That cause was not confirmed: the failure did not recur in 8 runs before the change, nor in 36 on crowded cores after it.
 
 **Tests.** `pids::a_kill_of_the_process_group_ends_every_stage_before_any_sees_a_stream_end` has four stages, under `run`, moves and as a job. `each_stage_has_had_such_a_signal_once_when_the_call_returns` counts real-time signals.
 
