@@ -101,12 +101,15 @@ fn a_closed_stdout_costs_neither_a_jobs_output_nor_its_id() {
 #[test]
 fn a_plain_run_has_bashs_status_if_what_a_stage_has_left_writing_is_lost() {
     let rig = Rig::new();
-    let killed = "{ sleep 2; echo half; kill -9 $BASHPID; echo rest; } &";
+    let killed = "{ echo half; kill -9 $BASHPID; echo rest; } &";
     let theirs = std::process::Command::new("bash").args(["-c", killed]).output().unwrap();
     assert_eq!((theirs.status.code(), &theirs.stdout[..]), (Some(0), &b"half\n"[..]));
 
-    let mut run = rig.start("", "{ sleep 2; echo half; sleep 600; echo rest; } &");
-    assert_eq!(run.read_line(), "half");
-    rig.kill_left_running("{ sleep");
-    run.finish().expect(0, &["was lost"]);
+    // Into files: the reader of a pipe could stop at its end, which comes before the reason.
+    let script = "driftline run '{ echo half; sleep 600; echo rest; } &' >out 2>errors";
+    crate::builds::bash(&rig, script).finish().expect(0, &[]);
+    let read = |name| std::fs::read_to_string(rig.path().join(name)).unwrap();
+    eventually("it has written", || read("out") == "half\n");
+    rig.kill_left_running("{ echo");
+    eventually("the loss is told", || read("errors").contains("was lost"));
 }
