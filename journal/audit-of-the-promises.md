@@ -314,6 +314,9 @@ and a program whose threads keep rewriting, dropping and mapping pages, and chec
 
 The last four of those six differed only in their last line: a stage took the loss of its writer for the end of its input, and passed half a line on. That is limit G. The output of the first two was not kept.
 
+The check itself was wrong. If a stage before `sort` is killed, bash's own output is no prefix of the whole line's either. So `scripts/audit` now ends every second pipeline in `sort -rn`, and holds one
+that failed against bash on the input as far as it got. With seed 509 and eight faults it had 280 moves of stages and no finding. That is not the run above again, since that script was not kept.
+
 ### Programs' own sockets, and services
 
 These are the plots of `scripts/audit` that are named `sockets-`. Between them the runs played all 24; seed 409 is `sockets-arbiter` three times. Most failed connections were tries at a door whose node was out.

@@ -21,7 +21,7 @@ To put that event off is not enough. The core used it for four different things:
 answers the mesh while its frames are stuck. One condition in `Peers::is_suspected` has all of them act on the report. The plan had been to go through each; none of the failovers needed a change of its own.
 
 **Nothing that refuses or abandons a call had to be moved.** The wait for a verdict is announced, a sent write is given up, an empty shared stream ends and limit B tells its peers only after a loss, so those
-became patient with the mesh's setting. Three timers did end streams without one: a timed write on a node that reaches no other (2 s), a holder whose last reader has gone (4 s),
+became patient with the mesh's setting. Four timers did end streams without one: a timed write on a node that reaches no other (2 s), a holder whose last reader has gone (4 s), a provisional holder with no arbiter (3 s),
 and an opening by name (4.4 s), whose abandoned seat can count as a lost writer. Each is lengthened by what `give-up` has over its default, so at the default nothing has changed.
 
 **A reference does not turn to its standby on the report.** That looked like the natural way to fail over. But a standby that still hears the holder answers "gone", which is final.
@@ -58,6 +58,7 @@ Seeds from 30,000,000,000 have a `give-up` of 8, 15 or 30 s, faults up to and pa
 | A reference waited at a node whose move was in doubt, or at a standby | Nothing was reported, and a move did not settle until the `give-up` | A node tells those whose attach it has parked |
 | An opening had used up its time on a keeper that then answered "gone" | `Lost` for a cut of 4.7 s under a `give-up` of 8 s | It starts afresh |
 | A standby had won and was then paused, with the arbiter down. The old holder heard "won" and "gone", and gave up for want of a verdict | A write failed as unknown with no node lost | The winner's word does for the verdict, as it did already for a forgotten one |
+| A standby's win was provisional, with the arbiter down. The old holder counts as "gone" from the start, and 3 s of that ended the stream | A lost writer 4 s into a cut, under a `give-up` of 30 s | That timer is lengthened too |
 | A move waited for a connection that waited for a paused matchmaker | Refused after 6 s | After 2 s, while any peer is unreachable |
 
 The bench on real nodes found one more, which the seeds had not: a writer was sealed for a move whose target never answered, with the arbiter out of reach. Its reader's node had no dealings with the target, and reported nothing.

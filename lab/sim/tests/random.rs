@@ -4,8 +4,8 @@ use std::sync::mpsc;
 
 use driftline_core::Mark;
 use driftline_sim::{
-    FIRST_BACKLOG, FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_ON_TCP, FIRST_SIEGE,
-    FIRST_STRAINED, FIRST_VIGIL, PINNED, Trace, run_seed, sweep,
+    FIRST_BACKLOG, FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_ON_TCP, FIRST_PATIENT,
+    FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, PINNED, Trace, run_seed, sweep,
 };
 
 const OF_BACKLOGS: [Mark; 2] = [Mark::ThirdCopyMade, Mark::Overdrawn];
@@ -131,4 +131,12 @@ fn trace(seed: u64) -> Vec<String> {
 #[test]
 fn the_record_names_the_bytes_of_a_read_that_ends_after_a_spawn() {
     assert_passes(FIRST_ON_TCP + 50_044_693);
+}
+
+#[test]
+fn seeds_pass_under_a_longer_give_up() {
+    for (first, count) in [(0, 1_000), (FIRST_VIGIL, 400), (FIRST_LENDING, 100)] {
+        let summary = sweep(FIRST_PATIENT + first..FIRST_PATIENT + first + count, |_| ());
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
 }

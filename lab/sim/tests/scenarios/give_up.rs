@@ -144,6 +144,23 @@ fn a_shared_stream_with_no_verdict_reports_its_standby_and_waits() {
     s.finish();
 }
 
+/// With no heir and no arbiter it cannot confirm its win, but the old holder may yet yield.
+#[test]
+fn a_standby_whose_win_is_provisional_waits_for_the_old_holder() {
+    let mut s = patient(4);
+    let pipe = s.shared_pipe();
+    let mut faults = vec![s.strike(Fault::Pause(0))];
+    let read = s.start_read(pipe.at_standby, 64);
+    s.stop_on(Mark::StandbyWon);
+    faults.extend([Fault::ArbiterDown, isolation(pipe.standby, 4)].map(|fault| s.strike(fault)));
+    s.assert_waits(OUTAGE, read);
+    faults.into_iter().for_each(|fault| s.heal(fault));
+    s.run(PROMISED);
+    s.write(pipe.writer, 8).unwrap();
+    assert_eq!(bytes(s.within(PROMISED, read)), 8);
+    s.finish();
+}
+
 #[test]
 fn a_write_that_has_run_out_of_time_on_an_isolated_node_does_not_end_its_stream() {
     let mut s = patient(3);
