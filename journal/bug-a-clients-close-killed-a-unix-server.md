@@ -31,3 +31,5 @@ But a receive that has some bytes stops before an urgent byte without looking at
 **What remains.** A stream gets no seal in a program that has moved with a sandbox, which goes on without the filter. That program is still killed: `sockets::endings::such_a_program_gets_a_reset_and_lives` is expected to fail.
 
 **Cost.** Each half-close of any stage waits for the warden, which was not measured.
+
+**Later,** a program with a sandbox [ceased to move](bug-a-pid-file-excludes-no-other-stage.md#an-independent-test). A stream still gets no seal on a node whose CRIU is not that of `scripts/install-criu`, and that test now uses such a node.

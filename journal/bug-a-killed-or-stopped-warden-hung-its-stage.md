@@ -37,3 +37,8 @@ A debugger or a cgroup's freezer can still hold a warden, for as long as its adm
 ## Tests
 
 `supervisors::`. Each of the three fails at c7121f03.
+
+## An independent test
+
+It killed and stopped the warden of a line and of a job, in a read, in a write and in the move of 300 MB, and that of a worker with an open connection. Nothing hung.
+Each kill gave 125, or the worker's client a reset, and each stop changed nothing. No stage was left behind, and a node drained afterwards.

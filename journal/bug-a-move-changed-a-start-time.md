@@ -25,3 +25,6 @@ of processes that were born since the last move. That is one `fork` in such a mo
 
 **Open.** A static or Go program, or one under `env -i`, reads the new time, and its move is not refused: `start_times::so_does_a_static_one` is expected to fail. A seccomp filter cannot see a path, so it would have to report every `open`.
 A fanotify mark on `/proc` takes root and one more group for each stage, and does not tell whether a reader that has ended had the library. A thread's own start time, under `task`, is not kept.
+
+**An independent test** found `ps -o lstart` and Java's `destroyForcibly` right under `--churn`. It found no sound way to refuse the move of a static reader either.
+The times of the file's inode tell that it was looked up, but not by whom, and the kernel may drop that inode at any time. That was not built.

@@ -61,3 +61,23 @@ Every stage with namespaces now has the filter. Before, a node whose CRIU was no
 
 **A regression.** With a filter in every stage, the move of a program that has a seccomp sandbox hung on its target, since CRIU cannot restore a sandbox beneath a filter. Only root's stages move with one. Such a stage again arrives without the node's filter,
 so its probes go unheard from then on: `pids::a_stage_that_has_moved_with_a_sandbox_finds_other_processes` is expected to fail. One of a pipeline stays instead, for the sake of `kill 0`.
+
+## An independent test
+
+It ran three nodes with addresses, pid namespaces and mount namespaces of their own, and compared `run`, with and without `--churn`, with bash.
+
+**What held.** Waits by `kill -0` for a child, an orphaned grandchild and a group; `tail --pid`, `timeout`, make, Python's `multiprocessing` and `asyncio`, a JVM, `pg_ctl` in one line, musl programs, `strace` and `gdb`. None failed with 125.
+`trap 'kill 0' EXIT` worked in a line, a script, a job, a recipe and a worker. In 15 of 15 pipelines under `--churn 50`, a `kill 0` ended every stage before the last could act.
+
+| found | cause | fix |
+| --- | --- | --- |
+| **A second PostgreSQL started on the directory of a running one,** on the node that had joined last. | A node learned of other machines only from changes of the roster, and not from the roster that it was given as it joined. The tests had always added the other machine later. A cordon is such a change, and hid this in three first attempts to show it. | The first roster counts too. `pids::so_it_is_on_the_node_that_has_joined_last` |
+| Under a timer, Python's `os.pidfd_open` raised `InterruptedError`. | The filter now reports that call, and the library repeated only `kill`. | It repeats `pidfd_open`, `killpg` and the calls by number too. `interrupted_calls::nor_does_it_fail_a_question_about_a_process` |
+| The regression above: a stage that had moved with a sandbox called every other process dead. | It arrived without the filter. | It stays, as a recipe, a worker, a pipeline's stage and any other user's did already. `pids::a_stage_stays_while_it_has_a_sandbox_and_finds_other_processes` |
+
+Each of these tests failed before its fix. That refusal had looked only at a process's first thread, and now looks at all: a dump leaves out every filter, so it would otherwise drop another thread's sandbox.
+The code that disarmed the node's filter in CRIU's image is gone.
+
+To keep such a move, the warden would have to read each thread's filters and install them again on top of the node's. That was not built. A mistake would take a sandbox away in silence, and only root's single stages would gain.
+
+**By design, but a surprise.** In a cluster of several machines, a wait for a pid that another stage or the caller has given out ends with 125, at the latest when that process has gone.

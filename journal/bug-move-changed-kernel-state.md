@@ -36,3 +36,5 @@ is made by a bare `clone` its parent's. No fix is possible for the kernel's coun
 **Test.** `state::what_criu_would_drop_keeps_a_program_where_it_is`, `state::a_file_made_with_o_tmpfile_can_still_be_given_a_name`, `state::roots_own_mounts_do_not_vanish`, `state::a_timerfd_that_has_expired_rings_again_only_if_it_is_periodic`. `state::a_lock_that_a_child_took_and_only_a_mapping_holds_is_kept`. For the times, `state::a_programs_processor_time_goes_on_from_where_it_was`, `state::the_time_of_threads_and_children_goes_on_too_and_is_counted_once`, `state::a_file_in_tmpdir_keeps_the_time_of_its_last_change` and `state::every_kind_of_file_in_tmpdir_keeps_its_times_until_it_is_changed`. For the limit: `state::the_processor_time_that_the_kernel_itself_reports_begins_anew`.
 
 **Cost.** The refusals, which docs/run.md lists. Each move reads `smaps` once more, and asks each thread for its time on both nodes. Each program maps 2 MiB more, which takes no memory until it holds notes. A stage with about 65,000 files in `$TMPDIR` stays. The stage's state has new fields.
+
+A program with a seccomp sandbox has since [ceased to move](bug-a-pid-file-excludes-no-other-stage.md#an-independent-test), so the tests of that now enter it after their moves. The first two named above have become one.

@@ -4,7 +4,6 @@ use std::cell::{Cell, RefCell};
 use std::collections::HashSet;
 use std::rc::Rc;
 
-use driftline_arbiter::Entry;
 use driftline_core::NodeId;
 
 use crate::Identity;
@@ -46,7 +45,7 @@ impl RosterCache {
         self.has_other_machines.get()
     }
 
-    pub(crate) fn on_joined(&self, node: &Entry, here: &Identity) {
+    pub(crate) fn on_joined(&self, node: &Identity, here: &Identity) {
         // The operator was wrong, and that run's next silence proves nothing.
         self.declared_dead.borrow_mut().remove(&node.id);
         let address = node.address.ip();

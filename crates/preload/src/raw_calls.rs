@@ -2,11 +2,14 @@
 //!
 //! It is kept from an io_uring, since one that has that cannot move. liburing makes its own system calls.
 
+use crate::files::repeat;
 use crate::next::missing;
 use crate::stat::{EMPTY_PATH, FSTAT, NEWFSTATAT, Stat, Statx, amending};
 use crate::system::number;
 
 const IO_URING_SETUP: usize = 425;
+const KILL: usize = number(62, 129);
+const PIDFD_OPEN: usize = 434;
 const STATX: usize = number(332, 291);
 #[cfg(target_arch = "x86_64")]
 const STAT: usize = 4;
@@ -18,6 +21,7 @@ interpose! {
         let call = || next!(syscall(number, a, b, c, d, e, f) -> isize);
         match number as u32 as usize {
             IO_URING_SETUP => missing(),
+            KILL | PIDFD_OPEN => repeat(&|| call() as i32) as isize,
             STATX => amending(e as *mut Statx, (a as _, b as _, c as _), call),
             NEWFSTATAT => amending(c as *mut Stat, (a as _, b as _, d as _), call),
             FSTAT => amending(b as *mut Stat, (a as _, c"".as_ptr(), EMPTY_PATH), call),

@@ -39,6 +39,17 @@ fn a_signal_fails_a_call_on_a_unix_socket_only_while_that_waits_for_its_server()
     expect_success("run", "", SOCKETS);
 }
 
+/// Python makes the call by number, for each child of `asyncio`.
+#[test]
+fn nor_does_it_fail_a_question_about_a_process() {
+    let statements = r#"extern int pidfd_open(int, unsigned) __attribute__((weak));
+    for (int round = 0; round < 1000; round++) {
+        assert(!kill(getpid(), 0) && !killpg(0, 0) && !close(syscall(434, getpid(), 0)));
+        assert(!pidfd_open || !close(pidfd_open(getpid(), 0)));
+    }"#;
+    expect_success("run", "", statements);
+}
+
 #[test]
 fn nor_does_it_fail_a_recipes_temporary_file() {
     let statements = r#"for (int round = 0; round < 500; round++) {

@@ -86,20 +86,24 @@ fn so_it_does_on_a_node_that_is_not_root() {
 /// One more node has an address that is not of the loopback network, and takes no stage.
 fn with_another_machine() -> Rig {
     let rig = Rig::new();
-    bash(&rig, "ip address add 10.9.0.2/32 dev lo").finish().expect(0, &[]);
-    rig.ok("certs --out cluster/pki far");
+    add_machine(&rig, "far", "10.9.0.2");
+    rig.ok("cordon far");
+    rig
+}
+
+fn add_machine(rig: &Rig, name: &str, address: &str) {
+    bash(rig, &format!("ip address add {address}/32 dev lo")).finish().expect(0, &[]);
+    rig.ok(&format!("certs --out cluster/pki {name}"));
     let arbiter = rig.json("status")["arbiter"][0]["address"].as_str().unwrap().to_owned();
     let mut node: Command = rig.command(&format!(
-        "node --name far --listen 10.9.0.2:0 --arbiter {arbiter} --allow-root --shared-paths / \
-         --cacert cluster/pki/ca.pem --cert cluster/pki/far.pem --key cluster/pki/far.key"
+        "node --name {name} --listen {address}:0 --arbiter {arbiter} --allow-root --shared-paths / \
+         --cacert cluster/pki/ca.pem --cert cluster/pki/{name}.pem --key cluster/pki/{name}.key"
     ));
     let mut node = node.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
     std::thread::spawn(move || node.wait());
     eventually("it joins", || {
-        rig.list("nodes").iter().any(|it| it["name"] == "far" && it["state"] == "up")
+        rig.list("nodes").iter().any(|it| it["name"] == name && it["state"] == "up")
     });
-    rig.ok("cordon far");
-    rig
 }
 
 #[test]
@@ -124,6 +128,17 @@ fn a_pid_that_another_machine_may_have_lives_and_fails_the_line_unless_a_flag_sa
     rig.start("", &wait).finish().expect(125, &["asking again"]);
     let known = "$R 'sleep 0.2 & while kill -0 $!; do sleep 0.05; done; kill -0 99999999; echo $?' 2>/dev/null";
     assert_as_with_bash(&rig, &STRICT, &[known]);
+}
+
+/// It has heard of all the others at once as it joined, and of none since.
+#[test]
+fn so_it_is_on_the_node_that_has_joined_last() {
+    let rig = with_another_machine();
+    let job = rig.start("", &format!("read; kill -0 {UNKNOWN}"));
+    let command = rig.move_command("read");
+    add_machine(&rig, "last", "10.9.0.3");
+    rig.ok(&format!("{command} --to last"));
+    job.finish().expect(125, &["on last", "--unknown-pids"]);
 }
 
 /// With the preloaded library it does not even look.
@@ -202,28 +217,25 @@ fn a_group_of_a_stages_own_is_spared_that() {
     assert_as_with_bash(&Rig::new(), &["driftline run"], &[script]);
 }
 
-const SANDBOX: &str =
-    "allow = ctypes.create_string_buffer(struct.pack('HBBI', 6, 0, 0, 0x7fff0000))
-assert libc.prctl(22, 2, struct.pack('HP', 1, ctypes.addressof(allow))) == 0; pause()";
-
-/// It would lose the node's filter, and with that its `kill 0`.
+/// It would lose the node's filter, and with that its `kill 0` and its answers about pids. One thread's is enough.
 #[test]
-fn a_stage_of_a_pipeline_stays_while_it_has_a_sandbox() {
+fn a_stage_stays_while_it_has_a_sandbox_and_finds_other_processes() {
     let rig = Rig::new();
-    state::start_by(&rig, rig.command("run"), SANDBOX).finish();
-    let mut job = rig.start("", &format!("{} | cat", state::COMMAND));
-    assert_eq!(job.read_line(), "ready");
-    rig.fails(&rig.move_command(state::COMMAND), 1, &["seccomp sandbox"]);
-    job.finish().expect(0, &[]);
-}
-
-/// Expected to fail: CRIU cannot restore a sandbox beneath the node's filter, so the stage goes without.
-#[test]
-#[should_panic(expected = "ProcessLookupError")]
-fn a_stage_that_has_moved_with_a_sandbox_finds_other_processes() {
-    let rig = Rig::new();
-    let code = format!("{SANDBOX}; os.kill({}, 0)", std::process::id());
-    let job = state::start_by(&rig, rig.command("run"), &code);
-    rig.ok(&rig.move_command(state::COMMAND));
-    job.finish().expect(0, &[]);
+    let code = format!(
+        "allow = ctypes.create_string_buffer(struct.pack('HBBI', 6, 0, 0, 0x7fff0000))
+def confined():
+    assert libc.prctl(22, 2, struct.pack('HP', 1, ctypes.addressof(allow))) == 0
+    pause(); os.kill({}, 0); print('alive')",
+        std::process::id()
+    );
+    let stays = |job: Job| {
+        rig.fails(&rig.move_command(state::COMMAND), 1, &["seccomp sandbox"]);
+        assert_eq!(job.finish().expect(0, &[]), "alive\n");
+    };
+    for call in ["confined()", "import threading; threading.Thread(target=confined).start()"] {
+        stays(state::start_by(&rig, rig.command("run"), &format!("{code}\n{call}")));
+        let mut job = rig.start("", &format!("{} | cat", state::COMMAND));
+        assert_eq!(job.read_line(), "ready");
+        stays(job);
+    }
 }

@@ -360,7 +360,9 @@ fn roots_programs_move_with_fewer_rights_and_stay_with_a_sandbox() {
             rig.write("case.py", &format!("{PRELUDE}{SANDBOX}{first}\n{change}\npause()"));
             let mut job = rig.start("", COMMAND);
             assert_eq!(job.read_line(), "ready", "{}", job.last_words());
-            if is_moved {
+            if change == filter {
+                rig.fails(&rig.move_command(COMMAND), 1, &["seccomp sandbox"]);
+            } else if is_moved {
                 rig.ok(&rig.move_command(COMMAND));
             } else {
                 rig.fails(&rig.move_command(COMMAND), 1, &["Landlock"]);
@@ -377,28 +379,19 @@ code = ctypes.create_string_buffer(struct.pack('HBBI' * 4,
 assert libc.prctl(22, 2, struct.pack('HP', 4, ctypes.addressof(code))) == 0
 ";
 
-/// Returns the status of a program of root's that moves twice, and then asks for its times.
-fn status_after_moves(code: &str) -> i32 {
+#[test]
+fn neither_the_preloaded_library_nor_a_refused_move_makes_a_call_that_a_moved_programs_sandbox_forbids()
+ {
     let rig = Rig::new();
-    rig.write(
-        "case.py",
-        &format!("{PRELUDE}{code}\ntime.process_time(); os.times(); os.stat(tmp)"),
+    let code = format!(
+        "print('ready'); input(){FORBID_NOTES}pause(); time.process_time(); os.times(); os.stat(tmp)"
     );
-    let mut job = rig.start("", COMMAND);
-    assert_eq!(job.read_line(), "ready", "{}", job.last_words());
+    let mut job = start_by(&rig, rig.command("run"), &code);
     (0..2).for_each(|_| drop(rig.ok(&rig.move_command(COMMAND))));
-    job.finish().status
-}
-
-#[test]
-fn the_preloaded_library_makes_no_call_that_a_moved_programs_sandbox_forbids() {
-    assert_eq!(status_after_moves(&format!("{FORBID_NOTES}pause()")), 0);
-}
-
-#[test]
-fn nor_one_that_a_sandbox_forbids_which_is_entered_after_a_move() {
-    let status = status_after_moves(&format!("pause(){FORBID_NOTES}"));
-    assert_ne!(status, 128 + libc::SIGSYS, "its sandbox has killed it");
+    job.feed(b"\n");
+    assert_eq!(job.read_line(), "ready");
+    rig.fails(&rig.move_command(COMMAND), 1, &["seccomp sandbox"]);
+    job.finish().expect(0, &[]);
 }
 
 /// The sandbox allows the very calls that the program makes, and the times must still be the old ones.
@@ -442,7 +435,11 @@ int main(int is_early, char **_) {
     for command in ["./program", "./program early"] {
         let mut job = Job::start(rig.command("run").arg(command).env_remove("TMPDIR"));
         assert_eq!(job.read_line(), "ready");
-        (0..2).for_each(|_| drop(rig.ok(&rig.move_command(command))));
+        if command.ends_with("early") {
+            rig.fails(&rig.move_command(command), 1, &["seccomp sandbox"]);
+        } else {
+            (0..2).for_each(|_| drop(rig.ok(&rig.move_command(command))));
+        }
         job.finish().expect(0, &[]);
     }
 }

@@ -61,8 +61,7 @@ impl Warden {
         tree.splits.level(&criu.images, &tree.parked.places())?;
         let founder = self.cell.found_group()?;
         let mut bare = criu.bare();
-        // CRIU cannot restore a sandbox beneath a filter.
-        let promise = if tree.sockets.has_sandbox { None } else { self.intercept(&mut bare)? };
+        let promise = self.intercept(&mut bare)?;
         let (group, mut restore) = (founder.0, criu.restore(bare, tree, &given)?);
         restore.process_group(group.as_raw_pid());
         let restorer = self.spawn_in_cgroup(restore)?;

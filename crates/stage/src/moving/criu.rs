@@ -23,7 +23,7 @@ use crate::supervisor::user::User;
 
 /// In the node's environment, the path of CRIU.
 const VARIABLE: &str = "DRIFTLINE_CRIU";
-/// Has a dump leave out every seccomp filter, for a program that has only the node's.
+/// Has a dump leave out every seccomp filter. A program that has another than the node's does not move.
 pub(crate) const OWN_FILTER: &str = "DRIFTLINE_OWN_FILTER";
 const PLACES: [&str; 3] = ["/usr/local/sbin/criu", "/usr/sbin/criu", "/usr/bin/criu"];
 /// Where CRIU keeps what it has found out about the kernel, which takes longer than a whole move.

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
@@ -295,8 +295,7 @@ impl Warden {
             pipes.push(criu.images.divert_pages(number)?);
         }
         let mut dump = criu.dump(root, external, &holdings.deleted)?;
-        let has_only_ours = filter::is_installed() && !self.has_sandbox()?;
-        dump.envs(has_only_ours.then_some((OWN_FILTER, "1")));
+        dump.envs(filter::is_installed().then_some((OWN_FILTER, "1")));
         let waiting = self.spawn(&mut dump)?;
         let dumper = Pid::from_child(&waiting);
         Thread(dumper.as_raw_pid()).seize_until_exit();
@@ -397,14 +396,7 @@ impl Attempt<'_> {
             signals::add_missed(&dump.criu.images, &self.0.cell.threads()?.collect::<Vec<_>>())?;
             for name in dump.criu.images.names()? {
                 let file = dump.criu.images.open(&name, OFlags::RDONLY)?;
-                if name == "seccomp.img" {
-                    let mut image = Vec::new();
-                    File::from(file).read_to_end(&mut image)?;
-                    filter::disarm(&mut image);
-                    tunnel.send_bytes(&name, &image, self)?;
-                } else {
-                    tunnel.send_file(&name, &file, self)?;
-                }
+                tunnel.send_file(&name, &file, self)?;
             }
             Ok(())
         };

@@ -21,7 +21,7 @@ use crate::files::linkable::Linkable;
 use crate::files::removed::Removed;
 use crate::files::scratch::Scratch;
 use crate::sockets::Listing;
-use crate::supervisor::filter::{is_needed as needs_own_filter, is_sandboxed};
+use crate::supervisor::filter::is_sandboxed;
 use crate::supervisor::user::User;
 
 pub(crate) const DEVICES: [&str; 5] =
@@ -138,6 +138,13 @@ impl OpenFile {
 /// Completes "it ..." with what a process does that keeps the stage here.
 pub(crate) type Objection = Option<String>;
 
+/// Each thread has filters of its own.
+fn has_sandbox(process: &Path) -> io::Result<bool> {
+    let threads = fs::read_dir(process.join("task"))?.flatten();
+    let mut statuses = threads.flat_map(|it| fs::read(it.path().join("status")));
+    Ok(statuses.any(|it| is_sandboxed(&String::from_utf8_lossy(&it))))
+}
+
 impl Rules<'_> {
     /// If the processes are running, the answer may be out of date at once.
     pub fn check(&self, processes: impl Iterator<Item = i32>) -> io::Result<Holdings> {
@@ -169,6 +176,12 @@ impl Rules<'_> {
         held.memory_bytes += (number("RssAnon:") + number("RssShmem:") + number("VmSwap:")) << 10;
         if let Some(objection) = self.judge_status(&status) {
             return Ok(Some(objection));
+        }
+        // CRIU cannot restore one beneath a filter, and without ours the pids of other stages would pass for dead.
+        if has_sandbox(process)? {
+            let why =
+                "has a seccomp sandbox, which cannot move together with the node's own filter";
+            return Ok(Some(why.to_owned()));
         }
         // It holds nothing, and only root may look.
         if field(&status, "State:") == Some("Z") {
@@ -212,18 +225,10 @@ impl Rules<'_> {
         let uids = status.lines().find_map(|line| line.strip_prefix("Uid:")).unwrap_or_default();
         if field(status, "TracerPid:").is_some_and(|it| it != "0" && it != own_pid()) {
             Some("is being traced by a debugger".to_owned())
-        } else if needs_own_filter() && is_sandboxed(status) {
-            Some(
-                "has a seccomp sandbox, which cannot move together with the node's own filter"
-                    .into(),
-            )
-        } else if self.user.is_root() {
-            None
-        } else if uids.split_whitespace().any(|uid| uid != owner) {
+        } else if !self.user.is_root() && uids.split_whitespace().any(|uid| uid != owner) {
             Some("runs as another user, as a set-user-ID program does".to_owned())
         } else {
-            is_sandboxed(status)
-                .then(|| "has a seccomp sandbox, with which only root's programs move".into())
+            None
         }
     }
 

@@ -74,8 +74,6 @@ pub(crate) struct SavedSockets {
     controls: Vec<Control>,
     inside: SavedInside,
     local: LocalServers,
-    /// The program then goes on without the node's filter.
-    pub has_sandbox: bool,
 }
 
 /// One that leads out of the stage.
@@ -283,8 +281,7 @@ impl Warden {
     ) -> io::Result<SavedSockets> {
         self.sockets.restore_lingers()?;
         self.report_accounts()?;
-        let (has_sandbox, local) = (self.has_sandbox()?, self.save_local_servers()?);
-        let mut saved = SavedSockets { has_sandbox, local, ..Default::default() };
+        let mut saved = SavedSockets { local: self.save_local_servers()?, ..Default::default() };
         if listing.is_empty() && loan.parcel.is_none() && self.sockets.unix.is_empty() {
             return Ok(saved);
         }
@@ -342,9 +339,6 @@ impl Warden {
         self.adopt_local_servers(&saved.local)?;
         self.sockets.has_moved = true;
         self.sockets.crashes.iter_mut().for_each(|it| it.is_arriving = true);
-        if saved.has_sandbox {
-            self.sockets.contacts = Contacts::new(false);
-        }
         let mut restore = || {
             let mut sockets = self.make_stand_ins(&saved.connections)?;
             for at_port in &saved.port {

@@ -33,9 +33,6 @@ const ARCHITECTURE: u32 = if cfg!(target_arch = "aarch64") { 0xc000_00b7 } else 
 /// How many filters a program has that has added none, once it has ours.
 static FILTERS: OnceLock<u32> = OnceLock::new();
 
-/// Our filter, if the stage can do without it.
-static OPTIONAL: OnceLock<Vec<sock_filter>> = OnceLock::new();
-
 /// A call's number, and when it is to be heard.
 pub(crate) type Rule = (i64, When);
 
@@ -79,26 +76,6 @@ pub(crate) fn is_installed() -> bool {
 pub(crate) fn is_sandboxed(status: &str) -> bool {
     field(status, "Seccomp:").is_some_and(|mode| mode != "0")
         && FILTERS.get() != Some(&count_in(status))
-}
-
-/// Whether a move must give the program this filter again. CRIU cannot restore a sandbox beneath it.
-pub(crate) fn is_needed() -> bool {
-    is_installed() && OPTIONAL.get().is_none()
-}
-
-/// A program with a sandbox takes this filter along in CRIU's image, where it is made to allow every call.
-pub(crate) fn disarm(image: &mut [u8]) {
-    let Some(steps) = OPTIONAL.get() else { return };
-    let encode = |verdict: u32| {
-        Vec::from_iter(steps.iter().flat_map(|it| {
-            let k = if it.k == libc::SECCOMP_RET_USER_NOTIF { verdict } else { it.k };
-            [&it.code.to_ne_bytes()[..], &[it.jt, it.jf], &k.to_ne_bytes()].concat()
-        }))
-    };
-    let [armed, disarmed] = [libc::SECCOMP_RET_USER_NOTIF, libc::SECCOMP_RET_ALLOW].map(encode);
-    while let Some(start) = memchr::memmem::find(image, &armed) {
-        image[start..][..armed.len()].copy_from_slice(&disarmed);
-    }
 }
 
 fn count_in(status: &str) -> u32 {
@@ -189,13 +166,6 @@ impl Warden {
     /// must follow once it has been spawned and dropped, and no call is answered until then.
     pub(crate) fn intercept(&self, command: &mut Command) -> io::Result<Option<Promise>> {
         let (rules, is_needed) = self.rules();
-        if !rules.is_empty()
-            && !is_needed
-            && self.observer.file_calls.is_none()
-            && !self.is_in_pipeline
-        {
-            OPTIONAL.get_or_init(|| program(&rules));
-        }
         // Only so may a warden without namespaces or root install a filter, which a pipeline needs for `kill 0`.
         if self.is_in_pipeline && !self.cell.has_namespaces() && !geteuid().is_root() {
             // SAFETY: the closure only makes a system call.
@@ -212,10 +182,6 @@ impl Warden {
         rules.extend(pids::RULES.into_iter().filter(|_| self.cell.has_namespaces()));
         rules.extend(group_signals::RULES.into_iter().filter(|_| self.is_in_pipeline));
         (rules, is_needed)
-    }
-
-    pub(crate) fn has_sandbox(&self) -> io::Result<bool> {
-        Ok(self.cell.threads()?.any(|(_, thread)| is_sandboxed(&Thread(thread).text("status"))))
     }
 
     pub(crate) fn hear_from(&mut self, promise: Option<Promise>) -> io::Result<()> {

@@ -247,20 +247,18 @@ except ConnectionResetError: print('reset')";
     assert_eq!(after_the_loss.unwrap(), "half");
 }
 
-/// A program with a sandbox goes on without the filter after a move, so its half-close gets no seal.
+/// The supervisor does not hear of the program's half-close, which therefore gets no seal.
 fn loses_its_anchor_unsealed() -> crate::Ended {
     const PROGRAM: &str = "
-import ctypes, socket, struct
+import socket
 print(flush=True); input()
 it = socket.socket(socket.AF_UNIX); it.connect('server.sock')
-allow = ctypes.create_string_buffer(struct.pack('HBBI', 6, 0, 0, 0x7fff0000))
-assert ctypes.CDLL(None).prctl(22, 2, struct.pack('HP', 1, ctypes.addressof(allow))) == 0
 print(flush=True); input()
 it.shutdown(socket.SHUT_WR)
 try: print(it.recv(1))
 except ConnectionResetError: print('reset')
 ";
-    let rig = cluster("--nodes 5");
+    let rig = super::cluster_with_unheard_sockets();
     rig.write("client.py", PROGRAM);
     let (listener, mut job) =
         (super::differences::listen(&rig, "server.sock"), rig.start("", CLIENT));

@@ -114,6 +114,15 @@ fn holds(rig: &Rig, case: &str, families: &str) {
     }
 }
 
+/// Its CRIU is not that of `scripts/install-criu`, so the filter reports no call on a client's sockets. Twins make its moves.
+fn cluster_with_unheard_sockets() -> Rig {
+    Rig::with(|sandbox| {
+        let mut up = sandbox.command("up --detach --nodes 5");
+        up.env("DRIFTLINE_CRIU", "/bin/false");
+        up
+    })
+}
+
 fn cluster(flags: &str) -> Rig {
     Rig::with(|sandbox| sandbox.command(&format!("up --detach --users everyone {flags}")))
 }

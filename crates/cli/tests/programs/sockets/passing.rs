@@ -113,17 +113,15 @@ fn a_server_reads_the_same_at_its_nodes_death_whether_or_not_its_client_has_move
 }
 
 #[test]
-fn a_program_with_a_sandbox_makes_unix_sockets_after_a_move_and_is_kept_by_what_it_passes() {
+fn a_program_whose_sockets_are_unheard_is_kept_by_what_it_passes() {
     const PROGRAM: &str = "
-import ctypes, os, socket, struct
-allow = ctypes.create_string_buffer(struct.pack('HBBI', 6, 0, 0, 0x7fff0000))
-assert ctypes.CDLL(None).prctl(22, 2, struct.pack('HP', 1, ctypes.addressof(allow))) == 0
+import os, socket
 print(flush=True); input()
 with socket.socket(socket.AF_UNIX) as it:
     it.connect('server.sock'); socket.send_fds(it, [b'x'], [os.eventfd(0)])
 print(flush=True); input()
 ";
-    let rig = Rig::new();
+    let rig = super::cluster_with_unheard_sockets();
     let listener = std::os::unix::net::UnixListener::bind(rig.path().join("server.sock")).unwrap();
     rig.write("client.py", PROGRAM);
     let mut job = rig.start("", CLIENT);
