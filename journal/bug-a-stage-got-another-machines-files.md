@@ -50,3 +50,22 @@ as a user and as root, and in a job, a recipe, a nested command and after moves.
 - A line fails with 125 for a file that its program would have done without, such as `~/.gitconfig` in a home that is not shared. Nothing shows whether that would have changed the result.
 
 With the binary of `c7121f03` the five of those that concern other machines' files fail: `cat /srv/local/data` prints node `b`'s contents with status 0, and the changes succeed.
+
+## An independent test
+
+It compared 83 scripts with bash on three nodes: one beside the caller, one with other disks and one with another root. They ran as a user and as root on nodes that are root, and as a user on nodes that are not.
+Those could not open `/dev/fuse`, so every stage stayed beside its caller, and masking without root is still untried. Jobs, `--tmp`, moves of Java and Python, a drain and services that `c7121f03` had stored were tried by hand.
+No stage wrote on another machine's undeclared disk, and no file of the caller's was destroyed. It found these:
+
+| how it showed | cause | now |
+| --- | --- | --- |
+| After `cd ~; cd /shared`, a hidden `>~/new` or `~/*` failed or was empty, with status 0. | Every denial of `$OLDPWD` and `$PWD` was dropped, and a new file is logged as its directory. | Only a `stat` of those is dropped. A hidden `test -d` of one is the same call, and still passes for absent. |
+| With `build` a link to `/tmp/build`, `>build/a` landed in another machine's `/tmp`, and `test -e` of a linked file was false. So it went with `../../tmp/a`. | The line's words were compared with the temporary places unresolved. | They are resolved too. |
+| With an unshared `TMPDIR`, `test -e $TMPDIR/flag` of the caller's file was false, with status 0. | The judge of names had failed that line, and was deleted. | The line is refused before it runs. To give it the caller's directory would also give it to an `rm -r $TMPDIR/*` in that line. |
+| On a machine with another root, `--tmp=own` kept its leftovers in `/dev/shm`, which is memory. | The mask copied only the private `/var/tmp`, so nothing lay below that. | The private places are mounted after the mask. |
+
+**A home that is not shared** failed `git` with 125, for `~/.gitconfig`. To pass over such a denial would let Python run with other packages than the user's. To keep every line of such a user on one machine would end all spreading.
+So a line stays beside its caller if one of its commands has an entry of its own name in that home. This too is only a courtesy, and what it misses still fails: GNU `parallel` does, until `~/.parallel` exists.
+The first version also listed the home from a `run` inside a stage, which failed that stage.
+
+A service that is started in an unshared directory still writes on each worker's own machine, with no word. Stored services rely on their machines' files, and have no caller to compare with.

@@ -37,3 +37,11 @@ Under `.ONESHELL`, on a kernel that counts no reads, it cannot be known whether 
 
 Eight known issues do what two hosts, bash or the kernel do, and earlier entries here record the attempts to hide that. They are rows of [the differences](../docs/differences.md) now.
 Their tests were expected to fail, which asserted only that something differed. They now assert the behaviour, and either that bash shows it too, or that the advice cures it.
+
+## An independent test
+
+It compared 24 values of `.SHELLFLAGS` with bash, under three forms of `SHELL`. After `driftline sh`, a lone `-h`, `-v` or `--verbose` is that command's own option; `driftline sh --` gives them to bash. All others were equal.
+Twenty recipes at a quota of 6 were built in a shared and in an unshared directory, and `SIGINT` or `SIGTERM` ended those that waited at once. `config check` read 29 variants of a file, and misread none.
+
+`SHELL='driftline sh --target=$@'` failed for a target with a space or a `'`, as make splits `SHELL` into words, and under `.ONESHELL`, where make 4.3 takes all of `SHELL` for a path. Make exports a variable of its command line
+to each recipe, expanded for that target, so the manual now gives `DRIFTLINE_TARGET='$@'`.

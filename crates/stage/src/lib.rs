@@ -34,6 +34,7 @@ pub use protocol::view::View;
 pub use protocol::{copying, group_signals, numbered};
 pub use supervisor::attend;
 pub use supervisor::kernel::check_kernel;
+pub use supervisor::preload::FILE_NAME as PRELOAD_NAME;
 pub use supervisor::reserved_ids::check_reserved_ids;
 
 /// The kind of program that a client launches, with a [`Plan`].

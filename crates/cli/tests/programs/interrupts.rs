@@ -567,7 +567,7 @@ const NAMED_TARGET: &str = "SHELL='driftline sh --target=$@'";
 fn an_old_file_is_only_named_if_make_cannot_be_asked() {
     let rig = Rig::new();
     let said = interrupt_before_steps(&rig, "", UNASKABLE, "echo >>source");
-    assert!(said.contains("source after the interrupt") && said.contains("--target=$@"), "{said}");
+    assert!(said.contains("source after the interrupt") && said.contains("TARGET='$@'"), "{said}");
     assert_eq!(bash(&rig, "[ source -nt Makefile ]").finish().status, 0, "it has its old time");
 }
 
@@ -579,6 +579,16 @@ fn an_old_target_is_out_of_date_again_even_if_make_cannot_be_asked() {
         interrupt_before_steps(&rig, NAMED_TARGET, UNASKABLE, "echo >>source; echo half >out");
     assert!(said.contains("out after the interrupt, so") && !is_up_to_date(&rig), "{said}");
     assert_eq!(bash(&rig, "[ source -nt Makefile ]").finish().status, 0, "it has its old time");
+}
+
+/// Make would split that name if it were a part of `SHELL`.
+#[test]
+fn so_is_one_with_a_space_that_a_variable_names() {
+    let rig = Rig::new();
+    bash(&rig, "echo old >'an out'; touch -d yesterday 'an out'").finish().expect(0, &[]);
+    let rule = "$(file >list,)\nan\\ out: source";
+    let said = interrupt_before_steps(&rig, "DRIFTLINE_TARGET='$@'", rule, "echo half >'an out'");
+    assert!(said.contains("an out after the interrupt, so that is now marked"), "{said}");
 }
 
 #[test]

@@ -130,6 +130,9 @@ fn a_line_that_works_on_its_callers_disk_or_names_it_does_what_bash_does() {
         "echo 'cat /srv/local/data' >script; run 'sh script'",
         "LD_LIBRARY_PATH=/srv/local run 'echo one | cat'",
         "PATH=/srv/bin:$PATH run 'rev </dev/null'",
+        "export HOME=/srv/local; git config --global a.b c; run 'git config a.b'; rm ~/.gitconfig",
+        r"export HOME=/srv/local; mkdir -p $(python3 -m site --user-site); echo 'print(1)' >script
+        run 'python3 script'; status=$?; rm -r ~/.local; (exit $status)",
     ];
     for script in named.iter().map(String::as_str).chain(others) {
         let by_bash = format!(r#"run() {{ bash -c "$1"; }}; shell=bash; {script}"#);
@@ -139,6 +142,16 @@ fn a_line_that_works_on_its_callers_disk_or_names_it_does_what_bash_does() {
     }
     let job = "cd /srv/local; $driftline wait $(root --detach 'seq 3 | tac >result') && cat result";
     assert_eq!(machines.script(job).expect(0, &[]), "3\n2\n1\n");
+}
+
+#[test]
+fn so_does_one_that_reaches_its_callers_temporary_files_by_a_link() {
+    let machines = Machines::new();
+    machines.prefer("c");
+    let script = r"set -e; it=$(mktemp -d); trap 'rm -r $it' EXIT; chmod 777 $it; ln -s $it build
+        run 'echo one >build/a'; run 'cat build/*'; run cat\ ../..$it/a
+        printf 'build/b:\n\t@echo two >$@' >Makefile; make SHELL=$driftline; cat $it/b";
+    assert_eq!(machines.script(script).expect(0, &[]), "one\none\ntwo\n");
 }
 
 #[test]
@@ -153,6 +166,12 @@ fn one_that_hides_such_a_use_fails_on_another_machine_and_names_the_path() {
             assert!(status != 0 && stderr.contains("/srv/local"), "{line}: {status}, {stderr}");
             assert_eq!(stdout, untouched.as_bytes(), "{line}");
         }
+    }
+    // Every shell looks at the directory that its caller has just left, but that excuses no other use of it.
+    for line in ["echo new >$P/new; true", "echo $P/*", "ls $P | wc -l; true"] {
+        let script =
+            format!("cd /srv/local; cd /srv/shared; run 'P=$(echo lacol/vrs/ | rev); ({line})'");
+        machines.script(&script).expect(125, &["could not use /srv/local"]);
     }
     let line = "'test -e $(echo galf/lacol/vrs/ | rev); true'";
     for script in [
@@ -183,6 +202,16 @@ fn so_does_one_that_has_moved_there() {
 }
 
 #[test]
+fn a_line_that_names_its_callers_file_by_an_unshared_tmpdir_must_choose() {
+    let machines = Machines::new();
+    let with =
+        |flag| machines.script(&format!("TMPDIR=/srv/local run {flag} 'cat $TMPDIR/data; true'"));
+    with("").expect(125, &["/srv/local", "choose with --tmp"]);
+    assert_eq!(with("--tmp=caller").expect(0, &[]), "a\n");
+    assert_eq!(with("--tmp=own").expect(0, &["No such file"]), "");
+}
+
+#[test]
 fn a_stage_that_works_on_its_callers_disk_does_not_move_away() {
     let machines = Machines::new();
     let job = machines.start("cd /srv/local; run cat");
@@ -202,6 +231,8 @@ fn ordinary_programs_run_and_move_there_though_they_look_for_files_that_nobody_h
         .script(&format!("{setting}; run '{line}; hostname >/srv/scratch/mark'"))
         .expect(0, &["on c: it has left"]);
     assert_eq!(said, "1\nnobody\nequal\n");
+    let nested = format!("{setting}; D=$(rev <<<$driftline) root -v '$(rev <<<$D) run true' 2>&1");
+    assert!(machines.script(&nested).expect(0, &[]).contains("started on c"));
     machines.ok("uncordon b");
     for flags in ["", "--tmp=own"] {
         let job = machines.start(&format!(
@@ -228,6 +259,8 @@ fn an_equal_copy_cannot_be_changed_and_what_is_left_in_scratch_is_named() {
         machines.script(&format!("run '{write}'")).expect(0, &[&named]);
         assert_eq!(machines.script(&format!("run '{write}; rm $it'")).stderr, "");
     }
+    let kept = "on c: it has left temporary files, which are kept in /var/tmp/left-by-a-stage.";
+    machines.script("run --tmp=own 'echo >/tmp/result'").expect(0, &[kept]);
 }
 
 #[test]
@@ -297,6 +330,17 @@ fn a_file_that_a_program_does_without_fails_no_line() {
     let machines = Machines::new();
     machines.prefer("b");
     machines.script("run 'cat $(echo galf/lacol/vrs/ | rev); true'").expect(0, &[]);
+}
+
+/// Expected to fail: every shell makes the same call as it starts.
+#[test]
+#[should_panic(expected = "it passes for absent")]
+fn a_test_for_the_directory_that_the_caller_has_just_left_is_noticed() {
+    let machines = Machines::new();
+    machines.prefer("c");
+    let line = "test -d $(echo lacol/vrs/ | rev) && echo found; true";
+    let ended = machines.script(&format!("cd /srv/local; cd /srv/shared; run '{line}'"));
+    assert!(ended.status != 0 || ended.stdout == b"found\n", "it passes for absent");
 }
 
 /// As between two hosts that share the directory.

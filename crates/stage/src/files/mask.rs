@@ -5,7 +5,6 @@
 //! mounted there again. `mask_server` answers for it.
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -27,8 +26,6 @@ use crate::{Denials, Plan};
 pub(crate) struct Mask {
     log: File,
     read_bytes: u64,
-    /// A shell looks at these two directories as it starts, and does without them.
-    shells_own: Vec<OsString>,
 }
 
 struct Region {
@@ -66,17 +63,16 @@ impl Mask {
         if !cell.has_namespaces() {
             return Err(io::Error::other(explain(io::ErrorKind::PermissionDenied.into())));
         }
-        let log = Self::cover(&regions, sight, cell, user);
+        let log = Self::cover(&regions, sight, plan, cell, user);
         let log = log.map_err(|error| io::Error::other(explain(error)))?;
-        let variables = plan.environment.iter().filter(|it| it.0 == "PWD" || it.0 == "OLDPWD");
-        let shells_own = variables.map(|it| it.1.clone()).collect();
-        Ok(log.map(|log| Self { log, read_bytes: 0, shells_own }))
+        Ok(log.map(|log| Self { log, read_bytes: 0 }))
     }
 
     /// Returns the log, if there is a server to write it.
     fn cover(
         regions: &[Region],
         sight: &Sight,
+        plan: &Plan,
         cell: &mut Cell,
         user: &User,
     ) -> io::Result<Option<File>> {
@@ -100,7 +96,10 @@ impl Mask {
             let kept =
                 outlines.iter().map(|it| it.0.as_raw_fd()).chain([log.as_raw_fd()]).collect();
             let ids = user.confined_ids();
-            cell.fork_first_helper(kept, || _ = mask_server::serve(&outlines, &log, ids))?;
+            let variables = plan.environment.iter().filter(|it| it.0 == "PWD" || it.0 == "OLDPWD");
+            let shells_own = Vec::from_iter(variables.map(|it| Path::new(&it.1)));
+            let serve = || _ = mask_server::serve(&outlines, &log, ids, &shells_own);
+            cell.fork_first_helper(kept, serve)?;
         }
         // What follows waits for the server, and must fail if that dies.
         drop(outlines);
@@ -120,9 +119,7 @@ impl Mask {
         let (mut denials, mut unread) = (Denials::default(), &bytes[..]);
         // The last entry may be half written.
         while let Ok((path, rest)) = postcard::take_from_bytes(unread) {
-            if !self.shells_own.contains(&path) {
-                denials.add(path);
-            }
+            denials.add(path);
             unread = rest;
         }
         self.read_bytes += (bytes.len() - unread.len()) as u64;

@@ -36,19 +36,24 @@ pub(super) enum Entry {
 /// All that one file system has, in order. So its root comes first, and has the number 1.
 pub(super) struct Outline(Vec<(PathBuf, Entry)>);
 
-/// `ids` are those of the stage's user, unless that is root.
+/// `ids` are those of the stage's user, unless that is root. Every shell checks that the directories of `shells_own`
+/// exist, and does without them, so only other uses of those are logged.
 pub(super) fn serve(
     outlines: &[(OwnedFd, Outline)],
     mut log: &File,
     ids: Option<[u32; 2]>,
+    shells_own: &[&Path],
 ) -> io::Result<()> {
     let mut logged = Denials::default();
     let mut deny = |thread: i32, path: PathBuf| {
         if thread != WARDEN {
             // The user must not learn what a set-user-ID program looks for.
             let is_users = |it: &Thread| ids.is_none_or(|ids| has_only(*it, ids));
-            let whole = Some(Thread(thread)).filter(is_users).and_then(|it| complete(&path, it));
-            if let Some(new) = logged.add(whole.unwrap_or(path).into()) {
+            let call = Some(Thread(thread)).filter(is_users).and_then(await_call);
+            let whole = call.as_ref().and_then(|it| complete(&path, Thread(thread), it));
+            let path = whole.unwrap_or(path);
+            let is_shells_check = shells_own.contains(&&*path) && call.as_ref().is_none_or(is_stat);
+            if !is_shells_check && let Some(new) = logged.add(path.into()) {
                 log.write_all(&postcard::to_stdvec(&new).expect("a path can be encoded")).ok();
             }
         }
@@ -124,8 +129,8 @@ impl Entry {
 
 /// The path that the thread's call wants to find, of which the kernel has come as far as `denied`. For a call that
 /// makes a file, that is the file's directory. If the call shows no such path, as when a link has led here, `denied` stands for it.
-fn complete(denied: &Path, thread: Thread) -> Option<PathBuf> {
-    let (call, name) = (await_call(thread)?, denied.file_name()?);
+fn complete(denied: &Path, thread: Thread, call: &SystemCall) -> Option<PathBuf> {
+    let name = denied.file_name()?;
     let rest = |path: PathBuf| {
         let after_name = || {
             let mut parts = path.iter();
@@ -135,8 +140,17 @@ fn complete(denied: &Path, thread: Thread) -> Option<PathBuf> {
     };
     let path = call.arguments.iter().find_map(|&it| rest(string_at(thread, it)?));
     let path = PathBuf::from_iter(path.as_deref().unwrap_or(denied).components());
-    let directory = path.parent().filter(|_| makes_a_file(&call)).map(PathBuf::from);
+    let directory = path.parent().filter(|_| makes_a_file(call)).map(PathBuf::from);
     Some(directory.unwrap_or(path))
+}
+
+fn is_stat(call: &SystemCall) -> bool {
+    match call.number {
+        libc::SYS_newfstatat => true,
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_stat => true,
+        _ => false,
+    }
 }
 
 fn makes_a_file(&SystemCall { number, arguments }: &SystemCall) -> bool {

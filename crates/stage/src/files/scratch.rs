@@ -27,13 +27,7 @@ pub(crate) struct Scratch {
 
 impl Scratch {
     /// `None` if the node may make no namespaces.
-    pub fn mount(
-        cell: &Cell,
-        user: &User,
-        tag: u32,
-        plan: &Plan,
-        paths: &Paths,
-    ) -> io::Result<Option<Self>> {
+    pub fn mount(cell: &Cell, user: &User, tag: u32, plan: &Plan) -> io::Result<Option<Self>> {
         if !cell.has_namespaces() {
             let why = "--tmp=own needs namespaces, and this node may not make them";
             return if plan.tmpdir == Tmpdir::AllOwn {
@@ -47,23 +41,24 @@ impl Scratch {
             uid => format!("/tmp/driftline-stage-{uid}"),
         });
         let tmpdir = path.join(format!("{OWN_PREFIX}{tag:08x}"));
-        let mut scratch = Self { path, tmpdir, places: PrivatePlaces::default() };
-        let mut mount = || {
-            scratch.furnish(user)?;
-            if plan.tmpdir == Tmpdir::AllOwn {
-                let needed = [&scratch.path, Path::new(&plan.directory)];
-                let kept = needed.into_iter().chain(paths.declared());
-                scratch.places = PrivatePlaces::mount(&scratch.tmpdir, kept, user)?;
-            }
-            io::Result::Ok(())
-        };
-        match mount() {
-            Ok(()) => Ok(Some(scratch)),
-            Err(error) => Err(io::Error::other(format!(
-                "cannot make its $TMPDIR in {}: {error}",
-                scratch.path.display()
-            ))),
+        let scratch = Self { path, tmpdir, places: PrivatePlaces::default() };
+        scratch.furnish(user).map_err(|it| scratch.explain(it))?;
+        Ok(Some(scratch))
+    }
+
+    /// For `--tmp=own`. It must come after the mask, so that the machine's places lie below these, and can
+    /// take what the stage leaves.
+    pub fn cover_places(&mut self, user: &User, plan: &Plan, paths: &Paths) -> io::Result<()> {
+        if plan.tmpdir == Tmpdir::AllOwn {
+            let kept = [&self.path, Path::new(&plan.directory)].into_iter().chain(paths.declared());
+            let places = PrivatePlaces::mount(&self.tmpdir, kept, user);
+            self.places = places.map_err(|it| self.explain(it))?;
         }
+        Ok(())
+    }
+
+    fn explain(&self, error: io::Error) -> io::Error {
+        io::Error::other(format!("cannot make its $TMPDIR in {}: {error}", self.path.display()))
     }
 
     fn furnish(&self, user: &User) -> io::Result<()> {

@@ -126,6 +126,15 @@ impl Sight {
 
     /// A stage whose placement is refused starts on its caller's node, which may lack the caller's files too.
     pub fn check_start(&self, plan: &Plan) -> io::Result<()> {
+        if let Tmpdir::CallersOrNone(it) = &plan.tmpdir
+            && !plan.has_callers_tmpdir(&self.paths)
+        {
+            return Err(io::Error::other(format!(
+                "it names a file that its caller has in {}, but would have a $TMPDIR of its own; \
+                 choose with --tmp",
+                it.display()
+            )));
+        }
         self.lacked(plan).map_or(Ok(()), |path| {
             Err(io::Error::other(format!(
                 "it needs {}, where no node has what its caller has; work under one of the nodes' \

@@ -237,7 +237,7 @@ impl Plan {
         match &self.tmpdir {
             Tmpdir::Own | Tmpdir::AllOwn | Tmpdir::NewIfHere(_) => false,
             Tmpdir::Callers(_) => true,
-            Tmpdir::CallersIfShared(it) => paths.is_shared(it.as_ref()),
+            Tmpdir::CallersIfShared(it) | Tmpdir::CallersOrNone(it) => paths.is_shared(it.as_ref()),
             Tmpdir::CallersIfHere(it) => self.reaches(it.as_ref(), paths),
         }
     }

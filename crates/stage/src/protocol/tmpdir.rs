@@ -29,6 +29,9 @@ pub enum Tmpdir {
     /// Where `CallersIfHere` would be the caller's, a new directory in that. It is for a caller without a
     /// `TMPDIR`, since a program may empty whatever that variable names.
     NewIfHere(OsString),
+    /// The caller's if that is shared, and otherwise the stage fails. It is for a line that may count on a
+    /// directory of its own, but names a file that its caller has there.
+    CallersOrNone(OsString),
 }
 
 impl Tmpdir {

@@ -38,7 +38,7 @@ pub(crate) const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/prel
 /// the input has ended, and programs that trust `fstat` would take it for empty. At this size they fail.
 /// It is a whole number of pages, as `wc -c` believes any other size without reading.
 pub(crate) const INPUT_BYTES: u64 = 1 << 62;
-pub(crate) const FILE_NAME: &str = "driftline-preload.so";
+pub const FILE_NAME: &str = "driftline-preload.so";
 const VARIABLE: &str = "LD_PRELOAD";
 const SANITIZER_VARIABLE: &str = "ASAN_OPTIONS";
 /// Without it, the address sanitizer refuses to run behind any preloaded library.

@@ -168,7 +168,7 @@ impl Fragments {
             } else {
                 output::warning(format_args!(
                     "the recipe wrote {} after the interrupt; remove it if it is the target, \
-                     or have make say which is: SHELL='driftline sh --target=$@'",
+                     or have make say which is: make DRIFTLINE_TARGET='$@'",
                     it.path.display()
                 ));
             }

@@ -9,10 +9,13 @@ use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 use anyhow::{Error, anyhow};
-use driftline_stage::{Activity, Denials, Plan};
+use driftline_stage::{Activity, Denials, PRELOAD_NAME, Plan};
 
 use super::scripts;
 use super::words::{self, has};
+
+/// Below a home, the directories in which a program has an entry of its own name.
+const SETTINGS_PLACES: [&str; 3] = [".config", ".cache", ".local/lib"];
 
 /// Says whether the stage makes a FIFO for others to open. One in a temporary directory is the stage's own affair.
 pub fn arrange<'a>(
@@ -38,28 +41,58 @@ pub fn expect_fifos(plan: &mut Plan) {
     plan.named_fifos.extend(directories.chain([&plan.directory]).cloned());
 }
 
+pub fn expand_tilde(word: PathBuf) -> PathBuf {
+    match (word.strip_prefix("~"), env::var_os("HOME")) {
+        (Ok(rest), Some(home)) => Path::new(&home).join(rest),
+        _ => word,
+    }
+}
+
 /// Without symbolic links. A path that does not exist stands for the nearest directory above it that does.
-/// `streams` are paths that mean the same on any node.
+pub fn resolve(path: &Path) -> Option<PathBuf> {
+    // Those lead to this command's own descriptors.
+    let path = Some(path).filter(|it| !it.starts_with("/dev") && !it.starts_with("/proc"))?;
+    path.ancestors().find(|it| it.exists())?.canonicalize().ok()
+}
+
+/// What programs keep in this home, each with the name of the program that its own name suggests, as `git` for
+/// `.gitconfig`. Bash reads its file only for a person.
+fn settings_in(home: &Path) -> impl Iterator<Item = (String, PathBuf)> {
+    let list = |place: PathBuf, prefix: &'static str| {
+        fs::read_dir(place).into_iter().flatten().flatten().filter_map(move |entry| {
+            let name = entry.file_name();
+            let name = name.to_str()?.strip_prefix(prefix)?.split(['.', '-']).next()?;
+            let program = name.strip_suffix("rc").or(name.strip_suffix("config")).unwrap_or(name);
+            (program != "bash").then(|| (program.into(), entry.path()))
+        })
+    };
+    let below = SETTINGS_PLACES.iter().flat_map(move |it| list(home.join(it), ""));
+    list(home.into(), ".").chain(below)
+}
+
+/// Each is resolved. `streams` are paths that mean the same on any node.
 fn in_line(
     line: &[u8],
     scripts: &[Vec<u8>],
     directory: &Path,
     streams: &[PathBuf],
 ) -> BTreeSet<PathBuf> {
-    let home = env::var_os("HOME").map(PathBuf::from);
-    let expand = |word: PathBuf| match (word.strip_prefix("~"), &home) {
-        (Ok(rest), Some(home)) => home.join(rest),
-        _ => word,
-    };
-    let words = Vec::from_iter(words::paths_in(line).into_iter().map(expand));
+    // Inside a stage the home may be masked, and to list it would fail that stage.
+    let is_in_stage = env::var("LD_PRELOAD").is_ok_and(|it| it.contains(PRELOAD_NAME));
+    let home = env::var_os("HOME").map(PathBuf::from).filter(|_| !is_in_stage);
+    let words = Vec::from_iter(words::paths_in(line).into_iter().map(expand_tilde));
     let list = |name| Vec::from_iter(env::split_paths(&env::var_os(name).unwrap_or_default()));
     let search = list("PATH");
     let commands = words.iter().filter(|it| !it.as_os_str().as_bytes().contains(&b'/'));
-    let commands =
-        commands.filter_map(|it| search.iter().map(|top| top.join(it)).find(|it| it.is_file()));
+    let find = |name: &Path| search.iter().map(|top| top.join(name)).find(|it| it.is_file());
+    let commands = commands.filter_map(|it| find(it));
     // A script names many places that it only tries, so those count only if they exist.
     let short = scripts.iter().filter(|it| scripts::is_short(it));
-    let of_scripts = short.flat_map(|it| words::paths_in(it)).map(expand).filter(|it| it.exists());
+    let of_scripts = Vec::from_iter(short.flat_map(|it| words::paths_in(it)).map(expand_tilde));
+    let names = BTreeSet::from_iter(words.iter().chain(&of_scripts).flat_map(|it| it.file_name()));
+    let is_run = |name: &Path| names.contains(name.as_os_str()) && find(name).is_some();
+    let settings = home.iter().flat_map(|it| settings_in(it)).filter(|it| is_run(it.0.as_ref()));
+    let of_scripts = of_scripts.iter().filter(|it| it.exists()).cloned();
     // Every program looks there.
     let libraries = list("LD_LIBRARY_PATH").into_iter().filter(|it| it.exists());
     let all = words
@@ -67,12 +100,10 @@ fn in_line(
         .cloned()
         .chain(commands)
         .chain(of_scripts)
+        .chain(settings.map(|it| it.1))
         .chain(libraries)
         .map(|it| directory.join(it));
-    // Those lead to this command's own descriptors.
-    let all = all.filter(|it| !it.starts_with("/dev") && !it.starts_with("/proc"));
-    let all = all.filter(|it| !streams.contains(it));
-    let found = all.filter_map(|path| path.ancestors().find(|it| it.exists())?.canonicalize().ok());
+    let found = all.filter(|it| !streams.contains(it)).filter_map(|it| resolve(&it));
     found.filter(|it| it.parent().is_some()).collect()
 }
 

@@ -29,9 +29,9 @@ use crate::options::WhichCluster;
 pub struct Args {
     #[command(flatten)]
     options: crew::Options,
-    /// The file that the recipe makes, as in SHELL='driftline sh --target=$@'. After an interrupt
+    /// The file that the recipe makes, as in `make DRIFTLINE_TARGET='$@'`. After an interrupt
     /// only that file is marked as out of date [default: ask a dry run of make]
-    #[arg(long, value_name = "FILE", require_equals = true)]
+    #[arg(long, env = "DRIFTLINE_TARGET", value_name = "FILE", require_equals = true)]
     target: Option<OsString>,
     /// As for bash
     #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true)]

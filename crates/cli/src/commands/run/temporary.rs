@@ -12,8 +12,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use driftline_stage::{Plan, TEMPORARY_PLACES, Tmpdir};
 
-use super::scripts;
 use super::words::{self, Variable, has};
+use super::{named_files, scripts};
 
 /// How Python, Node.js, Ruby, Perl and PHP ask for the directory.
 const FUNCTIONS: [&str; 5] =
@@ -48,7 +48,9 @@ pub fn arrange(
 ) -> Result<()> {
     let (line, tmpdir) = (line.as_bytes(), callers_directory());
     let is_private = Tmpdir::is_a_stages(&tmpdir);
-    let mut files = named_files(line, &tmpdir);
+    let (mut files, by_variable) = temporary_files(line, &tmpdir, plan.directory.as_ref());
+    let names_callers_file = !by_variable.is_empty();
+    files.extend(by_variable);
     if let Some(path) = files.iter().find(|it| Tmpdir::is_a_stages(it)) {
         bail!(unreachable(path));
     }
@@ -79,6 +81,7 @@ pub fn arrange(
         Some(Choice::Caller) => Tmpdir::Callers(callers),
         None if is_private => Tmpdir::Own,
         None if has_default || (passes_names_on && !wants_own) => Tmpdir::Callers(callers),
+        None if wants_own && names_callers_file => Tmpdir::CallersOrNone(callers),
         None if wants_own && is_set => Tmpdir::CallersIfShared(callers),
         None if wants_own => Tmpdir::Own,
         None if is_set => Tmpdir::CallersIfHere(callers),
@@ -92,7 +95,9 @@ pub fn arrange(
 pub fn arrange_for_worker(plan: &mut Plan, choice: Option<Choice>, command: &OsStr) -> Result<()> {
     arrange(plan, choice, command, &scripts::named_in(command.as_bytes()), false)?;
     plan.callers_files.clear();
-    if let (Tmpdir::Callers(callers), None) = (&plan.tmpdir, choice) {
+    if let (Tmpdir::Callers(callers) | Tmpdir::CallersOrNone(callers), None) =
+        (&plan.tmpdir, choice)
+    {
         plan.tmpdir = Tmpdir::CallersIfShared(callers.clone());
     }
     Ok(())
@@ -112,20 +117,26 @@ fn unreachable(path: &Path) -> String {
     )
 }
 
-/// The caller's temporary files that the line names outright.
-fn named_files(line: &[u8], tmpdir: &Path) -> Vec<PathBuf> {
+/// The caller's temporary files that the line names: first those that it names outright or by a link, and then those
+/// that exist and that it names by `$TMPDIR`.
+fn temporary_files(line: &[u8], tmpdir: &Path, directory: &Path) -> (Vec<PathBuf>, Vec<PathBuf>) {
     let named = env::temp_dir();
     let is_temporary = |path: &PathBuf| {
         let mut places = TEMPORARY_PLACES.iter().map(Path::new).chain([tmpdir, &named]);
         Tmpdir::is_a_stages(path) || places.any(|it| it.is_absolute() && path.starts_with(it))
     };
     let but_tmpdir = |it: Variable| env::var_os(it.name).filter(|_| it.name != "TMPDIR");
-    let existing = words::paths_in(line)
+    let words = words::paths_with(line, but_tmpdir);
+    let by_variable = words::paths_in(line)
         .into_iter()
-        .filter(|it| is_temporary(it) && *it != named && it.exists());
-    Vec::from_iter(
-        words::paths_with(line, but_tmpdir).into_iter().filter(is_temporary).chain(existing),
-    )
+        .filter(|it| !words.contains(it) && is_temporary(it) && *it != named && it.exists());
+    let by_variable = by_variable.collect();
+    // Any word leads to the working directory, which has a rule of its own.
+    let is_here = |it: &PathBuf| it.starts_with(directory) && is_temporary(&directory.into());
+    let linked = words.iter().cloned().map(named_files::expand_tilde);
+    let linked = linked.filter_map(|it| named_files::resolve(&directory.join(it)));
+    let linked = linked.filter(|it| !is_here(it));
+    (words.iter().cloned().chain(linked).filter(is_temporary).collect(), by_variable)
 }
 
 fn usage_in(text: &[u8]) -> Option<Usage> {
