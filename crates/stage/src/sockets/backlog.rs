@@ -4,6 +4,8 @@
 //! program has served. So the supervisor keeps a copy of each listener, and empties it before it lets go. Since this
 //! one thread dials, looks and empties, each connection is known to be either accepted or withdrawn.
 
+pub(super) mod misled;
+
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::{Duration, Instant};
@@ -16,6 +18,7 @@ use rustix::io::Errno;
 use rustix::net::sockopt::{ipv6_v6only, set_socket_linger};
 use rustix::net::{SocketFlags, acceptfrom_with, bind, listen};
 
+use self::misled::Vigil;
 use super::census::Watch;
 use super::description::Name;
 use super::factory::{self, Order};
@@ -50,6 +53,7 @@ pub(super) struct Backlog {
     kernel: Option<Diagnostics>,
     /// What the node has yet to be told.
     fates: Vec<(RelayId, Fate)>,
+    pub vigil: Vigil,
 }
 
 struct Listener {
@@ -110,7 +114,7 @@ impl Backlog {
     }
 
     pub fn until_look(&self) -> Option<Duration> {
-        let next = self.waiting.iter().map(|it| it.look_at).min()?;
+        let next = self.waiting.iter().map(|it| it.look_at).chain(self.vigil.look_at).min()?;
         Some(next.saturating_duration_since(Instant::now()))
     }
 
@@ -165,6 +169,7 @@ impl Backlog {
                 accepted => accepted?,
             };
             set_socket_linger(&socket, Some(Duration::ZERO))?;
+            self.vigil.on_withdrawn(listener);
             let program = Name::of(&socket).canonical();
             let is_it =
                 |it: &mut Waiting| Name::Ip(it.ends[0]) == program && Some(it.ends[1]) == client;
@@ -195,7 +200,10 @@ impl Backlog {
                     }
                     (now - it.since >= OVERDUE_AFTER).then_some(Fate::Overdue)
                 }
-                _ => Some(Fate::Accepted),
+                _ => {
+                    self.vigil.on_accepted(it.since);
+                    Some(Fate::Accepted)
+                }
             };
             if std::mem::replace(&mut it.told, fate) != fate {
                 self.fates.extend(fate.map(|fate| (it.relay, fate)));
@@ -228,6 +236,7 @@ impl Warden {
             self.sockets.backlog.fates.push((relay, Fate::Withdrawn));
             return self.take_census(false);
         };
+        self.note_patience()?;
         // An earlier connection with these addresses must not be mistaken for this one.
         self.sockets.backlog.look(|it| it.ends == [program, client])?;
         let mut from = |client: SocketAddr| {
@@ -272,6 +281,7 @@ impl Warden {
         }
         let now = Instant::now();
         self.sockets.backlog.look(|it| it.look_at <= now)?;
+        self.wake_misled()?;
         if self.sockets.backlog.waiting.is_empty() {
             self.tell_fates()
         } else {

@@ -32,7 +32,7 @@ impl Watch {
 impl Warden {
     pub(super) fn take_census(&mut self, of_connections: bool) -> io::Result<()> {
         self.release_listeners()?;
-        let is_idle = of_connections && !self.has_clients()?;
+        let is_idle = of_connections && !self.has_clients(self.cell.processes()?)?;
         self.sockets.served_paths.retain(|it| it.1.is_open());
         let paths = self.sockets.served_paths.iter().map(|it| it.0).collect();
         let is_at_port = self.sockets.backlog.is_listening();
@@ -40,13 +40,13 @@ impl Warden {
     }
 
     /// Those at its port count until it closes them, also once they have ended: it may have bytes to read.
-    fn has_clients(&self) -> io::Result<bool> {
+    pub(super) fn has_clients(&self, processes: impl IntoIterator<Item = i32>) -> io::Result<bool> {
         let (port, machines) = (self.sockets.port.as_ref().map(|it| it.number), own_network()?);
         let is_client = |socket: OwnedFd| {
             matches!(Name::of(&socket), Name::Ip(it) if Some(it.port()) == port)
                 && Name::of_peer(&socket) != Name::None
                 && network_of(&socket) != machines
         };
-        Ok(self.cell.processes()?.flat_map(sockets_of).any(is_client))
+        Ok(processes.into_iter().flat_map(sockets_of).any(is_client))
     }
 }

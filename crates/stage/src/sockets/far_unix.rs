@@ -22,7 +22,9 @@ use rustix::net::{
 use super::description::Name;
 use super::netlink::Diagnostics;
 use super::options::{SO_PASSRIGHTS, with_room_for};
-use super::socket_calls::{expect_seal, is_unix, readiness, seal_ahead, seal_of, set_number};
+use super::socket_calls::{
+    expect_seal, file_in_call, is_unix, readiness, seal_ahead, seal_of, set_number,
+};
 use crate::moving::holdings::duplicate;
 use crate::protocol::leash::{FromWarden, RelayId, SocketNews};
 use crate::supervisor::filter::Call;
@@ -150,15 +152,9 @@ impl Warden {
     /// For a reset that `shield_reset` cannot protect. The rest of an interrupted receive leaves the error (`calls`).
     fn interrupt_receivers(&mut self, near: &OwnedFd) -> io::Result<()> {
         let name = format!("socket:[{}]", fstat(near)?.st_ino);
-        let is_receiver = |thread: &Thread| {
-            let call = thread.text("syscall");
-            let mut words = call.split_whitespace();
-            RECEIVES.contains(&words.next()?.parse().ok()?).then_some(())?;
-            let number = i32::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
-            Some(fs::read_link(format!("/proc/{}/fd/{number}", thread.0)).ok()? == *name)
-        };
+        let is_receiver = |it: &Thread| file_in_call(*it, &RECEIVES).is_some_and(|it| it == *name);
         let all = self.cell.threads()?.map(|it| Thread(it.1));
-        for thread in Vec::from_iter(all.filter(|it| is_receiver(it) == Some(true))) {
+        for thread in Vec::from_iter(all.filter(is_receiver)) {
             self.threads.stop_after_call(thread);
         }
         Ok(())

@@ -12,6 +12,7 @@ use rustix::io::Errno;
 use rustix::net::bind;
 use serde::{Deserialize, Serialize};
 
+use super::backlog::misled::{Acceptor, Vigil};
 use super::description::{Description, Name};
 use super::socket_calls::{cookie, state, tcp_info};
 use super::survey::Found;
@@ -33,6 +34,7 @@ pub(super) struct SavedAtPort {
     pub name: String,
     description: Description,
     listens: bool,
+    acceptor: Acceptor,
 }
 
 impl Port {
@@ -82,19 +84,22 @@ impl Warden {
 
     /// The connections that the program has yet to accept are withdrawn, and the node has them dialled again.
     pub(super) fn save_port(&mut self, found: Vec<Found>) -> io::Result<Vec<SavedAtPort>> {
-        let (mut saved, mut sockets) = (Vec::new(), Vec::new());
-        for Found { name, socket, .. } in found {
-            let listens = tcp_info(&socket).tcpi_state == state::LISTEN;
-            saved.push(SavedAtPort { name, description: Description::of(&socket)?, listens });
-            sockets.push(socket);
-        }
-        self.withdraw_all(&sockets).map(|()| saved)
+        let (names, sockets): (Vec<_>, Vec<_>) =
+            found.into_iter().map(|it| (it.name, it.socket)).unzip();
+        self.withdraw_all(&sockets)?;
+        let acceptor = self.sockets.backlog.vigil.acceptor;
+        let save = |(name, socket): (_, &OwnedFd)| {
+            let listens = tcp_info(socket).tcpi_state == state::LISTEN;
+            Ok(SavedAtPort { name, description: Description::of(socket)?, listens, acceptor })
+        };
+        names.into_iter().zip(&sockets).map(save).collect()
     }
 
     pub(super) fn restore_at_port(&mut self, saved: &SavedAtPort) -> io::Result<OwnedFd> {
         let socket = self.bind_port(&saved.description)?;
         if saved.listens {
             self.sockets.backlog.listen(&socket)?;
+            self.sockets.backlog.vigil = Vigil::resume(saved.acceptor);
         }
         Ok(socket)
     }

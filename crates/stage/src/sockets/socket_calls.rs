@@ -3,7 +3,9 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, AsRawFd};
+use std::path::PathBuf;
 
+use driftline_twin::trace::Thread;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::{socket_domain, socket_type};
@@ -169,4 +171,13 @@ fn ask(socket: impl AsFd, request: libc::Ioctl) -> io::Result<i32> {
 
 fn check(result: i32) -> io::Result<()> {
     if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// What `/proc` calls the file that is the first argument, if the thread is in one of these `calls`.
+pub(super) fn file_in_call(thread: Thread, calls: &[i64]) -> Option<PathBuf> {
+    let call = thread.text("syscall");
+    let mut words = call.split_whitespace();
+    calls.contains(&words.next()?.parse().ok()?).then_some(())?;
+    let number = i32::from_str_radix(words.next()?.strip_prefix("0x")?, 16).ok()?;
+    std::fs::read_link(format!("/proc/{}/fd/{number}", thread.0)).ok()
 }

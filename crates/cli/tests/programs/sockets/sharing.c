@@ -35,6 +35,12 @@ static void serve(int client) {
     int log = open("served", O_WRONLY | O_APPEND | O_CREAT, 0666);
     dprintf(log, "%s\n", request), close(log), write(client, request, 4);
     if (*request == 'h') read(client, &byte, 1);
+    // As a loop does that is told of a connection, and has a client's request to finish before it calls `accept`.
+    if (*request == 'p') {
+        poll(&(struct pollfd){listener, POLLIN}, 1, -1), write(client, "?", 1), read(client, &byte, 1);
+        int next = accept(listener, 0, 0);
+        write(client, read(next, &byte, 1) ? "-" : "!", 1), close(next);
+    }
     // These act once a connection waits that this process has not accepted.
     if (strchr("ekcs", *request)) poll(&(struct pollfd){listener, POLLIN}, 1, -1);
     close(client);
@@ -48,7 +54,7 @@ static void work(void) {
     struct epoll_event event = {EPOLLIN | (is("edge") ? EPOLLET : EPOLLEXCLUSIVE)};
     if (is("edge") || is("exclusive")) epoll_ctl(poller = epoll_create1(0), EPOLL_CTL_ADD, listener, &event);
     for (int client;;) {
-        if (is("poll")) poll(&(struct pollfd){listener, POLLIN}, 1, -1);
+        if (is("poll") || is("select")) poll(&(struct pollfd){listener, POLLIN}, 1, -1);
         if (poller) epoll_wait(poller, &event, 1, -1);
         while ((client = accept(listener, 0, 0)) >= 0 && (serve(client), is("edge"))) {}
     }

@@ -121,6 +121,21 @@ fn the_first_process_that_is_free_again_serves_all_that_have_waited() {
     });
 }
 
+/// Such a server would hang on a listener that it shared, but it has one of its own.
+#[test]
+fn a_blocking_accept_after_poll_returns_though_the_connection_has_gone_to_another_worker() {
+    under_port(&rig(), "select", [2, 1], |clients| {
+        let [busy, mut told] = ['h', 'p'].map(|letter| clients.send(letter).answered());
+        let (waiting, mut word) = (clients.send_many(20), [0]);
+        told.read_exact(&mut word).unwrap();
+        drop(busy);
+        waiting.into_iter().for_each(|it| drop(it.answered()));
+        told.write_all(b".").unwrap();
+        told.read_exact(&mut word).expect("the server still waits in `accept`");
+        assert_eq!(&word, b"!");
+    });
+}
+
 /// The process acts on the letter once a connection waits in its backlog. Another client is still silent by then.
 fn outlast(letter: char) -> impl Fn(&mut Clients) {
     move |clients| {
