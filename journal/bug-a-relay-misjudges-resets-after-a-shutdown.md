@@ -29,3 +29,6 @@ A window of unconfirmed bytes would let records overtake. But its receipts would
 The kernel too shows the end first, to a peer that reads before that close.
 
 **In debug builds** the same test ends the warden, by `shutdown` of descriptor -1 in a program with a carried Unix connection: rustix asserts that the number is not negative. A release build answers `EBADF`.
+
+An independent test had a Unix server close, with and without bytes unread, on a moved client and on a plain one. `recv`, `MSG_PEEK`, `splice` and Node saw the same in both.
+Before a reset, `recvmsg` got the descriptor of `/dev/null`, or `MSG_CTRUNC` if it had no room, and all the bytes. `MSG_WAITALL` got the reset that the kernel swallows.

@@ -39,3 +39,6 @@ so every write of many programs to their connections would wait for the warden. 
 **What remains.** A socket counts as heard from its first `connect` or `sendto`, so a later `sendmsg` on it to another address is missed. No call is heard where the filter could not be installed.
 
 **Cost.** Such a stage holds up its machine's drain until it ends. Each `connect` of any stage waits for the warden, and so does each `sendto` of a static program. Neither was measured.
+
+An independent test moved a stage to a node with another network after each of 17 ordinary uses: lookups by Go, glibc, curl, Node and Java, syslog from Go, Python, C and `logger`, and Go's datagrams to another machine.
+With a name server on loopback and a NAT rule, the same 16 moved as before the refusals of datagrams. The other, a static `if_nametoindex` on a node in a container, was refused before too.

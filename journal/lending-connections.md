@@ -64,6 +64,36 @@ Four of its first five tests fail before the change. With exits, moves and scali
 
 New connections were slower in the first three runs. Each now waits for the supervisor's turn on a core. In the last two, the daemons' processor time for each request was within 6% of what it had been.
 
+## An independent test
+
+Eight clients sent requests of up to 200 kB to three workers on four nodes, for 8 s or more a case. Some were slow, sent in two parts, half closed or reset. Each request's number was logged where it was served.
+
+| servers | events | result |
+| --- | --- | --- |
+| Python's `socketserver` (plain, threads, exiting after 40), a blocking `accept` with and without threads, Node (also `cluster`), gunicorn, nginx, Go | `--churn 3`; scaling to 1, 4, 2, 1 and 3 (not `socketserver`'s threads) | None was lost or served twice. The slowest took 1.6 s. |
+| asyncio, gunicorn with threads, nginx behind PROXY headers | `--churn 3` | The same. |
+| gunicorn, Node | A worker's node drained, or paused for 3 s | The same, within 3.7 s. |
+| `socketserver`, nginx, Go | The door's node restarted, and then a worker's | The same, within 4 s. |
+| gunicorn, Node | A worker's node or the door's killed | None was served twice or left hanging. Up to 8 were reset. |
+| `socketserver`, killing itself after 150 | `--churn 3` | 10 of 1,520 were reset, all of them already served. |
+
+**It found a hang.** A textbook `select` loop has a blocking listener. It is told of a connection, spends 50 ms on a client's request, and then calls `accept`, after the recall. Of 14 clients, 4 got no answer in 8 s, in each of three runs. Before lending, none hung.
+The manual had asked for a non-blocking listener, but such a server had worked.
+
+| option, by reasoning | why not |
+| --- | --- |
+| Recall nothing from a blocking listener, unless the program has been seen to wait in `accept` | `socketserver` polls first, so its requests would wait behind a busy worker again. |
+| Fail the `accept` | Few such servers survive that. |
+| Leave an empty connection at every recall | Every blocking server would see them, though only one that has polled needs them. |
+| **Give an empty connection to a process that waits in `accept` after a recall, while it has clients** | Chosen. A loop over many clients already handles an end. |
+
+A server with a thread for each client also waits in `accept` while it has clients. But it does so before any recall too, which the supervisor notes. None of six runs of blocking servers saw an empty connection.
+The `select` loop then hung in none of six runs, three of them under `--churn 5`. The first version closed with `SO_LINGER` at zero, and the reset crashed that loop.
+A process that has no client gets nothing, so its timers can wait for the next connection.
+
+`a_worker_that_has_served_and_exits_with_0_is_replaced_at_once` failed once, under a load of about 200, while nodes of two other clusters took 10 s to start. Its message was not kept.
+A door waits only 4 s for a worker, which would explain it. It did not recur in 24 runs, or in 639 such replacements.
+
 ## What is left
 
 Stages that listen at one declared Unix path still take connections ahead. Their callers may be programs on the client libraries, which keep no copy of what they have sent.
