@@ -67,6 +67,30 @@ Now the source tells the holder.
 A wrong guess: openings were first tried again for the whole `give-up` after their keeper was *lost*, so that they would outlast its name's lease. But a killed daemon is lost within 5 s whatever the setting, and
 its callers then waited for no fault that was still in force. That was taken out.
 
+## What is left
+
+The aim was at most 5 runs in 100,000 with a late or needless error. It is not met. These are from the mesh that gives a node up only when nobody hears it, with the harsh kinds of seed in equal parts:
+
+| `give-up` | seeds | failed | bytes repeated or misrouted, or lost without an error |
+| --- | --: | --: | --: |
+| the default | 13,300 fresh ones | 4 | 0 |
+| 8, 15 or 30 s | 8,866, which had been used to find bugs | 22 | 0 |
+
+At the default: a reader that had moved into a wrong MTU was cut off, and nobody got 8 saved bytes (2000701021); a read waited for minutes after several pauses (4000700138); and two refusals had no cause (3000702268, 3000702546).
+
+Of the 22:
+
+| cause | seeds | state |
+| --- | --: | --- |
+| The provisional holder above, and a poll that was shut down while it waited for a recall | 2 | cured |
+| The mesh's report outlasted a healed cut by up to 16 s, because a trial of large packets lingered | 4 | It goes if the report needs a round of that trial to have failed |
+| A fault that stops only large packets or only links, mostly one way. The report came late, or on the sender's side alone | 5 | open: 33000000787 is the plainest |
+| An end moved to a node that had already missed its peer for a while. `give-up` counts for a pair of nodes, so the stream had less than all of it | 2 | open |
+| A call or a move waited 5 to 9 s after a death or an outage of the arbiter | 6 | open; not traced to the end |
+| A refusal or a report with no cause that the checker knows | 3 | not traced |
+
+On real nodes, `workloads/partitions.toml` with `give_up_s = 30` failed no write, and its history broke no promise. That was a debug build on 4 busy cores, so it says nothing of speed.
+
 ## The checker
 
 A history may name its `give-up`, and a status may carry the report. Both are new variants at the ends of their enums, so stored histories open as before and are judged as before.
