@@ -89,7 +89,8 @@ Of the 22:
 | A call or a move waited 5 to 9 s after a death or an outage of the arbiter | 6 | open; not traced to the end |
 | A refusal or a report with no cause that the checker knows | 3 | not traced |
 
-On real nodes, `workloads/partitions.toml` with `give_up_s = 30` failed no write, and its history broke no promise. That was a debug build on 4 busy cores, so it says nothing of speed.
+On real nodes, `workloads/partitions.toml` with `give_up_s = 30` failed none of 1,323,714 writes on the earlier mesh, and 1 of 1,190,401 on this one, where its history broke no promise.
+That write was not traced. Both were debug builds of 100 nodes on 4 busy cores, with waits of minutes.
 
 ## The checker
 
