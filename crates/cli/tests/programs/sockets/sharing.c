@@ -36,8 +36,9 @@ static void serve(int client) {
     dprintf(log, "%s\n", request), close(log), write(client, request, 4);
     if (*request == 'h') read(client, &byte, 1);
     // As a loop does that is told of a connection, and has a client's request to finish before it calls `accept`.
-    if (*request == 'p') {
+    if (strchr("pt", *request)) {
         poll(&(struct pollfd){listener, POLLIN}, 1, -1), write(client, "?", 1), read(client, &byte, 1);
+        if (*request == 't') close(client), accept(listener, 0, 0), write(open("served", O_WRONLY | O_APPEND), "tick\n", 5), pause();
         int next = accept(listener, 0, 0);
         write(client, read(next, &byte, 1) ? "-" : "!", 1), close(next);
     }

@@ -121,18 +121,37 @@ fn the_first_process_that_is_free_again_serves_all_that_have_waited() {
     });
 }
 
+/// Has a server call a blocking `accept` for connections that `poll` has announced, and that another has served.
+fn mislead(clients: &mut Clients, letter: char) -> TcpStream {
+    let [busy, mut told] = ['h', letter].map(|letter| clients.send(letter).answered());
+    let waiting = clients.send_many(20);
+    told.read_exact(&mut [0]).unwrap();
+    drop(busy);
+    waiting.into_iter().for_each(|it| drop(it.answered()));
+    told.write_all(b".").unwrap();
+    told
+}
+
 /// Such a server would hang on a listener that it shared, but it has one of its own.
 #[test]
 fn a_blocking_accept_after_poll_returns_though_the_connection_has_gone_to_another_worker() {
     under_port(&rig(), "select", [2, 1], |clients| {
-        let [busy, mut told] = ['h', 'p'].map(|letter| clients.send(letter).answered());
-        let (waiting, mut word) = (clients.send_many(20), [0]);
-        told.read_exact(&mut word).unwrap();
-        drop(busy);
-        waiting.into_iter().for_each(|it| drop(it.answered()));
-        told.write_all(b".").unwrap();
-        told.read_exact(&mut word).expect("the server still waits in `accept`");
+        let mut word = [0];
+        mislead(clients, 'p').read_exact(&mut word).expect("the server still waits in `accept`");
         assert_eq!(&word, b"!");
+    });
+}
+
+/// Expected to fail: nothing tells that process from one that never polls, and that expects no empty connection.
+#[test]
+#[should_panic(expected = "the server still waits in `accept`")]
+fn so_it_does_in_a_process_that_has_no_client() {
+    under_port(&rig(), "select", [2, 1], |clients| {
+        mislead(clients, 't').read_to_end(&mut Vec::new()).unwrap();
+        thread::sleep(Duration::from_secs(2));
+        let log = fs::read_to_string(clients.rig.path().join("served")).unwrap();
+        assert!(log.ends_with("tick\n"), "the server still waits in `accept`");
+        clients.sent.push("tick".to_owned());
     });
 }
 
