@@ -10,6 +10,7 @@ use driftline_node::Identity;
 use driftline_node::control::JobId;
 use serde::{Deserialize, Serialize};
 
+use super::record::Loan;
 use super::source::Remainder;
 use driftline_stage::group_signals::Received;
 use driftline_stage::{Activity, Exit};
@@ -45,6 +46,7 @@ pub enum Query {
     /// Discards the job. Its keepers exit once none that they have replaced can come back.
     Remove,
     HandOver(Handover),
+    CatchUp(Lead),
     /// What this stage had left running has ended. One that was killed cannot say so itself.
     StoppedLingering(usize),
 }
@@ -60,10 +62,14 @@ pub struct Reading {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Greeting {
     pub term: u64,
+    /// The term from which the pair took over.
+    pub after: u64,
     /// The replaced keepers from which either of the pair has yet to hear.
     pub awaited: Vec<ProcessId>,
     /// For each source that those are to hand over, the offset from which it is needed.
     pub wants: Vec<Option<u64>>,
+    /// How far both have read each source.
+    pub offsets: Vec<u64>,
     pub is_removed: bool,
 }
 
@@ -72,13 +78,26 @@ pub(super) struct Greeting {
 pub struct Handover {
     pub(super) from: ProcessId,
     pub(super) sources: Vec<Option<Remainder>>,
+    /// These two say what commands have done through a keeper from which the pair did not take over.
+    pub(super) loan: Option<Loan>,
+    pub(super) is_removed: bool,
 }
 
 impl Handover {
     /// A command sends this for a keeper that no longer exists.
     pub fn empty(from: ProcessId) -> Self {
-        Self { from, sources: Vec::new() }
+        Self { from, sources: Vec::new(), loan: None, is_removed: false }
     }
+}
+
+/// The next part of what such a keeper has read and the pair has not. The streams may have freed it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Lead {
+    pub(super) loan: Loan,
+    /// Each with the offset at which it starts.
+    pub(super) outputs: [(u64, Bytes); 2],
+    /// Each with the offset after the reports that it adds up.
+    pub(super) stages: Vec<(u64, StageSummary)>,
 }
 
 /// A keeper, and where it was last heard of.

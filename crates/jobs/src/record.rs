@@ -56,6 +56,12 @@ impl Record {
         self.spools.iter().map(Spool::unread).sum()
     }
 
+    /// As if one reader had had all that any has.
+    pub fn as_one_loan(&self) -> Loan {
+        let reading = Reading { reader: 0, offsets: self.spools.each_ref().map(|it| it.read) };
+        Loan { reading, ends: self.spools.each_ref().map(|it| it.lent_to_others(0)) }
+    }
+
     /// Says whether that has changed anything.
     pub fn lend(&mut self, Loan { reading, ends }: &Loan) -> bool {
         let mut is_news = false;
@@ -142,6 +148,15 @@ impl Spool {
         bytes.into()
     }
 
+    /// Adds what is new of bytes that start at `offset`, unless unread ones would be missing. Returns its end.
+    pub fn push_at(&mut self, offset: u64, bytes: Bytes) -> u64 {
+        self.end = self.end.max(offset.min(self.read));
+        if let Some(known) = self.end.checked_sub(offset) {
+            self.push(bytes.slice(bytes.len().min(known as usize)..));
+        }
+        self.end
+    }
+
     /// See `Chunk::lent_until`.
     pub fn lent_to_others(&self, reader: u64) -> u64 {
         let others = self.loans.iter().filter(|it| *it.0 != reader);
@@ -184,6 +199,16 @@ mod tests {
         spool.free_before(2);
         assert_eq!((spool.read, spool.unread(), spool.first_from(5)), (5, 3, "fgh".into()));
         assert_eq!([4, 6, 9].map(|it| spool.first_from(it)), ["", "gh", ""]);
+        assert!(spool.is_sound());
+    }
+
+    #[test]
+    fn another_pairs_bytes_are_added_once_and_leave_no_gap() {
+        let mut spool = Spool::default();
+        let ends = [(0, "abc"), (1, "bcd"), (5, "f")].map(|it| spool.push_at(it.0, it.1.into()));
+        assert_eq!((ends, spool.first_from(0)), ([3, 4, 4], "abcd".into()));
+        spool.free_before(6);
+        assert_eq!((spool.push_at(5, "fgh".into()), spool.first_from(6)), (8, "gh".into()));
         assert!(spool.is_sound());
     }
 }

@@ -84,6 +84,14 @@ impl Source {
         Remainder { position: self.position, bytes: bytes.cloned().unwrap_or_default() }
     }
 
+    /// Another keeper has supplied all before that offset.
+    pub fn skip_to(&mut self, offset: u64) {
+        if offset > self.position.offset {
+            self.position.offset = offset;
+            (self.reading, self.unconfirmed, self.was_empty) = Default::default();
+        }
+    }
+
     /// If it is impaired, it goes on where another keeper stood, and swaps its descriptor for that one's.
     /// Returns the new bytes, if any.
     pub fn take_over(

@@ -49,13 +49,22 @@ impl Keeper {
     }
 
     /// Leaves in `passed` what is to be closed.
-    pub(super) fn take_over(&mut self, handover: Handover, passed: &mut [Option<Descriptor>]) {
+    pub(super) fn take_over(
+        &mut self,
+        cx: &mut Context,
+        handover: Handover,
+        passed: &mut [Option<Descriptor>],
+    ) {
         self.replaced.retain(|it| it.process != handover.from);
         let mut passed = passed.iter_mut();
         for (index, (source, theirs)) in self.sources.iter_mut().zip(handover.sources).enumerate() {
             let Some(theirs) = theirs else { continue };
             let descriptor = if theirs.position.has_ended { None } else { passed.next() };
             self.record.add(index, source.take_over(theirs, descriptor));
+        }
+        handover.loan.iter().for_each(|it| _ = self.record.lend(it));
+        if handover.is_removed {
+            self.become_tombstone(cx);
         }
     }
 

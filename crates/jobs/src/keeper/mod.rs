@@ -1,6 +1,7 @@
 //! One of the two equal processes that keep a job. Each moves like any other process.
 
 mod handover;
+mod merging;
 mod parting;
 mod relaying;
 mod serving;
@@ -26,7 +27,7 @@ use self::succession::{Succession, full_name};
 use self::term::{Standing, Term};
 use super::Description;
 use super::placement::Search;
-use super::protocol::{Handover, Whereabouts};
+use super::protocol::{Handover, Lead, Whereabouts};
 use super::record::{Loan, OUTPUTS, Record};
 use super::source::{Position, Refused, Source};
 use super::usage::{Charge, Usage};
@@ -100,6 +101,7 @@ struct Peer {
 enum ToPeer {
     Progress(Box<Progress>),
     Handover(Handover),
+    Lead(Lead),
     Loan(Loan),
     StoppedLingering(usize),
 }
@@ -270,7 +272,10 @@ impl Keeper {
             Role::Paired(peer) if peer.channel.awaits(call) => {
                 match peer.channel.completed(call, result) {
                     Heard::Message(ToPeer::Progress(progress)) => self.on_progress(cx, *progress),
-                    Heard::Message(ToPeer::Handover(handover)) => self.take_over(handover, passed),
+                    Heard::Message(ToPeer::Handover(handover)) => {
+                        self.take_over(cx, handover, passed)
+                    }
+                    Heard::Message(ToPeer::Lead(lead)) => self.catch_up(lead),
                     Heard::Message(ToPeer::Loan(loan)) => _ = self.record.lend(&loan),
                     Heard::Message(ToPeer::StoppedLingering(stage)) => {
                         self.record.on_stopped_lingering(stage)

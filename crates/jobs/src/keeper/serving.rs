@@ -79,7 +79,10 @@ impl Keeper {
 
     fn greeting(&self, cx: &Context) -> Greeting {
         let theirs = self.heard().into_iter().flat_map(|it| it.replaced.iter().copied());
+        let both = self.sources.iter().zip(self.heard().into_iter().flat_map(|it| &it.positions));
         Greeting {
+            after: self.term.after(),
+            offsets: both.map(|(own, theirs)| own.position.offset.min(theirs.offset)).collect(),
             // A rival must not exit for a term that has only one copy.
             term: self
                 .heard()
@@ -163,9 +166,17 @@ impl Keeper {
             // Any command of the user's can send these. A keeper repeats them until they are taken.
             Query::HandOver(handover)
                 if !has_room && handover.sources.iter().any(Option::is_some) => {}
+            Query::CatchUp(lead) => {
+                if let (Role::Paired(peer), true) = (&mut self.role, has_room && !self.is_removed) {
+                    peer.channel.send(&ToPeer::Lead(lead.clone()));
+                    peer.checks = peer.checks.saturating_add(1);
+                    check = peer.checks;
+                    self.catch_up(lead);
+                }
+            }
             Query::HandOver(handover) => {
                 self.share(cx, &handover, &Vec::from_iter(passed.iter().flatten().copied()));
-                self.take_over(handover, passed);
+                self.take_over(cx, handover, passed);
             }
             Query::StoppedLingering(stage) => {
                 self.record.on_stopped_lingering(stage);

@@ -4,7 +4,7 @@
 //! of them (`term`). The other exits once it meets a later term. Until then neither begins a read, nor answers a command.
 //! A keeper bids only when it has duplicated its streams, which one that is cut off from them cannot do.
 //! It also tries each, since one that was given up learns of its loss only by reading. Whichever wins gets
-//! what it lacks from the other: see `handover`.
+//! what it lacks from the other: see `handover`, and `merging`.
 
 use std::time::Duration;
 
@@ -200,17 +200,23 @@ impl Keeper {
     }
 
     fn give_way(&mut self, cx: &mut Context, socket: Descriptor, rival: &Greeting) {
-        let (handover, pass) = self.handover(cx, &rival.wants);
+        let (mut handover, pass) = self.handover(cx, &rival.wants);
         let is_awaited = rival.awaited.contains(&cx.process());
-        match &mut self.role {
-            Role::Alone(succession) if is_awaited => {
-                let call =
-                    cx.call_within(write(socket, &Query::HandOver(handover), pass), ANSWER_WITHIN);
-                // A tombstone goes as soon as it has heard, and could not be asked again.
-                succession.pending =
-                    Some((call, Purpose::Handover { socket, is_last: rival.is_removed }));
-            }
-            _ => self.exit(cx),
+        let must_merge = rival.after != self.term.number && !rival.is_removed;
+        if must_merge {
+            (handover.loan, handover.is_removed) =
+                (Some(self.record.as_one_loan()), self.is_removed);
+        }
+        let (query, pass, is_last) = match self.lead_over(&rival.offsets).filter(|_| must_merge) {
+            Some(lead) => (Query::CatchUp(lead), Vec::new(), false),
+            // A tombstone goes as soon as it has heard, and could not be asked again.
+            None if is_awaited => (Query::HandOver(handover), pass, rival.is_removed),
+            None if must_merge => (Query::HandOver(handover), pass, true),
+            None => return self.exit(cx),
+        };
+        if let Role::Alone(succession) = &mut self.role {
+            let call = cx.call_within(write(socket, &query, pass), ANSWER_WITHIN);
+            succession.pending = Some((call, Purpose::Handover { socket, is_last }));
         }
     }
 }

@@ -51,6 +51,11 @@ impl Term {
         self.won.as_ref().map(|it| it.0.listener)
     }
 
+    /// The number of the term in which its winner had served.
+    pub fn after(&self) -> u64 {
+        self.won.as_ref().map_or(0, |it| it.0.after)
+    }
+
     /// For a copy of its keeper, which has its own number for the listener.
     pub fn renumbered(&self, next: impl FnOnce() -> Descriptor) -> Self {
         let renumber = |(claim, revision)| (Claim { listener: next(), ..claim }, revision);

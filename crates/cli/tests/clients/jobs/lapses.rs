@@ -85,6 +85,34 @@ pub fn two_pairs_of_keepers_become_one_that_knows_what_was_read() {
     assert!(again.status.code() == Some(143) && again.stdout.is_empty(), "{again:?}");
 }
 
+/// The job ends while only the successors have its streams, so the revived keeper lacks most of its output.
+pub fn a_pair_that_gives_way_hands_over_the_output_that_only_it_has() {
+    let line = "trap 'seq 11 300000; exit 7' TERM; seq 10; sleep 600";
+    let (rig, id, [_, first]) = run_apart_from_the_arbiter(start(8, ArbiterKind::Etcd), line);
+    let (cut, successors) = replace_a_keeper(&rig, first);
+    let (machine, mut cancel) =
+        (rig.machine_with_only(0), driftline(&rig, &format!("jobs cancel {id}")));
+    assert!(cancel.env("DRIFTLINE_DIR", machine.path()).status().unwrap().success());
+    let second_cut = cut_off(&rig, successors.clone());
+    let runs = await_leases(&rig, &successors);
+    rig.0.heal(&cut, Traffic::All).unwrap();
+    for node in (0..rig.0.size()).filter(|it| !successors.contains(it)) {
+        rig.ask(node, Request::DeclareDead(runs.clone()));
+    }
+    eventually("its peer", || (keepers(&rig).len() >= 4).then_some(()));
+    let early = attach(&rig, &id);
+    assert_eq!(early.status.code(), Some(125), "a part passes for the whole");
+
+    rig.0.heal(&second_cut, Traffic::All).unwrap();
+    eventually("one pair", || (keepers(&rig).len() == 2).then_some(()));
+    let Output { status, stdout, stderr } = attach(&rig, &id);
+    assert_eq!(status.code(), Some(7), "{}", String::from_utf8_lossy(&stderr));
+    let whole = String::from_iter((1..=300_000).map(|it| format!("{it}\n")));
+    assert!([early.stdout, stdout].concat() == whole.as_bytes());
+    let log = std::fs::read_to_string(rig.0.node(0).log).unwrap();
+    assert!(!log.contains("has taken the name"), "a declaration's reply was misread");
+}
+
 /// The successors lack only the arbiter, so they and the keeper that they have replaced all have the streams.
 pub fn successors_that_lack_a_restarted_arbiter_get_no_rival_and_lose_no_output() {
     let dir = tempfile::tempdir().unwrap();
