@@ -23,8 +23,10 @@ mod tunnel;
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::panic::resume_unwind;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use driftline_pki::{CredentialPaths, Credentials};
@@ -32,7 +34,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
-use crate::background::server_runtime;
+use crate::background::{raise_priority, server_runtime};
 use crate::channel::Channel;
 use crate::keys::Keys;
 use crate::service::Service;
@@ -85,8 +87,18 @@ impl MemberConfig {
     }
 }
 
-/// Runs one member until SIGTERM or SIGINT. Its etcd dies with the calling thread, however that ends.
+/// Runs one member until SIGTERM or SIGINT. Its etcd dies with it, however it ends.
 pub fn run_member(config: MemberConfig) -> Result<(), Error> {
+    // On a full machine, a supervisor of ordinary priority would take many seconds to start its etcd.
+    let raised = move || {
+        raise_priority();
+        supervise(config)
+    };
+    let thread = thread::Builder::new().name("supervisor".into()).spawn(raised);
+    thread.map_err(Error::Thread)?.join().unwrap_or_else(|panic| resume_unwind(panic))
+}
+
+fn supervise(config: MemberConfig) -> Result<(), Error> {
     let (members, seat) = config.seating()?;
     let MemberConfig { listen, data_dir, etcd, credentials: paths, is_new_cluster, .. } = config;
     let credentials = load(&paths)?;
