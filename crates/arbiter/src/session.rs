@@ -44,6 +44,8 @@ pub async fn serve_node(
         return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
     }
     let (reply_to, mut replies) = mpsc::unbounded_channel();
+    // The node would take the reply to a `DeclareDead` for that to its next registration or renewal.
+    let (reply_to_nobody, mut unwanted) = mpsc::unbounded_channel();
     let mut news = service.news();
     let mut revocations = channel.standing.revocations();
     let mut told = Told { version: seen, quiet_until: Instant::now() };
@@ -74,6 +76,7 @@ pub async fn serve_node(
                 has_news = false;
                 channel.send(&told.catch_up(service, &entry.name));
             }
+            Some(_) = unwanted.recv() => {}
             revoked = revocations.next() => channel.send(&ToNode::Revoked(revoked)),
             _ = news.changed(), if !has_news => has_news = true,
             message = channel.receive() => {
@@ -83,7 +86,10 @@ pub async fn serve_node(
                     let reason = format!("`{}` claims the id of another node", entry.name);
                     return Err(io::Error::new(ErrorKind::PermissionDenied, reason));
                 }
-                service.submit(command(&entry, message?), &reply_to);
+                match command(&entry, message?) {
+                    word @ Command::DeclareDead(_) => service.submit(word, &reply_to_nobody),
+                    command => service.submit(command, &reply_to),
+                }
             }
             () = sleep_until(heard + SILENCE_MAX) => return Err(ErrorKind::TimedOut.into()),
             () = service.ended() => return Ok(()),
