@@ -77,3 +77,33 @@ The first form of the model missed the last three. Its one caller never gave up 
 The first run of that suite failed one older test, `every_member_in_turn_returns_with_a_wiped_disk`: a member took 36 s from its predecessor's death to its first line of log. That was eight tests and the model on four cores, where CI gives the suite six to itself,
 and the machine's disks showed no pressure. The likely cause is that a member's first thread has no raised priority, and was starved by the other members' threads, which have. That is not proved.
 The thread that saves the register had the same weakness, and is now raised too. With five tests at a time on those cores all 61 passed.
+
+## An independent test
+
+It ran three members and four to six nodes, each in a network namespace of its own, and used only the commands.
+
+**What held.** One member wiped, another on an old disk and a node on an old `state-dir`, all in one restart. A keeper killed while the register was closed: its job gave every line once after `reopen-register`.
+The absent member's return with its own file, in a restart of everything. SIGTERM on a cordoned node with open connections, with the register open and closed. Full disks under one member, under two, and under a node.
+An upgrade from `c7121f03` that started the nodes one by one, beginning with one that had missed two removals, a scaling and a name's reuse.
+
+**Two pairs merge again.** To lose output after a false `declare-dead` was a step back, so the first of the two costs above stands and the second does not. The register still says which pair goes on, which is now the revived one.
+A keeper that meets a pair which did not take over from its own term gives that what it has read beyond them, and then what commands have read (`keeper/merging.rs`). That is the old catching up, without the old duel of names.
+With the real command, the revived pair failed with 125 after 21 bytes while the others were away. When they were back, a second `attach` got the other 1,988,874 and the job's own status.
+
+The old test of this could not be put back as it was. Its revived keeper can reach the live pair, and now meets them and exits during the lease for which the register still refuses it. So no second pair forms, and the test waited for one in vain.
+Its successor cuts them off until there is one.
+
+**A reopening deleted services.** A copy that this register had once confirmed was ended by its name's absence. So `reopen-register` from an old file deleted every later service from all its disks.
+
+| option | verdict |
+| --- | --- |
+| Draw a new identity at each reopening | Every copy would be foreign, so an old disk would bring back a service that was removed long before, even if the reopening lost nothing. |
+| Set such files aside | Nothing is destroyed, but the services stop, and the node cannot tell them from removed ones. |
+| **Record the revision from which each reopening went on** | Chosen. A copy notes when it was confirmed, and is foreign only if that was later, or in another history. |
+
+The record is among the services, so one listing has both. A service that a reopening has inherited counts as imported: it yields to a later one of its name, and its removal is kept.
+
+**The member that took 36 s to start was starved,** as was guessed. With eight fault tests on four cores, the first threads of 100 members had waited for a core for 2.3 s at the median and 17 s at the worst (`/proc/PID/schedstat`), for 14 and 53 ms of work.
+That thread was the supervisor, which starts and replaces etcd, so a real member on a full machine had the same weakness. It now has a raised thread of its own. The first thread keeps its priority, since a flooded server falls back to that.
+
+**`declare-dead` made nodes log that another had taken their name.** The arbiter replied to the word as to a refused renewal. The node registered again, and took the reply to a second word for a refusal of that. The word now has no reply.

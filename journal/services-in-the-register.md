@@ -50,3 +50,6 @@ Each command must succeed or fail exactly as a map says, a list must be right at
 At the last release it fails at its first fault: the list is empty while a service's copies are off. It takes 53 to 69 s, most of which is waiting for dead leaders' names to lapse.
 Once, with ten tests on four cores of an overloaded machine, it reached its last command only as the tests' two minutes ended.
 `services::stored` has files of both earlier releases, and brings their disks back after later changes.
+
+The oracle was one story of six faults, which took 53 to 69 s of the 120 that a test has, and once ran out on busy cores. It is now three stories of two. Each first removes, scales and replaces the services of its backup, which the long one left to chance.
+[An independent test](register.md#an-independent-test) also found that a reopening of the register could delete services.

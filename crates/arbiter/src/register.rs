@@ -58,6 +58,17 @@ pub struct Record {
     pub while_kept: Option<String>,
 }
 
+/// What each `Operation::Reopen` leaves among the services, since their copies may know of changes that it undid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reopening {
+    /// The new lineage.
+    pub id: u64,
+    /// It went on from this revision, and so undid any later one.
+    pub kept: Revision,
+    /// Every change since has a higher one.
+    pub at: Revision,
+}
+
 /// What a change must find under its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expect {
@@ -221,6 +232,23 @@ impl Value {
 
     pub fn of_user(self, user: Option<u32>) -> Self {
         Self { user, ..self }
+    }
+}
+
+impl Reopening {
+    const PREFIX: &str = "reopened/";
+
+    /// `None` for any other record of `Table::Services`.
+    pub fn from_record(name: &str, record: &Record) -> Option<Self> {
+        let id = name.strip_prefix(Self::PREFIX)?.parse().ok()?;
+        let kept = Revision(u64::from_le_bytes(*record.value.first_chunk()?));
+        Some(Self { id, kept, at: record.revision })
+    }
+
+    pub(crate) fn to_record(self) -> (Key, Record) {
+        let key = Key::new(Table::Services, format!("{}{}", Self::PREFIX, self.id));
+        let value = self.kept.0.to_le_bytes().to_vec();
+        (key, Record { value, revision: self.at, user: None, while_kept: None })
     }
 }
 

@@ -2,8 +2,9 @@
 //!
 //! A name that the register lacks is free, and a copy of it is stale. That is so only for a copy which
 //! this same register has confirmed before, so the register has an *identity*, drawn when it is first
-//! used. Any other copy is *foreign*: an earlier release stored it, or the register has since been lost
-//! whole. A foreign copy is imported, and its name then keeps a record of its removal for good.
+//! used. Any other copy is *foreign*: an earlier release stored it, the register has since been lost
+//! whole, or it was reopened from before the copy's confirmation. A foreign copy is imported, and its name
+//! then keeps a record of its removal for good.
 
 use driftline_node::control::service::{Desired, Key, Purge};
 use driftline_node::program::Context;

@@ -10,11 +10,13 @@ use std::time::{Duration, Instant};
 use driftline_node::control::service::{Desired, Key, Purge, Response};
 use driftline_node::control::{Asker, Refusal};
 use driftline_node::register::{
-    self, Error, Expect, Operation, Pending, Record, Register, Reply, Revision, Table, Value,
+    self, Error, Expect, Operation, Pending, Record, Register, Reopening, Reply, Revision, Table,
+    Value,
 };
 
 use super::facts::{self, Fact, IDENTITY};
 use super::replicas::Replicas;
+use super::store::Confirmation;
 
 /// For each user.
 const COMMANDS_MAX: usize = 256;
@@ -67,6 +69,8 @@ pub(super) struct Reading {
     pub identity: u64,
     pub purges: Vec<Purge>,
     records: BTreeMap<Key, Record>,
+    /// The latest is last.
+    reopenings: Vec<Reopening>,
 }
 
 impl Registry {
@@ -279,7 +283,11 @@ impl Reading {
         let purge =
             |(node, it): &(String, _)| Ok(Purge { node: node.clone(), nonce: understand(it)? });
         let record = |(name, it): &(String, Record)| Some((facts::key_of(name)?, it.clone()));
+        let reopenings = services.iter().filter_map(|(name, it)| Reopening::from_record(name, it));
+        let mut reopenings = Vec::from_iter(reopenings);
+        reopenings.sort_by_key(|it| it.at);
         Ok(Some(Self {
+            reopenings,
             identity: understand(identity)?,
             purges: purges.iter().map(purge).collect::<Result<_, _>>()?,
             records: services.iter().filter_map(record).collect(),
@@ -287,7 +295,29 @@ impl Reading {
     }
 
     pub fn fact(&self, key: &Key) -> Result<Option<Fact>, Error> {
-        self.records.get(key).map(understand).transpose()
+        let Some(record) = self.records.get(key) else { return Ok(None) };
+        let mut fact: Fact = understand(record)?;
+        // Like an imported one, it may have foreign copies.
+        if self.reopenings.last().is_some_and(|it| record.revision < it.at) {
+            fact.imported = Some(fact.desired.id);
+        }
+        Ok(Some(fact))
+    }
+
+    /// For a copy that this reading confirms.
+    pub fn confirm(&self, key: &Key, earlier: Option<Confirmation>) -> Option<Confirmation> {
+        let (reopening, revision) =
+            (self.reopenings.last().map(|it| it.id), self.records.get(key)?.revision);
+        earlier
+            .filter(|it| it.reopening == reopening)
+            .or(Some(Confirmation { reopening, revision }))
+    }
+
+    /// Whether a reopening has gone on from before that confirmation, or from another history.
+    pub fn has_undone(&self, Confirmation { reopening, revision }: Confirmation) -> bool {
+        let mut ids = [None].into_iter().chain(self.reopenings.iter().map(|it| Some(it.id)));
+        let next = ids.position(|it| it == reopening);
+        next.is_none_or(|it| self.reopenings.get(it).is_some_and(|it| it.kept < revision))
     }
 
     fn write(&self, key: &Key, fact: &Fact) -> Operation {

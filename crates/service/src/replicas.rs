@@ -278,6 +278,8 @@ impl Replicas {
         let purges = [fact.purges, reading.purges.clone()].concat();
         let is_new = matches!(before, Standing::Claimed(Start::New | Start::Joining));
         self.edit(key, |record| {
+            let earlier = record.confirmed.filter(|_| record.register == Some(reading.identity));
+            record.confirmed = reading.confirm(key, earlier);
             (record.desired, record.register) = (fact.desired, Some(reading.identity));
             let outlasted = std::mem::replace(&mut record.purges, purges.clone());
             let missed = purges.iter().filter(|it| !is_new && !outlasted.contains(it));
@@ -418,7 +420,8 @@ impl Entry {
     /// What the name's fact must become for this entry's sake, unless it is so already.
     fn revise(&mut self, fact: Option<&Fact>, reading: &Reading) -> Option<Fact> {
         let (ours, is_tied) = (self.desired(), self.live().is_some_and(|it| it.spec.is_tied));
-        let is_foreign = self.record.register != Some(reading.identity)
+        let is_undone = self.record.confirmed.is_some_and(|it| reading.has_undone(it));
+        let is_foreign = (self.record.register != Some(reading.identity) || is_undone)
             && matches!(self.standing, Standing::Stored | Standing::Confirmed);
         let is_free = fact.is_none_or(|it| it.desired.is_removed && it.desired.id != ours.id);
         let mut next = match self.standing {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
+use driftline_node::register::Revision;
 use driftline_node::users::Owner;
 use mio::Waker;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,16 @@ pub(super) struct Record {
     /// The identity of the register that last confirmed it.
     #[serde(default)]
     pub register: Option<u64>,
+    #[serde(default)]
+    pub confirmed: Option<Confirmation>,
+}
+
+/// When a copy was first confirmed since the register's latest reopening.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Confirmation {
+    /// See `Reopening::id`.
+    pub reopening: Option<u64>,
+    pub revision: Revision,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +58,15 @@ pub(super) struct Live {
 
 impl Record {
     pub fn new(key: Key, desired: Desired, live: Option<Live>) -> Self {
-        Self { key, desired, live, purges: Vec::new(), caller: None, register: None }
+        Self {
+            key,
+            desired,
+            live,
+            purges: Vec::new(),
+            caller: None,
+            register: None,
+            confirmed: None,
+        }
     }
 
     pub fn remove(&mut self) {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::register::contents::{Contents, Found, Nodes};
 use crate::register::{
-    Error, Key, News, Operation, Outcome, Record, Reply, Revision, Table, Value,
+    Error, Key, News, Operation, Outcome, Record, Reopening, Reply, Revision, Table, Value,
 };
 
 /// Each change rewrites the whole file, and each new generation puts every file through etcd.
@@ -287,7 +287,11 @@ impl Store {
             return (Err(Error::Unavailable), Revision(0));
         }
         let best = self.files().max_by_key(|it| (self.files_like(it), it.revision));
-        self.settle(Contents { lineage, ..best.cloned().unwrap_or_default() });
+        let best = best.cloned().unwrap_or_default();
+        let kept = best.revision;
+        self.settle(Contents { lineage, ..best });
+        let reopening = Reopening { id: lineage, kept, at: self.contents.revision };
+        self.contents.records.extend([reopening.to_record()]);
         let opened = Revision(self.contents.revision.0 + 1);
         (Ok(Reply::Changed(opened)), opened)
     }

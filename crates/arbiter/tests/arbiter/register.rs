@@ -107,7 +107,9 @@ fn or_until_an_administrator_reopens_it() {
     eventually("the member sets its file aside", || aside.exists().then_some(()));
     rig.stop();
     rig.start_again();
-    assert_eq!(Vec::from_iter(list(&node).into_keys()), ["early", "new"]);
+    let names = Vec::from_iter(list(&node).into_keys());
+    let names = Vec::from_iter(names.iter().map(|it| it.trim_end_matches(char::is_numeric)));
+    assert_eq!(names, ["early", "new", "reopened/"]);
 }
 
 fn a_full_register_outlasts_a_restart() {

@@ -13,7 +13,10 @@ use super::partitions::{Machine, await_roster};
 use super::*;
 
 crate::tests! {
-    commands_fit_one_map_whatever_befalls_the_disks_between_them,
+    commands_fit_one_map_though_old_disks_come_back_between_them,
+    and_though_members_restart_and_only_empty_nodes_run,
+    and_though_a_member_is_wiped_and_only_restored_nodes_run,
+    a_register_that_is_reopened_from_an_old_file_costs_no_later_service,
     the_nodes_put_their_services_back_in_a_register_that_is_lost_whole,
 }
 
@@ -44,17 +47,31 @@ struct Story {
     map: Map,
 }
 
-fn commands_fit_one_map_whatever_befalls_the_disks_between_them() {
-    use Fault::*;
+fn commands_fit_one_map_though_old_disks_come_back_between_them() {
+    tell_a_story([Fault::MemberRestored, Fault::NodeRestored]);
+}
+
+fn and_though_members_restart_and_only_empty_nodes_run() {
+    tell_a_story([Fault::MembersRestart, Fault::CopiesOff { are_others_restored: false }]);
+}
+
+fn and_though_a_member_is_wiped_and_only_restored_nodes_run() {
+    tell_a_story([Fault::MemberWiped, Fault::CopiesOff { are_others_restored: true }]);
+}
+
+fn tell_a_story(mut faults: [Fault; 2]) {
     let seed = std::env::var("SERVICES_SEED").map_or(1, |it| it.parse().unwrap());
     let rig = start(NODES, ArbiterKind::Etcd);
     let mut story = Story { rig, random: StdRng::seed_from_u64(seed), map: Map::new() };
     NAMES.into_iter().for_each(|name| story.command(name, "serve"));
     story.check();
     story.back_up();
-    let [wiped, restored] =
-        [false, true].map(|are_others_restored| CopiesOff { are_others_restored });
-    let mut faults = [MembersRestart, MemberWiped, MemberRestored, NodeRestored, wiped, restored];
+    // So the backup has services that are gone, and lacks their successors.
+    story.command("a", "remove");
+    story.command("b", "scale");
+    story.command("c", "remove");
+    story.command("c", "serve");
+    story.check();
     faults.shuffle(&mut story.random);
     for fault in faults {
         println!("seed {seed}: {fault:?}");
@@ -231,4 +248,39 @@ fn the_nodes_put_their_services_back_in_a_register_that_is_lost_whole() {
 fn copy_tree(from: &Path, to: &Path) {
     std::fs::remove_dir_all(to).ok();
     assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+}
+
+/// The file has `a` as it is, an earlier `b`, and no `c`. It knows that `echo` was removed, which a node's disk does not.
+fn a_register_that_is_reopened_from_an_old_file_costs_no_later_service() {
+    let rig = start(NODES, ArbiterKind::Etcd);
+    let mut story = Story { rig, random: StdRng::seed_from_u64(1), map: Map::new() };
+    serve(&story.rig, &[5], 1);
+    eventually("its copy", || has_on_disk(&story.rig, 5).then_some(()));
+    copy_disk(&story.rig, 5, "", ".stale");
+    ok(&story.rig, "service remove echo");
+    ["a", "b"].into_iter().for_each(|name| story.command(name, "serve"));
+    story.back_up();
+    [("b", "remove"), ("b", "serve"), ("c", "serve")]
+        .into_iter()
+        .for_each(|(name, verb)| story.command(name, verb));
+    story.check();
+
+    story.rig.0.kill_arbiter();
+    let disks = NEAR.map(|node| story.rig.0.dir().join(format!("arbiter/arbiter{node}")));
+    copy_tree(&disks[0].with_extension("old"), &disks[0]);
+    disks[1..].iter().for_each(|it| std::fs::remove_file(it.join("register")).unwrap());
+    story.rig.0.restart_arbiter().unwrap();
+    assert!(ok(&story.rig, "reopen-register").contains("is open"));
+    eventually("the nodes put them back", || {
+        let listed = list(&story.rig);
+        let is_back = |it: &Value| story.map.values().any(|due| it["command"] == *due.0);
+        (listed.iter().filter(|it| is_back(it)).count() == NAMES.len()).then_some(())
+    });
+    story.check();
+
+    story.rig.0.kill(5);
+    copy_disk(&story.rig, 5, ".stale", "");
+    story.restart(&[5]);
+    eventually("the stale copy goes", || (!has_on_disk(&story.rig, 5)).then_some(()));
+    story.check();
 }
