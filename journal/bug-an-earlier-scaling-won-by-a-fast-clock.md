@@ -16,3 +16,5 @@ To demand a majority of the nodes would refuse the scaling of a service whose ha
 **Test.** `services::partitions::nor_does_it_make_an_earlier_scaling_win`. The arbiter's `ledger::tests::known_issue_so_they_do_from_one_generation_to_the_next` is expected to fail.
 
 **Cost.** A scaling asks the arbiter, which takes 2 s if a member is silent.
+
+**Since then** the count is [in the register](services-in-the-register.md). A scaling reads it there and takes a higher version, so no clock orders two of which one was confirmed first. Nothing read the stamps any more, and they are deleted with their two tests.

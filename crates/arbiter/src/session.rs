@@ -1,7 +1,7 @@
 //! The arbiter's side of one connection from a node, or from someone who takes a survey.
 
 use std::io::{self, ErrorKind};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -24,8 +24,7 @@ pub async fn serve_survey(
     mut channel: Channel,
     disk_trouble: Option<String>,
 ) -> io::Result<()> {
-    let clock = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    if timeout(SILENCE_MAX, service.commit(Command::Stamp(clock))).await? {
+    if timeout(SILENCE_MAX, service.commit(Command::Barrier)).await? {
         let survey = service.ledger().survey();
         channel.send(&Survey { disk_trouble, ..survey });
     }

@@ -24,8 +24,6 @@ pub struct MemberHealth {
     pub address: SocketAddr,
     /// `None` if it serves.
     pub trouble: Option<String>,
-    /// See `Survey::stamp`.
-    pub stamp: Option<u64>,
     /// See `Survey`.
     pub register_closed: Option<String>,
     pub disk_trouble: Option<String>,
@@ -63,11 +61,10 @@ pub(crate) async fn take_rolls(
         bell.notified().await;
         let health = async |&address| {
             let outcome = async { timeout(PATIENCE, ask(dialer.clone(), address)).await? }.await;
-            let stamp = outcome.as_ref().ok().map(|it| it.stamp);
             let trouble = outcome.as_ref().err().map(|error| error.to_string());
             let (register_closed, disk_trouble) =
                 outcome.map(|it| (it.register_closed, it.disk_trouble)).unwrap_or_default();
-            MemberHealth { address, trouble, stamp, register_closed, disk_trouble }
+            MemberHealth { address, trouble, register_closed, disk_trouble }
         };
         report(join_all(members.iter().map(health)).await);
         sleep(ROLL_GAP).await;

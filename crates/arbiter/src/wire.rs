@@ -36,8 +36,6 @@ pub type Missing = Vec<(NodeId, String)>;
 /// What the arbiter knew at some instant after it was asked.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Survey {
-    /// Greater than that of any earlier survey of this generation. It follows the members' clocks, in microseconds.
-    pub stamp: u64,
     pub era: Era,
     pub roster: Vec<Entry>,
     /// How many names are bound.

@@ -145,24 +145,6 @@ fn a_record_lasts_while_any_node_may_keep_its_name() {
     }
 }
 
-fn stamp(ledger: &mut Ledger, clock: u64) -> u64 {
-    ledger.obey(Command::Stamp(clock));
-    ledger.survey().stamp
-}
-
-#[test]
-fn stamps_rise_though_a_clock_is_set_back() {
-    let mut ledger = first();
-    assert!(stamp(&mut ledger, 2_000_000) < stamp(&mut ledger, 1_000_000));
-}
-
-#[test]
-#[should_panic(expected = "the stamp has fallen")]
-fn known_issue_so_they_do_from_one_generation_to_the_next() {
-    let earlier = stamp(&mut first(), 2_000_000);
-    assert!(earlier < stamp(&mut Ledger::new(8, &[MEMBER]), 1_000_000), "the stamp has fallen");
-}
-
 #[test]
 fn a_newcomer_waits_for_a_returning_node_or_for_a_lease() {
     let mut ledger = Ledger::new(7, &[MEMBER]);
