@@ -104,6 +104,6 @@ Its successor cuts them off until there is one.
 The record is among the services, so one listing has both. A service that a reopening has inherited counts as imported: it yields to a later one of its name, and its removal is kept.
 
 **The member that took 36 s to start was starved,** as was guessed. With eight fault tests on four cores, the first threads of 100 members had waited for a core for 2.3 s at the median and 17 s at the worst (`/proc/PID/schedstat`), for 14 and 53 ms of work.
-That thread was the supervisor, which starts and replaces etcd, so a real member on a full machine had the same weakness. It now has a raised thread of its own. The first thread keeps its priority, since a flooded server falls back to that.
+That thread was the supervisor, which starts and replaces etcd, so a real member on a full machine had the same weakness. It now has a raised thread of its own. The two then waited for 0.9 s at the median and 3.2 s at the worst, in 70 members. The first thread keeps its priority, since a flooded server falls back to that.
 
-**`declare-dead` made nodes log that another had taken their name.** The arbiter replied to the word as to a refused renewal. The node registered again, and took the reply to a second word for a refusal of that. The word now has no reply.
+**`declare-dead` made nodes log that another had taken their name.** The arbiter replied to the word as to a refused renewal. The node registered again, and took the reply to a second word for a refusal of that. The word now has no reply. The first form of that fix closed the reply's channel, and the queue drops a command whose asker has gone; three tests failed at once.

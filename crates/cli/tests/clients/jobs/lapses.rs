@@ -91,7 +91,7 @@ pub fn a_pair_that_gives_way_hands_over_the_output_that_only_it_has() {
     let (rig, id, [_, first]) = run_apart_from_the_arbiter(start(8, ArbiterKind::Etcd), line);
     let (cut, successors) = replace_a_keeper(&rig, first);
     let (machine, mut cancel) =
-        (rig.machine_with_only(0), driftline(&rig, &format!("jobs cancel {id}")));
+        (rig.machine_with_only(0), driftline(&rig, &format!("jobs cancel --grace 1m {id}")));
     assert!(cancel.env("DRIFTLINE_DIR", machine.path()).status().unwrap().success());
     let second_cut = cut_off(&rig, successors.clone());
     let runs = await_leases(&rig, &successors);
