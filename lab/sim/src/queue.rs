@@ -17,6 +17,41 @@ pub struct Capacity {
 pub(crate) struct Queue {
     /// When each of its packets leaves, in nanoseconds.
     departures: VecDeque<u64>,
+    passed: u64,
+}
+
+/// The queues that packets must pass: none, one for all, or one for all that leaves each zone.
+#[derive(Default)]
+pub(crate) struct Uplinks {
+    capacity: Option<Capacity>,
+    queues: Vec<Queue>,
+    /// By machine. It is empty if all share one queue.
+    zones: Vec<u32>,
+}
+
+impl Uplinks {
+    pub fn new(capacity: Capacity, zones: Vec<u32>) -> Self {
+        let queues = vec![Queue::default(); zones.iter().max().map_or(1, |&it| it as usize + 1)];
+        Self { capacity: Some(capacity), queues, zones }
+    }
+
+    /// The queue between two machines, if there is one.
+    pub fn between(&mut self, from: usize, to: usize) -> Option<(Capacity, &mut Queue)> {
+        let zone = self.zones.get(from);
+        let is_inside = zone.is_some() && zone == self.zones.get(to);
+        let capacity = self.capacity.filter(|_| !is_inside)?;
+        Some((capacity, &mut self.queues[zone.map_or(0, |&it| it as usize)]))
+    }
+
+    /// Of the longest queue.
+    pub fn delay(&self, now: Micros) -> Micros {
+        self.queues.iter().map(|queue| queue.delay(now)).max().unwrap_or(0)
+    }
+
+    /// The most packets that any one queue has taken.
+    pub fn busiest(&self) -> u64 {
+        self.queues.iter().map(|queue| queue.passed).max().unwrap_or(0)
+    }
 }
 
 impl Queue {
@@ -35,6 +70,7 @@ impl Queue {
         let takes = by_size.max(NANOS_PER_SECOND / capacity.packets_per_second);
         let leaves = self.departures.back().map_or(now * 1_000, |&last| last) + takes;
         self.departures.push_back(leaves);
+        self.passed += 1;
         Some(leaves / 1_000 - now)
     }
 }

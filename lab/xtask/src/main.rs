@@ -27,6 +27,8 @@ enum Command {
     Mesh(mesh::Seeds),
     /// Counts the packets of a large cluster's meshes, when it is calm and when it loses a zone.
     MeshScale(mesh::Scale),
+    /// Overloads the meshes in several ways, and counts the living nodes that are given up.
+    MeshOverload,
     /// Runs the transports alone on full, lossy and long networks, and prints what gets through.
     Transport(transport::Shapes),
     /// Plants bugs in a copy of the core, one at a time, and requires the tests to catch each.
@@ -81,6 +83,7 @@ fn main() -> ExitCode {
         Command::Crowd(crowd) => crowd.run(),
         Command::Mesh(seeds) => exit_code(seeds.run()),
         Command::MeshScale(scale) => exit_code(scale.run()),
+        Command::MeshOverload => exit_code(mesh::overload()),
         Command::Transport(shapes) => {
             shapes.run();
             ExitCode::SUCCESS

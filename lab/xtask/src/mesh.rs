@@ -2,7 +2,10 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use driftline_sim::{Trace, run_mesh_scale, run_mesh_seed};
+use driftline_sim::{
+    MS, Trace, run_mesh_scale_in, run_mesh_seed, run_narrow_network, run_slow_readers,
+    run_zone_loss,
+};
 use rayon::prelude::*;
 
 use crate::print_line;
@@ -29,6 +32,9 @@ pub struct Scale {
     /// How many others each node watches.
     #[arg(long, default_value_t = 400)]
     peers: usize,
+    /// One of them loses power.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u32).range(2..=30))]
+    zones: u32,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
@@ -52,8 +58,28 @@ impl Seeds {
 impl Scale {
     pub fn run(&self) -> Result<()> {
         print_line(
-            run_mesh_scale(self.seed, self.nodes.into(), self.peers)?.to_string().trim_end(),
+            run_mesh_scale_in(self.zones, self.seed, self.nodes.into(), self.peers)?
+                .to_string()
+                .trim_end(),
         );
         Ok(())
     }
+}
+
+/// Fails if a living node is lost, except on the narrow networks, where a few still are.
+pub fn overload() -> Result<()> {
+    for (delay, loss_percent) in [(700, 10), (1_200, 20)] {
+        let report = run_slow_readers(delay * MS, loss_percent)?;
+        print_line(&format!("readers behind {delay} ms and {loss_percent}% loss: {report:?}"));
+        ensure!(report.false_losses == 0, "a living node was given up");
+    }
+    for (machines, share) in [(9, 40), (16, 40), (16, 60), (32, 40)] {
+        let runs = (200..206).into_par_iter().map(|seed| run_narrow_network(machines, share, seed));
+        let losses = runs.collect::<Result<Vec<_>, _>>()?;
+        print_line(&format!("{machines} nodes with {share} packets a second each lost {losses:?}"));
+    }
+    let report = run_zone_loss(1, 8, 480, 100)?;
+    print_line(&format!("480 loaded nodes that lose a zone of eight: {report:?}"));
+    ensure!(report.false_losses == 0, "a living node was given up");
+    Ok(())
 }

@@ -5,6 +5,7 @@
 //! reset. Each machine has one host, with the same number.
 
 mod contract;
+mod overload;
 mod random;
 mod scale;
 
@@ -14,10 +15,13 @@ use driftline_mesh::{Member, Mesh, NodeId, PeerEvent, Roster, Route, Time};
 use fastrand::Rng;
 
 use self::contract::{Contract, Note};
+pub use self::overload::{
+    SlowReaders, ZoneLoss, run_narrow_network, run_slow_readers, run_zone_loss,
+};
 pub use self::random::run_mesh_seed;
-pub use self::scale::{ScaleReport, run_mesh_scale};
+pub use self::scale::{ScaleReport, run_mesh_scale, run_mesh_scale_in};
 use crate::failure::Checked;
-use crate::queue::{Capacity, Queue};
+use crate::queue::{Capacity, Uplinks};
 use crate::time::Micros;
 use crate::world::env::{Env, Event, Life};
 use crate::world::network::{Delivery, Network, Packets};
@@ -105,14 +109,19 @@ impl Meshes {
         self.network.report_starved(&mut self.env, machine);
     }
 
-    /// How long a packet would now stand in the shared queue.
+    /// How long a packet would now stand in the longest queue.
     pub fn queue_delay(&self) -> Micros {
-        self.env.bottleneck.as_ref().map_or(0, |(_, queue)| queue.delay(self.env.now))
+        self.env.uplinks.delay(self.env.now)
     }
 
     /// From now on all packets pass through one queue.
     pub fn share_queue(&mut self, capacity: Capacity) {
-        self.env.bottleneck = Some((capacity, Queue::default()));
+        self.env.uplinks = Uplinks::new(capacity, Vec::new());
+    }
+
+    /// From now on all packets that leave a zone pass through a queue of that zone's.
+    pub fn queue_each_zone(&mut self, capacity: Capacity) {
+        self.env.uplinks = Uplinks::new(capacity, self.zones.clone());
     }
 
     /// From now on only links and lifelines carry anything by TCP.

@@ -10,7 +10,6 @@ use crate::time::{MS, Micros, SECOND};
 use crate::world::network::Packets;
 use crate::world::{Conditions, Fault, Machine, Setup, Trace};
 
-const ZONES: u32 = 3;
 const CALM_SECONDS: u64 = 3;
 /// When the arbiter takes the dead out of the roster.
 const LEASE_SECONDS: u64 = 10;
@@ -51,8 +50,18 @@ pub struct Second {
 
 /// Each node watches `peers` others, and then one zone of three loses power.
 pub fn run_mesh_scale(seed: u64, nodes: usize, peers: usize) -> Checked<ScaleReport> {
+    run_mesh_scale_in(3, seed, nodes, peers)
+}
+
+/// The same with any number of zones.
+pub fn run_mesh_scale_in(
+    zones: u32,
+    seed: u64,
+    nodes: usize,
+    peers: usize,
+) -> Checked<ScaleReport> {
     let conditions = Conditions { latency: 100..=2 * MS, ..Conditions::default() };
-    let zones = (0..nodes as u32).map(|machine| machine % ZONES).collect();
+    let zones = (0..nodes as u32).map(|machine| machine % zones).collect();
     let setup = Setup { seed, zones, conditions, random_ids: true, ..Setup::plain(nodes) };
     let mut meshes = Meshes::new(&setup, Trace::default());
     let is_doomed = |machine: Machine| setup.zones[machine] == 0;

@@ -5,7 +5,7 @@ use fastrand::Rng;
 
 use super::network::{Lifelines, Step};
 use super::setup::Conditions;
-use crate::queue::{Capacity, Queue};
+use crate::queue::Uplinks;
 use crate::time::{Agenda, Micros, SECOND, spread};
 
 /// A place for a node. It keeps its zone and its cuts when its node is restarted.
@@ -123,8 +123,7 @@ pub(crate) struct Env {
     pub core: SharedCore,
     /// The hosts whose heartbeat threads are slow, with the time that each takes to send a datagram.
     pub slow_senders: Vec<(HostId, Micros)>,
-    /// A queue that every datagram must pass.
-    pub bottleneck: Option<(Capacity, Queue)>,
+    pub uplinks: Uplinks,
 }
 
 /// One core, on which all heartbeat threads take their datagrams in order of arrival.
@@ -153,7 +152,7 @@ impl Env {
             starved,
             core: SharedCore::default(),
             slow_senders: Vec::new(),
-            bottleneck: None,
+            uplinks: Uplinks::default(),
         }
     }
 
@@ -239,9 +238,10 @@ impl Env {
     /// How long a segment of TCP takes. It and its acknowledgement each need a place in the shared queue,
     /// and one that finds none is sent again.
     pub fn carry_segment(&mut self, from: HostId, to: HostId) -> Micros {
-        let queued = self.bottleneck.as_mut().map_or(0, |(capacity, queue)| {
+        let uplink = self.uplinks.between(self.hosts[from].machine, self.hosts[to].machine);
+        let queued = uplink.map_or(0, |(capacity, queue)| {
             let [segment, _] =
-                [SMALL_PACKET_BYTES_MAX, 0].map(|it| queue.pass(*capacity, self.now, it));
+                [SMALL_PACKET_BYTES_MAX, 0].map(|it| queue.pass(capacity, self.now, it));
             // The repeat follows a round trip later.
             segment.unwrap_or(3 * queue.delay(self.now))
         });
@@ -250,8 +250,8 @@ impl Env {
 
     /// How long a datagram takes that no cut stops, unless it is lost.
     pub fn carry_datagram(&mut self, from: HostId, to: HostId) -> Option<Micros> {
-        let queued = match &mut self.bottleneck {
-            Some((capacity, queue)) => queue.pass(*capacity, self.now, SMALL_PACKET_BYTES_MAX)?,
+        let queued = match self.uplinks.between(self.hosts[from].machine, self.hosts[to].machine) {
+            Some((capacity, queue)) => queue.pass(capacity, self.now, SMALL_PACKET_BYTES_MAX)?,
             None => 0,
         };
         let is_lost =
