@@ -1,6 +1,6 @@
 # A peer is asked many times before it is lost on a lossy path
 
-Date: 2027-01-08. Numbers: the simulator's meshes, without cores, 120 s for each run. [docs/mesh.md](../docs/mesh.md#appeals) describes the result.
+Date: 2027-01-08. Numbers: the simulator's meshes, without cores, 120 s for each run. [docs/mesh.md](../docs/mesh.md#probes) describes the result.
 
 ## The problem
 

@@ -8,7 +8,7 @@ runs each, a pipe was lost in 11 with pauses of the main loop of up to 6 s, and 
 **Cause.** Such a node could prove that it lived only by probes over its links, which wait for two main loops and behind data. To its peers it looked just like a paused node.
 Those probes also went only with rounds, whose ration is enough for a few dozen peers.
 
-**Fix.** Heartbeat threads carry their datagrams over TCP connections of their own wherever UDP goes unanswered ([lifelines](../docs/mesh.md#lifelines)). So the node keeps its witnesses.
+**Fix.** Heartbeat threads carry their datagrams over TCP connections of their own wherever UDP goes unanswered ([lifelines](../docs/mesh.md#probes)). So the node keeps its witnesses.
 At first any datagram by UDP counted as an answer, and a node that could receive but not send never dialled.
 
 **With a full queue as well,** the queue was known only by two slow answers, which waited for a lifeline, and the clock for stuck frames ran at full speed until then. Sending probes by an existing lifeline at once changed nothing.

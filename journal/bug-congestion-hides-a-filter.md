@@ -12,7 +12,7 @@ On twelve flooded real nodes at 1 Mbit/s, all 44 ends of a filtered node's strea
 At first the verdict did not wait for knocks to return, and lost healthy peers behind a queue of 800 ms each way (`frames_that_wait_behind_a_deep_queue_lose_nobody`).
 It now allows them four round trips.
 
-That left a filter late behind round trips of over 600 ms, and on a node with over 20 stuck links, which shared one ration. [Trials](../docs/mesh.md#idle-paths) have a ration for every peer,
+That left a filter late behind round trips of over 600 ms, and on a node with over 20 stuck links, which shared one ration. [Trials](../docs/mesh.md#knocks) have a ration for every peer,
 start with small knocks before anything is known of the path, and allow them two round trips of the slowest path that has answered.
 
 **No fix is possible for a wrong MTU on such a path.** Take two runs with the same round trips. In one a wrong MTU drops every large packet, and other traffic keeps a queue nearly full. In the other the MTU is right,

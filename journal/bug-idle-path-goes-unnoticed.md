@@ -7,7 +7,7 @@ Status: partly fixed
 
 **Cause.** Heartbeats are small datagrams, and a link was tested only while it had something to send.
 
-**Fix.** [Routine knocks](../docs/mesh.md#idle-paths) of full size, with a deadline that runs from the last that passed (`crates/mesh/src/passage.rs`). Each node tests only three hubs (`hubs.rs`).
+**Fix.** [Routine knocks](../docs/mesh.md#knocks) of full size, with a deadline that runs from the last that passed (`crates/mesh/src/passage.rs`). Each node tests only three hubs (`hubs.rs`).
 That is enough because a cut with no way round is never small: every third node is out of reach of one of the two, and so are two of the three hubs for one of them.
 
 These were weighed and not built:

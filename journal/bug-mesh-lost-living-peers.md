@@ -10,7 +10,7 @@ Status: fixed
 | A peer was lost 0.1 s after a pause. | A link that had just opened had used up the one reprieve. | A reprieve that puts no deadline off does not count. | `nor_does_a_link_that_opened_just_before_the_pause_use_that_chance_up` |
 | A peer that only an old roster still had was lost. | The witnesses' silence about it counted against it. | They say whom they have dropped. | `a_node_that_only_its_watchers_roster_still_has_is_not_taken_for_silent` |
 | The one relay among thirty was not found. | Relays were tried by a handshake, one every 200 ms. | [Knocks](../docs/mesh.md#knocks) search 32 at a time. | `the_one_relay_among_thirty_is_found`, `the_one_relay_among_hundreds_is_found` |
-| Nor was the one among a thousand. | A search had a fixed ration of about 300 knocks. | A [trial](../docs/mesh.md#idle-paths) searches all members in 0.4 s, one peer at a time, and the others try what it finds. | `the_one_relay_among_a_thousand_is_found` |
+| Nor was the one among a thousand. | A search had a fixed ration of about 300 knocks. | A [trial](../docs/mesh.md#knocks) searches all members in 0.4 s, one peer at a time, and the others try what it finds. | `the_one_relay_among_a_thousand_is_found` |
 | A node that lost over 900 peers at once reported the rest late. | Each must be asked first, and the ration had a fixed burst. | The burst is one for each member that the node knows. | `a_node_that_still_reaches_others_loses_over_a_thousand_peers_in_time` |
 | Two nodes lost each other though a third reached both. | The arbiter had forgotten the third, and relays came only from the roster. | Up to eight nodes that left the roster alive are tried last. | `a_node_that_the_roster_has_dropped_still_relays` |
 

@@ -3,9 +3,11 @@
 //! A datagram may be lost, late or repeated. Each holds its sender's time as a *stamp*, which only
 //! the sender can read, and proves something only by *echoing* a stamp of its receiver's.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use crate::driver::{Epoch, NodeId};
+use crate::driver::{Epoch, NodeId, Route};
 use crate::limits::DATAGRAM_BYTES_MAX;
 use crate::time::Time;
 
@@ -38,19 +40,18 @@ pub struct Malformed(&'static str);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Body {
     /// From any node to one of its witnesses. `roster` is the version that it can read best.
+    /// `deaf` is how long ago it last heard anything, so that a node which hears nothing ages too.
     Heartbeat {
         stamp: Time,
-        echo: Option<Time>,
+        echo: Option<Echo>,
+        deaf: Span,
         roster: u64,
     },
-    /// A witness's answer to a heartbeat: all that it has heard, at first or second hand.
-    /// `crowded` says that its heartbeat thread is short of a core, and `starved` that it has even stood
-    /// still for want of one.
+    /// A witness's answer to a heartbeat: all that it has heard, at first or second hand. Without a stamp,
+    /// it is sent unasked, because the next heartbeat is overdue.
     Evidence {
-        stamp: Time,
-        echo: Time,
-        crowded: bool,
-        starved: bool,
+        stamp: Option<Time>,
+        echo: Echo,
         ages: Ages,
     },
     /// Between witnesses: what the sender has heard at first hand. `wanted` asks for the same back.
@@ -61,24 +62,23 @@ pub(crate) enum Body {
         ages: Ages,
     },
     /// Asks the target for an answer, and tells it the origin's epoch. `stuck` says that the origin's
-    /// frames for it are, though the path is not congested.
+    /// frames for it are, though the path is not congested. `deaf` is how long ago it last heard the target.
     Probe {
         path: Path,
         stamp: Time,
         epoch: Epoch,
         stuck: bool,
+        deaf: Span,
         tag: Tag,
     },
-    /// Goes back along the probe's path. If the main loop has lately been behind, `lag_ms` says by how much
-    /// it is now. `overrun` says that the target's links have lately overrun a queue. The probe may have
-    /// lain in the target's socket for `held_ms`.
+    /// Goes back along the probe's path. If the target's main loop has lately been behind, `lag` says by how much
+    /// it is now. `overrun` says that its links have lately overrun a queue.
     Answer {
         path: Path,
-        echo: Time,
+        echo: Echo,
         epoch: Epoch,
-        lag_ms: Option<u32>,
+        lag: Option<Span>,
         overrun: bool,
-        held_ms: u8,
         tag: Tag,
     },
     /// The ages of nodes that have just died, for a node that has just started and may yet inherit
@@ -96,7 +96,9 @@ pub(crate) enum Body {
 pub(crate) struct Knock {
     pub path: Path,
     pub stamp: Time,
-    pub purpose: Purpose,
+    /// Nothing is amiss. By TCP such knocks share one connection for each hop, and all others make their own.
+    pub is_routine: bool,
+    /// Only by TCP may it be small.
     pub is_padded: bool,
     /// It stands for a link of datagrams, and is padded to the least size that those need. Any other
     /// knock goes by TCP.
@@ -105,28 +107,34 @@ pub(crate) struct Knock {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Purpose {
-    /// Nothing is amiss. Such knocks share one connection for each hop, and all others make their own.
-    Routine,
-    /// Routine knocks have stopped coming back.
-    Trial,
-    /// Frames are stuck.
-    Stall,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Echo {
     pub stamp: Time,
     /// How long the sender had the stamp before it echoed it.
-    pub held_micros: u32,
+    pub held: Span,
 }
 
-/// The ages of the latest proofs of some nodes, at the time of sending.
+/// In microseconds. It saturates at over an hour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Span(u32);
+
+/// How long before the sending some nodes were last seen.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Ages {
     /// The version of the roster whose places the runs count.
     pub roster: u64,
-    pub runs: Vec<Run>,
+    /// By `Seen`. In a calm cluster all but the first are empty.
+    pub runs: [Vec<Run>; 3],
+}
+
+/// How a node was seen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Seen {
+    /// A path to it worked in both directions.
+    Proven,
+    /// A packet came from it.
+    Heard,
+    /// The same, and that packet had stood in a queue.
+    Late,
 }
 
 /// After `skip` places of which nothing is said, `len` nodes that are no older than `age` units.
@@ -225,25 +233,85 @@ impl Datagram {
             Body::Probe { .. } => "probe",
             Body::Answer { .. } => "answer",
             Body::Obituaries { .. } => "obituaries",
-            Body::Knock(Knock { purpose: Purpose::Routine, .. }) => "routine knock",
+            Body::Knock(Knock { is_routine: true, .. }) => "routine knock",
             Body::Knock(_) => "knock",
         }
     }
 }
 
 impl Knock {
-    pub fn by_tcp(path: Path, stamp: Time, purpose: Purpose, is_padded: bool) -> Body {
-        Body::Knock(Self { path, stamp, purpose, is_padded, by_udp: false, is_back: false })
+    pub fn by_tcp(path: Path, stamp: Time, is_routine: bool) -> Body {
+        Body::Knock(Self {
+            path,
+            stamp,
+            is_routine,
+            is_padded: true,
+            by_udp: false,
+            is_back: false,
+        })
     }
 
-    pub fn by_udp(path: Path, stamp: Time, purpose: Purpose) -> Body {
-        Body::Knock(Self { path, stamp, purpose, is_padded: true, by_udp: true, is_back: false })
+    pub fn by_udp(path: Path, stamp: Time, is_routine: bool) -> Body {
+        Body::Knock(Self { path, stamp, is_routine, is_padded: true, by_udp: true, is_back: false })
+    }
+
+    pub fn small(path: Path, stamp: Time) -> Body {
+        Body::Knock(Self {
+            path,
+            stamp,
+            is_routine: false,
+            is_padded: false,
+            by_udp: false,
+            is_back: false,
+        })
+    }
+
+    pub fn route(self) -> Route {
+        if let Hops::One(relay) = self.path.hops { Route::Via(relay) } else { Route::Direct }
+    }
+}
+
+impl Echo {
+    /// Of a stamp that `arrived` then.
+    pub fn new(now: Time, stamp: Time, arrived: Time) -> Self {
+        Self { stamp, held: now.since(arrived).into() }
+    }
+
+    /// How long the stamp and this echo, which `arrived` then, were on their way.
+    pub fn round_trip(self, arrived: Time) -> Duration {
+        arrived.since(self.stamp + self.held.get())
+    }
+}
+
+impl Span {
+    pub fn get(self) -> Duration {
+        Duration::from_micros(self.0.into())
+    }
+}
+
+impl From<Duration> for Span {
+    fn from(span: Duration) -> Self {
+        Self(span.as_micros().try_into().unwrap_or(u32::MAX))
+    }
+}
+
+impl Seen {
+    pub const ALL: [Self; 3] = [Self::Proven, Self::Heard, Self::Late];
+}
+
+impl Hops {
+    pub fn count(self) -> usize {
+        match self {
+            Self::None => 0,
+            Self::One(_) => 1,
+            Self::Two(..) => 2,
+        }
     }
 }
 
 impl Ages {
     fn validate(&self) -> Result<(), Malformed> {
-        let mut counts = self.runs.iter().flat_map(|run| [run.skip, run.len]);
+        let mut counts = self.runs.iter().flatten().flat_map(|run| [run.skip, run.len]);
         counts.try_fold(0, u32::checked_add).map(drop).ok_or(Malformed("its runs overflow"))
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! There is one [`Mesh`](crate::Mesh) for each node, behind a lock that no frame needs.
 //!
-//! - The **heartbeat thread** calls `set_lag`, `set_held`, `on_waited`, `on_starved`, `on_datagram` and `on_time`, and sends what
+//! - The **heartbeat thread** calls `set_lag`, `on_datagram` and `on_time`, and sends what
 //!   `poll_datagram` returns, in the way that its [`Carriers`](crate::Carriers) choose. When `has_orders`, it wakes the main loop.
 //! - The **main loop** makes every other call, and carries out what `poll_order` returns. Its calls
 //!   send no datagram, except `on_carried`, but any may bring `next_deadline` forward.
@@ -130,12 +130,16 @@ pub enum PeerEvent {
 /// Why a peer was lost, for operators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LossCause {
-    #[error("it was silent")]
+    #[error("its daemon has ended")]
+    Ended,
+    #[error("no node heard it")]
     Silent,
-    #[error("frames for it were stuck")]
-    Stuck,
+    #[error("no probe reached it by any route, though nothing was late")]
+    Cut,
     #[error("no packet of full size reached it")]
     Filtered,
+    #[error("it stayed unreachable for ten minutes")]
+    Unreachable,
     #[error("it gave this node up")]
     Told,
 }
@@ -150,6 +154,12 @@ pub struct PeerStatus {
     pub unreachable: Option<Duration>,
     /// Of the open link.
     pub route: Option<Route>,
+}
+
+impl Route {
+    pub fn relay(self) -> Option<NodeId> {
+        if let Self::Via(relay) = self { Some(relay) } else { None }
+    }
 }
 
 impl Epoch {

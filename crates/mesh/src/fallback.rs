@@ -3,11 +3,10 @@
 //! One side knocks by UDP now and then, and replaces the link once that passes. The new link may take TCP
 //! again, and each replacement makes frames start over. So each that was in vain doubles the next wait.
 
-use crate::datagram::{Hops, Knock, Path, Purpose};
+use crate::datagram::{Hops, Knock, Path};
 use crate::driver::NodeId;
 use crate::limits::{RETURN, RETURN_DOUBLINGS_MAX, RETURN_SPACING};
 use crate::output::Output;
-use crate::rations::Rations;
 use crate::time::Time;
 
 pub(crate) struct Fallback {
@@ -32,12 +31,12 @@ impl Fallback {
         if self.path.origin < self.path.target { self.next_knock } else { Time::NEVER }
     }
 
-    pub fn knock(&mut self, now: Time, rations: &Rations, out: &mut Output) {
+    pub fn knock(&mut self, now: Time, peers: usize, out: &mut Output) {
         if self.due() <= now {
             // All of a node's links may have fallen back.
-            let gap = RETURN.max(RETURN_SPACING * rations.members_known);
+            let gap = RETURN.max(RETURN_SPACING * peers as u32);
             (self.asked, self.next_knock) = (self.asked.min(now), now + gap);
-            out.send(self.path.target, Knock::by_udp(self.path, now, Purpose::Routine));
+            out.send(self.path.target, Knock::by_udp(self.path, now, true));
         }
     }
 

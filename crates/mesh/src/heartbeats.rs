@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::datagram::Body;
+use crate::datagram::{Body, Echo};
 use crate::driver::NodeId;
 use crate::evidence::{Evidence, Hop};
 use crate::limits::*;
@@ -20,10 +20,15 @@ pub(crate) struct Heartbeats {
     /// How many have been due.
     count: usize,
     pub next: Time,
-    /// While a full queue drops heartbeats they are repeated: when next, until when, and how often so far.
+    /// When the next of those is due that are added while no witness answers.
     pub next_repeat: Time,
-    repeat_gap: Duration,
-    repeats_until: Time,
+    /// When any witness last answered, and when this node last got a packet of any kind.
+    answered: Time,
+    pub heard: Time,
+    /// How long that answer took.
+    pub round_trip: Duration,
+    /// The links overrun a queue that is too short to make answers late.
+    pub is_dropped: bool,
     repeats: usize,
 }
 
@@ -33,12 +38,11 @@ struct Choice {
     column: usize,
     row: usize,
     witness: NodeId,
-    their_stamp: Option<Time>,
+    /// The stamp of its latest answer, and when that came.
+    answer: Option<(Time, Time)>,
+    /// When it, or the witness that it has replaced, last answered.
+    answered: Time,
     unanswered: u8,
-    /// When its latest answer came.
-    heard: Time,
-    /// When it said that it is short of a core, unless it has said otherwise since.
-    crowded: Option<Time>,
     hop: Hop,
 }
 
@@ -52,12 +56,17 @@ impl Heartbeats {
             count: 0,
             next: now + phase,
             next_repeat: Time::NEVER,
-            repeats_until: Time::LONG_AGO,
-            repeat_gap: REPEAT,
+            answered: now,
+            heard: now,
+            round_trip: Duration::ZERO,
+            is_dropped: false,
             repeats: 0,
         };
         heartbeats.set_roster(roster, |_| true);
-        heartbeats.choices.iter_mut().for_each(|choice| choice.hop = Hop::at_start(now));
+        heartbeats
+            .choices
+            .iter_mut()
+            .for_each(|choice| (choice.hop, choice.answered) = (Hop::at_start(now), now));
         heartbeats
     }
 
@@ -67,6 +76,10 @@ impl Heartbeats {
             .iter()
             .filter(|choice| choice.is_answering(self.me))
             .map(|choice| choice.witness)
+    }
+
+    pub fn are_quick(&self, now: Time) -> bool {
+        self.round_trip < SHORT_QUEUE && now.since(self.answered) < HEARTBEAT + ROUND
     }
 
     /// Keeps every witness that is still in one of this node's columns.
@@ -92,84 +105,82 @@ impl Heartbeats {
     }
 
     /// Sends the one heartbeat whose turn it is. Taking turns keeps the freshest evidence fresher.
-    /// With a `repeat_gap`, a full queue may be what drops them.
-    pub fn beat(
-        &mut self,
-        now: Time,
-        is_crowded: bool,
-        repeat_gap: Option<Duration>,
-        evidence: &Evidence,
-        out: &mut Output,
-    ) {
+    pub fn beat(&mut self, now: Time, is_late: bool, evidence: &Evidence, out: &mut Output) {
         let (roster, turns) = (&*evidence.roster, self.choices.len().max(1));
         self.next = now + HEARTBEAT / turns as u32;
         self.count += 1;
-        // All nodes may share the queue, so a node adds to it only once every witness has failed to answer.
-        let is_unheard = |it: &Choice| {
-            it.witness == self.me || it.unanswered > 0 && now.since(it.heard) > HEARTBEAT
-        };
-        if let Some(gap) = repeat_gap.filter(|_| self.choices.iter().all(is_unheard)) {
-            (self.repeat_gap, self.next_repeat, self.repeats_until) =
-                (gap, now + gap, now + REPEATING);
-        }
+        self.next_repeat = Time::NEVER;
+        self.plan_repeat(now);
+        let heard = self.hearing();
         let Some(choice) = self.choices.get_mut(self.count % turns) else { return };
-        let most = if is_crowded { CROWDED_UNANSWERED_MAX } else { HEARTBEATS_UNANSWERED_MAX };
-        if choice.unanswered >= most {
+        let is_heard = now.since(evidence.heard(choice.witness)) < ECHO_AGE_MAX;
+        if choice.unanswered >= HEARTBEATS_UNANSWERED_MAX * if is_heard || is_late { 3 } else { 1 }
+        {
             let column = roster.column(choice.column).enumerate();
             let (rows, mut below) = (column.len(), column.skip(choice.row + 1));
-            let fresh = below.find(|&(_, node)| node == self.me || evidence.is_fresh(now, node));
+            let fresh =
+                below.find(|&(_, node)| node == self.me || now.since(evidence.heard(node)) < FRESH);
             let row = fresh.map_or((choice.row + 1) % rows, |(row, _)| row);
-            *choice = Choice::new(roster, choice.column, row);
+            *choice =
+                Choice { answered: choice.answered, ..Choice::new(roster, choice.column, row) };
         }
-        let version = roster.listing().version;
-        let heartbeat = |echo| Body::Heartbeat { stamp: now, echo, roster: version };
         if choice.witness != self.me {
             choice.unanswered += 1;
-            out.send(choice.witness, heartbeat(choice.their_stamp));
+            out.send(choice.witness, choice.heartbeat(now, heard, roster));
         }
-        if let Some(row) = (self.count / turns).checked_rem(choice.row) {
-            let above = Choice::new(roster, choice.column, row);
+        let row = (self.count / turns).checked_rem(choice.row);
+        if let Some(row) = row.filter(|_| self.next_repeat == Time::NEVER) {
+            let mut above = Choice::new(roster, choice.column, row);
+            // Behind a queue it may still be the only one that hears this node.
+            above.answered = if choice.answer.is_none() { choice.answered } else { above.answered };
             if above.witness == self.me {
                 *choice = above;
             } else {
-                out.send(above.witness, heartbeat(None));
+                out.send(above.witness, above.heartbeat(now, heard, roster));
             }
         }
     }
 
-    /// A full queue gives each free place to whatever comes first, so what comes often gets through.
+    /// Where half of all packets are lost, the usual heartbeats would now and then all fail for a deadline.
     pub fn repeat(&mut self, now: Time, roster: &Roster, out: &mut Output) {
-        self.next_repeat =
-            if now < self.repeats_until { now + self.repeat_gap } else { Time::NEVER };
+        self.next_repeat = Time::NEVER;
+        self.plan_repeat(now);
         self.repeats += 1;
-        let is_due = |it: &&Choice| it.witness != self.me && now.since(it.heard) >= SUSPICION;
-        let due = self.choices.iter().filter(is_due);
-        if let Some(choice) = due.clone().cycle().nth(self.repeats % due.count().max(1)) {
-            let (echo, roster) = (choice.their_stamp, roster.listing().version);
-            out.send(choice.witness, Body::Heartbeat { stamp: now, echo, roster });
+        let heard = self.hearing();
+        let choice = self.repeats.checked_rem(self.choices.len()).map(|at| &self.choices[at]);
+        if let Some(choice) = choice.filter(|it| it.witness != self.me && it.unanswered > 0) {
+            out.send(choice.witness, choice.heartbeat(now, heard, roster));
         }
     }
 
-    /// Notes what a witness says of itself, and returns whether most are short of a core. They have the
-    /// most to do, so a full machine starves them first.
-    pub fn are_crowded(&mut self, now: Time, from: NodeId, is_crowded: bool) -> bool {
-        let Some(choice) = self.choices.iter_mut().find(|it| it.witness == from) else {
-            return false;
-        };
-        choice.crowded = is_crowded.then_some(now);
-        let others = self.choices.iter().filter(|it| it.witness != self.me);
-        let crowded =
-            others.clone().filter_map(|it| it.crowded).filter(|&it| now.since(it) < DEADLINE);
-        is_crowded && 2 * crowded.count() > others.count()
+    /// What `Choice::heartbeat` needs. Behind a long queue a witness's answers may fall behind the others' by chance.
+    fn hearing(&self) -> (Time, Time) {
+        (self.heard, if self.round_trip >= LATE { self.answered - DEADLINE } else { self.answered })
     }
 
-    /// Returns the hop to the witness, if it is one of this node's.
+    fn plan_repeat(&mut self, now: Time) {
+        let gap =
+            if self.is_dropped { REPEAT } else { HEARTBEAT / 3 / self.choices.len().max(1) as u32 };
+        if (HEARTBEAT..DEADLINE).contains(&now.since(self.answered))
+            && now + gap + gap / 2 < self.next
+        {
+            self.next_repeat = now + gap;
+        }
+    }
+
+    /// The witness has sent evidence unasked, which shows that a recent heartbeat has reached it.
+    pub fn on_reminder(&mut self, from: NodeId) {
+        let choices = self.choices.iter_mut().filter(|it| it.witness == from);
+        choices.for_each(|it| it.unanswered = it.unanswered.min(1));
+    }
+
+    /// Returns the hop to the witness, if it is one of this node's. `echo` is the stamp that it has proven.
     pub fn on_answer(
         &mut self,
         now: Time,
         from: NodeId,
         stamp: Time,
-        echo: Time,
+        echo: Option<Time>,
         roster: &Roster,
     ) -> Option<Hop> {
         self.choices.iter_mut().find_map(|choice| {
@@ -178,8 +189,9 @@ impl Heartbeats {
             if row < choice.row {
                 *choice = Choice::new(roster, choice.column, row);
             }
-            (choice.their_stamp, choice.unanswered, choice.heard) = (Some(stamp), 0, now);
-            choice.hop.prove(echo);
+            (choice.answer, choice.unanswered, self.answered) = (Some((stamp, now)), 0, now);
+            choice.answered = now;
+            echo.into_iter().for_each(|echo| choice.hop.prove(echo));
             Some(choice.hop)
         })
     }
@@ -187,7 +199,7 @@ impl Heartbeats {
 
 impl Choice {
     fn is_answering(&self, me: NodeId) -> bool {
-        self.witness != me && self.their_stamp.is_some() && self.unanswered <= 1
+        self.witness != me && self.answer.is_some() && self.unanswered <= 1
     }
 
     fn new(roster: &Roster, column: usize, row: usize) -> Self {
@@ -196,11 +208,18 @@ impl Choice {
             column,
             row,
             witness,
-            their_stamp: None,
+            answer: None,
+            answered: Time::LONG_AGO,
             unanswered: 0,
-            heard: Time::LONG_AGO,
-            crowded: None,
             hop: Hop::UNPROVEN,
         }
+    }
+
+    /// This node last `heard` any packet then, and was last `answered` by any witness. It is deaf to this witness
+    /// for as long as the others have gone on answering, or one beyond a one-way cut would hear it for ever.
+    fn heartbeat(&self, stamp: Time, (heard, answered): (Time, Time), roster: &Roster) -> Body {
+        let echo = self.answer.map(|(theirs, came)| Echo::new(stamp, theirs, came));
+        let deaf = stamp.since(heard).max(answered.since(self.answered));
+        Body::Heartbeat { stamp, echo, deaf: deaf.into(), roster: roster.listing().version }
     }
 }

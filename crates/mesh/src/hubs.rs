@@ -7,7 +7,7 @@
 use crate::Table;
 use crate::driver::NodeId;
 use crate::evidence::Evidence;
-use crate::limits::HUBS;
+use crate::limits::{FRESH, HUBS};
 use crate::peer::Peer;
 use crate::time::Time;
 
@@ -29,7 +29,9 @@ impl Hubs {
     /// Takes the first that are in touch. If too few are, the evidence is probably at fault.
     pub fn choose(&mut self, now: Time, me: NodeId, is_needed: bool, evidence: &Evidence) {
         let candidates = evidence.roster.first_rows().iter().copied().filter(|_| is_needed);
-        let fresh = candidates.clone().filter(|&node| node == me || evidence.is_fresh(now, node));
+        let fresh = candidates
+            .clone()
+            .filter(|&node| node == me || now.since(evidence.heard(node)) < FRESH);
         let is_current = |hub| candidates.clone().any(|node| node == hub);
         if fresh.clone().nth(HUBS - 1).is_some() {
             self.0 = fresh.take(HUBS).collect();
@@ -39,16 +41,10 @@ impl Hubs {
     }
 
     /// When most hubs were last reached, unless it has turned out that they no longer are.
-    pub fn proof(
-        &self,
-        now: Time,
-        me: NodeId,
-        is_overrun: bool,
-        peers: &Table<Peer>,
-    ) -> Option<Time> {
+    pub fn proof(&self, now: Time, me: NodeId, peers: &Table<Peer>) -> Option<Time> {
         let reach = |hub: &NodeId| match peers.get(hub) {
             _ if *hub == me => Some(Reach { proof: now, is_failing: false }),
-            peer => peer?.reach(now, is_overrun),
+            peer => peer?.reach(now),
         };
         let reached = self.0.iter().filter_map(reach).filter(|it| !it.is_failing);
         let mut proofs: Vec<_> = reached.map(|it| it.proof).collect();

@@ -6,7 +6,6 @@ use crate::datagram::{Body, Datagram, Hops, Path, UNTAGGED};
 use crate::driver::{Epoch, NodeId, Order};
 use crate::limits::*;
 use crate::output::Output;
-use crate::own_health::OwnHealth;
 use crate::time::Time;
 
 pub(crate) struct Probes {
@@ -18,17 +17,18 @@ pub(crate) struct Probes {
     pub answered_directly: Time,
     /// A node through which the peer has answered.
     pub helper: Option<NodeId>,
-    /// What its latest answer said of its main loop.
+    /// Its latest answer said that its main loop is behind.
     pub peer_lags: bool,
-    peer_lag: Duration,
-    /// How long that answer took.
-    pub round_trip: Duration,
+    /// How long that answer took, and the least that any has, by the number of nodes that passed it on.
+    round_trip: Duration,
+    quickest: [Duration; 3],
+    /// When an answer last showed a queue, and when one showed a long queue or told of links that overrun one.
+    queued: Time,
+    pub congested: Time,
     rounds: usize,
-    /// When the ration last put a probe off, and whether that one is still waiting.
-    denied: Time,
-    pub is_waiting: bool,
-    /// What probes are to say of the frames for the peer.
+    /// What probes are to say of the frames for the peer, and when they are to say that it was last heard.
     pub frames_are_stuck: bool,
+    pub heard: Time,
 }
 
 /// Probes that have not been answered.
@@ -36,10 +36,23 @@ pub(crate) struct Probes {
 struct Inquiry {
     since: Time,
     last_round: Time,
-    /// Direct ones.
+    /// How many direct probes have been sent, and how many rounds in the time that a deadline leaves.
     sent: u32,
-    /// When the first of those was sent since witnesses last heard the peer, and how many came before it.
-    unheard: Option<(Time, u32)>,
+    rounds: u32,
+}
+
+/// An answer, as the mesh has timed it.
+#[derive(Clone, Copy)]
+pub(crate) struct Reply {
+    pub echo: Time,
+    pub hops: Hops,
+    pub by_udp: bool,
+    /// Without the time that it spent in the sockets of the two nodes.
+    pub round_trip: Duration,
+    /// Set if the peer's main loop has lately been behind.
+    pub lag: Option<Duration>,
+    /// The links of either node have lately overrun a queue.
+    pub is_overrun: bool,
 }
 
 impl Probes {
@@ -52,43 +65,43 @@ impl Probes {
             answered_directly: Time::LONG_AGO,
             helper: None,
             peer_lags: false,
-            peer_lag: Duration::ZERO,
             round_trip: Duration::ZERO,
+            quickest: [DEADLINE; 3],
+            queued: Time::LONG_AGO,
+            congested: Time::LONG_AGO,
             rounds: 0,
-            denied: Time::LONG_AGO,
-            is_waiting: false,
             frames_are_stuck: false,
+            heard: Time::LONG_AGO,
         }
     }
 
-    pub fn unanswered_since(&self) -> Option<Time> {
-        self.inquiry.map(|inquiry| inquiry.since)
-    }
-
-    /// The peer's main loop is taken to have dealt with all that reached it before this time.
-    pub fn served(&self) -> Time {
-        match (self.is_waiting, self.peer_lags) {
-            (true, _) => Time::LONG_AGO,
-            (false, true) => self.answered - self.peer_lag,
-            (false, false) => Time::NEVER,
-        }
+    /// For how long probes have gone unanswered, if any has.
+    pub fn unanswered_for(&self, now: Time) -> Option<Duration> {
+        self.inquiry.map(|inquiry| now.since(inquiry.since))
     }
 
     /// Whether the peer has had time to answer two probes, so that one lost packet explains nothing.
-    pub fn are_ignored(&self, now: Time, is_congested: bool) -> bool {
-        let patience = self.patience(is_congested);
-        self.unanswered_since().is_some_and(|since| now.since(since) >= patience)
+    pub fn are_ignored(&self, now: Time) -> bool {
+        self.inquiry
+            .is_some_and(|it| now.since(it.since) >= self.patience() && it.sent + it.rounds > 1)
+    }
+
+    /// Whether so many have been in vain that no loss of packets is likely to be the reason.
+    pub fn show_a_cut(&self) -> bool {
+        self.inquiry.is_some_and(|inquiry| inquiry.rounds >= ROUNDS_IN_VAIN)
     }
 
     /// How long a probe may go unanswered before the peer is suspected.
-    pub fn patience(&self, is_congested: bool) -> Duration {
-        let most = if is_congested { CONGESTED_SUSPICION } else { 4 * SUSPICION };
-        most.min(SUSPICION + 3 * self.round_trip)
+    pub fn patience(&self) -> Duration {
+        (DEADLINE - FRESH).min(SUSPICION + 3 * self.round_trip)
     }
 
-    /// When the last round was, if it is time for another.
-    pub fn round_due(&self, now: Time) -> Option<Time> {
-        self.inquiry.map(|inquiry| inquiry.last_round).filter(|&last| now.since(last) >= ROUND)
+    pub fn is_queued(&self, now: Time) -> bool {
+        now.since(self.queued) < DEADLINE
+    }
+
+    pub fn is_congested(&self, now: Time) -> bool {
+        now.since(self.congested) < CONGESTION_MEMORY
     }
 
     /// The next direct probe is due at once, and the peer has the full time to answer it.
@@ -108,121 +121,51 @@ impl Probes {
         Some(self.last_direct).filter(|&last| self.inquiry.is_none() || now.since(last) >= PROBE)
     }
 
-    /// The peer has been asked once more, by a direct probe or by its appeal.
-    pub fn count(&mut self, now: Time) {
-        let new = Inquiry { since: now, last_round: now, sent: 0, unheard: None };
+    /// When the last round was, if it is time for another.
+    pub fn round_due(&self, now: Time, gap: Duration) -> Option<Time> {
+        let gap = |it: &Inquiry| if it.last_round == it.since { ROUND } else { gap };
+        self.inquiry.filter(|it| now.since(it.last_round) >= gap(it)).map(|it| it.last_round)
+    }
+
+    /// Probes directly. A peer that gets no rounds may be in reach only of one of the `relays`, so
+    /// every third probe goes through one, if there are any.
+    pub fn ask(
+        &mut self,
+        now: Time,
+        epoch: Epoch,
+        relays: impl Iterator<Item = NodeId> + Clone,
+        out: &mut Output,
+    ) {
+        let new = Inquiry { since: now, last_round: now, sent: 0, rounds: 0 };
         let inquiry = self.inquiry.get_or_insert(new);
-        inquiry.unheard.get_or_insert((now, inquiry.sent));
-        inquiry.sent += 1;
+        let turn = inquiry.sent as usize;
+        (inquiry.sent, self.last_direct) = (inquiry.sent + 1, now);
+        let relay = (turn % 3 == 2).then(|| in_turn(relays, turn / 3)).flatten();
+        out.send(relay.unwrap_or(self.path.target), self.probe(now, epoch));
     }
 
-    pub fn put_off(&mut self, now: Time) {
-        (self.is_waiting, self.denied) = (true, now);
-    }
-
-    /// The peer was alive at that time, whatever became of earlier probes.
-    pub fn on_proof(&mut self, proof: Time) {
-        if let Some(inquiry) = &mut self.inquiry {
-            inquiry.unheard.take_if(|it| it.0 < proof);
-        }
-    }
-
-    /// Silence since `proof` counts against a peer that the ration has kept waiting only once it has
-    /// been asked. With no witness to agree it is asked twice, since a datagram is easily lost.
-    pub fn has_asked(&self, now: Time, proof: Time, own: OwnHealth) -> bool {
-        let waited = self.unanswered_since().map_or(Duration::ZERO, |since| now.since(since));
-        // A suspicion outlasts the witnesses' word that the peer is back, but the silence began anew then.
-        let waited = waited.min(now.since(proof + FRESH));
-        // Its thread may have stood still since it was last heard, for a time that nothing bounds.
-        if own.starved >= proof && now.since(own.starved) < CROWDED_LAST_CALL {
-            return false;
-        }
-        if own.is_backlogged && now.since(proof) < BACKLOGGED_DEADLINE {
-            return false;
-        }
-        if own.is_swamped {
-            return self.inquiry.and_then(|it| it.unheard).is_some_and(|(first, before)| {
-                waited.min(now.since(first)) >= CROWDED_LAST_CALL
-                    && self.unanswered(now) >= before + CROWDED_PROBES_MIN
-            });
-        }
-        if own.is_overloaded {
-            return waited >= OVERLOADED_LAST_CALL;
-        }
-        let needed = if own.has_witness { 1 } else { 2 };
-        self.denied < proof + FRESH || own.is_isolated || self.unanswered(now) >= needed
-    }
-
-    /// How many probes in a row have had time to be answered, and have not been.
-    pub fn unanswered(&self, now: Time) -> u32 {
-        let is_pending = now.since(self.last_direct) < WAKING;
-        self.inquiry.map_or(0, |inquiry| inquiry.sent - u32::from(is_pending))
-    }
-
-    pub fn ask(&mut self, now: Time, epoch: Epoch, out: &mut Output) {
-        self.send(now, self.path.target, epoch, out);
-    }
-
-    fn send(&mut self, now: Time, to: NodeId, epoch: Epoch, out: &mut Output) {
-        self.count(now);
-        self.last_direct = now;
-        out.send(to, self.probe(now, epoch));
-    }
-
-    /// As `ask`, for a peer that gets no rounds. It may be in reach only of a relay, so every
-    /// third probe goes through one.
-    pub fn notify(
-        &mut self,
-        now: Time,
-        epoch: Epoch,
-        relays: impl Iterator<Item = NodeId> + Clone,
-        out: &mut Output,
-    ) {
-        let turn = self.inquiry.map_or(0, |inquiry| inquiry.sent as usize);
-        let relay = in_turn(relays, turn / 3).filter(|_| turn % 3 == 2);
-        self.send(now, relay.unwrap_or(self.path.target), epoch, out);
-    }
-
-    /// Adds to the round that has just been sent, for a peer that has time for only a few.
-    pub fn widen(
-        &mut self,
-        now: Time,
-        epoch: Epoch,
-        relays: impl Iterator<Item = NodeId> + Clone,
-        out: &mut Output,
-    ) {
-        for _ in 1..relays.clone().count().min(LAST_CALL_RELAYS) {
-            self.rounds += 1;
-            let relay = in_turn(relays.clone(), self.rounds).expect("there are relays");
-            out.send(relay, self.probe(now, epoch));
-        }
-    }
-
-    /// Probes directly, over the link, and through the next of this node's witnesses and of the
-    /// pair's relays. The first round goes through the node that last helped.
+    /// Probes directly, and through the next of this node's witnesses and the next `width` of the pair's
+    /// relays. The first round goes through the node that last helped.
     pub fn round(
         &mut self,
         now: Time,
         epoch: Epoch,
-        is_linked: bool,
+        width: usize,
         witnesses: impl Iterator<Item = NodeId> + Clone,
         relays: impl Iterator<Item = NodeId> + Clone,
         out: &mut Output,
     ) {
         let Some(inquiry) = &mut self.inquiry else { return };
-        let is_first = inquiry.last_round == inquiry.since;
+        let mut helper = self.helper.filter(|_| inquiry.last_round == inquiry.since);
         inquiry.last_round = now;
-        self.rounds += 1;
-        let peer = self.path.target;
-        let witness = in_turn(witnesses.filter(|&node| node != peer), self.rounds);
-        let relay = in_turn(relays, self.rounds);
-        let relay = self.helper.filter(|_| is_first).or(relay).filter(|&it| Some(it) != witness);
-        let probe = self.probe(now, epoch);
-        for to in [Some(peer), witness, relay].into_iter().flatten() {
-            out.send(to, probe.clone());
-        }
-        if is_linked {
-            self.carry(now, epoch, out);
+        inquiry.rounds += u32::from(now.since(inquiry.since) < DEADLINE - FRESH);
+        let (peer, probe) = (self.path.target, self.probe(now, epoch));
+        let witness = in_turn(witnesses.filter(|&node| node != peer), self.rounds + 1);
+        [Some(peer), witness].into_iter().flatten().for_each(|to| out.send(to, probe.clone()));
+        for _ in 0..relays.clone().take(width).count().max(1) {
+            self.rounds += 1;
+            let relay = helper.take().or_else(|| in_turn(relays.clone(), self.rounds));
+            relay.filter(|&it| Some(it) != witness).inspect(|&to| out.send(to, probe.clone()));
         }
     }
 
@@ -233,22 +176,42 @@ impl Probes {
     }
 
     pub fn probe(&self, stamp: Time, epoch: Epoch) -> Body {
-        Body::Probe { path: self.path, stamp, epoch, stuck: self.frames_are_stuck, tag: UNTAGGED }
+        let (path, stuck, deaf) =
+            (self.path, self.frames_are_stuck, stamp.since(self.heard).into());
+        Body::Probe { path, stamp, epoch, stuck, deaf, tag: UNTAGGED }
     }
 
-    pub fn on_answer(&mut self, now: Time, echo: Time, hops: Hops, lag: Option<Duration>) {
-        match hops {
+    /// Returns whether the answer is prompt: no queue can be dropping large packets.
+    pub fn time(&mut self, now: Time, reply: Reply) -> bool {
+        let (relays, took) = (reply.hops.count(), reply.round_trip);
+        self.note_round_trip(reply.hops, took);
+        let is_queued = took >= self.quickest[relays] + JITTER;
+        if reply.is_overrun || is_queued && took >= SUSPICION * (relays as u32 + 1) {
+            self.congested = now;
+        }
+        if is_queued || reply.is_overrun && took >= SHORT_QUEUE {
+            self.queued = now;
+        }
+        self.queued != now
+    }
+
+    pub fn note_round_trip(&mut self, hops: Hops, took: Duration) {
+        self.quickest[hops.count()] = took.min(self.quickest[hops.count()]);
+    }
+
+    /// Returns whether it has settled an inquiry.
+    pub fn on_answer(&mut self, reply: Reply) -> bool {
+        let Reply { echo, round_trip, lag, .. } = reply;
+        match reply.hops {
             Hops::None => self.answered_directly = self.answered_directly.max(echo),
             Hops::One(helper) => self.helper = Some(helper),
             Hops::Two(..) => {}
         }
         // Of the answers to one round, the first has come by the quickest path.
         if echo > self.answered {
-            self.round_trip = now.since(echo);
-            (self.answered, self.peer_lags) = (echo, lag.is_some());
-            self.peer_lag = lag.unwrap_or_default();
+            (self.answered, self.round_trip, self.peer_lags) = (echo, round_trip, lag.is_some());
         }
-        self.inquiry.take_if(|inquiry| echo >= inquiry.since);
+        self.inquiry.take_if(|inquiry| echo >= inquiry.since).is_some()
     }
 }
 

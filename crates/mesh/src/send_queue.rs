@@ -29,7 +29,7 @@ enum Priority {
 impl SendQueue {
     /// Takes all that the mesh has to send.
     ///
-    /// A queue that is behind counts as a main loop that lags. The mesh then asks less and ignores the
+    /// A queue that is behind counts as one in the network. The mesh then ignores the
     /// failure of its knocks, so those that still wait are dropped.
     pub fn fill(&mut self, now: Time, mesh: &mut Mesh) {
         if self.queues.iter().filter_map(VecDeque::front).any(|it| now.since(it.0) >= LAGGING) {

@@ -214,20 +214,42 @@ pub(crate) fn send_datagrams<'a, const N: usize>(
     check(unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), count, 0) })
 }
 
-/// Fills as many buffers as there are datagrams waiting, in one call, notes their lengths, and says
-/// how many. Longer ones are cut short.
+/// Has the kernel note when each datagram arrives.
+pub(crate) fn stamp_arrivals(socket: &impl AsRawFd) -> io::Result<()> {
+    let (on, socket): (libc::c_int, _) = (1, socket.as_raw_fd());
+    let (value, length) = ((&raw const on).cast(), size_of_val(&on) as _);
+    // SAFETY: the value outlives the call, and has that length.
+    check(unsafe {
+        libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, value, length)
+    })
+    .map(drop)
+}
+
+/// Fills as many buffers as there are datagrams waiting, in one call, notes their lengths and their
+/// stamps, and says how many. Longer ones are cut short.
 pub(crate) fn receive_datagrams<const BYTES: usize, const N: usize>(
     socket: &impl AsRawFd,
     buffers: &mut [[u8; BYTES]; N],
-    lengths: &mut [usize; N],
+    arrivals: &mut [(usize, Option<Duration>); N],
 ) -> io::Result<usize> {
+    #[repr(C)]
+    struct Stamp(libc::cmsghdr, libc::timespec);
+    // SAFETY: both parts hold only integers.
+    let mut stamps: [Stamp; N] = unsafe { zeroed() };
     let mut vectors = buffers.each_mut().map(|bytes| vector(bytes.as_mut_ptr(), BYTES));
     let mut headers = vectors.each_mut().map(header);
-    // SAFETY: the headers point into `vectors`, and those into `buffers`; all outlive the call.
+    for (header, stamp) in headers.iter_mut().zip(&mut stamps) {
+        header.msg_hdr.msg_control = ptr::from_mut(stamp).cast();
+        header.msg_hdr.msg_controllen = size_of::<Stamp>() as _;
+    }
+    // SAFETY: the headers point into `stamps` and `vectors`, and those into `buffers`; all outlive the call.
     let count = check(unsafe {
         libc::recvmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), N as _, 0, ptr::null_mut())
     })?;
-    *lengths = headers.map(|header| header.msg_len as usize);
+    for ((arrival, header), Stamp(kind, at)) in arrivals.iter_mut().zip(headers).zip(stamps) {
+        let stamp = || Duration::new(at.tv_sec as u64, at.tv_nsec as u32);
+        *arrival = (header.msg_len as usize, (kind.cmsg_type == libc::SCM_TIMESTAMPNS).then(stamp));
+    }
     Ok(count)
 }
 

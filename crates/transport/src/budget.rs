@@ -82,11 +82,6 @@ impl Budget {
         self.shares.iter().map(Share::packets).sum()
     }
 
-    /// When a channel last had to wait for it, or nearly so.
-    pub fn filled(&self) -> Time {
-        self.share(Class::Near).filled().max(self.share(Class::Slow).filled())
-    }
-
     pub fn is_congested(&self, now: Time) -> bool {
         self.shares.iter().any(|share| share.is_congested(now))
     }

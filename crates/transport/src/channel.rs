@@ -266,10 +266,6 @@ impl Channel {
         self.put(now, kind, range, shared, into);
     }
 
-    pub fn take_slowing(&mut self) -> bool {
-        self.arrivals.take_slowing()
-    }
-
     /// Delivers the bytes that this packet puts in order.
     pub fn on_packet(
         &mut self,

@@ -81,10 +81,6 @@ pub enum Event {
     Flowing(NodeId),
     /// The network is full, and packets are waiting for it or being dropped by it.
     Overrun,
-    /// The stall that follows came soon after the budget was filled, so the node may itself have made a queue.
-    Burst,
-    /// A peer's packets take ever longer to come.
-    Slowing,
     /// Hellos have left, and none has been answered for as long as makes a stall. Once for each dial.
     Unanswered(NodeId),
 }

@@ -88,10 +88,6 @@ impl Share {
         self.packets
     }
 
-    pub fn filled(&self) -> Time {
-        self.filled
-    }
-
     pub fn gauge(&self) -> &Gauge {
         &self.gauge
     }

@@ -112,7 +112,7 @@ impl Transport {
             Event::Stalled { peer: it, .. } | Event::Flowing(it) | Event::Unanswered(it) => {
                 it != peer
             }
-            Event::Overrun | Event::Burst | Event::Slowing => true,
+            Event::Overrun => true,
         });
     }
 
@@ -331,15 +331,8 @@ impl Transport {
     /// Brings the budget, the schedules and the events up to date with whatever has changed for the peer.
     fn settle(&mut self, now: Time, peer: NodeId) {
         let Some((state, booking)) = self.peers.get_mut(&peer) else { return };
-        let event = state.poll_event(now, peer);
-        if let Some(Event::Stalled { since, .. }) = event
-            && since < self.shared.budget.filled() + OVERRUN_GAP
-        {
-            self.events.push_back(Event::Burst);
-        }
-        self.events.extend(event);
+        self.events.extend(state.poll_event(now, peer));
         if let Peer::Open(channel) = state {
-            self.events.extend(channel.take_slowing().then_some(Event::Slowing));
             if channel.may_reply() && self.replies.back() != Some(&peer) {
                 self.replies.push_back(peer);
             } else if channel.owes_ack(now) && self.acks.back() != Some(&peer) {

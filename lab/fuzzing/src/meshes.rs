@@ -59,7 +59,7 @@ fn exchange(now: Time, meshes: &mut [Mesh], choices: &mut Choices<'_>) {
             if from == liar && choices.flag() {
                 mesh.on_carried(now, id(from), datagram.clone());
             }
-            mesh.on_datagram(now, id(from), datagram, Carriage::Udp);
+            mesh.on_datagram(now, now, id(from), datagram, Carriage::Udp);
         }
     }
     panic!("the datagrams never end");

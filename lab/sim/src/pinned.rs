@@ -7,10 +7,7 @@
 use crate::failure::Failure;
 
 /// Each with the words that its failure must have.
-pub const PINNED: &[(u64, &str)] = &[
-    // A wrong MTU on paths that lose a tenth of their packets: journal/bug-congestion-hides-a-filter.md.
-    (3_000_000_643, "was not told of the wait for a verdict"),
-];
+pub const PINNED: &[(u64, &str)] = &[];
 
 pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {
     PINNED.iter().any(|&(pinned, words)| pinned == seed && failure.to_string().contains(words))

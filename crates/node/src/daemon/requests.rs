@@ -208,6 +208,7 @@ impl Daemon {
             Request::DeclareDead(nodes) => {
                 for node in nodes {
                     tracing::warn!(%node, name = self.peers.last_name(node), "a node is declared dead");
+                    self.links.on_declared_dead(node);
                     self.give(Input::DeclaredDead(node));
                     self.host.roster().on_declared_dead(node);
                     self.arbiter.declare_dead(node);

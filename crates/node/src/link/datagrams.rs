@@ -46,6 +46,7 @@ impl Links {
     pub fn read_datagrams(&mut self, peers: &mut Peers) -> bool {
         let (mut ended, mut welcomes) = (Vec::<(NodeId, Fault)>::new(), Vec::new());
         let (mut senders, inputs_before) = (std::mem::take(&mut self.senders), self.inputs.len());
+        let mut latest = None;
         let has_read = self.channels.receive(&self.pending.us, peers, |heard| match heard {
             Heard::Bytes(from, bytes) => {
                 let open = self.links.get_mut(&from).and_then(|link| link.open.as_mut());
@@ -60,10 +61,16 @@ impl Links {
                     senders.extend((senders.last() != Some(&from)).then_some(from));
                 }
             }
+            Heard::Packet(from, at) => latest = Some((from, at)),
             Heard::Death(from) => self.liveness.with(|mesh, _| mesh.on_death(to_mesh(from))),
             Heard::Goodbye(from) => ended.push((from, Fault::Closed)),
             Heard::Welcome(greeted) => welcomes.push(greeted),
         });
+        if let Some((from, at)) = latest.filter(|_| self.liveness.is_late()) {
+            // All of one run are from one sender.
+            let at = self.liveness.time(at);
+            self.liveness.with(|mesh, now| mesh.on_packet(now, at, to_mesh(from)));
+        }
         // TCP would otherwise go on winning every race while hellos wait for the budget.
         self.is_udp_doubted &= senders.is_empty();
         senders.drain(..).for_each(|from| self.follow_reading(from, inputs_before));
@@ -129,8 +136,6 @@ impl Links {
             Event::Overrun => {
                 return self.liveness.with(|mesh, now| mesh.on_overrun(now));
             }
-            Event::Slowing => return self.liveness.with(|mesh, now| mesh.on_slowing(now)),
-            Event::Burst => return self.liveness.with(|mesh, now| mesh.on_burst(now)),
             Event::Unanswered(peer) => {
                 return self.liveness.with(|mesh, now| mesh.on_dial_unanswered(now, peer));
             }

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
+use std::time::{Duration, SystemTime};
 
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
 use socket2::{SockAddr, SockRef};
@@ -19,6 +20,7 @@ const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = UdpSocket::bind(address)?;
     socket.set_nonblocking(true)?;
+    sys::stamp_arrivals(&socket)?;
     SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     // The kernel lowers that to `net.core.rmem_max`, which does not bind a node that has `CAP_NET_ADMIN`.
     sockopt::set_socket_recv_buffer_size_force(&socket, RECEIVE_BUFFER_BYTES).ok();
@@ -70,17 +72,38 @@ impl Default for Buffers {
 }
 
 impl Buffers {
-    /// As many as fit of those that are waiting.
-    pub fn receive(&mut self, socket: &UdpSocket) -> impl Iterator<Item = &[u8]> + use<'_> {
-        let mut lengths = [0; BATCH];
-        let count = sys::receive_datagrams(socket, &mut self.0, &mut lengths).unwrap_or(0);
-        self.0.iter().zip(lengths).take(count).map(|(bytes, length)| &bytes[..length])
+    /// As many as fit of those that are waiting, each with the time that it has waited.
+    pub fn receive(
+        &mut self,
+        socket: &UdpSocket,
+    ) -> impl Iterator<Item = (&[u8], Duration)> + use<'_> {
+        let mut arrivals = [(0, None); BATCH];
+        let count = sys::receive_datagrams(socket, &mut self.0, &mut arrivals).unwrap_or(0);
+        // The kernel stamps datagrams by the wall clock.
+        let date = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let arrivals = self.0.iter().zip(arrivals).take(count);
+        arrivals.map(move |(bytes, (length, at))| {
+            (&bytes[..length], date.saturating_sub(at.unwrap_or(date)))
+        })
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_datagram_that_has_lain_in_the_socket_says_for_how_long() {
+        let socket = bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (mut buffers, pause) = (Buffers::default(), Duration::from_millis(20));
+        // The kernel begins to stamp a moment after the first socket has asked it to.
+        let mut is_stamped = |_| {
+            socket.send_to(&[7], socket.local_addr().unwrap()).unwrap();
+            std::thread::sleep(pause);
+            buffers.receive(&socket).any(|(_, age)| age >= pause / 2)
+        };
+        assert!((0..500).any(&mut is_stamped));
+    }
 
     #[test]
     fn an_unsendable_datagram_does_not_stop_the_rest() {

@@ -7,11 +7,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use driftline_core::NodeId;
-use driftline_mesh::{Carriage, Carriers, Datagram, SendQueue, Time, WAKING};
+use driftline_mesh::{Carriage, Carriers, Datagram, SendQueue, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{debug, warn};
 
-use super::crowding::Crowding;
 use super::datagrams::{BATCH, Batch, Buffers};
 use super::keys::Keys;
 use super::lender::Lender;
@@ -39,11 +38,10 @@ pub(super) struct Heartbeat {
     keys: Keys,
     buffers: Buffers,
     batch: Batch,
-    received: Vec<(NodeId, Datagram, Carriage)>,
+    /// Each with the time at which it reached this machine.
+    received: Vec<(NodeId, Datagram, Carriage, Time)>,
     to_send: SendQueue,
     watchdog: Watchdog,
-    /// When the next step is to come at the latest.
-    due: Time,
 }
 
 impl Heartbeat {
@@ -61,7 +59,6 @@ impl Heartbeat {
             received,
             to_send,
             watchdog,
-            due: Time(0),
         })
     }
 
@@ -71,13 +68,12 @@ impl Heartbeat {
             .inspect_err(|error| warn!("a starved main loop may hold heartbeats up: {error}"))
             .ok();
         let (mut has_datagrams, mut traffic) = (false, Traffic::default());
-        let (mut crowding, mut held) = (Crowding::new(), Duration::ZERO);
         loop {
             let count = if has_datagrams { self.receive() } else { 0 };
             let strangers = self.serve_streams();
             let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
             lender.iter().for_each(|lender| lender.follow(lag));
-            let Some(deadline) = self.step(lag, held, &mut crowding) else { return };
+            let Some(deadline) = self.step(lag) else { return };
             // What waits in the socket may be a witness's answer, and reading costs far less than sending.
             self.send_for(if count == BATCH { Duration::ZERO } else { SENDING_MAX });
             let now = self.shared.now();
@@ -89,17 +85,15 @@ impl Heartbeat {
                 true
             } else if is_heavy {
                 std::thread::sleep(sleep.min(GATHERING));
-                held = self.shared.now().since(now);
                 true
             } else {
-                held = Duration::ZERO;
                 self.sleep(sleep)
             };
         }
     }
 
     /// Returns the mesh's next deadline, or `None` if the daemon is stopping.
-    fn step(&mut self, lag: Duration, held: Duration, crowding: &mut Crowding) -> Option<Time> {
+    fn step(&mut self, lag: Duration) -> Option<Time> {
         let mut state = self.shared.lock();
         if state.is_stopping {
             return None;
@@ -108,28 +102,18 @@ impl Heartbeat {
         let callers = std::mem::take(&mut state.callers);
         let (mesh, now) = (&mut state.mesh, self.shared.now());
         let had_orders = mesh.has_orders();
-        mesh.set_lag(lag);
-        mesh.set_held(held);
-        // The wait may have been for this very lock, so the scheduler can only be asked while it is held.
-        let (late, main_loop) = (now.since(self.due), &self.shared.main_loop);
-        if late >= WAKING && crowding.explains(now, late, main_loop) {
-            mesh.on_starved(now);
-        }
-        if let Some(share) = crowding.look(now, main_loop) {
-            mesh.on_waited(now, share);
-        }
-        for (from, datagram, carriage) in self.received.drain(..) {
-            mesh.on_datagram(now, to_mesh(from), datagram, carriage);
+        mesh.set_lag(now, lag);
+        for (from, datagram, carriage, arrived) in self.received.drain(..) {
+            mesh.on_datagram(now, arrived, to_mesh(from), datagram, carriage);
         }
         if mesh.next_deadline() <= now {
             mesh.on_time(now);
         }
-        self.carriers.set_crowded(mesh.is_crowded(now));
+        self.carriers.set_late(mesh.may_be_late(now));
         self.to_send.fill(now, mesh);
         self.shared.publish(mesh);
         let (has_orders, deadline) = (mesh.has_orders(), mesh.next_deadline());
         drop(state);
-        self.due = deadline.max(now);
         self.shared.main_loop.resume();
 
         if has_orders && !had_orders {
@@ -190,23 +174,23 @@ impl Heartbeat {
             if let Carriage::Lifeline { .. } = carriage {
                 self.carriers.on_lifeline(now, to_mesh(from), &datagram);
             }
-            self.received.push((from, datagram, carriage));
+            self.received.push((from, datagram, carriage, now));
         });
-        self.received[first..].iter_mut().for_each(|(from, it, _)| self.keys.verify(*from, it));
+        self.received[first..].iter_mut().for_each(|(from, it, ..)| self.keys.verify(*from, it));
         strangers
     }
 
     /// Reads one batch, so that a flood cannot hold up our own heartbeats. Says how many came.
     fn receive(&mut self) -> usize {
         let (now, mut count) = (self.shared.now(), 0);
-        for bytes in self.buffers.receive(&self.socket) {
+        for (bytes, age) in self.buffers.receive(&self.socket) {
             count += 1;
             if let Some((from, body)) = self.keys.open(bytes)
                 && let Ok(mut datagram) = Datagram::decode(body)
             {
                 self.keys.verify(from, &mut datagram);
                 self.carriers.on_udp(now, to_mesh(from), &datagram);
-                self.received.push((from, datagram, Carriage::Udp));
+                self.received.push((from, datagram, Carriage::Udp, now - age));
             }
         }
         count

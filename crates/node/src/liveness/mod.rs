@@ -3,7 +3,6 @@
 //! The two threads share the mesh behind a lock. No frame needs that lock, and the main loop makes
 //! no system call while it holds it: a starved loop that lost its core there would silence the node.
 
-mod crowding;
 mod datagrams;
 mod heartbeat;
 mod interrupter;
@@ -52,6 +51,7 @@ struct Shared {
     /// What the mesh last said, so that the main loop can ask without the lock.
     has_orders: AtomicBool,
     is_isolated: AtomicBool,
+    is_late: AtomicBool,
     deadline: AtomicI64,
     datagrams_sent: AtomicU64,
     /// Wakes the heartbeat thread.
@@ -86,6 +86,7 @@ impl Liveness {
             origin: Instant::now(),
             has_orders: AtomicBool::new(false),
             is_isolated: AtomicBool::new(false),
+            is_late: AtomicBool::new(false),
             deadline: AtomicI64::new(0),
             datagrams_sent: AtomicU64::new(0),
             alarm: eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?,
@@ -125,7 +126,7 @@ impl Liveness {
 
     /// After a pause, the mesh must have its say before any frame that waited reaches the core.
     ///
-    /// Only the heartbeat thread knows whether it was paused or starved, and what lies in its socket. So
+    /// Only the heartbeat thread knows what lies in its socket. So
     /// this waits for it, which also leaves it the core and every lock.
     pub fn catch_up(&self) {
         let deadline = self.shared.deadline.load(Acquire);
@@ -167,6 +168,11 @@ impl Liveness {
         self.shared.is_isolated.load(Relaxed)
     }
 
+    /// Only then does the mesh want to hear of the links' packets.
+    pub fn is_late(&self) -> bool {
+        self.shared.is_late.load(Relaxed)
+    }
+
     pub fn datagrams_sent(&self) -> u64 {
         self.shared.datagrams_sent.load(Relaxed)
     }
@@ -196,6 +202,7 @@ impl Shared {
     fn publish(&self, mesh: &Mesh) -> bool {
         self.has_orders.store(mesh.has_orders(), Release);
         self.is_isolated.store(mesh.is_isolated(self.now()), Relaxed);
+        self.is_late.store(mesh.is_late(self.now()), Relaxed);
         let deadline = mesh.next_deadline().0;
         deadline < self.deadline.swap(deadline, Release)
     }

@@ -23,7 +23,6 @@ use rustix::param::clock_ticks_per_second;
 use rustix::process::Pid;
 use tracing::error;
 
-use super::crowding::time_queued;
 use super::interrupter::Interrupter;
 
 const STANDSTILL_MAX: Duration = Duration::from_secs(10);
@@ -121,8 +120,12 @@ impl MainLoop {
         self.handle.unpark();
     }
 
-    pub(super) fn time_queued(&self) -> Duration {
-        time_queued(self.schedstat.as_ref()).unwrap_or_default()
+    /// How long the loop has waited for a core in all, if the scheduler counts that.
+    fn time_queued(&self) -> Option<Duration> {
+        let mut buffer = [0; 64];
+        let length = self.schedstat.as_ref()?.read_at(&mut buffer, 0).ok()?;
+        let nanos = str::from_utf8(&buffer[..length]).ok()?.split(' ').nth(1)?.parse().ok()?;
+        Some(Duration::from_nanos(nanos))
     }
 
     fn sample(&self) -> Option<Sample> {
@@ -135,7 +138,7 @@ impl MainLoop {
             // The watchdog's own thread may have been continued a moment before it.
             is_runnable: matches!(fields[0], "R" | "T"),
             ran: Duration::from_millis(ticks * 1000 / clock_ticks_per_second()),
-            queued: self.time_queued(),
+            queued: self.time_queued().unwrap_or_default(),
             major_faults: fields[9].parse().ok()?,
         })
     }

@@ -99,16 +99,6 @@ impl Meshes {
         self.network.report_overrun(&mut self.env, machine);
     }
 
-    /// Tells one machine that its heartbeat thread has waited for a core for that share of the time.
-    pub fn report_wait(&mut self, machine: Machine, share: f32) {
-        self.network.report_wait(&mut self.env, machine, share);
-    }
-
-    /// Tells one machine that its heartbeat thread has stood still for want of a core.
-    pub fn report_starved(&mut self, machine: Machine) {
-        self.network.report_starved(&mut self.env, machine);
-    }
-
     /// How long a packet would now stand in the longest queue.
     pub fn queue_delay(&self) -> Micros {
         self.env.uplinks.delay(self.env.now)

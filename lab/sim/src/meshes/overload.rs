@@ -16,6 +16,8 @@ pub struct SlowReaders {
     pub probing: u64,
     /// How many of the 2,600 pairs still had frames waiting 5 s after the readers had recovered.
     pub waiting: usize,
+    /// How long it took until none had, in whole seconds from 5 up.
+    pub recovery: Micros,
 }
 
 /// What became of a loaded cluster that lost a zone.
@@ -51,9 +53,19 @@ pub fn run_slow_readers(delay: Micros, loss_percent: u8) -> Checked<SlowReaders>
     write(&mut m, 60)?;
     let probing = (probing(&m) - before) / 60 / writers.len() as u64;
     faults.into_iter().for_each(|fault| m.heal(fault));
+    let (healed, waiting) =
+        (m.now(), |m: &Meshes| pairs().filter(|it| m.waited(it.0, it.1).is_some()).count());
     m.run(5 * SECOND)?;
-    let waiting = pairs().filter(|&(from, to)| m.waited(from, to).is_some()).count();
-    Ok(SlowReaders { false_losses: losses(&m).count(), probing, waiting })
+    let waiting_at_first = waiting(&m);
+    while waiting(&m) > 0 && m.now() < healed + 120 * SECOND {
+        m.run(SECOND)?;
+    }
+    Ok(SlowReaders {
+        false_losses: losses(&m).count(),
+        probing,
+        waiting: waiting_at_first,
+        recovery: m.now() - healed,
+    })
 }
 
 /// For 20 s all send each other twice what the network carries. That is `share` packets a second for each,
@@ -91,9 +103,8 @@ pub fn run_zone_loss(seed: u64, zones: u32, machines: usize, peers: usize) -> Ch
         Vec::from_iter((0..machines).map(|it| Vec::from_iter((0..peers).map(|_| other(it)))));
     let (mut turn, mut seen) = (0, 0);
     let mut step = |m: &mut Meshes| {
-        for (_, machine, peer, event) in
-            m.events[std::mem::replace(&mut seen, m.events.len())..].to_vec()
-        {
+        for index in std::mem::replace(&mut seen, m.events.len())..m.events.len() {
+            let (_, machine, peer, event) = m.events[index];
             for stream in
                 streams[machine].iter_mut().filter(|it| **it == peer && event == PeerEvent::Lost)
             {
@@ -104,9 +115,9 @@ pub fn run_zone_loss(seed: u64, zones: u32, machines: usize, peers: usize) -> Ch
             }
         }
         turn += 1;
-        for machine in 0..machines {
+        for (machine, streams) in streams.iter().enumerate() {
             if m.is_up(machine) {
-                m.send(machine, streams[machine][turn % peers], 1_000)?;
+                m.send(machine, streams[turn % peers], 1_000)?;
             }
         }
         m.run(STEP)

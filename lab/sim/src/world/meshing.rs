@@ -23,7 +23,7 @@ impl World {
     pub(super) fn feed(&mut self, host: HostId, input: Input) -> Checked {
         match &input {
             Input::Roster(roster) => self.network.set_roster(&mut self.env, host, members(roster)),
-            Input::Superseded(node) => {
+            Input::Superseded(node) | Input::DeclaredDead(node) => {
                 let peer = self.host_of(*node)?;
                 self.network.supersede(&mut self.env, host, peer);
             }

@@ -17,6 +17,7 @@ mod failover;
 mod flooding;
 mod found;
 mod give_up;
+mod giving_up;
 mod idle_paths;
 mod known;
 mod late;

@@ -5,7 +5,7 @@ use driftline_sim::{
     Fault, Impairment, MS, Machine, Meshes, Micros, SECOND, Setup, Trace, Traffic,
 };
 
-use crate::mesh::{cluster, confine, has_lost, link, run, told};
+use crate::mesh::{cluster, confine, has_lost, is_reported, link, run, told};
 
 const LARGE: usize = 4_000;
 
@@ -401,20 +401,31 @@ fn a_filter_on_a_congested_path_is_found_out_in_the_end() {
     let mut m = cluster(3);
     link(&mut m, 0, 1);
     m.send(0, 1, LARGE).unwrap();
-    congest(&mut m, 45);
+    congest(&mut m, 5);
+    assert!(is_reported(&m, 0, 1));
+    congest(&mut m, 595);
+    assert!(!has_lost(&m, 0, 1));
+    congest(&mut m, 5);
     assert!(has_lost(&m, 0, 1));
 }
 
-/// An open defect, asserted to fail. Until it fails, this is `frames_that_wait_behind_a_full_queue_lose_nobody`.
+/// The queue may be all that is wrong, so the filter is reported in time, and ends the session once the queue is gone.
+#[track_caller]
+fn assert_reported_and_then_lost(m: &mut Meshes, pairs: &[(Machine, Machine)]) {
+    assert!(pairs.iter().all(|&(a, b)| is_reported(m, a, b)), "the report came late");
+    // The node remembers the queue for 4.4 s.
+    run(m, 10 * SECOND);
+    assert!(pairs.iter().all(|&(a, b)| has_lost(m, a, b)), "the loss came late");
+}
+
 #[test]
-#[should_panic(expected = "the loss came late")]
 fn a_wrong_mtu_on_a_congested_path_is_reported_in_time() {
     let mut m = cluster(3);
     link(&mut m, 0, 1);
     m.strike(confine(&m, 0, &[], Traffic::Large));
     m.send(0, 1, LARGE).unwrap();
     congest(&mut m, 5);
-    assert!(has_lost(&m, 0, 1), "the loss came late");
+    assert_reported_and_then_lost(&mut m, &[(0, 1)]);
 }
 
 #[test]
@@ -429,7 +440,7 @@ fn a_filter_that_begins_in_a_long_congestion_is_reported_in_time() {
         assert!(!has_lost(&m, sender, 1 - sender));
         m.strike(confine(&m, 0, &[], Traffic::Links));
         congest(&mut m, 5);
-        assert!(has_lost(&m, sender, 1 - sender), "from {sender}, linked: {is_linked}");
+        assert_reported_and_then_lost(&mut m, &[(sender, 1 - sender)]);
     }
 }
 
@@ -588,9 +599,7 @@ fn a_filter_behind_a_deep_queue_is_reported_in_time() {
     filter_behind_a_queue(600);
 }
 
-/// An open defect, asserted to fail: a knock is given two round trips to come back.
 #[test]
-#[should_panic(expected = "the loss came late")]
 fn a_filter_behind_a_queue_of_two_seconds_is_reported_in_time() {
     filter_behind_a_queue(1_000);
 }
@@ -608,7 +617,7 @@ fn filter_behind_a_queue(millis: u64) {
         run(&mut m, 250 * MS);
         m.heal(queue);
     }
-    assert!(has_lost(&m, 0, 1), "the loss came late");
+    assert_reported_and_then_lost(&mut m, &[(0, 1)]);
 }
 
 #[test]

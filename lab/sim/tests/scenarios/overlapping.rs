@@ -1,5 +1,6 @@
 //! A second fault, or a move, falls into the seconds between a first fault and its verdict.
 
+use driftline_core::ProcessId;
 use driftline_sim::Impairment;
 
 use crate::support::*;
@@ -153,6 +154,25 @@ fn a_link_that_has_carried_frames_does_not_inherit_the_wait_for_its_dial() {
 /// write of that size holds up the move's frame behind it.
 #[test]
 fn a_move_across_a_full_queue_is_only_delayed() {
+    moves_across_a_full_queue(12, |_, _, outcome| assert_eq!(outcome, MoveOutcome::Completed));
+}
+
+/// Its target is then unreachable, and the process does not wait for that.
+#[test]
+fn one_that_is_held_up_beyond_the_deadline_completes_or_is_refused_whole() {
+    moves_across_a_full_queue(24, |s, process, outcome| {
+        if outcome != MoveOutcome::Completed {
+            assert_eq!(outcome, MoveOutcome::Refused(MoveRefusal::TargetSilent));
+            s.run(PROMISED);
+            assert_eq!(s.move_to(process, 1), MoveOutcome::Completed);
+        }
+    });
+}
+
+fn moves_across_a_full_queue(
+    quarter_seconds: usize,
+    check: fn(&mut Scenario, ProcessId, MoveOutcome),
+) {
     for (cause, frame) in [(None, "reserve"), (Some("ticket"), "state"), (Some("ready"), "seal")] {
         let mut s = Scenario::new(3);
         let (process, (writer, _)) = (s.spawn(0), s.pipe(0, 1));
@@ -170,13 +190,15 @@ fn a_move_across_a_full_queue_is_only_delayed() {
         s.run(10 * MS);
         s.release_all();
         let moving = moving.unwrap_or_else(|| s.start_move(process, 1));
-        for delay in [180, 250, 210, 240].into_iter().cycle().take(24) {
+        for delay in [180, 250, 210, 240].into_iter().cycle().take(quarter_seconds) {
             let queue = Impairment { delay: delay * MS, ..Impairment::default() };
             s.endure(Fault::Slow(0, queue), 250 * MS);
         }
         assert_eq!(s.delivered(frames(frame)), earlier, "{frame}");
         s.heal(overflow);
-        assert_eq!(s.outcome(moving), MoveOutcome::Completed, "{frame}");
+        let outcome = s.outcome(moving);
+        check(&mut s, process, outcome);
+        assert!(!s.status(writer).shows_loss(), "{frame}");
     }
 }
 

@@ -20,7 +20,8 @@ fn a_standby_that_has_lost_touch_with_its_readers_does_not_repeat_its_bid() {
         s.strike(Fault::PowerLoss(0));
         s.run(1_800 * MS);
         s.strike(isolation(target, MACHINES));
-        s.run(SECOND + seed * 13 * MS);
+        // A bid that was sent before the cut could be noticed may sit in a queue for 2 s, and would win.
+        s.run(3 * SECOND + seed * 13 * MS);
         s.heal(outage);
         let read = s.start_read(reader, 64);
         match s.persist(PROMISED, reader, read) {

@@ -1,9 +1,12 @@
 //! A shortage of CPU only delays: it deposes no holder, and loses no node.
 
+use std::time::Duration;
+
+use driftline_core::Limits;
 use driftline_mesh::PeerEvent::Lost;
 use driftline_sim::{Fault, MS, Machine, Meshes, Micros, SECOND, Scenario};
 
-use crate::mesh::{cluster, has_lost, others, run, witnesses};
+use crate::mesh::{has_lost, is_reported, others, patient_cluster, run, witnesses};
 use crate::support::Script;
 
 #[test]
@@ -12,7 +15,7 @@ fn a_starved_holder_or_standby_keeps_its_role() {
         let mut s = Scenario::new(5);
         let pipe = s.shared_pipe();
         let starved = if is_holder { 0 } else { pipe.standby };
-        let starvation = s.strike(Fault::Starve(starved, 8 * SECOND));
+        let starvation = s.strike(Fault::Starve(starved, 4 * SECOND));
         for _ in 0..30 {
             s.run(SECOND);
             assert_eq!((s.holder().0, s.mirrors()), (0, vec![pipe.standby]));
@@ -24,9 +27,32 @@ fn a_starved_holder_or_standby_keeps_its_role() {
     }
 }
 
+/// Frames that wait for longer make it unreachable, and the other copy may then take over.
+#[test]
+fn one_that_is_starved_for_longer_costs_its_stream_nothing() {
+    for is_holder in [true, false] {
+        let mut s = Scenario::new(5);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        s.endure(Fault::Starve(if is_holder { 0 } else { pipe.standby }, 8 * SECOND), 30 * SECOND);
+        s.write(pipe.writer, 24).unwrap();
+        assert_eq!(s.read(pipe.elsewhere, 64), Ok(48));
+        assert!(
+            [pipe.writer, pipe.at_holder, pipe.elsewhere]
+                .iter()
+                .all(|&it| !s.status(it).shows_loss())
+        );
+        s.finish();
+    }
+}
+
 /// All watch each other.
 fn crowd(machines: usize) -> Meshes {
-    let mut m = cluster(machines);
+    patient_crowd(machines, Limits::GIVE_UP_DEFAULT)
+}
+
+fn patient_crowd(machines: usize, give_up: Duration) -> Meshes {
+    let mut m = patient_cluster(machines, give_up);
     for (machine, step) in m.machines().flat_map(|it| (1..machines).map(move |step| (it, step))) {
         m.watch(machine, (machine + step) % machines).unwrap();
     }
@@ -36,12 +62,9 @@ fn crowd(machines: usize) -> Meshes {
 
 /// Neither thread of these machines gets a core for `span`, and then they run for a moment.
 fn stand_still(m: &mut Meshes, machines: &[Machine], span: Micros) {
-    let stops = Vec::from_iter(machines.iter().map(|&it| (it, m.strike(Fault::Pause(it)))));
+    let stops = Vec::from_iter(machines.iter().map(|&it| m.strike(Fault::Pause(it))));
     run(m, span);
-    for (machine, stop) in stops {
-        m.report_starved(machine);
-        m.heal(stop);
-    }
+    stops.into_iter().for_each(|stop| m.heal(stop));
     run(m, 500 * MS);
 }
 
@@ -51,38 +74,32 @@ fn assert_no_loss(m: &mut Meshes) {
     assert_eq!(m.events.iter().find(|it| it.3 == Lost), None, "a living node was given up");
 }
 
+/// A node whose heartbeat thread gets no core is as silent as a paused one. Only `give-up` can spare it.
+const GIVE_UP: Duration = Duration::from_secs(40);
+
 #[test]
-fn nodes_that_have_waited_for_a_core_past_the_deadline_lose_nobody() {
-    let mut m = crowd(40);
-    stand_still(&mut m, &Vec::from_iter(0..40), 6 * SECOND);
-    assert_no_loss(&mut m);
+fn nodes_that_all_stand_still_for_less_than_give_up_lose_nobody() {
+    for (give_up, span) in [(Limits::GIVE_UP_DEFAULT, 3), (GIVE_UP, 6), (GIVE_UP, 12)] {
+        let mut m = patient_crowd(40, give_up);
+        stand_still(&mut m, &Vec::from_iter(0..40), SECOND);
+        stand_still(&mut m, &Vec::from_iter(0..40), span * SECOND);
+        assert_no_loss(&mut m);
+    }
 }
 
 #[test]
-fn a_standstill_among_nodes_that_are_short_of_a_core_needs_no_explanation() {
-    let mut m = crowd(40);
-    stand_still(&mut m, &Vec::from_iter(0..40), SECOND);
-    let stops = Vec::from_iter(m.machines().map(|it| m.strike(Fault::Pause(it))));
-    run(&mut m, 12 * SECOND);
-    stops.into_iter().for_each(|stop| m.heal(stop));
-    assert_no_loss(&mut m);
-}
-
-/// The luckier nodes wait for a core only briefly, and know of longer waits by their witnesses' word.
-#[test]
-fn the_unluckiest_node_of_a_full_machine_is_not_given_up() {
-    let mut m = crowd(40);
+fn the_unluckiest_node_of_a_full_machine_is_reported_and_not_given_up() {
+    let mut m = patient_crowd(40, GIVE_UP);
     let (unlucky, witnesses) = (others(&m)[0], witnesses(&m));
     stand_still(&mut m, &witnesses, 500 * MS);
     let stop = m.strike(Fault::Pause(unlucky));
-    for second in 0..60 {
-        m.machines().filter(|&it| it != unlucky).for_each(|it| m.report_wait(it, 0.1));
-        witnesses.iter().for_each(|&it| m.report_wait(it, 0.9));
+    for second in 0..30 {
         stand_still(&mut m, if second % 25 == 0 { &witnesses } else { &[] }, 500 * MS);
+        assert!(second < 4 || m.machines().all(|it| it == unlucky || is_reported(&m, it, unlucky)));
     }
-    m.report_starved(unlucky);
     m.heal(stop);
     assert_no_loss(&mut m);
+    assert!(m.machines().all(|it| !is_reported(&m, it, unlucky)));
 }
 
 /// An open defect, asserted to fail: its peers see just what a pause would show them, and owe an error for that.

@@ -96,6 +96,8 @@ enum Side {
 pub(super) enum Heard<'a> {
     /// The next of the peer's stream.
     Bytes(NodeId, &'a [u8]),
+    /// A new packet of any kind reached this machine then.
+    Packet(NodeId, Instant),
     Goodbye(NodeId),
     /// The peer's daemon has ended. Its goodbye follows.
     Death(NodeId),
@@ -413,7 +415,7 @@ impl Channels {
         }
         let deliver = |bytes: &[u8]| hear(Heard::Bytes(peer, bytes));
         let taken = self.transport.on_packet(now, arrived, to_mesh(peer), packet, deliver);
-        taken.map_err(|rejected| match rejected {
+        taken.inspect(|()| hear(Heard::Packet(peer, times[1]))).map_err(|rejected| match rejected {
             Rejected::NoChannel | Rejected::Replayed => Fault::Stale,
             Rejected::Malformed(what) => Fault::Malformed(what),
         })

@@ -86,7 +86,7 @@ impl Member {
             Heard::Bytes(_, bytes) => self.received.extend(bytes),
             Heard::Welcome(it) => greeted.push(*it),
             Heard::Death(_) => self.deaths += 1,
-            Heard::Goodbye(_) => {}
+            Heard::Goodbye(_) | Heard::Packet(..) => {}
         }) {}
         while self.channels.greeting_since().is_some() {
             greeted.extend(self.channels.greet(&self.us));

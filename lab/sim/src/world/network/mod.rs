@@ -158,14 +158,6 @@ impl<F: Payload> Network<F> {
         self.tell(env, host, host, |mesh, now, _| mesh.on_overrun(now));
     }
 
-    pub fn report_wait(&mut self, env: &mut Env, host: HostId, share: f32) {
-        self.tell(env, host, host, |mesh, now, _| mesh.on_waited(now, share));
-    }
-
-    pub fn report_starved(&mut self, env: &mut Env, host: HostId) {
-        self.tell(env, host, host, |mesh, now, _| mesh.on_starved(now));
-    }
-
     pub fn report_death(&mut self, env: &mut Env, host: HostId, dead: HostId) {
         self.tell(env, host, dead, |mesh, _, dead| mesh.on_death(dead));
     }

@@ -21,9 +21,8 @@ fn a_write_that_has_turned_to_a_starved_standby_fails_in_time() {
     }
 }
 
-/// From seed 3071600618. The stream is idle, and the starved node is slow to test its path.
+/// From seed 3071600618. The stream is idle, and the starved node was once slow to test its path.
 #[test]
-#[should_panic(expected = "did not end within")]
 fn a_wrong_mtu_towards_a_starved_node_shows_on_an_idle_stream_in_time() {
     for seed in 0..8 {
         let mut s = Scenario::with(Setup { seed, ..Setup::plain(3) });
@@ -109,9 +108,8 @@ fn saved_bytes_outlive_a_holder_that_has_gone_on_alone() {
     assert_eq!(s.read(pipe.elsewhere, 64), Ok(24), "the saved bytes are gone");
 }
 
-/// From seed 13000000917. The reader stays frozen until its node has lost the target.
+/// From seed 13000000917. The reader once stayed frozen until its node has lost the target.
 #[test]
-#[should_panic(expected = "did not end within")]
 fn a_reader_that_is_frozen_for_a_starved_target_hears_of_a_loss_in_time() {
     for seed in 0..40 {
         let mut s = Scenario::with(Setup { seed, ..Setup::plain(3) });
