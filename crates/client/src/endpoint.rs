@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fmt, thread};
 
 use driftline_local::{Cause, Kind};
@@ -15,7 +16,8 @@ use crate::{Error, Result};
 ///
 /// End it with `close` or [`crate::Node::exit`]. A drop cannot tell finished work from an early return, so
 /// a dropped endpoint that may write is lost, and its peer does not take a broken-off stream for a whole
-/// one. A listener, or a reading end that this program has opened, is closed. See also [`crate::Node::close_on_drop`].
+/// one. A listener, a reading end that this program has opened, or a stream whose writing it has closed, is closed.
+/// See also [`crate::Node::close_on_drop`].
 pub struct Endpoint {
     pub(crate) session: Arc<Session>,
     pub(crate) descriptor: u64,
@@ -23,7 +25,7 @@ pub struct Endpoint {
     /// The program has handed it to a call after which a clean end would be false.
     is_doomed: bool,
     /// Nothing says which way a stream leads that was passed or inherited, so such a one may.
-    may_write: bool,
+    may_write: AtomicBool,
 }
 
 thread_local! {
@@ -55,13 +57,22 @@ impl Endpoint {
             descriptor,
             owned: true,
             is_doomed: false,
-            may_write: true,
+            may_write: AtomicBool::new(true),
         }
     }
 
     pub(crate) fn writing_if(mut self, may_write: bool) -> Self {
-        self.may_write = may_write;
+        self.may_write = may_write.into();
         self
+    }
+
+    /// Its peer has been given the end of its output, which a drop can no longer cut short.
+    pub(crate) fn on_output_closed(&self) {
+        self.may_write.store(false, Ordering::Relaxed);
+    }
+
+    fn may_write(&self) -> bool {
+        self.may_write.load(Ordering::Relaxed)
     }
 
     /// The descriptors that a call has opened.
@@ -80,7 +91,7 @@ impl Endpoint {
 
     pub(crate) async fn duplicate(&self) -> Result<Self> {
         let reply = self.session.call(Kind::Duplicate, &[self.descriptor], &[]).await?;
-        Self::opened(&self.session, reply).map(|[duplicate]| duplicate.writing_if(self.may_write))
+        Self::opened(&self.session, reply).map(|[duplicate]| duplicate.writing_if(self.may_write()))
     }
 
     pub(crate) async fn close(mut self) -> Result<()> {
@@ -143,7 +154,7 @@ impl Drop for Endpoint {
             && !self.session.is_forked()
             && (thread::panicking() || RESTORING.with_borrow(Option::is_none))
         {
-            let is_lost = self.is_doomed || self.session.is_drop_a_loss(self.may_write);
+            let is_lost = self.is_doomed || self.session.is_drop_a_loss(self.may_write());
             self.end(if is_lost { Fate::Lost } else { Fate::Closed });
         }
     }
@@ -164,7 +175,7 @@ impl fmt::Debug for Endpoint {
 impl Serialize for Endpoint {
     fn serialize<S: Serializer>(&self, serializer: S) -> std::result::Result<S::Ok, S::Error> {
         SAVED.with_borrow_mut(|saved| saved.as_mut().map(|it| it.insert(self.descriptor)));
-        (self.descriptor, self.may_write).serialize(serializer)
+        (self.descriptor, self.may_write()).serialize(serializer)
     }
 }
 

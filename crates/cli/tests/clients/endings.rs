@@ -36,6 +36,7 @@ crate::tests! {
     an_error_is_a_loss_once_closes_are_required,
     an_error_is_a_loss_unless_drops_are_to_close,
     what_only_reads_is_closed_by_a_drop,
+    so_is_a_socket_whose_writing_was_closed,
     what_was_given_to_a_refused_spawn_is_lost,
     an_abort_or_a_spawn_that_is_cut_short_is_no_clean_close,
     a_spawn_that_was_sent_gives_its_child_the_stream_though_it_is_dropped,
@@ -270,6 +271,33 @@ fn what_only_reads_is_closed_by_a_drop() {
         drop((reader.duplicate().unwrap(), reader));
         let refusal = eventually("a refusal", || writer.send(b"!").err());
         assert_eq!(refusal.cause(), Cause::BrokenPipe);
+    }
+}
+
+fn so_is_a_socket_whose_writing_was_closed() {
+    let rig = Rig::start();
+    let peer = rig.node(1);
+    let listener = peer.listen("peer", Framing::Bytes, 1).unwrap();
+    let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let node = runtime.block_on(Node::connect_at(rig.socket(0))).unwrap();
+    for is_by_tokio in [false, true] {
+        let accepted = thread::scope(|scope| {
+            let accepting = scope.spawn(|| listener.accept().unwrap());
+            runtime.block_on(async {
+                let mut stream = node.connect_to("peer", None).await.unwrap();
+                stream.write_all(b"some").await.unwrap();
+                match is_by_tokio {
+                    true => stream.shutdown().await.unwrap(),
+                    false => stream.half_close(Direction::Write).await.unwrap(),
+                }
+            });
+            accepting.join().unwrap()
+        });
+        let status = eventually("the drop", || {
+            accepted.status().ok().filter(|it| it.broken || it.writing_lost)
+        });
+        assert!(!status.writing_lost);
+        assert_eq!(read_all(accepted), (4, Ending::Clean));
     }
 }
 

@@ -93,7 +93,9 @@ impl Stream {
         }
         self.saved().await?;
         let numbers = [self.endpoint.descriptor, direction as u64];
-        self.endpoint.session.call(Kind::Shutdown, &numbers, &[]).await.map(drop)
+        self.endpoint.session.call(Kind::Shutdown, &numbers, &[]).await?;
+        self.endpoint.on_output_closed();
+        Ok(())
     }
 
     /// Bytes that were set aside when another reader of this stream was lost, if there are any.
@@ -229,7 +231,7 @@ impl AsyncWrite for Stream {
         Poll::Ready(match ready!(shut) {
             // It was shut already.
             Err(error) if error.cause() == Cause::BadDescriptor => Ok(()),
-            shut => Ok(shut.map(drop)?),
+            shut => Ok(shut.map(|_| self.endpoint.on_output_closed())?),
         })
     }
 }
