@@ -302,10 +302,11 @@ async fn scatter_on_tokio() -> io::Result<()> {
     };
     loop {
         tokio::select! {
-            done = work(&mut state) => return done,
+            done = work(&mut state) => break done?,
             request = node.move_requested() => request.hand_over(&state),
         }
     }
+    Ok(node.exit().await?)
 }
 
 /// Requires closes. Once it has read a byte it drops one stream, and ends with the other in its state.
