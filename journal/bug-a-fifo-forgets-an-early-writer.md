@@ -1,6 +1,6 @@
 # A FIFO forgets a writer that ends before its reader opens
 
-Status: fixed
+Status: fixed for a reader that is at most 5 s late, and open for a later one
 
 **Found by** an independent test of the clients.
 
@@ -36,3 +36,31 @@ Each such FIFO takes one of its node's `shared-streams` meanwhile. A reader that
 
 If a node dies while it duplicates a writing end, the holder has heard the same whether or not the call had returned. It counts the duplicate, since to count too few could turn a loss into a clean end.
 The manual now defines the count so, and `found::traced::the_count_of_lost_writers_is_an_upper_bound_that_includes_a_duplicate_in_the_making` asserts it.
+
+## Ten minutes spoiled the next run
+
+An independent test ran `run --stdout-fifo` and `run --stdin-fifo` on three real nodes, after a first producer had ended with no consumer.
+
+| first producer | started next | with the ten minutes |
+| --- | --- | --- |
+| interrupted | the producer | a lost writer after the last byte (by the scenario that asserted it; not run) |
+| interrupted | the consumer | status 125 at once, and the producer waits |
+| a command that is not found | the producer | all lines, status 0 |
+| a command that is not found | the consumer | **no line, status 0,** and the producer waits. `c7121f03` gave all lines. |
+
+Worse, to interrupt that waiting producer leaves another such end. So a script that starts its consumer first would fail at every try, until it was left alone for ten minutes.
+
+**Two changes.** A writer that finds all earlier ones ended finishes that FIFO and makes a new one. So a second writer does hide the death of a first, if they were never open together and no reader came between.
+The kernel keeps no trace of such a writer either, and the manual has always said to start all writers before the first can finish. Writers that were open together are counted as before.
+
+And the end is kept for 5 s. That covers a producer and a consumer that are started together, which is how the bug was found. A later reader waits, as it always did, and a wait is still the lesser harm beside an empty result with status 0.
+A consumer that is started again within those 5 s gets the old end.
+
+| option | why not |
+| --- | --- |
+| Ten minutes for a clean end, and no trace of a loss | The kernel does that, but its failed producer is there to be seen, waiting in `open`. Ours has ended, so the empty result comes unannounced. |
+| A reader that finds such an end waits a little for a new writer | It cures a script, but not two terminals. Not built. |
+
+The name stays taken meanwhile, so a `connect` to it fails as the wrong kind. The checker of histories did not know that, and now does.
+
+**Tests.** `naming::a_producer_that_is_started_again_before_any_reader_has_come_makes_a_new_fifo` and those after it. The last is expected to fail.

@@ -576,7 +576,7 @@ fn assert_ended(s: &mut Scenario, reader: End, writers_lost: u32) {
 #[test]
 fn a_fifo_ends_alike_whether_its_reader_opened_before_its_writer_ended_or_after() {
     for (end, writers_lost) in EARLY_ENDS {
-        for delay in [None, Some(0), Some(LONG), Some(9 * 60 * SECOND)] {
+        for delay in [None, Some(0), Some(4 * SECOND)] {
             let mut s = Scenario::new(3);
             let writer = early_fifo(&mut s, 0, Direction::Write);
             let early = delay.is_none().then(|| early_fifo(&mut s, 1, Direction::Read));
@@ -589,17 +589,49 @@ fn a_fifo_ends_alike_whether_its_reader_opened_before_its_writer_ended_or_after(
     }
 }
 
+/// The kernel keeps no trace either of a writer that was killed while it waited for a reader.
 #[test]
-fn a_later_writer_does_not_hide_the_death_of_an_early_one() {
+fn a_producer_that_is_started_again_before_any_reader_has_come_makes_a_new_fifo() {
+    // A crash shows only later, so that writer would still count as open.
+    for (end, _) in &EARLY_ENDS[..3] {
+        for on in [0, 1, 2] {
+            let mut s = Scenario::new(3);
+            let earlier = early_fifo(&mut s, 0, Direction::Write);
+            end(&mut s, earlier);
+            s.run(SECOND);
+            let writer = early_fifo(&mut s, on, Direction::Write);
+            let reader = early_fifo(&mut s, 1, Direction::Read);
+            s.write(writer, 8).unwrap();
+            s.close(writer).unwrap();
+            assert_eq!(s.read(reader, 8), Ok(8));
+            assert_ended(&mut s, reader, 0);
+            s.finish();
+        }
+    }
+}
+
+#[test]
+fn a_writer_does_not_hide_the_death_of_one_that_was_open_beside_it() {
     let mut s = Scenario::new(3);
-    let earlier = early_fifo(&mut s, 0, Direction::Write);
-    s.strike(Fault::Kill(earlier.process));
+    let [dying, writer] = [0, 1].map(|on| early_fifo(&mut s, on, Direction::Write));
+    s.strike(Fault::Kill(dying.process));
     s.run(LONG);
-    let [writer, reader] = [Direction::Write, Direction::Read].map(|it| early_fifo(&mut s, 1, it));
+    let [later, reader] = [Direction::Write, Direction::Read].map(|it| early_fifo(&mut s, 2, it));
     s.write(writer, 8).unwrap();
-    s.close(writer).unwrap();
+    [writer, later].into_iter().for_each(|it| s.close(it).unwrap());
     assert_eq!(s.read(reader, 8), Ok(8));
     assert_ended(&mut s, reader, 1);
+    s.finish();
+}
+
+#[test]
+fn a_fifo_keeps_its_name_from_other_kinds_while_it_awaits_its_first_reader() {
+    let mut s = Scenario::new(3);
+    let writer = early_fifo(&mut s, 0, Direction::Write);
+    s.close(writer).unwrap();
+    s.run(SECOND);
+    let caller = s.start(writer.process, Request::Connect { name: "early".to_owned() });
+    assert!(matches!(s.within(PROMISED, caller), Err(CallError::WrongKind(_))));
     s.finish();
 }
 
@@ -609,11 +641,14 @@ fn that_end_outlives_the_drain_or_the_death_of_either_copy() {
         let mut s = Scenario::new(4);
         let writer = early_fifo(&mut s, 0, Direction::Write);
         s.strike(Fault::Kill(writer.process));
-        s.run(LONG);
+        s.run(SECOND);
         let leaver = if is_holder { 0 } else { s.mirrors()[0] };
-        assert!(!is_drained || s.drains_within(LONG, &[leaver]));
+        if is_drained {
+            // A whole drain takes longer than the end is kept.
+            s.drains_within(2 * SECOND, &[leaver]);
+            assert!(s.node(leaver).inboxes().is_empty() && !s.mirrors().contains(&leaver));
+        }
         s.strike(Fault::PowerLoss(leaver));
-        s.run(LONG);
         let on = s.other_than(&[leaver]);
         let reader = early_fifo(&mut s, on, Direction::Read);
         assert_ended(&mut s, reader, 1);
@@ -621,18 +656,37 @@ fn that_end_outlives_the_drain_or_the_death_of_either_copy() {
     }
 }
 
+/// It begins as the test below does, and no node can know that a second writer is to come.
 #[test]
-fn a_writer_that_has_given_up_on_a_fifo_does_not_end_it_for_a_much_later_run() {
+fn a_writer_that_has_given_up_on_a_fifo_does_not_end_it_for_the_next_run() {
+    for (end, _) in &EARLY_ENDS[..3] {
+        let mut s = Scenario::new(3);
+        let earlier = early_fifo(&mut s, 0, Direction::Write);
+        end(&mut s, earlier);
+        s.run(7 * SECOND);
+        assert!(s.node(0).inboxes().is_empty());
+        let reader = early_fifo(&mut s, 1, Direction::Read);
+        let read = s.start_read(reader, 8);
+        s.assert_waits(PROMISED, read);
+        let writer = early_fifo(&mut s, 0, Direction::Write);
+        s.write(writer, 8).unwrap();
+        assert_eq!(bytes(s.result(read)), 8);
+        s.close(writer).unwrap();
+        assert_ended(&mut s, reader, 0);
+        s.finish();
+    }
+}
+
+/// An open defect, asserted to fail: the FIFO has gone by then, and the reader makes a new one.
+#[test]
+#[should_panic(expected = "the reader gets no end")]
+fn a_fifo_ends_though_its_writer_closed_long_before_its_reader_opened() {
     let mut s = Scenario::new(3);
-    let earlier = early_fifo(&mut s, 0, Direction::Write);
-    s.close(earlier).unwrap();
-    s.run(602 * SECOND);
-    assert!(s.node(0).inboxes().is_empty());
+    let writer = early_fifo(&mut s, 0, Direction::Write);
+    s.close(writer).unwrap();
+    s.run(7 * SECOND);
     let reader = early_fifo(&mut s, 1, Direction::Read);
     let read = s.start_read(reader, 8);
-    s.assert_waits(PROMISED, read);
-    let writer = early_fifo(&mut s, 0, Direction::Write);
-    s.write(writer, 8).unwrap();
-    assert_eq!(bytes(s.result(read)), 8);
-    s.finish();
+    s.run(PROMISED);
+    assert!(s.poll(read).is_some(), "the reader gets no end");
 }
