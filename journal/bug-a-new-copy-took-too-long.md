@@ -135,3 +135,16 @@ Three scenarios test the budget by counting streams with one or two copies. They
 - If every node with a reader of a stream is out of places, the queue cannot follow there, and writes wait.
 
 A merge of exposed streams used to stand still at the reserve. It now gets [a third copy](bug-a-merge-of-shared-fifos-deadlocked.md).
+
+## An independent test
+
+On real nodes of a busy machine, one run each, with 1.5 or 3 MiB unread in FIFOs that a second node reads. Every saved byte was delivered, and no write that had room took over 1 s.
+
+- Clusters of two and of three, and of three whose spare node was killed, paused or cut off from the holder just before the backlog.
+- The holder and a standby killed at once, and 4.5 s apart.
+- Drains of the spare nodes, down to two nodes.
+- A backlog that began with the arbiter down.
+- Nodes whose `shared-budget` was spent: writes stopped at the same byte as at `c7121f03`.
+- Sixteen readers of eight FIFOs under `--churn`: the counts and sums of their bytes were right. Only one stream had a third copy when it looked.
+
+One test of jobs killed "the" standby of a job's output, and so now failed if that was the third copy, which the job's other streams do not share.

@@ -86,3 +86,6 @@ that reads or calls `fileno()` at the exit loses every stream that is still open
 Programs that followed the guide call `require_close`, and are unchanged. One that ended its output by a drop now gives its reader an explicit error, and needs `close`, or one call of `close_on_drop`.
 The library is not told which way a passed or inherited stream leads, so those count as writers. `driftline`'s own commands and the lab's actors abort what fails, and call `close_on_drop`.
 Test: `endings::an_error_is_a_loss_unless_drops_are_to_close`, and the one after it.
+
+**An independent test** saw that a socket still counted as a writer after `shutdown`, which is how programs on tokio end a connection. The peer has the whole output by then, so that drop is a close again: `endings::so_is_a_socket_whose_writing_was_closed`.
+A reading end that was inherited or passed is still lost by a drop. To spare it, the node would have to say which way it leads.

@@ -19,3 +19,9 @@ A refusal is allowed only while the kernel's file holds bytes, and is required a
 **The same as CPython.** A child misses what a failed `readline` has taken, and a byte read uses up an empty message. Each has a test that asserts it of a stream and of a socket.
 
 **Cost.** A program that calls `dup` after `readline`, or `receive` after a `recv` of part of a message, now gets an error. The tests of the pool and of kept ends went with those features.
+
+## An independent test
+
+It mixed `readline`, `read`, `recv`, `receive`, `makefile`, `dup` and `fileno` between two nodes, under a timer whose handler raised. In 85 runs with 2,134 interruptions every byte came once and in order.
+Those runs made no `dup` between an interruption and the next `receive`. A first version did, closed the original, and got `WriterLost`: an interrupted read goes on, and `dup` does not look at what it has taken. The manual now says so.
+A line and then a child, asyncio or `select` got the rest. The examples of `c7121f03` ran unchanged, `redis_counter` through a move.
