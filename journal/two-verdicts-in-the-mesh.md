@@ -28,7 +28,9 @@ A writer of the first two rows sends 17 to 19 probes, knocks and dials a second,
 Among the 120 the restarts alone fill a queue of 8.8 s, and that delay puts the last loss off to 11.5 s. Of the narrow runs, 4 have losses, against 8 before, and all but 4 of the 184 are among 32 nodes.
 
 Of 20,000 random runs of the contract, 16 have a `Lost` that is late, against 2 failures before. Five were read. Each has two faults that overlap or follow each other, and had `Unreachable` in time.
-Of 10,000 seeds with cores one fails, 7868, with a late error among ten overlapping cuts. It has not been traced.
+Of 10,000 seeds with cores one fails, 7868, with a late error among ten overlapping cuts. It has not been traced. It passes since the last fix before the landing, after which the sweep was not run again.
+
+At 10,000 nodes in ten zones, `cargo xtask mesh-scale` fails: in the second in which the roster drops the dead tenth, one node sends 303 probes beyond its allowance, where the check admits 200 (37 at most in the ten seconds before). The run ends there, before it counts false losses, so that target is shown only at 300 nodes.
 
 ## Each change
 
