@@ -106,3 +106,30 @@ A history may name its `give-up`, and a status may carry the report. Both are ne
 
 The arbiter's lease stays at 10 s. If it grew with `give-up`, a dead node would keep its names for as long, and with them a service's leadership. So a partition of more than 10 s lets another process take the name of a FIFO or a listener
 on its far side, as an outage of the arbiter for that node always has.
+
+## The failing seeds, traced and pinned
+
+The seeds above were replayed on the mesh as it was merged. 3000702546, 7868, 30000000409, 32000000945 and 34000000070 pass there. That shows no cure, since a change of the mesh gives a seed another run.
+
+**In 2000701021 the 8 bytes were kept.** One process had both readers of a stream. At 5.84 s it moved to a node whose large packets had been stopped, one way, since 5.16 s. The move's small frames passed, but the readers' attaches
+stuck on their way to the holder, so the queue could not follow them. At 9.55 s the read got `CutOff`. The holder and the standby let both seats lapse, and kept the queue. The process closed its last reader at 10.38 s, the fault healed
+at 10.67 s, and the holder dropped the stream only at 10.76 s, when it heard of that close.
+
+The checker allows `CutOff` in place of saved bytes only if another process shares the stream, since the queue should otherwise be with its reader. That rule was left as it is, and so was the core: a cure would have the queue travel with the move.
+`found::traced::the_only_reading_process_takes_its_saved_bytes_behind_a_wrong_mtu` plays the story and is expected to fail. The test after it reads again after the healing, and gets the 8 bytes. Without a large write ahead of the attach, the first read gets them.
+[Seed 3230011353](bug-some-fresh-seeds-fail.md) had much the same story before there were two verdicts.
+
+These are in `lab/sim/src/pinned.rs`. Their faults and reports were read, but their causes in the code were not traced.
+
+| seed | `give-up` | what the trace shows |
+| --- | --: | --- |
+| 3000702268 | 4.4 s | A move is refused with `NotQuiet`, 5.6 s after the other of two machines has come back. |
+| 4000700138 | 4.4 s | The read that "waited for minutes" was on a node that stood paused for 748 s. It failed 0.55 s after that node woke. |
+| 32000000540 | 8 s | A process runs at its target after 0.16 s, but its move ends only after 6.6 s. A third node lost power meanwhile. |
+| 32000000610 | 15 s | Among overlapping pauses and filters, a report comes after 6 s. |
+| 33000000000 | 30 s | A one-way filter heals after 30 s, and the mesh goes on reporting for 8 s more. |
+| 33000000490 | 15 s | A pause ends while a wrong MTU goes on. The report is taken back, and comes again 1.7 s later. |
+| 33000000787 | 8 s | Large packets are stopped one way. Their sender reports it after 3.5 s, and its peers after 11.5 s. |
+| 35000000241 | 30 s | An opening by name waits for 9 s after a dead machine and the arbiter have come back. |
+
+The mesh's own seed 3162 has two one-way cuts that overlap, and is `mesh::a_loss_is_in_time_though_two_cuts_overlap`, which is expected to fail.

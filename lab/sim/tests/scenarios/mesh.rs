@@ -91,6 +91,13 @@ fn random_runs_keep_the_contract() {
     }
 }
 
+/// A second one-way cut begins while the first is a second old.
+#[test]
+#[should_panic(expected = "has not lost")]
+fn a_loss_is_in_time_though_two_cuts_overlap() {
+    run_mesh_seed(3_162, Trace::default()).unwrap();
+}
+
 /// A probe passes one cut, and its answer must not wait in TCP for the next.
 #[test]
 fn an_answer_that_sat_out_a_one_way_cut_proves_nothing() {

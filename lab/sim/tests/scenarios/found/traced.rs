@@ -155,3 +155,40 @@ fn a_duplicate_that_has_returned_is_a_lost_writer_though_its_holder_never_heard_
     s.run(LONG);
     assert_eq!(s.status(reader).writers_lost, 2);
 }
+
+/// The process holds both of the stream's readers. Its attach sticks behind a large write, so the queue cannot follow it.
+fn read_after_a_move_behind_a_wrong_mtu() -> (Scenario, End, Result<usize, CallError>) {
+    let mut s = Scenario::new(4);
+    let (writer, reader) = s.pipe(0, 0);
+    s.write(writer, 8).unwrap();
+    s.call(reader.process, Request::Duplicate(reader.descriptor)).unwrap();
+    s.run(SECOND);
+    let target = s.other_than(&[s.mirrors(), vec![0]].concat());
+    let (other, _) = s.pipe(target, 0);
+    let cut = s.strike(wrong_mtu(target, 4));
+    s.start_move(reader.process, target);
+    s.stop_at(MoveStep::Prepared);
+    s.start_write(other, 4_000);
+    s.run(SECOND);
+    let read = s.read(reader, 64);
+    s.heal(cut);
+    s.run(LONG);
+    (s, reader, read)
+}
+
+/// From seed 2000701021.
+#[test]
+#[should_panic(expected = "an error came in place of saved bytes")]
+fn the_only_reading_process_takes_its_saved_bytes_behind_a_wrong_mtu() {
+    let (mut s, reader, _) = read_after_a_move_behind_a_wrong_mtu();
+    s.call(reader.process, Request::Exit).unwrap();
+    s.finish();
+}
+
+#[test]
+fn it_gets_them_after_the_healing_if_it_reads_again() {
+    let (mut s, reader, read) = read_after_a_move_behind_a_wrong_mtu();
+    assert_eq!(read, Err(CallError::CutOff));
+    assert_eq!(s.read(reader, 64), Ok(8));
+    s.finish();
+}
