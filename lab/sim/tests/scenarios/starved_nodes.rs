@@ -102,6 +102,40 @@ fn the_unluckiest_node_of_a_full_machine_is_reported_and_not_given_up() {
     assert!(m.machines().all(|it| !is_reported(&m, it, unlucky)));
 }
 
+/// An open defect, asserted to fail: a node cannot tell a wait for a core from a pause of its own.
+#[test]
+#[should_panic(expected = "a living node was given up")]
+fn nodes_that_have_waited_for_a_core_past_the_deadline_lose_nobody() {
+    let mut m = crowd(40);
+    stand_still(&mut m, &Vec::from_iter(0..40), 6 * SECOND);
+    assert_no_loss(&mut m);
+}
+
+/// The same defect.
+#[test]
+#[should_panic(expected = "a living node was given up")]
+fn a_standstill_among_nodes_that_are_short_of_a_core_needs_no_explanation() {
+    let mut m = crowd(40);
+    stand_still(&mut m, &Vec::from_iter(0..40), SECOND);
+    stand_still(&mut m, &Vec::from_iter(0..40), 12 * SECOND);
+    assert_no_loss(&mut m);
+}
+
+/// An open defect, asserted to fail: that the witnesses wait for a core too spares nobody.
+#[test]
+#[should_panic(expected = "a living node was given up")]
+fn the_unluckiest_node_of_a_full_machine_is_not_given_up() {
+    let mut m = crowd(40);
+    let (unlucky, witnesses) = (others(&m)[0], witnesses(&m));
+    stand_still(&mut m, &witnesses, 500 * MS);
+    let stop = m.strike(Fault::Pause(unlucky));
+    for second in 0..60 {
+        stand_still(&mut m, if second % 25 == 0 { &witnesses } else { &[] }, 500 * MS);
+    }
+    m.heal(stop);
+    assert_no_loss(&mut m);
+}
+
 /// An open defect, asserted to fail: its peers see just what a pause would show them, and owe an error for that.
 #[test]
 #[should_panic(expected = "a living node was given up")]
