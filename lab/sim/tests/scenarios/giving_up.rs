@@ -91,6 +91,52 @@ fn a_fault_that_is_shorter_than_give_up_is_reported_in_time_and_ends_nothing() {
     }
 }
 
+/// The peers send nothing large, and have too many peers to knock at each. Returns when the last of them reported it.
+fn report_a_wrong_mtu_on_idle_paths(machines: usize) -> Micros {
+    let mut m = patient_cluster(machines, Duration::from_micros(GIVE_UP));
+    let nodes = others(&m);
+    for (index, &a) in nodes.iter().enumerate() {
+        nodes
+            .iter()
+            .skip(index + 1)
+            .take(if index == 0 { machines } else { 3 })
+            .for_each(|&b| link(&mut m, a, b));
+    }
+    run(&mut m, 3 * SECOND);
+    let (victim, peers) = (nodes[0], &nodes[1..]);
+    let (struck, began) = (m.strike(confine(&m, victim, &[], Traffic::Large)), m.now());
+    let all_report = |m: &Meshes| peers.iter().all(|&it| is_reported(m, it, victim));
+    while !all_report(&m) {
+        assert!(m.now() < began + 7 * SECOND, "a peer says nothing among {machines}");
+        run(&mut m, 100 * MS);
+    }
+    let (took, reports) = (m.now() - began, m.reports.len());
+    run(&mut m, 15 * SECOND);
+    assert!(
+        m.reports[reports..].iter().all(|it| it.2 != victim),
+        "a report flaps among {machines}"
+    );
+    m.heal(struck);
+    run(&mut m, 5 * SECOND);
+    assert!(peers.iter().all(|&it| !is_reported(&m, it, victim)));
+    assert_no_loss(&m);
+    took
+}
+
+#[test]
+fn a_wrong_mtu_is_reported_by_idle_peers_too_and_ends_nothing() {
+    for machines in [8, 12, 30] {
+        report_a_wrong_mtu_on_idle_paths(machines);
+    }
+}
+
+/// An open defect, asserted to fail: they begin to knock at the node's first complaint, which waits for its hubs to fail.
+#[test]
+#[should_panic(expected = "the report came late")]
+fn idle_peers_report_a_wrong_mtu_in_time() {
+    assert!(report_a_wrong_mtu_on_idle_paths(12) <= 5 * SECOND, "the report came late");
+}
+
 #[test]
 fn one_that_is_longer_ends_the_session_at_give_up() {
     for index in 0..=faults(0).len() {
