@@ -29,8 +29,19 @@ pub fn of_call(model: &Model, call: &Call, peerless: impl Fn(usize) -> Nanos) ->
     // A TCP client is told by its door, which may have stood paused.
     let door = model.holds_of(&call.holds).find(|hold| hold.outside).map(|hold| hold.process);
     let streams = || model.holds_of(&call.holds).map(|hold| &model.streams[hold.stream]);
-    let needs =
-        || streams().fold(Dependencies::new(model, call.during).call(call), Dependencies::ends);
+    let needs = || {
+        // Any sharer may have claimed a client that none was seen to accept, after any wait in the backlog.
+        let clients = model.holds_of(&call.holds).filter(|it| it.outside);
+        let halves = clients.flat_map(|it| model.holds_of(it.sibling.as_slice()).chain([it]));
+        let unaccepted = halves
+            .map(|it| &model.streams[it.stream])
+            .filter(|it| model.ends(it).any(Hold::is_unseen));
+        let sharers = unaccepted.flat_map(|it| &it.name).flat_map(|name| model.sharers(name));
+        let sharers = sharers.filter(|it| span(it.asked, it.closed).meets(call.during));
+        let own =
+            streams().fold(Dependencies::new(model, call.during).call(call), Dependencies::ends);
+        sharers.fold(own, |all, sharer| all.process(model.owner(sharer)))
+    };
     let label = model.processes.all[call.process].label;
     Some(ErrorFact {
         label,

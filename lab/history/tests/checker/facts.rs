@@ -56,6 +56,22 @@ fn a_crash_in_a_move_is_timed_to_the_peers_error() {
     assert_eq!(moves.collect::<Vec<_>>(), [(false, false), (true, true)]);
 }
 
+#[test]
+fn a_clients_wait_in_the_backlog_is_no_part_of_its_errors_time() {
+    for (victim, delay) in [(2, 4_200), (7, 5_700)] {
+        let (report, _) = run(|s| {
+            crate::connections::listener(s, "api");
+            let (client, _) = crate::connections::dial(s);
+            let read = s.begin_read(client);
+            s.wait(1_500);
+            s.strike(isolate(victim));
+            s.wait(4_200);
+            s.end(read, Err(Failure::Lost));
+        });
+        assert_eq!(report.errors[0].delay / MS, delay);
+    }
+}
+
 /// The standby's crash has nothing to do with the time of the ending.
 #[test]
 fn an_ending_is_timed_from_the_last_writers_close_though_that_returns_later() {
