@@ -89,3 +89,25 @@ The old mesh hid that, since it had given up those pairs 6,620 times, and a pair
 
 A node that joins compares its value with those in the roster, and refuses to start if most differ. Taking the cluster's value would have allowed no change at all while one node runs. Taking the longest in the roster would have
 changed it in the middle of a fault, when that node's lease ended.
+
+## An independent test
+
+Eight real daemons, a debug build, on a busy machine. One node carried a pipeline's stage, a job's, a recipe, a door's worker and two library streams, and was struck for 12 s or more. Each case ran once.
+
+| fault | by default | under `give-up` 30 s |
+| --- | --- | --- |
+| `kill -9` | errors after 3.8 to 4.7 s | errors after 3.9 to 4.7 s |
+| A pause, a partition, a one-way cut | errors after 3.8 to 4.4 s; `attach` said so after 4.4 to 7.3 s | reported within 4.8 s, and every result right |
+| A wrong MTU | errors after 4.3 to 4.6 s; `attach` after 5.4 s | every result right, but see below |
+| A cut from three nodes, no UDP, 5% loss | no error or report | the same |
+| 400 kbit/s behind a queue of 2 s | reported, and nothing lost | the same |
+
+**A wrong MTU held stages in silence.** Only the node behind the filter misses its hubs, so only it knocks at its peers. By default its loss then tells them. Under 30 s it held its stages for 20 s, and `run` said nothing.
+The first cure counted that node's complaints, but its budget spaces them too widely, and the report flapped among 16 nodes. Now one complaint begins the peer's own trial.
+Idle peers then report after 6.1 s, among 8 to 60 simulated nodes. That is still late, and `idle_peers_report_a_wrong_mtu_in_time` is expected to fail.
+
+**The bench timed one error wrongly.** It gave 5.7 s for a client that was reset 4.2 s after a partition, since no worker had been seen to accept it, and so its 1.5 s in the backlog counted too. That history now gives 4.5 s at most.
+
+`workloads/partitions.toml` on 8 shared cores was overloaded throughout, with waits of two minutes. Under 30 s it failed none of 1,135,778 writes, and 1,537 reports were late. By default 2 errors were late.
+
+The test of rival standbys still catches its bug with the longer outage: with the cure taken out, 13 of 20 seeds fail, and 11 with the old outage.

@@ -14,6 +14,8 @@ pub const PINNED: &[(u64, &str)] = &[
     (4_000_700_138, "was still waiting"),
     // The rest have a longer `give-up`. A move is slow to end after a third node has lost power.
     (32_000_000_540, "had nothing in its way"),
+    // A writer moves to a node that already misses its reader, and has only the rest of that pair's time.
+    (31_000_000_031, "got Lost for Write"),
     // A report comes late among overlapping pauses and filters.
     (32_000_000_610, "was told nothing of it"),
     // A report stands for over 5 s after the faults have healed.
