@@ -117,7 +117,7 @@ at 10.67 s, and the holder dropped the stream only at 10.76 s, when it heard of 
 
 The checker allows `CutOff` in place of saved bytes only if another process shares the stream, since the queue should otherwise be with its reader. That rule was left as it is, and so was the core: a cure would have the queue travel with the move.
 `found::traced::the_only_reading_process_takes_its_saved_bytes_behind_a_wrong_mtu` plays the story and is expected to fail. The test after it reads again after the healing, and gets the 8 bytes. Without a large write ahead of the attach, the first read gets them.
-[Seed 3230011353](bug-some-fresh-seeds-fail.md) had much the same story before there were two verdicts.
+The defect is older than the two verdicts: at `c7121f03` that story gives the same `CutOff`, the same complaint of the checker, and the same 8 bytes afterwards.
 
 These are in `lab/sim/src/pinned.rs`. Their faults and reports were read, but their causes in the code were not traced.
 
@@ -133,3 +133,6 @@ These are in `lab/sim/src/pinned.rs`. Their faults and reports were read, but th
 | 35000000241 | 30 s | An opening by name waits for 9 s after a dead machine and the arbiter have come back. |
 
 The mesh's own seed 3162 has two one-way cuts that overlap, and is `mesh::a_loss_is_in_time_though_two_cuts_overlap`, which is expected to fail.
+
+An end that moves to a node which already misses its peer has a story too: `give_up::an_end_that_moves_to_a_node_which_misses_its_peer_has_the_whole_give_up`. Under a `give-up` of 30 s, a reader that moved 1.6 s into a one-way wrong MTU was lost 28.4 s later.
+Moves that began 2, 3, 10 or 20 s into that fault were refused, and lost nothing.

@@ -314,3 +314,19 @@ fn such_copies_take_turns_by_the_shared_budget() {
     assert_eq!(copied(&s), 8);
     s.finish();
 }
+
+/// The target has missed the writer's node for 1.6 s when the reader comes, and that time counts.
+#[test]
+#[should_panic(expected = "lost before its own give-up")]
+fn an_end_that_moves_to_a_node_which_misses_its_peer_has_the_whole_give_up() {
+    let mut s = limited(4, limits());
+    let (writer, reader) = s.pipe(0, 1);
+    s.pipe(0, 2);
+    let (from, to) = (vec![2], vec![0, 1, 3]);
+    s.strike(Fault::Cut { from, to, one_way: true, traffic: Traffic::Large });
+    s.run(1_600 * MS);
+    let moved = s.now();
+    assert_eq!(s.move_to(reader.process, 2), MoveOutcome::Completed);
+    s.run(moved + GIVE_UP - SECOND - s.now());
+    assert!(!s.status(writer).writing_lost, "the stream was lost before its own give-up");
+}
