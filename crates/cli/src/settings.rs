@@ -48,6 +48,13 @@ pub fn arguments() -> Result<Vec<OsString>> {
     // That is how make runs its SHELL.
     if crate::commands::is_for_a_shell(arguments.get(1..).unwrap_or_default()) {
         arguments.splice(1..1, ["sh".into(), "--".into()]);
+    } else if arguments.get(1).is_some_and(|it| it == "sh")
+        && let Some(at) = arguments.iter().position(|it| it == "-h")
+        && arguments[at + 1..].len() > 1
+        && Cli::command().try_get_matches_from(&arguments).is_err_and(|it| !it.use_stderr())
+    {
+        // Before a command, this is bash's option. To print our help would pass for the recipe's success.
+        arguments.insert(at, "--".into());
     }
     // What is wrong with the arguments themselves is left for the real parse to say.
     let matches = Cli::command().ignore_errors(true).try_get_matches_from(&arguments).ok();

@@ -13,12 +13,14 @@ fn it_takes_the_options_that_bash_does() {
         "-O extglob -ec",
         "+O extglob -fc",
         "-lc",
+        "-h -c",
+        "-e -h -c",
     ] {
         let recipe = "@echo $$- $$SHELLOPTS; shopt extglob login_shell || :";
         rig.write("Makefile", &format!(".SHELLFLAGS := {flags}\nall:\n\t{recipe}"));
-        let [ours, theirs] = ["driftline", "bash"]
+        let [ours, long, theirs] = ["driftline", "'driftline sh'", "bash"]
             .map(|it| bash(&rig, &format!("HOME=$PWD make SHELL={it}")).finish().expect(0, &[]));
-        assert_eq!(ours, theirs, "{flags}");
+        assert_eq!([&ours, &long], [&theirs; 2], "{flags}");
     }
 }
 
