@@ -358,9 +358,9 @@ fn a_fifo_that_is_opened_both_ways_by_a_hidden_name_is_that_machines_own() {
 #[should_panic(expected = "it has another machine's file")]
 fn a_worker_gets_no_other_machines_file_in_its_directory() {
     let machines = Machines::new();
-    machines.prefer("b");
     machines.ok("cordon a");
-    let script = "cd /srv/local; address=$($driftline serve --detach --name one --listen 127.0.0.1:0 \
-        --workers 1 -- cat data | grep -o '127.*') || exit 0; cat </dev/tcp/${address/://}";
-    assert!(machines.script(script).stdout != b"b\n", "it has another machine's file");
+    let script = "cd /srv/local; address=$($driftline serve --detach --name one --listen b=127.0.0.1:0 \
+        --workers 1 -- cat data | grep -o '127.*') && cat </dev/tcp/${address/://}";
+    let Ended { stdout, stderr, .. } = machines.script(script);
+    assert!(!matches!(&stdout[..], b"b\n" | b"c\n"), "it has another machine's file: {stderr}");
 }
