@@ -497,9 +497,13 @@ fn saved_output_outlives_the_death_of_a_standby_as_the_arbiter_forgets() {
     let dir = tempfile::tempdir().unwrap();
     let (rig, id, _) = start_and_fill_the_quota(dir.path());
     let inboxes = (0..rig.0.size()).flat_map(|it| client(&rig, it).inboxes(PATIENCE).unwrap());
-    let stdout = inboxes.filter(|it| it.shared).max_by_key(|it| it.queued_bytes).unwrap();
+    let shared = Vec::from_iter(inboxes.filter(|it| it.shared));
+    let stdout = shared.iter().max_by_key(|it| it.queued_bytes).unwrap();
+    // The output has a third copy too. The victim is the standby that it shares with the job's other streams.
+    let streams_on = |id: &&_| shared.iter().filter(|it| it.mirrors.contains(id)).count();
+    let victim = *stdout.mirrors.iter().max_by_key(streams_on).unwrap();
     let id_of = |node| client(&rig, node).info(PATIENCE).unwrap().identity.id;
-    let standby = (0..rig.0.size()).find(|&it| stdout.mirrors.contains(&id_of(it))).unwrap();
+    let standby = (0..rig.0.size()).find(|&it| id_of(it) == victim).unwrap();
     rig.0.kill_arbiter();
     rig.0.kill(standby);
     rig.0.restart_arbiter().unwrap();
