@@ -7,30 +7,12 @@
 use super::health::Health;
 use super::holder::Holder;
 use super::replication::Sequel;
-use crate::call::Direction;
+use super::report::Report;
 use crate::context::Context;
 use crate::id::{NodeId, ReferenceId};
 use crate::ledger::Seat;
 use crate::stream::Party;
 use crate::wire::ToReference;
-
-/// What the two kinds of end have last been told.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Report {
-    readers: Option<NodeId>,
-    writers: Option<NodeId>,
-    /// It stands until the standbys have this command, since the news of a loss waits for them.
-    until: u64,
-}
-
-impl Report {
-    fn to(self, seat: &Seat) -> Option<NodeId> {
-        match seat.direction() {
-            Direction::Read => self.readers,
-            Direction::Write => self.writers,
-        }
-    }
-}
 
 impl Holder {
     /// Tells the references what has changed. Follows every step.
