@@ -69,3 +69,9 @@ A PID namespace for each lane would end stray processes, but would change what t
 ## What is left
 
 `end_to_end` runs two benches at a time, so each new bench adds half its length. The first half is bound by CPU.
+
+## The audit runs alone
+
+On six cores beside two other lanes, at a load of 160 to 230 and with 12 to 16% of the time stolen by the host, the audit failed in two runs of three, one of them at c7121f03.
+Every finding was a move or a call that completed rightly after 5 to 8.5 s, and the audit itself marked others in those rounds as waits for a starved node. Its limits, plots and load are unchanged.
+It now has the machine to itself, which lengthens the whole run. That moves wait so long on starved nodes is a known issue of its own.

@@ -13,11 +13,12 @@ CORES = {
     "programs": 10,
     "clients": 10,
     "arbiter": 6,
-    "audit": 6,
     "end_to_end": 6,
     "rehearsal": 4,
     "daemons": 4,
     "rest": 4,
+    # It times every move and call of a whole cluster under faults, so on up to 32 cores it runs alone.
+    "audit": 32,
 }
 
 
