@@ -45,3 +45,7 @@ Twenty recipes at a quota of 6 were built in a shared and in an unshared directo
 
 `SHELL='driftline sh --target=$@'` failed for a target with a space or a `'`, as make splits `SHELL` into words, and under `.ONESHELL`, where make 4.3 takes all of `SHELL` for a path. Make exports a variable of its command line
 to each recipe, expanded for that target, so the manual now gives `DRIFTLINE_TARGET='$@'`.
+
+**One of those tests found a real bug, after a wrong guess.** It asserts that stderr tells of a background writer's loss, and failed 9 times in 24 on two cores. That was first put down to the test, which read a pipe,
+and it was changed to read a file. It failed again, and the file was empty. `run` lets go of its stderr once the stages' stderr has ended, and that stream can show the loss before the stage's socket does.
+So the message went to `/dev/null`. `run` now keeps its stderr if that stream has lost a writer.

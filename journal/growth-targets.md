@@ -6,7 +6,7 @@ Unless a row says otherwise, a result is from a debug build on one machine whose
 
 | target | result |
 | --- | --- |
-| The twelve new reproductions hold | Each held when its fix landed. |
+| The twelve new reproductions hold | Each held when its fix landed, and eleven were run again together and held. |
 | The older reproductions still hold | Only those of the changed areas were run. Two fail by a changed rule: a read-only directory in `$TMPDIR` is kept in `/var/tmp`, and a cordon outlasts a restart. A few could not be set up. |
 | Each kind has an oracle that fails at c7121f03 | Files, pids, services, lent connections and Python do. The third copy's fails with that copy turned off. Those of `--tmp` and of the register itself cannot run there. |
 | At most two entries of lost data, wrong answers and holes | **Missed.** There were 39. See [the list](../docs/known-issues.md) for those that are left; no hole is. Thirteen rows are now [differences](../docs/differences.md). |
@@ -22,8 +22,8 @@ Costs that were seen: nginx behind a door served 6,223 requests a second against
 | --- | --- |
 | The collapse, on one machine | Shown in the simulator only: 255,968 false losses among 480 nodes, and now none. No campaign of real processes shows it yet. |
 | No false loss in the design's first two cases | Met: 0 and 0, against 6,620 and 2,200. |
-| The third case no worse | **Missed:** 184 against 110. |
-| Under a `give-up` of 30 s, real work outlasts 12 s | Met by `patience::` for a pipeline, a job, a build and a door. `partitions.toml` failed 1 write of 1,190,401, which was not traced. |
+| The third case no worse | **Missed:** 184 against 110. Nodes that all stall for over 4.4 s now lose each other too. |
+| Under a `give-up` of 30 s, real work outlasts 12 s | Met by `patience::` for a pipeline, a job, a build and a door. `partitions.toml` failed 1 write of 1,190,401 in one run, which was not traced, and none of 1,135,778 in another, in which 1,537 reports were late. |
 | `half-with-faults.toml`: 20 ms and no violation | Not measured yet. |
 | Twice the capacity; one scheduler; reserved CPU; the watchdog's abort | Not begun. |
 | At most 5 late or needless errors in 100,000 seeds | **Missed:** 4 of 13,300 by default, and 16 of 8,866 under a long `give-up`. No byte was silently lost, repeated or misrouted. |

@@ -478,6 +478,12 @@ impl Leash {
         self.send_packet(&IN_FILE, &[files, &[file.as_fd()]].concat())
     }
 
+    pub fn has_hung_up(&self) -> bool {
+        let mut watch = [PollFd::new(self, PollFlags::empty())];
+        poll(&mut watch, Some(&Default::default())).is_ok()
+            && watch[0].revents().contains(PollFlags::HUP)
+    }
+
     /// For a warden, which may wait.
     pub fn send_now(&self, message: &impl Serialize, files: &[BorrowedFd]) -> io::Result<()> {
         self.send(message, files)?;

@@ -240,7 +240,9 @@ impl Pipes {
 
     /// After that, this command's own complaints are heard only while a stage holds standard error.
     pub fn let_go_of_stderr(&self) -> Result<()> {
-        if self.outlets.iter().any(|(numbers, copied)| numbers.contains(&2) && copied.is_all()) {
+        // A stream can show a stage's loss before its socket does, and that loss has yet to be told.
+        let has_ended = |it: &Copied| it.is_all() && !it.has_lost_writer.load(Ordering::SeqCst);
+        if self.outlets.iter().any(|(numbers, copied)| numbers.contains(&2) && has_ended(copied)) {
             output::await_notes(|| false);
             dup2_stderr(open_nothing()?)?;
         }
