@@ -24,16 +24,30 @@ Costs that were seen: nginx behind a door served 6,223 requests a second against
 | No false loss in the design's first two cases | Met: 0 and 0, against 6,620 and 2,200. |
 | The third case no worse | **Missed:** 184 against 110. Nodes that all stall for over 4.4 s now lose each other too. |
 | Under a `give-up` of 30 s, real work outlasts 12 s | Met by `patience::` for a pipeline, a job, a build and a door. `partitions.toml` failed 1 write of 1,190,401 in one run, which was not traced, and none of 1,135,778 in another, in which 1,537 reports were late. |
-| `half-with-faults.toml`: 20 ms and no violation | Not measured yet. |
+| `half-with-faults.toml`: 20 ms and no violation | **Missed, and worse than before.** See the table below. |
 | Twice the capacity; one scheduler; reserved CPU; the watchdog's abort | Not begun. |
 | At most 5 late or needless errors in 100,000 seeds | **Missed:** 4 of 13,300 by default, and 16 of 8,866 under a long `give-up`. No byte was silently lost, repeated or misrouted. |
 | The peak on 32 machines through two faults | Not run. It waits for the campaign on one machine. |
 | 10,000 nodes lose a tenth | **Missed:** one node sent 303 probes against a bound of 200, and the run stopped before it counted losses. |
 | `crates/mesh` under 4,200 lines; its page under 1,400 words | **Missed:** about 5,330, from 6,383. The page has 1,394. |
 
+Half the peak, with a thirty-second of its nodes killed and another cut off, ran three times in turn with c7121f03 on a quiet machine of 32 cores. The builds were release ones without LTO.
+The new code was the rewritten mesh just before its last fix. Nodes were overloaded for 37 to 48% of each run, and all six broke promises. No history was kept, so nothing is traced.
+
+| | c7121f03 | the two verdicts |
+| --- | --- | --- |
+| Errors without a cause | 2, 0, 0 | **13, 71, 31** |
+| Late errors | 25, 37, 59 | 107, 37, 59 |
+| The latest error, s | 5.9, 6.4, 6.7 | 6.4, **71.4, 66.3** |
+| Failed writes, of about 3 million | 8,126, 7,974, 8,025 | 7,866, 7,304, 7,819 |
+| p99 of untouched writes that meet a move, s | 13.0, 9.3, 9.3 | 10.8, 8.2, 10.0 |
+
+So the gain in the simulator does not carry over to nodes that are short of CPU. The simulated collapse is one of queues. A guess is that the deleted excuses for starvation are missed until the heartbeats have a reserved share.
+
 ## The number at the peak
 
-Not begun. The target is 5 ms.
+No work has begun, and the target is 5 ms. In the same comparison the peak was cut to 10 s, with a limit of 125 s for a run. c7121f03 gave 15.3 and 14.0 s, and once met the limit. The new code met it all three times,
+so it has no figure, and whether it is slower or stuck is unknown.
 
 ## Real pipelines at bash's speed; operation; copies and sockets
 
