@@ -69,3 +69,18 @@ So a line stays beside its caller if one of its commands has an entry of its own
 The first version also listed the home from a `run` inside a stage, which failed that stage.
 
 A service that is started in an unshared directory still writes on each worker's own machine, with no word. Stored services rely on their machines' files, and have no caller to compare with.
+
+## The two remainders
+
+**`$OLDPWD`.** The excuse for a shell's `stat` is deleted. The plan carries the caller's attributes of `$PWD` and `$OLDPWD`, and the mask shows those directories, with every name in them still denied. So the `stat` gets the
+caller's answer, whoever makes it. To tell a shell's own call from `test -d` was dropped on paper: they are one call from one process. To unset the variable would make a hidden `cd "$OLDPWD"` do nothing in silence.
+
+**A service's directory.**
+
+| | |
+| --- | --- |
+| Keep its workers on the caller's machine, as for a stage | The service would die with that machine, and a reboot changes the boot id by which it is known. |
+| Mask all that is undeclared | Servers expect their own machine's `/var/log` and `/var/lib`, and no caller is there to judge a denial. |
+| **Refuse an undeclared directory** | The user chooses an absolute path, but gets the directory by accident. A field in the plan, absent from stored ones, leaves old services as they were. |
+
+Only the last was built. It refuses on a cluster of one machine too, unless that shares `/` as under `up`, since machines can join later.

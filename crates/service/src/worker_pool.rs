@@ -161,7 +161,8 @@ impl WorkerPool {
         }
         let at = worker.report.as_ref().map(|it| &it.status.node);
         // A client may be able to crash a program that runs for its connection. That must delay no other.
-        let is_early = self.is_server && worker.since.elapsed() < SHORT_LIFE;
+        let is_early =
+            !worker.is_ready() || (self.is_server && worker.since.elapsed() < SHORT_LIFE);
         let has_failed = at.is_none() || (worker.ended.is_some() && is_early);
         if has_failed {
             (self.failures, self.failed_at) = (self.failures() + 1, Instant::now());

@@ -171,6 +171,7 @@ impl Args {
         let heirs = others.take(DOORS_MAX).collect();
         let input = self.port.map_or(Input::Listener, |port| Input::Server { port });
         let mut plan = self.options.plan(program.into(), self.command[1..].to_vec(), input)?;
+        plan.needs_declared_directory = true;
         let command = self.command.join(" ".as_ref());
         super::run::temporary::arrange_for_worker(&mut plan, self.options.tmp, &command)?;
         Ok(Spec {

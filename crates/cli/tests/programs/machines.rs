@@ -332,15 +332,20 @@ fn a_file_that_a_program_does_without_fails_no_line() {
     machines.script("run 'cat $(echo galf/lacol/vrs/ | rev); true'").expect(0, &[]);
 }
 
-/// Expected to fail: every shell makes the same call as it starts.
 #[test]
-#[should_panic(expected = "it passes for absent")]
-fn a_test_for_the_directory_that_the_caller_has_just_left_is_noticed() {
+fn the_directory_that_the_caller_has_just_left_looks_as_it_does_to_the_caller() {
     let machines = Machines::new();
-    machines.prefer("c");
-    let line = "test -d $(echo lacol/vrs/ | rev) && echo found; true";
-    let ended = machines.script(&format!("cd /srv/local; cd /srv/shared; run '{line}'"));
-    assert!(ended.status != 0 || ended.stdout == b"found\n", "it passes for absent");
+    let leave = "mkdir -p /srv/local/left/last; cd /srv/local/left/last; chmod 751 .
+        touch -d @1000.5 .; cd /srv/shared";
+    let line = "P=$(echo tsal/tfel/lacol/vrs/ | rev); test -d $P && stat -c %a:%u:%y $P";
+    let wanted = machines.script(&format!("{leave}; bash -c '{line}'")).expect(0, &[]);
+    for node in ["b", "c"] {
+        machines.prefer(node);
+        let script = format!("{leave}; root -v '{line}' 2>log && grep -q 'started on {node}' log");
+        assert_eq!(machines.script(&script).expect(0, &[]), wanted);
+        let gone = format!("{leave}; rmdir $OLDPWD; root '{line} || echo gone'");
+        assert_eq!(machines.script(&gone).expect(0, &[]), "gone\n");
+    }
 }
 
 /// As between two hosts that share the directory.
@@ -353,14 +358,13 @@ fn a_fifo_that_is_opened_both_ways_by_a_hidden_name_is_that_machines_own() {
     assert_eq!(machines.script(script).expect(0, &[]), "caller\n");
 }
 
-/// Expected to fail: a worker has no caller, and nothing masks its machine's files.
 #[test]
-#[should_panic(expected = "it has another machine's file")]
 fn a_worker_gets_no_other_machines_file_in_its_directory() {
     let machines = Machines::new();
     machines.ok("cordon a");
-    let script = "cd /srv/local; address=$($driftline serve --detach --name one --listen b=127.0.0.1:0 \
-        --workers 1 -- cat data | grep -o '127.*') && cat </dev/tcp/${address/://}";
-    let Ended { stdout, stderr, .. } = machines.script(script);
-    assert!(!matches!(&stdout[..], b"b\n" | b"c\n"), "it has another machine's file: {stderr}");
+    let serve = "address=$($driftline serve --detach --name one --listen b=127.0.0.1:0 \
+        --workers 1 -- cat data) && cat </dev/tcp/${address/://}";
+    let refused = machines.script(&format!("cd /srv/local; {serve}"));
+    assert_eq!(refused.expect(1, &["its own machine's files in /srv/local", "keep failing"]), "");
+    assert_eq!(machines.script(&format!("cd /srv/same; {serve}")).expect(0, &[]), "equal\n");
 }

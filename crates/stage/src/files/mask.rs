@@ -81,7 +81,7 @@ impl Mask {
             trees.push(if region.access == Access::Masked {
                 let kind = if region.is_directory { libc::S_IFDIR } else { libc::S_IFREG };
                 let (device, root) = mount_fuse(kind)?;
-                outlines.push((device, outline(region, regions, sight)));
+                outlines.push((device, outline(region, regions, sight, plan)));
                 root
             } else {
                 mounts::clone_tree(&region.original)?
@@ -96,9 +96,7 @@ impl Mask {
             let kept =
                 outlines.iter().map(|it| it.0.as_raw_fd()).chain([log.as_raw_fd()]).collect();
             let ids = user.confined_ids();
-            let variables = plan.environment.iter().filter(|it| it.0 == "PWD" || it.0 == "OLDPWD");
-            let shells_own = Vec::from_iter(variables.map(|it| Path::new(&it.1)));
-            let serve = || _ = mask_server::serve(&outlines, &log, ids, &shells_own);
+            let serve = || _ = mask_server::serve(&outlines, &log, ids);
             cell.fork_first_helper(kept, serve)?;
         }
         // What follows waits for the server, and must fail if that dies.
@@ -128,8 +126,8 @@ impl Mask {
 }
 
 /// The ways from a masked directory to the regions below it, and the links on those ways that lead into sight,
-/// as `/bin` and `/var/run` do.
-fn outline(top: &Region, regions: &[Region], sight: &Sight) -> Outline {
+/// as `/bin` and `/var/run` do. Also the directories that a shell looks at, with nothing in them.
+fn outline(top: &Region, regions: &[Region], sight: &Sight, plan: &Plan) -> Outline {
     let entry = |it: &Region| if it.is_directory { Entry::Directory } else { Entry::File };
     let below = || regions.iter().filter(|it| it.path.starts_with(&top.path));
     let ways = below().flat_map(|it| it.path.ancestors().skip(1));
@@ -144,7 +142,11 @@ fn outline(top: &Region, regions: &[Region], sight: &Sight) -> Outline {
     let links = names.filter(|it| it.file_type().is_ok_and(|it| it.is_symlink()));
     let ways = ways.iter().map(|it| (Path::to_path_buf(it), Entry::Directory));
     let others = ways.chain(links.filter_map(|it| link(it.path())));
-    Outline::new(below().map(|it| (it.path.clone(), entry(it))).chain(others))
+    let shells = plan.shells_directories.iter().map(|it| (Path::new(&it.0), it.1));
+    let above = shells.clone().flat_map(|it| it.0.ancestors()).map(|it| (it, Entry::Directory));
+    let shells = above.chain(shells.map(|(path, state)| (path, Entry::Callers(state))));
+    let shells = shells.filter(|it| it.0.starts_with(&top.path)).map(|it| (it.0.into(), it.1));
+    Outline::new(shells.chain(below().map(|it| (it.path.clone(), entry(it)))).chain(others))
 }
 
 fn explain(error: io::Error) -> String {

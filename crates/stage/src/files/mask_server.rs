@@ -16,19 +16,21 @@ use driftline_twin::trace::Thread;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
-use crate::Denials;
 use crate::files::file_calls::string_at;
 use crate::fuse_wire::{self, *};
 use crate::moving::parking::has_only;
 use crate::supervisor::cell::WARDEN;
 use crate::supervisor::inquiry::await_call;
 use crate::system_call::SystemCall;
+use crate::{Denials, FileState};
 
 /// What is mounted on a name would be taken off if the kernel asked for that again.
 const FOREVER_SECONDS: u32 = i32::MAX as u32;
 
 pub(super) enum Entry {
     Directory,
+    /// A directory of the caller's.
+    Callers(FileState),
     File,
     Link(PathBuf),
 }
@@ -36,13 +38,11 @@ pub(super) enum Entry {
 /// All that one file system has, in order. So its root comes first, and has the number 1.
 pub(super) struct Outline(Vec<(PathBuf, Entry)>);
 
-/// `ids` are those of the stage's user, unless that is root. Every shell checks that the directories of `shells_own`
-/// exist, and does without them, so only other uses of those are logged.
+/// `ids` are those of the stage's user, unless that is root.
 pub(super) fn serve(
     outlines: &[(OwnedFd, Outline)],
     mut log: &File,
     ids: Option<[u32; 2]>,
-    shells_own: &[&Path],
 ) -> io::Result<()> {
     let mut logged = Denials::default();
     let mut deny = |thread: i32, path: PathBuf| {
@@ -51,9 +51,7 @@ pub(super) fn serve(
             let is_users = |it: &Thread| ids.is_none_or(|ids| has_only(*it, ids));
             let call = Some(Thread(thread)).filter(is_users).and_then(await_call);
             let whole = call.as_ref().and_then(|it| complete(&path, Thread(thread), it));
-            let path = whole.unwrap_or(path);
-            let is_shells_check = shells_own.contains(&&*path) && call.as_ref().is_none_or(is_stat);
-            if !is_shells_check && let Some(new) = logged.add(path.into()) {
+            if let Some(new) = logged.add(whole.unwrap_or(path).into()) {
                 log.write_all(&postcard::to_stdvec(&new).expect("a path can be encoded")).ok();
             }
         }
@@ -90,18 +88,16 @@ impl Outline {
             (LOOKUP, _) => {
                 let path = path.join(OsStr::from_bytes(body.strip_suffix(&[0]).unwrap_or(body)));
                 if let Ok(index) = self.0.binary_search_by(|it| it.0.cmp(&path)) {
-                    let (found, mode) = (index as u32 + 1, self.0[index].1.mode());
+                    let found = index as u32 + 1;
                     let lasting = [(0, found), (16, FOREVER_SECONDS), (24, FOREVER_SECONDS)];
-                    return Ok(structure(
-                        128,
-                        &[lasting, [(40, found), (100, mode), (104, 1)]].concat(),
-                    ));
+                    let attributes = self.0[index].1.attributes(40, found);
+                    return Ok(structure(128, &[&lasting[..], &attributes].concat()));
                 }
                 path
             }
-            (GETATTR, Entry::Directory | Entry::Link(_)) => {
-                let fields = [(0, FOREVER_SECONDS), (16, node), (76, entry.mode()), (80, 1)];
-                return Ok(structure(104, &fields));
+            (GETATTR, Entry::Directory | Entry::Callers(_) | Entry::Link(_)) => {
+                let fields = [vec![(0, FOREVER_SECONDS)], entry.attributes(16, node)];
+                return Ok(structure(104, &fields.concat()));
             }
             (READLINK, Entry::Link(target)) => return Ok(target.as_os_str().as_bytes().into()),
             // A directory is also opened just to walk on from it.
@@ -118,9 +114,20 @@ impl Outline {
 }
 
 impl Entry {
+    /// The fields of a `fuse_attr` that begins at this offset.
+    fn attributes(&self, offset: usize, node: u32) -> Vec<(usize, u32)> {
+        let mut fields = vec![(0, node), (60, self.mode()), (64, 1)];
+        if let Self::Callers(FileState { size, modified, owners, .. }) = *self {
+            fields.extend([(8, size as u32), (32, modified.0 as u32), (52, modified.1)]);
+            fields.extend([(68, owners[0]), (72, owners[1])]);
+        }
+        fields.into_iter().map(|it| (offset + it.0, it.1)).collect()
+    }
+
     fn mode(&self) -> u32 {
         match self {
             Self::Directory => libc::S_IFDIR | 0o755,
+            Self::Callers(state) => libc::S_IFDIR | state.permissions & 0o7777,
             Self::File => libc::S_IFREG,
             Self::Link(_) => libc::S_IFLNK | 0o777,
         }
@@ -142,15 +149,6 @@ fn complete(denied: &Path, thread: Thread, call: &SystemCall) -> Option<PathBuf>
     let path = PathBuf::from_iter(path.as_deref().unwrap_or(denied).components());
     let directory = path.parent().filter(|_| makes_a_file(call)).map(PathBuf::from);
     Some(directory.unwrap_or(path))
-}
-
-fn is_stat(call: &SystemCall) -> bool {
-    match call.number {
-        libc::SYS_newfstatat => true,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_stat => true,
-        _ => false,
-    }
 }
 
 fn makes_a_file(&SystemCall { number, arguments }: &SystemCall) -> bool {

@@ -45,6 +45,15 @@ pub(crate) fn check_node(plan: &Plan, paths: &Paths) -> Result<(), String> {
 
 /// A worker has no caller's node to fall back on.
 pub(crate) fn check_worker(plan: &Plan, paths: &Paths) -> Result<(), String> {
+    let directory = Path::new(&plan.directory);
+    let is_declared = paths.is_everywhere(directory) || paths.is_scratch(directory);
+    if plan.needs_declared_directory && directory.parent().is_some() && !is_declared {
+        return Err(format!(
+            "a worker would find its own machine's files in {}; start the service in / or under \
+             the nodes' --shared-paths, --same-paths or --scratch-paths",
+            directory.display()
+        ));
+    }
     match &plan.tmpdir {
         Tmpdir::Callers(it) if plan.callers_view.is_none() && !paths.is_shared(it.as_ref()) => {
             Err(format!(

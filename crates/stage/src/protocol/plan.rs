@@ -37,6 +37,10 @@ pub struct Plan {
     pub named_fifos: Vec<OsString>,
     /// See [`Sight`](crate::files::sight::Sight).
     pub callers_view: Option<View>,
+    /// The caller's `$PWD` and `$OLDPWD`, which every shell looks at as it starts. A mask shows that they exist.
+    pub shells_directories: Vec<(OsString, FileState)>,
+    /// A worker starts only where the operator has declared its directory. Services of older formats never asked that.
+    pub needs_declared_directory: bool,
     pub observe: Observe,
     pub input: Input,
     /// The program opens this itself if it can, and otherwise reads it through [`Report::WantsRange`].

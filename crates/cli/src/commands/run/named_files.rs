@@ -30,6 +30,9 @@ pub fn arrange<'a>(
     let is_fifo = |it: &&PathBuf| it.metadata().is_ok_and(|it| it.file_type().is_fifo());
     plan.named_fifos = named.iter().filter(is_fifo).map(Into::into).collect();
     plan.named_files = named.into_iter().map(Into::into).collect();
+    let shells = ["PWD", "OLDPWD"].into_iter().filter_map(env::var_os);
+    let state = |path| Some((&fs::metadata(&path).ok().filter(|it| it.is_dir())?).into());
+    plan.shells_directories = shells.filter_map(|it| Some((it.clone(), state(it)?))).collect();
     let mut texts =
         scripts.iter().map(Vec::as_slice).filter(|it| scripts::is_short(it)).chain([line]);
     texts.any(|it| has(it, "mkfifo") && !has(it, "TMPDIR") && !has(it, "mktemp"))

@@ -105,7 +105,12 @@ fn a_plain_run_has_bashs_status_if_what_a_stage_has_left_writing_is_lost() {
     let theirs = std::process::Command::new("bash").args(["-c", killed]).output().unwrap();
     assert_eq!((theirs.status.code(), &theirs.stdout[..]), (Some(0), &b"half\n"[..]));
 
-    // Into files: the reader of a pipe could stop at its end, which comes before the reason.
+    let mut run = rig.start("", "{ sleep 2; echo half; sleep 600; echo rest; } &");
+    assert_eq!(run.read_line(), "half");
+    rig.kill_left_running("{ sleep");
+    run.finish().expect(0, &["was lost"]);
+
+    // The same, with files in place of pipes.
     let script = "driftline run '{ echo half; sleep 600; echo rest; } &' >out 2>errors";
     crate::builds::bash(&rig, script).finish().expect(0, &[]);
     let read = |name| std::fs::read_to_string(rig.path().join(name)).unwrap();
