@@ -75,3 +75,8 @@ A PID namespace for each lane would end stray processes, but would change what t
 On six cores beside two other lanes, at a load of 160 to 230 and with 12 to 16% of the time stolen by the host, the audit failed in two runs of three, one of them at c7121f03.
 Every finding was a move or a call that completed rightly after 5 to 8.5 s, and the audit itself marked others in those rounds as waits for a starved node. Its limits, plots and load are unchanged.
 It now has the machine to itself, which lengthens the whole run. That moves wait so long on starved nodes is a known issue of its own.
+
+## The tests of sockets have a lane
+
+`programs` took 835 s and `clients` 636, while the other twelve cores had nothing left to do after about 500. A fifth of the tests of `programs` are named `sockets::`, and those now run on the cores that come free.
+Each test still has a core. More threads than cores might gain more, but starved cores give false failures.

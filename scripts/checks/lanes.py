@@ -17,6 +17,8 @@ CORES = {
     "rehearsal": 4,
     "daemons": 4,
     "rest": 4,
+    # Those tests of `programs` have a lane of their own, to use the cores that shorter lanes leave.
+    "sockets": 8,
     # It times every move and call of a whole cluster under faults, so on up to 32 cores it runs alone.
     "audit": 32,
 }
