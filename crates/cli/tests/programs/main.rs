@@ -31,6 +31,7 @@ mod pids;
 mod pipelines;
 mod preload;
 mod recipes;
+mod ring;
 mod safe_defaults;
 #[allow(dead_code, reason = "it is shared with the other tests of the binary")]
 #[path = "../end_to_end/sandbox.rs"]

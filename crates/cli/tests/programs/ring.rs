@@ -1,0 +1,277 @@
+//! The oracle of stdio's ring: whichever way a block leaves a program, the bytes and their order are those under
+//! bash, and a flush returns only once they are saved. `scripts/stdio-walks` runs many more seeds.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+use std::{env, fs, thread};
+
+use rustix::process::Signal;
+
+use crate::Rig;
+use crate::sandbox::{BINARY, eventually, text};
+
+/// A line, and the caller's command around it, in which `{}` stands for the shell that runs the line.
+type Case<'a> = (&'a str, &'a str);
+
+/// Between stages, with and without stderr; into the caller's file; and into the caller's pipe.
+const WALKS: [Case; 4] = [
+    ("./walk $SEED $STEPS $PACE 2>&1 | cat", "{}"),
+    ("./walk $SEED $STEPS $PACE | cat", "{}"),
+    ("./walk $SEED $STEPS $PACE", "{} >>out 2>&1; cat out"),
+    ("./walk $SEED $STEPS $PACE", "{} 2>&1"),
+];
+/// It reads nothing until the writer's side has made the file `done`.
+const STALLED: &str = "{ until [ -e done ]; do sleep 0.02; done; cat >/dev/null; }";
+const RECORDS: usize = 100_000;
+const BLOCK_BYTES: usize = 4096;
+
+#[derive(PartialEq)]
+struct Outcome {
+    status: Option<i32>,
+    stdout: Vec<u8>,
+    stderr: Vec<u8>,
+    side: Vec<u8>,
+}
+
+fn prepared(rig: Rig) -> Rig {
+    rig.write("walk.c", include_str!("ring/walk.c"));
+    rig.write("cases.c", include_str!("ring/cases.c"));
+    compile(&rig, "-o walk walk.c");
+    compile(&rig, "-o cases cases.c");
+    rig
+}
+
+fn compile(rig: &Rig, arguments: &str) {
+    let mut cc = Command::new("cc");
+    cc.args(["-w", "-O1", "-pthread"]).args(arguments.split(' ')).current_dir(rig.path());
+    assert!(cc.status().unwrap().success());
+}
+
+fn read(rig: &Rig, name: &str) -> Vec<u8> {
+    fs::read(rig.path().join(name)).unwrap_or_default()
+}
+
+fn number_in(rig: &Rig, name: &str) -> usize {
+    text(&read(rig, name)).parse().unwrap()
+}
+
+fn exists(rig: &Rig, name: &str) -> bool {
+    rig.path().join(name).exists()
+}
+
+fn clean(rig: &Rig) {
+    for name in ["side", "out", "done", "ring", "ready", "go", "printed", "returned"] {
+        fs::remove_file(rig.path().join(name)).ok();
+    }
+}
+
+fn under(rig: &Rig, shell: &str, (line, caller): Case) -> Outcome {
+    clean(rig);
+    let command = caller.replace("{}", &format!("timeout -k 5 120 {shell} \"$LINE\""));
+    let mut bash = Command::new("bash");
+    bash.args(["-o", "pipefail", "-c", &command]).env("LINE", line).current_dir(rig.path());
+    bash.envs(rig.command("").get_envs().map(|(name, value)| (name, value.unwrap())));
+    let output = bash.stdin(Stdio::null()).output().unwrap();
+    let (stdout, stderr) = (output.stdout, output.stderr);
+    Outcome { status: output.status.code(), stdout, stderr, side: read(rig, "side") }
+}
+
+fn under_bash(rig: &Rig, case: Case) -> Outcome {
+    under(rig, "bash -o pipefail -c", case)
+}
+
+fn under_run(rig: &Rig, flags: &str, case: Case) -> Outcome {
+    under(rig, &format!("{BINARY} run {flags}"), case)
+}
+
+#[track_caller]
+fn assert_same(case: Case, ours: &Outcome, theirs: &Outcome) {
+    let same = ours.stdout.iter().zip(&theirs.stdout).take_while(|(one, two)| one == two).count();
+    let [ours_was, theirs_was] = [ours, theirs].map(|it| {
+        let complaint = text(&it.stderr[it.stderr.len().saturating_sub(400)..]);
+        (it.status, it.stdout.len(), it.side.len(), complaint)
+    });
+    assert!(
+        ours == theirs,
+        "{case:?} differs, at {same}: {ours_was:?}, and {theirs_was:?} in bash"
+    );
+}
+
+#[track_caller]
+fn assert_as_under_bash(rig: &Rig, case: Case) {
+    assert_same(case, &under_run(rig, "", case), &under_bash(rig, case));
+}
+
+/// Unless `WALK_SEEDS` has others, as `FIRST..END`.
+fn seeds(usual: Range<usize>) -> Range<usize> {
+    let given = env::var("WALK_SEEDS").ok();
+    let ends = given.as_ref().map(|it| it.split_once("..").unwrap());
+    ends.map_or(usual, |(first, end)| first.parse().unwrap()..end.parse().unwrap())
+}
+
+fn walk(seed: usize, steps: usize, pace: usize) -> (String, &'static str) {
+    let (line, caller) = WALKS[seed % WALKS.len()];
+    (line.replace("$SEED $STEPS $PACE", &format!("{seed} {steps} {pace}")), caller)
+}
+
+#[test]
+fn random_walks_through_stdio_print_what_they_do_under_bash() {
+    let rig = prepared(Rig::new());
+    for seed in seeds(0..24) {
+        let (line, caller) = walk(seed, 40, 0);
+        assert_as_under_bash(&rig, (&line, caller));
+    }
+}
+
+#[test]
+fn the_walks_notice_blocks_that_are_held_back() {
+    let rig = prepared(Rig::new());
+    compile(&rig, "-DHOLDS_BLOCKS -o holding walk.c");
+    for seed in 0..WALKS.len() {
+        let (line, caller) = walk(seed, 40, 0);
+        let planted = under_run(&rig, "", (&line.replace("./walk", "./holding"), caller));
+        assert!(planted.status == Some(0) && planted != under_bash(&rig, (&line, caller)));
+    }
+}
+
+fn walk_while_moving(rig: Rig, seeds: Range<usize>) {
+    let (rig, mut moves) = (prepared(rig), 0);
+    for seed in seeds {
+        let (line, caller) = walk(seed, 100, 3000);
+        // Its stderr is apart, so the notes of moves can be told from its output.
+        let is_told = seed % WALKS.len() == 0;
+        let flags = if is_told { "--churn 20 --verbose" } else { "--churn 20" };
+        let mut ours = under_run(&rig, flags, (&line, caller));
+        if is_told && ours.status == Some(0) {
+            moves += text(&std::mem::take(&mut ours.stderr)).matches(") moved from ").count();
+        }
+        assert_same((&line, caller), &ours, &under_bash(&rig, (&line, caller)));
+    }
+    assert!(moves > 0, "no walk was moved");
+}
+
+#[test]
+fn and_so_do_walks_that_move_by_twins() {
+    walk_while_moving(Rig::new(), seeds(100..105));
+}
+
+#[test]
+fn and_walks_that_move_by_criu() {
+    walk_while_moving(Rig::by_criu(), seeds(200..205));
+}
+
+#[test]
+fn a_kill_at_any_moment_leaves_the_blocks_that_a_pipe_would_have() {
+    let rig = prepared(Rig::new());
+    for seed in seeds(0..18) {
+        let (reader, caller) =
+            [(" | cat", "{}"), (" | { sleep 0.04; cat; }", "{}"), ("", "{} >out; cat out")]
+                [seed % 3];
+        let line = format!("./cases killed {}{reader}", 3000 + seed * 7919 % 27_000);
+        let ours = under_run(&rig, "", (&line, caller));
+        let made = usize::from_ne_bytes(read(&rig, "count").try_into().unwrap());
+        let got = (ours.stdout.len() / 16).saturating_sub(1);
+        let expected = String::from_iter((0..got).map(|it| format!("{it:015}\n")));
+        assert_eq!(ours.status, Some(0), "{line}: {}", text(&ours.stderr));
+        assert!(text(&ours.stdout) == expected + "end------------\n", "{line}");
+        assert!(
+            got.is_multiple_of(256) && (got..=got + 256).contains(&made),
+            "{line}: {got} of {made}"
+        );
+    }
+}
+
+#[test]
+fn no_flush_close_or_exit_returns_while_the_readers_node_is_paused() {
+    let rig = prepared(Rig::new());
+    let ways = "fflush fflush_all fclose fsync close dup2 write stderr exit _exit raw_close raw_exit \
+                kill sandbox";
+    for how in ways.split_whitespace() {
+        clean(&rig);
+        let job = rig.start("", &format!("./cases barrier {how} | wc -c"));
+        eventually("it has printed and flushed", || exists(&rig, "ready"));
+        let readers = rig.stage("wc")["node"].clone();
+        assert_ne!(readers, rig.stage("./cases")["node"]);
+        let node = rig.list("nodes").into_iter().find(|it| it["name"] == readers).unwrap();
+        let node = rustix::process::Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap();
+        rustix::process::kill_process(node, Signal::STOP).unwrap();
+        let state = || fs::read_to_string(format!("/proc/{}/stat", node.as_raw_pid())).unwrap();
+        eventually("the node has stopped", || state().contains(") T "));
+        rig.write("go", "");
+        thread::sleep(Duration::from_millis(150));
+        let has_returned = exists(&rig, "returned");
+        rustix::process::kill_process(node, Signal::CONT).unwrap();
+        assert!(!has_returned, "{how} has returned with unsaved bytes");
+        let bytes = number_in(&rig, "blocks") * BLOCK_BYTES + usize::from(how == "write");
+        assert_eq!(job.finish().expect(0, &[]), format!("{bytes}\n"), "{how}");
+    }
+}
+
+#[test]
+fn a_stalled_reader_stops_neither_signals_nor_other_processes() {
+    let rig = prepared(Rig::new());
+    for writer in [
+        "./cases alarm",
+        "./cases nonblocking",
+        "{ timeout 0.3 seq 1000000000; touch done; }",
+        "{ timeout -s KILL --foreground 0.3 seq 1000000000; touch done; }",
+        "{ seq 1000000000 & sleep 0.3; echo note >&2; /bin/true; kill $!; touch done; }",
+    ] {
+        assert_as_under_bash(&rig, (&format!("{writer} | {STALLED}"), "{}"));
+    }
+    assert_as_under_bash(&rig, ("./cases alarm", &format!("{{}} | {STALLED}")));
+}
+
+#[test]
+fn concurrent_writers_records_are_whole_and_in_order() {
+    let rig = prepared(Rig::new());
+    let processes = "{ for i in a b c; do ./cases records $i & done; wait; }";
+    let writers =
+        [("./cases threads", 4), ("./cases handler", 1), ("./cases forks", 5), (processes, 3)];
+    for (writer, count) in writers {
+        for case in [(&*format!("{writer} | cat"), "{}"), (writer, "{} >out; cat out")] {
+            let (ours, mut counts) = (under_run(&rig, "", case), BTreeMap::new());
+            for record in text(&ours.stdout).lines().filter(|&it| it != "handler--------") {
+                let next = counts.entry(record[..1].to_owned()).or_insert(0);
+                assert_eq!(record[1..], format!("{next:014}"), "{case:?}");
+                *next += 1;
+            }
+            assert_eq!(Vec::from_iter(counts.into_values()), vec![RECORDS; count], "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn a_lines_other_descriptors_keep_their_order_in_the_callers_file() {
+    let rig = prepared(Rig::new());
+    for case in [
+        ("./cases first | ./cases second", "{} >out 2>&1; cat out"),
+        ("./cases first | ./cases second", "{} >>out 2>>out; cat out"),
+        ("./cases first | ./cases second", "{} 2>&1"),
+        ("./cases third", "{} 3>&1"),
+        ("./cases third 3>&2", "{} >>out 2>>out; cat out"),
+    ] {
+        assert_as_under_bash(&rig, case);
+    }
+}
+
+#[test]
+fn broken_pipes_limits_cancellation_and_sandboxes_are_as_under_bash() {
+    let rig = prepared(Rig::new());
+    let sandboxed = ["before", "raw_before", "inherited", "during", "raw_during"]
+        .map(|it| format!("./cases sandbox {it} | cksum"));
+    let lines = [
+        "seq 1000000000 | grep 7 | head -n 100000 | cksum",
+        "./cases epipe | head -c 3000000 | wc -c",
+        "./cases wide | cksum",
+        "./cases cancel | cat >/dev/null",
+        "{ ulimit -f 1; seq 200000; } | cksum",
+        "{ ulimit -v 6000; seq 200000; } | cksum",
+        "{ for i in 1 2 3 4 5 6; do seq 50000; echo $i; done; } | cksum",
+    ];
+    for line in lines.into_iter().chain(sandboxed.iter().map(String::as_str)) {
+        assert_as_under_bash(&rig, (line, "{}"));
+    }
+}

@@ -1,0 +1,180 @@
+// Programs that print through stdio. The first argument names one. They talk to the test by making files.
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <locale.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#include <wchar.h>
+
+#define CASE(name) if (!strcmp(words[1], name))
+#define HOW(name) if (!strcmp(words[2], name))
+#define RECORDS 100000
+
+static char block[4096];
+
+// No library sees this call.
+static long raw(long call, long one, long two, long three) {
+    __asm__ volatile("syscall" : "+a"(call) : "D"(one), "S"(two), "d"(three) : "rcx", "r11", "memory");
+    return call;
+}
+static void touch(char *name) { mknod(name, S_IFREG | 0600, 0); }
+static void await(char *name) { while (access(name, F_OK)) usleep(1000); }
+static void nothing(int signal) {}
+static void mark(int signal) { int error = errno; write(1, "handler--------\n", 16); errno = error; }
+static void *records(void *name) { for (int i = 0; i < RECORDS; i++) printf("%c%014d\n", (int)(long)name, i); return 0; }
+static void *chatter(void *unused) { for (;;) { puts("line"); for (volatile int i = 0; i < 300; i++); } }
+static int put(void) { return fwrite(block, 1, sizeof block, stdout) == sizeof block; }
+static void complain(void) { fprintf(stderr, "%s\n", strerror(errno)), touch("done"), _exit(0); }
+
+static long writes(void) {
+    char text[300] = "";
+    int file = open("/proc/self/io", O_RDONLY);
+    read(file, text, sizeof text - 1), close(file);
+    return atol(strstr(text, "syscw:") + 6);
+}
+
+// Prints until eight blocks in a row have taken no `write`, and says whether that came about. Counts the blocks.
+static long blocks;
+static int find_ring(int tries) {
+    for (int i = 0, in_a_row = 0; i < tries; i++) {
+        long before = writes();
+        put(), blocks++, usleep(100);
+        in_a_row = writes() == before ? in_a_row + 1 : 0;
+        if (in_a_row == 8) return 1;
+    }
+    return 0;
+}
+
+// A strict sandbox allows no call that this program does not make. A loose one forbids only two.
+static void confine(int is_raw, int is_strict) {
+#define IF(call, verdict) BPF_JUMP(BPF_JMP | BPF_JEQ, SYS_##call, 0, 1), BPF_STMT(BPF_RET, SECCOMP_RET_##verdict)
+    struct sock_filter steps[] = {
+        BPF_STMT(BPF_LD | BPF_ABS, 0), IF(ioctl, KILL_PROCESS), IF(statx, KILL_PROCESS), IF(write, ALLOW), IF(exit_group, ALLOW),
+        BPF_STMT(BPF_RET, is_strict ? SECCOMP_RET_KILL_PROCESS : SECCOMP_RET_ALLOW)};
+    struct sock_fprog program = {sizeof steps / sizeof *steps, steps};
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    if (is_raw ? raw(SYS_seccomp, SECCOMP_SET_MODE_FILTER, 0, (long)&program) : prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &program)) abort();
+}
+
+int main(int count, char **words) {
+    memset(block, 'x', sizeof block);
+    CASE("killed") {
+        // The count is of records that `printf` has taken. A pipe has all whole blocks of them but perhaps the last.
+        int file = open("count", O_RDWR | O_CREAT | O_TRUNC, 0600);
+        ftruncate(file, 8);
+        volatile long *made = mmap(0, 8, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+        int worker = fork();
+        while (!worker) printf("%015ld\n", *made), ++*made;
+        usleep(atoi(words[2])), kill(worker, SIGKILL), wait(0);
+        write(1, "end------------\n", 16);
+    }
+    CASE("barrier") {
+        if (fork()) return wait(0), touch("returned"), 0;
+        if (find_ring(500)) touch("ring");
+        fflush(stdout), usleep(50000);
+        dprintf(creat("blocks", 0600), "%ld", blocks + 4), touch("ready"), await("go");
+        // Blocks of the caller's own memory leave nothing in the buffer.
+        static char two[8192];
+        fwrite(two, 1, sizeof two, stdout), fwrite(two, 1, sizeof two, stdout);
+        touch("printed");
+        HOW("fflush") fflush(stdout);
+        HOW("fflush_all") fflush(0);
+        HOW("fclose") fclose(stdout);
+        HOW("fsync") fsync(1);
+        HOW("close") close(1);
+        HOW("dup2") dup2(2, 1);
+        HOW("write") write(1, "x", 1);
+        HOW("stderr") write(2, "x", 1);
+        HOW("exit") exit(0);
+        HOW("_exit") _exit(0);
+        HOW("raw_exit") raw(SYS_exit_group, 0, 0, 0);
+        HOW("raw_close") raw(SYS_close, 1, 0, 0);
+        HOW("kill") raise(SIGKILL);
+        HOW("sandbox") confine(1, 0), fflush(stdout);
+        touch("returned"), raw(SYS_exit_group, 0, 0, 0);
+    }
+    CASE("has_ring") fputs(find_ring(500) ? "ring\n" : "strict\n", stderr);
+    CASE("ring_after_moves") {
+        for (char name[] = "0"; *name < '4'; ++*name) {
+            fprintf(stderr, "%s %s\n", find_ring(5000) ? "ring" : "strict", name);
+            while (access(name, F_OK)) put(), blocks++, usleep(50);
+        }
+        dprintf(creat("blocks", 0600), "%ld", blocks);
+    }
+    CASE("alarm") {
+        sigaction(SIGALRM, &(struct sigaction){.sa_handler = nothing}, 0), ualarm(300000, 300000);
+        while (put()) {}
+        complain();
+    }
+    CASE("nonblocking") {
+        fcntl(1, F_SETFL, O_NONBLOCK);
+        while (put()) {}
+        complain();
+    }
+    CASE("epipe") {
+        signal(SIGPIPE, SIG_IGN);
+        while (puts("line") != EOF) {}
+        complain();
+    }
+    CASE("cancel") {
+        pthread_t it;
+        pthread_create(&it, 0, chatter, 0), usleep(200000), pthread_cancel(it), pthread_join(it, 0), fputs("joined\n", stderr);
+    }
+    CASE("records") records((void *)(long)words[2][0]);
+    CASE("handler") {
+        sigaction(SIGALRM, &(struct sigaction){.sa_handler = mark, .sa_flags = SA_RESTART}, 0), ualarm(5000, 5000);
+        records((void *)'a'), ualarm(0, 0);
+    }
+    CASE("threads") {
+        pthread_t all[4];
+        for (long i = 0; i < 4; i++) pthread_create(all + i, 0, records, (void *)('a' + i));
+        for (int i = 0; i < 4; i++) pthread_join(all[i], 0);
+    }
+    CASE("forks") {
+        records((void *)'a'), fflush(stdout);
+        for (long i = 1; i < 4; i++) if (!raw(SYS_fork, 0, 0, 0)) records((void *)('a' + i)), exit(0);
+        records((void *)'e');
+        while (wait(0) > 0) {}
+    }
+    CASE("wide") {
+        setlocale(LC_ALL, "C.UTF-8");
+        for (int i = 0; i < 100000; i++) { wprintf(L"%d \u20ac\n", i); if (i % 30000 == 0) fflush(stdout), write(1, "<>", 2); }
+    }
+    CASE("sandbox") {
+        puts("first");
+        HOW("before") confine(0, 1);
+        HOW("raw_before") confine(1, 1);
+        HOW("inherited") fflush(stdout), confine(1, 0), execl(words[0], words[0], "records", "a", NULL);
+        records((void *)'a');
+        HOW("during") confine(0, 1);
+        HOW("raw_during") confine(1, 1);
+        records((void *)'b');
+    }
+    CASE("third") for (int i = 0; i < 100; i++) { for (int j = 0; j < 16; j++) put(); write(3, "third", 5); }
+    // These two take turns, as stages of one line.
+    CASE("first") for (int i = 0; i < 100; i++) { while (unlink("go")) usleep(20); write(2, "first", 5), touch("ready"); }
+    CASE("second") for (int i = 0; i < 100; i++) { for (int j = 0; j < 16; j++) put(); touch("go"); while (unlink("ready")) usleep(20); }
+    CASE("careless") { for (int i = atoi(words[2]); i--;) put(); }
+    CASE("scribbler") {
+        // It spoils the head of its own ring. The node must live, and the stream must end.
+        char line[300];
+        unsigned long *head = 0;
+        find_ring(500);
+        for (FILE *maps = fopen("/proc/self/maps", "r"); fgets(line, sizeof line, maps);)
+            if (strstr(line, "/dev/zero")) head = (void *)strtoul(line, 0, 16);
+        for (int i = 0; head && i < 1000; i++) head[random() % 5 * 8] = (unsigned long)random() << random() % 40, usleep(50), i % 8 || write(1, "x", 1);
+        raw(SYS_exit_group, !head, 0, 0);
+    }
+}

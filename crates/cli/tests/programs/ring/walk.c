@@ -1,0 +1,120 @@
+// A random walk through stdio, whose output depends only on its seed and on where a pipe gets each block.
+//
+// Usage: walk SEED STEPS MICROSECONDS_BETWEEN_STEPS. It also writes to the file `side`, and leaves in `written`
+// how many bytes it and its children have passed to system calls.
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <pthread.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+static unsigned long state, serial;
+static char text[1 << 21], *self;
+static int pace, side;
+
+static unsigned draw(unsigned bound) {
+    state = state * 6364136223846793005UL + 1442695040888963407UL;
+    return (state >> 33) % bound;
+}
+
+// No library sees this call.
+static long raw(long call, long one, long two) {
+    __asm__ volatile("syscall" : "+a"(call) : "D"(one), "S"(two) : "rcx", "r11", "memory");
+    return call;
+}
+
+static void piece(unsigned size, FILE *to) { fwrite(text + draw(4096), 1, size, to); }
+
+static void *burst(void *unused) {
+    switch (draw(5)) {
+    case 0: for (int i = draw(20000); i--;) printf("%lu\n", serial++); break;
+    case 1: for (int i = draw(90000); i--;) putchar('a' + serial++ % 26); break;
+    case 2: for (int i = draw(40); i--;) piece(4096 * (1 + draw(4)), stdout); break;
+    case 3: piece(draw(draw(8) ? 70000 : 1500000), stdout); break;
+    case 4: for (int i = draw(3000); i--;) piece(draw(200), stdout); break;
+    }
+    return 0;
+}
+
+static void end(int depth) {
+    char seed[24];
+    sprintf(seed, "%u", draw(1 << 30));
+    switch (draw(8)) {
+    case 0: _exit(0);
+    case 1: raw(SYS_exit_group, 0, 0);
+    case 2: raw(SYS_kill, getpid(), SIGKILL);
+    case 3: if (depth < 2) execl(self, self, seed, "6", "0", "2", NULL);
+    case 4: fclose(stdout);
+    case 5: close(1);
+    }
+    exit(0);
+}
+
+// Standard output leads elsewhere for a while.
+static void divert(void) {
+    int kept = dup(1);
+    switch (draw(3)) {
+    case 0: raw(SYS_dup2, draw(2) ? side : 2, 1); break;
+    case 1: dup2(draw(2) ? side : 2, 1); break;
+    case 2: raw(SYS_close, 1, 0), dup(side); break;
+    }
+    burst(0);
+    raw(SYS_dup2, kept, 1), close(kept);
+}
+
+static void change_buffer(void) {
+    static char room[3][40000];
+    static int turn;
+    fflush(stdout), setvbuf(stdout, room[turn++ % 3], _IOFBF, (int[]){4096, 8192, 32768, 5000}[draw(4)]);
+}
+
+static void walk(int steps, int depth) {
+    while (steps--) {
+        pthread_t thread;
+        FILE *other;
+        int child;
+        burst(0);
+        if (pace) usleep(pace);
+        switch (draw(22)) {
+        case 0: fflush(stdout); break;
+        case 1: fflush(0); break;
+        case 2: write(1, "<write>", 7); break;
+        case 3: write(1, text, 4096 * (1 + draw(30))); break;
+        case 4: case 5: fprintf(stderr, "<stderr %lu>\n", serial); break;
+        case 6: case 7:
+            if (depth >= 2) break;
+            child = draw(2) ? fork() : raw(SYS_fork, 0, 0);
+            if (!child) state++, walk(draw(5), depth + 1), end(depth + 1);
+            waitpid(child, 0, 0);
+            break;
+        case 8: system("echo child; echo its error >&2"); break;
+        case 9: case 10: case 11: divert(); break;
+        case 12: pthread_create(&thread, 0, burst, 0), pthread_join(thread, 0); break;
+        case 13: other = fdopen(dup(1), "w"), piece(draw(30000), other), fclose(other); break;
+        case 14: other = fopen("/dev/stdout", "a"), piece(draw(30000), other), fclose(other); break;
+        case 15: if (!draw(3)) change_buffer(); break;
+        }
+    }
+}
+
+int main(int count, char **words) {
+    self = words[0], state = atol(words[1]), pace = atoi(words[3]);
+    side = open("side", O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
+    for (int i = 0; i < sizeof text; i++) text[i] = i < 1 << 16 ? draw(50) ? 'A' + draw(26) : '\n' : text[i - 65521];
+    int depth = count > 4 ? atoi(words[4]) : 0, child = depth ? 0 : fork();
+#ifdef HOLDS_BLOCKS
+    // The oracle must notice a program whose blocks leave later than they would for a pipe.
+    static char held[1 << 18];
+    setvbuf(stdout, held, _IOFBF, sizeof held);
+#endif
+    if (!child) walk(atoi(words[2]), depth), end(depth);
+    waitpid(child, 0, 0);
+    write(1, "<end>\n", 6);
+    long written = 0;
+    fscanf(fopen("/proc/self/io", "r"), "rchar: %*d wchar: %ld", &written);
+    fprintf(fopen("written", "w"), "%ld", written);
+}
