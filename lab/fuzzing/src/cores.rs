@@ -227,6 +227,7 @@ fn request(choices: &mut Choices) -> Request {
         12 if detail & 48 == 48 => Request::Redeem(one),
         12 if detail & 32 != 0 => Request::GiveBack { to: one, bytes: [0, 1, 16, 20][variant] },
         12 => Request::Recover(one),
+        13 if one.0 % 2 == 1 => Request::HalfClose(one, end),
         13 => Request::Shutdown(one, end),
         14 => Request::Close(one),
         15 => Request::Status(one),

@@ -413,6 +413,11 @@ impl Calls<'_> {
             }
             Request::Recover(from) => self.read(call, from, Want::SetAside),
             Request::Shutdown(descriptor, direction) => self.shut_down(call, descriptor, direction),
+            Request::HalfClose(descriptor, direction) => {
+                let half = self.half(descriptor, direction)?;
+                self.endpoints.references.update(self.cx, half, Reference::half_close);
+                Ok(Started::Replied(Reply::Done))
+            }
             Request::Forfeit(descriptor) => {
                 let reader = self.half(descriptor, Direction::Read)?;
                 self.endpoints.references.update(self.cx, reader, |reader, _| reader.forfeit());
@@ -462,7 +467,13 @@ impl Calls<'_> {
         let full = !listens && self.endpoints.references.len() >= self.cx.limits.references_max;
         let makes = references_made(request);
         let full = full || self.cx.budget.is_crowded_out(self.process.account, makes);
-        if !self.cx.budget.has_references_for(self.process.account, makes) {
+        let is_half_closed = |&&it: &&Descriptor| {
+            let description = self.process.descriptors.get(it);
+            description.is_some_and(|it| self.endpoints.halves(it).any(Reference::is_half_closed))
+        };
+        if let Some(&descriptor) = copied_by(request).iter().find(is_half_closed) {
+            Some(CallError::BadDescriptor(descriptor))
+        } else if !self.cx.budget.has_references_for(self.process.account, makes) {
             Some(CallError::OverQuota(self.cx.budget.quota.references))
         } else {
             ((crowded && !frees) || (full && makes > 0) || self.shares_too_much(request))
@@ -472,11 +483,10 @@ impl Calls<'_> {
 
     /// Whether the call would make queues shared that could not be copied again in time.
     fn shares_too_much(&self, request: &Request) -> bool {
-        let copied = match request {
-            Request::Duplicate(descriptor) => std::slice::from_ref(descriptor),
-            Request::Write { pass, .. } if !pass.is_empty() => pass,
-            _ => return false,
-        };
+        let copied = copied_by(request);
+        if copied.is_empty() {
+            return false;
+        }
         let readers = copied.iter().filter_map(|&it| self.half(it, Direction::Read).ok());
         let inboxes =
             readers.filter_map(|it| Some(self.endpoints.references.get(it)?.tether.inbox));
@@ -681,6 +691,15 @@ impl Calls<'_> {
             self.complete(other, Err(CallError::Cancelled));
         }
         self.close(call, &self.process.descriptors.keys())
+    }
+}
+
+/// The descriptors of which the call makes duplicates.
+fn copied_by(request: &Request) -> &[Descriptor] {
+    match request {
+        Request::Duplicate(descriptor) => std::slice::from_ref(descriptor),
+        Request::Write { pass, .. } => pass,
+        _ => &[],
     }
 }
 

@@ -18,6 +18,7 @@ mod flooding;
 mod found;
 mod give_up;
 mod giving_up;
+mod half_closes;
 mod idle_paths;
 mod known;
 mod late;

@@ -289,48 +289,21 @@ fn such_a_program_gets_a_reset_and_lives() {
     assert_eq!(loses_its_anchor_unsealed().status, 0, "it was killed");
 }
 
-/// Both sides of a connection that the client half closes, and then closes with bytes unread.
-const LATE_RESET: &str = "
-import os, select, socket, sys, time
-side, _, address, shuts = sys.argv[1:]
-def step(done, following):
-    open(done, 'w').close()
-    while not os.path.exists(following): time.sleep(0.01)
-def has(event, seconds):
-    poller = select.poll(); poller.register(it, event); return poller.poll(1000 * seconds)
-os.umask(0)
-if side == 'server':
-    listener = socket.create_server(address, family=socket.AF_UNIX); step('server.listening', '.')
-    it = listener.accept()[0]; it.send(b'unread'); has(select.POLLRDHUP, 60)
-    if shuts == 'both': it.shutdown(socket.SHUT_WR)
-    step('ended', 'closed')
-    began, patience = time.monotonic(), 2 if shuts == 'both' else 60
-    while not (error := it.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)) and time.monotonic() < began + patience: time.sleep(0.01)
-    print('reset' if error else 'clean')
-else:
-    it = socket.socket(socket.AF_UNIX); it.connect(address); has(select.POLLIN, 60); it.shutdown(socket.SHUT_WR)
-    step('shut', 'ended'); shuts == 'both' and has(select.POLLRDHUP, 60); it.close(); step('closed', '.')
-";
-
-fn a_late_reset_is_the_kernels_at_a_declared_path(shuts: &str) {
-    for hosts in [["", ""], DECLARED] {
-        let rig = rig();
-        rig.write("late.py", LATE_RESET);
-        let line = |words| format!("/usr/bin/python3 late.py {words} {shuts}");
-        let [server, client] = start_both(&rig, hosts, "unix", line);
-        client.finish().expect(0, &[]);
-        assert_eq!(server.finish().expect(0, &[]), "reset\n", "{hosts:?} has had no reset");
-    }
+/// Compares with the kernel what each side sees of a close that follows any shutdowns.
+fn late_closes_are_the_kernels_at_a_declared_path(moves: Moves) {
+    let rig = rig();
+    rig.write("endings.py", include_str!("late_closes.py"));
+    let plain = seen(&rig, "unix", ["", ""], Moves::Never);
+    assert!(plain.iter().all(|it| it.contains("WR WR unread: reset")), "{plain:?}");
+    assert_eq!(seen(&rig, "unix", DECLARED, moves), plain);
 }
 
 #[test]
-fn a_close_with_bytes_unread_resets_a_declared_connection_after_a_half_close() {
-    a_late_reset_is_the_kernels_at_a_declared_path("client");
+fn a_close_with_bytes_unread_resets_a_declared_connection_after_any_shutdowns() {
+    late_closes_are_the_kernels_at_a_declared_path(Moves::Never);
 }
 
-/// Expected to fail: its stream has then ended both ways, and a peer on the client libraries could take no second.
 #[test]
-#[should_panic(expected = "end.sock\"] has had no reset")]
-fn so_it_does_after_both_sides_have_shut_down() {
-    a_late_reset_is_the_kernels_at_a_declared_path("both");
+fn so_it_does_if_both_sides_move_in_between() {
+    late_closes_are_the_kernels_at_a_declared_path(Moves::Before);
 }

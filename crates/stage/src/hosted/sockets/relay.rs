@@ -127,6 +127,8 @@ struct ToStream {
     /// Waits for the stream's reader to go, and then asks whether that was lost.
     watching: Option<CallId>,
     has_no_reader: bool,
+    /// What that has found. Only a declared connection has a reader that goes in two steps.
+    peer: Peer,
     /// It has gone. What the socket brings is discarded, as its program may read only once it has sent all.
     is_refused: bool,
     has_discarded: bool,
@@ -137,6 +139,16 @@ struct ToStream {
     /// How much, and since when, while the socket took nothing.
     #[serde(skip)]
     discarded: Option<(usize, Instant)>,
+}
+
+/// The other side of the stream.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Peer {
+    #[default]
+    Reading,
+    /// It has shut down for reading, and may yet close with bytes unread.
+    HalfClosed,
+    Gone,
 }
 
 /// How the socket's peer has stopped sending.
@@ -402,6 +414,7 @@ impl Relay {
     }
 
     fn send(&mut self, socket: &Socket, ready: PollFlags) {
+        let is_declared = self.is_declared();
         let Self { to_socket, to_stream, .. } = self;
         let has_stopped = || socket.is_unix && to_socket.pieces.is_empty() && refuses_bytes(socket);
         to_socket.is_refused |=
@@ -436,9 +449,14 @@ impl Relay {
         if to_socket.is_refused {
             self.drop_pieces();
         } else if to_socket.has_ended && to_socket.pieces.is_empty() && !self.is_lost {
-            if !to_socket.is_shut {
-                // A program that has read the end of a peer that has closed must not be able to send.
-                let is_closed = socket.is_unix && to_stream.is_refused && !to_socket.ends_in_reset;
+            // A program that has read the end of a peer that reads no more must not be able to send. While a
+            // reset may follow, only `pass_refusal` can see to that.
+            if to_stream.peer == Peer::HalfClosed && to_stream.ending.is_none() {
+                return;
+            } else if !to_socket.is_shut {
+                let has_gone =
+                    if is_declared { to_stream.peer == Peer::Gone } else { to_stream.is_refused };
+                let is_closed = socket.is_unix && has_gone && !to_socket.ends_in_reset;
                 shutdown(socket, if is_closed { Shutdown::Both } else { Shutdown::Write }).ok();
             }
             to_socket.is_shut = true;

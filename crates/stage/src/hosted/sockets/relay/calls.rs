@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use driftline_core::{CallError, CallId, Descriptor, Direction, Interest, Reply, Request, Status};
 
-use super::{Connecting, Ending, READ_BYTES_MIN, Relay, Role, ToSocket};
+use super::{Connecting, Ending, Peer, READ_BYTES_MIN, Relay, Role, ToSocket};
 use crate::hosted::sockets::records::{self, Kind};
 use crate::hosted::sockets::table::Caller;
 
@@ -15,9 +15,16 @@ impl Relay {
         }
         let Some(stream) = self.stream else { return };
         let (next_read, awaits_receipt) = (self.next_read(), self.awaits_receipt());
-        let is_short = self.is_short();
+        let (is_short, is_declared) = (self.is_short(), self.is_declared());
         self.control.iter_mut().for_each(|it| it.call(caller, !self.is_closed));
-        let Self { to_socket, to_stream, .. } = self;
+        let Self { to_socket, to_stream, socket, .. } = self;
+        // While a program has its socket, a close may still reset either side.
+        let shut_down = |direction| match &*socket {
+            Some(socket) if is_declared && !socket.has_peer_closed() => {
+                Request::HalfClose(stream, direction)
+            }
+            _ => Request::Shutdown(stream, direction),
+        };
         let is_ending = to_stream.ending == Some(Ending::Clean)
             && to_stream.writes.is_empty()
             && !to_stream.is_refused
@@ -25,7 +32,7 @@ impl Relay {
         if is_ending && self.role == Role::Anchor && self.is_unix && !self.is_closed {
             to_stream.writes.push_back(records::encode(Kind::End, &[]));
         } else if is_ending && (awaits_receipt || !self.is_closed || to_stream.was_reset) {
-            caller.cx.call(Request::Shutdown(stream, Direction::Write));
+            caller.cx.call(shut_down(Direction::Write));
         }
         if let (Some(data), None) = (to_stream.writes.front().cloned(), to_stream.writing) {
             let write = Request::Write { to: stream, data, pass: Vec::new(), chained: false };
@@ -39,7 +46,7 @@ impl Relay {
             // A peer that is blocked in a write would never get round to reading the rest.
             if !std::mem::replace(&mut to_socket.has_told_refusal, true) {
                 to_socket.reading.inspect(|&(call, _)| caller.cx.cancel(call));
-                caller.cx.call(Request::Shutdown(stream, Direction::Read));
+                caller.cx.call(shut_down(Direction::Read));
             }
         } else if let Some(max) = next_read {
             to_socket.reading = Some((caller.call(Request::Read { from: stream, max }), max));
@@ -47,11 +54,18 @@ impl Relay {
         // A Unix socket's peer learns of a refusal before it writes, and any other only of a close.
         let is_watched = (to_socket.has_ended || self.is_unix) && to_stream.ending.is_none()
             || self.role == Role::Anchor && self.is_unix;
-        if is_watched && !to_stream.is_refused && to_stream.watching.is_none() {
-            to_stream.watching = Some(caller.call(match to_stream.has_no_reader {
-                false => Request::Wait(vec![(stream, Interest::Broken)]),
-                true => Request::Status(stream),
-            }));
+        let is_watched = if is_declared {
+            to_stream.peer != Peer::Gone
+        } else {
+            is_watched && !to_stream.is_refused
+        };
+        if is_watched && to_stream.watching.is_none() {
+            to_stream.watching =
+                Some(caller.call(match (to_stream.peer, to_stream.has_no_reader) {
+                    (Peer::HalfClosed, _) => Request::Wait(vec![(stream, Interest::ConfirmedLoss)]),
+                    (_, false) => Request::Wait(vec![(stream, Interest::Broken)]),
+                    (_, true) => Request::Status(stream),
+                }));
         }
         self.account();
     }
@@ -93,15 +107,19 @@ impl Relay {
                 }
             }
         } else if self.to_stream.watching.take_if(is_it).is_some() {
+            let to_stream = &mut self.to_stream;
             match result {
-                Ok(Reply::Ready(_)) => self.to_stream.has_no_reader = true,
-                Ok(Reply::Status(Status { writing_lost: true, .. })) => {
-                    (self.to_stream.is_refused, self.to_socket.ends_in_reset) = (true, true);
+                Ok(Reply::Ready(_)) if !to_stream.has_no_reader => to_stream.has_no_reader = true,
+                Ok(Reply::Ready(_) | Reply::Status(Status { writing_lost: true, .. })) => {
+                    (to_stream.peer, self.to_socket.ends_in_reset) = (Peer::Gone, true);
                 }
-                _ => {
-                    self.to_stream.is_refused |= !is_passing && result != Err(CallError::Cancelled)
+                Ok(Reply::Status(Status { is_half_closed: true, .. })) => {
+                    to_stream.peer = Peer::HalfClosed
                 }
+                _ if is_passing || result == Err(CallError::Cancelled) => {}
+                _ => to_stream.peer = Peer::Gone,
             }
+            to_stream.is_refused |= to_stream.peer != Peer::Reading;
         } else if self.abandoning.take_if(is_it).is_some() && !is_passing {
             self.stream = None;
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use rustix::event::PollFlags;
 use rustix::net::{Shutdown, shutdown};
 
-use super::{Ending, Next, Relay, Role};
+use super::{Ending, Next, Peer, Relay, Role};
 use crate::hosted::sockets::records::{self, Kind};
 use crate::hosted::sockets::socket::Socket;
 use crate::sockets::socket_calls::readiness;
@@ -19,6 +19,11 @@ impl Relay {
     pub fn has_sent_in_vain(&self) -> bool {
         let is_short = self.to_stream.has_discarded || self.is_short();
         self.role == Role::Caller && self.is_unix && is_short && !self.delivery.is_told
+    }
+
+    /// It is at a declared path. Its peer may be a program on the client libraries, so it has one plain stream.
+    pub(super) fn is_declared(&self) -> bool {
+        self.is_unix && self.decoder.is_none()
     }
 
     fn hears_receipts(&self) -> bool {
@@ -47,10 +52,13 @@ impl Relay {
             return false;
         }
         // A server may yet reset its client, and a client its server until it has read what the anchor keeps.
-        let is_at_risk = self.role == Role::Caller && !self.is_deserted || socket.keeps_unread();
+        let is_at_risk = self.role != Role::Anchor && !self.is_deserted || socket.keeps_unread();
+        let is_open = match &self.control {
+            Some(control) => !control.has_ended,
+            None => self.is_declared() && self.to_stream.peer != Peer::Gone,
+        };
         self.to_socket.ends_in_reset
-            || self.control.as_ref().is_some_and(|it| !it.has_ended)
-                && (is_at_risk && !socket.has_peer_closed() || !socket.has_peer_read_all())
+            || is_open && (is_at_risk && !socket.has_peer_closed() || !socket.has_peer_read_all())
     }
 
     pub(super) fn note_if_told(&mut self, socket: &Socket) {
@@ -84,12 +92,18 @@ impl Relay {
     pub(super) fn pass_refusal(&mut self, socket: &Socket) -> Next {
         let Self { to_socket, to_stream, .. } = self;
         let is_idle = to_socket.reading.is_some() && to_socket.pieces.is_empty();
+        let is_known = to_stream.peer == Peer::HalfClosed;
         let is_due =
             to_stream.is_refused && to_stream.ending.is_none() && !to_stream.has_passed_refusal;
         // A server that waits for room to write would never read the rest.
-        if !(socket.is_unix && is_due && (!self.is_lost && is_idle || socket.blocks_peer())) {
+        if !(socket.is_unix
+            && is_due
+            && (!self.is_lost && (is_idle || is_known) || socket.blocks_peer()))
+        {
             return Next::Event;
-        } else if to_stream.refused_at.get_or_insert_with(Instant::now).elapsed() < REFUSE_AFTER {
+        } else if !is_known
+            && to_stream.refused_at.get_or_insert_with(Instant::now).elapsed() < REFUSE_AFTER
+        {
             return Next::Look;
         }
         to_stream.has_passed_refusal = true;
