@@ -1,6 +1,6 @@
 # A lock that names a pid excludes no other stage
 
-Status: fixed for `kill` and `pidfd_open`; see the last section
+Status: fixed for `kill`, `pidfd_open` and, but for static programs, `/proc`; see the last section
 
 **Found by** an independent test of `run` and make.
 
@@ -81,3 +81,29 @@ The code that disarmed the node's filter in CRIU's image is gone.
 To keep such a move, the warden would have to read each thread's filters and install them again on top of the node's. That was not built. A mistake would take a sandbox away in silence, and only root's single stages would gain.
 
 **By design, but a surprise.** In a cluster of several machines, a wait for a pid that another stage or the caller has given out ends with 125, at the latest when that process has gone.
+
+## Lookups in `/proc`
+
+`test -d /proc/$pid`, `ps -p` and psutil still called the holder of a lock dead. psutil does so even after `kill -0` has succeeded, if `/proc/PID/status` is missing or names another `Tgid`.
+
+Now the preloaded library asks the warden when such a lookup has failed with `ENOENT`, and the warden makes the judgement of `kill -0` (`supervisor/proc_lookups.rs`). For a process of the machine it passes a descriptor of the real directory, in which the library makes the call again.
+
+| choice | why |
+| --- | --- |
+| End the stage before the call returns, where `kill -0` would guess | A guess has no `cmdline`. A careful script compares that with its own name, and would take a made-up one for a stale lock. So it would any error, which is why a denied file ends the stage too. |
+| Take another stage's process from that stage's own `/proc` | The node's has another pid in `status`. Only the same user gets it, since `..` leads from there to that stage's mounts. |
+| Read the arguments of `ps` and `pgrep` | Both list all of `/proc` and compare the pids themselves, so no call names the one that they want. The library adds it to the listing, and their lookup of it is then judged like any other. |
+| Do not list all of the machine's processes | Their pids collide with the stage's, `pkill` would meet strangers, and the list would still lack the other machines. |
+
+**No cure was found for a program that the library does not reach,** such as a static one or Go's. These were considered, and none was built:
+
+| option | why not |
+| --- | --- |
+| Report `open` and `stat` in the seccomp filter | It cannot read a path, so every such call of every program would wait for the warden, and could fail with `EINTR`. |
+| An overlay with a FUSE layer below `/proc` | The kernel refuses to stack on procfs. |
+| fanotify or inotify | Neither has an event for a lookup that fails. |
+| FUSE at `/proc`, with links into the real one | `statfs`, `readlink /proc/self` and `O_NOFOLLOW` would differ for every program, and each lookup of a pid would wait for a helper. |
+| autofs, or a BPF program on the lookup | They take root, and options that this kernel lacks or that a node cannot count on. BPF cannot hold the call for an answer. |
+| A placeholder process for each pid of the machine | Hundreds of forks at each start, stale at once, and blind to other machines. |
+
+Also unseen are a symbolic link that leads into `/proc/PID`, and the C library's own lookups inside `glob` and `scandir`. Expected to fail: `pids::a_static_program_finds_a_plain_process_in_proc`.

@@ -8,6 +8,7 @@ use core::sync::atomic::AtomicBool;
 use core::sync::atomic::Ordering::Relaxed;
 
 use crate::file_log::log_opening;
+use crate::processes::{reaching, reaching_pointer};
 use crate::stat::{S_IFCHR, S_IFIFO, Stat};
 use crate::system::{self, AT_FDCWD, EINTR, errno};
 use crate::{lookups, start_times};
@@ -66,7 +67,12 @@ unsafe fn prepare_opening(directory: i32, path: Path) {
     }
 }
 
-unsafe fn open_with(directory: i32, path: Path, mut flags: i32, next: &dyn Fn(i32) -> i32) -> i32 {
+unsafe fn open_with(
+    directory: i32,
+    path: Path,
+    mut flags: i32,
+    next: &dyn Fn(Path, i32) -> i32,
+) -> i32 {
     // SAFETY: the caller's promise.
     unsafe {
         if is_denied_to_jvm(path, flags & !O_CLOEXEC == O_NOFOLLOW) {
@@ -77,7 +83,7 @@ unsafe fn open_with(directory: i32, path: Path, mut flags: i32, next: &dyn Fn(i3
             flags &= !O_APPEND;
         }
         loop {
-            let file = next(flags);
+            let file = reaching(directory, path, &|path| next(path, flags) as isize) as i32;
             if file >= 0 {
                 start_times::correct(file, path);
             }
@@ -104,7 +110,7 @@ unsafe fn is_not_to_append(directory: i32, path: Path) -> bool {
 unsafe fn open_stream(
     path: Path,
     mode: *const c_char,
-    next: &dyn Fn(*const c_char) -> usize,
+    next: &dyn Fn(Path, *const c_char) -> usize,
 ) -> usize {
     // SAFETY: the caller's promise.
     unsafe {
@@ -117,7 +123,7 @@ unsafe fn open_stream(
         let mode =
             plain.filter(|_| is_not_to_append(AT_FDCWD, path)).map_or(mode, |it| it.as_ptr());
         loop {
-            let stream = next(mode);
+            let stream = reaching_pointer(path, &|path| next(path, mode));
             if stream != 0 {
                 start_times::correct(start_times::file_of(stream), path);
             }
@@ -134,19 +140,19 @@ macro_rules! openings {
     ($open:ident, $openat:ident, $creat:ident, $fopen:ident) => {
         interpose! {
             pub fn $open(path: Path, flags: i32, mode: u32) -> i32 {
-                open_with(AT_FDCWD, path, flags, &|flags| next!($open(path, flags, mode) -> i32))
+                open_with(AT_FDCWD, path, flags, &|path, flags| next!($open(path, flags, mode) -> i32))
             }
 
             fn $openat(at: i32, path: Path, flags: i32, mode: u32) -> i32 {
-                open_with(at, path, flags, &|flags| next!($openat(at, path, flags, mode) -> i32))
+                open_with(at, path, flags, &|path, flags| next!($openat(at, path, flags, mode) -> i32))
             }
 
             fn $creat(path: Path, mode: u32) -> i32 {
-                open_with(AT_FDCWD, path, CREAT_FLAGS, &|_| next!($creat(path, mode) -> i32))
+                open_with(AT_FDCWD, path, CREAT_FLAGS, &|path, _| next!($creat(path, mode) -> i32))
             }
 
             fn $fopen(path: Path, mode: *const c_char) -> usize {
-                open_stream(path, mode, &|mode| next!($fopen(path, mode) -> usize))
+                open_stream(path, mode, &|path, mode| next!($fopen(path, mode) -> usize))
             }
         }
     };

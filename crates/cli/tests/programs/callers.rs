@@ -372,9 +372,7 @@ print(b'ended\\n' in run.stderr); run.kill()";
     assert_as_with_bash(&rig, &STRICT[..1], &["timeout 60 python3 caller.py $R"]);
 }
 
-/// Expected to fail: each stage has a pid namespace.
 #[test]
-#[should_panic(expected = "driftline run: ")]
 fn a_line_finds_that_the_pid_of_another_lives() {
     let script = r#"rm -f pid go; mkfifo pid go; $R 'echo $$ >pid; cat go; : first' &
         $R "grep -c 'firs[t]' /proc/$(cat pid)/cmdline"; echo $?; : >go; wait"#;

@@ -130,6 +130,73 @@ fn a_pid_that_another_machine_may_have_lives_and_fails_the_line_unless_a_flag_sa
     assert_as_with_bash(&rig, &STRICT, &[known]);
 }
 
+/// Ways to look for the process whose pid is in the file `pid`. Each succeeds only if it finds that.
+const LOOKUPS: [&str; 11] = [
+    "test -d /proc/$(<pid)",
+    "test -r /proc/$(<pid)/stat",
+    "grep -q sleep /proc/$(<pid)/cmdline",
+    "grep -qx Tgid:.$(<pid) /proc/$(<pid)/status",
+    "readlink -f /proc/$(<pid)/exe | grep -q sleep",
+    "ls /proc/$(<pid)/task",
+    "(p=$(<pid); cd /proc; cat ./$p/comm)",
+    "ps -o pid=,comm= -p $(<pid) | grep -w $(<pid).sleep",
+    "ps $(<pid)",
+    "pgrep -F pid",
+    "/usr/bin/python3 -c \"import os; os.stat(\\\"$(<pid)\\\", dir_fd=os.open(\\\"/proc\\\", 0))\"",
+];
+
+#[test]
+fn proc_and_ps_show_the_process_of_another_line_or_a_plain_shell_and_no_other() {
+    let rig = Rig::new();
+    let all = LOOKUPS.map(|it| format!("{{ {it}; }} >/dev/null 2>&1; echo $?;")).concat();
+    let script = |holder: &str| {
+        format!(
+            r#"rm -f began go; mkfifo began go
+            {holder} 'sleep 600 & until grep -q ^sleep /proc/$!/comm; do :; done
+                echo $! >pid; : >began; cat go; kill $!' &
+            cat began; $R '{all}'; : >go; wait"#
+        )
+    };
+    let of_nobody = format!("echo {UNKNOWN} >pid; $R '{all}'");
+    assert_as_with_bash(&rig, &STRICT, &[&script("$R"), &script("bash -c"), &of_nobody]);
+}
+
+#[test]
+fn a_line_that_looks_there_for_a_pid_of_another_machine_ends_before_it_can_act() {
+    let rig = with_another_machine();
+    rig.write("pid", UNKNOWN);
+    for lookup in LOOKUPS {
+        let line = format!("{{ {lookup}; }} >/dev/null 2>&1 || echo stale");
+        let named = format!("process {UNKNOWN}");
+        assert_eq!(rig.start("", &line).finish().expect(125, &[&named, "--unknown-pids"]), "");
+        assert_eq!(rig.start("--unknown-pids dead", &line).finish().expect(0, &[]), "stale\n");
+    }
+    let ordinary =
+        "sleep 0 & wait; ps -p $!; test -d /proc/$!; ps aux --width 4194304; ps -u 4194304
+        top -bn1; pgrep -f 4194304; ls -l /proc/[0-9]*/; test -e 4194304; true";
+    rig.start("", ordinary).finish().expect(0, &[]);
+}
+
+/// `start-stop-daemon` takes a process whose program it cannot find for a stranger's.
+#[test]
+fn so_does_one_that_may_not_read_what_it_wants_of_a_living_process() {
+    let rig = open_to_all();
+    let pid = std::process::id();
+    let line = format!("test -d /proc/{pid} && echo alive; readlink /proc/{pid}/exe || echo stale");
+    let ended = Job::start(as_nobody(&rig, "run").arg(line)).finish();
+    assert_eq!(ended.expect(125, &[&format!("process {pid}")]), "alive\n");
+}
+
+/// Expected to fail: the kernel tells nobody of a lookup that fails in `/proc`.
+#[test]
+#[should_panic(expected = "driftline run: ")]
+fn a_static_program_finds_a_plain_process_in_proc() {
+    let rig = Rig::new();
+    let source = "int main(int count, char **words) { return access(words[1], 0) != 0; }";
+    compile_with(&rig, "finder", source, &["-static"]);
+    assert_as_with_bash(&rig, &STRICT[..1], &[r#"$R "./finder /proc/$$"; echo $?"#]);
+}
+
 /// It has heard of all the others at once as it joined, and of none since.
 #[test]
 fn so_it_is_on_the_node_that_has_joined_last() {

@@ -174,6 +174,12 @@ pub(crate) enum FromWarden {
         /// It has asked about that one before.
         is_repeated: bool,
     },
+    /// The program has looked for this pid in `/proc`, and waits for an answer that nobody can give.
+    CannotShowPid {
+        pid: i32,
+        /// A process of this machine has it.
+        is_found: bool,
+    },
     Ready(Failure),
     Describe(Stat),
     /// Brings the thread's files `wchan` and `syscall`.

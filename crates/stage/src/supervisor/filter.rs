@@ -20,7 +20,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::geteuid;
 use rustix::thread::set_no_new_privs;
 
-use super::{Warden, group_signals, owners, pids};
+use super::{Warden, group_signals, owners, pids, proc_lookups};
 use crate::files::{file_calls, hosts};
 use crate::moving::holdings::{duplicate, field};
 use crate::protocol::leash::Leash;
@@ -179,7 +179,8 @@ impl Warden {
         rules.extend(self.observer.file_calls.iter().flat_map(|_| file_calls::rules()));
         rules.extend(self.cell.owners.iter().flat_map(|_| owners::rules()));
         rules.extend(self.hosts.iter().map(|_| hosts::RULE));
-        rules.extend(pids::RULES.into_iter().filter(|_| self.cell.has_namespaces()));
+        let about_pids = pids::RULES.into_iter().chain([proc_lookups::RULE]);
+        rules.extend(about_pids.filter(|_| self.cell.has_namespaces()));
         rules.extend(group_signals::RULES.into_iter().filter(|_| self.is_in_pipeline));
         (rules, is_needed)
     }
@@ -212,6 +213,7 @@ impl Warden {
                 calls.answer(&call, Some(Ok(())));
             }
             Some(call) if pids::includes(&call) => calls.answer(&call, self.answer_for_pid(&call)?),
+            Some(call) if proc_lookups::includes(&call) => self.answer_for_proc(&call, &calls)?,
             Some(call) if group_signals::includes(&call) => {
                 self.calls = Some(calls);
                 return self.on_group_call(call);
@@ -262,29 +264,39 @@ impl Listener {
             Some(Err(error)) => answer.error = -error.raw_os_error().unwrap_or(libc::EIO),
             Some(Ok(value)) => answer.val = value,
         }
-        self.request(libc::SECCOMP_IOCTL_NOTIF_SEND, &mut answer)
+        self.request(libc::SECCOMP_IOCTL_NOTIF_SEND, &mut answer).map(drop)
     }
 
     /// Gives the program `socket` in place of the caller's descriptor with this number.
     pub fn replace(&self, call: &Call, number: i32, socket: &OwnedFd) -> io::Result<()> {
         let info = call.thread.text(&format!("fdinfo/{number}"));
         let flags = field(&info, "flags:").and_then(|it| u32::from_str_radix(it, 8).ok());
+        let flags = flags.unwrap_or(0) & libc::O_CLOEXEC.cast_unsigned();
+        self.add(call, socket, Some(number), flags).map(drop)
+    }
+
+    /// Gives the caller a new descriptor, and returns its number.
+    pub fn give(&self, call: &Call, file: &OwnedFd) -> io::Result<i32> {
+        self.add(call, file, None, libc::O_CLOEXEC.cast_unsigned())
+    }
+
+    fn add(&self, call: &Call, file: &OwnedFd, number: Option<i32>, flags: u32) -> io::Result<i32> {
         let mut addition = libc::seccomp_notif_addfd {
             id: call.id,
-            flags: libc::SECCOMP_ADDFD_FLAG_SETFD as u32,
-            srcfd: socket.as_raw_fd().cast_unsigned(),
-            newfd: number.cast_unsigned(),
-            newfd_flags: flags.unwrap_or(0) & libc::O_CLOEXEC.cast_unsigned(),
+            flags: number.map_or(0, |_| libc::SECCOMP_ADDFD_FLAG_SETFD as u32),
+            srcfd: file.as_raw_fd().cast_unsigned(),
+            newfd: number.unwrap_or(0).cast_unsigned(),
+            newfd_flags: flags,
         };
         self.request(libc::SECCOMP_IOCTL_NOTIF_ADDFD, &mut addition)
     }
 
-    fn request<T>(&self, kind: libc::Ioctl, argument: &mut T) -> io::Result<()> {
+    fn request<T>(&self, kind: libc::Ioctl, argument: &mut T) -> io::Result<i32> {
         // SAFETY: each caller gives the structure that its kind of request reads and writes.
         let request = || match unsafe { libc::ioctl(self.0.as_raw_fd(), kind, &raw mut *argument) }
         {
             -1 => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
-            _ => Ok(()),
+            result => Ok(result),
         };
         Ok(rustix::io::retry_on_intr(request)?)
     }

@@ -17,6 +17,7 @@ pub(crate) mod owners;
 pub(crate) mod pids;
 pub(crate) mod plumbing;
 pub(crate) mod preload;
+pub(crate) mod proc_lookups;
 pub(crate) mod reserved_ids;
 pub(crate) mod size_limit;
 pub(crate) mod start;

@@ -43,6 +43,22 @@ pub(crate) struct GivenPids {
     laps: u8,
 }
 
+pub(super) enum Judgement {
+    /// The pid is the stage's own, or known to be nobody's.
+    AsTheKernelSays,
+    Lives(Holder),
+    /// Another machine may have it.
+    Unknown,
+}
+
+/// The process outside the stage that has a pid.
+pub(super) struct Holder {
+    /// In the node's `/proc`.
+    pub directory: PathBuf,
+    pub status: String,
+    pub is_of_stage: bool,
+}
+
 pub(super) fn includes(call: &Call) -> bool {
     let is_probe = call.number == libc::SYS_kill && call.arguments[1] as u32 == 0;
     !call.is_32_bit && (is_probe || call.number == libc::SYS_pidfd_open)
@@ -88,19 +104,14 @@ impl Warden {
     pub(super) fn answer_for_pid(&mut self, call: &Call) -> io::Result<Option<io::Result<()>>> {
         // A process group has the number of its leader.
         let pid = (call.arguments[0] as i32).saturating_abs();
-        if !self.is_foreign(pid, call) {
-            return Ok(None);
-        }
-        let holder = self.status_on_machine(pid);
-        if holder.is_none()
-            && (!self.pids.has_other_machines || self.pids.unknown == UnknownPids::Dead)
-        {
-            return Ok(None);
-        } else if call.number == libc::SYS_pidfd_open {
+        match self.judge_pid(pid, call) {
+            Judgement::AsTheKernelSays => return Ok(None),
             // There is no descriptor to give. Programs then go back to `kill`.
-            return Ok(Some(Err(Errno::PERM.into())));
-        } else if let Some(holder) = holder {
-            return Ok(Some(check_may_signal(&call.thread.text("status"), &holder)));
+            _ if call.number == libc::SYS_pidfd_open => return Ok(Some(Err(Errno::PERM.into()))),
+            Judgement::Lives(holder) => {
+                return Ok(Some(check_may_signal(&call.thread.text("status"), &holder.status)));
+            }
+            Judgement::Unknown => {}
         }
         if self.pids.unknown == UnknownPids::Fail && !is_jvms_cleanup(call) {
             let is_repeated = !self.pids.guessed.insert(pid);
@@ -111,8 +122,17 @@ impl Warden {
         Ok(Some(Ok(())))
     }
 
+    pub(super) fn judge_pid(&mut self, pid: i32, call: &Call) -> Judgement {
+        if !self.is_foreign(pid, call) {
+            return Judgement::AsTheKernelSays;
+        }
+        let is_known = !self.pids.has_other_machines || self.pids.unknown == UnknownPids::Dead;
+        let otherwise = if is_known { Judgement::AsTheKernelSays } else { Judgement::Unknown };
+        self.find_on_machine(pid).map_or(otherwise, Judgement::Lives)
+    }
+
     /// Whether the pid can only have come from outside the stage. A process of its own has ended, whoever else has that number.
-    fn is_foreign(&mut self, pid: i32, call: &Call) -> bool {
+    pub(super) fn is_foreign(&mut self, pid: i32, call: &Call) -> bool {
         let namespace = |who: &str| fs::read_link(format!("/proc/{who}/ns/pid")).ok();
         // While a program arrives, the only processes are CRIU's.
         let Some(root) = self.root else { return false };
@@ -123,14 +143,15 @@ impl Warden {
             && namespace(&call.thread.0.to_string()).is_none_or(|it| Some(it) == namespace("self"))
     }
 
-    /// That of the plain process with this pid, or else of another stage's. Stages have their machine's network, and a pid
+    /// The plain process with this pid, or else another stage's. Stages have their machine's network, and a pid
     /// namespace just below its own. As few are read as can be, since that borrows a process's memory.
-    fn status_on_machine(&self, pid: i32) -> Option<String> {
+    fn find_on_machine(&self, pid: i32) -> Option<Holder> {
         let all = PathBuf::from(self.nodes_proc.path(""));
-        let status_if_it = |process: PathBuf, depth: usize| {
+        let holder_if_it = |directory: PathBuf, depth: usize| {
             let status =
-                String::from_utf8_lossy(&fs::read(process.join("status")).ok()?).into_owned();
-            (numbers(&status, "NSpid:").get(depth..)? == [pid as u32]).then_some(status)
+                String::from_utf8_lossy(&fs::read(directory.join("status")).ok()?).into_owned();
+            let is_it = numbers(&status, "NSpid:").get(depth..)? == [pid as u32];
+            is_it.then_some(Holder { directory, status, is_of_stage: depth > 0 })
         };
         // Unlike the link in `ns`, anybody may look at this.
         let network = |process: &Path| process.join("net/unix").metadata().ok().map(|it| it.ino());
@@ -140,9 +161,9 @@ impl Warden {
             (namespace.is_none() || namespace != self.nodes_proc.namespace)
                 && network(process) == ours
         };
-        status_if_it(all.join(pid.to_string()), 0).or_else(|| {
+        holder_if_it(all.join(pid.to_string()), 0).or_else(|| {
             let others = cell::numbers(fs::read_dir(&all).ok()?).map(|it| all.join(it.to_string()));
-            others.filter(may_be_stages).find_map(|it| status_if_it(it, 1))
+            others.filter(may_be_stages).find_map(|it| holder_if_it(it, 1))
         })
     }
 }
@@ -155,7 +176,7 @@ fn is_jvms_cleanup(call: &Call) -> bool {
 }
 
 /// By the `status` of each.
-fn check_may_signal(sender: &str, receiver: &str) -> io::Result<()> {
+pub(super) fn check_may_signal(sender: &str, receiver: &str) -> io::Result<()> {
     match (&numbers(sender, "Uid:")[..], &numbers(receiver, "Uid:")[..]) {
         ([_, 0, ..], _) => Ok(()),
         ([ours @ .., _, _], [real, _, saved, _]) if ours.contains(real) || ours.contains(saved) => {
