@@ -1,6 +1,6 @@
 # A move changed a process's start time
 
-Status: fixed for the programs that the preloaded library reaches
+Status: fixed, in the end by a mount. The last section has that design; the library's is in `93ff0a8e`.
 
 **Found by** an independent test of real programs under moves.
 
@@ -28,3 +28,27 @@ A fanotify mark on `/proc` takes root and one more group for each stage, and doe
 
 **An independent test** found `ps -o lstart` and Java's `destroyForcibly` right under `--churn`. It found no sound way to refuse the move of a static reader either.
 The times of the file's inode tell that it was looked up, but not by whom, and the kernel may drop that inode at any time. That was not built.
+
+## The second fix: a mount for every program
+
+To refuse the move of a static reader would not have been enough. A lock file that bash writes before a move and a Go program checks after it has no static reader at the time of the move.
+So the time has to be kept for all, and only the file system reaches all.
+
+| option | outcome |
+| --- | --- |
+| inotify on the stage's `/proc` | Not built. A watch is on one directory, and that of a process does not exist before its birth. |
+| fanotify on that mount | Not built. It takes root and a group for each stage, and could only refuse. |
+| **A FUSE file mounted over `/proc/PID/stat` of each process that arrives** | Chosen. It replaces the library's copies, and its hooks on `lseek`, `pread`, `fseek` and `rewind`. |
+
+The first table's objections were weaker than they looked. The server is a child of the warden, and is started while the program still runs on the source. The last stop pays one lookup and one mount for each process; that cost was not measured.
+The warden reads the first thread's file under `task`, which is not covered.
+
+Three things needed care:
+
+- The kernel shows a process's addresses only to a reader that may trace it, and CRIU needs them. So the server reads the real file with the asking thread's ids and capabilities.
+- A user namespace may mount a `/proc` only while one is in sight in which nothing is covered. The server's own, uncovered copy is attached for that reason.
+- A node that is not root may have no right to `/dev/fuse`. It refuses a stage if the file of one of its processes has been looked up. `openat2` with `RESOLVE_CACHED` tells that without a lookup of its own,
+  since each stage has its own `/proc`. The kernel may drop a name from its cache, so the warden of such a node looks once a second and remembers.
+  A name that is dropped within that second, or on a source that has FUSE, is missed.
+
+**Tests.** `start_times::so_does_a_static_one` now passes. Three more cover the points above.

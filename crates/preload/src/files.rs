@@ -8,10 +8,10 @@ use core::sync::atomic::AtomicBool;
 use core::sync::atomic::Ordering::Relaxed;
 
 use crate::file_log::log_opening;
+use crate::lookups;
 use crate::processes::{reaching, reaching_pointer};
 use crate::stat::{S_IFCHR, S_IFIFO, Stat};
 use crate::system::{self, AT_FDCWD, EINTR, errno};
-use crate::{lookups, start_times};
 
 const EACCES: i32 = 13;
 pub const O_CLOEXEC: i32 = 0o2_000_000;
@@ -84,9 +84,6 @@ unsafe fn open_with(
         }
         loop {
             let file = reaching(directory, path, &|path| next(path, flags) as isize) as i32;
-            if file >= 0 {
-                start_times::correct(file, path);
-            }
             if file >= 0 || !must_open_again(directory, path) {
                 return file;
             }
@@ -124,9 +121,6 @@ unsafe fn open_stream(
             plain.filter(|_| is_not_to_append(AT_FDCWD, path)).map_or(mode, |it| it.as_ptr());
         loop {
             let stream = reaching_pointer(path, &|path| next(path, mode));
-            if stream != 0 {
-                start_times::correct(start_times::file_of(stream), path);
-            }
             if stream != 0 || !must_open_again(AT_FDCWD, path) {
                 return stream;
             }

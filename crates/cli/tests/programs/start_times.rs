@@ -2,8 +2,8 @@
 
 use super::shell::open_to_all;
 use super::signals::compile_with;
-use super::state::{moves, stays};
-use super::{Job, Rig};
+use super::state::{COMMAND, moves, start_by, stays};
+use super::{Job, Rig, as_nobody};
 
 /// Prints its parent's start time, as its C library's streams read that.
 const READER: &str = r#"int main() { char path[40]; long long ticks; sprintf(path, "/proc/%d/stat", getppid());
@@ -81,9 +81,48 @@ fn a_later_program_finds_the_same() {
     expect_same_start_time(&[]);
 }
 
-/// Expected to fail: the preloaded library does not reach it, and nothing tells the warden what it has read.
 #[test]
-#[should_panic(expected = "the start time has changed")]
 fn so_does_a_static_one() {
     expect_same_start_time(&["-static"]);
+}
+
+/// The kernel's file for the first thread is never covered, and has the same addresses.
+#[test]
+fn addresses_are_shown_to_just_those_readers_to_whom_the_kernel_shows_them() {
+    let code = "
+pause(); pid = os.getpid(); code = lambda path: open(f'/proc/{pid}/{path}').read().split()[25]
+assert code('stat') == code(f'task/{pid}/stat') != '1'
+if not os.fork(): os.setuid(65534); os._exit(code('stat') != '1')
+assert os.wait()[1] == 0";
+    let rig = Rig::new();
+    let job = start_by(&rig, rig.command("run"), code);
+    rig.ok(&rig.move_command(COMMAND));
+    job.finish().expect(0, &[]);
+}
+
+#[test]
+fn a_sandbox_can_mount_its_own_proc_after_a_move() {
+    let rig = open_to_all();
+    let line = "echo ready; read; unshare -Urpf --mount-proc readlink /proc/self; :";
+    let mut job = Job::start(as_nobody(&rig, "run").arg(line));
+    assert_eq!(job.read_line(), "ready");
+    rig.ok(&rig.move_command("echo ready"));
+    assert_eq!(job.finish().expect(0, &[]), "1\n");
+}
+
+#[test]
+fn without_fuse_a_stage_moves_until_it_has_read_a_start_time() {
+    let rig = Rig::with(|sandbox| as_nobody(sandbox, "up --detach --nodes 3"));
+    compile_with(&rig, "reader", READER, &["-static"]);
+    let line = "echo ready; read; ./reader; read; ./reader; :";
+    let mut job = Job::start(as_nobody(&rig, "run --buffered-writes").arg(line));
+    assert_eq!(job.read_line(), "ready");
+    (0..2).for_each(|_| drop(rig.ok(&rig.move_command("echo ready"))));
+    job.feed(b"\n");
+    let before = job.read_line();
+    // Where every user may open /dev/fuse, it moves.
+    let moved = rig.run(&rig.move_command("echo ready"));
+    let said = String::from_utf8_lossy(&moved.stderr);
+    assert!(moved.status.success() || said.contains("another start time"), "{said}");
+    assert_eq!(job.finish().expect(0, &[]).trim(), before);
 }

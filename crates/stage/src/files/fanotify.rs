@@ -152,6 +152,7 @@ pub(crate) fn mounts() -> io::Result<Vec<Mount>> {
         let (point, is_writable) = (unescape(words[4]), words[5].starts_with(b"rw"));
         let id = String::from_utf8_lossy(words[0]).parse().map_err(io::Error::other)?;
         let mount = Mount { id, device, point, is_writable };
+        let is_kernels = is_kernels || mount.point.starts_with("/proc");
         mounts.insert(mount.point.clone(), (!is_kernels).then_some(mount));
     }
     Ok(mounts.into_values().flatten().collect())

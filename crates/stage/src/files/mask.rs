@@ -18,7 +18,7 @@ use crate::files::mask_server::{self, Entry, Outline};
 use crate::files::mounts;
 use crate::files::sight::{Access, Sight};
 use crate::supervisor::cell::Cell;
-use crate::supervisor::plumbing::mount_fuse;
+use crate::supervisor::plumbing::{mount_fuse, open_fuse};
 use crate::supervisor::user::User;
 use crate::{Denials, Plan};
 
@@ -39,9 +39,8 @@ struct Region {
 impl Mask {
     /// Fails unless this node's machine lets it mask files, if it has any to mask.
     pub fn check_possible(sight: &Sight) -> Result<(), String> {
-        let fuse = || File::options().read(true).write(true).open("/dev/fuse").map(drop);
         let is_needed = sight.regions().iter().any(|it| it.1 == Access::Masked);
-        if is_needed { fuse().map_err(explain) } else { Ok(()) }
+        if is_needed { open_fuse().map(drop).map_err(explain) } else { Ok(()) }
     }
 
     /// `None` if nothing is masked. It must come before the warden has a child.

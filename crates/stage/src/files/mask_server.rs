@@ -24,9 +24,6 @@ use crate::supervisor::inquiry::await_call;
 use crate::system_call::SystemCall;
 use crate::{Denials, FileState};
 
-/// What is mounted on a name would be taken off if the kernel asked for that again.
-const FOREVER_SECONDS: u32 = i32::MAX as u32;
-
 pub(super) enum Entry {
     Directory,
     /// A directory of the caller's.

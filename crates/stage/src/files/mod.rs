@@ -19,7 +19,7 @@ pub(crate) mod lock_table;
 pub(crate) mod locks;
 pub(crate) mod mask;
 mod mask_server;
-mod mounts;
+pub(crate) mod mounts;
 pub(crate) mod paths;
 mod private_places;
 pub(crate) mod reads;

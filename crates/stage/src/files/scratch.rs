@@ -72,6 +72,8 @@ impl Scratch {
             chown(directory, uid, gid)?;
         }
         fs::create_dir(self.file_log())?;
+        // Only a target uses these, but there they would take the inode numbers of the program's files.
+        self.stat_servers_places().iter().try_for_each(fs::create_dir)?;
         let adopters = self.path.join("adopter");
         fs::create_dir(&adopters)?;
         fs::set_permissions(adopters, Permissions::from_mode(0o755))
@@ -112,6 +114,11 @@ impl Scratch {
 
     pub fn file_log(&self) -> PathBuf {
         self.path.join("file-log")
+    }
+
+    /// For its files, and for the `/proc` that it reads.
+    pub fn stat_servers_places(&self) -> [PathBuf; 2] {
+        ["start-times", "proc"].map(|it| self.path.join(it))
     }
 
     pub fn stdin(&self) -> PathBuf {

@@ -18,7 +18,7 @@ use super::holdings::field;
 use super::images::Images;
 use super::past::Past;
 use super::transfer::{Part, Tunnel, Wait};
-use super::{file_table, holdings, signals};
+use super::{file_table, holdings, signals, uncarried};
 use crate::Paths;
 use crate::files::inodes::Inodes;
 use crate::files::locks;
@@ -44,6 +44,7 @@ impl Warden {
     ) -> io::Result<()> {
         let room = self.check_welcome(&tree.paths, tree.scratch.as_deref(), tree.memory_bytes)?;
         let criu = Criu::new(&self.user, &self.findings, room)?;
+        self.start_stat_server()?;
         given.extend(self.take_files(tree)?);
         let mut tunnel = Tunnel::new(tunnel)?;
         tunnel.receive_value::<()>(self)?;
@@ -110,6 +111,11 @@ impl Warden {
         self.room_for(memory_bytes)
     }
 
+    pub(crate) fn start_stat_server(&mut self) -> io::Result<()> {
+        self.births.start_server(&mut self.cell, self.scratch.as_ref(), &self.user);
+        uncarried::own_mounts().map(|it| self.mounts = it)
+    }
+
     /// Compares the files of which this node has copies. Returns the locked ones.
     pub(crate) fn take_files(&mut self, tree: &Tree) -> io::Result<Vec<OwnedFd>> {
         self.digests.check(&tree.copies, &self.user)?;
@@ -154,6 +160,7 @@ impl Warden {
             self.past = Past::resume(tree, &inodes.times, &mut self.threads, scratch, &self.user)?;
             library.write_notes(&self.past.notes())?;
         }
+        self.births.resume(&tree.readings.start_times)?;
         tree.sigio.restore(&mut self.threads)?;
         tree.overruns.restore(&mut |it, script| self.threads.ask(it, script))?;
         tree.readings.job_control.restore(&mut self.threads)?;

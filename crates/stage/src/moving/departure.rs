@@ -23,7 +23,6 @@ use super::guard::Tracks;
 use super::holdings::Holdings;
 use super::inspection::Inspection;
 use super::job_control::JobControl;
-use super::start_times::StartTimes;
 use super::threads::Lot;
 use super::transfer::{Copier, Part, Tunnel, Wait};
 use super::{closed_waits, past, signals, uncarried};
@@ -207,8 +206,8 @@ impl Warden {
         let processes = Vec::from_iter(self.cell.processes()?);
         Ok(Readings {
             stdin: self.stdin.place(processes.iter().copied()),
+            start_times: self.births.start_times(&mut self.cell)?,
             processor_time: self.past.processor_time(&mut self.threads)?,
-            start_times: StartTimes::of(&mut self.cell, self.past.arrivals.as_ref())?,
             pipe_numbers: self.past.pipe_numbers(processes.into_iter()),
             job_control: JobControl::of(&mut self.threads)?,
             inventory: self.take_inventory()?,
@@ -331,6 +330,7 @@ impl Warden {
             self.threads.expect_strays();
         }
         self.hold_parked()?;
+        self.births.forget_later_lookups();
         self.discard_traps_from(dump.dumper)?;
         if has_failed && !dump.tracks.iter_mut().all(|it| it.clean_up(&mut self.threads)) {
             let why = format!("{}, and left it damaged", dump.criu.complaint());

@@ -31,6 +31,7 @@ pub(crate) mod signals;
 pub(crate) mod sleep;
 pub(crate) mod splits;
 pub(crate) mod start_times;
+mod stat_server;
 pub(crate) mod threads;
 pub(crate) mod transfer;
 pub(crate) mod twin_site;

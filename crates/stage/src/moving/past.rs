@@ -1,5 +1,5 @@
 //! The records that the kernel lets nobody set: a program's processor time and its other use of resources,
-//! its start time, its raw clock, the inode numbers of its pipes, and when each file in its `TMPDIR` was made and last
+//! its raw clock, the inode numbers of its pipes, and when each file in its `TMPDIR` was made and last
 //! changed. The preloaded library shows them as they were before a move.
 //!
 //! The target's warden writes *notes* into the library's file, which every program has mapped. Each has
@@ -15,7 +15,6 @@
 //! | `n`, the inode of a file without a name | The inode to show. |
 //! | `i`, the inode of a pipe or a socket | Its device, and the device and the inode to show. |
 //! | `j`, an inode that is shown so | The device on which a new one with that number must get another. |
-//! | `s`, a process | In ticks, when it came to this node, and the start time to show for any that is no later. |
 //! | `w`, zero | What to add to `CLOCK_MONOTONIC_RAW`. |
 //!
 //! Each of the first four has three more notes, with 1 to 3 in the upper half of the id. Those have the
@@ -36,7 +35,6 @@ use serde::{Deserialize, Serialize};
 
 use super::clocks;
 use super::holdings::field;
-use super::start_times::Arrivals;
 use super::threads::Threads;
 use crate::files::attributes::following;
 use crate::files::scratch::Scratch;
@@ -46,7 +44,7 @@ use driftline_twin::injection::Injector;
 use driftline_twin::trace::Thread;
 
 /// The unit of times in `/proc`. No kernel's clock ticks more slowly.
-pub(super) const TICK: Duration = Duration::from_millis(10);
+const TICK: Duration = Duration::from_millis(10);
 
 /// The words of a `struct rusage` that have its peak memory, its faults, its blocks and its switches.
 /// `preload/src/clocks.rs` has the same list.
@@ -85,7 +83,6 @@ pub(crate) struct PipeNumbers(Vec<([i32; 2], [u64; 2])>);
 #[derive(Default)]
 pub(crate) struct Past {
     ahead: ProcessorTime,
-    pub arrivals: Option<Arrivals>,
     raw_ahead: i64,
     files: BTreeMap<u64, [i64; 3]>,
     /// What is shown for the inode of a file without a name, which CRIU has made anew.
@@ -179,7 +176,6 @@ impl Past {
         let past = Self {
             pipes: pipes.filter_map(|&(it, shown)| Some((look_at_pipe(it)?, shown))).collect(),
             ahead: ProcessorTime::measure(threads)?.lag_behind(&tree.readings.processor_time),
-            arrivals: Some(Arrivals::new(&tree.readings.start_times, threads.clocks.read()[1])),
             raw_ahead: raw_ahead(tree.raw_lead),
             files,
             renumbered,
@@ -198,8 +194,6 @@ impl Past {
         let files = self.files.iter().map(|(&inode, &times)| ((b'f', inode), times));
         let mut notes: BTreeMap<_, _> = files.collect();
         notes.insert((b'w', 0), [self.raw_ahead, 0, 0]);
-        let starts = self.arrivals.iter().flat_map(Arrivals::notes);
-        notes.extend(starts.map(|(pid, numbers)| ((b's', pid as u64), numbers)));
         for (&inode, &shown) in &self.renumbered {
             notes.insert((b'n', inode), [shown.cast_signed(), 0, 0]);
         }
@@ -233,9 +227,10 @@ impl Past {
 impl Process {
     /// One that has ended can be asked nothing, so its time is rounded to ticks, and only its faults are counted.
     fn ended(process: Thread) -> Option<Self> {
+        // A lookup of that file counts as the program's, so it is kept from the living.
+        (process.state()? == 'Z').then_some(())?;
         let stat = process.text("../../stat");
         let fields: Vec<_> = stat.rsplit(')').next()?.split_whitespace().collect();
-        (*fields.first()? == "Z").then_some(())?;
         let count = |at: usize| fields.get(at)?.parse::<i64>().ok();
         let time = |at| Some(count(at)? * TICK.as_nanos() as i64);
         let usage = |times, faults| {

@@ -1,34 +1,51 @@
 //! The start time of each process, by which programs tell it from a later one with the same pid.
 //!
 //! Java signals a child only if that is still what it was, and lock files name it too. No call can set it, so the
-//! preloaded library corrects `/proc/PID/stat` from the notes of `past`.
+//! target covers `/proc/PID/stat` of each process that arrives with a file of `stat_server`. The kernel takes that
+//! mount off when the process has gone.
+//!
+//! A target that may not use FUSE takes only processes whose file nobody has looked up. The source's kernel tells
+//! that: each stage has a `/proc` of its own, and a name is in the cache of that only after a lookup.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
-use std::path::Path;
-use std::time::Duration;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use driftline_twin::trace::Thread;
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+use rustix::mount::mount_remount;
 use serde::{Deserialize, Serialize};
 
-use super::past::TICK;
+use super::stat_server::{self, start_time};
+use crate::files::mounts;
+use crate::files::scratch::Scratch;
 use crate::protocol::leash::Leash;
-use crate::supervisor::cell::Cell;
+use crate::supervisor::cell::{Cell, PROC_FLAGS};
+use crate::supervisor::plumbing::{mount_fuse, open_fuse};
+use crate::supervisor::user::User;
 
-/// Its place among the fields that follow the process's name.
-const FIELD: usize = 19;
+/// A kernel that is short of memory drops the names that were looked up longest ago.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// By pid, in ticks of the program's clock.
+/// What goes along in a move.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct StartTimes(BTreeMap<i32, i64>);
+pub(crate) struct StartTimes {
+    /// By pid, in ticks of the program's clock.
+    shown: BTreeMap<i32, u64>,
+    looked_up: BTreeSet<i32>,
+}
 
-/// The processes that have come to this node in a move.
-pub(crate) struct Arrivals {
-    /// By the program's clock. Any process that has started later was born here.
-    at: i64,
-    /// For each, what the warden reads, and what the program is shown.
-    times: BTreeMap<i32, [i64; 2]>,
+/// What a warden knows of the start times on its node.
+pub(crate) struct Births {
+    /// For each process that has come in a move, what the warden reads, and what the program is shown.
+    arrivals: BTreeMap<i32, [u64; 2]>,
+    /// The server's directory, or why there is none. It is `None` unless the stage has come in a move.
+    served: Option<io::Result<PathBuf>>,
+    looked_up: BTreeSet<i32>,
+    /// `None` if this node has FUSE, as its targets then are likely to.
+    looked_at: Option<Instant>,
 }
 
 /// A descriptor for such a file would show another start time after a move.
@@ -36,47 +53,109 @@ pub(crate) fn is_shown_by(path: &Path) -> bool {
     path.ends_with("stat") && path.parent().and_then(Path::parent) == Some(Path::new("/proc"))
 }
 
-impl StartTimes {
+impl Births {
+    pub fn new(cell: &Cell) -> Self {
+        let must_look = cell.has_namespaces() && open_fuse().is_err();
+        Self {
+            arrivals: BTreeMap::new(),
+            served: None,
+            looked_up: BTreeSet::new(),
+            looked_at: must_look.then(Instant::now),
+        }
+    }
+
     /// As the program is shown them. It must be held.
-    pub fn of(cell: &mut Cell, arrivals: Option<&Arrivals>) -> io::Result<Self> {
-        let mut times = Self::read(cell.processes()?);
-        let Some(arrivals) = arrivals else { return Ok(times) };
-        let mut born_here = Vec::new();
-        for (&pid, time) in &mut times.0 {
-            match arrivals.times.get(&pid) {
-                Some(&[real, shown]) if real == *time => *time = shown,
+    pub fn start_times(&mut self, cell: &mut Cell) -> io::Result<StartTimes> {
+        self.look(cell)?;
+        let (mut shown, mut born_here) = (read(cell.processes()?), Vec::new());
+        for (&pid, time) in &mut shown {
+            match self.arrivals.get(&pid) {
+                Some(&[real, first]) if real == *time => *time = first,
                 _ => born_here.push(pid),
             }
         }
-        if !born_here.is_empty() {
+        if !self.arrivals.is_empty() && !born_here.is_empty() {
             // The kernel adds the offset of the reader's clock before it rounds. Only the warden's children have the program's.
             let (ours, its) = Leash::pair()?;
-            let read = || _ = its.send_now(&Self::read(born_here.into_iter()), &[]);
+            let read = || _ = its.send_now(&read(born_here.into_iter()), &[]);
             cell.fork_helper(vec![its.as_fd().as_raw_fd()], read)?;
             drop(its);
-            times.0.extend(ours.await_message::<Self>()?.0.0);
+            shown.extend(ours.await_message::<BTreeMap<i32, u64>>()?.0);
         }
-        Ok(times)
+        Ok(StartTimes { shown, looked_up: self.looked_up.clone() })
     }
 
-    fn read(processes: impl Iterator<Item = i32>) -> Self {
-        let read = |pid| {
-            let stat = Thread(pid).text("stat");
-            stat.rsplit(')').next()?.split_whitespace().nth(FIELD)?.parse().ok()
+    pub fn look_if_due(&mut self, cell: &Cell) {
+        if self.looked_at.is_some_and(|it| it.elapsed() >= LOOK_EVERY) {
+            self.looked_at = Some(Instant::now());
+            self.look(cell).ok();
+        }
+    }
+
+    fn look(&mut self, cell: &Cell) -> io::Result<()> {
+        let find = |path: &str, how| openat2(CWD, path, OFlags::PATH, Mode::empty(), how).is_ok();
+        let own = format!("/proc/{}/stat", std::process::id());
+        let can_tell = find(&own, ResolveFlags::empty()) && find(&own, ResolveFlags::CACHED);
+        let is_looked_up = |pid: &i32| {
+            !can_tell
+                || self.looked_up.contains(pid)
+                || find(&format!("/proc/{pid}/stat"), ResolveFlags::CACHED)
         };
-        Self(processes.filter_map(|pid| Some((pid, read(pid)?))).collect())
+        self.looked_up = cell.processes()?.filter(is_looked_up).collect();
+        Ok(())
+    }
+
+    /// For the lookups of CRIU, which come while the program is held. A remount empties the cache.
+    pub fn forget_later_lookups(&self) {
+        mount_remount("/proc", PROC_FLAGS, "").ok();
+    }
+
+    /// On a target, before the program's group is founded.
+    pub fn start_server(&mut self, cell: &mut Cell, scratch: Option<&Scratch>, user: &User) {
+        let mut start = || {
+            let (device, root) = mount_fuse(libc::S_IFDIR)?;
+            let [served, bare] = scratch.ok_or(io::ErrorKind::Unsupported)?.stat_servers_places();
+            // A sandbox may mount a `/proc` of its own only while there is one in which nothing is covered.
+            mounts::attach(&mounts::clone_tree(&mounts::find("/proc".as_ref())?)?, &bare)?;
+            let kept = [device.as_fd()].into_iter().chain(user.namespace());
+            let serve = || _ = stat_server::serve(&device, &bare, user);
+            cell.fork_first_helper(kept.map(|it| it.as_raw_fd()).collect(), serve)?;
+            drop(device);
+            mounts::attach(&root, &served).map(|()| served)
+        };
+        self.served = Some(start());
+    }
+
+    /// The processes have been restored, and are held.
+    pub fn resume(&mut self, times: &StartTimes) -> io::Result<()> {
+        let real = read(times.shown.keys().copied()).into_iter();
+        self.arrivals = real.map(|(pid, real)| (pid, [real, times.shown[&pid]])).collect();
+        match self.served.as_ref().expect("a target starts the server first") {
+            Ok(served) => self.arrivals.iter().try_for_each(|(pid, [_, shown])| {
+                let file = mounts::find(&served.join(stat_server::name(*pid, *shown)))?;
+                mounts::attach(&mounts::clone_tree(&file)?, format!("/proc/{pid}/stat").as_ref())
+            }),
+            Err(error) if let Some(pid) = times.looked_up.first() => {
+                Err(io::Error::other(format!(
+                    "it may have read /proc/{pid}/stat, and would find another start time there; the \
+                 target keeps that only if it may use /dev/fuse ({error})"
+                )))
+            }
+            Err(_) => {
+                // Nobody knows the earlier times, so the kernel's are the right ones from now on.
+                self.arrivals.values_mut().for_each(|it| *it = [u64::MAX; 2]);
+                self.forget_later_lookups();
+                Ok(())
+            }
+        }
     }
 }
 
-impl Arrivals {
-    /// The processes have been restored, and are held. `uptime` is by their clock.
-    pub fn new(shown: &StartTimes, uptime: Duration) -> Self {
-        let real = StartTimes::read(shown.0.keys().copied()).0.into_iter();
-        let times = real.map(|(pid, real)| (pid, [real, shown.0[&pid]])).collect();
-        Self { at: (uptime.as_nanos() / TICK.as_nanos()) as i64, times }
-    }
-
-    pub fn notes(&self) -> impl Iterator<Item = (i32, [i64; 3])> {
-        self.times.iter().map(|(&pid, &[_, shown])| (pid, [self.at, shown, 0]))
-    }
+/// A process's first thread has its start time, in a file that is never covered.
+fn read(processes: impl Iterator<Item = i32>) -> BTreeMap<i32, u64> {
+    let read = |pid| {
+        let stat = Thread(pid).text("stat");
+        stat[start_time(stat.as_bytes())?].parse().ok()
+    };
+    processes.filter_map(|pid| Some((pid, read(pid)?))).collect()
 }

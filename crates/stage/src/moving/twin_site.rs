@@ -39,6 +39,7 @@ impl Warden {
             self.check_welcome(&outline.paths, outline.scratch.as_deref(), outline.memory_bytes)?;
         // Unmounting would wait for every processor, just as the program needs its warden. It ends up empty.
         let images = ManuallyDrop::new(Images::new(self.user.ids(), room)?);
+        self.start_stat_server()?;
         self.devices = outline.devices;
         let library = self.install_preload(plan, true)?;
         self.digests.of(outline.compared.iter().map(Path::new), &self.user);

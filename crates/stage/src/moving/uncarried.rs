@@ -46,7 +46,8 @@ pub(crate) fn check(
             return Err(io::Error::other(format!("`{}` {objection}", name.trim_end())));
         }
     }
-    if let Some(point) = own_mounts()?.difference(mounts).next() {
+    let is_ours = |it: &str| super::start_times::is_shown_by(it.as_ref());
+    if let Some(point) = own_mounts()?.difference(mounts).find(|it| !is_ours(it)) {
         let why =
             format!("it has mounted something on {point}, and can move once that is unmounted");
         return Err(io::Error::other(why));

@@ -43,6 +43,8 @@ pub(crate) const WARDEN: i32 = 2;
 pub(crate) const GROUP: i32 = 3;
 /// No process of a program has a lower one.
 pub(crate) const LOWEST_PID: i32 = 300;
+pub(crate) const PROC_FLAGS: MountFlags =
+    MountFlags::NOSUID.union(MountFlags::NODEV).union(MountFlags::NOEXEC);
 const KINDS: Kinds = (Kinds::PROCESS_ID.union(Kinds::MOUNT))
     .union(Kinds::INTER_PROCESS_COMMUNICATION)
     .union(Kinds::HOST_NAME_AND_NIS_DOMAIN_NAME);
@@ -417,8 +419,7 @@ fn be_init(kinds: Kinds, reporter: &OwnedFd, sockets: [BorrowedFd; 2]) -> ! {
     let furnish = || {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
-        let flags = MountFlags::NOSUID | MountFlags::NODEV | MountFlags::NOEXEC;
-        mount("proc", "/proc", "proc", flags, None)
+        mount("proc", "/proc", "proc", PROC_FLAGS, None)
     };
     // What a user makes in the namespace also counts against the limit of whoever made that.
     if kinds.contains(Kinds::USER) {

@@ -70,6 +70,7 @@ use crate::moving::inventory::{Clerk, Inventory};
 use crate::moving::past::Past;
 use crate::moving::piped::PipeCopier;
 use crate::moving::precopy::Precopy;
+use crate::moving::start_times::Births;
 use crate::moving::threads::Threads;
 use crate::moving::{criu, departure, uncarried};
 use crate::protocol::leash::{Begin, FromWarden, Image, Leash, STAYS_VARIABLE, ToWarden};
@@ -147,6 +148,7 @@ fn serve(leash: Leash, mut cell: Cell, nodes_proc: NodesProc) -> io::Result<()> 
             && plan.input != Input::Listener
             && plan.port().is_none(),
         unvouched: Vec::new(),
+        births: Births::new(&cell),
         leash,
         cell,
         nodes_proc,
@@ -218,6 +220,7 @@ pub(crate) struct Warden {
     pub(crate) mounts: BTreeSet<String>,
     pub(crate) threads: Threads,
     pub(crate) past: Past,
+    pub(crate) births: Births,
     /// The program has these from before a dump until it is released.
     pub(crate) guards: Guards,
     pub(crate) plumbing: Plumbing,
@@ -445,6 +448,7 @@ impl Warden {
         let timeout = self.lease.time_left().into_iter().chain(read_writes_in);
         let ready = self.watch(&watched, timeout.chain([hosts::LOOK_EVERY]).min())?;
         self.pids.look_if_due();
+        self.births.look_if_due(&self.cell);
         self.follow_hosts(false);
         if let Some(venue) = venue {
             match venue.greet(&mut departure::Attempt(self, venue.attempt)) {

@@ -199,10 +199,13 @@ impl Plumbing {
     }
 }
 
+pub(crate) fn open_fuse() -> io::Result<OwnedFd> {
+    Ok(open("/dev/fuse", OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?)
+}
+
 /// Returns the device and the root, which is a file of this `kind`.
 pub(crate) fn mount_fuse(kind: u32) -> io::Result<(OwnedFd, OwnedFd)> {
-    let device =
-        open("/dev/fuse", OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+    let device = open_fuse()?;
     let number = device.as_raw_fd().to_string();
     let mode = format!("{kind:o}");
     let [user, group] = [geteuid().as_raw(), getegid().as_raw()].map(|it| it.to_string());

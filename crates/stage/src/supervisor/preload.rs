@@ -7,7 +7,7 @@
 //! `supervisor/disguise.rs` for the `stat` of a stream.
 //!
 //! It also keeps device numbers as they were before a move (`files/devices.rs`), and so the times of
-//! files, the inode numbers of pipes, the start times of processes and the use of resources (`moving/past.rs`).
+//! files, the inode numbers of pipes and the use of resources (`moving/past.rs`).
 //!
 //! It lets a `splice` from a file reach an output, and keeps programs from an io_uring that they
 //! can do without. It writes the log of `files/file_log.rs`, keeps a JVM from mapping a file in `/tmp`, and lets the

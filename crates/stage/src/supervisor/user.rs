@@ -5,7 +5,7 @@
 
 use std::ffi::OsStr;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -40,6 +40,10 @@ impl User {
 
     pub fn is_root(&self) -> bool {
         self.warrant.owner.uid == 0
+    }
+
+    pub fn namespace(&self) -> Option<BorrowedFd<'_>> {
+        self.namespace.as_ref().map(AsFd::as_fd)
     }
 
     /// The user and the group that its program starts with, unless that is root and may have any.

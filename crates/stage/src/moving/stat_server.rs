@@ -1,0 +1,126 @@
+//! The process that serves `/proc/PID/stat` of each process that has moved: the kernel's own line, with the
+//! start time that `start_times` has brought along.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+
+use bytes::Buf;
+use driftline_twin::procfs;
+use driftline_twin::trace::Thread;
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::Errno;
+use rustix::thread::{
+    CapabilitySet, CapabilitySets, LinkNameSpaceType, capabilities, move_into_link_name_space,
+    set_capabilities,
+};
+
+use crate::fuse_wire::{self, *};
+use crate::supervisor::user::User;
+
+/// The start time's place among the fields that follow the process's name.
+const FIELD: usize = 19;
+const ROOT: u32 = 1;
+
+struct Server<'a> {
+    /// A `/proc` in which nothing is covered.
+    bare: &'a Path,
+    user: &'a User,
+    /// By pid, which is also the number of the file.
+    shown: BTreeMap<u32, String>,
+    /// For each opening, the line as it was when that was last read from its start.
+    lines: BTreeMap<u32, Vec<u8>>,
+    openings: u32,
+}
+
+/// Only the warden looks names up, and so tells the server what to show.
+pub(super) fn name(pid: i32, shown: u64) -> String {
+    format!("{pid}.{shown}")
+}
+
+/// Where it is in a line of that file.
+pub(super) fn start_time(line: &[u8]) -> Option<Range<usize>> {
+    let name_end = memchr::memrchr(b')', line)?;
+    let mut blanks = (name_end..line.len()).filter(|&at| line[at] == b' ');
+    Some(blanks.nth(FIELD)? + 1..blanks.next()?)
+}
+
+pub(super) fn serve(device: &OwnedFd, bare: &Path, user: &User) -> io::Result<()> {
+    if let Some(namespace) = user.namespace() {
+        move_into_link_name_space(namespace, Some(LinkNameSpaceType::User))?;
+    }
+    let mut server =
+        Server { bare, user, shown: BTreeMap::new(), lines: BTreeMap::new(), openings: 0 };
+    loop {
+        rustix::io::retry_on_intr(|| poll(&mut [PollFd::new(device, PollFlags::IN)], None))?;
+        fuse_wire::serve_one(device, |it| server.answer(it))?;
+    }
+}
+
+impl Server<'_> {
+    fn answer(&mut self, request: Request) -> Result<Vec<u8>, Errno> {
+        let Request { opcode, node, thread, mut body } = request;
+        let mode = |node| if node == ROOT { libc::S_IFDIR | 0o111 } else { libc::S_IFREG | 0o444 };
+        Ok(match opcode {
+            INIT => structure(64, &[(0, 7), (4, 31)]),
+            LOOKUP if thread == crate::supervisor::cell::WARDEN => {
+                let name = str::from_utf8(body).map_err(|_| Errno::NOENT)?.trim_end_matches('\0');
+                let (pid, shown) = name.split_once('.').ok_or(Errno::NOENT)?;
+                let pid = pid.parse().map_err(|_| Errno::NOENT)?;
+                self.shown.insert(pid, shown.into());
+                let lasting = [(0, pid), (16, FOREVER_SECONDS), (24, FOREVER_SECONDS)];
+                structure(128, &[lasting, [(40, pid), (100, mode(pid)), (104, 1)]].concat())
+            }
+            GETATTR => {
+                structure(104, &[(0, FOREVER_SECONDS), (16, node), (76, mode(node)), (80, 1)])
+            }
+            STATFS => structure(80, &[(44, libc::NAME_MAX as u32)]),
+            OPEN if body.get_i32_ne() & libc::O_ACCMODE == libc::O_RDONLY => {
+                self.openings = self.openings.wrapping_add(1);
+                structure(16, &[(0, self.openings), (8, DIRECT_IO)])
+            }
+            READ => {
+                let (opening, offset) = (body.get_u64_ne() as u32, body.get_u64_ne() as usize);
+                if offset == 0 || !self.lines.contains_key(&opening) {
+                    self.lines.insert(opening, self.line(node, thread).ok_or(Errno::SRCH)?);
+                }
+                let rest = self.lines[&opening].iter().skip(offset);
+                rest.take(body.get_u32_ne() as usize).copied().collect()
+            }
+            RELEASE => {
+                self.lines.remove(&(body.get_u64_ne() as u32));
+                Vec::new()
+            }
+            LOOKUP | OPEN | OPENDIR | SETATTR => return Err(Errno::ACCESS),
+            _ => return Err(Errno::NOSYS),
+        })
+    }
+
+    fn line(&self, pid: u32, reader: i32) -> Option<Vec<u8>> {
+        let path = self.bare.join(format!("{pid}/stat"));
+        let mut line = self.with_rights_of(reader, || procfs::read(path))?.ok()?;
+        line.splice(start_time(&line)?, self.shown.get(&pid)?.bytes());
+        Some(line)
+    }
+
+    /// The kernel shows a process's addresses only to a reader that may trace it.
+    fn with_rights_of<T>(&self, reader: i32, work: impl FnOnce() -> T) -> Option<T> {
+        let status = Thread(reader).text("status");
+        let last = |name| status.lines().find(|it| it.starts_with(name))?.rsplit('\t').next();
+        let id = |name| last(name).and_then(|it| it.parse().ok());
+        let (uid, gid) = id("Uid:").zip(id("Gid:"))?;
+        let its = CapabilitySet::from_bits_retain(u64::from_str_radix(last("CapEff:")?, 16).ok()?);
+        let its = if self.user.has_in_namespace(reader) { its } else { CapabilitySet::empty() };
+        let ours = capabilities(None).ok()?;
+        // SAFETY: each call takes a number, and returns the one before.
+        let (gid, uid) = unsafe { (libc::setfsgid(gid), libc::setfsuid(uid)) };
+        let lowered = CapabilitySets { effective: its & ours.permitted, ..ours };
+        let result = set_capabilities(None, lowered).ok().map(|()| work());
+        set_capabilities(None, ours).ok();
+        // SAFETY: as above.
+        unsafe { (libc::setfsuid(uid.cast_unsigned()), libc::setfsgid(gid.cast_unsigned())) };
+        result
+    }
+}
