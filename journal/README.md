@@ -1,0 +1,162 @@
+# The journal
+
+Each file has one decision: the problem, the options with their numbers, and what failed. A file describes the code as it then was; [the manual](../README.md) describes today's.
+Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that are open](../docs/known-issues.md).
+
+## Targets and results
+
+- [The targets of the growth after c7121f03, beside the results](growth-targets.md)
+- [The baseline](baseline.md)
+- [What became of the bugs of 9078b33a](fixes-since-9078b33a.md)
+- [The long checks at `9c7c1241`](the-final-check.md)
+- [The last check of the record](the-last-check-of-the-record.md)
+- [The tree that was set aside](the-tree-that-was-set-aside.md)
+- [The second tree that was set aside](the-second-tree-that-was-set-aside.md)
+
+## Streams and moves
+
+- [The move: seal and commit, against a seal that is the commit](seal-and-commit.md)
+- [What travels in a move, and what the move waits for](calls-travel.md)
+- [Finding the peer: push and redirect, against chains, a home and a relay](finding-the-peer.md)
+- [Asking in place of counting down](asking.md)
+- [How long a node remembers where a stream went](trails.md)
+- [The directory is told only when somebody is looking](directory.md)
+- [Credit: send first, decline when full](credit.md)
+- [A name outlasts its keeper's silence for a whole lease](names-outlast-a-lease.md)
+- [Draining a node](draining.md)
+
+## Shared streams and listeners
+
+- [A shared inbox swaps with its standby, and never makes the five-step move](standbys-and-swaps.md)
+- [No copy goes until a successor has two](regrouping.md)
+- [The copies decide a question that the arbiter has forgotten](polls.md)
+- [Shared streams rest, and fail over in turn](resting-streams.md)
+- [A sharer that has lost its stream](a-sharer-that-has-lost-its-stream.md)
+- [Resting streams, the shared budget and names, on real nodes](shared-streams-on-real-nodes.md)
+- [The listener: connections wait where they were made](listener.md)
+- [The listener: desks, against one home node](desks-or-a-home.md)
+
+## Deaths and cuts
+
+- [The mesh reports lateness, and gives up only on silence](two-verdicts-in-the-mesh.md)
+- [Two verdicts in the core and in the checkers](two-verdicts-in-the-core.md)
+- [The mesh](mesh.md)
+- [Signs of life, sessions and the 4.4-second deadline](signs-of-life.md)
+- [Making the five seconds true](late-errors.md)
+- [A peer is asked many times before it is lost on a lossy path](appeals.md)
+- [Showing that a node does not answer](seeing-a-silent-node.md)
+- [Two reports of loss on full and poor networks, traced](losses-on-full-and-poor-networks.md)
+
+## Overload
+
+- [Overload: memory, and time](overload.md)
+- [A node that is short of CPU must not look dead](overload-of-cpu.md)
+- [Telling when a node is overloaded, and reporting on a run that was](measuring-overload.md)
+- [Why a flooded node held three times its budget](budget-overrun.md)
+- [One budget for all that a node sends](one-budget-for-a-node.md)
+
+## The network
+
+- [Links and signs of life](transport.md)
+- [Links under the mesh](links-under-the-mesh.md)
+- [Channels in the daemon: their socket, their keys, and when TCP is tried](channels-in-the-daemon.md)
+- [Channels under faults, on real nodes](channels-under-faults.md)
+
+## The arbiter
+
+- [etcd orders the commands; nodes never talk to it](arbiter-log.md)
+- [The arbiter never trusts a disk](arbiter-disks.md)
+- [Verdicts are forgotten by era](arbiter-eras.md)
+- [A small durable register in the arbiter](register.md)
+
+## The peak
+
+- [Why the peak does not fit one machine](peak.md)
+- [The wait of a write that meets a move](the-wait-at-a-move.md)
+- [What a write costs at half the peak](cold-wake-ups.md)
+- [What the daemon's time goes on](daemon-speed.md)
+- [What one more stream and one more node cost](scale.md)
+- [The peak on forty machines, over datagrams](the-peak-on-forty-machines.md)
+
+## The speed of pipelines
+
+- [What a small strict write costs beyond its round trip](small-writes.md)
+- [Copies of large writes](copies-of-large-writes.md)
+- [Larger writes from stdio](larger-writes-from-stdio.md)
+- [Whether a daemon stays awake for a busy program](spinning.md)
+- [Faster starts](faster-starts.md)
+
+## Unmodified programs
+
+- [Running and moving unmodified programs](unmodified-programs.md)
+- [Making a FUSE file pass for a pipe](descriptors-as-pipes.md)
+- [The preloaded library in Rust](the-preloaded-library-in-rust.md)
+- [Temporary directories are the caller's or private](temporary-directories.md)
+- [Lists, make's jobserver, and a `run` whose node is drained](build-scripts.md)
+- [Defaults that could hurt, and make's shell](defaults-and-recipes.md)
+- [`run` without its node](run-without-its-node.md)
+- [A program's own sockets](own-sockets.md)
+- [Stages and their machine's Unix servers](unix-servers.md)
+
+## Moving real programs
+
+- [Twins: copying a program while it runs](twins.md)
+- [The steps of a move by a twin](moving-by-twin.md)
+- [What a twin is given besides memory](a-twins-kernel-state.md)
+- [Twins, jobs and services on separate machines](twins-on-separate-machines.md)
+- [Moving real jobs: any user, any size, and no silent harm](moving-real-jobs.md)
+
+## Jobs, services and doors
+
+- [Jobs: who stands in for the caller](jobs.md)
+- [Services that belong to the cluster](services.md)
+- [Services' lasting facts are in the arbiter's register](services-in-the-register.md)
+- [An attached service's stderr is a stream](attached-stderr-is-a-stream.md)
+- [Doors](doors.md)
+- [A worker borrows its connections](lending-connections.md)
+- [Restarting a daemon without resetting its TCP connections](restarting-doors.md)
+- [Trying to break sockets and services](trying-to-break-sockets-and-services.md)
+
+## The libraries
+
+- [The local API, and how the library waits](local-api.md)
+- [A `fileno()` for Python, and moves for tokio](libraries-that-fit.md)
+- [Moving a program that is blocked in a call](movable-programs.md)
+- [Python reads a stream in one way at a time](python-reads-one-way-at-a-time.md)
+
+## Operation and users
+
+- [The configuration file, and a guide that is run](deployment.md)
+- [Seeing a whole cluster from one machine](seeing.md)
+- [The interface for a balancer](balancer-interface.md)
+- [Placing and balancing by demand](balancing-by-demand.md)
+- [Keeping users apart](users.md)
+- [What users and nodes may do to each other](trust-between-users.md)
+- [Attacking a node as one of its users](hostile-users.md)
+
+## The simulator and the checkers
+
+- [The simulator: a network as unkind as TCP, and seeds cheap enough to run by the million](simulator.md)
+- [What the simulator found](simulator-findings.md)
+- [Sweeps of fresh seeds](seed-sweep.md)
+- [The checker: names for bytes, and faults that must be relevant](checker.md)
+- [What may excuse an error](excuses.md)
+- [Planted bugs: the proof that the tests can fail](planted-bugs.md)
+- [Fuzzing: lie inside real conversations](fuzzing.md)
+- [A review of what the simulator cannot see](review.md)
+
+## Benches, audits and tests
+
+- [The load generator: sources draw their own arrivals](generator.md)
+- [A bench on real machines: one clock, lost records, and faults that others make](machines.md)
+- [Real faults on one machine](real-faults.md)
+- [Fault campaigns](fault-campaigns.md)
+- [The campaigns on the core that asks](campaigns-with-the-mesh.md)
+- [The lab has its own binary](the-lab-has-its-own-binary.md)
+- [An audit from the outside](audit.md)
+- [An audit of the promises](audit-of-the-promises.md)
+- [Tests in lanes](tests-in-lanes.md)
+- [A second reading of the checks](second-reading-of-the-checks.md)
+- [A second reading of the tests that changed after 528560fc](second-reading-after-528560fc.md)
+- [A second reading of the tests that changed after 9078b33a](second-reading-after-9078b33a.md)
+- [Second reading of the tests that changed after c7121f03](second-reading-of-the-growth-tests.md)
