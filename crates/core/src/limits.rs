@@ -28,8 +28,10 @@ pub struct Limits {
     /// How many of them may have a reader away from their holder, or none yet. They all fail over at once.
     pub shared_streams: u64,
     pub references_max: usize,
-    /// A writer sends no more while this much of what it has sent is unread.
+    /// A writer sends no more while this much of what it has sent is unread. See `Window` for when that grows.
     pub window_bytes: u64,
+    /// How many times as large it may get.
+    pub window_growth: u64,
     /// An inbox takes no more while it holds this much.
     pub inbox_bytes: u64,
     /// Of so many shared inboxes, and as many readers, a node remembers where they went. Past that it
@@ -48,6 +50,10 @@ impl Limits {
     pub const GIVE_UP_DEFAULT: Duration = Duration::from_millis(4_400);
     pub const GIVE_UP_MAX: Duration = Duration::from_secs(10 * 60);
 
+    pub(crate) fn grown_window_bytes(&self) -> u64 {
+        self.window_bytes.saturating_mul(self.window_growth.max(1))
+    }
+
     /// How much later than by default a silent node is lost. Whatever would end a stream for want of an answer
     /// waits as much longer.
     pub fn grace(&self) -> Duration {
@@ -64,6 +70,7 @@ impl Default for Limits {
             shared_streams: Self::SHARED_STREAMS_DEFAULT,
             references_max: 100_000,
             window_bytes: 256 << 10,
+            window_growth: 16,
             inbox_bytes: 1 << 20,
             trails: 1 << 14,
             failovers: 512,

@@ -63,6 +63,7 @@ impl Cluster {
             give_up: Limits::GIVE_UP_DEFAULT,
             references_max: 12,
             window_bytes: 512,
+            window_growth: 16,
             inbox_bytes: 1 << 10,
             trails: 0,
             failovers: 1,

@@ -191,6 +191,13 @@ impl Budget {
         }
     }
 
+    /// What is left of the first half of that. Only this may be used just to go faster.
+    pub fn spare_bytes(&self, account: Account) -> u64 {
+        let spare = (self.bytes_max / 2).saturating_sub(self.bytes);
+        let own = |held: Held| (self.bytes_allowed(held) / 4).saturating_sub(held.bytes);
+        self.held(account).map_or(spare, |held| spare.min(own(held)))
+    }
+
     /// Whether an inbox that is not exposed may be offered for a new copy now. Its seed must not hold up
     /// those of the exposed ones, so on a node with too much to copy in time it waits until the link is free.
     pub fn may_copy_unexposed(&self) -> bool {

@@ -48,6 +48,7 @@ impl Holder {
         let relieves = || match pressure {
             Pressure::Standstill => self.can_relieve(cx, item.cost()),
             Pressure::Drain => self.can_hold(cx, size, self.ledger.queued_bytes()),
+            Pressure::Grown => self.has_spare_room(cx, size),
             Pressure::None | Pressure::Tight => false,
         };
         if shed_bytes > 0 || !(is_close || invited || fits() || relieves()) {
@@ -154,6 +155,16 @@ impl Holder {
     pub(super) fn has_room(&self, cx: &Context, size: u64) -> bool {
         let taken = self.ledger.queued_bytes().saturating_add(self.declined.promised());
         taken < cx.limits.inbox_bytes && self.can_hold(cx, size, taken)
+    }
+
+    /// A shared inbox must be copied in time after a death, and so stays short.
+    fn has_spare_room(&self, cx: &Context, size: u64) -> bool {
+        let taken = self.ledger.queued_bytes();
+        !self.shared
+            && !self.declined.has_waiting()
+            && taken < cx.limits.grown_window_bytes()
+            && size <= cx.budget.spare_bytes(self.ledger.account)
+            && self.can_hold(cx, size, taken)
     }
 
     fn is_within_budget(&self, cx: &Context, size: u64, taken: u64) -> bool {

@@ -39,6 +39,8 @@ const GIVE_UPS: [u64; 3] = [8, 15, 30];
 const TCP_EVERY: u64 = 8;
 /// In one seed of so many, every trail is reviewed.
 const FORGETFUL_EVERY: u64 = 7;
+/// In one seed of so many no window grows, so that they are full more often.
+const FIXED_WINDOWS_EVERY: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
@@ -86,6 +88,9 @@ impl Profile {
         };
         if (seed % FIRST_ON_CHANNELS).is_multiple_of(FORGETFUL_EVERY) {
             profile.setup.limits.trails = 0;
+        }
+        if seed % FIXED_WINDOWS_EVERY == FIXED_WINDOWS_EVERY - 1 {
+            profile.setup.limits.window_growth = 1;
         }
         if seed >= FIRST_PATIENT {
             let Setup { limits, conditions, lossless, .. } = &mut profile.setup;

@@ -11,6 +11,7 @@ const LIMITS: Limits = Limits {
     budget_bytes: 4 * WRITE_BYTES as u64,
     references_max: 1000,
     window_bytes: 16 << 10,
+    window_growth: 16,
     inbox_bytes: 64 << 10,
     trails: 1 << 10,
     failovers: 512,

@@ -60,4 +60,5 @@ mod support;
 mod surviving_copy;
 mod third_copies;
 mod trails;
+mod windows;
 mod writing;
