@@ -86,6 +86,8 @@ pub(crate) const PARCEL_BYTES: u64 = 512;
 pub(crate) const OUTBOX_BYTES_MAX: u64 = 4 * WRITE_BYTES_MAX as u64;
 /// More than this takes so long to send that a round trip does not matter.
 pub(crate) const EARLY_SEAL_BYTES_MAX: u64 = 1 << 20;
+/// Room is reserved only out of so many times as much that is free.
+pub(crate) const SPARE_PER_RESERVED_BYTE: u64 = 4;
 pub(crate) const CALLS_MAX: usize = 1 << 16;
 pub(crate) const PARCELS_MAX: usize = 253;
 pub(crate) const NAME_BYTES_MAX: usize = 255;

@@ -26,8 +26,8 @@ use hosted::Stage;
 pub use protocol::activity::{Activity, Change, Denials, Observe, OutputFile};
 pub use protocol::attributes::Attributes;
 pub use protocol::plan::{
-    Exit, FileRange, FileState, Inherited, Input, NamedJobserver, Order, Plan, Report, StdinFile,
-    UnixPath, UnknownPids, Want, fatal_signal,
+    Exit, FileRange, FileState, Inherited, Input, NamedJobserver, Order, Plan, Report, RingUse,
+    StdinFile, UnixPath, UnknownPids, Want, fatal_signal,
 };
 pub use protocol::tmpdir::{TEMPORARY_PLACES, Tmpdir};
 pub use protocol::view::View;

@@ -231,6 +231,7 @@ fn request(choices: &mut Choices) -> Request {
         13 if one.0 % 2 == 1 => Request::HalfClose(one, end),
         13 => Request::Shutdown(one, end),
         14 => Request::Close(one),
+        15 if detail & 32 != 0 => Request::Reserve { to: one, max: [0, 1, 999, u32::MAX][variant] },
         15 => Request::Status(one),
         16 => Request::Wait(vec![
             (one, Interest::Readable),

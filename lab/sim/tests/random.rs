@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use driftline_core::Mark;
 use driftline_sim::{
     FIRST_BACKLOG, FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_ON_TCP, FIRST_PATIENT,
-    FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, PINNED, Trace, run_seed, sweep,
+    FIRST_RESERVING, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, PINNED, Trace, run_seed, sweep,
 };
 
 const OF_BACKLOGS: [Mark; 2] = [Mark::ThirdCopyMade, Mark::Overdrawn];
@@ -24,6 +24,12 @@ fn seeds_with_third_copies_pass() {
     let summary = sweep(FIRST_BACKLOG..FIRST_BACKLOG + 600, |_| ());
     assert!(summary.failures.is_empty(), "{summary}");
     assert!(OF_BACKLOGS.iter().all(|&mark| summary.marks.count(mark) > 0), "{summary}");
+}
+
+#[test]
+fn seeds_with_reservations_pass() {
+    let summary = sweep(FIRST_RESERVING..FIRST_RESERVING + 500, |_| ());
+    assert!(summary.failures.is_empty(), "{summary}");
 }
 
 #[test]

@@ -49,6 +49,13 @@ fn compile(rig: &Rig, arguments: &str) {
     assert!(cc.status().unwrap().success());
 }
 
+/// Whether the kernel lets a node hear of each close. See `MINOR_WITH_FREE_CLOSES`.
+fn closes_wait() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let numbers = release.split(['.', '-']).map_while(|it| it.parse().ok());
+    Vec::<u32>::from_iter(numbers) >= vec![6, 18]
+}
+
 fn read(rig: &Rig, name: &str) -> Vec<u8> {
     fs::read(rig.path().join(name)).unwrap_or_default()
 }
@@ -119,10 +126,15 @@ fn walk(seed: usize, steps: usize, pace: usize) -> (String, &'static str) {
 #[test]
 fn random_walks_through_stdio_print_what_they_do_under_bash() {
     let rig = prepared(Rig::new());
+    let (mut in_rings, mut all) = (0, 0);
     for seed in seeds(0..24) {
         let (line, caller) = walk(seed, 40, 0);
-        assert_as_under_bash(&rig, (&line, caller));
+        let (ours, written) = (under_run(&rig, "", (&line, caller)), number_in(&rig, "written"));
+        assert_same((&line, caller), &ours, &under_bash(&rig, (&line, caller)));
+        all += number_in(&rig, "written");
+        in_rings += number_in(&rig, "written").saturating_sub(written);
     }
+    assert!(in_rings > all / 20, "only {in_rings} bytes of {all} went by a ring");
 }
 
 #[test]
@@ -188,7 +200,8 @@ fn no_flush_close_or_exit_returns_while_the_readers_node_is_paused() {
     let rig = prepared(Rig::new());
     let ways = "fflush fflush_all fclose fsync close dup2 write stderr exit _exit raw_close raw_exit \
                 kill sandbox";
-    for how in ways.split_whitespace() {
+    let is_a_close = |how: &&str| ["close", "dup2", "raw_close", "raw_exit", "kill"].contains(how);
+    for how in ways.split_whitespace().filter(|it| closes_wait() || !is_a_close(it)) {
         clean(&rig);
         let job = rig.start("", &format!("./cases barrier {how} | wc -c"));
         eventually("it has printed and flushed", || exists(&rig, "ready"));
@@ -200,6 +213,8 @@ fn no_flush_close_or_exit_returns_while_the_readers_node_is_paused() {
         let state = || fs::read_to_string(format!("/proc/{}/stat", node.as_raw_pid())).unwrap();
         eventually("the node has stopped", || state().contains(") T "));
         rig.write("go", "");
+        assert!(exists(&rig, "ring"));
+        eventually("its blocks are in the ring", || exists(&rig, "printed"));
         thread::sleep(Duration::from_millis(150));
         let has_returned = exists(&rig, "returned");
         rustix::process::kill_process(node, Signal::CONT).unwrap();
@@ -274,4 +289,85 @@ fn broken_pipes_limits_cancellation_and_sandboxes_are_as_under_bash() {
     for line in lines.into_iter().chain(sandboxed.iter().map(String::as_str)) {
         assert_as_under_bash(&rig, (line, "{}"));
     }
+}
+
+/// Strict writes would pass most of the tests above.
+#[test]
+fn blocks_go_by_a_ring_just_where_that_is_exact() {
+    let rig = prepared(Rig::new());
+    let to_file = if closes_wait() { "ring" } else { "strict" };
+    let fifo = format!("{BINARY} run --stdin-fifo f 'cat >/dev/null' & {{}}; wait");
+    for (flags, line, caller, way) in [
+        ("", "./cases has_ring | cat >/dev/null", "{}", "ring"),
+        ("", "{ seq 100000; ./cases has_ring; } | cat >/dev/null", "{}", "ring"),
+        ("--no-moves", "./cases has_ring | cat >/dev/null", "{}", "ring"),
+        ("", "./cases has_ring", "{} >/dev/null", "ring"),
+        ("", "./cases has_ring", "{} >out", to_file),
+        ("", "true | ./cases has_ring", "{} >>out", to_file),
+        ("", "./cases has_ring", "{} | cat >/dev/null", "strict"),
+        ("--stdout-fifo f", "./cases has_ring", &fifo, "strict"),
+        ("", "stdbuf -o0 ./cases has_ring | cat >/dev/null", "{}", "strict"),
+    ] {
+        let ours = under_run(&rig, flags, (line, caller));
+        assert_eq!(text(&ours.stderr), format!("{way}\n"), "{flags} {line}, in {caller}");
+    }
+}
+
+#[test]
+fn a_jobs_stages_have_rings_between_them() {
+    let rig = prepared(Rig::new());
+    let line = "{ ./cases has_ring >&3; seq 300000; } 3>&1 | tr -d x | cut -f1";
+    let id = text(&rig.command("run --detach").arg(line).output().unwrap().stdout);
+    let attached = rig.run(&format!("attach {id}"));
+    assert_eq!(text(&attached.stderr), "ring\n");
+    assert!(attached.status.success() && text(&attached.stdout) == crate::numbers(300_000));
+}
+
+#[test]
+fn a_program_has_a_new_ring_after_each_move() {
+    for make in [Rig::new, Rig::by_criu] {
+        let rig = prepared(make());
+        let job = rig.start("", "./cases ring_after_moves | wc -c");
+        for turn in 0..4 {
+            job.await_said(&[&format!("ring {turn}")], 1);
+            rig.ok(&rig.move_command(["./cases", "wc"][usize::from(turn == 1)]));
+            rig.write(&turn.to_string(), "");
+        }
+        let bytes = job.finish().expect(0, &[]);
+        assert_eq!(bytes, format!("{}\n", number_in(&rig, "blocks") * BLOCK_BYTES));
+    }
+}
+
+#[test]
+fn a_full_disk_fails_the_line_though_the_blocks_had_been_taken() {
+    let rig = prepared(Rig::new());
+    let caller = "mkdir -p small; unshare -m bash -c 'mount -t tmpfs -o size=1m none small && \"$@\" >small/out; \
+                  echo $?; cksum <small/out' - {}";
+    for line in ["seq 1000000", "seq 170000", "seq 100000"] {
+        assert_as_under_bash(&rig, (line, caller));
+    }
+    // This program looks at no result. One that did, and was told too late, must not succeed.
+    let careless = under_run(&rig, "", ("./cases careless 300", caller));
+    let (status, complaint) = (text(&careless.stdout), text(&careless.stderr));
+    assert!(!closes_wait() || status.starts_with("125\n") && complaint.contains("No space left"));
+}
+
+#[test]
+fn the_death_of_the_writers_node_leaves_a_prefix_and_a_failure() {
+    let rig = Rig::new();
+    let job = rig.start("", "seq 1000000000 | { head -c 3000000; touch ready; until [ -e go ]; do sleep 0.02; done; cat; } >out");
+    eventually("it is far along", || exists(&rig, "ready"));
+    rig.move_to_empty_node("seq");
+    rig.signal_node(rig.stage("seq")["node"].as_str().unwrap(), Signal::KILL);
+    rig.write("go", "");
+    assert_eq!(job.finish().status, 125);
+    let got = text(&read(&rig, "out"));
+    assert!(got.len() > 3_000_000 && crate::numbers(3_000_000).starts_with(&got));
+}
+
+#[test]
+fn a_program_that_spoils_its_ring_harms_only_its_own_output() {
+    let rig = prepared(Rig::new());
+    let ours = under_run(&rig, "", ("./cases scribbler | wc -c", "{}"));
+    assert_eq!(ours.status, Some(0), "{}", text(&ours.stderr));
 }

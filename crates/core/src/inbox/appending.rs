@@ -7,7 +7,7 @@ use super::replication::{Owed, Sequel};
 use crate::context::{Context, Event, KeptOut};
 use crate::id::ReferenceId;
 use crate::ledger::{Command, Seat, Writing};
-use crate::limits::{WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
+use crate::limits::{SPARE_PER_RESERVED_BYTE, WRITE_BYTES_MAX, WRITE_OVERHEAD_BYTES};
 use crate::marks::Mark;
 use crate::stream::{Ending, Item, Party};
 use crate::timing::ISOLATION_PATIENCE;
@@ -51,7 +51,13 @@ impl Holder {
             Pressure::Grown => self.has_spare_room(cx, size),
             Pressure::None | Pressure::Tight => false,
         };
-        if shed_bytes > 0 || !(is_close || invited || fits() || relieves()) {
+        let is_reserved = || {
+            self.ledger.reservation().is_some_and(|(its, bytes)| {
+                its == writer && self.ledger.queued_bytes() + item.cost() <= bytes
+            }) && !self.shared
+                && self.has_reader_here(cx)
+        };
+        if shed_bytes > 0 || !(is_close || is_reserved() || invited || fits() || relieves()) {
             cx.mark(Mark::WriteDeclined);
             if called {
                 self.declined.wait_first(writer, size);
@@ -75,6 +81,21 @@ impl Holder {
             self.replication.note_append(size);
         }
         self.acknowledge(cx, writer, number, is_close);
+    }
+
+    /// One writer at a time has room kept for it. A shared inbox keeps none, as its standby could not answer for that.
+    pub(super) fn on_reserve(&mut self, cx: &mut Context, writer: ReferenceId, asked: u64) {
+        let (its, kept) = self.ledger.reservation().unwrap_or((writer, 0));
+        let spare = cx.budget.free_bytes(self.ledger.account) / SPARE_PER_RESERVED_BYTE;
+        let granted = match its == writer {
+            true if asked <= kept || !self.shared && asked - kept <= spare => asked,
+            true => kept,
+            false => 0,
+        };
+        if its == writer && granted != kept {
+            self.ledger.reserve(writer, granted);
+        }
+        self.answer(cx, writer, ToReference::Reserved { asked, granted });
     }
 
     /// Tells the writer that its writes up to `number` are saved, once they are.

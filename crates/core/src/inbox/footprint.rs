@@ -13,6 +13,8 @@ use crate::stream::Address;
 pub(super) struct Footprint {
     pub account: Account,
     pub bytes: u64,
+    /// A holder counts for at least so many.
+    pub reserved_bytes: u64,
     pub is_shared: bool,
     pub is_pinned: bool,
     pub is_overdrawn: bool,
@@ -32,6 +34,7 @@ impl Footprint {
         Self {
             account: ledger.account,
             bytes: ledger.bytes(),
+            reserved_bytes: ledger.reservation().map_or(0, |it| it.1),
             is_shared: holder.shared,
             is_pinned: ledger.is_pinned(),
             is_overdrawn: ledger.is_overdrawn(),
@@ -81,7 +84,11 @@ impl Footprint {
     fn held(&self) -> Held {
         let bytes = self.bytes - self.kept_bytes();
         match self.is_holder() {
-            true => Held { seats: self.seats as u64, ..Held::queued(bytes) },
+            true => Held {
+                seats: self.seats as u64,
+                bytes: bytes.max(self.reserved_bytes),
+                ..Held::queued(bytes)
+            },
             false => Held::mirrored(bytes),
         }
     }

@@ -427,6 +427,12 @@ impl Calls<'_> {
                 self.process.description(descriptor)?;
                 Ok(self.close(call, &[descriptor]))
             }
+            Request::Reserve { to, max } => {
+                let writer = self.half(to, Direction::Write)?;
+                let room =
+                    self.endpoints.references.update(self.cx, writer, |it, cx| it.reserve(cx, max));
+                Ok(Started::Replied(Reply::Reserved(room.unwrap_or(0))))
+            }
             Request::Status(descriptor) => {
                 let description = self.process.description(descriptor)?;
                 if self.endpoints.halves(description).any(Reference::only_presumes_a_loss) {

@@ -53,6 +53,7 @@ pub(super) fn frame(
             (kind, data) = (Kind::Withheld, chunks);
             numbers.push(is_message.into());
         }
+        Ok(Reply::Reserved(bytes)) => numbers.push(bytes.into()),
         Ok(Reply::End) => kind = Kind::End,
         Ok(Reply::SetAside { chunks, maybe_delivered }) => {
             (kind, data) = (Kind::SetAside, chunks);

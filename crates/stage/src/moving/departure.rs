@@ -133,6 +133,7 @@ impl Warden {
         self.lease.check_movable()?;
         if !self.has_twin() {
             Criu::find()?;
+            self.remove_rings(attempt)?;
             self.check_running()?;
         }
         let inspection = self.hold_and_catch_up()?;

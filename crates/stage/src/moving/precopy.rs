@@ -196,6 +196,7 @@ impl Warden {
 
 impl Precopy {
     fn begin(&mut self, warden: &mut Warden) -> io::Result<()> {
+        warden.remove_rings(self.attempt)?;
         let holdings = warden.check_running()?;
         let compared = warden.compared_files(&holdings).concat();
         let outline = Outline {

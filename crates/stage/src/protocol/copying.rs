@@ -77,14 +77,20 @@ impl Label {
     const BYTES: usize = 21;
 
     pub(crate) fn put_before(self, data: &[u8], is_synchronous: bool) -> Bytes {
-        let mut all = Vec::with_capacity(Self::BYTES + data.len());
+        let mut all = self.head(data.len(), is_synchronous);
+        all.put_slice(data);
+        all.into()
+    }
+
+    /// With room for the write.
+    pub(crate) fn head(self, size: usize, is_synchronous: bool) -> Vec<u8> {
+        let mut all = Vec::with_capacity(Self::BYTES + size);
         all.put_u32_le(self.member);
         all.put_i32_le(self.number);
         all.put_u64_le(self.ordinal);
-        all.put_u32_le(data.len() as u32);
+        all.put_u32_le(size as u32);
         all.put_u8(is_synchronous.into());
-        all.put_slice(data);
-        all.into()
+        all
     }
 
     /// The first write in these bytes, if they have all of it, and the bytes after it.

@@ -180,6 +180,10 @@ pub(crate) enum FromWarden {
         /// A process of this machine has it.
         is_found: bool,
     },
+    /// Brings the memory in which this thread's process would leave the blocks of standard output.
+    Ring {
+        thread: i32,
+    },
     Ready(Failure),
     Describe(Stat),
     /// Brings the thread's files `wchan` and `syscall`.

@@ -54,6 +54,7 @@ pub struct Plan {
     /// numbers, since two kernel pipes would not keep the order of its writes.
     pub has_one_output: bool,
     pub copied: Copied,
+    pub ring: RingUse,
     /// The standard descriptors that the program begins without.
     pub closed: Vec<i32>,
     pub inherited: Vec<Inherited>,
@@ -71,6 +72,18 @@ pub struct Plan {
     pub stays: bool,
     /// The stage fills this in. It moves along, as a program needs the very bytes that it has mapped.
     pub preload: Bytes,
+}
+
+/// Whether stdio may leave the full blocks of standard output in a ring. See `hosted/ring.rs`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RingUse {
+    /// Another writer could overtake them, or they could have to wait for a reader outside the cluster.
+    #[default]
+    Never,
+    /// They lead to a file, at which the program may look once their writer has been killed. Only a recent kernel
+    /// lets the node make that wait.
+    IfClosesWait,
+    Always,
 }
 
 /// What a program is told of a pid that its machine does not have, if another machine might.

@@ -20,7 +20,7 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
 use rustix::process::geteuid;
 use rustix::thread::set_no_new_privs;
 
-use super::{Warden, group_signals, owners, pids, proc_lookups};
+use super::{Warden, group_signals, owners, pids, proc_lookups, rings};
 use crate::files::{file_calls, hosts};
 use crate::moving::holdings::{duplicate, field};
 use crate::protocol::leash::Leash;
@@ -182,6 +182,7 @@ impl Warden {
         let about_pids = pids::RULES.into_iter().chain([proc_lookups::RULE]);
         rules.extend(about_pids.filter(|_| self.cell.has_namespaces()));
         rules.extend(group_signals::RULES.into_iter().filter(|_| self.is_in_pipeline));
+        rules.extend(rings::RULES.into_iter().filter(|_| self.scratch.is_some()));
         (rules, is_needed)
     }
 
@@ -208,6 +209,7 @@ impl Warden {
             {
                 owners.answer(&call, &calls, &self.user);
             }
+            Some(call) if rings::includes(&call) => calls.answer(&call, self.on_ring_call(&call)?),
             Some(call) if hosts::includes(&call) => {
                 self.follow_hosts(true);
                 calls.answer(&call, Some(Ok(())));

@@ -19,6 +19,7 @@ pub(crate) mod plumbing;
 pub(crate) mod preload;
 pub(crate) mod proc_lookups;
 pub(crate) mod reserved_ids;
+pub(crate) mod rings;
 pub(crate) mod size_limit;
 pub(crate) mod start;
 pub(crate) mod user;
@@ -171,6 +172,7 @@ fn serve(leash: Leash, mut cell: Cell, nodes_proc: NodesProc) -> io::Result<()> 
         pids: Pids::new(plan.unknown_pids, has_other_machines),
         is_in_pipeline: plan.place_in_pipeline.is_some(),
         group_calls: GroupCalls::default(),
+        rings: rings::Rings::new(&plan),
         shared_memory: BTreeSet::new(),
         orders: VecDeque::new(),
         tools: HashMap::new(),
@@ -230,6 +232,7 @@ pub(crate) struct Warden {
     /// Its line has other stages.
     is_in_pipeline: bool,
     group_calls: GroupCalls,
+    rings: rings::Rings,
     pub(crate) sockets: Sockets,
     /// See `holdings::shared_memory`.
     pub(crate) shared_memory: BTreeSet<String>,

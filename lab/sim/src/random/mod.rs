@@ -17,7 +17,7 @@ use self::nemesis::Hazard;
 use self::profile::Profile;
 pub use self::profile::{
     FIRST_BACKLOG, FIRST_LENDING, FIRST_LONG, FIRST_ON_CHANNELS, FIRST_ON_TCP, FIRST_PATIENT,
-    FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Weather,
+    FIRST_RESERVING, FIRST_SIEGE, FIRST_STRAINED, FIRST_VIGIL, Weather,
 };
 use self::program::{Deed, Op, Program};
 use crate::failure::{Checked, Failure};

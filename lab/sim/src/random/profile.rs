@@ -27,6 +27,8 @@ pub const FIRST_LONG: u64 = 4_000_000_000;
 pub const FIRST_LENDING: u64 = 5_000_000_000;
 /// The seeds from here on are of each of the kinds above in turn, and all exposed bytes have a third copy.
 pub const FIRST_BACKLOG: u64 = 9_000_000_000;
+/// The seeds from here on are of each of the kinds above in turn, with writers that reserve room.
+pub const FIRST_RESERVING: u64 = 9_500_000_000;
 /// The seeds from here on are those from zero once more, all with channels for their direct links.
 pub const FIRST_ON_CHANNELS: u64 = 10_000_000_000;
 /// And those from here on are all on TCP, as where UDP is blocked.
@@ -109,6 +111,11 @@ impl Profile {
     }
 
     fn draw_kind(seed: u64, rng: &mut Rng) -> Self {
+        if seed >= FIRST_RESERVING {
+            let mut profile = Self::draw_kind(seed % 5 * FIRST_VIGIL + seed % 1_000_000, rng);
+            profile.ops.extend([Op::Reserve; 8]);
+            return profile;
+        }
         if seed >= FIRST_BACKLOG {
             return Self::draw_kind(seed % 6 * FIRST_VIGIL + seed % 1_000, rng).with_backlog(seed);
         }

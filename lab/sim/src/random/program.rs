@@ -30,6 +30,7 @@ pub(super) enum Op {
     Shutdown,
     Close,
     Status,
+    Reserve,
     Wait,
     WatchForLoss,
     OpenFifo,
@@ -125,7 +126,9 @@ impl Program<'_> {
                 Request::Read { from, .. } | Request::Borrow { from, .. },
                 Ok(_) | Err(CallError::WriterLost | CallError::Skipped | CallError::Forfeited),
             ) => (Op::Read, *from, eagerness),
-            (Request::Write { to, .. }, Ok(_)) => (Op::Write, *to, eagerness * 0.7),
+            (Request::Write { to, .. } | Request::Reserve { to, .. }, Ok(_)) => {
+                (Op::Write, *to, eagerness * 0.7)
+            }
             (Request::Write { to, .. }, Err(CallError::Lost | CallError::BrokenPipe)) => {
                 (Op::Close, *to, 0.6)
             }
@@ -134,7 +137,9 @@ impl Program<'_> {
             }
             (_, Ok(Reply::Ready(ready))) => match *ready.first()? {
                 (of, Interest::Readable) => (Op::Read, of, 0.8),
-                (of, Interest::Writable | Interest::Unfilled) => (Op::Write, of, 0.8),
+                (of, Interest::Writable | Interest::Unfilled | Interest::Ample) => {
+                    (Op::Write, of, 0.8)
+                }
                 (
                     of,
                     Interest::Loss
@@ -199,6 +204,14 @@ impl Program<'_> {
             }
             Op::Close => Request::Close(self.pick(deed, any)?),
             Op::Status => Request::Status(self.pick(deed, any)?),
+            Op::Reserve => {
+                let (to, max) = (self.pick(deed, writes)?, self.size(4) as u32);
+                match self.rng.u8(..8) {
+                    0 => Request::Reserve { to, max: 0 },
+                    1 | 2 => Request::Wait(vec![(to, Interest::Ample)]),
+                    _ => Request::Reserve { to, max },
+                }
+            }
             Op::Wait => Request::Wait(
                 (0..self.rng.u8(1..=3)).map(|_| self.interest(deed)).collect::<Option<_>>()?,
             ),

@@ -47,6 +47,7 @@ mod polling;
 mod quotas;
 mod recopying;
 mod regrouping;
+mod reserving;
 mod resting;
 mod rival_standbys;
 mod salvaging;

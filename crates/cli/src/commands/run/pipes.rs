@@ -15,7 +15,7 @@ use anyhow::{Context, Result};
 use driftline_client::{Cause, Stream};
 use driftline_core::Direction;
 use driftline_stage::copying::{Fate, Label, OutputCall};
-use driftline_stage::{Exit, Inherited, NamedJobserver, Order, Plan, Want};
+use driftline_stage::{Exit, Inherited, NamedJobserver, Order, Plan, RingUse, Want};
 use rustix::fs::{FileType, OFlags, fcntl_getfl, fstat, tell};
 use rustix::io::{FdFlags, fcntl_getfd};
 use rustix::stdio::{dup2_stderr, dup2_stdin, dup2_stdout};
@@ -390,6 +390,21 @@ pub fn outputs_are_one() -> bool {
     is_one_opening
         || describe(io::stdout().as_fd())
             .is_some_and(|it| Some(it) == describe(io::stderr().as_fd()))
+}
+
+/// For the last stage. A write to a file waits for no reader, and a stage keeps the order of its own outputs. But
+/// another stage's standard error could overtake its blocks.
+pub fn ring_use_of_stdout(has_other_stages: bool) -> RingUse {
+    let (Ok(output), errors) = (fstat(io::stdout()), fstat(io::stderr())) else {
+        return RingUse::Never;
+    };
+    let is_shared = errors.is_ok_and(|it| (it.st_dev, it.st_ino) == (output.st_dev, output.st_ino));
+    let null = rustix::fs::makedev(1, 3);
+    match FileType::from_raw_mode(output.st_mode) {
+        FileType::CharacterDevice if output.st_rdev == null => RingUse::Always,
+        FileType::RegularFile if !(is_shared && has_other_stages) => RingUse::IfClosesWait,
+        _ => RingUse::Never,
+    }
 }
 
 fn on_demand(crew: &Crew, number: i32, source: Source) -> Result<(Stream, Demand)> {

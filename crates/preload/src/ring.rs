@@ -1,0 +1,335 @@
+//! Leaving stdout's full blocks in a ring that the node reads, so that they cost no round trip.
+//!
+//! A block goes there at the very point at which a pipe would have got it, and is the node's from then on. So no
+//! byte depends on anything that this process does later, and a *barrier* only waits until the blocks are saved.
+//! Whenever anything is amiss, the block goes by `write`. `stage/src/hosted/ring.rs` is the other side.
+
+use core::ffi::{CStr, c_char};
+use core::mem::transmute;
+use core::ptr::null_mut;
+use core::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
+use core::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
+
+use crate::layout::Mark;
+use crate::layout::ring::*;
+use crate::stat::Statx;
+use crate::stdio::{CHAIN, FLAGS, File, Function, Hook, NUMBER, READ_AND_WRITE, TABLE};
+use crate::stdio::{WRITE_POINTER, patch};
+use crate::system::{self, EINTR, PAGE_BYTES, ask_warden, set_errno};
+use crate::{size_limit, symbols};
+
+/// The oracle has passed with these. The sentinel depends on how glibc walks its list of streams.
+const PROVED_VERSIONS: core::ops::RangeInclusive<&[u8]> = b"2.31"..=b"2.41";
+
+const STDOUT: i32 = 1;
+const IOCTL: usize = 16;
+const MMAP: usize = 9;
+const MADVISE: usize = 28;
+const SHARED_FIXED: usize = 0x31;
+const PRIVATE: usize = 0x22;
+const PRIVATE_FIXED: usize = 0x32;
+const WIPE_ON_FORK: usize = 18;
+const EIO: i32 = 5;
+const EAGAIN: isize = 11;
+
+const UNBUFFERED: usize = 0x2;
+const NO_READS: usize = 0x4;
+const ERROR_SEEN: usize = 0x20;
+const LINE_BUFFERED: usize = 0x200;
+const USER_LOCK: usize = 0x8000;
+
+/// So many blocks go by `write` first. That doubles with each ring that is refused, or taken away before it has paid.
+const PATIENCE_MIN: u32 = 4;
+const PATIENCE_MAX: u32 = 1024;
+const PAID_BYTES: u64 = 64 << 10;
+
+static OVERFLOW: Hook = Hook::new(3, "_IO_file_overflow");
+static SYNC: Hook = Hook::new(12, "_IO_file_sync");
+static WRITE: Hook = Hook::new(15, "_IO_file_write");
+pub static CLOSE: Hook = Hook::new(17, "_IO_file_close");
+
+#[repr(C)]
+struct Confinement(Mark, AtomicU64);
+
+/// The warden sets this before the process enters a sandbox, which may kill it for any call of this file's.
+#[used]
+static CONFINEMENT: Confinement = Confinement(CONFINED_MARK, AtomicU64::new(0));
+static IS_ON: AtomicBool = AtomicBool::new(false);
+/// A page for `Own`, and then the ring.
+static AREA: AtomicPtr<Own> = AtomicPtr::new(null_mut());
+static PATIENCE: AtomicU32 = AtomicU32::new(PATIENCE_MIN);
+static STRICT_BLOCKS: AtomicU32 = AtomicU32::new(0);
+static TEST_CANCEL: AtomicUsize = AtomicUsize::new(0);
+
+/// It is last in stdio's list of streams, and never empty. So `fflush(NULL)` and `exit` come to it, even if
+/// stdout's own buffer is empty, and whoever calls them.
+static SENTINEL: File = File([const { AtomicUsize::new(0) }; _]);
+
+/// A child finds this all zeros, however it was forked.
+#[repr(C)]
+struct Own {
+    /// Another thread or a signal's handler goes by `write` meanwhile.
+    is_busy: AtomicBool,
+    /// That of the stream to which the ring leads.
+    device: AtomicU64,
+    /// How many blocks have been committed, and how many of those a barrier has waited for.
+    blocks: AtomicU64,
+    awaited_blocks: AtomicU64,
+}
+
+pub fn install() -> Option<()> {
+    let library = symbols::objects().find(|it| it.find(b"_IO_file_jumps").is_some())?;
+    let version = library.find(b"gnu_get_libc_version")?;
+    // SAFETY: it has no arguments, and returns a constant string.
+    let version =
+        unsafe { CStr::from_ptr(transmute::<usize, extern "C" fn() -> *const c_char>(version)()) };
+    PROVED_VERSIONS.contains(&version.to_bytes().get(..4)?).then_some(())?;
+    let (table, list) = (library.find(b"_IO_file_jumps")?, library.find(b"_IO_list_all")?);
+    let (lock, unlock) = (library.find(b"_IO_list_lock")?, library.find(b"_IO_list_unlock")?);
+    let changes: [(&Hook, Function); 4] =
+        [(&OVERFLOW, on_overflow), (&SYNC, on_sync), (&CLOSE, on_close), (&WRITE, on_write)];
+    patch(library, table, &changes)?;
+
+    SENTINEL.0[FLAGS].store(USER_LOCK | UNBUFFERED | NO_READS, Relaxed);
+    SENTINEL.0[WRITE_POINTER].store(1, Relaxed);
+    SENTINEL.0[NUMBER].store(u32::MAX as usize, Relaxed);
+    SENTINEL.0[TABLE].store(table, Relaxed);
+    // SAFETY: each link leads to a `FILE`, and neither function has arguments.
+    unsafe {
+        transmute::<usize, extern "C" fn()>(lock)();
+        let mut link = list as *mut usize;
+        while *link != 0 {
+            link = (*link as *mut usize).add(CHAIN);
+        }
+        *link = &raw const SENTINEL as usize;
+        transmute::<usize, extern "C" fn()>(unlock)();
+    }
+    IS_ON.store(true, Relaxed);
+    Some(())
+}
+
+impl File {
+    fn has_stdouts_number(&self) -> bool {
+        self.word(NUMBER) as i32 == STDOUT
+    }
+
+    /// Says whether the node has the block.
+    pub fn leave_in_ring(&self, data: usize, size: usize) -> bool {
+        self.has_stdouts_number()
+            && self.word(FLAGS) & (UNBUFFERED | LINE_BUFFERED) == 0
+            && (BLOCK_BYTES_MIN..=BYTES).contains(&size)
+            && offer(data, size)
+    }
+
+    /// For the `result` of a flush.
+    pub fn after_barrier(&self, result: isize) -> isize {
+        if result as i32 != 0 || !self.has_stdouts_number() || barrier() {
+            return result;
+        }
+        self.0[FLAGS].fetch_or(ERROR_SEEN, Relaxed);
+        -1
+    }
+}
+
+extern "C" fn on_write(file: &File, data: usize, size: usize) -> isize {
+    // An overflow writes a full buffer, or whole blocks of the caller's. So does a flush now and then, but a barrier follows that.
+    let is_overflow = size.is_multiple_of(PAGE_BYTES)
+        && (!file.buffer().contains(&data) || size == file.buffer().len());
+    if is_overflow && file.leave_in_ring(data, size) {
+        return size as isize;
+    }
+    WRITE.call(file, data, size)
+}
+
+extern "C" fn on_overflow(file: &File, character: usize, _: usize) -> isize {
+    if core::ptr::eq(file, &SENTINEL) {
+        return if barrier() { 0 } else { -1 };
+    }
+    OVERFLOW.call(file, character, 0)
+}
+
+extern "C" fn on_sync(file: &File, _: usize, _: usize) -> isize {
+    file.after_barrier(SYNC.call(file, 0, 0))
+}
+
+pub extern "C" fn on_close(file: &File, _: usize, _: usize) -> isize {
+    let (flushed, closed) = (file.after_barrier(0), CLOSE.call(file, 0, 0));
+    if flushed == 0 { closed } else { flushed }
+}
+
+fn is_confined() -> bool {
+    CONFINEMENT.1.load(SeqCst) != 0
+}
+
+fn control(command: u32) -> isize {
+    // SAFETY: neither command has the kernel touch memory.
+    unsafe { system::call(IOCTL, [STDOUT as usize, command as usize]) }
+}
+
+fn own() -> Option<&'static Own> {
+    // SAFETY: it is never unmapped.
+    unsafe { AREA.load(Acquire).as_ref() }
+}
+
+fn offer(data: usize, size: usize) -> bool {
+    if !IS_ON.load(Relaxed) || is_confined() {
+        return false;
+    }
+    let Some(own) = own().or_else(|| is_due().then(make_own)?) else { return false };
+    // A thread that only prints can be cancelled nowhere but at its `write`.
+    if let test @ 1.. = TEST_CANCEL.load(Relaxed) {
+        // SAFETY: it has no arguments, and nothing here needs dropping.
+        unsafe { transmute::<usize, extern "C" fn()>(test)() };
+    }
+    if own.is_busy.swap(true, Acquire) {
+        return false;
+    }
+    let is_attached = own.is_attached();
+    if !is_attached && is_due() {
+        own.ask_for_ring();
+    }
+    let is_taken = is_attached && own.commit(data, size);
+    own.is_busy.store(false, Release);
+    is_taken
+}
+
+fn is_due() -> bool {
+    STRICT_BLOCKS.fetch_add(1, Relaxed) >= PATIENCE.load(Relaxed)
+}
+
+fn put_off() {
+    STRICT_BLOCKS.store(0, Relaxed);
+    PATIENCE.store((2 * PATIENCE.load(Relaxed)).min(PATIENCE_MAX), Relaxed);
+}
+
+/// This is the first call that the program would not have made, and a sandbox that it has inherited has let the loader make it.
+fn may_have_ring() -> bool {
+    let answer = ask_warden(DESCRIPTOR, [0; 3]);
+    if answer != 0 && answer != -EAGAIN || size_limit::is_set() {
+        IS_ON.store(false, Relaxed);
+        return false;
+    }
+    answer == 0 && Statx::cached(STDOUT).is_stream()
+}
+
+#[cold]
+fn make_own() -> Option<&'static Own> {
+    if !may_have_ring() {
+        put_off();
+        return None;
+    }
+    TEST_CANCEL.store(symbols::find_next(b"pthread_testcancel", 0).unwrap_or(0), Relaxed);
+    let size = PAGE_BYTES + AREA_BYTES;
+    // SAFETY: the memory is new.
+    unsafe {
+        let area = system::call(MMAP, [0, size, READ_AND_WRITE, PRIVATE, usize::MAX, 0]);
+        if area < 0 || system::call(MADVISE, [area as usize, PAGE_BYTES, WIPE_ON_FORK]) != 0 {
+            IS_ON.store(false, Relaxed);
+            return None;
+        }
+        AREA.compare_exchange(null_mut(), area as *mut Own, SeqCst, SeqCst).ok();
+    }
+    own()
+}
+
+/// Waits until every block of this process is saved. If one never will be, it says no and sets `errno`.
+pub fn barrier() -> bool {
+    let Some(own) = own() else { return true };
+    let (blocks, head) = (own.blocks.load(SeqCst), own.head());
+    if own.awaited_blocks.load(Relaxed) >= blocks {
+        return true;
+    }
+    // The count is zero if this is no longer the memory that had the blocks.
+    let count = head.word.0.load(SeqCst) & COUNT;
+    while is_confined() && head.done.0.load(SeqCst) < count {
+        core::hint::spin_loop();
+    }
+    let is_done = count != 0 && head.done.0.load(SeqCst) >= count;
+    let error = match head.has_failed.0.load(SeqCst) {
+        0 if is_done || is_confined() => 0,
+        _ if is_confined() => EIO,
+        // The descriptor has been closed or replaced since.
+        _ if !Statx::cached(STDOUT).is_stream() => 0,
+        _ => loop {
+            match -control(BARRIER) as i32 {
+                EINTR => {}
+                error => break error,
+            }
+        },
+    };
+    own.awaited_blocks.fetch_max(blocks, Relaxed);
+    if error != 0 {
+        set_errno(error);
+    }
+    error == 0
+}
+
+impl Own {
+    fn ring(&self) -> usize {
+        core::ptr::from_ref(self) as usize + PAGE_BYTES
+    }
+
+    fn head(&self) -> &Head {
+        // SAFETY: something is always mapped there.
+        unsafe { &*(self.ring() as *const Head) }
+    }
+
+    /// After a move the ring is all zeros.
+    fn is_attached(&self) -> bool {
+        self.device.load(Relaxed) != 0 && self.head().word.0.load(Relaxed) & ATTACHED != 0
+    }
+
+    /// Each attachment has new memory, so a copy that comes too late can spoil nothing. The node attaches it in its own time.
+    #[cold]
+    fn ask_for_ring(&self) {
+        put_off();
+        // SAFETY: the area is ours.
+        let map = |flags| unsafe {
+            system::call(MMAP, [self.ring(), AREA_BYTES, READ_AND_WRITE, flags, usize::MAX, 0]) > 0
+        };
+        if !may_have_ring() {
+            return;
+        }
+        let device = Statx::cached(STDOUT).device();
+        let is_asked = map(SHARED_FIXED) && {
+            self.head().mark.0.store(MARK, Relaxed);
+            ask_warden(DESCRIPTOR, [self.ring(), device as usize, 0]) == 0
+        };
+        self.device.store(if is_asked { device } else { 0 }, Relaxed);
+        if !is_asked {
+            map(PRIVATE_FIXED);
+        }
+    }
+
+    fn commit(&self, data: usize, size: usize) -> bool {
+        let head = self.head();
+        let word = head.word.0.load(Acquire);
+        let (start, end) = (word & COUNT, (word & COUNT) + size as u64);
+        // No list of functions would see every way to replace a descriptor. This asks only the kernel.
+        if word & OPEN == 0
+            || end > head.limit.0.load(Acquire)
+            || is_confined()
+            || Statx::cached(STDOUT).device() != self.device.load(Relaxed)
+        {
+            return false;
+        }
+        let (bytes, at) = ((self.ring() + HEAD_BYTES) as *mut u8, start as usize % BYTES);
+        let first = size.min(BYTES - at);
+        // SAFETY: stdio is about to write these, and both parts are inside the ring.
+        unsafe {
+            bytes.add(at).copy_from_nonoverlapping(data as *const u8, first);
+            bytes.copy_from_nonoverlapping((data + first) as *const u8, size - first);
+        }
+        if head.word.0.compare_exchange(word, word + size as u64, SeqCst, Relaxed).is_err() {
+            return false;
+        }
+        self.blocks.fetch_add(1, SeqCst);
+        if end >= PAID_BYTES {
+            PATIENCE.store(PATIENCE_MIN, Relaxed);
+        }
+        if head.wants_bell.0.load(SeqCst) != 0 && head.wants_bell.0.swap(0, SeqCst) != 0 {
+            control(BELL);
+        }
+        true
+    }
+}
