@@ -20,3 +20,27 @@ A prototype on `c7121f03` compared these. They are ratios of median times to bas
 | A ring, and a window of 4 MiB | 1.08 | 1.04 | 1.04 | yes |
 
 Waiting 500 µs for larger batches gained nothing there, so the ring has no timer.
+
+## What the prototype left open
+
+**Raw exits, closes and kills.** No library sees these, so the node now hears of every close, by `FUSE_FLUSH`, and answers once the ring's earlier blocks are saved.
+Kernels before 6.16 take the file's lock there, which a write holds while it waits for its reader, so any child's exit could hang. That was read and not run; the node asks
+for flushes only from 6.18 on, where the tests ran. On older kernels a pipe between stages still has a ring, since only the crash of a node could show the difference there. The
+caller's file has none, since `./crashes; wc -c <out` would. The price is a round trip to the local node for each close of stdout: 10,000 turns of `echo >/dev/null`
+in bash went from 0.58 s to 0.89 s (0.13 s without Driftline; four busy cores, in separate runs).
+Options that were dropped, by reasoning: an opening of its own for the ring's owner would stop sharing `O_NONBLOCK` and `flock` with its duplicates; a hidden descriptor would keep the stream open
+after `close(1)`; the seccomp filter cannot report an exit, since a handler could interrupt that.
+
+**Credit.** The prototype took "under half the window is unread" for room, but an inbox that is full or short of memory declines writes all the same. A close, which no signal ends, would then have waited for the reader.
+So `Request::Reserve` is a true reservation. The inbox keeps room for one window of one writer's bytes, and the writer's node counts what it has promised. Both come only out of a quarter
+of what the user has free. A standing grant needs a message only when the window changes; a grant for each batch would have cost a further round trip. Shared inboxes grant nothing, so FIFOs and a job's stored output stay strict.
+
+**Sandboxes.** The warden's filter reports each entry into one, and the warden sets a word in the library's data. From then on the library makes no call of its own; a flush
+spins until the ring's head shows the blocks saved. The library's first call is a `close` that asks the warden, which any inherited sandbox has let the loader make. That replaced the prototype's reading of `/proc`,
+which a strict sandbox would have killed the program for. Two windows remain, by reasoning. A filter installed for all threads can catch one that has just passed its check. And a stage whose filter a container's manager has
+displaced hears of no sandbox, so one that forbids `close` kills the program at its fifth block.
+
+**The caller's file.** Any write of the same stage waits until the ring's blocks are in the file. Another stage's stderr does not, so with `>out 2>&1` a pipeline's last stage stays strict. To cure that, `run` would have to
+hold such a write until the last stage had emptied its ring. A full disk is told late, so a line that ends with 0 after refused blocks ends with 125.
+
+**Other glibcs.** The sentinel depends on how glibc walks its streams, so only 2.31 to 2.41 are patched. The prototype passed on 2.31, 2.34, 2.36, 2.39 and 2.41; the finished code has run on 2.36 only.
