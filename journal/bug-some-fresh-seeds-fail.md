@@ -266,3 +266,19 @@ Of 7,500 fresh seeds, at offsets from 830,000,000, five failed. None names a los
 | `NoSecondNode` with no cause | 830004656 |
 | A late error | 3830000122 |
 | A read that waits, among borrowers | 5830000398 |
+
+## Pinned seeds become scenarios
+
+Any change to the core, the mesh or the transport gives a seed another run, so nine pinned seeds broke the build at each such change. Each was traced at `a088e02d`. Now a seed is pinned only if the checks run it.
+
+| seed | cause | outcome |
+| --- | --- | --- |
+| 32000000540 | A closed reader has no seat, so it was not told that the standby for which its answer waited was unreachable. Its process's move waited for the `give-up`. | Fixed: `give_up::a_move_with_a_close_in_progress_does_not_wait_for_a_silent_standby`. |
+| 35000000241 | An opening gave the whole `give-up` to a keeper that was known to have restarted. | Fixed: `give_up::an_opening_does_not_wait_the_whole_give_up_for_a_keeper_that_has_restarted`. |
+| 33000000490 | A report lapses when a pause ends while a wrong MTU goes on. | Open: `give_up::a_report_stands_if_a_pause_ends_while_a_wrong_mtu_goes_on`. |
+| 31000000031 | `give-up` counts for a pair of nodes. | Open, and it has a scenario. |
+| 4000700138 | A node wakes from a long pause, and its straggler follows a trail over three nodes, each of which says "gone", for 0.55 s. | Open, with no scenario. |
+| 32000000610, 33000000000, 33000000787 | Reports that are late or stay too long. A scenario with the last one's fault passes. | Open, and not traced. |
+| 3000702268 | A frozen process had news of a loss, 5.6 s after the machine was back, so its move was refused. | Open. Where the news came from was not traced. |
+
+In a fresh seed a woken node's poll ran out between two ticks, which made a read's error 70 µs late. A poll's end now asks for a tick of its own.

@@ -117,6 +117,11 @@ impl Inboxes {
     /// asks again. Nodes that are only slow do not count, since a wait for a verdict fails writes.
     pub(super) fn tick_polls(&mut self, cx: &mut Context) {
         self.polls.retain(|_, it| it.asked.1 || cx.now.since(it.asked.0) < POLL_LIFE);
+        // A read that has waited through a pause has little more than this time for its error.
+        let due = self.polls.values().filter(|it| it.asked.1).map(|it| it.asked.0 + POLL_PATIENCE);
+        if let Some(due) = due.filter(|&it| it > cx.now).min() {
+            cx.tick_by(due);
+        }
         let is_late = |it: &Poll| it.asked.1 && cx.now.since(it.asked.0) >= POLL_PATIENCE;
         let late = self.polls.iter().filter(|(_, it)| is_late(it)).map(|(&question, _)| question);
         for question in Vec::from_iter(late) {

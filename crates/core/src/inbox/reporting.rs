@@ -38,6 +38,13 @@ impl Holder {
         if (report.readers, report.writers) != (earlier.readers, earlier.writers) {
             let due = self.ledger.seats.iter().filter(|(_, it)| report.to(it) != earlier.to(it));
             due.for_each(|(id, _)| self.report_to(cx, id));
+            // One that has given its seat up waits for the standbys too, and so may the move of its process.
+            let body = ToReference::Unreachable(self.unreachable_standby(cx));
+            for (node, party) in self.replication.held_parties() {
+                if self.ledger.seats.get(party.reference).is_none() {
+                    cx.tell(node, self.id, party, body.clone());
+                }
+            }
         }
     }
 

@@ -330,3 +330,56 @@ fn an_end_that_moves_to_a_node_which_misses_its_peer_has_the_whole_give_up() {
     s.run(moved + GIVE_UP - SECOND - s.now());
     assert!(!s.status(writer).writing_lost, "the stream was lost before its own give-up");
 }
+
+/// The holder's answer to the close waits for its standby.
+#[test]
+fn a_move_with_a_close_in_progress_does_not_wait_for_a_silent_standby() {
+    let mut s = limited(5, limits());
+    let (_, closing) = s.pipe(1, 0);
+    let staying = s.share(closing, 0);
+    let [standby] = s.mirrors()[..] else { panic!("not one standby") };
+    let target = s.other_than(&[0, 1, standby]);
+    assert_eq!(s.move_to(staying.process, standby), MoveOutcome::Completed);
+    let moving = s.start_move(closing.process, target);
+    s.stop_before(frames("commit"));
+    s.strike(Fault::PowerLoss(standby));
+    let began = s.now();
+    s.release_all();
+    s.start_close(closing);
+    s.outcome(moving);
+    assert!(s.now() - began <= PROMISED, "the move took {} us", s.now() - began);
+}
+
+/// The arbiter names that keeper until its lease has run out.
+#[test]
+fn an_opening_does_not_wait_the_whole_give_up_for_a_keeper_that_has_restarted() {
+    let mut s = limited(2, limits());
+    s.open(1, Request::OpenFifo { name: "fifo".into(), end: Direction::Read });
+    s.run(SECOND);
+    let faults = [Fault::PowerLoss(1), Fault::ArbiterDown].map(|it| s.strike(it));
+    s.run(GIVE_UP + SECOND);
+    let process = s.spawn(0);
+    let call = s.start(process, Request::OpenFifo { name: "fifo".into(), end: Direction::Write });
+    faults.into_iter().for_each(|it| s.heal(it));
+    _ = s.within(PROMISED, call);
+}
+
+#[test]
+#[should_panic(expected = "the report has lapsed")]
+fn a_report_stands_if_a_pause_ends_while_a_wrong_mtu_goes_on() {
+    let mut s = limited(5, limits());
+    let (writer, _) = s.pipe(1, 0);
+    s.run(SECOND);
+    let pause = s.strike(Fault::Pause(0));
+    s.start_write(writer, 8);
+    s.run(3_100 * MS);
+    let (from, to) = (vec![0], vec![1, 2, 3, 4]);
+    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Large });
+    s.run(1_450 * MS);
+    s.heal(pause);
+    s.run(450 * MS);
+    for _ in 0..50 {
+        assert!(s.status(writer).unreachable.is_some(), "the report has lapsed");
+        s.run(100 * MS);
+    }
+}
