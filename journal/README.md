@@ -24,6 +24,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Credit: send first, decline when full](credit.md)
 - [A name outlasts its keeper's silence for a whole lease](names-outlast-a-lease.md)
 - [Draining a node](draining.md)
+- [The frames of a move, and of a write to a shared pipe](frames-of-a-move-and-a-shared-write.md)
 
 ## Shared streams and listeners
 

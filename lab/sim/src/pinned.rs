@@ -8,24 +8,14 @@ use crate::failure::Failure;
 
 /// Each with the words that its failure must have.
 pub const PINNED: &[(u64, &str)] = &[
-    // A move is refused 5.6 s after a machine has come back.
-    (3_000_702_268, "was refused with NotQuiet"),
-    // A node wakes from a pause of twelve minutes, and its read fails 0.55 s later.
-    (4_000_700_138, "was still waiting"),
-    // The rest have a longer `give-up`. A move is slow to end after a third node has lost power.
-    (32_000_000_540, "had nothing in its way"),
-    // A writer moves to a node that already misses its reader, and has only the rest of that pair's time.
-    (31_000_000_031, "got Lost for Write"),
-    // A report comes late among overlapping pauses and filters.
-    (32_000_000_610, "was told nothing of it"),
-    // A report stands for over 5 s after the faults have healed.
-    (33_000_000_000, "was told that a node is unreachable"),
-    // A pause ends while a wrong MTU goes on, and the report lapses for 1.7 s.
-    (33_000_000_490, "was told nothing of it"),
-    // Large packets are stopped one way, and only their sender reports it in time.
-    (33_000_000_787, "was told nothing of it"),
-    // An opening waits for 9 s after a dead node and the arbiter have come back.
-    (35_000_000_241, "nothing was in its way"),
+    // A move is refused for a copy on a node that lost power ten seconds before.
+    (6_999, "was refused with PeerUnreachable"),
+    // A duplicate is refused just after the only other node is back.
+    (8_058, "got NoSecondNode"),
+    // Two cuts overlap, and the node is given up late.
+    (3_000_000_261, "was still waiting"),
+    // Under a longer `give-up`, a move settles only once its new target has missed a paused node too.
+    (30_000_000_544, "had nothing in its way"),
 ];
 
 pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {

@@ -54,6 +54,7 @@ impl Inboxes {
                     holder.publish(cx);
                     poll = holder.replication.is_tight();
                 }
+                poll |= holder.replication.may_put_feed_off();
             });
             partner.inspect(|&partner| self.holders.note_rest(id, partner));
             self.holders.mark_changed(id, poll);
@@ -110,6 +111,7 @@ impl Holder {
             && standby.health != Health::Gone
             && !self.has_waiting_call()
             && !replication.is_tight()
+            && !replication.may_put_feed_off()
             && !replication.election.is_open(ledger.questions())
             && replication.offers.nodes().is_empty()
             && replication.successor.is_none()

@@ -1,6 +1,6 @@
 //! A move, on its target.
 
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::time::Duration;
 
 use super::cargo::Unsettled;
@@ -357,7 +357,7 @@ impl Arrival {
     }
 
     /// Goes on from a phase that waits for this node itself.
-    pub fn advance(&mut self, cx: &mut Context, processes: &Processes) {
+    pub fn advance(&mut self, cx: &mut Context, processes: &mut Processes) {
         match &mut self.phase {
             Phase::Linking(peers) => {
                 peers.retain(|&peer| !cx.peers.has_echoed(peer, self.ticket.0));
@@ -371,7 +371,11 @@ impl Arrival {
             Phase::Settling(unsettled) => {
                 let settled = unsettled.check(cx, &processes.endpoints);
                 if settled {
-                    let attached = unsettled.all_attached;
+                    let (attached, ranks) = (unsettled.all_attached, take(&mut unsettled.ranks));
+                    // The source would ask this on its next sweep, in two packets of their own.
+                    if !ranks.is_empty() {
+                        processes.endpoints.inboxes.on_ask_floors(cx, self.source, ranks);
+                    }
                     self.phase = Phase::Over;
                     self.send(cx, ToSource::Settled { attached });
                 }

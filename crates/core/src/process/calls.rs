@@ -54,7 +54,7 @@ impl Calls<'_> {
         }
         let Call { id, request, timeout } = call;
         let timeout = timeout.filter(|_| can_expire(&request));
-        match self.start(id, request) {
+        match self.start(id, request, timeout.is_some()) {
             Err(error) => self.deliver(id, Err(error)),
             Ok(Started::Replied(reply)) => self.deliver(id, Ok(reply)),
             Ok(Started::Pending(mut task)) => {
@@ -370,14 +370,19 @@ impl Calls<'_> {
         }
     }
 
-    fn start(&mut self, call: CallId, request: Request) -> Result<Started, CallError> {
+    fn start(
+        &mut self,
+        call: CallId,
+        request: Request,
+        is_timed: bool,
+    ) -> Result<Started, CallError> {
         if self.process.is_exiting() {
             return Err(CallError::NoSuchProcess);
         }
         if self.process.calls.get(call).is_some() {
             return Err(CallError::Invalid(format!("call {} is already in progress", call.0)));
         }
-        let refusal = self.refusal(&request);
+        let (refusal, read) = (self.refusal(&request), (call, is_timed));
         match request {
             Request::Write { to, data, pass, chained } => {
                 self.write(call, to, data, &pass, chained, refusal)
@@ -397,21 +402,21 @@ impl Calls<'_> {
             | Request::ReadAt { max: 0, .. } => {
                 Err(CallError::Invalid("a read must ask for a byte at least".into()))
             }
-            Request::Read { from, max } => self.read(call, from, Want::Read { max, loan: None }),
+            Request::Read { from, max } => self.read(read, from, Want::Read { max, loan: None }),
             Request::Borrow { from, max } => {
-                self.read(call, from, Want::Read { max, loan: Some(Lent::BytesAndEnds) })
+                self.read(read, from, Want::Read { max, loan: Some(Lent::BytesAndEnds) })
             }
             Request::BorrowBytes { from, max } => {
-                self.read(call, from, Want::Read { max, loan: Some(Lent::Bytes) })
+                self.read(read, from, Want::Read { max, loan: Some(Lent::Bytes) })
             }
-            Request::Redeem(from) => self.read(call, from, Want::Redeem),
+            Request::Redeem(from) => self.read(read, from, Want::Redeem),
             Request::ReadAt { from, offset, max, is_patient } => {
-                self.read(call, from, Want::Peek { offset, max, is_patient })
+                self.read(read, from, Want::Peek { offset, max, is_patient })
             }
             Request::GiveBack { to, bytes } => {
-                self.read(call, to, Want::GiveBack { bytes, is_abandoned: false })
+                self.read(read, to, Want::GiveBack { bytes, is_abandoned: false })
             }
-            Request::Recover(from) => self.read(call, from, Want::SetAside),
+            Request::Recover(from) => self.read(read, from, Want::SetAside),
             Request::Shutdown(descriptor, direction) => self.shut_down(call, descriptor, direction),
             Request::HalfClose(descriptor, direction) => {
                 let half = self.half(descriptor, direction)?;
@@ -571,11 +576,16 @@ impl Calls<'_> {
             .ok_or(CallError::BadDescriptor(descriptor))
     }
 
-    fn read(&mut self, call: CallId, from: Descriptor, want: Want) -> Result<Started, CallError> {
+    fn read(
+        &mut self,
+        (call, is_timed): (CallId, bool),
+        from: Descriptor,
+        want: Want,
+    ) -> Result<Started, CallError> {
         let reader = self.half(from, Direction::Read)?;
         self.endpoints.references.update(self.cx, reader, |reference, cx| {
             reference.thread = self.process.thread;
-            reference.read(cx, call, want)
+            reference.read(cx, call, want, is_timed)
         });
         Ok(Started::Pending(Task::Transfer(reader)))
     }

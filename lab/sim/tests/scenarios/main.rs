@@ -7,6 +7,7 @@ mod alone;
 mod asking;
 mod bad_input;
 mod census;
+mod costs;
 mod crowded;
 mod deliveries;
 mod doubting;
