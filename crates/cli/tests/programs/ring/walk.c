@@ -54,14 +54,20 @@ static void end(int depth) {
     exit(0);
 }
 
-// Standard output leads elsewhere for a while.
-static void divert(void) {
-    int kept = dup(1);
+static void *replace_stdout(void *unused) {
     switch (draw(3)) {
     case 0: raw(SYS_dup2, draw(2) ? side : 2, 1); break;
     case 1: dup2(draw(2) ? side : 2, 1); break;
     case 2: raw(SYS_close, 1, 0), dup(side); break;
     }
+    return 0;
+}
+
+// Standard output leads elsewhere for a while. A close by the thread that has a ring ends that, and one by another does not.
+static void divert(void) {
+    int kept = dup(1);
+    pthread_t thread;
+    if (draw(2)) replace_stdout(0); else pthread_create(&thread, 0, replace_stdout, 0), pthread_join(thread, 0);
     burst(0);
     raw(SYS_dup2, kept, 1), close(kept);
 }
