@@ -44,3 +44,20 @@ displaced hears of no sandbox, so one that forbids `close` kills the program at 
 hold such a write until the last stage had emptied its ring. A full disk is told late, so a line that ends with 0 after refused blocks ends with 125.
 
 **Other glibcs.** The sentinel depends on how glibc walks its streams, so only 2.31 to 2.41 are patched. The prototype passed on 2.31, 2.34, 2.36, 2.39 and 2.41; the finished code has run on 2.36 only.
+
+## What the oracle catches
+
+`scripts/stdio-planted` has five bugs. The first run missed one: with the library's look at descriptor 1 taken out, the walks still passed, since a close by the ring's owner ends the ring.
+The walks now also replace stdout from another thread, and all five are caught.
+
+## The gain
+
+`scripts/bench-run text --megabytes 40 --delay 0`: six nodes and the pipeline on four cores of a busy machine, three rounds, as median times over bash's. The two builds ran at different times, and the second had debug assertions.
+It also has the window that grows, whose own gain was not measured apart.
+
+| | grep | sed | base64 | seq | grep, to a file | awk, to a file |
+| --- | --: | --: | --: | --: | --: | --: |
+| Strict | 14.9 | 10.7 | 11.5 | 15.2 | 25.3 | 28.7 |
+| The ring | 1.93 | 1.45 | 1.25 | 1.23 | 1.52 | 1.81 |
+
+With 100 MB of other text, while the machine's load was about 180, the ratios were 1.8 to 2.8. The nodes then had about 32% of all samples and the tools 12%, and `memmove` was the nodes' largest function by far, with a fifth of theirs.
