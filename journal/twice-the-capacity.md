@@ -30,6 +30,31 @@ The first two follow from those figures and the code. The others were found by r
   and a large write gets one chunk for each 64 KiB of small ones.
 - A peer's turn in the transport lasts for 64 KiB, which on a link of 2 Mbit/s makes a round of 15 peers last for seconds.
 
+## What was tried, and not kept
+
+Four changes were measured together, and none apart:
+
+- One scheduler for sockets and writes, in turn by user, with frozen processes first. Timers were no longer held back.
+- A refusal of new moves once the next in the turnstile has waited 5 s.
+- Small writes that wait in their lanes once a link is 16 KiB behind, so that receipts and moves pass them.
+- Turns of 20 ms in the transport, and a run of 64 packets for an idle share.
+
+The machine was far fuller by then, with a load average of about 230, and that alone made the old code collapse on one core. Those two runs were side by side. The two on the network came one after the other.
+
+| | pipelines' records a second | longest standstill, s | frozen: p99, s | moves refused |
+| --- | --: | --: | --: | --: |
+| `twice-the-cores`: before, after | 287, 228 | 16.0, 22.4 | 7.9, 10.8 | 16, 317 |
+| `twice-the-network`: before, after | 228, 173 | 27.7, 26.4 | 13.9, 13.4 | 0, 0 |
+
+So they delivered a fifth to a quarter less, and shortened no standstill by much. The last two causes above are therefore not the whole of it. It was a wrong guess that they were, and what holds a stream for 26 s has not been traced.
+
+## A share that heavy loss has cut
+
+It is kept below one packet by pauses that follow the smoothed round trip, which itself needs many answers to fall. In `cargo xtask mesh-overload`, 1,300 and 1,956 of 2,600 pairs still wait 5 s after their readers have recovered, and the last for 16 and 25 s.
+
+A share was made to start afresh, at an eighth of its resting size, when a round trip takes under an eighth of a usual one of over 0.4 s. With the two changes to the transport above, a test that no pair still waits then found 24.
+That misses the target, and the rule was not tested alone, so it is not kept yet. What those 24 wait for has not been traced.
+
 ## The watchdog's abort
 
 Its cause is not known, and no storm was run to repeat it. The watchdog now logs the kernel's `wchan` and stack of the loop, and then the loop's own stack.
