@@ -41,10 +41,12 @@ pub struct Malformed(&'static str);
 pub(crate) enum Body {
     /// From any node to one of its witnesses. `roster` is the version that it can read best.
     /// `deaf` is how long ago it last heard anything, so that a node which hears nothing ages too.
+    /// `is_leaving` says that it has another witness in this one's place.
     Heartbeat {
         stamp: Time,
         echo: Option<Echo>,
         deaf: Span,
+        is_leaving: bool,
         roster: u64,
     },
     /// A witness's answer to a heartbeat: all that it has heard, at first or second hand. Without a stamp,
@@ -222,6 +224,15 @@ impl Datagram {
     /// Whether it is a knock that passes just where a link of datagrams would.
     pub fn is_udp_knock(&self) -> bool {
         matches!(self.0, Body::Knock(Knock { by_udp: true, .. }))
+    }
+
+    /// Whether it only answers its receiver's routine, and so need not wake that node's heartbeat thread. By UDP it
+    /// may stay in a socket until that thread next wakes, which reads it before it judges anything.
+    pub fn can_wait(&self) -> bool {
+        matches!(
+            self.0,
+            Body::Evidence { .. } | Body::Knock(Knock { is_routine: true, is_back: true, .. })
+        )
     }
 
     /// For traces and counters.

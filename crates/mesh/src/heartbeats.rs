@@ -17,6 +17,9 @@ use crate::time::Time;
 pub(crate) struct Heartbeats {
     me: NodeId,
     choices: Vec<Choice>,
+    /// The witnesses that the last roster has replaced. They serve until then, when the new ones have evidence.
+    former: Vec<Choice>,
+    handed_over: Time,
     /// How many have been due.
     count: usize,
     pub next: Time,
@@ -44,6 +47,7 @@ struct Choice {
     answered: Time,
     unanswered: u8,
     hop: Hop,
+    is_leaving: bool,
 }
 
 impl Heartbeats {
@@ -53,6 +57,8 @@ impl Heartbeats {
         let mut heartbeats = Self {
             me,
             choices: Vec::new(),
+            former: Vec::new(),
+            handed_over: now,
             count: 0,
             next: now + phase,
             next_repeat: Time::NEVER,
@@ -62,7 +68,7 @@ impl Heartbeats {
             is_dropped: false,
             repeats: 0,
         };
-        heartbeats.set_roster(roster, |_| true);
+        heartbeats.set_roster(now, roster, |_| true);
         heartbeats
             .choices
             .iter_mut()
@@ -83,7 +89,7 @@ impl Heartbeats {
     }
 
     /// Keeps every witness that is still in one of this node's columns.
-    pub fn set_roster(&mut self, roster: &Roster, is_in_touch: impl Fn(NodeId) -> bool) {
+    pub fn set_roster(&mut self, now: Time, roster: &Roster, is_in_touch: impl Fn(NodeId) -> bool) {
         let old = std::mem::take(&mut self.choices);
         // All nodes may change their witnesses at once, and their evidence must not lapse then.
         let hops =
@@ -102,6 +108,15 @@ impl Heartbeats {
             }
             self.choices.push(kept.unwrap_or(new));
         }
+        for choice in
+            old.into_iter().filter(|it| it.is_answering(self.me) && !roster.is_draining(it.witness))
+        {
+            if self.choices.iter().all(|it| it.witness != choice.witness) {
+                self.former.truncate(WITNESSES_PER_NODE - 1);
+                self.former.insert(0, Choice { is_leaving: true, ..choice });
+                self.handed_over = now + ECHO_AGE_MAX;
+            }
+        }
     }
 
     /// Sends the one heartbeat whose turn it is. Taking turns keeps the freshest evidence fresher.
@@ -112,10 +127,16 @@ impl Heartbeats {
         self.next_repeat = Time::NEVER;
         self.plan_repeat(now);
         let heard = self.hearing();
+        self.former.retain(|_| now < self.handed_over);
+        if let Some(former) = self.former.get(self.count % turns) {
+            out.send(former.witness, former.heartbeat(now, heard, roster));
+        }
         let Some(choice) = self.choices.get_mut(self.count % turns) else { return };
-        let is_heard = now.since(evidence.heard(choice.witness)) < ECHO_AGE_MAX;
-        if choice.unanswered >= HEARTBEATS_UNANSWERED_MAX * if is_heard || is_late { 3 } else { 1 }
-        {
+        let unheard_for = now.since(evidence.heard(choice.witness));
+        let patience = if unheard_for < ECHO_AGE_MAX || is_late { 3 } else { 1 };
+        // Another would be behind the same queue, and its gossip would add to that.
+        let is_queued = is_late && unheard_for < DEADLINE;
+        if choice.unanswered >= HEARTBEATS_UNANSWERED_MAX * patience && !is_queued {
             let column = roster.column(choice.column).enumerate();
             let (rows, mut below) = (column.len(), column.skip(choice.row + 1));
             let fresh =
@@ -125,7 +146,7 @@ impl Heartbeats {
                 Choice { answered: choice.answered, ..Choice::new(roster, choice.column, row) };
         }
         if choice.witness != self.me {
-            choice.unanswered += 1;
+            choice.unanswered = choice.unanswered.saturating_add(1);
             out.send(choice.witness, choice.heartbeat(now, heard, roster));
         }
         let row = (self.count / turns).checked_rem(choice.row);
@@ -183,17 +204,19 @@ impl Heartbeats {
         echo: Option<Time>,
         roster: &Roster,
     ) -> Option<Hop> {
-        self.choices.iter_mut().find_map(|choice| {
+        let choice = self.choices.iter_mut().find_map(|choice| {
             let row =
                 roster.column(choice.column).take(choice.row + 1).position(|it| it == from)?;
             if row < choice.row {
                 *choice = Choice::new(roster, choice.column, row);
             }
-            (choice.answer, choice.unanswered, self.answered) = (Some((stamp, now)), 0, now);
-            choice.answered = now;
-            echo.into_iter().for_each(|echo| choice.hop.prove(echo));
-            Some(choice.hop)
-        })
+            Some(choice)
+        });
+        let choice = choice.or_else(|| self.former.iter_mut().find(|it| it.witness == from))?;
+        (choice.answer, choice.unanswered, self.answered) = (Some((stamp, now)), 0, now);
+        choice.answered = now;
+        echo.into_iter().for_each(|echo| choice.hop.prove(echo));
+        Some(choice.hop)
     }
 }
 
@@ -212,6 +235,7 @@ impl Choice {
             answered: Time::LONG_AGO,
             unanswered: 0,
             hop: Hop::UNPROVEN,
+            is_leaving: false,
         }
     }
 
@@ -220,6 +244,12 @@ impl Choice {
     fn heartbeat(&self, stamp: Time, (heard, answered): (Time, Time), roster: &Roster) -> Body {
         let echo = self.answer.map(|(theirs, came)| Echo::new(stamp, theirs, came));
         let deaf = stamp.since(heard).max(answered.since(self.answered));
-        Body::Heartbeat { stamp, echo, deaf: deaf.into(), roster: roster.listing().version }
+        Body::Heartbeat {
+            stamp,
+            echo,
+            deaf: deaf.into(),
+            is_leaving: self.is_leaving,
+            roster: roster.listing().version,
+        }
     }
 }

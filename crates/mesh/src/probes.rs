@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::datagram::{Body, Datagram, Hops, Path, UNTAGGED};
+use crate::datagram::{Body, Datagram, Hops, Path, Span, UNTAGGED};
 use crate::driver::{Epoch, NodeId, Order};
 use crate::limits::*;
 use crate::output::Output;
@@ -41,6 +41,13 @@ struct Inquiry {
     rounds: u32,
 }
 
+/// What a resting peer keeps of its probes: how long the latest answer took, and the quickest ones.
+pub(crate) struct Timings {
+    round_trip: Span,
+    quickest: [Span; 3],
+    peer_lags: bool,
+}
+
 /// An answer, as the mesh has timed it.
 #[derive(Clone, Copy)]
 pub(crate) struct Reply {
@@ -73,6 +80,29 @@ impl Probes {
             frames_are_stuck: false,
             heard: Time::LONG_AGO,
         }
+    }
+
+    pub fn resume(me: NodeId, peer: NodeId, timings: Timings) -> Self {
+        let Timings { round_trip, quickest, peer_lags } = timings;
+        Self {
+            round_trip: round_trip.get(),
+            quickest: quickest.map(Span::get),
+            peer_lags,
+            ..Self::new(me, peer)
+        }
+    }
+
+    /// What `resume` needs, if nothing else is worth keeping. The node's links last overran a queue then.
+    pub fn rest(&self, now: Time, overrun: Option<Time>) -> Option<Timings> {
+        let is_congested = self.is_congested(now) && Some(self.congested) != overrun;
+        let is_direct =
+            self.answered_directly == self.answered || now.since(self.answered) >= DETOUR_MEMORY;
+        let is_quiet = self.inquiry.is_none() && !self.frames_are_stuck && !self.is_queued(now);
+        (is_quiet && is_direct && !is_congested).then(|| Timings {
+            round_trip: self.round_trip.into(),
+            quickest: self.quickest.map(Span::from),
+            peer_lags: self.peer_lags,
+        })
     }
 
     /// For how long probes have gone unanswered, if any has.

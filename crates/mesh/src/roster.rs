@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::Table;
 use crate::driver::NodeId;
-use crate::limits::{WITNESS_ROWS_MAX, WITNESSES_PER_NODE};
+use crate::limits::{WITNESS_ROWS_MAX, WITNESSES_FEW, WITNESSES_PER_NODE};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Member {
@@ -19,7 +19,7 @@ pub struct Member {
 
 /// One version of the roster.
 ///
-/// Those who can serve are laid out in rows of about √N columns. The witness of a column is its
+/// Those who can serve are laid out in rows of √N columns, or fewer. The witness of a column is its
 /// first node in reach. Neighbours in a row are in different zones, if there are several.
 pub struct Roster {
     listing: Listing,
@@ -54,6 +54,7 @@ impl Roster {
         let mut servers: Vec<_> = zones.flat_map(|zone| zone.iter().enumerate()).collect();
         servers.sort_by_key(|&(rank, _)| rank);
         let root = servers.len().saturating_sub(1).isqrt() + 1;
+        let root = root.min(WITNESSES_FEW.max(root / 2));
         // A column that lay in one zone would lose all its rows at once.
         let is_aligned = root > WITNESSES_PER_NODE && zone_count > 1 && root % zone_count == 0;
         let root = root + usize::from(is_aligned);

@@ -8,6 +8,7 @@ use crate::driver::{Epoch, PeerEvent};
 use crate::limits::{DEADLINE, MEMORY};
 use crate::time::Time;
 
+#[derive(Clone, Copy)]
 pub(crate) struct Session {
     epoch: Epoch,
     /// The highest that the peer has named.
@@ -43,6 +44,10 @@ impl Session {
     /// The peer has not named the present epoch, and may be alive to hear of it.
     pub fn has_news(&self, now: Time, is_listed: impl FnOnce() -> bool) -> bool {
         self.theirs < self.epoch && (now.since(self.changed) < DEADLINE || is_listed())
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.theirs == self.epoch && !self.is_closing()
     }
 
     pub fn is_old(&self, now: Time) -> bool {

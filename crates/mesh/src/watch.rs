@@ -13,7 +13,7 @@ pub(crate) struct Watch {
     suspected: bool,
     out_of_step: bool,
     congested: bool,
-    behind: bool,
+    pub behind: bool,
     /// When it was reported as unreachable, unless that has ended.
     pub unreachable: Option<Time>,
     /// When the peer last said that its frames for this node are stuck, unless that has lapsed.
@@ -43,6 +43,18 @@ impl Watch {
             reprieve: now + LAST_CALL,
             reprieved_on: None,
         }
+    }
+
+    /// One that has rested, and of which the core has been told no more than this.
+    pub fn resume(peer: NodeId, congested: bool, behind: bool) -> Self {
+        Self { congested, behind, ..Self::new(Time::LONG_AGO, peer, false) }
+    }
+
+    /// Whether `resume` would lose nothing.
+    pub fn is_quiet(&self, now: Time, answered: Time, congested: bool) -> bool {
+        let is_told = self.out_of_step || self.unreachable.or(self.blocked).is_some();
+        let is_young = self.is_innocent(now) || self.is_reprieved(now);
+        self.congested == congested && !is_told && !is_young && !self.awaits_answer(answered)
     }
 
     pub fn is_suspected(&self) -> bool {

@@ -119,13 +119,17 @@ pub(crate) fn fork_into_cgroup(cgroup: &impl AsRawFd) -> io::Result<Option<Pid>>
     check(pid as libc::c_int).map(|pid| Pid::from_raw(pid as i32))
 }
 
-/// Of the two sockets on one port, the one that was bound second then gets the datagrams whose first
-/// byte has its top bit set, and the other gets the rest.
+/// Of the sockets on one port, the one that was bound second then gets the datagrams whose first byte
+/// has its top bit set. The third gets those that begin with 2, and the first gets the rest.
 pub(crate) fn sort_datagrams_by_top_bit(socket: &impl AsRawFd) -> io::Result<()> {
-    use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_K, BPF_LD, BPF_RET, BPF_RSH};
-    let mut steps =
-        [(BPF_LD | BPF_B | BPF_ABS, 0), (BPF_ALU | BPF_RSH | BPF_K, 7), (BPF_RET | BPF_A, 0)]
-            .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
+    use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_RSH};
+    let mut steps = [
+        (BPF_LD | BPF_B | BPF_ABS, 0, 0),
+        (BPF_JMP | BPF_JEQ | BPF_K, 1, 2),
+        (BPF_ALU | BPF_RSH | BPF_K, 0, 7),
+        (BPF_RET | BPF_A, 0, 0),
+    ]
+    .map(|(code, jt, k)| libc::sock_filter { code: code as u16, jt, jf: 0, k });
     let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
     set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, program)
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
-use socket2::{SockAddr, SockRef};
+use socket2::{Domain, SockAddr, SockRef, Socket, Type};
 
 use super::keys::OVERHEAD_BYTES;
 use crate::sys;
@@ -18,13 +18,24 @@ pub(super) const DATAGRAM_BYTES_MAX: usize = driftline_mesh::DATAGRAM_BYTES_MAX 
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
 pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = UdpSocket::bind(address)?;
+    tune(UdpSocket::bind(address)?)
+}
+
+/// The port's third socket, after that of the channels. It gets the datagrams that can wait, and nothing polls it.
+pub(super) fn bind_for_answers(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.set_reuse_port(true)?;
+    socket.bind(&address.into())?;
+    tune(socket.into())
+}
+
+fn tune(socket: UdpSocket) -> io::Result<UdpSocket> {
     socket.set_nonblocking(true)?;
     sys::stamp_arrivals(&socket)?;
     SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
     // The kernel lowers that to `net.core.rmem_max`, which does not bind a node that has `CAP_NET_ADMIN`.
     sockopt::set_socket_recv_buffer_size_force(&socket, RECEIVE_BUFFER_BYTES).ok();
-    if address.is_ipv4() {
+    if socket.local_addr()?.is_ipv4() {
         // What is never fragmented needs no identifier, which all cores would draw from one table.
         sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;
     }

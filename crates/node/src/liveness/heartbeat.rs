@@ -11,7 +11,7 @@ use driftline_mesh::{Carriage, Carriers, Datagram, SendQueue, Time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tracing::{debug, warn};
 
-use super::datagrams::{BATCH, Batch, Buffers};
+use super::datagrams::{BATCH, Batch, Buffers, bind_for_answers};
 use super::keys::Keys;
 use super::lender::Lender;
 use super::streams::{Knock, Streams};
@@ -33,6 +33,8 @@ const SENDING_MAX: Duration = Duration::from_millis(10);
 pub(super) struct Heartbeat {
     shared: Arc<Shared>,
     socket: UdpSocket,
+    /// Gets the answers to heartbeats and to routine knocks, which are read when the thread next wakes.
+    answers: UdpSocket,
     streams: Streams,
     carriers: Carriers,
     keys: Keys,
@@ -50,6 +52,7 @@ impl Heartbeat {
         let streams = Streams::new(socket.local_addr()?.ip());
         Ok(Self {
             shared,
+            answers: bind_for_answers(socket.local_addr()?)?,
             socket,
             streams,
             carriers,
@@ -69,19 +72,21 @@ impl Heartbeat {
             .ok();
         let (mut has_datagrams, mut traffic) = (false, Traffic::default());
         loop {
-            let count = if has_datagrams { self.receive() } else { 0 };
+            let answers = self.receive(true);
+            let count = if has_datagrams { self.receive(false) } else { 0 };
+            let is_behind = answers == BATCH || count == BATCH;
             let strangers = self.serve_streams();
             let lag = self.watchdog.look(self.shared.now(), &self.shared.main_loop);
             lender.iter().for_each(|lender| lender.follow(lag));
             let Some(deadline) = self.step(lag) else { return };
             // What waits in the socket may be a witness's answer, and reading costs far less than sending.
-            self.send_for(if count == BATCH { Duration::ZERO } else { SENDING_MAX });
+            self.send_for(if is_behind { Duration::ZERO } else { SENDING_MAX });
             let now = self.shared.now();
             let sleep = deadline.since(now).min(LOOK_GAP_MAX);
             lender.iter_mut().for_each(|lender| lender.expect_within(sleep));
             // Anyone can send a byte at a time, and each waking looks at hundreds of connections.
             let is_heavy = traffic.is_heavy(now, count + strangers);
-            has_datagrams = if count == BATCH || !self.to_send.is_empty() {
+            has_datagrams = if is_behind || !self.to_send.is_empty() {
                 true
             } else if is_heavy {
                 std::thread::sleep(sleep.min(GATHERING));
@@ -146,7 +151,7 @@ impl Heartbeat {
         self.keys.vouch_for(&mut datagram);
         let carriage = self.carriers.choose(now, to_mesh(to), &datagram);
         if matches!(carriage, Carriage::Udp | Carriage::Lifeline { and_udp: true }) {
-            self.keys.seal(to, &mut self.batch, |into| datagram.encode(into));
+            self.keys.seal(to, datagram.can_wait(), &mut self.batch, |into| datagram.encode(into));
         }
         if carriage != Carriage::Udp
             && let Some((address, sealed)) = self.keys.seal_for_tcp(to, &datagram)
@@ -181,9 +186,10 @@ impl Heartbeat {
     }
 
     /// Reads one batch, so that a flood cannot hold up our own heartbeats. Says how many came.
-    fn receive(&mut self) -> usize {
+    fn receive(&mut self, answers: bool) -> usize {
+        let socket = if answers { &self.answers } else { &self.socket };
         let (now, mut count) = (self.shared.now(), 0);
-        for (bytes, age) in self.buffers.receive(&self.socket) {
+        for (bytes, age) in self.buffers.receive(socket) {
             count += 1;
             if let Some((from, body)) = self.keys.open(bytes)
                 && let Ok(mut datagram) = Datagram::decode(body)

@@ -3,7 +3,7 @@
 //! Each run of a node draws an X25519 key, and publishes the public half in the roster. So any two
 //! members of a cluster share a secret without having spoken, and no third node has it.
 //!
-//! A datagram is `KIND`, the sender's id, the receiver's id, a rising number, the body, and the 128-bit
+//! A datagram is its kind, the sender's id, the receiver's id, a rising number, the body, and the 128-bit
 //! SipHash-2-4 of all those. Each number is accepted once, and only if few later ones came before it.
 //!
 //! The epoch in a probe or an answer may pass through third nodes, so it has a tag of its own, with the
@@ -25,8 +25,10 @@ use x25519_dalek::{PublicKey, StaticSecret};
 use super::datagrams::Batch;
 use super::from_mesh;
 
-/// Channels share the port, and the kernel gives them the datagrams whose first byte has its top bit set.
-const KIND: u8 = 0;
+/// Three sockets share the port, and the kernel chooses one by the first byte. Channels have that with its top bit
+/// set, and each kind here is the number of its socket.
+const URGENT: u8 = 0;
+const CAN_WAIT: u8 = 2;
 const TAG_BYTES: usize = 16;
 pub(super) const OVERHEAD_BYTES: usize = 1 + 3 * size_of::<u64>() + TAG_BYTES;
 /// A datagram that this many have overtaken cannot be told from a replay.
@@ -59,9 +61,15 @@ impl Pair {
         Self { key, entry, heard: [0; NUMBERS_KEPT], heard_by_tcp: Vec::new() }
     }
 
-    fn seal(&self, header: [u64; 3], bytes: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
+    fn seal(
+        &self,
+        kind: u8,
+        header: [u64; 3],
+        bytes: &mut Vec<u8>,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) {
         let start = bytes.len();
-        bytes.push(KIND);
+        bytes.push(kind);
         bytes.extend(header.map(u64::to_le_bytes).as_flattened());
         encode(bytes);
         bytes.extend(tag(&self.key, &bytes[start..]));
@@ -109,13 +117,15 @@ impl Keys {
     pub(super) fn seal(
         &mut self,
         to: NodeId,
+        can_wait: bool,
         batch: &mut Batch,
         encode: impl FnOnce(&mut Vec<u8>),
     ) {
         self.sent += 1;
         let header = [self.me.0, to.0, self.sent];
         let Some(pair) = self.pair(to) else { return };
-        batch.push(pair.entry.address, |bytes| pair.seal(header, bytes, encode));
+        let kind = if can_wait { CAN_WAIT } else { URGENT };
+        batch.push(pair.entry.address, |bytes| pair.seal(kind, header, bytes, encode));
     }
 
     /// The node's address, and the datagram as it is sent there by TCP.
@@ -127,14 +137,15 @@ impl Keys {
         self.sent += 1;
         let (header, mut bytes) = ([self.me.0, to.0, self.sent | BY_TCP], Vec::new());
         let pair = self.pair(to)?;
-        pair.seal(header, &mut bytes, |into| datagram.encode(into));
+        pair.seal(URGENT, header, &mut bytes, |into| datagram.encode(into));
         Some((pair.entry.address, bytes))
     }
 
     /// The sender and the body, if the datagram is genuine and new.
     pub(super) fn open<'a>(&mut self, datagram: &'a [u8]) -> Option<(NodeId, &'a [u8])> {
         let (signed, their_tag) = datagram.split_last_chunk::<TAG_BYTES>()?;
-        let (from, rest) = signed.strip_prefix(&[KIND])?.split_first_chunk()?;
+        let [URGENT | CAN_WAIT, rest @ ..] = signed else { return None };
+        let (from, rest) = rest.split_first_chunk()?;
         let (to, rest) = rest.split_first_chunk()?;
         let (number, body) = rest.split_first_chunk()?;
         let [from, to, number] = [*from, *to, *number].map(u64::from_le_bytes);
@@ -242,7 +253,7 @@ pub(super) mod tests {
 
     fn datagram(from: &mut Keys, to: u64) -> Vec<u8> {
         let mut batch = Batch::default();
-        from.seal(NodeId(to), &mut batch, |into| into.extend(b"alive"));
+        from.seal(NodeId(to), false, &mut batch, |into| into.extend(b"alive"));
         batch.iter().next().unwrap().1.to_vec()
     }
 

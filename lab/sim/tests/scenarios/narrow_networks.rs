@@ -41,9 +41,7 @@ fn packets_that_come_ever_later_show_the_queue_before_any_answer_does() {
     }
 }
 
-/// An open defect, asserted to fail: some node has no sign of the queue by its first deadline.
 #[test]
-#[should_panic(expected = "a living node was given up")]
 fn so_they_do_among_sixteen_nodes_with_forty_packets_a_second_each() {
     overload(16, 40, 200);
 }
