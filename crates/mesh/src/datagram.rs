@@ -63,13 +63,13 @@ pub(crate) enum Body {
         wanted: bool,
         ages: Ages,
     },
-    /// Asks the target for an answer, and tells it the origin's epoch. `stuck` says that the origin's
-    /// frames for it are, though the path is not congested. `deaf` is how long ago it last heard the target.
+    /// Asks the target for an answer, and tells it the origin's epoch. `stuck` says for how long the origin's
+    /// frames for it have been, though the path is not congested. `deaf` is how long ago it last heard the target.
     Probe {
         path: Path,
         stamp: Time,
         epoch: Epoch,
-        stuck: bool,
+        stuck: Option<Span>,
         deaf: Span,
         tag: Tag,
     },

@@ -18,7 +18,11 @@ pub(crate) struct Hubs(Vec<NodeId>);
 #[derive(Clone, Copy)]
 pub(crate) struct Reach {
     pub proof: Time,
-    pub is_failing: bool,
+    /// Its probes come back and its knocks do not.
+    pub is_filtered: bool,
+    /// Its knocks have long failed, for whatever reason.
+    pub is_mute: bool,
+    pub is_queued: bool,
 }
 
 impl Hubs {
@@ -43,10 +47,17 @@ impl Hubs {
     /// When most hubs were last reached, unless it has turned out that they no longer are.
     pub fn proof(&self, now: Time, me: NodeId, peers: &Table<Peer>) -> Option<Time> {
         let reach = |hub: &NodeId| match peers.get(hub) {
-            _ if *hub == me => Some(Reach { proof: now, is_failing: false }),
+            _ if *hub == me => {
+                Some(Reach { proof: now, is_filtered: false, is_mute: false, is_queued: false })
+            }
             peer => peer?.reach(now),
         };
-        let reached = self.0.iter().filter_map(reach).filter(|it| !it.is_failing);
+        let all = self.0.iter().filter_map(reach);
+        // Behind a queue of this node's any knock may fail, and to knock at every peer would add to that queue.
+        // A hub that answers probes promptly shows that there is none.
+        let has_no_queue = all.clone().any(|it| it.is_filtered && !it.is_queued);
+        let reached =
+            all.filter(|it| !it.is_filtered && (!it.is_mute || it.is_queued && !has_no_queue));
         let mut proofs: Vec<_> = reached.map(|it| it.proof).collect();
         proofs.sort_unstable();
         proofs.into_iter().nth_back(HUBS / 2)

@@ -27,7 +27,7 @@ pub(crate) struct Probes {
     pub congested: Time,
     rounds: usize,
     /// What probes are to say of the frames for the peer, and when they are to say that it was last heard.
-    pub frames_are_stuck: bool,
+    pub stuck_for: Option<Span>,
     pub heard: Time,
 }
 
@@ -77,7 +77,7 @@ impl Probes {
             queued: Time::LONG_AGO,
             congested: Time::LONG_AGO,
             rounds: 0,
-            frames_are_stuck: false,
+            stuck_for: None,
             heard: Time::LONG_AGO,
         }
     }
@@ -97,7 +97,7 @@ impl Probes {
         let is_congested = self.is_congested(now) && Some(self.congested) != overrun;
         let is_direct =
             self.answered_directly == self.answered || now.since(self.answered) >= DETOUR_MEMORY;
-        let is_quiet = self.inquiry.is_none() && !self.frames_are_stuck && !self.is_queued(now);
+        let is_quiet = self.inquiry.is_none() && self.stuck_for.is_none() && !self.is_queued(now);
         (is_quiet && is_direct && !is_congested).then(|| Timings {
             round_trip: self.round_trip.into(),
             quickest: self.quickest.map(Span::from),
@@ -206,8 +206,7 @@ impl Probes {
     }
 
     pub fn probe(&self, stamp: Time, epoch: Epoch) -> Body {
-        let (path, stuck, deaf) =
-            (self.path, self.frames_are_stuck, stamp.since(self.heard).into());
+        let (path, stuck, deaf) = (self.path, self.stuck_for, stamp.since(self.heard).into());
         Body::Probe { path, stamp, epoch, stuck, deaf, tag: UNTAGGED }
     }
 

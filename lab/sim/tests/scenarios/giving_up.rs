@@ -130,9 +130,8 @@ fn a_wrong_mtu_is_reported_by_idle_peers_too_and_ends_nothing() {
     }
 }
 
-/// An open defect, asserted to fail: they begin to knock at the node's first complaint, which waits for its hubs to fail.
+/// They begin to knock only at the node's first complaint, which says for how long its path has failed.
 #[test]
-#[should_panic(expected = "the report came late")]
 fn idle_peers_report_a_wrong_mtu_in_time() {
     assert!(report_a_wrong_mtu_on_idle_paths(12) <= 5 * SECOND, "the report came late");
 }

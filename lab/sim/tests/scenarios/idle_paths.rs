@@ -229,9 +229,8 @@ fn hubs_that_are_starved_or_have_no_udp_hide_no_filter() {
     }
 }
 
-/// An open defect, asserted to fail: the queue might be the node's own, and drop all large packets.
+/// The third hub's prompt answers show that the queue is not the node's own.
 #[test]
-#[should_panic(expected = "the loss came late")]
 fn hubs_that_have_become_slow_hide_no_wrong_mtu() {
     let queue = Impairment { delay: 100 * MS, ..Impairment::default() };
     filter_beside_ailing_hubs(Traffic::Large, |_, hub| Fault::Slow(hub, queue));
