@@ -364,6 +364,12 @@ impl Scenario {
         self.world.end_tampering();
     }
 
+    /// Breaks the link, and the first machine notices. After `Fault::BreakLink` alone, it is chance whether either does.
+    pub fn break_link(&mut self, a: Machine, b: Machine) {
+        self.strike(Fault::BreakLink(a, b));
+        self.world.notice_broken_link(a, b);
+    }
+
     /// Keeps every frame from now on, for `replay`.
     pub fn start_taping(&mut self) {
         self.world.start_taping();

@@ -134,6 +134,10 @@ impl World {
         self.network.reset_tampered(&mut self.env);
     }
 
+    pub(crate) fn notice_broken_link(&mut self, a: Machine, b: Machine) {
+        self.network.reset_link(&mut self.env, self.tenants[a], self.tenants[b]);
+    }
+
     /// Ends every fault, and every treatment of frames.
     pub fn heal_all(&mut self) {
         self.end_tampering();

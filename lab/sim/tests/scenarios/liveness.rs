@@ -54,13 +54,15 @@ fn a_cut_with_a_way_round_delays_a_write_by_two_seconds_at_most() {
 
 #[test]
 fn heartbeats_do_not_vouch_across_a_broken_link() {
-    let (mut s, _, losses) = idle_pipe();
-    let (from, to) = (vec![0], vec![1, 2, 3]);
-    s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Links });
-    s.strike(Fault::BreakLink(0, 1));
-    s.stop_on(Mark::LinkReset);
-    assert_told(&mut s, &losses);
-    s.finish();
+    for (a, b) in [(0, 1), (1, 0)] {
+        let (mut s, _, losses) = idle_pipe();
+        let (from, to) = (vec![0], vec![1, 2, 3]);
+        s.strike(Fault::Cut { from, to, one_way: false, traffic: Traffic::Links });
+        s.break_link(a, b);
+        s.stop_on(Mark::LinkReset);
+        assert_told(&mut s, &losses);
+        s.finish();
+    }
 }
 
 /// The source lives and is heard, but cannot learn whether it still has the process.

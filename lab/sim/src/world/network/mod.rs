@@ -254,6 +254,16 @@ impl<F: Payload> Network<F> {
         }
     }
 
+    /// The host finds that its link to the peer is dead.
+    pub fn reset_link(&mut self, env: &mut Env, host: HostId, peer: HostId) {
+        if let Some(connection) = self.links.get(&(host, peer)).and_then(|link| link.open) {
+            env.plan(
+                env.now,
+                Step::Reset { connection, side: self.connections[connection].side_of(host) },
+            );
+        }
+    }
+
     /// The host has died. If its kernel lives, that ends the connections that it relayed.
     pub fn bury(&mut self, env: &mut Env, host: HostId) {
         if env.hosts[host].life == Life::Killed {

@@ -126,14 +126,14 @@ fn a_standby_that_asks_the_old_holder_during_a_swap_starts_no_election() {
 /// Both have been passed over, and the one that was so longer ago still has its offer and cannot answer.
 #[test]
 fn a_node_whose_offer_a_reset_has_lost_is_asked_again() {
-    for machine in [1, 2] {
+    for (a, b) in [(0, 1), (1, 0), (0, 2), (2, 0)] {
         let mut s = Scenario::new(3);
         let (writer, _) = s.pipe(0, 0);
         s.lose(frames("offer"));
         let write = s.start_write(writer, 8);
         s.run(SECOND);
         s.release_all();
-        s.strike(Fault::BreakLink(0, machine));
+        s.break_link(a, b);
         s.within(SECOND, write).expect("saved");
         s.release_and_reset();
         s.finish();
