@@ -41,6 +41,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 
 - [The mesh reports lateness, and gives up only on silence](two-verdicts-in-the-mesh.md)
 - [Two verdicts in the core and in the checkers](two-verdicts-in-the-core.md)
+- [The cost of the mesh: resting peers, fewer wake-ups, and its own part in an overload](the-cost-of-the-mesh.md)
 - [The mesh](mesh.md)
 - [Signs of life, sessions and the 4.4-second deadline](signs-of-life.md)
 - [Making the five seconds true](late-errors.md)
