@@ -24,7 +24,7 @@ False losses in three runs (seeds 201, 203 and 205). The last column is no part 
 | That, and no extra heartbeats behind a long queue | 2 | 882 |
 
 The sixth row was kept. Its trials at first lost a node without UDP on a lossy path, which hears no answer until its knocks by TCP have passed. So two trials wait only while other nodes' packets still come.
-With all that follows, the 24 runs have **6** false losses, all in one run. NARROW
+With all that follows, the 24 runs have **6** false losses, all in one run. Among 48 nodes the three runs still have 650, so the cause is smaller and not gone.
 
 ## A change of the roster let all evidence lapse
 
@@ -48,7 +48,7 @@ A hub still sends 1.2 packets a second for each member, which is 13,500 there. T
 - Two slow hubs hid a wrong MTU, since their queue might be the node's own. A third hub that answers probes promptly, and no knock, now shows that it is not.
 
 A filter that turns into silence is still late. To count failed knocks towards a cut on an idle path cures that, but `the_answer_of_a_node_that_has_given_up_ends_no_suspicion` is staged on the later verdict, and the change was not kept.
-The seeds with two overlapping cuts were read again. In most, the node is heard between the two, which starts its time anew. They were not changed: SEEDS
+The seeds with two overlapping cuts were read again. In most, the node is heard between the two, which starts its time anew. They were not changed: 17 of 20,000 runs of the contract fail, against 16.
 
 ## The floor
 
@@ -67,17 +67,26 @@ A sweep that seems due before the next beat is made at this one. By then the dia
 The kernel already sorted a port's datagrams between two sockets by their first byte. A third gets witnesses' answers and routine knocks that come back, and nothing polls it. The thread reads it whenever it wakes, before it judges anything, and
 times each datagram by the kernel's stamp. Probes still wake it. The simulator holds the same datagrams back. A routine knock at a hub waits up to 50 ms for a beat.
 
-That makes evidence up to 167 ms older, and calm evidence reached 1,267 ms, where a test allows 1,250. Gossip now goes five times a second and not four. Beyond 256 nodes there are up to half as many witnesses, which more than pays for it:
-at 2,000 nodes it is 2,310 packets a second by the formula, where it was 8,280. A witness writes its table out once for a batch of heartbeats.
+That makes evidence up to 167 ms older, and calm evidence reached 1,267 ms, where a test allows 1,250. Gossip now goes five times a second and not four. Beyond 1,024 nodes there are down to half as many witnesses, which more than pays for it:
+at 2,000 nodes it is about 5,000 packets a second by the formula, where it was about 8,000. A witness writes its table out once for a batch of heartbeats.
+
+To thin them out from 256 nodes on was a mistake. When 480 loaded nodes lost a zone of eight, 17 witnesses in place of 22 loaded some zones much more than others, and a queue of 20 s filled and stayed full, though no node was lost.
+With 22 the deepest queue is 4.0 s, against 3.4 s before, and it has drained after 26 s. So that case is near a tipping point: behind a growing queue, extra heartbeats and unasked tables raise the routine from 9,000 packets a second to 16,000.
 
 Not built: all three heartbeats at once, with one later wake-up for the answers. That is four wake-ups and needs no socket, but calm evidence would be 1.75 s old, and 1.8 s is stale.
 
 Real nodes, debug builds, side by side on two cores that compilers shared. The counts are the kernel's, for the heartbeat threads, over 8 s. The changes were not measured singly.
 
-MEASURE
+| 60 nodes, 1,400 streams, 800 writes a second; one run | `c7121f03` | now |
+| --- | --: | --: |
+| Wake-ups a second of the median node's heartbeat thread | 17.8 | 6.6 |
+| The same, on average, with witnesses and hubs | 21.3 | 11.8 |
+| That thread's CPU, in ms a second, on average | 2.9 | 2.2 |
+
+An eighth of those nodes are witnesses, against a sixtieth at the peak, and each has only dozens of peers. So the gain at the peak should be larger, but it has not been measured. While 100 nodes were still opening their streams on those cores, both versions woke 21 or 22 times a second.
 
 ## What else it showed
 
 - A node whose UDP is blocked on a slow path gave each witness up just before the lifeline to it was dialled, and the next had to wait as long again. It had been in time by a few tenths of a second, which the older evidence used up. A new witness now inherits the wait of the last.
 - Three scenarios had passed by chance. Two broke a link and took for granted that a side notices, which neither does once in sixteen times. In the third, a holder and its cut-off standby race for an arbiter that comes back, and the standby's win is a known issue. Each now stages what it had assumed.
-- The crate has grown to LINES lines, and the aim is 4,200. No mechanism was removed.
+- The crate has grown to 5,770 lines, and the aim is 4,200. No mechanism was removed.

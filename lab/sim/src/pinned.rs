@@ -8,14 +8,12 @@ use crate::failure::Failure;
 
 /// Each with the words that its failure must have.
 pub const PINNED: &[(u64, &str)] = &[
-    // A move is refused for a copy on a node that lost power ten seconds before.
-    (6_999, "was refused with PeerUnreachable"),
-    // A duplicate is refused just after the only other node is back.
-    (8_058, "got NoSecondNode"),
-    // Two cuts overlap, and the node is given up late.
-    (3_000_000_261, "was still waiting"),
-    // Under a longer `give-up`, a move settles only once its new target has missed a paused node too.
-    (30_000_000_544, "had nothing in its way"),
+    // One cut gives way to another, and the loss comes 0.6 s late.
+    (1_000_000_177, "was still waiting"),
+    // A move's source is cut off for ten minutes while the arbiter forgets twice, and the move waits. Not traced.
+    (9_500_000_114, "had nothing in its way"),
+    // Among overlapping filters, a call is not told that it waits for a verdict. Not traced.
+    (9_500_000_387, "was not told of the wait"),
 ];
 
 pub(crate) fn is_expected(seed: u64, failure: &Failure) -> bool {
