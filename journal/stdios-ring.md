@@ -61,3 +61,6 @@ It also has the window that grows, whose own gain was not measured apart.
 | The ring | 1.93 | 1.45 | 1.25 | 1.23 | 1.52 | 1.81 |
 
 With 100 MB of other text, while the machine's load was about 180, the ratios were 1.8 to 2.8. The nodes then had about 32% of all samples and the tools 12%, and `memmove` was the nodes' largest function by far, with a fifth of theirs.
+
+A release build, on 40 MB of new text at a load of about 100, had geometric means of 1.77 on loopback and 2.16 with 200 µs added. So the target of 1.2 is not shown; no quiet machine has timed it.
+`scripts/stdio-walks` was stopped for want of time after 1,250 walks, 1,000 kills, 50 walks with moves by CRIU and 108 with moves by twins. None had differed from bash.
