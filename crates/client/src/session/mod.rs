@@ -9,6 +9,7 @@ mod failing;
 mod journal;
 mod link;
 mod moving;
+mod pace;
 mod pump;
 mod surroundings;
 
