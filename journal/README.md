@@ -86,6 +86,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Copies of large writes](copies-of-large-writes.md)
 - [Larger writes from stdio](larger-writes-from-stdio.md)
 - [Whether a daemon stays awake for a busy program](spinning.md)
+- [A window that grows, and what a strict write still costs](growing-windows.md)
 - [Faster starts](faster-starts.md)
 
 ## Unmodified programs
