@@ -39,9 +39,9 @@ With `--buffered-writes` and 0.2 or 2 ms added, on a crowded machine, they gaine
 
 That machine had no Redis and no nginx, so the comparison with a replica and the doors' rate of requests were not taken.
 
-## The Rust library stays awake for a receipt
+## Dropped: the Rust library stays awake for a receipt
 
-It shares the daemon's policy, and applies it only to a blocking write that follows the last one's answer within 50 µs. So a program that works between its writes, or only reads, never spins.
+The commit "Let the Rust library stay awake for a receipt" has it, and the next but one reverts that. It shares the daemon's policy, and applies it only to a blocking write that follows the last one's answer within 50 µs. So a program that works between its writes, or only reads, never spins.
 
 | Rust, 4 KiB | `c7121f03` | asleep | awake |
 | --- | --- | --- | --- |
@@ -50,6 +50,7 @@ It shares the daemon's policy, and applies it only to a blocking write that foll
 | all cores busy | 14, 5, 11 | 4, 4, 6 | 9, 10, 3 |
 
 That is 1.2 times at the median, where a prototype without any backing off had 1.76. The last row is noise.
+That is little for a whole core, the ranges touch, and it has had no independent test, so it is not in the product. The other figures for Rust on this page were taken with it.
 
 ## What did not help
 

@@ -9,7 +9,6 @@ mod cause;
 mod command;
 mod frame;
 mod kind;
-mod spin;
 
 use std::io;
 use std::net::SocketAddr;
@@ -21,7 +20,6 @@ pub use cause::Cause;
 pub use command::Command;
 pub use frame::{Decoder, Encoder, Frame, Malformed, head, receive};
 pub use kind::Kind;
-pub use spin::Spin;
 
 pub const VERSION: u64 = 1;
 /// The most that one write may hold, and the most that one read returns.

@@ -12,7 +12,6 @@ use driftline_local::{Decoder, Encoder, Frame, Kind};
 use super::books::Books;
 use super::journal::Journal;
 use super::moving::Mover;
-use super::pace::Pace;
 
 pub(super) struct Link {
     pub socket: UnixStream,
@@ -37,7 +36,6 @@ pub(super) struct State {
     pub mover: Mover,
     pub journal: Option<Journal>,
     pub stage: Stage,
-    pub pace: Pace,
 }
 
 /// Where the process stands with moves.

@@ -9,7 +9,6 @@ mod failing;
 mod journal;
 mod link;
 mod moving;
-mod pace;
 mod pump;
 mod surroundings;
 
