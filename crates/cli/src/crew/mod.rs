@@ -156,6 +156,8 @@ pub struct Crew {
     /// Each reason for refusing a move is told once.
     refusals: BTreeSet<String>,
     has_told_of_slow_writes: bool,
+    /// One has gone without a word, as when its node dies.
+    pub has_lost_member: bool,
     post: Sender<Event>,
     events: Receiver<Event>,
     probe: Probe,
@@ -255,6 +257,7 @@ impl Crew {
             churn,
             refusals,
             has_told_of_slow_writes: false,
+            has_lost_member: false,
             post,
             events,
             probe: Probe::new(),
@@ -474,6 +477,7 @@ impl Crew {
         let at = member.name.clone().unwrap_or_else(|| "its node".into());
         let complain = |text: String| output::error(&anyhow::anyhow!(text));
         let mut exit = None;
+        self.has_lost_member |= !matches!(report, Ok(Some(_)));
         match report {
             Ok(Some(Report::Here { node, name, frozen, way, figures })) => {
                 let stopped = frozen.zip(figures).map(|(last, it)| last.saturating_add(it.stops));

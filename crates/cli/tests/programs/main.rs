@@ -21,6 +21,7 @@ mod interrupted_writes;
 mod interrupts;
 mod jobs;
 mod large;
+mod launchers;
 mod likeness;
 mod loss;
 mod machines;

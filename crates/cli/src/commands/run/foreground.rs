@@ -75,6 +75,7 @@ struct Link {
     is_released: OnceLock<()>,
     /// See [`Foreground::outlive_a_kill`].
     grace: OnceLock<Duration>,
+    has_retries: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +84,8 @@ enum FromChild {
     TakesSignals,
     /// The parent is to forward the signals that it has got so far.
     Flush,
+    /// Once this child has ended, another is to do its work.
+    RunAgain,
     Status {
         status: Option<Status>,
         lives_on: bool,
@@ -99,11 +102,15 @@ enum FromParent {
     Flushed,
 }
 
-/// Does `work` in a child, and returns only in the parent. The process must have one thread.
+/// Does `work` in a child, and returns only in the parent. The process must have one thread. Up to `retries` children
+/// may each ask for another.
 ///
 /// There is no status if a stage or some bytes were lost, of which the user has been told. If the line has died
 /// of a signal which this command was sent, it dies of that, since only then does a shell stop its script.
-pub fn split(work: impl FnOnce(&Foreground) -> Option<Status>) -> Result<Option<Status>> {
+pub fn split(
+    retries: u8,
+    work: impl FnOnce(&Foreground) -> Option<Status>,
+) -> Result<Option<Status>> {
     let (ours, theirs) =
         socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
     let heeded = FORWARDED.into_iter().filter(|&it| !crew::ATTRIBUTES.ignores(it));
@@ -117,16 +124,32 @@ pub fn split(work: impl FnOnce(&Foreground) -> Option<Status>) -> Result<Option<
     match unsafe { fork() }.context("cannot start a process")? {
         ForkResult::Parent { child } => {
             drop(theirs);
-            pipes::let_go()?;
+            if retries == 0 {
+                pipes::let_go()?;
+            }
             let signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
             let socket = UnixStream::from(ours);
             socket.set_nonblocking(true)?;
-            let (takes_signals, forwarded, status) = Default::default();
-            Parent { child, socket, signals, quiet_at, takes_signals, forwarded, status }.wait()
+            let (takes_signals, forwarded, status, runs_again) = Default::default();
+            let mut parent = Parent {
+                child,
+                socket,
+                signals,
+                quiet_at,
+                takes_signals,
+                forwarded,
+                status,
+                runs_again,
+            };
+            let status = parent.wait()?;
+            let runs_again =
+                parent.runs_again && !ENDING.iter().any(|it| parent.forwarded.contains(it));
+            drop(parent);
+            if runs_again { split(retries - 1, work) } else { Ok(status) }
         }
         ForkResult::Child => {
             drop(ours);
-            let foreground = Foreground::listen(theirs.into());
+            let foreground = Foreground::listen(theirs.into(), retries > 0);
             let status = work(&foreground);
             output::await_notes(crew::was_told_to_end);
             foreground.tell(&FromChild::Status { status, lives_on: false });
@@ -171,6 +194,18 @@ impl Foreground {
         self.0.is_flushed.wait();
     }
 
+    /// Whether the user has asked for that, and the caller still waits.
+    pub fn may_run_again(&self) -> bool {
+        self.0.has_retries && self.0.is_released.get().is_none() && {
+            self.flush_signals();
+            self.interrupted_at().is_none()
+        }
+    }
+
+    pub fn run_again(&self) {
+        self.tell(&FromChild::RunAgain);
+    }
+
     /// Lets the caller go on with this status, while this process stays behind.
     pub fn release(&self, status: Option<Status>) {
         if self.0.is_released.set(()).is_ok() {
@@ -179,10 +214,17 @@ impl Foreground {
         }
     }
 
-    fn listen(socket: UnixStream) -> Self {
+    fn listen(socket: UnixStream, has_retries: bool) -> Self {
         let (on_signal, interrupted_at, is_flushed, is_released, grace) = Default::default();
-        let link =
-            Arc::new(Link { socket, on_signal, interrupted_at, is_flushed, is_released, grace });
+        let link = Arc::new(Link {
+            socket,
+            on_signal,
+            interrupted_at,
+            is_flushed,
+            is_released,
+            grace,
+            has_retries,
+        });
         let foreground = Self(link.clone());
         thread::spawn(move || {
             while let Some(message) = receive(&link.socket) {
@@ -224,10 +266,11 @@ struct Parent {
     takes_signals: bool,
     forwarded: BTreeSet<i32>,
     status: Option<Status>,
+    runs_again: bool,
 }
 
 impl Parent {
-    fn wait(mut self) -> Result<Option<Status>> {
+    fn wait(&mut self) -> Result<Option<Status>> {
         let mut is_over = false;
         while !is_over {
             self.sleep()?;
@@ -235,6 +278,7 @@ impl Parent {
             while let Some(message) = receive(&self.socket) {
                 match message {
                     FromChild::TakesSignals => self.takes_signals = true,
+                    FromChild::RunAgain => self.runs_again = true,
                     FromChild::Flush => {
                         self.forward_signals()?;
                         send(&self.socket, &FromParent::Flushed).ok();

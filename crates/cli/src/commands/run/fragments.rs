@@ -153,6 +153,21 @@ impl Fragments {
         Invalidated::new(deleted, backdated)
     }
 
+    /// Sets aside what a lost run has begun, which the next might take for finished: its target, and the new files that it
+    /// names. Says whether none of those is left.
+    pub fn clear_for_rerun(&self) -> bool {
+        let target =
+            self.target.as_deref().map(Targets::named).map(|it| it.paths).unwrap_or_default();
+        let absent = BTreeSet::from_iter(self.absent.iter().flat_map(fs::canonicalize));
+        let is_begun = |path: &&PathBuf| {
+            (self.is_partial || self.written.contains_key(*path))
+                && fresh_metadata(path).is_some_and(|it| it.is_file())
+        };
+        let begun = Vec::from_iter(absent.union(&target).filter(is_begun));
+        begun.iter().for_each(|it| set_aside(it, "by the lost run"));
+        !begun.iter().any(|it| it.exists())
+    }
+
     /// For when the target is unknown. An old file may be a source, so it is only named.
     fn set_new_ones_aside<'a>(
         &self,
@@ -250,14 +265,16 @@ impl Fragment {
     }
 
     fn set_aside(&self) {
-        let extend =
-            |it: &PathBuf| Some(it.with_added_extension(format!("interrupted-{}", process::id())));
-        let mut names = iter::successors(extend(&self.path), extend);
-        let aside = names.find(|it| it.symlink_metadata().is_err()).expect("the names never end");
-        let (path, name) = (self.path.display(), aside.display());
-        let note = format!("{path} was begun after the interrupt, and is now {name}");
-        report(&self.path, fs::rename(&self.path, &aside), &note);
+        set_aside(&self.path, "after the interrupt");
     }
+}
+
+fn set_aside(path: &Path, when: &str) {
+    let extend = |it: &Path| it.with_added_extension(format!("interrupted-{}", process::id()));
+    let mut names = iter::successors(Some(extend(path)), |it| Some(extend(it)));
+    let aside = names.find(|it| it.symlink_metadata().is_err()).expect("the names never end");
+    let note = format!("{} was begun {when}, and is now {}", path.display(), aside.display());
+    report(path, fs::rename(path, &aside), &note);
 }
 
 fn report(path: &Path, result: io::Result<()>, note: &str) {

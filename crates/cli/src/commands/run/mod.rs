@@ -3,6 +3,7 @@
 mod calling_shell;
 mod demand;
 mod detached;
+pub mod exec;
 mod first_program;
 mod foreground;
 mod fragments;
@@ -13,6 +14,7 @@ mod output_files;
 mod pid_keys;
 mod pipeline;
 mod pipes;
+mod recipe;
 mod scripts;
 pub mod sh;
 mod shell;
@@ -113,6 +115,7 @@ impl Args {
             environment,
             is_recipe,
             target: None,
+            retries: 0,
             is_detached: detach,
             stdin,
             stdout_fifo,

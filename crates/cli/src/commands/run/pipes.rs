@@ -46,6 +46,7 @@ pub struct Pipes {
     closed: Vec<i32>,
     /// Standard input is read for as long as this is open.
     reading_stdin: Option<io::PipeWriter>,
+    has_read_ahead: bool,
 }
 
 /// How many bytes a task has copied. It is the most that there is once the task has ended.
@@ -136,7 +137,7 @@ impl Pipes {
         let file = io::stdin().as_fd().try_clone_to_owned()?;
         if reads_ahead {
             let (stop, reading) = io::pipe()?;
-            self.reading_stdin = Some(reading);
+            (self.reading_stdin, self.has_read_ahead) = (Some(reading), true);
             return inlet(crew, 0, move |buffer| {
                 stdio::read_until(&file, &stop, buffer).map(|count| (count > 0).then_some(count))
             });
@@ -213,6 +214,21 @@ impl Pipes {
         outlets.any(|(numbers, copied)| {
             numbers.contains(&number) && copied.has_begun.load(Ordering::SeqCst)
         })
+    }
+
+    /// For when the stages are lost. They may have been waiting for input.
+    pub fn stop_feeding(&mut self) {
+        self.feeders.clear();
+    }
+
+    /// Besides make's tokens, which go back.
+    pub fn has_taken_input(&self) -> bool {
+        self.has_read_ahead || self.taken.values().any(|it| it.load(Ordering::SeqCst) > 0)
+    }
+
+    /// Besides what has gone to the same place as this command's own complaints, which is a log.
+    pub fn has_given_output(&self) -> bool {
+        self.outlets.iter().any(|it| !it.0.contains(&2) && it.1.has_begun.load(Ordering::SeqCst))
     }
 
     /// Returns what waits until the caller has all that was saved by these exits.

@@ -2,19 +2,15 @@
 
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::{env, process};
 
 use anyhow::{Error, Result};
-use signal_hook::consts::SIGKILL;
 
-use super::foreground::Status;
-use super::pipeline::{self, Pipeline, Stage, Stdin};
+use super::pipeline::{self, Stage};
 use super::shell::Shell;
 use super::targets::{INSIDE_VARIABLE, is_make};
-use super::{die_of, one_shell};
-use crate::crew;
+use super::{one_shell, recipe};
 use crate::options::WhichCluster;
 
 /// Be make's SHELL: run each recipe on some node, where it can move
@@ -28,11 +24,7 @@ use crate::options::WhichCluster;
   make -j32 SHELL='driftline sh --churn 1 --verbose'")]
 pub struct Args {
     #[command(flatten)]
-    options: crew::Options,
-    /// The file that the recipe makes, as in `make DRIFTLINE_TARGET='$@'`. After an interrupt
-    /// only that file is marked as out of date [default: ask a dry run of make]
-    #[arg(long, env = "DRIFTLINE_TARGET", value_name = "FILE", require_equals = true)]
-    target: Option<OsString>,
+    options: recipe::Options,
     /// As for bash
     #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true)]
     arguments: Vec<OsString>,
@@ -44,45 +36,20 @@ impl Args {
     }
 
     fn run_command(self, cluster: &WhichCluster) -> Result<u8> {
-        let Self { options, target, mut arguments } = self;
+        let Self { options, mut arguments } = self;
         let mut line = None;
         if let Some(at) = command_among(&arguments) {
             arguments[at] = OsString::from_vec(one_shell::as_for_bash(arguments[at].as_bytes())?);
             line = Some(arguments[at].clone());
         }
         let program = Shell::find().program;
-        // A connection to a node would keep the stage that holds it from moving.
-        let is_inside = env::var_os(INSIDE_VARIABLE).is_some();
-        let stays = is_inside || pipeline::is_under_fakeroot();
-        let Some(line) = line.filter(|it| !stays && !names_make(it)) else {
+        let Some(line) = line.filter(|it| !recipe::must_run_here() && !names_make(it)) else {
             let mut shell = process::Command::new(program);
-            shell.envs([one_shell::note_for_shell()]);
-            // SAFETY: no fork comes between, so the closure may do anything.
-            let error =
-                unsafe { shell.args(arguments).pre_exec(|| crew::ATTRIBUTES.apply()) }.exec();
+            let error = recipe::run_here(shell.envs([one_shell::note_for_shell()]).args(arguments));
             return Err(Error::new(error).context(format!("cannot run {program}")));
         };
-        let pipeline = Pipeline {
-            is_detached: false,
-            stages: vec![Stage { line, program: program.into(), arguments }],
-            environment: vec![(INSIDE_VARIABLE.into(), "1".into())],
-            is_recipe: true,
-            // Outside a recipe, as in `$(shell)`, make's `$@` is empty.
-            target: target.filter(|it| !it.is_empty()).map(Into::into),
-            stdin: Stdin::OnDemand,
-            stdout_fifo: None,
-            fifos: Default::default(),
-            options,
-        };
-        Ok(conclude(pipeline.run(&cluster.running()?)?))
+        options.run(Stage { line, program: program.into(), arguments }, cluster)
     }
-}
-
-/// Make deletes a half-made target only if the recipe's shell has died of a signal, so this may not return.
-fn conclude(status: Option<Status>) -> u8 {
-    let status = status.unwrap_or(Status::Killed(SIGKILL));
-    status.fatal_signal().into_iter().for_each(die_of);
-    status.code()
 }
 
 /// Whether these arguments are a shell's, and not a command of ours: options, or a script's path.
