@@ -56,6 +56,10 @@ pub fn arguments() -> Result<Vec<OsString>> {
         // Before a command, this is bash's option. To print our help would pass for the recipe's success.
         arguments.insert(at, "--".into());
     }
+    // Every recipe and every warden comes this way, and should not pay for a second parse.
+    if !arguments.iter().any(|word| SECTIONS.iter().any(|it| word == it)) {
+        return Ok(arguments);
+    }
     // What is wrong with the arguments themselves is left for the real parse to say.
     let matches = Cli::command().ignore_errors(true).try_get_matches_from(&arguments).ok();
     if let Some((command, given)) = matches.as_ref().and_then(ArgMatches::subcommand)

@@ -34,8 +34,14 @@ pub fn has(text: &[u8], word: &str) -> bool {
     memchr::memmem::find(text, word.as_bytes()).is_some()
 }
 
+/// Most lines have no variable, and need not wait for it to be compiled.
+fn pattern_for(text: &[u8]) -> Option<&'static Regex> {
+    text.contains(&b'$').then(|| &*VARIABLE)
+}
+
 pub fn variables_in(text: &[u8]) -> impl Iterator<Item = Variable<'_>> {
-    VARIABLE.captures_iter(text).map(|found| Variable::from(&found))
+    let all = pattern_for(text).into_iter().flat_map(move |it| it.captures_iter(text));
+    all.map(|found| Variable::from(&found))
 }
 
 /// With the variables of this process's environment expanded.
@@ -45,9 +51,10 @@ pub fn paths_in(text: &[u8]) -> BTreeSet<PathBuf> {
 
 /// A variable that has no `value` stays as it is written.
 pub fn paths_with(text: &[u8], value: impl Fn(Variable) -> Option<OsString>) -> BTreeSet<PathBuf> {
-    let text = VARIABLE.replace_all(text, |found: &Captures| {
+    let expand = |found: &Captures| {
         value(found.into()).map_or_else(|| found[0].to_vec(), OsString::into_vec)
-    });
+    };
+    let text = pattern_for(text).map_or(text.into(), |it| it.replace_all(text, expand));
     let unquoted = Vec::from_iter(text.iter().copied().filter(|it| !QUOTES.contains(it)));
     let words = unquoted.split(|it| SEPARATORS.contains(it)).map(|word| match word {
         [b'-', _, attached @ ..] => attached,

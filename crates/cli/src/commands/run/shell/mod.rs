@@ -57,8 +57,10 @@ impl Shell {
         if env::var_os("BASH_ENV").is_some_and(|it| !it.is_empty()) {
             return Ok(whole);
         }
-        let checked = self.check(line)?;
-        if !is_accepted(&checked) {
+        if !line.split(|&it| it == b'|').all(is_simple_command)
+            && let checked = self.check(line)?
+            && !is_accepted(&checked)
+        {
             let may_be_right =
                 line.contains(&b'\n') && SYNTAX_COMMANDS.iter().any(|it| has(line, it));
             let message = String::from_utf8_lossy(&checked.stderr).trim_end().into();
