@@ -92,6 +92,8 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 ## Unmodified programs
 
 - [Running and moving unmodified programs](unmodified-programs.md)
+- [A launcher with no shell, and running a lost recipe again](launchers-and-reruns.md)
+- [What a start costs](the-cost-of-a-start.md)
 - [Making a FUSE file pass for a pipe](descriptors-as-pipes.md)
 - [The preloaded library in Rust](the-preloaded-library-in-rust.md)
 - [Temporary directories are the caller's or private](temporary-directories.md)
