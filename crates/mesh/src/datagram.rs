@@ -252,29 +252,19 @@ impl Datagram {
 
 impl Knock {
     pub fn by_tcp(path: Path, stamp: Time, is_routine: bool) -> Body {
-        Body::Knock(Self {
-            path,
-            stamp,
-            is_routine,
-            is_padded: true,
-            by_udp: false,
-            is_back: false,
-        })
+        Body::Knock(Self { by_udp: false, ..Self::new(path, stamp, is_routine) })
     }
 
     pub fn by_udp(path: Path, stamp: Time, is_routine: bool) -> Body {
-        Body::Knock(Self { path, stamp, is_routine, is_padded: true, by_udp: true, is_back: false })
+        Body::Knock(Self::new(path, stamp, is_routine))
     }
 
     pub fn small(path: Path, stamp: Time) -> Body {
-        Body::Knock(Self {
-            path,
-            stamp,
-            is_routine: false,
-            is_padded: false,
-            by_udp: false,
-            is_back: false,
-        })
+        Body::Knock(Self { is_padded: false, by_udp: false, ..Self::new(path, stamp, false) })
+    }
+
+    fn new(path: Path, stamp: Time, is_routine: bool) -> Self {
+        Self { path, stamp, is_routine, is_padded: true, by_udp: true, is_back: false }
     }
 
     pub fn route(self) -> Route {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use crate::datagram::{Body, Datagram};
-use crate::driver::{NodeId, Order};
+use crate::driver::{NodeId, Order, PeerEvent};
 
 #[derive(Default)]
 pub(crate) struct Output {
@@ -18,6 +18,18 @@ impl Output {
 
     pub fn order(&mut self, order: Order) {
         self.orders.push_back(order);
+    }
+
+    /// Tells the core that a finding has begun or ended, if it has.
+    pub fn report_change(
+        &mut self,
+        peer: NodeId,
+        [was, is]: [bool; 2],
+        [begun, ended]: [PeerEvent; 2],
+    ) {
+        if was != is {
+            self.order(Order::Report { peer, event: if is { begun } else { ended } });
+        }
     }
 
     /// Takes back every order about a peer. A connection that was waiting for one is refused.

@@ -2,7 +2,8 @@
 
 use std::mem::replace;
 
-use crate::driver::{NodeId, Order, PeerEvent};
+use crate::driver::NodeId;
+use crate::driver::PeerEvent::*;
 use crate::limits::{DEADLINE, LAST_CALL, PROBE, SUSPICION, WAKING};
 use crate::output::Output;
 use crate::time::Time;
@@ -114,19 +115,13 @@ impl Watch {
         is_first
     }
 
-    pub fn set_suspected(&mut self, suspected: bool, out: &mut Output) {
-        if replace(&mut self.suspected, suspected) != suspected {
-            let event = if suspected { PeerEvent::Suspected } else { PeerEvent::Cleared };
-            out.order(Order::Report { peer: self.peer, event });
-        }
+    pub fn set_suspected(&mut self, is: bool, out: &mut Output) {
+        out.report_change(self.peer, [replace(&mut self.suspected, is), is], [Suspected, Cleared]);
     }
 
-    pub fn set_unreachable(&mut self, now: Time, is_unreachable: bool, out: &mut Output) {
-        if self.unreachable.is_some() != is_unreachable {
-            self.unreachable = is_unreachable.then_some(now);
-            let event = if is_unreachable { PeerEvent::Unreachable } else { PeerEvent::Reachable };
-            out.order(Order::Report { peer: self.peer, event });
-        }
+    pub fn set_unreachable(&mut self, now: Time, is: bool, out: &mut Output) {
+        out.report_change(self.peer, [self.unreachable.is_some(), is], [Unreachable, Reachable]);
+        self.unreachable = is.then(|| self.unreachable.unwrap_or(now));
     }
 
     /// When its word that it is blocked lapses. It repeats that with every probe.
@@ -135,30 +130,20 @@ impl Watch {
     }
 
     pub fn set_blocked(&mut self, said: Option<Time>, out: &mut Output) {
-        if replace(&mut self.blocked, said).is_some() != said.is_some() {
-            let event = if said.is_some() { PeerEvent::Blocked } else { PeerEvent::Unblocked };
-            out.order(Order::Report { peer: self.peer, event });
-        }
+        let was = replace(&mut self.blocked, said).is_some();
+        out.report_change(self.peer, [was, said.is_some()], [Blocked, Unblocked]);
     }
 
-    pub fn set_congested(&mut self, congested: bool, out: &mut Output) {
-        if replace(&mut self.congested, congested) != congested {
-            let event = if congested { PeerEvent::Congested } else { PeerEvent::Uncongested };
-            out.order(Order::Report { peer: self.peer, event });
-        }
+    pub fn set_congested(&mut self, is: bool, out: &mut Output) {
+        let was = replace(&mut self.congested, is);
+        out.report_change(self.peer, [was, is], [Congested, Uncongested]);
     }
 
-    pub fn set_behind(&mut self, behind: bool, out: &mut Output) {
-        if replace(&mut self.behind, behind) != behind {
-            let event = if behind { PeerEvent::Behind } else { PeerEvent::CaughtUp };
-            out.order(Order::Report { peer: self.peer, event });
-        }
+    pub fn set_behind(&mut self, is: bool, out: &mut Output) {
+        out.report_change(self.peer, [replace(&mut self.behind, is), is], [Behind, CaughtUp]);
     }
 
-    pub fn set_out_of_step(&mut self, is_out: bool, out: &mut Output) {
-        if replace(&mut self.out_of_step, is_out) != is_out {
-            let event = if is_out { PeerEvent::OutOfStep } else { PeerEvent::InStep };
-            out.order(Order::Report { peer: self.peer, event });
-        }
+    pub fn set_out_of_step(&mut self, is: bool, out: &mut Output) {
+        out.report_change(self.peer, [replace(&mut self.out_of_step, is), is], [OutOfStep, InStep]);
     }
 }

@@ -121,7 +121,7 @@ pub(crate) fn fork_into_cgroup(cgroup: &impl AsRawFd) -> io::Result<Option<Pid>>
 
 /// Of the sockets on one port, the one that was bound second then gets the datagrams whose first byte
 /// has its top bit set. The third gets those that begin with 2, and the first gets the rest.
-pub(crate) fn sort_datagrams_by_top_bit(socket: &impl AsRawFd) -> io::Result<()> {
+pub(crate) fn sort_datagrams_by_first_byte(socket: &impl AsRawFd) -> io::Result<()> {
     use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_RSH};
     let mut steps = [
         (BPF_LD | BPF_B | BPF_ABS, 0, 0),

@@ -8,6 +8,8 @@ use crate::failure::Failure;
 
 /// Each with the words that its failure must have.
 pub const PINNED: &[(u64, &str)] = &[
+    // A write fails with no fault that explains it. Not traced.
+    (7_543, "got Unknown for Write"),
     // One cut gives way to another, and the loss comes 0.6 s late.
     (1_000_000_177, "was still waiting"),
     // A move's source is cut off for ten minutes while the arbiter forgets twice, and the move waits. Not traced.

@@ -162,6 +162,11 @@ impl Meshes {
         self.network.packets_sent(machine)
     }
 
+    /// How often the machine's heartbeat thread has woken.
+    pub fn wakings(&self, machine: Machine) -> u64 {
+        self.network.wakings(machine)
+    }
+
     /// For how long the oldest note from `machine` to `peer` that has not arrived has waited.
     pub fn waited(&self, machine: Machine, peer: Machine) -> Option<Micros> {
         Some(self.env.now - self.contract.waiting_since(machine, peer)?)

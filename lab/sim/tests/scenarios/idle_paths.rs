@@ -3,7 +3,7 @@
 use driftline_mesh::PeerEvent::Lost;
 use driftline_sim::{Impairment, Meshes, Setup, Trace};
 
-use crate::mesh::{cluster, confine, has_lost, link, run};
+use crate::mesh::{cluster, confine, has_lost, link, others, run};
 use crate::mesh_links::congest;
 use crate::support::*;
 
@@ -282,4 +282,28 @@ fn the_tests_of_a_calm_node_do_not_grow_with_its_peers() {
     };
     let (few, many) = (rate(2), rate(40));
     assert!(many <= few + few / 50, "{few} and {many}");
+}
+
+#[test]
+fn a_calm_heartbeat_thread_wakes_only_for_its_six_beats_a_second() {
+    let mut m = linked(60, 10);
+    run(&mut m, 10 * SECOND);
+    let before = Vec::from_iter(m.machines().map(|it| m.wakings(it)));
+    run(&mut m, 10 * SECOND);
+    let most = others(&m).into_iter().map(|it| m.wakings(it) - before[it]).max();
+    assert!(most <= Some(61), "{most:?}");
+}
+
+/// With fewer columns, most nodes get three new witnesses at once.
+#[test]
+fn a_change_of_the_roster_sets_off_no_probes() {
+    let mut m = cluster(400);
+    let pairs = (0..300).flat_map(|a| (1..=20).map(move |step| (a, (a + step) % 300)));
+    pairs.for_each(|(a, b)| m.watch(a, b).unwrap());
+    run(&mut m, 3 * SECOND);
+    let probes = |m: &Meshes| m.machines().map(|it| m.packets_sent(it).probing).sum::<u64>();
+    let (before, roster) = (probes(&m), m.roster(|it| it < 300, |_| false));
+    m.machines().for_each(|machine| m.set_roster(machine, &roster));
+    run(&mut m, 5 * SECOND);
+    assert_eq!(probes(&m), before);
 }

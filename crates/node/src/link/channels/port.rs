@@ -76,7 +76,7 @@ impl Port {
         SockRef::from(heartbeats).set_reuse_port(true)?;
         socket.set_reuse_port(true)?;
         socket.bind(&address.into())?;
-        sys::sort_datagrams_by_top_bit(&socket)?;
+        sys::sort_datagrams_by_first_byte(&socket)?;
         enlarge_buffers(&socket)?;
         let state = UdpSocketState::new((&socket).into())?;
         sys::forbid_joined_datagrams(&socket)?;

@@ -146,6 +146,10 @@ impl<F: Payload> Network<F> {
         self.hearts[host].sent
     }
 
+    pub fn wakings(&self, host: HostId) -> u64 {
+        self.hearts[host].wakings
+    }
+
     pub fn set_roster(&mut self, env: &mut Env, host: HostId, roster: Arc<Roster>) {
         self.tell(env, host, host, |mesh, now, _| mesh.set_roster(now, roster));
     }
