@@ -12,8 +12,6 @@ pub const PINNED: &[(u64, &str)] = &[
     (7_543, "got Unknown for Write"),
     // One cut gives way to another, and the loss comes 0.6 s late.
     (1_000_000_177, "was still waiting"),
-    // A move's source is cut off for ten minutes while the arbiter forgets twice, and the move waits. Not traced.
-    (9_500_000_114, "had nothing in its way"),
     // Among overlapping filters, a call is not told that it waits for a verdict. Not traced.
     (9_500_000_387, "was not told of the wait"),
 ];

@@ -1,6 +1,7 @@
 //! When a sealed move was in doubt: its two nodes had lost each other, and neither could get the
 //! verdict that would let the process run. That is limit B.
 
+use super::hindrances::calm;
 use super::limits::{Case, Limit};
 use super::reach::lasts;
 use crate::id::{Nanos, Node};
@@ -58,9 +59,14 @@ pub fn undecided(case: &Case, attempt: &Attempt, window: Span) -> Spans {
 /// move had ended that the other had decided.
 pub fn unheard(case: &Case, attempt: &Attempt, node: Node, window: Span) -> Spans {
     let parted = parted(case, attempt, span(attempt.sealed, NEVER).within(window));
-    let unheard = match may_be_forgotten(case, attempt) {
+    let shaken = case.faults.arbiter_shaken(node);
+    // The verdict may also be forgotten after the process has run, while the node still cannot ask for it.
+    let decided = attempt.stopped().to;
+    let could_ask = calm(shaken, span(decided, case.end)).next().map_or(case.end, |it| it.from);
+    let was_too_late = decided < could_ask && case.faults.arbiter_forgot(span(decided, could_ask));
+    let unheard = match may_be_forgotten(case, attempt) || was_too_late {
         true => parted,
-        false => parted.and(case.faults.arbiter_shaken(node)),
+        false => parted.and(shaken),
     };
     if !unheard.is_empty() && case.allows(Limit::MoveInDoubt) { unheard } else { Spans::NONE }
 }

@@ -178,3 +178,23 @@ fn a_move_keeps_its_second_copy_while_the_inbox_is_sealed_for_a_target_that_may_
     assert_eq!(s.outcome(first), MoveOutcome::Completed);
     assert_eq!(s.read(reader, 1 << 20), Ok(24 << 10));
 }
+
+/// The source cannot know who has the process, so its answer has to wait for the healing.
+#[test]
+fn a_source_that_is_cut_off_waits_if_the_verdict_is_forgotten_before_it_can_ask() {
+    let mut s = Scenario::new(3);
+    let process = s.spawn(0);
+    let moving = s.start_move(process, 1);
+    s.stop_before(frames("prepared"));
+    let faults = [isolation(0, 3), Fault::ArbiterCut(0)].map(|it| s.strike(it));
+    s.run(PROMISED);
+    s.release_all();
+    assert_eq!(s.machine_of(process), 1);
+    s.strike(Fault::ArbiterForgets);
+    s.run(SECOND);
+    s.heal(faults[1]);
+    s.run(3 * LONG);
+    s.heal(faults[0]);
+    assert_eq!(s.outcome(moving), MoveOutcome::Completed);
+    s.finish();
+}
