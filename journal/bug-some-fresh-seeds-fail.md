@@ -274,11 +274,15 @@ Any change to the core, the mesh or the transport gives a seed another run, so n
 | seed | cause | outcome |
 | --- | --- | --- |
 | 32000000540 | A closed reader has no seat, so it was not told that the standby for which its answer waited was unreachable. Its process's move waited for the `give-up`. | Fixed: `give_up::a_move_with_a_close_in_progress_does_not_wait_for_a_silent_standby`. |
-| 35000000241 | An opening gave the whole `give-up` to a keeper that was known to have restarted. | Fixed: `give_up::an_opening_does_not_wait_the_whole_give_up_for_a_keeper_that_has_restarted`. |
+| 35000000241 | An opening on a new node waits for a dead keeper that the arbiter still names. A first guess, that known deaths got the whole `give-up`, was wrong: its scenario passed without that change, which was taken back. | Open: `give_up::an_opening_does_not_wait_the_whole_give_up_for_a_keeper_that_has_restarted`. |
 | 33000000490 | A report lapses when a pause ends while a wrong MTU goes on. | Open: `give_up::a_report_stands_if_a_pause_ends_while_a_wrong_mtu_goes_on`. |
 | 31000000031 | `give-up` counts for a pair of nodes. | Open, and it has a scenario. |
 | 4000700138 | A node wakes from a long pause, and its straggler follows a trail over three nodes, each of which says "gone", for 0.55 s. | Open, with no scenario. |
 | 32000000610, 33000000000, 33000000787 | Reports that are late or stay too long. A scenario with the last one's fault passes. | Open, and not traced. |
 | 3000702268 | A frozen process had news of a loss, 5.6 s after the machine was back, so its move was refused. | Open. Where the news came from was not traced. |
 
+Seed 8058 showed a cause of `NoSecondNode` with no cause: a holder took itself for isolated for 8 s after any loss, even while a node answered it. That is fixed: `alone::none_is_refused_for_a_recent_loss_while_a_node_answers`.
 In a fresh seed a woken node's poll ran out between two ticks, which made a read's error 70 µs late. A poll's end now asks for a tick of its own.
+
+Seed 9500000114 was the checker's mistake. The target had won a move and ran the process, and the arbiter forgot that verdict before the source, which was cut off from both, could ask for it. Such a source must wait for the healing, as limit B says.
+The checker counted a verdict as forgotten only while the process stood still. For the side that has yet to hear, it now also does so until that side has had the arbiter for five seconds on end: `doubting::a_source_that_is_cut_off_waits_if_the_verdict_is_forgotten_before_it_can_ask`.

@@ -373,7 +373,7 @@ fn watch_join(calls: &mut Calls, call: CallId, descriptor: Descriptor) {
     let (keeper, peers) = (halves.iter().find_map(keeper), &calls.cx.peers);
     let is_failing = keeper.is_some_and(|it| peers.is_failing(now, it) || peers.is_dead(it));
     let is_missed = keeper.is_some_and(|it| peers.is_suspected(it) || peers.is_dead(it));
-    let grace = grace_for(calls, keeper);
+    let grace = calls.cx.limits.grace();
     let Some(opening) = opening(calls, call) else { return };
     opening.has_met_fault |= is_failing;
     // Another node may answer this try in the end, which must not make its wait pass for slowness.
@@ -398,12 +398,6 @@ fn watch_join(calls: &mut Calls, call: CallId, descriptor: Descriptor) {
         });
     }
     calls.shared.retries.insert(calls.caller(call), next);
-}
-
-/// A longer `give-up` is for a keeper that may yet answer.
-fn grace_for(calls: &Calls, keeper: Option<NodeId>) -> Duration {
-    let is_dead = keeper.is_some_and(|it| calls.cx.peers.is_dead(it));
-    if is_dead { Duration::ZERO } else { calls.cx.limits.grace() }
 }
 
 fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Descriptor) {
@@ -441,7 +435,7 @@ fn on_joined(calls: &mut Calls, call: CallId, request: &Request, descriptor: Des
         opening.excused = opening.excused.saturating_add(waited);
     }
     // Under a longer `give-up`, a keeper may have been silent for long and never lost. The opening then starts afresh.
-    let (grace, has_lost_any) = (grace_for(calls, keeper), calls.cx.peers.has_just_lost_any(now));
+    let (grace, has_lost_any) = (calls.cx.limits.grace(), calls.cx.peers.has_just_lost_any(now));
     if let Some(opening) = opening(calls, call).filter(|it| it.has_met_fault && !has_lost_any)
         && !grace.is_zero()
         && now < opening.started + grace + LAST_TRY

@@ -25,6 +25,23 @@ fn a_duplicate_is_refused_in_time_and_its_original_reads_on() {
     }
 }
 
+#[test]
+fn none_is_refused_for_a_recent_loss_while_a_node_answers() {
+    let mut s = Scenario::new(2);
+    let (writer, reader) = s.pipe(1, 1);
+    let cut = s.strike(isolation(1, 2));
+    s.start_write(writer, 24);
+    s.run(LONG);
+    s.lose(frames("mirror-ticket"));
+    s.heal(cut);
+    s.run(2 * SECOND);
+    let duplicate = s.start(reader.process, Request::Duplicate(reader.descriptor));
+    s.assert_waits(PROMPT, duplicate);
+    s.release_and_reset();
+    s.within(PROMISED, duplicate).unwrap();
+    s.finish();
+}
+
 /// An open defect, asserted to fail: the reader may have had the bytes, so the write cannot be taken back.
 #[test]
 #[should_panic(expected = "the write waits in silence")]

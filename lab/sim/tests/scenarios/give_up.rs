@@ -335,13 +335,11 @@ fn an_end_that_moves_to_a_node_which_misses_its_peer_has_the_whole_give_up() {
 #[test]
 fn a_move_with_a_close_in_progress_does_not_wait_for_a_silent_standby() {
     let mut s = limited(5, limits());
-    let (_, closing) = s.pipe(1, 0);
-    let staying = s.share(closing, 0);
-    let [standby] = s.mirrors()[..] else { panic!("not one standby") };
-    let target = s.other_than(&[0, 1, standby]);
-    assert_eq!(s.move_to(staying.process, standby), MoveOutcome::Completed);
+    let SharedPipe { elsewhere: closing, standby, .. } = s.shared_pipe();
+    let target = s.other_than(&[0, 1, standby, s.machine_of(closing.process)]);
     let moving = s.start_move(closing.process, target);
     s.stop_before(frames("commit"));
+    s.strike(Fault::ArbiterDown);
     s.strike(Fault::PowerLoss(standby));
     let began = s.now();
     s.release_all();
@@ -350,17 +348,19 @@ fn a_move_with_a_close_in_progress_does_not_wait_for_a_silent_standby() {
     assert!(s.now() - began <= PROMISED, "the move took {} us", s.now() - began);
 }
 
-/// The arbiter names that keeper until its lease has run out.
+/// The arbiter names that keeper until its lease has run out, and the new node has never heard of it.
 #[test]
+#[should_panic(expected = "did not end within")]
 fn an_opening_does_not_wait_the_whole_give_up_for_a_keeper_that_has_restarted() {
     let mut s = limited(2, limits());
     s.open(1, Request::OpenFifo { name: "fifo".into(), end: Direction::Read });
     s.run(SECOND);
     let faults = [Fault::PowerLoss(1), Fault::ArbiterDown].map(|it| s.strike(it));
     s.run(GIVE_UP + SECOND);
-    let process = s.spawn(0);
-    let call = s.start(process, Request::OpenFifo { name: "fifo".into(), end: Direction::Write });
     faults.into_iter().for_each(|it| s.heal(it));
+    s.until("the restart", |s| s.is_up(1));
+    let process = s.spawn(1);
+    let call = s.start(process, Request::OpenFifo { name: "fifo".into(), end: Direction::Write });
     _ = s.within(PROMISED, call);
 }
 
