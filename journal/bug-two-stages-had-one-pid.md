@@ -13,6 +13,9 @@ To use the ids themselves was rejected: those of a build are neighbours, so the 
 
 **Cost.** An idle thread in `run` for each stage but the first.
 
+**One too high.** The first of those tests once found a `$$` that was one higher. A node that starts its first program removes all empty cgroups of the machine's nodes, and a `clone3` into a removed one
+fails after it has taken a pid, as a small program showed. The plain `fork` that follows then got the next. That this was the cause of the failure was inferred, and no test stages it. The pid is now chosen before each try.
+
 ## Open
 
 A later process of one stage can still have the pid of a process of another. Each namespace counts on by itself, and nothing bounds how many processes a stage starts, so no division of the numbers keeps them apart.

@@ -137,13 +137,19 @@ impl Cgroup {
     /// A child that cannot run its program says why on its stderr, and exits with 127.
     pub fn spawn(&self, command: &mut Command) -> io::Result<Pid> {
         let program = command.get_program().to_owned();
-        self.spawn_or(command, |error| eprintln!("cannot run {}: {error}", program.display()))
+        self.spawn_or(
+            command,
+            || (),
+            |error| eprintln!("cannot run {}: {error}", program.display()),
+        )
     }
 
-    /// The same, but such a child tells `complain`.
+    /// The same, but such a child tells `complain`. `choose_pid` comes before each try, since a birth in a cgroup that
+    /// has just been removed fails only after it has taken a pid.
     pub fn spawn_or(
         &self,
         command: &mut Command,
+        choose_pid: impl Fn(),
         complain: impl FnOnce(io::Error),
     ) -> io::Result<Pid> {
         let unified = self.0.iter().find(|branch| branch.is_unified);
@@ -151,9 +157,16 @@ impl Cgroup {
             branch.make().ok()?;
             fs::File::open(&branch.directories.last()?.path).ok()
         });
-        let born = directory.and_then(|it| sys::fork_into_cgroup(&it).ok());
+        let born = directory.and_then(|it| {
+            choose_pid();
+            sys::fork_into_cgroup(&it).ok()
+        });
+        let fork = || {
+            choose_pid();
+            sys::fork()
+        };
         let is_born_in_it = born.is_some();
-        Ok(born.map_or_else(sys::fork, Ok)?.unwrap_or_else(|| {
+        Ok(born.map_or_else(fork, Ok)?.unwrap_or_else(|| {
             complain(self.settle(is_born_in_it).map_or_else(|error| error, |()| command.exec()));
             std::process::exit(127)
         }))

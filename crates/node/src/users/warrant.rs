@@ -44,12 +44,12 @@ impl Warrant {
     }
 
     /// The same, but it waits until the program runs, and fails if that cannot.
-    pub fn start_in_cgroup(&self, command: &mut Command) -> io::Result<Pid> {
+    pub fn start_in_cgroup(&self, command: &mut Command, choose_pid: impl Fn()) -> io::Result<Pid> {
         let (reader, mut writer) = io::pipe()?;
         let complain = move |error: io::Error| {
             _ = io::Write::write_all(&mut writer, error.to_string().as_bytes())
         };
-        let pid = self.cgroup.spawn_or(command, complain)?;
+        let pid = self.cgroup.spawn_or(command, choose_pid, complain)?;
         let complaint = io::read_to_string(reader)?;
         if complaint.is_empty() {
             return Ok(pid);

@@ -23,7 +23,6 @@ impl Warden {
     pub(crate) fn start(&mut self, plan: &Plan) -> io::Result<()> {
         let streams = self.plumb(plan)?;
         let founder = self.cell.found_group()?;
-        self.cell.scatter_pids(plan.pid_key.unwrap_or_else(|| fastrand::u64(..)));
         let shared = self.paths.shared().iter().map(PathBuf::as_path);
         self.devices = Devices::of(shared.chain(self.scratch.iter().map(Scratch::path)));
         self.install_preload(plan, false)?;
@@ -117,7 +116,8 @@ impl Warden {
         };
         // SAFETY: the warden has one thread, so its child may do anything.
         unsafe { command.pre_exec(settle) };
-        let pid = self.user.warrant.start_in_cgroup(&mut command).map_err(|error| {
+        let scatter = || self.cell.scatter_pids(plan.pid_key.unwrap_or_else(|| fastrand::u64(..)));
+        let pid = self.user.warrant.start_in_cgroup(&mut command, scatter).map_err(|error| {
             let opened =
                 plan.stdin_file.iter().filter(|it| plan.buffered && it.path != StdinFile::NOTHING);
             let with: String =
