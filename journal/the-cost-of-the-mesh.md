@@ -71,7 +71,7 @@ That makes evidence up to 167 ms older, and calm evidence reached 1,267 ms, wher
 at 2,000 nodes it is about 5,000 packets a second by the formula, where it was about 8,000. A witness writes its table out once for a batch of heartbeats.
 
 To thin them out from 256 nodes on was a mistake. When 480 loaded nodes lost a zone of eight, 17 witnesses in place of 22 loaded some zones much more than others, and a queue of 20 s filled and stayed full, though no node was lost.
-With 22 the deepest queue is 4.0 s, against 3.4 s before, and it has drained after 26 s. So that case is near a tipping point: behind a growing queue, extra heartbeats and unasked tables raise the routine from 9,000 packets a second to 16,000.
+With 22 the deepest queue is 4.0 s, against 3.4 s before, and it drains. So that case is near a tipping point: behind a growing queue, extra heartbeats and unasked tables raise the routine from 9,000 packets a second to 16,000.
 
 Not built: all three heartbeats at once, with one later wake-up for the answers. That is four wake-ups and needs no socket, but calm evidence would be 1.75 s old, and 1.8 s is stale.
 
@@ -85,8 +85,11 @@ Real nodes, debug builds, side by side on two cores that compilers shared. The c
 
 An eighth of those nodes are witnesses, against a sixtieth at the peak, and each has only dozens of peers. So the gain at the peak should be larger, but it has not been measured. While 100 nodes were still opening their streams on those cores, both versions woke 21 or 22 times a second.
 
+A later run of 100 nodes of each version, side by side on two cores beside the whole test suite, took over a minute to open. There the new nodes gave each other up 45 times, which broke 52 promises, and those of `c7121f03` lost nobody.
+The logs show 7,286 reports of nodes that did not answer. That fits the known issue of nodes that all wait for a core, but it was not traced, and the mesh of `93ff0a8e` was not run beside it.
+
 ## What else it showed
 
 - A node whose UDP is blocked on a slow path gave each witness up just before the lifeline to it was dialled, and the next had to wait as long again. It had been in time by a few tenths of a second, which the older evidence used up. A new witness now inherits the wait of the last.
 - Three scenarios had passed by chance. Two broke a link and took for granted that a side notices, which neither does once in sixteen times. In the third, a holder and its cut-off standby race for an arbiter that comes back, and the standby's win is a known issue. Each now stages what it had assumed.
-- The crate has grown to 5,770 lines, and the aim is 4,200. No mechanism was removed.
+- The crate has grown to 5,754 lines, and the aim is 4,200. No mechanism was removed.
