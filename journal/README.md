@@ -42,6 +42,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [The mesh reports lateness, and gives up only on silence](two-verdicts-in-the-mesh.md)
 - [Two verdicts in the core and in the checkers](two-verdicts-in-the-core.md)
 - [The cost of the mesh: resting peers, fewer wake-ups, and its own part in an overload](the-cost-of-the-mesh.md)
+- [Faults on overloaded cores](faults-on-overloaded-cores.md)
 - [The mesh](mesh.md)
 - [Signs of life, sessions and the 4.4-second deadline](signs-of-life.md)
 - [Making the five seconds true](late-errors.md)
@@ -52,6 +53,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 ## Overload
 
 - [Overload: memory, and time](overload.md)
+- [Twice the capacity](twice-the-capacity.md)
 - [A node that is short of CPU must not look dead](overload-of-cpu.md)
 - [Telling when a node is overloaded, and reporting on a run that was](measuring-overload.md)
 - [Why a flooded node held three times its budget](budget-overrun.md)
@@ -86,19 +88,20 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Copies of large writes](copies-of-large-writes.md)
 - [Larger writes from stdio](larger-writes-from-stdio.md)
 - [Whether a daemon stays awake for a busy program](spinning.md)
-- [A window that grows, and what a strict write still costs](growing-windows.md)
 - [Faster starts](faster-starts.md)
+- [Stdio's ring](stdios-ring.md)
+- [A window that grows, and what a strict write still costs](growing-windows.md)
+- [What a start costs](the-cost-of-a-start.md)
 
 ## Unmodified programs
 
 - [Running and moving unmodified programs](unmodified-programs.md)
-- [A launcher with no shell, and running a lost recipe again](launchers-and-reruns.md)
-- [What a start costs](the-cost-of-a-start.md)
 - [Making a FUSE file pass for a pipe](descriptors-as-pipes.md)
 - [The preloaded library in Rust](the-preloaded-library-in-rust.md)
 - [Temporary directories are the caller's or private](temporary-directories.md)
 - [Lists, make's jobserver, and a `run` whose node is drained](build-scripts.md)
 - [Defaults that could hurt, and make's shell](defaults-and-recipes.md)
+- [A launcher with no shell, and running a lost recipe again](launchers-and-reruns.md)
 - [`run` without its node](run-without-its-node.md)
 - [A program's own sockets](own-sockets.md)
 - [Stages and their machine's Unix servers](unix-servers.md)

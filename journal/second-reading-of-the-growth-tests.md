@@ -59,3 +59,11 @@ The reader also met these among the mesh author's changes (8bdbbb3a). That was n
 | Skips where the kernel has no `MSG_OOB` | Honest: only where it answers `EOPNOTSUPP`. |
 | `recopying::`, pauses, pids, start times, overruns, temporary directories, clean ends of sockets, and services' other tests | As strict, or their subject is gone. |
 | The musl wrapper, and a Unix server's small buffer | Stricter. |
+
+## After 93ff0a8e
+
+| change | verdict of a reader who did not write it |
+| --- | --- |
+| The checker counts a verdict as forgotten until a move's other side could ask for it (7e4094cd) | It excuses more, and was made for a failing seed. It is within limit B: only while the two nodes are parted, and only if the arbiter forgot before that side could ask. |
+| Two scenarios stage their resets (a447cb6d) | As strict, and they now try both sides. |
+| A race of two bids is staged (f2f426f7) | **Narrower** in 4 of 128 cases. The other order is a known issue with a test of its own. |
