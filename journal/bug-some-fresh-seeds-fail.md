@@ -286,3 +286,18 @@ In a fresh seed a woken node's poll ran out between two ticks, which made a read
 
 Seed 9500000114 was the checker's mistake. The target had won a move and ran the process, and the arbiter forgot that verdict before the source, which was cut off from both, could ask for it. Such a source must wait for the healing, as limit B says.
 The checker counted a verdict as forgotten only while the process stood still. For the side that has yet to hear, it now also does so until that side has had the arbiter for five seconds on end: `doubting::a_source_that_is_cut_off_waits_if_the_verdict_is_forgotten_before_it_can_ask`.
+
+## The sweep at `e2ee8a92`
+
+Of 10,000 fresh seeds, at offsets from 7,700,000, three of 5,000 failed by default and nine of 5,000 under a longer `give-up`. None names a lost, repeated or misrouted byte. The target was five in 100,000. The causes that were traced all differ, so no one change comes near it.
+
+| what showed | seeds | what is known |
+| --- | --- | --- |
+| A drain that does not end | 7700085 | The only reader of a FIFO that has bytes and writers lies in a message on the draining node, so the FIFO has no reader to follow. |
+| The same | 30007700581 | The node keeps a name, and the arbiter is down for most of the drain. |
+| A needless loss | 30007700747, 33007700147 | Not traced. |
+| A late error or report | 2007700012, 5007700207, 31007700387, 32007700244 | Not traced. |
+| A needless report | 32007700717 | Not traced. |
+| A move, a read or an opening that waits | 30007700933, 33007700065, 35007700642 | Not traced. |
+
+In the pinned seed 7543 a write with a timeout fails as unknown on a node whose peers are all down. A new node had started 1.7 s before, and reached its roster 77 ms after.
