@@ -11,6 +11,7 @@ What is left of those that are open or partly fixed is in the [known issues](../
 - [A FIFO forgets a writer that ends before its reader opens](bug-a-fifo-forgets-an-early-writer.md)
 - [A standby that has just won gives an empty stream up in a brief cut](bug-a-new-holder-gives-up-in-a-brief-cut.md)
 - [A relay misjudges resets after a shutdown](bug-a-relay-misjudges-resets-after-a-shutdown.md)
+- [A witness that knows nothing passes for the silence of all](bug-an-empty-table-passes-for-silence.md)
 - [A starved node reports a loss late](bug-a-starved-node-reports-a-loss-late.md)
 - [A drain waits for the arbiter, or for a dead node](bug-drains-that-wait-for-others.md)
 - [Some fixed seeds fail on channels](bug-fixed-seeds-fail-on-channels.md)

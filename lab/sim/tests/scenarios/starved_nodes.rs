@@ -146,6 +146,19 @@ fn the_only_node_whose_heartbeat_thread_gets_no_core_is_not_given_up() {
     assert_no_loss(&mut m);
 }
 
+/// An open defect, asserted to fail: witnesses that cannot keep up pass for the silence of those that they speak for.
+#[test]
+#[should_panic(expected = "a living node was given up")]
+fn heartbeat_threads_that_all_run_slowly_lose_nobody() {
+    let mut m = patient_cluster(200, Limits::GIVE_UP_DEFAULT);
+    for (machine, step) in m.machines().flat_map(|it| (1..30).map(move |step| (it, step))) {
+        m.watch(machine, (machine + step) % 200).unwrap();
+    }
+    run(&mut m, 3 * SECOND);
+    m.machines().for_each(|it| m.slow_sending(it, 60 * MS));
+    assert_no_loss(&mut m);
+}
+
 #[test]
 fn a_death_during_the_shortage_is_reported_after_it_and_a_later_one_in_time() {
     let mut m = crowd(40);

@@ -1,0 +1,72 @@
+# A witness that knows nothing passes for the silence of all
+
+Date: 2027-01-10. **Open.** Nothing here is fixed.
+
+## How it showed
+
+Half the peak, with nodes killed and cut off on 32 overloaded cores, had 13 to 71 errors without a cause, and late errors after up to 71 s ([the targets](growth-targets.md)).
+Those runs kept no history, and were not repeated. Two smaller ones were traced instead, each once, on six cores that compilers shared. Both used the mesh of `93ff0a8e`, from before [its cost was cut](the-cost-of-the-mesh.md).
+
+## With the same load for each core, no living node was lost
+
+188 nodes carried three sixteenths of the workload. They got 4.3 cores, and were overloaded for 98% of the run. The checker found 80 late errors and nothing else.
+The ten that it printed all followed the partition, and were 0.01 to 0.44 s late. A loss is due after 4.4 s, which leaves an overloaded main loop 0.6 s to pass it on. That this is the cause was not shown.
+
+Untouched writes waited 44 s at p99, but writes waited 26 s in the first half second, before any fault. So this run says nothing of what a fault adds.
+
+## With 1,000 nodes, the false losses began before any fault
+
+1,000 nodes carried 6% of the workload, which is five times as many nodes for each core as in the runs that failed. Each verdict was logged with the state behind it.
+Living nodes gave each other up from 253 s before the first fault, while the streams were being opened, and about 290,000 times in all. The bench gave up when a restarted node was not ready within 90 s.
+
+A hundred of the nodes made 1,726 verdicts in the first nine seconds of that.
+
+| at the verdict | of 1,726 |
+| --- | --: |
+| The node had a fresh proof of fewer than 100 of the 1,000 members | 1,711 |
+| One of its witnesses was answering | 1,550 |
+| It counted itself as late | 1,557 |
+| No probe to the peer was outstanding | 1,374 |
+| Its heartbeat thread had never been 250 ms late | 713 |
+
+In the first eleven, a table that the node could read had come within half a second, and at most 8 members were fresh.
+So the node that judged was mostly in touch with a witness, and that witness had no news of anybody. Three rules then meet:
+
+1. A table says nothing of a node that its witness has not heard of lately. A witness that is new, or whose gossip has stopped, sends the same table as one in a dead cluster.
+2. `LossCause::Silent` needs only that no news has come.
+3. While answers are late, a node sends one probe a second and no last probe. So most peers are given up without having been asked.
+
+Why the witnesses knew nothing was not logged. They may have been starved, or new: nodes replace a witness that is slow to answer, and each new one adds gossip.
+
+Two guesses were wrong for this run. Unreadable versions of the roster were not the cause, since the last had come 11 s or more before those eleven verdicts.
+Nor is a stalled heartbeat thread on the judging node needed, as the last row shows.
+
+The errors that came after a minute were not traced. The news of a loss comes out of the same budget of one probe a second, so a node that has given up hundreds of peers needs minutes to tell them.
+That would explain them, and only 8,297 of the false losses were logged as told by the other side. But a peer that has already given up logs nothing, so it is a guess.
+
+## In the simulator
+
+200 meshes of `47f448a1` each watch 29 others, and are slowed for 30 s with no fault.
+
+| each datagram takes | false losses |
+| --- | --: |
+| 0.1, 0.2, 0.3, 0.5 or 0.8 ms of one core that all share | 0 |
+| 1.5, 3 and 6 ms of that core | 1, 39 and 0 |
+| 10, 30, 60 and 120 ms to send, on each node | 0, 403, 4,239 and 5,632 |
+
+The case of 60 ms is `starved_nodes::heartbeat_threads_that_all_run_slowly_lose_nobody`, which is expected to fail. It has the same outcome as the real run. Whether it has the same cause is not known.
+
+A cure has to tell a witness's ignorance from a node's silence, and must still let a node that is cut off with only its own witness give the others up within 5 s. None was tried.
+
+## Nodes that all stand still
+
+A node that wakes from a pause longer than `give-up` gives its peers up at once. Giving them 250 ms to answer, as after a shorter pause, is a change of one line in `Mesh::on_time`. It cures two of the three expected failures:
+`nodes_that_have_waited_for_a_core_past_the_deadline_lose_nobody` and `a_standstill_among_nodes_that_are_short_of_a_core_needs_no_explanation`.
+
+It was not kept, because it breaks `mesh::after_a_pause_beyond_the_deadline_the_loss_comes_before_any_frame`. A node that alone was paused would act for 250 ms on frames of sessions that its peers have ended.
+The drivers would have to hold all frames back until the peers have answered. That test also wants the loss within 10 ms of waking, where the promise allows 500.
+
+## A share of the processor
+
+No CPU weight was set. The node's unit holds its users' programs too, so a high weight for the unit would put them ahead of all else on the machine. That needs more care than one setting.
+No weight would have helped in these runs, where the rivals were other nodes in the same cgroup. The lender and the main loop's priority stay, and their worth was not measured.
