@@ -52,3 +52,13 @@ Three things needed care:
   A name that is dropped within that second, or on a source that has FUSE, is missed.
 
 **Tests.** `start_times::so_does_a_static_one` now passes. Three more cover the points above.
+
+## An independent test
+
+Start times held under `--churn`, by twin and by CRIU, for root and an ordinary user: psutil with children that come and go, a JVM, a Go program, `ps`, `top`, 150 children, a reused pid, and an `exec` by a second thread.
+
+**Found and fixed.** After the server was killed, as the kernel may do for memory, each covered file gave `ENOTCONN`. `ps -p` and `pgrep` called a living child dead, and the line gave 0.
+The warden now ends the stage when it reaps the server, with 125. A read can still fail in the moment before that. The init does not keep the device open to prevent it, since a move that read such a file would then wait for ever.
+Test: `start_times::a_stage_fails_if_the_server_of_those_files_dies`.
+
+**Found and left.** A covered file belongs to root, where the kernel's belongs to the process's user. A descriptor for it that outlives its process gives `ESRCH` only until the pid is given out again, and then the new process's line.

@@ -107,3 +107,10 @@ Now the preloaded library asks the warden when such a lookup has failed with `EN
 | A placeholder process for each pid of the machine | Hundreds of forks at each start, stale at once, and blind to other machines. |
 
 Also unseen are a symbolic link that leads into `/proc/PID`, and the C library's own lookups inside `glob` and `scandir`. Expected to fail: `pids::a_static_program_finds_a_plain_process_in_proc`.
+
+### An independent test of those lookups
+
+In a cluster with another machine, none of these ended a line, before or after moves: `ps`, `pgrep`, `pkill`, `pidof`, `top`, `lsof`, `fuser`, `ss -p`, psutil, a JVM, bash's job control, and a parent that polls an ended child.
+
+One thing did. A stage that had listed `/proc` on a node that masks files had seen a server with pid 5. It moved to a node that needs no mask, looked that pid up, and was killed. The pids of both servers now always count as the stage's own,
+so a lock that names pid 4 or 5 of another machine is not noticed, as one that names 1 to 3 never was. Test: `pids::a_line_may_look_for_the_servers_that_it_has_listed_on_another_node`.

@@ -19,3 +19,9 @@ A missing program is found out on the caller's machine, which gives 127 as `env`
 | Set aside the new files that the recipe names | `test -e x || make-x` and `ar r` would take a fragment for finished. Other new files may be shared with other recipes, as in a cache, and older ones may be sources. |
 
 A stage that `driftline kill` has ended looks the same to its caller as one that is lost, so it is run again too.
+
+## An independent test
+
+`exec` gave the output and status of `env` for odd arguments, a script without `#!`, a broken binary and a fatal signal. After `driftline kill`, a recipe was run again, or not, as the manual says.
+
+One case is open. For a script whose interpreter is missing `env` gives 127. `exec` says that the stage cannot start in its directory, and dies of `SIGKILL` as for a loss. Expected to fail: `launchers::a_script_whose_interpreter_is_missing_is_not_found`.

@@ -118,3 +118,12 @@ fn nor_if_it_has_only_failed() {
     let script = "driftline sh --retries 3 -c 'echo run >>runs; kill -9 $$' 2>&1; cat runs";
     assert_eq!(bash(&Rig::new(), script).finish().expect(0, &["Killed"]), "run\n");
 }
+
+/// Expected to fail: only the node finds that out, and a stage that cannot start counts as lost.
+#[test]
+#[should_panic(expected = "it has another status")]
+fn a_script_whose_interpreter_is_missing_is_not_found() {
+    let script = "echo '#!/nowhere' >script; chmod +x script; driftline exec ./script; echo $?";
+    let status = bash(&Rig::new(), script).finish().stdout;
+    assert_eq!(status, b"127\n", "it has another status");
+}

@@ -177,6 +177,13 @@ fn a_line_that_looks_there_for_a_pid_of_another_machine_ends_before_it_can_act()
     rig.start("", ordinary).finish().expect(0, &[]);
 }
 
+/// Only a stage that has moved has the server with pid 4, and only a masked one has both.
+#[test]
+fn a_line_may_look_for_the_servers_that_it_has_listed_on_another_node() {
+    let line = "test -e /proc/4; test -e /proc/5; ps -p 4,5; true";
+    with_another_machine().start("", line).finish().expect(0, &[]);
+}
+
 /// `start-stop-daemon` takes a process whose program it cannot find for a stranger's.
 #[test]
 fn so_does_one_that_may_not_read_what_it_wants_of_a_living_process() {

@@ -1,5 +1,6 @@
 //! A move changes nothing by which a program knows a process. What it has read before the move is the oracle.
 
+use super::builds::bash;
 use super::shell::open_to_all;
 use super::signals::compile_with;
 use super::state::{COMMAND, moves, start_by, stays};
@@ -98,6 +99,23 @@ assert os.wait()[1] == 0";
     let job = start_by(&rig, rig.command("run"), code);
     rig.ok(&rig.move_command(COMMAND));
     job.finish().expect(0, &[]);
+}
+
+/// `ps` would call each process that has moved dead.
+#[test]
+fn a_stage_fails_if_the_server_of_those_files_dies() {
+    let rig = Rig::new();
+    let mut job = rig.start("", "read; readlink /proc/self/ns/pid; sleep 600");
+    rig.ok(&rig.move_command("read;"));
+    job.feed(b"\n");
+    let namespace = job.read_line();
+    let kill = format!(
+        r#"for it in $(grep -lP '^NSpid:.*\t4$' /proc/[0-9]*/status 2>/dev/null | cut -d/ -f3); do
+            [ "$(readlink /proc/$it/ns/pid)" = '{namespace}' ] && kill -9 $it && exit
+        done; exit 1"#
+    );
+    bash(&rig, &kill).finish().expect(0, &[]);
+    job.finish().expect(125, &["its warden has gone"]);
 }
 
 #[test]

@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 use driftline_twin::trace::Thread;
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
 use rustix::mount::mount_remount;
+use rustix::process::Pid;
 use serde::{Deserialize, Serialize};
 
 use super::stat_server::{self, start_time};
@@ -43,6 +44,7 @@ pub(crate) struct Births {
     arrivals: BTreeMap<i32, [u64; 2]>,
     /// The server's directory, or why there is none. It is `None` unless the stage has come in a move.
     served: Option<io::Result<PathBuf>>,
+    server: Option<Pid>,
     looked_up: BTreeSet<i32>,
     /// `None` if this node has FUSE, as its targets then are likely to.
     looked_at: Option<Instant>,
@@ -59,6 +61,7 @@ impl Births {
         Self {
             arrivals: BTreeMap::new(),
             served: None,
+            server: None,
             looked_up: BTreeSet::new(),
             looked_at: must_look.then(Instant::now),
         }
@@ -121,9 +124,19 @@ impl Births {
             let serve = || _ = stat_server::serve(&device, &bare, user);
             cell.fork_first_helper(kept.map(|it| it.as_raw_fd()).collect(), serve)?;
             drop(device);
-            mounts::attach(&root, &served).map(|()| served)
+            mounts::attach(&root, &served)?;
+            self.server = cell.helpers.last().copied();
+            Ok(served)
         };
         self.served = Some(start());
+    }
+
+    /// Without its server a covered file cannot be read, and `ps` or a JVM would take that process for dead.
+    pub fn check_is_not_server(&self, ended: Pid) -> io::Result<()> {
+        if self.server == Some(ended) {
+            return Err(io::Error::other("the process that serves its /proc/PID/stat has died"));
+        }
+        Ok(())
     }
 
     /// The processes have been restored, and are held.

@@ -41,6 +41,8 @@ const LAST_PID: &str = "/proc/sys/kernel/ns_last_pid";
 pub(crate) const WARDEN: i32 = 2;
 /// The number of every program's process group, after those of the init and the warden.
 pub(crate) const GROUP: i32 = 3;
+/// The two servers that `fork_first_helper` may start come next. Which of them a stage has depends on its node.
+pub(crate) const LAST_SERVER: i32 = GROUP + 2;
 /// No process of a program has a lower one.
 pub(crate) const LOWEST_PID: i32 = 300;
 pub(crate) const PROC_FLAGS: MountFlags =

@@ -626,6 +626,7 @@ impl Warden {
         if let Some(mend) = self.threads.on_change(pid, status) {
             self.tell(&FromWarden::Mend(mend))?;
         }
+        self.births.check_is_not_server(pid)?;
         self.cell.helpers.retain(|&it| it != pid);
         self.tools.entry(pid).and_modify(|ended| *ended = Some(status));
         let code = status.exit_status().or(status.terminating_signal().map(|it| 128 + it));

@@ -136,7 +136,8 @@ impl Warden {
         let namespace = |who: &str| fs::read_link(format!("/proc/{who}/ns/pid")).ok();
         // While a program arrives, the only processes are CRIU's.
         let Some(root) = self.root else { return false };
-        (1..=HIGHEST_PID).contains(&pid)
+        // A list of processes from before a move may have a server that this node does without.
+        (cell::LAST_SERVER + 1..=HIGHEST_PID).contains(&pid)
             && pid != root.group.as_raw_pid()
             && !Path::new(&format!("/proc/{pid}")).exists()
             && self.pids.look().is_ok_and(|it| !it.include(pid, root.pid.as_raw_pid()))
