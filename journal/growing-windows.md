@@ -64,3 +64,34 @@ A program's strict write of 4 KiB took 137 to 152 µs on that machine, as before
 | Fewer system calls in a door | Not built. A request to nginx over a kept connection takes about 12 in both daemons, and no function has over 3% of their time but the scheduler's. A new connection takes about 100. |
 
 By the code and the profile, a large write is still copied nine times between two programs: out of FUSE, into a frame, into a packet, twice through the kernel, into a frame again, into a buffer, and twice through the pipe.
+
+## Measured again, with stdio's ring
+
+`3bc172c7` in turn with `c7121f03`, three runs each, on eight cores of a quiet EPYC VM, with thin local LTO. The pipelines are those of `scripts/bench-run --rounds 1 --megabytes 100`, as times over bash's. So each figure is one pair of runs.
+
+| | loopback | 200 µs added |
+| --- | --- | --- |
+| **text tools, geometric mean** | 1.03, 1.10, 1.18 | 1.14, 1.34, 1.32 |
+| `grep` | 0.76, 1.46, 1.78 | 0.88, 1.62, 1.17 |
+| the same at `c7121f03` | 12.3, 12.4, 11.0 | 38.9, 47.6, 31.0 |
+| **everyday, geometric mean** | 1.65, 1.72, 1.79 | 2.85, 2.86, 2.81 |
+| `top`, `words`, `sort>` | 0.76 to 1.19 | 0.81 to 1.69 |
+| `gzip`; `zcat` | 1.25 to 1.35; 1.51 to 2.20 | 1.69 to 2.20; 4.00 to 4.40 |
+| `perl`; `python` | 3.38 to 4.44; 4.15 to 5.43 | 11.4 to 11.7; 14.6 to 16.0 |
+| `xargs` | 2.01 to 2.04 | 2.13 to 2.41 |
+
+Text tools meet their target of 1.2 on loopback at the mean, and miss it with the delay. Everyday pipelines miss 1.1. The slow ones have a program that calls `write` itself, or starts many others.
+
+| | `c7121f03` | `3bc172c7` |
+| --- | --- | --- |
+| `run`, 4 KiB, MB/s | 28, 31, 27 | 29, 26, 30 |
+| `run`, 1 MiB | 495, 471, 517 | 595, 520, 460 |
+| Rust, 4 KiB | 33, 30, 32 | 39, 28, 32 |
+| Rust, 1 MiB | 1,138, 1,082, 1,471 | 1,599, 1,121, 1,409 |
+| nginx at a door, 32 kept connections, requests a second | 17,623, 14,405, 21,092 | 15,608, 16,134, 14,020 |
+| the same by another script, for 2 s | 18,800, 20,100, 24,600 | 19,500, 16,000, 16,200 |
+| with a connection for each request | 2,840, 2,780, 2,920 | 3,150, 3,010, 3,170 |
+| `run true`, ms, the mean of 50 | 32.7, 31.3, 32.5 | 22.3, 25.2, 23.2 |
+
+Redis with a replica, `SET` of one key and `WAIT 1`, carried 20 to 29 MB/s at 4 KiB and 996 to 1,243 at 1 MiB. So Rust's writes of 1 MiB have 1.2 times its rate and a program's 0.44, where the target is 3.
+nginx alone served 79,000 to 114,000 requests a second. Lending has not slowed new connections. Kept connections are 11 to 20% slower at the median, with ranges that overlap; that is not traced.
