@@ -1,6 +1,6 @@
 # The targets of the growth after c7121f03, beside the results
 
-Unless a row says otherwise, a result is from a debug build on one machine whose cores were overloaded. No speed work has been done.
+Unless a row says otherwise, a result is from a debug build on one machine whose cores were overloaded.
 
 ## No known loss and no known wrong answer
 
@@ -9,7 +9,7 @@ Unless a row says otherwise, a result is from a debug build on one machine whose
 | The twelve new reproductions hold | Each held when its fix landed, and eleven were run again together and held. |
 | The older reproductions still hold | Only those of the changed areas were run. Two fail by a changed rule: a read-only directory in `$TMPDIR` is kept in `/var/tmp`, and a cordon outlasts a restart. A few could not be set up. |
 | Each kind has an oracle that fails at c7121f03 | Files, pids, services, lent connections and Python do. The third copy's fails with that copy turned off. Those of `--tmp` and of the register itself cannot run there. |
-| At most two entries of lost data, wrong answers and holes | **Missed.** There were 39. See [the list](../docs/known-issues.md) for those that are left; no hole is. Thirteen rows are now [differences](../docs/differences.md). |
+| At most two entries of lost data, wrong answers and holes | **Missed by one.** There were 39, and three are left. The third is a pid lock that a static program checks by `/proc`, or any program by a listing; six cures were rejected on paper. Speed work began with it open. Thirteen rows are now [differences](../docs/differences.md). |
 | Ordinary use is not refused | `real-programs` 14 of 14 with 790 moves; `real-sockets` 11 of 11; `real-builds` equal for bzip2 and xz, the others not run. New refusals: a stage of root's with a seccomp sandbox stays, and an undeclared file on another machine can fail a line. |
 | An independent test of each kind finds nothing new | **Missed.** They found four silent wrong answers about files, a second PostgreSQL on one directory, a hang in `accept`, a FIFO that spoilt the next run and two losses around the register. Those are fixed, but for the remainders in the list. Nobody has tested those fixes in turn. |
 | Stored services open whole | Both formats are imported, with a test. One whose creator had no `TMPDIR` now has that unset. |
@@ -22,14 +22,14 @@ Costs that were seen: nginx behind a door served 6,223 requests a second against
 | --- | --- |
 | The collapse, on one machine | Shown in the simulator only: 255,968 false losses among 480 nodes, and now none. No campaign of real processes shows it yet. |
 | No false loss in the design's first two cases | Met: 0 and 0, against 6,620 and 2,200. |
-| The third case no worse | **Missed:** 184 against 110. Nodes that all stall for over 4.4 s now lose each other too. |
+| The third case no worse | Met: 6 against 110. But nodes that all stall for over 4.4 s, or whose heartbeat threads all run slowly, lose each other, which c7121f03 outlasted. |
 | Under a `give-up` of 30 s, real work outlasts 12 s | Met by `patience::` for a pipeline, a job, a build and a door. `partitions.toml` failed 1 write of 1,190,401 in one run, which was not traced, and none of 1,135,778 in another, in which 1,537 reports were late. |
-| `half-with-faults.toml`: 20 ms and no violation | **Missed, and worse than before.** See the table below. |
-| Twice the capacity; one scheduler; reserved CPU; the watchdog's abort | Not begun. |
-| At most 5 late or needless errors in 100,000 seeds | **Missed:** 4 of 13,300 by default, and 16 of 8,866 under a long `give-up`. No byte was silently lost, repeated or misrouted. |
+| `half-with-faults.toml`: 20 ms and no violation | **Missed, and worse than before** when it was last run whole; see the table below. [Slices](faults-on-overloaded-cores.md) on the later mesh had late errors, and none without a cause. |
+| Twice the capacity; one scheduler; reserved CPU; the watchdog's abort | **Missed.** In [surges of 20 s](twice-the-capacity.md) no node was lost and the pace was 0.86 and 0.89, but streams stood still for 6 and 26 s. A scheduler measured worse, and was not kept. No CPU is reserved, and the abort is not explained. |
+| At most 5 late or needless errors in 100,000 seeds | **Missed:** [3 of 5,000](bug-some-fresh-seeds-fail.md) by default, and 9 of 5,000 under a long `give-up`, at e2ee8a92. No fresh stories were run. No byte was silently lost, repeated or misrouted. |
 | The peak on 32 machines through two faults | Not run. It waits for the campaign on one machine. |
-| 10,000 nodes lose a tenth | **Missed:** one node sent 303 probes against a bound of 200, and the run stopped before it counted losses. |
-| `crates/mesh` under 4,200 lines; its page under 1,400 words | **Missed:** about 5,330, from 6,383. The page has 1,394. |
+| 10,000 nodes lose a tenth | Met, in one seed: no false loss, deaths found within 4.43 s, and at most 44 probes beyond a node's allowance. Each of three hubs sends 13,500 packets a second. |
+| `crates/mesh` under 4,200 lines; its page under 1,400 words | **Missed:** about 5,750, from 6,383. The page has 1,376. |
 
 Half the peak, with a thirty-second of its nodes killed and another cut off, ran three times in turn with c7121f03 on a quiet machine of 32 cores. The builds were release ones without LTO.
 The new code was the rewritten mesh just before its last fix. Nodes were overloaded for 37 to 48% of each run, and all six broke promises. No history was kept, so nothing is traced.
@@ -46,10 +46,30 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 
 ## The number at the peak
 
-No work has begun, and the target is 5 ms. In the same comparison the peak was cut to 10 s, with a limit of 125 s for a run. c7121f03 gave 15.3 and 14.0 s, and once met the limit. The new code met it all three times,
-so it has no figure, and whether it is slower or stuck is unknown.
+| target | result |
+| --- | --- |
+| The whole peak in 5 ms | PEAK |
+| The prototype's eight changes | Seven have landed, [the first](the-cost-of-the-mesh.md) in a new form. The move to AWS-LC has not. |
+| A build with a profile | `scripts/build-release` exists. No figure is from it. |
+| A freeze in 2.2 round trips, a move in 3.5, a shared write in 2.5 | [1.9, 3.2 and 3](frames-of-a-move-and-a-shared-write.md), on 12 nodes in one run. `tessel-tenth.toml` was not run. |
+| Idle wake-ups and memory | The heartbeat thread wakes 6.6 times a second, against 17.8. A resting peer takes about 105 bytes of the mesh. |
+| Half the peak, pipelines, rebalance, storm, crowds, scaling and real machines | Not measured. |
 
-## Real pipelines at bash's speed; operation; copies and sockets
+## Real pipelines at bash's speed
+
+| target | result |
+| --- | --- |
+| Text tools within 1.2 times bash, and everyday pipelines within 1.1 | TEXT |
+| The ring's oracle, on 10,000 walks | 1,250 walks, 1,000 kills and 158 walks with moves equal bash. It catches five planted bugs of five, one only after it was strengthened. |
+| An independent test of the ring | RING |
+| A window that grows | [Built.](growing-windows.md) Its own gain is within the noise. |
+| A strict write of 4 KiB in 50 µs | **Missed:** 137 to 152 µs, against 141 to 164 at c7121f03, on a quiet machine. |
+| Writes of 1 MiB at 3 times Redis | 497 to 693 MB/s under `run`, against 427 to 509. Redis was not measured. Doors and Python are unchanged. |
+| `exec`, and reruns | [Built](launchers-and-reruns.md), and tested with CMake and ninja. |
+| `run true` in 10 ms; 500 recipes a second; builds | START |
+| Moves of real programs | Not begun. |
+
+## Operation; copies and sockets
 
 Not begun.
 
@@ -58,7 +78,7 @@ Not begun.
 | target | result |
 | --- | --- |
 | Services, jobs, the stage's six parts and the faults are moved | Done. |
-| No more than 134,000 lines | **Missed so far:** about 137,000. |
+| No more than 134,000 lines | **Missed, and growing:** about 3,400 more than the 137,000 of 93ff0a8e. |
 | The README under 1,500 words, with the full list elsewhere | Met. |
 | `scripts/test` passes five times of five, in 15 minutes | Not tried. At c7121f03 eleven tests failed on a kernel without `CONFIG_AF_UNIX_OOB`, which is mended. |
-| The manual, the figures and the last audit | Not begun. |
+| The manual, the figures and the last audit | The journal has [an index](README.md). The rest is not begun. |

@@ -59,3 +59,5 @@ That misses the target, and the rule was not tested alone, so it is not kept yet
 
 Its cause is not known, and no storm was run to repeat it. The watchdog now logs the kernel's `wchan` and stack of the loop, and then the loop's own stack.
 One suspect is the bench's recorder, which calls `fallocate` and `mmap` on the loop: a wait for the file system's journal is neither a wait for a core nor a page fault, so it counts as a hang.
+
+The scheduler, the fair queue and the shorter turns are commit 94331c60 and its parents, where the node's unit tests do not compile. The restart of a share alone is 034d04f8.
