@@ -336,8 +336,8 @@ fn a_file_that_a_program_does_without_fails_no_line() {
 fn the_directory_that_the_caller_has_just_left_looks_as_it_does_to_the_caller() {
     let machines = Machines::new();
     let leave = "mkdir -p /srv/local/left/last; cd /srv/local/left/last; chmod 751 .
-        touch -d @1000.5 .; cd /srv/shared";
-    let line = "P=$(echo tsal/tfel/lacol/vrs/ | rev); test -d $P && stat -c %a:%u:%y $P";
+        touch -d @1000.5 . ..; cd /srv/shared";
+    let line = "P=$(echo tsal/tfel/lacol/vrs/ | rev); test -d $P && stat -c %a:%u:%y $P ${P%/*}";
     let wanted = machines.script(&format!("{leave}; bash -c '{line}'")).expect(0, &[]);
     for node in ["b", "c"] {
         machines.prefer(node);

@@ -141,10 +141,9 @@ fn outline(top: &Region, regions: &[Region], sight: &Sight, plan: &Plan) -> Outl
     let links = names.filter(|it| it.file_type().is_ok_and(|it| it.is_symlink()));
     let ways = ways.iter().map(|it| (Path::to_path_buf(it), Entry::Directory));
     let others = ways.chain(links.filter_map(|it| link(it.path())));
-    let shells = plan.shells_directories.iter().map(|it| (Path::new(&it.0), it.1));
-    let above = shells.clone().flat_map(|it| it.0.ancestors()).map(|it| (it, Entry::Directory));
-    let shells = above.chain(shells.map(|(path, state)| (path, Entry::Callers(state))));
-    let shells = shells.filter(|it| it.0.starts_with(&top.path)).map(|it| (it.0.into(), it.1));
+    let shells =
+        plan.shells_directories.iter().filter(|it| Path::new(&it.0).starts_with(&top.path));
+    let shells = shells.map(|(path, state)| (path.into(), Entry::Callers(*state)));
     Outline::new(shells.chain(below().map(|it| (it.path.clone(), entry(it)))).chain(others))
 }
 

@@ -37,7 +37,7 @@ pub struct Plan {
     pub named_fifos: Vec<OsString>,
     /// See [`Sight`](crate::files::sight::Sight).
     pub callers_view: Option<View>,
-    /// The caller's `$PWD` and `$OLDPWD`, which every shell looks at as it starts. A mask shows that they exist.
+    /// The caller's `$PWD` and `$OLDPWD`, which every shell looks at as it starts, and their parents. A mask shows those.
     pub shells_directories: Vec<(OsString, FileState)>,
     /// A worker starts only where the operator has declared its directory. Services of older formats never asked that.
     pub needs_declared_directory: bool,

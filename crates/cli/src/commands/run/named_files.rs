@@ -3,6 +3,7 @@
 //! This only spares a line a failure. A node masks its own machine's files whatever the line says.
 
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
@@ -31,6 +32,8 @@ pub fn arrange<'a>(
     plan.named_fifos = named.iter().filter(is_fifo).map(Into::into).collect();
     plan.named_files = named.into_iter().map(Into::into).collect();
     let shells = ["PWD", "OLDPWD"].into_iter().filter_map(env::var_os);
+    let shells =
+        shells.flat_map(|it| Vec::from_iter(Path::new(&it).ancestors().map(OsString::from)));
     let state = |path| Some((&fs::metadata(&path).ok().filter(|it| it.is_dir())?).into());
     plan.shells_directories = shells.filter_map(|it| Some((it.clone(), state(it)?))).collect();
     let mut texts =
