@@ -9,7 +9,7 @@ Unless a row says otherwise, a result is from a debug build on one machine whose
 | The twelve new reproductions hold | Each held when its fix landed, and eleven were run again together and held. |
 | The older reproductions still hold | Only those of the changed areas were run. Two fail by a changed rule: a read-only directory in `$TMPDIR` is kept in `/var/tmp`, and a cordon outlasts a restart. A few could not be set up. |
 | Each kind has an oracle that fails at c7121f03 | Files, pids, services, lent connections and Python do. The third copy's fails with that copy turned off. Those of `--tmp` and of the register itself cannot run there. |
-| At most two entries of lost data, wrong answers and holes | **Missed by one.** There were 39, and three are left. The third is a pid lock that a static program checks by `/proc`, or any program by a listing; six cures were rejected on paper. Speed work began with it open. Thirteen rows are now [differences](../docs/differences.md). |
+| At most two entries of lost data, wrong answers and holes | **Missed by two.** There were 39, and four are left. One has the attributes of two kinds of stand-in files. Another is a pid lock that a static program checks by `/proc`, or any program by a listing; six cures were rejected on paper. Speed work began with it open. Thirteen rows are now [differences](../docs/differences.md). |
 | Ordinary use is not refused | `real-programs` 14 of 14 with 790 moves; `real-sockets` 11 of 11; `real-builds` equal for bzip2 and xz, the others not run. New refusals: a stage of root's with a seccomp sandbox stays, and an undeclared file on another machine can fail a line. |
 | An independent test of each kind finds nothing new | **Missed.** They found four silent wrong answers about files, a second PostgreSQL on one directory, a hang in `accept`, a FIFO that spoilt the next run and two losses around the register. Those are fixed, but for the remainders in the list. Nobody has tested those fixes in turn. |
 | Stored services open whole | Both formats are imported, with a test. One whose creator had no `TMPDIR` now has that unset. |
@@ -49,7 +49,7 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | target | result |
 | --- | --- |
 | The whole peak in 5 ms | PEAK |
-| The prototype's eight changes | Seven have landed, [the first](the-cost-of-the-mesh.md) in a new form. The move to AWS-LC has not. |
+| The prototype's eight changes | [Six are kept.](the-cpu-of-a-node.md) One cost throughput, and the move to AWS-LC is not finished. |
 | A build with a profile | `scripts/build-release` exists. No figure is from it. |
 | A freeze in 2.2 round trips, a move in 3.5, a shared write in 2.5 | [1.9, 3.2 and 3](frames-of-a-move-and-a-shared-write.md), on 12 nodes in one run. `tessel-tenth.toml` was not run. |
 | Idle wake-ups and memory | The heartbeat thread wakes 6.6 times a second, against 17.8. A resting peer takes about 105 bytes of the mesh. |

@@ -110,8 +110,7 @@ impl Side {
 impl Queue {
     fn backlog(&self) -> Option<Backlog> {
         let bytes = self.written - self.pulled;
-        let is_question = self.written.is_multiple_of(3);
-        (bytes > 0).then_some(Backlog { bytes, priority: Priority::Small, is_question })
+        (bytes > 0).then_some(Backlog { bytes, priority: Priority::Small })
     }
 }
 
