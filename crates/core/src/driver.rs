@@ -10,7 +10,7 @@
 //!   or released. A watched node that falls out of touch yields `PeerEvent::Unreachable` or
 //!   `PeerEvent::Lost` within 5 s, and the latter in the end if it stays so.
 //! - Frames arrive whole, once, and in order within their `Frame::lane`. A frame may overtake one
-//!   of another lane only if that one is large, or waits behind a large one.
+//!   of another lane only if that one has a payload, or waits behind one that has.
 //! - Frames are lost only at a reset or a loss. Both nodes hear of those, each before any later
 //!   frame from the other.
 
