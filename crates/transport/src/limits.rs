@@ -53,6 +53,8 @@ pub(crate) const WINDOW_MEMORY: Duration = ms(1_000);
 pub(crate) const CONGESTION_MEMORY: Duration = ms(5_000);
 /// Pacing lets this much time's worth go at once, since the driver's timers are no finer.
 pub(crate) const PACING_GRAIN: Duration = ms(2);
+/// A peer's turn ends after this long, or on a narrow network a round of a few peers would take many seconds.
+pub(crate) const TURN_MAX: Duration = ms(20);
 /// However small the budget is, it lets something go this often.
 pub(crate) const PAUSE_MAX: Duration = ms(1_000);
 /// A channel whose large packets vanished tries them again after this long.

@@ -115,6 +115,17 @@ impl Share {
         2.0 * f64::from(self.flight + 1) > self.packets
     }
 
+    /// How many packets a channel may send whose turn has come. While the network has nothing of this node's
+    /// and has shown no congestion, that is a write of 64 KiB, however many members share it.
+    pub fn run_packets(&self, now: Time) -> u32 {
+        let is_idle = self.flight == 0 && !self.is_congested(now);
+        if is_idle && self.packets >= self.resting * LOW {
+            UNTRIED_PACKETS_MAX as u32
+        } else {
+            RUN_PACKETS
+        }
+    }
+
     /// A channel that had `before` packets in flight now has `after`.
     pub fn adjust_flight(&mut self, before: u32, after: u32) {
         self.flight = self.flight - before + after;
@@ -136,6 +147,11 @@ impl Share {
 
     /// `arrived` of the share's packets have been acknowledged. Returns whether a queue has overflowed.
     pub fn on_sample(&mut self, now: Time, peer: NodeId, sample: Sample, arrived: u32) -> bool {
+        if self.gauge.is_outdated_by(sample) {
+            // What shrank the share is over. To grow back a packet at a time, with pauses, would take many seconds.
+            let packets = self.packets.max(self.resting * LOW);
+            (self.packets, self.gauge, self.paused_until) = (packets, Gauge::new(), LONG_AGO);
+        }
         let mut thresholds = self.gauge.thresholds();
         thresholds.target += self.extra_target();
         let is_suspect = self.suspects.contains(&Some(peer));

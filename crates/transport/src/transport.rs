@@ -49,6 +49,13 @@ struct Turn {
     urgency: Urgency,
     since: Time,
     sent_bytes: usize,
+    began: Option<Time>,
+}
+
+impl Turn {
+    fn is_over(&self, now: Time) -> bool {
+        self.sent_bytes >= TURN_BYTES || self.began.is_some_and(|began| now >= began + TURN_MAX)
+    }
 }
 
 impl Booking {
@@ -233,7 +240,9 @@ impl Transport {
         Class::ALL.into_iter().find_map(|class| {
             let (_, peer) = self.first_in_line(class).filter(|&(from, _)| from <= now)?;
             self.lines[class as usize].on_turn();
-            Some((peer, RUN_PACKETS - 1))
+            let is_near = class == Class::Near;
+            let share = self.shared.budget.share(class);
+            Some((peer, if is_near { share.run_packets(now) } else { RUN_PACKETS } - 1))
         })
     }
 
@@ -264,6 +273,7 @@ impl Transport {
                 let permit = Permit { is_last: is_tight && run == 0, is_tight };
                 channel.send(now, permit, &mut self.shared, into);
                 turn.sent_bytes += into.len() - start;
+                turn.began.get_or_insert(now);
                 self.run = Some((peer, run));
                 Transmit::Packet(peer)
             }
@@ -339,12 +349,11 @@ impl Transport {
                 self.acks.push_back(peer);
             }
         }
-        let turn = state.wish(now).map(|urgency| {
-            match booking.turn.filter(|turn| turn.sent_bytes < TURN_BYTES) {
+        let turn =
+            state.wish(now).map(|urgency| match booking.turn.filter(|turn| !turn.is_over(now)) {
                 Some(turn) => Turn { urgency, ..turn },
-                None => Turn { urgency, since: now, sent_bytes: 0 },
-            }
-        });
+                None => Turn { urgency, since: now, sent_bytes: 0, began: None },
+            });
         let (class, places) = state.places();
         let after = Booking { class, places, timer: state.next_deadline(now), turn };
         let before = std::mem::replace(booking, after);
