@@ -1,16 +1,11 @@
 //! How much new work a node takes on in a turn.
 //!
 //! What waits on a link finishes work that was already begun, and is bounded by its windows. What
-//! programs and outside clients would start is neither, so that is what gives way. Work waits at the
-//! earliest of three places: in sockets and timers, then as deferred writes, and last on the links.
-//! Each lets some through whenever the next has served all that it had, so that nothing starves. By
-//! the clock alone, a node could take on work faster than it finishes it, and without end.
-//!
-//! Programs and doors' connections have the first two queues apart. Pairs here are by `host::Class`.
+//! programs and outside clients would start is neither, so that is what gives way, in the host's
+//! scheduler. Some of it is let through whenever the links have served all that they had, so that
+//! nothing starves. By the clock alone, a node could take on work faster than it finishes it, and without end.
 
 use std::time::{Duration, Instant};
-
-use crate::host::Release;
 
 /// A queue whose oldest has waited this long is behind.
 pub(super) const BEHIND: Duration = Duration::from_millis(20);
@@ -20,8 +15,12 @@ const MOVES_GAP_MIN: Duration = Duration::from_millis(500);
 const GREETINGS_BEHIND: Duration = Duration::from_millis(150);
 /// Writes are deferred for this long after the links were behind, or a tick was late.
 const STRAINED_FOR: Duration = Duration::from_secs(1);
-/// While links are behind, this many are heard each time that all of them have been served.
-const SOCKETS_PER_ROUND: usize = 32;
+/// A strained node lets so much new work in on a turn that leaves no link waiting.
+const FEW: usize = 8;
+/// Every writer on another node has a turn in each round of the links. With a fixed number for a round, one
+/// here would wait for more rounds the more there are. So each round takes a part of them, and no fewer than so many.
+const SHARES: usize = 4;
+const SHARE_MIN: usize = 64;
 /// Links that have work get so many times as long as a tick took before the next, and this at most.
 const TICK_REST: u32 = 2;
 const TICK_REST_MAX: Duration = Duration::from_millis(500);
@@ -29,8 +28,7 @@ const TICK_REST_MAX: Duration = Duration::from_millis(500);
 pub(super) struct Admission {
     strained_at: Option<Instant>,
     moves_at: Instant,
-    input_at: [Instant; 2],
-    writes_at: Instant,
+    work_at: Instant,
     rested_at: Instant,
 }
 
@@ -39,8 +37,9 @@ pub(super) struct Admission {
 pub(super) struct Waiting {
     pub links: Option<Instant>,
     pub greetings: Option<Instant>,
-    pub writes: [Option<Instant>; 2],
     pub has_unread_links: bool,
+    /// How much the scheduler has.
+    pub work: usize,
 }
 
 /// What may be taken on in this turn.
@@ -49,20 +48,14 @@ pub(super) struct Allowance {
     /// By how much the links are behind, if they are.
     pub lag: Option<Duration>,
     pub moves: bool,
-    /// How many sockets may be heard. Timers fire unless programs may have none.
-    pub sockets: [usize; 2],
-    pub writes: Release,
+    pub is_strained: bool,
+    /// How much of the scheduler's work may be done, if any may.
+    pub work: Option<usize>,
 }
 
 impl Admission {
     pub fn new(now: Instant) -> Self {
-        Self {
-            strained_at: None,
-            moves_at: now,
-            input_at: [now; 2],
-            writes_at: now,
-            rested_at: now,
-        }
+        Self { strained_at: None, moves_at: now, work_at: now, rested_at: now }
     }
 
     pub fn note_strain(&mut self, now: Instant) {
@@ -85,45 +78,32 @@ impl Admission {
     }
 
     pub fn allow(&mut self, now: Instant, waiting: Waiting) -> Allowance {
-        let Waiting { links, greetings, writes, has_unread_links } = waiting;
+        let Waiting { links, greetings, has_unread_links, work } = waiting;
         let late_greetings = greetings.filter(|&since| now - since > GREETINGS_BEHIND);
         let oldest = links.into_iter().chain(late_greetings).min();
         let lag = oldest.map(|since| now - since).filter(|&lag| lag > BEHIND);
         if lag.is_some() {
             self.note_strain(now);
         }
-        let has_served = |queue: Option<Instant>, time| queue.is_none_or(|since| since > time);
-        let moves = lag.is_none()
-            || has_served(links, self.moves_at) && now - self.moves_at > MOVES_GAP_MIN;
-        let sockets = [0, 1].map(|class| {
-            let (writes, last) = (writes[class], &mut self.input_at[class]);
-            let count = if lag.is_none() && writes.is_none_or(|since| now - since <= BEHIND) {
-                usize::MAX
-            } else if has_served(links, *last) && has_served(writes, *last) {
-                SOCKETS_PER_ROUND
-            } else {
-                return 0;
-            };
-            *last = now;
-            count
-        });
-        let writes = if self.has_been_calm_for(now, STRAINED_FOR) {
-            Release::All
+        let has_served = |time| links.is_none_or(|since| since > time);
+        let moves =
+            lag.is_none() || has_served(self.moves_at) && now - self.moves_at > MOVES_GAP_MIN;
+        let is_strained = !self.has_been_calm_for(now, STRAINED_FOR);
+        let work = if !is_strained {
+            Some(work)
         } else if !has_unread_links && greetings.is_none() {
-            Release::Few
-        } else if has_served(links, self.writes_at) && now - self.writes_at > BEHIND {
-            Release::Share
+            Some(work.min(FEW))
+        } else if has_served(self.work_at) && now - self.work_at > BEHIND {
+            Some(work.min(SHARE_MIN.max(work / SHARES)))
         } else {
-            Release::None
+            None
         };
-        for (is_open, last) in
-            [(moves, &mut self.moves_at), (writes != Release::None, &mut self.writes_at)]
-        {
+        for (is_open, last) in [(moves, &mut self.moves_at), (work.is_some(), &mut self.work_at)] {
             if is_open {
                 *last = now;
             }
         }
-        Allowance { lag, moves, sockets, writes }
+        Allowance { lag, moves, is_strained, work }
     }
 }
 
@@ -136,16 +116,17 @@ mod tests {
         let start = Instant::now();
         let at = |seconds| start + Duration::from_secs(seconds);
         let mut admission = Admission::new(at(1));
-        let mut allowed = |now, links, writes| {
-            let (links, writes) = (Some(at(links)), [Some(at(writes)), None]);
-            let waiting = Waiting { links, writes, has_unread_links: true, greetings: None };
-            let Allowance { moves, sockets, writes, .. } = admission.allow(at(now), waiting);
-            (moves, writes, sockets[0] > 0)
+        let mut allowed = |now, links, work| {
+            let links = Some(at(links));
+            let waiting = Waiting { links, work, has_unread_links: true, greetings: None };
+            let Allowance { moves, work, .. } = admission.allow(at(now), waiting);
+            (moves, work)
         };
-        assert_eq!(allowed(10, 0, 0), (false, Release::None, false));
-        assert_eq!(allowed(20, 5, 0), (true, Release::Share, false));
-        assert_eq!(allowed(30, 5, 5), (false, Release::None, true));
-        assert_eq!(allowed(40, 35, 5), (true, Release::Share, false));
+        assert_eq!(allowed(10, 0, 100), (false, None));
+        assert_eq!(allowed(20, 5, 100), (true, Some(SHARE_MIN)));
+        assert_eq!(allowed(30, 5, 100), (false, None));
+        // A write waits for no more rounds among many writers than among few.
+        assert_eq!(allowed(40, 35, 2_000), (true, Some(2_000 / SHARES)));
     }
 
     #[test]

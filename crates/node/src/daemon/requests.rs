@@ -137,6 +137,9 @@ impl Daemon {
                 let candidates = with_candidates.then(|| self.host.candidates(&caller));
                 Response::Load(load, candidates.unwrap_or_default())
             }
+            Request::Move { .. } if self.turnstile.is_overloaded(Instant::now()) => {
+                return Err(Refusal::Overloaded);
+            }
             Request::Launch(launch) => {
                 let newborn = self.host.prepare(caller, launch).map_err(Refusal::Failed)?;
                 Response::Launched(self.launch(newborn)?)

@@ -14,10 +14,12 @@ const PLACES: usize = 8;
 const UNANSWERED_FOR_MAX: Duration = Duration::from_millis(250);
 /// Far longer, or more moves would begin just when the node is slowest.
 const FROZEN_FOR_MAX: Duration = Duration::from_secs(3);
+/// No move takes this long on a node that keeps up, even in a storm.
+const WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Turnstile {
-    waiting: VecDeque<(ProcessId, NodeId, u64, Overlap)>,
+    waiting: VecDeque<(Instant, ProcessId, NodeId, u64, Overlap)>,
     under_way: Vec<UnderWay>,
 }
 
@@ -32,13 +34,25 @@ impl Turnstile {
         self.waiting.len()
     }
 
-    pub fn push(&mut self, process: ProcessId, target: NodeId, tag: u64, overlap: Overlap) {
-        self.waiting.push_back((process, target, tag, overlap));
+    /// Whether even the next move to begin has waited too long, so that further ones are to be refused.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        self.waiting.front().is_some_and(|&(since, ..)| now > since + WAIT_MAX)
+    }
+
+    pub fn push(
+        &mut self,
+        now: Instant,
+        process: ProcessId,
+        target: NodeId,
+        tag: u64,
+        overlap: Overlap,
+    ) {
+        self.waiting.push_back((now, process, target, tag, overlap));
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<Input> {
         self.next_deadline(now).filter(|&at| at <= now)?;
-        let (process, target, tag, overlap) = self.waiting.pop_front()?;
+        let (_, process, target, tag, overlap) = self.waiting.pop_front()?;
         self.under_way.push(UnderWay { process, tag, has_place_until: now + UNANSWERED_FOR_MAX });
         Some(Input::Move { process, target, tag, overlap })
     }
@@ -68,15 +82,45 @@ mod tests {
 
     use super::*;
 
+    /// For two minutes `per_second` moves are asked for, where 100 can end. Returns how many were refused,
+    /// and the longest wait of any other.
+    fn offer(per_second: u64) -> (u64, Duration) {
+        let (mut turnstile, start) = (Turnstile::default(), Instant::now());
+        let at = |millis| start + Duration::from_millis(millis);
+        let (mut refused, mut longest) = (0, 0);
+        for millis in 0..120_000 {
+            if millis % (1_000 / per_second) == 0 {
+                let process = ProcessId(Id { birth: NodeId(1), serial: millis });
+                match turnstile.is_overloaded(at(millis)) {
+                    true => refused += 1,
+                    false => turnstile.push(at(millis), process, NodeId(2), millis, Overlap::None),
+                }
+            }
+            if millis % 10 == 0
+                && let Some(Input::Move { tag, .. }) = turnstile.pop(at(millis))
+            {
+                turnstile.on_ended(tag);
+                longest = longest.max(millis - tag);
+            }
+        }
+        (refused, Duration::from_millis(longest))
+    }
+
+    #[test]
+    fn twice_the_moves_that_can_end_wait_a_bounded_time_and_only_the_excess_is_refused() {
+        assert_eq!(offer(100), (0, Duration::ZERO));
+        let (refused, longest) = offer(200);
+        assert!(refused <= 12_000 && longest < 3 * WAIT_MAX, "{refused} {longest:?}");
+    }
+
     #[test]
     fn unanswered_moves_soon_yield_their_places_and_frozen_ones_do_not() {
         let process = |serial| ProcessId(Id { birth: NodeId(1), serial });
-        let mut turnstile = Turnstile::default();
-        (0..100).for_each(|tag| turnstile.push(process(tag), NodeId(2), tag, Overlap::None));
+        let (mut turnstile, start) = (Turnstile::default(), Instant::now());
+        (0..100).for_each(|tag| turnstile.push(start, process(tag), NodeId(2), tag, Overlap::None));
         let begun =
             |turnstile: &mut Turnstile, now| std::iter::from_fn(|| turnstile.pop(now)).count();
 
-        let start = Instant::now();
         assert_eq!(begun(&mut turnstile, start), PLACES);
         turnstile.on_ended(0);
         assert_eq!(begun(&mut turnstile, start), 1);

@@ -190,11 +190,9 @@ impl Process {
         }
     }
 
-    pub fn class(&self) -> Class {
-        match self.anchor() {
-            Some(Anchor::Connection) => Class::Connection,
-            _ => Class::Program,
-        }
+    pub fn party(&self) -> super::Party {
+        let is_connection = self.anchor() == Some(Anchor::Connection);
+        (self.passport.owner.uid, if is_connection { Class::Connection } else { Class::Program })
     }
 
     /// Makes its program, if that is still to do.

@@ -60,6 +60,13 @@ impl Harness<'_> {
                 let lost = self.mover.ended(rig, (member, tag), Some(outcome));
                 self.write_off(lost);
             }
+            (Asked::Move { member, tag }, Err(Refusal::Overloaded)) => {
+                // The history has one word for all refusals that only an overload explains.
+                let refusal = driftline_core::MoveRefusal::TooMuchShared;
+                let outcome = driftline_core::MoveOutcome::Refused(refusal);
+                let lost = self.mover.ended(rig, (member, tag), Some(outcome));
+                self.write_off(lost);
+            }
             (Asked::Launcher(instance), Err(refusal)) => {
                 let first = rig.world[instance].members[0];
                 self.on_failed_launch(first, refusal.to_string());

@@ -9,11 +9,11 @@ use std::{fmt, fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftline_cluster::ClusterDir;
-use driftline_core::{MoveOutcome, ProcessId};
+use driftline_core::{MoveOutcome, NodeId, ProcessId};
 use driftline_node::control::{Incoming, Refusal, Request, RequestId, Response};
 use serde::{Deserialize, Serialize};
 
-use super::{TIMEOUT, is_still_at_work};
+use super::{OVERLOAD_PAUSE, TIMEOUT, is_still_at_work};
 use crate::options::Format;
 use crate::shown_id::ShownId;
 use crate::switchboard::Switchboard;
@@ -29,6 +29,8 @@ struct Wish {
     to: String,
     /// The process moves only if it is still there. With this on every line, none is looked for.
     from: Option<String>,
+    #[serde(skip)]
+    asked_again: Option<Instant>,
 }
 
 /// One line of the output.
@@ -90,7 +92,7 @@ pub fn run(dir: &ClusterDir, file: &Path, format: &Format) -> Result<()> {
             Err(why) => tally.end((process, wish), Outcome::Refused, Some(why.to_string()))?,
         }
     }
-    follow(dir, &mut board, open, &mut tally)?;
+    follow(dir, &nodes, &mut board, open, &mut tally)?;
     match tally.failed {
         0 => Ok(()),
         failed => bail!("{failed} of {count} moves did not complete"),
@@ -124,10 +126,12 @@ fn read(file: &Path) -> Result<Vec<(ProcessId, Wish)>> {
 
 fn follow(
     dir: &ClusterDir,
+    nodes: &BTreeMap<String, NodeId>,
     board: &mut Switchboard,
     mut open: BTreeMap<String, BTreeMap<RequestId, (ProcessId, Wish)>>,
     tally: &mut Tally,
 ) -> Result<()> {
+    let mut paused = None;
     while !open.is_empty() {
         let Some((node, heard)) = board.next(Instant::now() + TIMEOUT)? else {
             if open.keys().any(|node| is_still_at_work(dir, node)) {
@@ -137,6 +141,21 @@ fn follow(
         };
         let Some(asked) = open.get_mut(&node) else { continue };
         match heard {
+            Ok(Incoming::Reply(request, Err(Refusal::Overloaded))) => {
+                let Some((process, wish)) = asked.remove(&request) else { continue };
+                // One pause serves all that were asked for before it.
+                if paused.is_none_or(|at: Instant| wish.asked_again.is_some_and(|it| it >= at)) {
+                    std::thread::sleep(OVERLOAD_PAUSE);
+                    paused = Some(Instant::now());
+                }
+                let wish = Wish { asked_again: Some(Instant::now()), ..wish };
+                match board.send(&node, Request::Move { process, target: nodes[&wish.to] }) {
+                    Ok(again) => drop(asked.insert(again, (process, wish))),
+                    Err(why) => {
+                        tally.end((process, wish), Outcome::Refused, Some(why.to_string()))?
+                    }
+                }
+            }
             Ok(Incoming::Reply(request, result)) => {
                 let (outcome, reason) = Outcome::of(result);
                 asked.remove(&request).map_or(Ok(()), |wish| tally.end(wish, outcome, reason))?;

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use driftline_cluster::ClusterDir;
 use driftline_core::{Duty, Id, MoveOutcome, ProcessId};
-use driftline_node::control::{ClientError, Incoming, Request, Response};
+use driftline_node::control::{ClientError, Incoming, Refusal, Request, Response};
 use driftline_node::program::Way;
 use rand::seq::IndexedRandom;
 use serde::Serialize;
@@ -103,11 +103,18 @@ pub fn relocate(
     }
 }
 
+/// How long to wait before asking again for a move that an overloaded node has refused.
+pub const OVERLOAD_PAUSE: std::time::Duration = std::time::Duration::from_millis(200);
+
 fn ask_patiently(dir: &ClusterDir, node: &str, request: Request) -> Result<Response> {
     let mut client = dir.client(node)?;
-    let asked = client.send(request);
+    let mut asked = client.send(request.clone());
     loop {
         match client.wait(TIMEOUT)? {
+            Some(Incoming::Reply(id, Err(Refusal::Overloaded))) if id == asked => {
+                std::thread::sleep(OVERLOAD_PAUSE);
+                asked = client.send(request.clone());
+            }
             Some(Incoming::Reply(id, reply)) if id == asked => {
                 return Ok(reply.map_err(ClientError::from)?);
             }

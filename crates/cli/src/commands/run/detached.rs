@@ -8,10 +8,11 @@ use driftline_client::{Endpoint, Node, Stream};
 use driftline_cluster::ClusterDir;
 use driftline_core::{MoveOutcome, NodeId};
 use driftline_jobs::{self as jobs, Answer, Description, Query};
-use driftline_node::control::{JobId, Request, Response};
+use driftline_node::control::{ClientError, JobId, Refusal, Request, Response};
 use driftline_stage::{Input, Plan, View};
 
 use super::stdin_file::LentFile;
+use crate::commands::r#move::OVERLOAD_PAUSE;
 use crate::crew::{self, Crew};
 use crate::jobs::Jobs;
 use crate::{output, survey};
@@ -129,7 +130,14 @@ fn send_stages_away(dir: &ClusterDir, home: &str, job: &Answer) -> Result<()> {
     let all = client.processes(survey::TIMEOUT)?.into_iter();
     let id = job.description.id;
     for stage in all.filter(|it| it.job == Some(id) && it.command != format!("job {id}")) {
-        let answer = client.call(Request::Move { process: stage.id, target }, PLACED_WITHIN);
+        let answer = loop {
+            match client.call(Request::Move { process: stage.id, target }, PLACED_WITHIN) {
+                Err(ClientError::Refused(Refusal::Overloaded)) => {
+                    std::thread::sleep(OVERLOAD_PAUSE)
+                }
+                answer => break answer,
+            }
+        };
         if let Ok(Response::Moved(MoveOutcome::Refused(why))) = answer {
             output::warning(format_args!(
                 "`{}` stays on this machine, and would be lost with it: {why}",
