@@ -168,6 +168,8 @@ pub struct WriteFact {
     pub failed: bool,
     /// When its last byte was read.
     pub read: Option<Nanos>,
+    /// For how long before that its stream had delivered nothing, though a write was due and the reader was asking.
+    pub standstill: Nanos,
     /// It was read, and the record was written nowhere after that: `read - first_due` is end to end.
     pub last_hop: bool,
     /// Its wait overlaps the span from a request to move its writer or its reader until 100 ms

@@ -9,6 +9,7 @@ mod machines;
 mod overload;
 pub mod plot;
 mod spread;
+mod surge;
 mod text;
 mod touched;
 
@@ -28,6 +29,7 @@ pub use machines::{Machine, Machines};
 pub use overload::Overload;
 use spread::Samples;
 pub use spread::Spread;
+pub use surge::Surge;
 pub use touched::{ByTouch, Survivors, Untouched};
 
 use crate::clock::{Timeline, now, seconds};

@@ -6,14 +6,16 @@ use serde::Serialize;
 
 use super::Run;
 use super::spread::{Samples, Spread};
+use super::surge::Surge;
 use crate::clock::{MILLISECOND, Nanos, SECOND, seconds};
 use crate::harness::{HUNG_AFTER, Violation};
 use crate::workload::{Slot, instance_name};
 
 /// Waits are not back to normal while any write takes this long.
-const ABNORMAL: Nanos = 100 * MILLISECOND;
+pub(super) const ABNORMAL: Nanos = 100 * MILLISECOND;
 /// A shorter calm could not show a recovery that took longer than five seconds.
 const CALM_MIN: Nanos = 6 * SECOND;
+const STANDSTILLS_NAMED: usize = 5;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Overload {
@@ -30,6 +32,12 @@ pub struct Overload {
     pub budget_share_peak: f64,
     /// For each calm under load: from the end of the overload until the last slow write was read.
     pub recovery: Spread,
+    /// How long a stream delivered nothing, though a write was due and its reader was asking.
+    pub standstill: Spread,
+    /// The longest few of those, in words.
+    pub longest_standstills: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub surge: Option<Surge>,
 }
 
 pub(super) fn figures(run: &Run, saved_bytes_s: &[u64]) -> Overload {
@@ -46,6 +54,8 @@ pub(super) fn figures(run: &Run, saved_bytes_s: &[u64]) -> Overload {
     }
     let (spans, since_zero) = (spans(run), |at| seconds(at) - seconds(timeline.zero));
     let measured = || saved_bytes_s.iter().copied().take(workload.duration_s as usize);
+    let mut standstill = Samples::default();
+    run.top_level_writes().for_each(|(_, it)| standstill.add(0, it.read.map(|_| it.standstill)));
     Overload {
         nodes: nodes.len(),
         share: seconds(node_time) / (workload.duration_s * f64::from(workload.nodes)),
@@ -54,7 +64,22 @@ pub(super) fn figures(run: &Run, saved_bytes_s: &[u64]) -> Overload {
         saved_bytes_s_max: measured().max().unwrap_or(0),
         budget_share_peak: ledger.budget_share_peak,
         recovery: recovery(run, &spans),
+        standstill: standstill.spread(),
+        longest_standstills: longest_standstills(run),
+        surge: Surge::of(run),
     }
+}
+
+fn longest_standstills(run: &Run) -> Vec<String> {
+    let long = run.top_level_writes().filter(|(_, write)| write.standstill >= SECOND);
+    let mut long = Vec::from_iter(long.map(|(slot, it)| (it.standstill, it.read, slot)));
+    long.sort_unstable();
+    let words = |&(span, until, slot): &(Nanos, Option<Nanos>, Slot)| {
+        let until = seconds(until.unwrap_or_default() - run.timeline.zero);
+        let name = instance_name(run.workload, slot);
+        format!("a stream of {name} for {:.1} s, until {until:.1} s", seconds(span))
+    };
+    long.iter().rev().take(STANDSTILLS_NAMED).map(words).collect()
 }
 
 /// For each second from time 0 until the last write was saved. Every hop counts.

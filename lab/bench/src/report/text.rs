@@ -26,6 +26,7 @@ impl fmt::Display for Report {
         }
         row(f, "fault to error", self.faults.error_delay)?;
         row(f, "healing to full service", self.faults.recovery)?;
+        row(f, "a stream's standstill", self.overload.standstill)?;
         row(f, "overload to normal waits", self.overload.recovery)?;
         self.omission().iter().try_for_each(|omission| writeln!(f, "{omission}"))?;
         if let Some(ByTouch { untouched, failover, touched }) = &self.faults.by_touch {

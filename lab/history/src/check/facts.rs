@@ -15,7 +15,8 @@ const AFTERMATH: Nanos = 100 * MILLISECOND;
 pub fn of_writes<'a>(delivery: &'a Delivery) -> impl Iterator<Item = WriteFact> + 'a {
     let Delivery { model, stream, .. } = delivery;
     let touches = Touches::of(model, stream);
-    stream.writes.iter().zip(&delivery.fates).map(move |(write, fate)| {
+    let fates = delivery.fates.iter().zip(standstills(delivery));
+    stream.writes.iter().zip(fates).map(move |(write, (fate, standstill))| {
         let writer = &model.processes.all[write.process];
         let wait = span(write.due, fate.read.map_or(NEVER, |(at, _)| at));
         let readers =
@@ -30,6 +31,7 @@ pub fn of_writes<'a>(delivery: &'a Delivery) -> impl Iterator<Item = WriteFact> 
             saved: write.is_saved().then_some(write.during.to),
             failed: write.failure().is_some(),
             read: fate.read.map(|(at, _)| at),
+            standstill,
             last_hop: false,
             meets_move: ends.any(|end| meets_move(model, end, wait)),
             redirects: write.result.and_then(Result::ok).unwrap_or(0),
@@ -37,6 +39,23 @@ pub fn of_writes<'a>(delivery: &'a Delivery) -> impl Iterator<Item = WriteFact> 
             touch: touches.during(if write.is_saved() { wait } else { span(write.due, NEVER) }),
         }
     })
+}
+
+/// For each write. Of several that one read ends, the first has the standstill.
+fn standstills(Delivery { stream, fates, .. }: &Delivery) -> Vec<Nanos> {
+    let mut reads = Vec::from_iter(stream.reads.iter().map(|it| (it.during.to, it.during.from)));
+    let delivered = fates.iter().enumerate().filter_map(|(index, it)| Some((it.read?.0, index)));
+    let mut delivered = Vec::from_iter(delivered);
+    reads.sort_unstable();
+    delivered.sort_unstable();
+    let (mut standstills, mut oldest_due) = (vec![0; fates.len()], NEVER);
+    while let Some((at, index)) = delivered.pop() {
+        oldest_due = oldest_due.min(stream.writes[index].due);
+        let asked = reads[reads.partition_point(|&(to, _)| to < at)].1;
+        let previous = delivered.last().map_or(0, |&(at, _)| at);
+        standstills[index] = at.saturating_sub(oldest_due.max(asked).max(previous));
+    }
+    standstills
 }
 
 /// Follows each record from stream to stream.
