@@ -9,6 +9,7 @@ use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
+use std::sync::Once;
 use std::time::{Instant, SystemTime};
 
 use mio::unix::SourceFd;
@@ -41,6 +42,8 @@ pub(crate) struct Port {
     /// The run that is being made up: its datagrams, their receiver and their size.
     output: Vec<u8>,
     run: (SocketAddr, usize),
+    /// The most that the kernel takes in a run. `state` lowers its own figure for good, after one failure.
+    run_datagrams_max: usize,
 }
 
 /// Datagrams that have been taken from the socket.
@@ -79,7 +82,8 @@ impl Port {
         sys::forbid_joined_datagrams(&socket)?;
         let source = &mut SourceFd(&socket.as_raw_fd());
         registry.register(source, Source::Channels.into(), Interest::READABLE)?;
-        Ok(Self { socket: socket.into(), state, address, output: Vec::new(), run: (address, 0) })
+        let (output, run, run_datagrams_max) = (Vec::new(), (address, 0), state.max_gso_segments());
+        Ok(Self { socket: socket.into(), state, address, output, run, run_datagrams_max })
     }
 
     pub(super) fn ip(&self) -> IpAddr {
@@ -92,6 +96,8 @@ impl Port {
         let socket = SockRef::from(&self.socket);
         let wanted =
             (members * MEMBER_BUFFER_BYTES).clamp(SOCKET_BUFFER_BYTES, SOCKET_BUFFER_BYTES_MAX);
+        let setting = std::fs::read_to_string("/proc/sys/net/ipv4/udp_mem").unwrap_or_default();
+        let wanted = wanted.min(share_of_udp_memory(&setting).unwrap_or(usize::MAX));
         socket.set_recv_buffer_size(wanted)?;
         sockopt::set_socket_recv_buffer_size_force(&self.socket, wanted).ok();
         Ok(socket.recv_buffer_size()? / 2)
@@ -129,7 +135,7 @@ impl Port {
             self.run = (to, length);
         }
         // A run that is complete goes now, so that the next datagram need not be moved to the front.
-        let room = RUN_BYTES_MAX.min(self.run.1 * self.state.max_gso_segments());
+        let room = RUN_BYTES_MAX.min(self.run.1 * self.run_datagrams_max);
         if length < self.run.1 || self.output.len() + length > room {
             self.flush();
         }
@@ -141,13 +147,24 @@ impl Port {
 
     /// What the kernel refuses is lost, and the transport sends it again like any other packet.
     fn send_run(&mut self, bytes: usize) {
-        if bytes > 0 {
-            let (destination, segment_size) = (self.run.0, Some(self.run.1));
-            let contents = &self.output[..bytes];
+        let ((destination, size), run) = (self.run, &self.output[..bytes]);
+        let send = |contents, segment_size| {
             let run = Transmit { destination, contents, segment_size, ecn: None, src_ip: None };
-            self.state.try_send((&self.socket).into(), &run).ok();
-            self.output.drain(..bytes);
+            self.state.try_send((&self.socket).into(), &run)
+        };
+        // One route may be unable to carry a run, as through IPsec, while all others can.
+        if bytes > 0
+            && let Err(error) = send(run, Some(size))
+            && bytes > size
+            && matches!(error.raw_os_error(), Some(libc::EIO | libc::EINVAL))
+            && run.chunks(size).all(|datagram| send(datagram, None).is_ok())
+        {
+            static TOLD: Once = Once::new();
+            TOLD.call_once(|| {
+                warn!("the route to {destination} takes datagrams only one by one, which is slower: {error}")
+            });
         }
+        self.output.drain(..bytes);
     }
 }
 
@@ -194,6 +211,13 @@ impl Intake {
     }
 }
 
+/// The kernel drops datagrams once all of a machine's sockets hold as many pages as `udp_mem` begins with,
+/// whatever their own sizes. This one asks for a quarter, which with its overhead is half.
+fn share_of_udp_memory(setting: &str) -> Option<usize> {
+    let pages: usize = setting.split_whitespace().next()?.parse().ok()?;
+    Some((pages / 4).saturating_mul(rustix::param::page_size()))
+}
+
 fn enlarge_buffers(socket: &Socket) -> io::Result<()> {
     socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
     socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
@@ -215,6 +239,37 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+
+    #[test]
+    fn a_socket_promises_no_more_than_the_machine_keeps_for_udp() {
+        let page = rustix::param::page_size();
+        assert_eq!(share_of_udp_memory("4000\t5333\t8000\n"), Some(1_000 * page));
+        assert_eq!(share_of_udp_memory(""), None, "a container may not see the setting");
+    }
+
+    #[test]
+    fn a_run_that_the_kernel_refuses_goes_one_by_one_and_later_runs_are_still_joined() {
+        let (heartbeats, poll) =
+            (UdpSocket::bind("127.0.0.1:0").unwrap(), mio::Poll::new().unwrap());
+        let mut port = Port::beside(&heartbeats, poll.registry()).unwrap();
+        let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
+        receiver.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        let post = |port: &mut Port, byte| {
+            port.post(|into| {
+                into.push(byte);
+                receiver.local_addr().ok()
+            })
+        };
+        // No kernel takes so many in a run.
+        port.run_datagrams_max = 150;
+        (0..150).for_each(|byte| post(&mut port, byte));
+        for byte in 0..150 {
+            let mut datagram = [0; 2];
+            assert_eq!((receiver.recv(&mut datagram).unwrap(), datagram[0]), (1, byte));
+        }
+        (0..2).for_each(|byte| post(&mut port, byte));
+        assert_eq!(port.output, [0, 1]);
+    }
 
     /// On loopback only a batch of one sender's can stay joined. A real card joins heartbeats to it too.
     #[test]
