@@ -2,6 +2,7 @@
 
 mod heap;
 mod last_datagrams;
+mod stack;
 
 use std::io;
 use std::mem::zeroed;
@@ -14,6 +15,7 @@ use socket2::SockAddr;
 
 pub(crate) use self::heap::{keep_freed_memory, return_freed_memory};
 pub(crate) use self::last_datagrams::LastDatagrams;
+pub(crate) use self::stack::last_stack_of;
 
 /// Asks to run sooner on waking, and for less long at a time. It gains no share of the CPU, needs no
 /// privilege, and is not inherited. Linux before 6.12 ignores it. From then on, what the thread starts

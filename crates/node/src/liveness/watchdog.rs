@@ -120,6 +120,23 @@ impl MainLoop {
         self.handle.unpark();
     }
 
+    /// Says where the loop stands, in the kernel and in this program, and ends the process.
+    fn abort(&self) -> ! {
+        let kernel = |file| {
+            let path = format!("/proc/self/task/{}/{file}", self.thread.as_raw_pid());
+            std::fs::read_to_string(path).unwrap_or_default()
+        };
+        let [waits_in, kernel_stack] = ["wchan", "stack"].map(kernel);
+        error!(
+            waits_in,
+            kernel_stack, "the main loop has not turned for {STANDSTILL_MAX:?}; aborting"
+        );
+        if let Some(stack) = crate::sys::last_stack_of(self.thread) {
+            error!("the main loop's stack: {stack}");
+        }
+        std::process::abort()
+    }
+
     /// How long the loop has waited for a core in all, if the scheduler counts that.
     fn time_queued(&self) -> Option<Duration> {
         let mut buffer = [0; 64];
@@ -182,8 +199,7 @@ impl Watchdog {
         }
         // Before its first turn, a node may wait in the kernel behind hundreds that start with it.
         if turn > 0 && self.busy_turn == Some(turn) && self.has_hung() {
-            error!("the main loop has not turned for {STANDSTILL_MAX:?}; aborting");
-            std::process::abort();
+            main_loop.abort();
         }
         now.since(Time(main_loop.waiting_since.load(Relaxed))).max(self.standstill)
     }
