@@ -67,6 +67,12 @@ impl Gauge {
         self.round_trip.max(PACING_GRAIN)
     }
 
+    /// Whether round trips have been long, and the sample's is a small part of the usual one.
+    pub fn is_outdated_by(&self, sample: Sample) -> bool {
+        self.round_trip > BACKOFF_MAX
+            && sample.round_trip.is_some_and(|it| 8 * it < self.round_trip)
+    }
+
     pub fn thresholds(&self) -> Thresholds {
         Thresholds { noise: QUEUE_MIN + 6 * self.jitter, target: QUEUE_TARGET + 2 * self.jitter }
     }

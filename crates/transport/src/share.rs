@@ -136,6 +136,11 @@ impl Share {
 
     /// `arrived` of the share's packets have been acknowledged. Returns whether a queue has overflowed.
     pub fn on_sample(&mut self, now: Time, peer: NodeId, sample: Sample, arrived: u32) -> bool {
+        if self.gauge.is_outdated_by(sample) {
+            // What shrank the share is over. To grow back a packet at a time, with pauses, would take many seconds.
+            let packets = self.packets.max(self.resting * LOW);
+            (self.packets, self.gauge, self.paused_until) = (packets, Gauge::new(), LONG_AGO);
+        }
         let mut thresholds = self.gauge.thresholds();
         thresholds.target += self.extra_target();
         let is_suspect = self.suspects.contains(&Some(peer));

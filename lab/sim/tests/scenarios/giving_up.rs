@@ -55,6 +55,7 @@ fn readers_behind_a_long_and_lossy_path_are_not_lost_and_are_hardly_probed() {
     for (delay, loss_percent) in [(700, 10), (1_200, 20)] {
         let report = run_slow_readers(delay * MS, loss_percent).unwrap();
         assert!(report.false_losses == 0 && report.probing <= 25, "{report:?}");
+        assert_eq!(report.waiting, 0, "links had not regained their speed after 5 s");
     }
 }
 
