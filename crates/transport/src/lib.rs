@@ -12,6 +12,7 @@ mod arrivals;
 mod budget;
 mod channel;
 mod credit;
+mod deque;
 mod driver;
 mod gauge;
 mod incoming;

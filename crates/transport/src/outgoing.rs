@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use driftline_mesh::Time;
 
+use crate::deque::Deque;
 use crate::limits::SEGMENTS_MAX;
 use crate::packet::{Ack, SMALL_BODY_BYTES};
 
@@ -14,9 +15,9 @@ pub(crate) struct Outgoing {
     /// This many bytes of the stream have arrived without a gap.
     acknowledged: u64,
     /// The stream from `acknowledged` on, as the driver gave it, each block with the offset of its end.
-    blocks: VecDeque<(u64, Vec<u8>)>,
+    blocks: Deque<(u64, Vec<u8>)>,
     /// The segments that have been sent, in the order of the stream.
-    segments: VecDeque<Segment>,
+    segments: Deque<Segment>,
     /// Those that may still be on their way.
     flight: Amount,
     /// When each lost segment may be sent again, and its offset. The first is still lost.
@@ -58,8 +59,6 @@ impl Outgoing {
         let mut block = Vec::new();
         let result = append(&mut block);
         if !block.is_empty() {
-            // Most channels have one small block at most, and a reply's stays until the peer next sends.
-            self.blocks.reserve_exact(self.blocks.is_empty().into());
             self.blocks.push_back((self.end() + block.len() as u64, block));
         }
         result
@@ -117,7 +116,7 @@ impl Outgoing {
 
     /// Makes one segment of all that is unacknowledged.
     pub fn take_all(&mut self, number: u64) -> Range<u64> {
-        self.segments.clear();
+        self.segments = Deque::default();
         self.repeats.clear();
         self.flight = Amount::default();
         self.take_new(number, usize::MAX)
@@ -130,7 +129,7 @@ impl Outgoing {
         let middle = start + bytes_max as u64;
         if middle < end {
             self.segments[at].range.end = middle;
-            self.segments.insert(at + 1, Segment { range: middle..end, state: State::Lost });
+            self.segments.insert_after(at, Segment { range: middle..end, state: State::Lost });
             self.repeats[0].1 = middle;
         }
         self.send(at, number)

@@ -12,26 +12,41 @@ use crate::driver::Priority;
 const TURNS_FOR_OLDEST: u8 = 4;
 
 #[derive(Default)]
-pub(crate) struct Schedule(BTreeSet<(Time, NodeId)>);
+pub(crate) struct Schedule {
+    /// It is mostly the only one, and to look at the tree would miss the cache.
+    first: Option<(Time, NodeId)>,
+    rest: BTreeSet<(Time, NodeId)>,
+}
 
 impl Schedule {
     /// Moves the peer from one time to another. `None` is outside the schedule.
     pub fn shift(&mut self, peer: NodeId, from: Option<Time>, to: Option<Time>) {
         if from != to {
-            if let Some(from) = from {
-                self.0.remove(&(from, peer));
-            }
-            self.0.extend(to.map(|to| (to, peer)));
+            from.into_iter().for_each(|time| self.remove((time, peer)));
+            to.into_iter().for_each(|time| self.insert((time, peer)));
         }
     }
 
     pub fn first(&self) -> Option<(Time, NodeId)> {
-        // A tree that has been emptied keeps its root, and to look at that would miss the cache.
-        if self.0.is_empty() { None } else { self.0.first().copied() }
+        self.first
+    }
+
+    fn insert(&mut self, entry: (Time, NodeId)) {
+        self.rest.extend(self.first.map(|first| first.max(entry)));
+        self.first = Some(self.first.map_or(entry, |first| first.min(entry)));
+    }
+
+    fn remove(&mut self, entry: (Time, NodeId)) {
+        if self.first != Some(entry) {
+            self.rest.remove(&entry);
+        } else {
+            // A tree that has been emptied keeps its root, at which `pop_first` would look.
+            self.first = if self.rest.is_empty() { None } else { self.rest.pop_first() };
+        }
     }
 
     fn peers(&self) -> impl Iterator<Item = NodeId> {
-        self.0.iter().map(|&(_, peer)| peer)
+        self.first.iter().chain(&self.rest).map(|&(_, peer)| peer)
     }
 }
 
@@ -48,6 +63,7 @@ pub(crate) enum Urgency {
 pub(crate) struct Line {
     /// For each urgency, since when they have waited.
     queues: [Schedule; 5],
+    len: usize,
     turns: u8,
 }
 
@@ -62,6 +78,7 @@ impl Line {
         if from != to {
             from.into_iter().for_each(|(it, since)| self.queue(it).shift(peer, Some(since), None));
             to.into_iter().for_each(|(it, since)| self.queue(it).shift(peer, None, Some(since)));
+            self.len = self.len + usize::from(to.is_some()) - usize::from(from.is_some());
         }
     }
 
@@ -84,7 +101,11 @@ impl Line {
     }
 
     pub fn len(&self) -> usize {
-        self.queues.iter().map(|queue| queue.0.len()).sum()
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
     }
 
     fn queue(&mut self, urgency: Urgency) -> &mut Schedule {

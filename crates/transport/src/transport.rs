@@ -239,10 +239,11 @@ impl Transport {
 
     /// The next peer of a class to send, and from when it may, unless that takes an answer.
     fn first_in_line(&self, class: Class) -> Option<(Time, NodeId)> {
+        let line = Some(&self.lines[class as usize]).filter(|line| !line.is_empty())?;
         let budget = &self.shared.budget;
         budget.opens_at(class, 0)?;
         let opens_at = |peer| Some((budget.opens_at(class, self.peers[&peer].1.places)?, peer));
-        self.lines[class as usize].peers().find_map(opens_at)
+        line.peers().find_map(opens_at)
     }
 
     fn take_turn(
@@ -284,8 +285,10 @@ impl Transport {
     /// mesh would meanwhile keep the queue full by asking after every link that has stalled in it.
     fn report_overrun(&mut self, now: Time) {
         let is_overrun = |class: Class| {
-            self.shared.budget.share(class).is_overrun(now)
-                && self.lines[class as usize].longest_wait(now) > OVERRUN_GAP
+            let line = &self.lines[class as usize];
+            !line.is_empty()
+                && self.shared.budget.share(class).is_overrun(now)
+                && line.longest_wait(now) > OVERRUN_GAP
         };
         if now >= self.overrun_told + OVERRUN_GAP
             && [Class::Near, Class::Slow, Class::New].into_iter().any(is_overrun)
