@@ -25,9 +25,10 @@ struct Queues<'a>(&'a mut FxHashMap<NodeId, Link>);
 
 impl Source for Queues<'_> {
     fn pull(&mut self, peer: mesh::NodeId, wanted: usize, into: &mut Vec<u8>) -> Option<Backlog> {
-        let queue = &mut self.0.get_mut(&from_mesh(peer))?.queue;
-        queue.pop_into(wanted.clamp(PACKET_BYTES_MIN, TURN_BYTES), into);
-        queue.backlog()
+        self.0.get_mut(&from_mesh(peer))?.queue.change(|queue| {
+            queue.pop_into(wanted.clamp(PACKET_BYTES_MIN, TURN_BYTES), into);
+            queue.backlog()
+        })
     }
 }
 

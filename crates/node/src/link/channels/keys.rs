@@ -11,6 +11,8 @@
 
 pub(super) mod fuzzing;
 
+use std::cell::RefCell;
+
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
 use driftline_mesh::Epoch;
@@ -21,6 +23,7 @@ use rustls::pki_types::CertificateDer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use snow::{Builder, HandshakeState};
+use subtle::ConstantTimeEq;
 
 use super::header::{ChannelId, Header, Kind, Preface};
 use crate::link::fault::Fault;
@@ -64,11 +67,15 @@ pub(super) struct Keys {
     /// The largest packet that the peer's route to this node carries.
     pub packet_bytes: usize,
     serial: u64,
-    sealing: LessSafeKey,
-    opening: LessSafeKey,
+    sealing: Key,
+    opening: Key,
     /// It only rises, so it also serves as the nonce.
     pub sealed_bytes: u64,
 }
+
+/// It is expanded when it is used. That takes less time than to fetch an expanded one from memory, and a
+/// seventeenth of the room.
+struct Key([u8; 32]);
 
 /// A genuine hello.
 pub(super) struct Answered {
@@ -181,13 +188,10 @@ impl Keys {
         if !noise.is_handshake_finished() {
             return Err(Fault::Malformed("an unfinished handshake"));
         }
-        let key = |bytes: [u8; 32]| {
-            LessSafeKey::new(UnboundKey::new(&AES_256_GCM, &bytes).expect("it has 256 bits"))
-        };
         let (diallers, answerers) = noise.dangerously_get_raw_split();
         let [sealing, opening] =
             if noise.is_initiator() { [diallers, answerers] } else { [answerers, diallers] }
-                .map(key);
+                .map(Key);
         Ok(Self { channel, chain, packet_bytes, serial, sealing, opening, sealed_bytes: 0 })
     }
 
@@ -205,14 +209,38 @@ impl Keys {
         let number = self.sealed_bytes;
         self.sealed_bytes += (packet.len() + TAG_BYTES) as u64;
         Header { kind: Kind::Packet, channel: self.channel, number }.write(header);
-        let tag = self.sealing.seal_in_place_separate_tag(nonce(number), Aad::empty(), packet);
+        let tag = self
+            .sealing
+            .with(|it| it.seal_in_place_separate_tag(nonce(number), Aad::empty(), packet));
         bytes.extend(tag.expect("no packet is too long for AES-GCM").as_ref());
     }
 
     /// Turns the body of a datagram into its packet.
     pub fn open<'a>(&self, header: Header, body: &'a mut [u8]) -> Result<&'a [u8], Fault> {
-        let packet = self.opening.open_in_place(nonce(header.number), Aad::empty(), body);
+        let packet =
+            self.opening.with(|it| it.open_in_place(nonce(header.number), Aad::empty(), body));
         Ok(packet.map_err(|_| snow::Error::Decrypt)?)
+    }
+}
+
+impl Key {
+    fn with<T>(&self, work: impl FnOnce(&LessSafeKey) -> T) -> T {
+        thread_local! {
+            /// The packets of a run share one expansion.
+            static LAST: RefCell<Option<(Key, LessSafeKey)>> = const { RefCell::new(None) };
+        }
+        LAST.with_borrow_mut(|last| match last {
+            Some((key, expanded)) if key.halves().ct_eq(&self.halves()).into() => work(expanded),
+            _ => {
+                let key = UnboundKey::new(&AES_256_GCM, &self.0).expect("it has 256 bits");
+                work(&last.insert((Self(self.0), LessSafeKey::new(key))).1)
+            }
+        })
+    }
+
+    /// A comparison in constant time is far quicker by these than by bytes.
+    fn halves(&self) -> [u128; 2] {
+        [0, 1].map(|half| u128::from_ne_bytes(self.0.as_chunks().0[half]))
     }
 }
 
