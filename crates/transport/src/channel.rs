@@ -170,6 +170,7 @@ impl Channel {
     pub fn may_reply(&self) -> bool {
         self.owed.is_some_and(|owed| owed.is_awaited)
             && self.retry.is_none()
+            && !self.backlog.is_some_and(|backlog| backlog.is_question)
             && !self.incoming.has_gaps()
             && self.has_unsent()
             && self.unacknowledged_bytes().saturating_add(self.backlog_bytes()) <= SMALL_BODY_BYTES

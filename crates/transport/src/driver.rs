@@ -43,6 +43,8 @@ pub struct Backlog {
     pub bytes: usize,
     /// Of the most urgent thing in it.
     pub priority: Priority,
+    /// The peer is expected to answer it at once. It is then no reply, so that the answer can be one.
+    pub is_question: bool,
 }
 
 /// Decides which peer is served first while the budget is short. It never reorders one peer's bytes.

@@ -21,7 +21,11 @@ struct Queue(VecDeque<u8>);
 
 impl Queue {
     fn backlog(&self) -> Option<Backlog> {
-        (!self.0.is_empty()).then_some(Backlog { bytes: self.0.len(), priority: Priority::Small })
+        (!self.0.is_empty()).then_some(Backlog {
+            bytes: self.0.len(),
+            priority: Priority::Small,
+            is_question: false,
+        })
     }
 }
 

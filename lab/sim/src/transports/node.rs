@@ -109,8 +109,9 @@ impl Link {
 
     fn backlog(&self) -> Option<Backlog> {
         let waiting = self.messages.iter().rev().take_while(|&&(end, _)| end > self.pulled);
-        let priority = waiting.map(|(_, message)| message.priority()).min()?;
-        Some(Backlog { bytes: self.written - self.pulled, priority })
+        let priority = waiting.clone().map(|(_, message)| message.priority()).min()?;
+        let is_question = waiting.into_iter().any(|(_, message)| !message.is_receipt);
+        Some(Backlog { bytes: self.written - self.pulled, priority, is_question })
     }
 }
 

@@ -46,7 +46,7 @@ impl<F: Payload> Stream<F> {
             None => Priority::Bulk,
         };
         let bytes = self.written_bytes - self.pulled_bytes;
-        (bytes > 0).then_some(Backlog { bytes, priority })
+        (bytes > 0).then_some(Backlog { bytes, priority, is_question: false })
     }
 
     pub fn pull(&mut self, bytes_wanted: usize, into: &mut Vec<u8>) {
