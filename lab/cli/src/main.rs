@@ -8,6 +8,7 @@ mod bench;
 mod check;
 mod machine;
 mod plot;
+mod text;
 
 use std::path::Path;
 use std::process::ExitCode;
@@ -41,7 +42,13 @@ fn main() -> ExitCode {
     if std::env::args_os().nth(1).is_some_and(|it| it == REAL_PROCESS_ARGUMENT) {
         return driftline::exit_code(driftline_bench::run_real_process().map_err(Into::into));
     }
-    driftline::main(Lab { run, register: driftline_bench::register })
+    driftline::main(Lab {
+        run,
+        register: |programs, dir| {
+            text::use_huge_pages();
+            driftline_bench::register(programs, dir)
+        },
+    })
 }
 
 fn run() -> Result<()> {
