@@ -8,6 +8,7 @@ use rustc_hash::FxHashSet;
 
 pub(crate) struct Rota<T> {
     order: VecDeque<(T, Instant)>,
+    /// All but the first, so that a queue of one needs no table.
     members: FxHashSet<T>,
 }
 
@@ -19,14 +20,16 @@ impl<T> Default for Rota<T> {
 
 impl<T: Copy + Eq + Hash> Rota<T> {
     pub fn push(&mut self, member: T) {
-        if self.members.insert(member) {
+        if self.order.front().is_none_or(|it| it.0 != member && self.members.insert(member)) {
             self.order.push_back((member, Instant::now()));
         }
     }
 
     pub fn pop(&mut self) -> Option<T> {
         let (member, _) = self.order.pop_front()?;
-        self.members.remove(&member);
+        if let Some((next, _)) = self.order.front() {
+            self.members.remove(next);
+        }
         Some(member)
     }
 

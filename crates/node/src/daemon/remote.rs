@@ -15,12 +15,15 @@ impl Daemon {
         issued.map(|it| Response::Pass(it.into())).map_err(|it| Refusal::Failed(it.to_string()))
     }
 
-    pub(super) fn admit_remote_commands(&mut self) {
+    pub(super) fn accept_remote_commands(&mut self) {
         for socket in self.links.take_commands() {
             self.remote.set_trust(self.links.trust());
             let accepted = self.remote.accept(socket.into());
             accepted.unwrap_or_else(|error| debug!("dropped the call of a command: {error}"));
         }
+    }
+
+    pub(super) fn admit_remote_commands(&mut self) {
         for caller in self.remote.take_callers() {
             match self.host.check_claim(&caller.claim) {
                 None => self.remote.put_back(caller),

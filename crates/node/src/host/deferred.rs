@@ -72,6 +72,9 @@ impl Deferred {
 
     /// Call it before queueing any other input about the process. Says whether it had a write here.
     pub fn release(&mut self, process: ProcessId, inputs: &mut VecDeque<Input>) -> bool {
+        if self.writes.is_empty() {
+            return false;
+        }
         let Some(call) = self.writes.remove(&process) else { return false };
         inputs.push_back(Input::Call { process, call });
         true
