@@ -14,7 +14,7 @@ fn standard(name: &str) -> Workload {
 
 #[test]
 fn every_standard_workload_parses() {
-    for directory in ["", "faults", "scaling"] {
+    for directory in ["", "faults", "scaling", "training"] {
         let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads").join(directory);
         let files = fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
         let files: Vec<_> =
