@@ -59,14 +59,14 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 
 | target | result |
 | --- | --- |
-| Text tools within 1.2 times bash, and everyday pipelines within 1.1 | TEXT |
+| Text tools within 1.2 times bash, and everyday pipelines within 1.1 | [On a quiet machine](growing-windows.md), at the geometric mean of three runs: text tools 1.03, 1.10 and 1.18, which **meets** it, though `grep` alone reached 1.78 (c7121f03: 11 to 12). **Missed** with 200 µs added, at 1.14 to 1.34, and by everyday pipelines, at 1.65 to 1.79. Not timed with moves. |
 | The ring's oracle, on 10,000 walks | 1,250 walks, 1,000 kills and 158 walks with moves equal bash. It catches five planted bugs of five, one only after it was strengthened. |
 | An independent test of the ring | RING |
 | A window that grows | [Built.](growing-windows.md) Its own gain is within the noise. |
 | A strict write of 4 KiB in 50 µs | **Missed:** 137 to 152 µs, against 141 to 164 at c7121f03, on a quiet machine. |
-| Writes of 1 MiB at 3 times Redis | 497 to 693 MB/s under `run`, against 427 to 509. Redis was not measured. Doors and Python are unchanged. |
+| Writes of 1 MiB at 3 times Redis | **Missed:** 1.2 times from Rust, and 0.44 under `run`. Doors and Python are no faster, and nginx's kept connections may be 11 to 20% slower. |
 | `exec`, and reruns | [Built](launchers-and-reruns.md), and tested with CMake and ninja. |
-| `run true` in 10 ms; 500 recipes a second; builds | START |
+| `run true` in 10 ms; 500 recipes a second; builds | **Missed:** 22 to 25 ms, against 31 to 33. The others were not measured. |
 | Moves of real programs | Not begun. |
 
 ## Operation; copies and sockets

@@ -36,3 +36,5 @@ Test, expected to fail: `coalescing::a_program_that_catches_signals_cuts_its_blo
 A system call that bypasses the C library's functions is no barrier, and glibc's own last words, such as "double free", can precede held bytes. A kill from outside loses at most the held bytes more, as if it had come some milliseconds sooner.
 
 **Cost.** A program that passes a barrier between any two blocks now writes 4 KiB at a time where it wrote 8. That was not measured.
+
+Before [the ring](stdios-ring.md), on a quiet machine of 32 cores without LTO, `grep`, `cut` and `tr` took 14.3 to 16.0 times bash's time, `awk`, `sort` and `uniq` 2.3, and `rev` 1.5 to 2.0. With the joined writes of 9078b33a the first took 1.3 to 2.0.
