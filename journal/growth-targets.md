@@ -48,7 +48,7 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 
 | target | result |
 | --- | --- |
-| The whole peak in 5 ms | PEAK |
+| The whole peak in 5 ms | Not measured on this code. At 0603567c, cut to 10 s, it met a limit of 125 s three times of three; c7121f03 gave 15.3 and 14.0 s, and once met the limit. |
 | The prototype's eight changes | [Six are kept.](the-cpu-of-a-node.md) One cost throughput, and the move to AWS-LC is not finished. |
 | A build with a profile | `scripts/build-release` exists. No figure is from it. |
 | A freeze in 2.2 round trips, a move in 3.5, a shared write in 2.5 | [1.9, 3.2 and 3](frames-of-a-move-and-a-shared-write.md), on 12 nodes in one run. `tessel-tenth.toml` was not run. |
@@ -61,7 +61,7 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | --- | --- |
 | Text tools within 1.2 times bash, and everyday pipelines within 1.1 | [On a quiet machine](growing-windows.md), at the geometric mean of three runs: text tools 1.03, 1.10 and 1.18, which **meets** it, though `grep` alone reached 1.78 (c7121f03: 11 to 12). **Missed** with 200 µs added, at 1.14 to 1.34, and by everyday pipelines, at 1.65 to 1.79. Not timed with moves. |
 | The ring's oracle, on 10,000 walks | 1,250 walks, 1,000 kills and 158 walks with moves equal bash. It catches five planted bugs of five, one only after it was strengthened. |
-| An independent test of the ring | RING |
+| An independent test of the ring | Not finished. |
 | A window that grows | [Built.](growing-windows.md) Its own gain is within the noise. |
 | A strict write of 4 KiB in 50 µs | **Missed:** 137 to 152 µs, against 141 to 164 at c7121f03, on a quiet machine. |
 | Writes of 1 MiB at 3 times Redis | **Missed:** 1.2 times from Rust, and 0.44 under `run`. Doors and Python are no faster, and nginx's kept connections may be 11 to 20% slower. |
@@ -80,5 +80,5 @@ Not begun.
 | Services, jobs, the stage's six parts and the faults are moved | Done. |
 | No more than 134,000 lines | **Missed, and growing:** about 3,400 more than the 137,000 of 93ff0a8e. |
 | The README under 1,500 words, with the full list elsewhere | Met. |
-| `scripts/test` passes five times of five, in 15 minutes | Not tried. At c7121f03 eleven tests failed on a kernel without `CONFIG_AF_UNIX_OOB`, which is mended. |
+| `scripts/test` passes five times of five, in 15 minutes | Not tried. A run on a nearly quiet machine takes 15 minutes. At c7121f03 eleven tests failed on a kernel without `CONFIG_AF_UNIX_OOB`, which is mended. |
 | The manual, the figures and the last audit | The journal has [an index](README.md). The rest is not begun. |

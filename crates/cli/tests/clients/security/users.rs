@@ -425,7 +425,7 @@ fn a_child_holds_nothing_of_its_nodes() {
 fn nothing_listens_beyond_loopback() {
     let rig = Rig::on_etcd("");
     let addresses = [ports(&rig, "--tcp"), ports(&rig, "--udp")].concat();
-    // Each node's three, for TCP, heartbeats and channels, and each member's one.
-    assert_eq!(addresses.len(), 4 * NODES, "{addresses:?}");
+    // Each node's four, for TCP, heartbeats, their answers and channels, and each member's one.
+    assert_eq!(addresses.len(), 5 * NODES, "{addresses:?}");
     assert!(addresses.iter().all(|address| address.ip().is_loopback()), "{addresses:?}");
 }
