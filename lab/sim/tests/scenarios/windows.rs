@@ -122,3 +122,27 @@ fn a_full_grown_window_is_kept_through_moves_and_the_death_of_its_writer() {
     assert_eq!(s.drain(reader), format!("{bytes} bytes, WriterLost, end"));
     s.finish();
 }
+
+#[test]
+fn a_wait_for_room_ends_though_the_room_came_when_another_stream_drained() {
+    use driftline_core::Interest::{Ample, Writable};
+    for interest in [Ample, Writable] {
+        let mut s = limited(3, Limits { budget_bytes: 64 * WINDOW as u64, ..limits() });
+        let (writer, reader) = s.pipe(0, 1);
+        let (filler, its_reader) = s.pipe(0, 2);
+        keep_up(&mut s, (writer, reader));
+        for _ in 0..2 * WINDOW / WRITE {
+            s.write(writer, WRITE).unwrap();
+        }
+        // This takes the spare memory, and with it all that the window has grown by.
+        let read = s.start_read(its_reader, 8);
+        s.write(filler, 32 * WINDOW).unwrap();
+        s.within(PROMPT, read).unwrap();
+        let wait = s.start(writer.process, Request::Wait(vec![(writer.descriptor, interest)]));
+        s.assert_waits(20 * MS, wait);
+        take(&mut s, its_reader, 32 * WINDOW - 8);
+        take(&mut s, reader, 2 * WINDOW);
+        s.within(PROMPT, wait).unwrap();
+        s.finish();
+    }
+}
