@@ -22,6 +22,17 @@ binary differed by 3%, so the small ones are not resolved. They were not measure
 
 AWS-LC passed the tests of the node and of `pki`, but was not tried on stored certificates, whose keys `ring` wrote.
 
+## Questions that are no replies cost a full network
+
+The prototype's simulator did not exercise that change. Once the transport's did, `busy_nodes_get_more_of_a_full_network_than_idle_ones` failed.
+
+| on `full-uneven` | writes a second | packets a write | p99, s |
+| --- | --: | --: | --: |
+| With it | 25,110 | 1.64 | 3.7 |
+| Without | 26,811 | 1.56 | 2.4 |
+
+So it gives up 6% of a full network for about 1% of CPU, and c93c5391 was taken out again. The main simulator never ran it.
+
 ## The whole peak
 
 One quiet machine of 32 cores, release builds without LTO, 30 s measured, `--drain-limit 5s`, under `scripts/profile-bench`. Each row is one run.

@@ -95,3 +95,5 @@ Text tools meet their target of 1.2 on loopback at the mean, and miss it with th
 
 Redis with a replica, `SET` of one key and `WAIT 1`, carried 20 to 29 MB/s at 4 KiB and 996 to 1,243 at 1 MiB. So Rust's writes of 1 MiB have 1.2 times its rate and a program's 0.44, where the target is 3.
 nginx alone served 79,000 to 114,000 requests a second. Lending has not slowed new connections. Kept connections are 11 to 20% slower at the median, with ranges that overlap; that is not traced.
+
+An independent test found that a grown window could [lose a wake-up](stdios-ring.md#an-independent-test).

@@ -49,11 +49,11 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | target | result |
 | --- | --- |
 | The whole peak in 5 ms | Not measured on this code. At 0603567c, cut to 10 s, it met a limit of 125 s three times of three; c7121f03 gave 15.3 and 14.0 s, and once met the limit. |
-| The prototype's eight changes | [Six are kept.](the-cpu-of-a-node.md) One cost throughput, and the move to AWS-LC is not finished. |
-| A build with a profile | `scripts/build-release` exists. No figure is from it. |
+| The prototype's eight changes | [Six are kept.](cheaper-turns.md) One cost throughput, and the move to AWS-LC is not finished. |
+| A build with a profile | `scripts/build-release`. With it and without LTO, [f493f460](cheaper-turns.md), a side branch with AWS-LC and the older mesh, gave 33.2 and 33.9 s at the peak, in 15 GiB, and 2.1 ms at half the peak. |
 | A freeze in 2.2 round trips, a move in 3.5, a shared write in 2.5 | [1.9, 3.2 and 3](frames-of-a-move-and-a-shared-write.md), on 12 nodes in one run. `tessel-tenth.toml` was not run. |
 | Idle wake-ups and memory | The heartbeat thread wakes 6.6 times a second, against 17.8. A resting peer takes about 105 bytes of the mesh. |
-| Half the peak, pipelines, rebalance, storm, crowds, scaling and real machines | Not measured. |
+| Pipelines, rebalance, storm, crowds, scaling and real machines | Not measured. |
 
 ## Real pipelines at bash's speed
 
@@ -61,7 +61,7 @@ So the gain in the simulator does not carry over to nodes that are short of CPU.
 | --- | --- |
 | Text tools within 1.2 times bash, and everyday pipelines within 1.1 | [On a quiet machine](growing-windows.md), at the geometric mean of three runs: text tools 1.03, 1.10 and 1.18, which **meets** it, though `grep` alone reached 1.78 (c7121f03: 11 to 12). **Missed** with 200 µs added, at 1.14 to 1.34, and by everyday pipelines, at 1.65 to 1.79. Not timed with moves. |
 | The ring's oracle, on 10,000 walks | 1,250 walks, 1,000 kills and 158 walks with moves equal bash. It catches five planted bugs of five, one only after it was strengthened. |
-| An independent test of the ring | Not finished. |
+| An independent test of the ring | [No byte was lost or reordered.](stdios-ring.md#an-independent-test) It found a hang under a tight quota, whose fix nobody else has tested. The ring has run only on Linux 6.18 with glibc 2.36. |
 | A window that grows | [Built.](growing-windows.md) Its own gain is within the noise. |
 | A strict write of 4 KiB in 50 µs | **Missed:** 137 to 152 µs, against 141 to 164 at c7121f03, on a quiet machine. |
 | Writes of 1 MiB at 3 times Redis | **Missed:** 1.2 times from Rust, and 0.44 under `run`. Doors and Python are no faster, and nginx's kept connections may be 11 to 20% slower. |

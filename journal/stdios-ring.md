@@ -64,3 +64,18 @@ With 100 MB of other text, while the machine's load was about 180, the ratios we
 
 A release build, on 40 MB of new text at a load of about 100, had geometric means of 1.77 on loopback and 2.16 with 200 µs added. So the target of 1.2 is not shown; no quiet machine has timed it.
 `scripts/stdio-walks` was stopped for want of time after 1,250 walks, 1,000 kills, 50 walks with moves by CRIU and 108 with moves by twins. None had differed from bash.
+
+## An independent test
+
+**It found a hang.** Ten pipelines whose readers slept for 15 s, and six plain ones, ran as an ordinary user on three nodes with a `quota-memory` of 16 MiB. In five runs of nine, one to three pipelines had not ended when they were stopped, at 45 or 70 s. `c7121f03` passed its one run.
+The writer sat in `write` with its stream empty. A grown window depends on the node's spare memory, so a stream could become `Ample` or `Writable` because *other* streams drained. A waiter is woken only when a change of its own reference
+makes a condition true, and by the next receipt it was true already. Now an outbox that empties wakes its writer too, and twelve runs of twelve passed. `windows::a_wait_for_room_ends_though_the_room_came_when_another_stream_drained` fails without that.
+Until the outbox is empty such a writer may still wake late. In one run before the fix, two pipelines printed the right sum and still had not ended after 70 s. Their state was not captured, so that this had the same cause is not shown.
+
+**No byte was lost, repeated or reordered** in these, on Linux 6.18 with glibc 2.36 and a debug build:
+- 36 lines against bash: text tools, `cout`, `>>`, `2>&1`, `xargs -P`, `head`, `freopen`, `dup2`, `exec`, `_exit`, `abort` and kills. Five differed. An inherited file on descriptor 3 is closed, `ftell` fails as on a pipe, a `ulimit -f` inside the line does not bound the caller's file,
+  169 KB fit before a `head` that leaves (0, not 141), and one line races under bash too.
+- A full tmpfs gave bash's status in seven lines of eight. The eighth ignores the error, and ended with 125, as documented.
+- Signals to `run` left a prefix. Ctrl-Z, two commands on one file, a job, recipes, and drains of every node gave the whole output.
+- A kill of the writer's, reader's or caller's node, or a pause of either of the first two, gave a prefix and 125 within 4.4 s. After the loss of the writer's node, all that was flushed had arrived. With the caller's node paused, `run` still waited after 25 s, as in `c7121f03`.
+- With `--churn 20` on crowded cores, five lines of six matched with moves by CRIU. The sixth, and all six with twins, were stopped unfinished at 25 s. Four smaller lines with twins matched, in 10 to 25 s against `c7121f03`'s 12 to 35 s. So the ring gains little at that rate of moves.
