@@ -6,7 +6,7 @@ use std::{fmt, io};
 
 use anyhow::{Result, ensure};
 use driftline::options::Format;
-use driftline_history::{FileError, check_files, dump};
+use driftline_history::{FileError, Subject, check_files, dump, trace};
 use serde::Serialize;
 
 /// Check a recorded history against the promises
@@ -16,7 +16,8 @@ use serde::Serialize;
 #[command(after_help = "Examples:
   driftline bench workloads/smoke.toml --history run.history
   driftline check run.history
-  driftline check run.history --dump | less")]
+  driftline check run.history --dump | less
+  driftline check run.history --trace s1f-42")]
 pub struct Args {
     /// The file that `driftline bench --history` wrote, or those that a failed run kept
     #[arg(required = true)]
@@ -24,6 +25,9 @@ pub struct Args {
     /// Print the events instead, one a line
     #[arg(long, conflicts_with = "json")]
     dump: bool,
+    /// Print only the events that concern these streams or processes [default: those of the findings]
+    #[arg(long, num_args = 0.., value_name = "NAME", conflicts_with_all = ["json", "dump"])]
+    trace: Option<Vec<Subject>>,
     #[command(flatten)]
     format: Format,
 }
@@ -49,8 +53,8 @@ struct Findings {
 
 impl Args {
     pub fn run(self) -> Result<()> {
-        if self.dump {
-            return match dump(&self.history, &mut io::BufWriter::new(io::stdout())) {
+        if self.dump || self.trace.is_some() {
+            return match self.print_events(&mut io::BufWriter::new(io::stdout())) {
                 Err(FileError::Io { source, .. }) if source.kind() == io::ErrorKind::BrokenPipe => {
                     Ok(())
                 }
@@ -73,6 +77,19 @@ impl Args {
         })?;
         ensure!(report.violation_count == 0, "the history breaks a promise");
         Ok(())
+    }
+
+    fn print_events(&self, out: &mut impl io::Write) -> Result<(), FileError> {
+        let titled: Vec<_> = match self.trace.as_deref() {
+            None => return dump(&self.history, out),
+            Some([]) => {
+                let report = check_files(&self.history)?;
+                let found = report.violations.iter().chain(&report.doubts).map(ToString::to_string);
+                found.filter_map(|it| Some((Subject::first_in(&it)?, it))).collect()
+            }
+            Some(subjects) => subjects.iter().map(|&it| (it, it.to_string())).collect(),
+        };
+        trace(&self.history, &titled, out)
     }
 }
 

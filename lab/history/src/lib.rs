@@ -18,6 +18,7 @@ mod report;
 mod shards;
 mod span;
 mod tail;
+mod trace;
 
 pub use call::{Direction, Endpoint, Failure, Interest, Opened, Reply, Request, Status};
 pub use check::{KNOWN_FAILURES, KnownFailure, check, check_files, check_in_shards};
@@ -31,3 +32,4 @@ pub use report::{
     Broken, CrashInMove, ErrorFact, MoveFact, Report, Touch, TouchFact, Violation, WriteFact,
 };
 pub use tail::Tail;
+pub use trace::{Subject, trace};

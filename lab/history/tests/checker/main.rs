@@ -13,3 +13,4 @@ mod moves;
 mod script;
 mod sharing;
 mod strictness;
+mod tracing;
