@@ -1,12 +1,13 @@
 //! A running cluster, with the means to harm its network and to starve its nodes.
 
 use std::ops::{Deref, DerefMut};
+use std::time::Duration;
 
 use driftline_cluster::{Block, Plan};
 
 use crate::error::FaultError;
 use crate::lock;
-use crate::network::{Cut, Impairment, Network, Traffic, Wiring};
+use crate::network::{Cut, Impairment, Network, QUEUEING_USUAL, Traffic, Wiring};
 use crate::starvation::Starvation;
 
 /// It dereferences to the plain cluster, which kills, pauses and restarts nodes.
@@ -40,7 +41,18 @@ impl Cluster {
 
     /// Replaces the impairment of the node's link. It needs `Network::impairable`.
     pub fn impair(&self, node: usize, impairment: Impairment) -> Result<(), FaultError> {
-        self.wiring()?.impair(self.block().node(node), impairment)
+        self.impair_together(&[node], impairment, QUEUEING_USUAL)
+    }
+
+    /// Puts the nodes behind one link, whose queues hold what it carries in `queueing_max`.
+    pub fn impair_together(
+        &self,
+        nodes: &[usize],
+        impairment: Impairment,
+        queueing_max: Duration,
+    ) -> Result<(), FaultError> {
+        let addresses: Vec<_> = nodes.iter().map(|&node| self.block().node(node)).collect();
+        self.wiring()?.impair(&addresses, impairment, queueing_max)
     }
 
     /// Confines the nodes' daemons to one core, together with so many `rivals` that never rest.

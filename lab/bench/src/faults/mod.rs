@@ -282,7 +282,11 @@ fn blows(plan: &FaultPlan, victims: &[(u32, Option<u32>)]) -> Vec<Blow> {
                 loss_percent: plan.loss_percent.unwrap_or(0.0),
                 round_trip: Duration::from_secs_f64(plan.round_trip_ms.unwrap_or(0.0) / 1e3),
             };
-            vec![Blow::Slow(nodes.collect(), impairment)]
+            vec![Blow::Slow(
+                nodes.collect(),
+                impairment,
+                plan.zone_queue_s.map(Duration::from_secs_f64),
+            )]
         }
         FaultKind::Cut => {
             let between = |&(victim, other): &(u32, Option<u32>)| {

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use driftline_cluster::ZONES;
 use driftline_faults::{Cluster, Cut, FaultError, Impairment, Starvation, Traffic};
 use driftline_history::{Fault, Nanos, Node, Nodes, What, now};
 
@@ -26,7 +27,8 @@ pub(super) enum Blow {
     Kill(usize),
     Pause(usize),
     Cut(Cut, Traffic),
-    Slow(Vec<usize>, Impairment),
+    /// With a time, those of each zone share a link whose queues hold that much.
+    Slow(Vec<usize>, Impairment, Option<Duration>),
     /// With this many rivals for their core.
     Starve(Vec<usize>, u32),
     /// The etcd members that sit with these nodes.
@@ -39,6 +41,10 @@ pub struct Outage {
     pub what: String,
     pub from: Nanos,
     pub to: Nanos,
+    /// The nodes that it silenced for the others. Slowing or starving them does not.
+    pub silenced: Vec<u32>,
+    /// Their runs ended with it.
+    pub killed: bool,
 }
 
 /// What all strikes share.
@@ -77,7 +83,13 @@ impl Strike {
             drop(starvation);
             struck.undo(stage.cluster())?;
             stage.record(&What::Healed { id, began: to });
-            Ok(Outage { what: struck.describe(), from, to })
+            Ok(Outage {
+                what: struck.describe(),
+                from,
+                to,
+                silenced: struck.silenced(),
+                killed: matches!(struck, Blow::Kill(_)),
+            })
         };
         Self { blow, hold: Some(hold), thread: Some(thread::spawn(live)) }
     }
@@ -111,8 +123,15 @@ impl Blow {
             | Self::Cut(Cut::Between { victim, .. }, _) => std::slice::from_ref(victim),
             Self::Cut(Cut::Apart { victims, .. }, _)
             | Self::Arbiter(victims)
-            | Self::Slow(victims, _)
+            | Self::Slow(victims, ..)
             | Self::Starve(victims, _) => victims,
+        }
+    }
+
+    fn silenced(&self) -> Vec<u32> {
+        match self.as_fault() {
+            Fault::Overload(_) | Fault::Slow { .. } | Fault::ArbiterOut(_) => Vec::new(),
+            _ => self.victims().iter().map(|&node| node as u32).collect(),
         }
     }
 
@@ -132,7 +151,13 @@ impl Blow {
             Self::Pause(node) => cluster.pause(*node),
             Self::Cut(cut, traffic) => cluster.cut(cut, *traffic)?,
             Self::Arbiter(_) => cluster.kill_arbiter(),
-            Self::Slow(nodes, how) => nodes.iter().try_for_each(|&it| cluster.impair(it, *how))?,
+            Self::Slow(nodes, how, None) => {
+                nodes.iter().try_for_each(|&it| cluster.impair(it, *how))?
+            }
+            Self::Slow(nodes, how, Some(queue)) => (0..ZONES).try_for_each(|zone| {
+                let within = nodes.iter().copied().filter(|node| node % ZONES == zone);
+                cluster.impair_together(&Vec::from_iter(within), *how, *queue)
+            })?,
             Self::Starve(nodes, rivals) => return cluster.starve(nodes, *rivals).map(Some),
         }
         Ok(None)
@@ -144,7 +169,7 @@ impl Blow {
             Self::Pause(node) => cluster.resume(*node),
             Self::Cut(cut, traffic) => cluster.heal(cut, *traffic)?,
             Self::Arbiter(_) => cluster.restart_arbiter()?,
-            Self::Slow(nodes, _) => {
+            Self::Slow(nodes, ..) => {
                 nodes.iter().try_for_each(|&node| cluster.impair(node, Impairment::default()))?
             }
             Self::Starve(..) => {}
@@ -182,7 +207,7 @@ impl Blow {
             Self::Pause(victim) => return Fault::Pause(node(&victim)),
             Self::Arbiter(_) => return Fault::ArbiterOut(Nodes::All),
             Self::Starve(..) => return Fault::Overload(from),
-            Self::Slow(_, how) if how.loss_percent > SLOW_LOSS_PERCENT_MAX => {
+            Self::Slow(_, how, _) if how.loss_percent > SLOW_LOSS_PERCENT_MAX => {
                 return Fault::Flaky { from, to: Nodes::All };
             }
             Self::Slow(..) => return Fault::Slow { from, to: Nodes::All },

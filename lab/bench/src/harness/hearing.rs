@@ -3,11 +3,12 @@
 use driftline_core::ProcessId;
 use driftline_node::control::{Event, Refusal, Response};
 
-use super::Harness;
 use super::control::{Asked, Heard};
 use super::post::Returned;
 use super::world::{Life, MemberId};
+use super::{Harness, Loss};
 use crate::BenchError;
+use crate::clock::now;
 use crate::process::{Mail, News, decode};
 use crate::workload::Slot;
 
@@ -103,7 +104,11 @@ impl Harness<'_> {
                 self.on_half_heard(process, Unmatched::StartedOn(node));
             }
             Event::Started(_) | Event::Placed { .. } => {}
-            Event::Unreachable { .. } | Event::Reachable { .. } | Event::Lost { .. } => {}
+            Event::Lost { peer } => {
+                let peer = peer.strip_prefix('n').and_then(|number| number.parse().ok());
+                self.rig.ledger.losses.push(Loss { at: now(), node, peer });
+            }
+            Event::Unreachable { .. } | Event::Reachable { .. } => {}
         }
         Ok(())
     }

@@ -87,11 +87,21 @@ pub struct Ledger {
     pub faults_injected: u64,
     pub faults_skipped: u64,
     pub outages: Vec<Outage>,
+    pub losses: Vec<Loss>,
     /// In the order in which they were found, the opening's included.
     pub overloads: Vec<Overload>,
     pub budget_share_peak: f64,
     pub drain: Drained,
     pub violations: Vec<Violation>,
+}
+
+/// The harness heard `at` this time that `node` had given `peer` up.
+#[derive(Clone, Copy, Debug)]
+pub struct Loss {
+    pub at: Nanos,
+    pub node: u32,
+    /// `None` for a run that has left the roster, and whose name is forgotten.
+    pub peer: Option<u32>,
 }
 
 /// A broken promise that the history does not show.

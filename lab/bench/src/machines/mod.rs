@@ -19,5 +19,6 @@ pub use agent::{AgentOptions, serve};
 pub use fleet::MachinesOptions;
 pub(crate) use fleet::{Fleet, Line, Survey};
 pub(crate) use keeper::Log;
+pub(crate) use outages::Lapse;
 pub(crate) use protocol::Used;
 pub use wire::CERTIFICATE_NAME;

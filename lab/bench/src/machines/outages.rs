@@ -35,6 +35,18 @@ pub struct Seen {
     pub missing: Vec<String>,
     /// Silences between two machines that no fault explains.
     pub unexplained: usize,
+    /// Where most of those concern one machine. They are in no history, and so excuse nothing.
+    pub lapses: Vec<Lapse>,
+}
+
+/// With no fault announced, most of the other machines did not hear this one, or it did not hear them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Lapse {
+    pub machine: usize,
+    /// It was the one that did not hear.
+    pub deaf: bool,
+    pub from: Nanos,
+    pub to: Nanos,
 }
 
 /// An instant that is known only to lie between two others.
@@ -90,7 +102,11 @@ pub fn record(
     let mut history = archive.record_outside()?;
     chronicle.events.sort_by_key(|&(at, _)| at);
     chronicle.events.iter().for_each(|(at, what)| history.record_at(*at, what));
-    Ok(Seen { unexplained: silences.len(), ..chronicle.seen })
+    Ok(Seen {
+        unexplained: silences.len(),
+        lapses: lapses(logs.len(), &silences),
+        ..chronicle.seen
+    })
 }
 
 impl Chronicle {
@@ -107,13 +123,13 @@ impl Chronicle {
                 self.seen.unrecorded = self.seen.unrecorded.max(until - from);
             }
         }
-        self.outage(format!("machine {machine} has no power"), struck, healed);
+        self.outage(format!("machine {machine} has no power"), (nodes, true), struck, healed);
     }
 
     fn partition(&mut self, machine: usize, nodes: Vec<Node>, [struck, healed]: [Between; 2]) {
-        let (from, to) = (Nodes::Only(nodes.clone()), Nodes::AllBut(nodes));
+        let (from, to) = (Nodes::Only(nodes.clone()), Nodes::AllBut(nodes.clone()));
         self.fault(Fault::Cut { from, to, one_way: false }, struck, Some(healed));
-        self.outage(format!("machine {machine} is cut off"), struck, Some(healed));
+        self.outage(format!("machine {machine} is cut off"), (&nodes, false), struck, Some(healed));
     }
 
     fn fault(&mut self, fault: Fault, struck: Between, healed: Option<Between>) {
@@ -124,9 +140,16 @@ impl Chronicle {
         self.events.extend(healed.map(healing));
     }
 
-    fn outage(&mut self, what: String, struck: Between, healed: Option<Between>) {
+    fn outage(
+        &mut self,
+        what: String,
+        (nodes, killed): (&[Node], bool),
+        struck: Between,
+        healed: Option<Between>,
+    ) {
         let to = healed.map_or_else(now, |healed| healed.0);
-        self.seen.outages.push(Outage { what, from: struck.0, to });
+        let silenced = nodes.iter().map(|node| node.0).collect();
+        self.seen.outages.push(Outage { what, from: struck.0, to, silenced, killed });
         self.seen.onset_doubt = self.seen.onset_doubt.max(struck.1 - struck.0 + 2 * self.slack);
     }
 }
@@ -178,6 +201,27 @@ fn take_partitions(
     partitions
 }
 
+/// In order of time.
+fn lapses(machines: usize, silences: &[(usize, Silence)]) -> Vec<Lapse> {
+    let (mut lapses, most) = (Vec::new(), (machines as i32 - 1) / 2 + 1);
+    for (machine, deaf) in (0..machines).flat_map(|machine| [(machine, false), (machine, true)]) {
+        let own = silences.iter().filter(|it| machine == if deaf { it.0 } else { it.1.peer });
+        let mut steps: Vec<_> = own.flat_map(|(_, it)| [(it.from, 1), (it.to, -1)]).collect();
+        steps.sort_unstable();
+        let (mut silent, mut since) = (0, None);
+        for (at, step) in steps {
+            silent += step;
+            if silent >= most {
+                since.get_or_insert(at);
+            } else if let Some(from) = since.take() {
+                lapses.push(Lapse { machine, deaf, from, to: at });
+            }
+        }
+    }
+    lapses.sort_by_key(|lapse| lapse.from);
+    lapses
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -196,5 +240,16 @@ mod tests {
         let healed = Between(20 * SECOND - ALLOWANCE, 23 * SECOND);
         assert_eq!(take_partitions(0, &mut all, |_| 3), [[struck, healed]]);
         assert_eq!(all.len(), 1);
+    }
+
+    #[test]
+    fn a_machine_that_most_others_do_not_hear_is_named() {
+        let silence = |hearer, peer, from, to| (hearer, Silence { peer, from, to });
+        let one_path = [silence(0, 3, 10, 20), silence(3, 0, 10, 20)];
+        assert_eq!(lapses(4, &one_path), []);
+        let more = [silence(1, 3, 11, 22), silence(2, 3, 12, 21), silence(3, 2, 15, 30)];
+        let unheard = Lapse { machine: 3, deaf: false, from: 11, to: 21 };
+        let deaf = Lapse { machine: 3, deaf: true, from: 15, to: 20 };
+        assert_eq!(lapses(4, &[&one_path[..], &more].concat()), [unheard, deaf]);
     }
 }

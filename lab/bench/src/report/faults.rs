@@ -8,7 +8,9 @@ use serde::Serialize;
 use super::Run;
 use super::spread::{Samples, Spread};
 use super::touched::{self, ByTouch};
-use crate::clock::{MILLISECOND, Nanos, SECOND};
+use crate::clock::{MILLISECOND, Nanos, SECOND, Timeline, seconds};
+use crate::faults::Outage;
+use crate::harness::Loss;
 use crate::workload::Slot;
 
 /// Service is not back while anything takes this long.
@@ -17,6 +19,7 @@ const SLOW: Nanos = 500 * MILLISECOND;
 const FORESHADOW: Nanos = 2 * SECOND;
 /// A shorter calm could not show a recovery that took longer than the promised five seconds.
 const CALM_MIN: Nanos = 6 * SECOND;
+const LOSSES_NAMED: u64 = 10;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Faults {
@@ -26,11 +29,26 @@ pub struct Faults {
     pub hit_a_move: u64,
     pub kills: KillsInMoves,
     pub error_delay: Spread,
+    pub given_up: GivenUp,
     /// For each calm: from the start of the healing until the last trouble.
     pub recovery: Spread,
     /// `None` if there was no fault.
     #[serde(flatten)]
     pub by_touch: Option<ByTouch>,
+}
+
+/// How often one node gave another up, in the whole run.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct GivenUp {
+    pub all: u64,
+    /// No fault had come between the two.
+    pub living: u64,
+    /// Every fault between them had been over for longer than service may take to come back.
+    pub after_healing: u64,
+    /// The first few of those two kinds.
+    pub first: Vec<String>,
+    /// The node no longer knew the name of the run that it gave up.
+    pub unnamed: u64,
 }
 
 /// A kill counts once in each, however many moves it struck.
@@ -66,9 +84,36 @@ pub(super) fn figures(run: &Run) -> Faults {
         hit_a_move: strikes.len() as u64,
         kills: kills(run),
         error_delay: delays.spread(),
+        given_up: given_up(run),
         recovery: recovery(run),
         by_touch: (run.ledger.faults_injected > 0).then(|| touched::figures(run)),
     }
+}
+
+fn given_up(Run { ledger, timeline, .. }: &Run) -> GivenUp {
+    let mut figures = GivenUp { all: ledger.losses.len() as u64, ..GivenUp::default() };
+    for &Loss { at, node, peer } in &ledger.losses {
+        let Some(peer) = peer else {
+            figures.unnamed += 1;
+            continue;
+        };
+        let parted = |it: &&Outage| it.silenced.contains(&node) != it.silenced.contains(&peer);
+        let begun = ledger.outages.iter().filter(|outage| outage.from <= at);
+        // A peer is known only by name, and a run that was killed may be given up at any later time.
+        let is_dead = |it: &Outage| it.killed && it.silenced.contains(&peer);
+        let end = |it: &Outage| if is_dead(it) { at } else { it.to };
+        let count = match begun.filter(parted).map(end).max() {
+            None => &mut figures.living,
+            Some(healed) if healed + CALM_MIN < at => &mut figures.after_healing,
+            Some(_) => continue,
+        };
+        *count += 1;
+        if *count <= LOSSES_NAMED {
+            let time_s = seconds(at) - seconds(timeline.zero);
+            figures.first.push(format!("n{node} gave n{peer} up at {time_s:.1} s"));
+        }
+    }
+    figures
 }
 
 fn kills(run: &Run) -> KillsInMoves {
@@ -103,7 +148,10 @@ fn recovery(run: &Run) -> Spread {
 fn calms(run: &Run) -> impl Iterator<Item = (Nanos, Nanos)> {
     let outages = &run.ledger.outages;
     let calm = |healed: Nanos| {
-        let later = outages.iter().filter(|outage| outage.to > healed);
+        // Links that are slow throughout the measured time are the run's setting.
+        let Timeline { zero, end, .. } = run.timeline;
+        let is_setting = |it: &Outage| it.silenced.is_empty() && it.from <= zero && end <= it.to;
+        let later = outages.iter().filter(|outage| outage.to > healed && !is_setting(outage));
         let next = later.map(|outage| outage.from.saturating_sub(FORESHADOW));
         (healed, next.fold(run.timeline.end, Nanos::min))
     };

@@ -7,8 +7,8 @@ use std::time::Duration;
 use serde::Serialize;
 
 use super::spread::{Samples, Spread, time};
-use crate::clock::{Nanos, Timeline};
-use crate::machines::{Log, Survey, Used};
+use crate::clock::{Nanos, Timeline, seconds};
+use crate::machines::{Lapse, Log, Survey, Used};
 use crate::meter::Usage;
 
 /// Times are in microseconds.
@@ -29,7 +29,19 @@ pub struct Machines {
     pub unrecorded: u64,
     /// Silences of half a second between two machines, with no fault announced.
     pub unexplained_silences: usize,
+    /// Where most of those concern one machine.
+    pub fell_silent: Vec<SilentMachine>,
     pub each: Vec<Machine>,
+}
+
+/// With no fault announced, most other machines did not hear it, or it was `deaf` to them.
+#[derive(Clone, Debug, Serialize)]
+pub struct SilentMachine {
+    pub machine: usize,
+    pub deaf: bool,
+    /// From the end of the warm-up.
+    pub at_s: f64,
+    pub for_s: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -58,6 +70,12 @@ pub(super) fn figures(survey: &Survey, timeline: Timeline) -> Machines {
         offset_s: log.notes.offset as f64 / 1e9,
         drift_ppm: log.notes.drift * 1e6,
     };
+    let silent = |&Lapse { machine, deaf, from, to }: &Lapse| SilentMachine {
+        machine,
+        deaf,
+        at_s: seconds(from) - seconds(timeline.zero),
+        for_s: seconds(to - from),
+    };
     Machines {
         mtu: survey.logs.iter().map(|log| log.mtu).min().unwrap_or(0),
         clock_error: errors.spread(),
@@ -66,6 +84,7 @@ pub(super) fn figures(survey: &Survey, timeline: Timeline) -> Machines {
         fault_onset_doubt: survey.seen.onset_doubt.div_ceil(1_000),
         unrecorded: survey.seen.unrecorded.div_ceil(1_000),
         unexplained_silences: survey.seen.unexplained,
+        fell_silent: survey.seen.lapses.iter().map(silent).collect(),
         each: survey.addresses.iter().zip(&survey.logs).map(machine).collect(),
     }
 }
@@ -127,6 +146,13 @@ impl fmt::Display for Machines {
         if self.fault_onset_doubt > 0 {
             let [onset, lost] = [self.fault_onset_doubt, self.unrecorded].map(Some).map(time);
             writeln!(f, "             faults are timed to {onset}; {lost} of records were lost")?;
+        }
+        for SilentMachine { machine, deaf, at_s, for_s } in &self.fell_silent {
+            let how = if *deaf { "did not hear" } else { "was not heard by" };
+            writeln!(
+                f,
+                "             machine {machine} {how} most others for {for_s:.1} s from {at_s:.1} s, unannounced"
+            )?;
         }
         match self.unexplained_silences {
             0 => Ok(()),

@@ -23,9 +23,9 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::trend::Sample;
 pub use curves::{Curves, FaultSpan, Moment, Tail};
-pub use faults::{Faults, KillsInMoves, Sides};
+pub use faults::{Faults, GivenUp, KillsInMoves, Sides};
 pub use groups::{GroupFigures, Half, Halves, Writes};
-pub use machines::{Machine, Machines};
+pub use machines::{Machine, Machines, SilentMachine};
 pub use overload::Overload;
 use spread::Samples;
 pub use spread::Spread;

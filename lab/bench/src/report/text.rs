@@ -103,6 +103,13 @@ impl Report {
                 "faults       {injected} injected, {hit_a_move} hit a move, {skipped} skipped"
             )?;
         }
+        let super::GivenUp { all, living, after_healing, .. } = self.faults.given_up;
+        if all > 0 {
+            writeln!(
+                f,
+                "             one node gave another up {all} times: {living} with no fault between them, {after_healing} long after one"
+            )?;
+        }
         let super::KillsInMoves { in_flight, sealed, sealed_with_bytes } = self.faults.kills;
         if in_flight.all() > 0 {
             let Sides { sources, targets } = in_flight;

@@ -75,6 +75,8 @@ plan! {
         pub mbit_s: Option<f64>,
         pub loss_percent: Option<f64>,
         pub round_trip_ms: Option<f64>,
+        /// The victims in each zone share one link, whose queues hold this much.
+        pub zone_queue_s: Option<f64>,
         pub rivals: Option<u32>,
     }
 }

@@ -208,6 +208,8 @@ fn slow_link(plan: &FaultPlan) -> Checked {
         plan.loss_percent.is_none_or(|it| (0.0..100.0).contains(&it)),
         "`loss_percent` must be from 0 to under 100"
     );
+    require!(plan.zone_queue_s.is_none() || plan.mbit_s.is_some(), "`zone_queue_s` needs `mbit_s`");
+    not_negative("zone_queue_s", plan.zone_queue_s.unwrap_or(0.0))?;
     not_negative("round_trip_ms", plan.round_trip_ms.unwrap_or(0.0))
 }
 

@@ -21,6 +21,7 @@ use rustix::thread::UnshareFlags;
 use self::filter::Filter;
 pub use self::filter::{Cut, LARGE_PACKET_BYTES_MIN, Traffic};
 pub use self::shaping::Impairment;
+pub(crate) use self::shaping::QUEUEING_USUAL;
 use self::shaping::Shaper;
 use crate::error::FaultError;
 use crate::lock;
@@ -72,8 +73,17 @@ impl Network {
 }
 
 impl Wiring {
-    pub fn impair(&self, node: Ipv4Addr, impairment: Impairment) -> Result<(), FaultError> {
-        lock(self.shaper.as_ref().ok_or(FaultError::NoNetwork)?).impair(node, impairment);
+    pub fn impair(
+        &self,
+        nodes: &[Ipv4Addr],
+        impairment: Impairment,
+        queueing_max: Duration,
+    ) -> Result<(), FaultError> {
+        lock(self.shaper.as_ref().ok_or(FaultError::NoNetwork)?).impair(
+            nodes,
+            impairment,
+            queueing_max,
+        );
         Ok(())
     }
 }

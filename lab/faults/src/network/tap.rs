@@ -169,7 +169,7 @@ mod tests {
     use rustix::net::{AddressFamily, SocketType};
 
     use super::*;
-    use crate::network::{Impairment, Network};
+    use crate::network::{Impairment, Network, QUEUEING_USUAL};
 
     #[test]
     fn packets_between_nodes_arrive_late_and_whole() {
@@ -205,7 +205,7 @@ mod tests {
         let wiring = network.furnish(&block).unwrap();
         let round_trip = Duration::from_millis(10);
         let impairment = Impairment { mbit_s: Some(8.0), loss_percent: 1.0, round_trip };
-        wiring.impair(block.node(1), impairment).unwrap();
+        wiring.impair(&[block.node(1)], impairment, QUEUEING_USUAL).unwrap();
 
         let listener = TcpListener::bind((block.node(1), 0)).unwrap();
         let socket = rustix::net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
