@@ -1,6 +1,6 @@
 # A witness that knows nothing passes for the silence of all
 
-Date: 2027-01-10. **Open.** Nothing here is fixed.
+Date: 2027-01-10. **Cured**, as [the last section](#the-cure) tells. The others are from before that.
 
 ## How it showed
 
@@ -70,3 +70,32 @@ The drivers would have to hold all frames back until the peers have answered. Th
 
 No CPU weight was set. The node's unit holds its users' programs too, so a high weight for the unit would put them ahead of all else on the machine. That needs more care than one setting.
 No weight would have helped in these runs, where the rivals were other nodes in the same cgroup. The lender and the main loop's priority stay, and their worth was not measured.
+
+## The cure
+
+Silence now counts only where somebody was listening and asking. There are two rules, and the datagrams are unchanged.
+
+- **Witnesses that do not keep up say nothing.** A node is *uninformed* when more than six of its peers are stale, some answer has lately taken 600 ms, in the network or in a socket, and either most members are unheard or a missed peer has turned out to live.
+  Until 2.6 s after that it gives nobody up for silence, sends one probe a second, and reports `Unreachable` as ever. A node that is cut off with its own witness gets no slow answer, so its verdicts are on time.
+- **Nobody is given up unasked.** A late node sends its last probes too, unless it is uninformed, and a peer that the budget has passed over has a second to answer.
+
+A witness's own heartbeats also go ahead of its tables. The figures are false losses in 30 s, among 200 simulated meshes that each watch 29. Each row adds to those above it, but for the two that were taken out.
+
+| | 30 ms to send | 60 ms | 120 ms | 3 ms of one shared core |
+| --- | --: | --: | --: | --: |
+| Before, from the table above | 403 | 4,239 | 5,632 | 39 |
+| Most members unheard, and slow answers. Five probes in vain still give a peer up | 5 | 5 | 10 | 27 |
+| Own heartbeats first; and tables that have waited 1.2 s are dropped (taken out) | 217 | 17 | 24 | 27 |
+| A second to answer | 46 | 10 | 28 | 27 |
+| A missed peer that turns up counts too; and answers take turns with tables (taken out) | 19 | 15 | 28 | 0 |
+| No verdict from probes alone, while uninformed | 0 | 0 | 0 | 0 |
+
+Dropping old tables looked like a bound on the backlog. But it turned late news into no news, and left tables that knew just enough to be believed. And probes in vain prove nothing where they may still lie in the asker's own queue.
+
+The same 6 of 10,000 fresh runs of the contract fail before and after, since few of them have seven peers.
+
+What remains:
+
+- A side of a partition whose own answers stay slow reports its lost peers in time, and gives them up only when the answers are quick again.
+- Where every thread waits up to 2 or 3 s for each 20 ms of a core, 0 to 10 peers are given up, in runs whose first such loss comes 5 s after the onset.
+- Witnesses that alone drop to 120 ms a datagram, from one moment to the next, are given up by the hundred. Nobody hears them, and they answer no probe for 2.6 s.

@@ -133,7 +133,7 @@ impl Budget {
 
     /// For the probes that a peer gets just before it is given up, and the one that tells it so.
     pub fn take_last_word(&mut self, now: Time) -> bool {
-        !self.is_late && self.last_words.take(now, TROUBLE.with_more(2 * self.peers))
+        self.last_words.take(now, TROUBLE.with_more(2 * self.peers))
     }
 
     /// For the knocks that find out how far a filter reaches, and a way round it.

@@ -16,11 +16,12 @@ use crate::time::Time;
 #[derive(Default)]
 pub struct SendQueue {
     /// By `Priority`, each with the time at which it was queued.
-    queues: [VecDeque<(Time, NodeId, Datagram)>; 4],
+    queues: [VecDeque<(Time, NodeId, Datagram)>; 5],
 }
 
 enum Priority {
     Heartbeat,
+    Table,
     Answer,
     Probe,
     Knock,
@@ -51,7 +52,7 @@ impl SendQueue {
 
     /// Whether the next is a heartbeat, or something that a witness sends.
     pub fn has_heartbeats(&self) -> bool {
-        !self.queues[Priority::Heartbeat as usize].is_empty()
+        self.queues[..=Priority::Table as usize].iter().any(|it| !it.is_empty())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -62,10 +63,8 @@ impl SendQueue {
 impl Priority {
     fn of(datagram: &Datagram) -> Self {
         match datagram.0 {
-            Body::Heartbeat { .. }
-            | Body::Evidence { .. }
-            | Body::Gossip { .. }
-            | Body::Obituaries { .. } => Self::Heartbeat,
+            Body::Heartbeat { .. } => Self::Heartbeat,
+            Body::Evidence { .. } | Body::Gossip { .. } | Body::Obituaries { .. } => Self::Table,
             Body::Answer { .. } | Body::Knock(Knock { is_back: true, .. }) => Self::Answer,
             Body::Probe { .. } => Self::Probe,
             Body::Knock(_) => Self::Knock,

@@ -146,9 +146,8 @@ fn the_only_node_whose_heartbeat_thread_gets_no_core_is_not_given_up() {
     assert_no_loss(&mut m);
 }
 
-/// An open defect, asserted to fail: witnesses that cannot keep up pass for the silence of those that they speak for.
+/// Witnesses that cannot keep up must not pass for the silence of those that they speak for.
 #[test]
-#[should_panic(expected = "a living node was given up")]
 fn heartbeat_threads_that_all_run_slowly_lose_nobody() {
     let mut m = patient_cluster(200, Limits::GIVE_UP_DEFAULT);
     for (machine, step) in m.machines().flat_map(|it| (1..30).map(move |step| (it, step))) {
