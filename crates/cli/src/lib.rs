@@ -25,6 +25,7 @@ mod switchboard;
 mod users;
 mod web;
 
+use std::ffi::OsString;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser};
@@ -40,19 +41,31 @@ pub use self::lab::Lab;
   driftline run 'ls | sort | wc'     Run a pipeline on it, a stage a node
   driftline ps                       See what runs where
   driftline down                     Stop it")]
-struct Cli {
+struct CliOf<Commands: clap::Subcommand> {
     #[command(flatten)]
     cluster: options::WhichCluster,
     /// The process that started this one as part of a local cluster, and that it must not outlive.
     #[arg(long, global = true, hide = true)]
     supervisor: Option<u32>,
     #[command(subcommand)]
-    command: Option<commands::Command>,
+    command: Option<Commands>,
+}
+
+type Cli = CliOf<commands::Command>;
+
+/// Exits with the help, or with what is wrong.
+fn parse(arguments: &[OsString]) -> Cli {
+    match CliOf::try_parse_from(arguments) {
+        Ok(CliOf { cluster, supervisor, command }) => {
+            Cli { cluster, supervisor, command: command.map(commands::Command::Frequent) }
+        }
+        Err(_) => Cli::parse_from(arguments),
+    }
 }
 
 pub fn main(lab: Lab) -> ExitCode {
     let Cli { cluster, supervisor, command } = match settings::arguments() {
-        Ok(arguments) => Cli::parse_from(arguments),
+        Ok(arguments) => parse(&arguments),
         Err(error) => {
             output::error(&error);
             return ExitCode::from(2);

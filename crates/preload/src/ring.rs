@@ -10,12 +10,11 @@ use core::ptr::null_mut;
 use core::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use core::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32, AtomicU64, AtomicUsize};
 
-use crate::layout::Mark;
 use crate::layout::ring::*;
-use crate::stat::Statx;
+use crate::stat::{Stat, Statx};
 use crate::stdio::{CHAIN, FLAGS, File, Function, Hook, NUMBER, READ_AND_WRITE, TABLE};
 use crate::stdio::{WRITE_POINTER, patch};
-use crate::system::{self, EINTR, PAGE_BYTES, ask_warden, set_errno};
+use crate::system::{self, EINTR, PAGE_BYTES, ask_warden, is_confined, set_errno};
 use crate::{size_limit, symbols};
 
 /// The oracle has passed with these. The sentinel depends on how glibc walks its list of streams.
@@ -46,14 +45,9 @@ const PAID_BYTES: u64 = 64 << 10;
 static OVERFLOW: Hook = Hook::new(3, "_IO_file_overflow");
 static SYNC: Hook = Hook::new(12, "_IO_file_sync");
 static WRITE: Hook = Hook::new(15, "_IO_file_write");
+static STAT: Hook = Hook::new(18, "_IO_file_stat");
 pub static CLOSE: Hook = Hook::new(17, "_IO_file_close");
 
-#[repr(C)]
-struct Confinement(Mark, AtomicU64);
-
-/// The warden sets this before the process enters a sandbox, which may kill it for any call of this file's.
-#[used]
-static CONFINEMENT: Confinement = Confinement(CONFINED_MARK, AtomicU64::new(0));
 static IS_ON: AtomicBool = AtomicBool::new(false);
 /// A page for `Own`, and then the ring.
 static AREA: AtomicPtr<Own> = AtomicPtr::new(null_mut());
@@ -86,8 +80,13 @@ pub fn install() -> Option<()> {
     PROVED_VERSIONS.contains(&version.to_bytes().get(..4)?).then_some(())?;
     let (table, list) = (library.find(b"_IO_file_jumps")?, library.find(b"_IO_list_all")?);
     let (lock, unlock) = (library.find(b"_IO_list_lock")?, library.find(b"_IO_list_unlock")?);
-    let changes: [(&Hook, Function); 4] =
-        [(&OVERFLOW, on_overflow), (&SYNC, on_sync), (&CLOSE, on_close), (&WRITE, on_write)];
+    let changes: [(&Hook, Function); 5] = [
+        (&OVERFLOW, on_overflow),
+        (&SYNC, on_sync),
+        (&CLOSE, on_close),
+        (&WRITE, on_write),
+        (&STAT, on_stat),
+    ];
     patch(library, table, &changes)?;
 
     SENTINEL.0[FLAGS].store(USER_LOCK | UNBUFFERED | NO_READS, Relaxed);
@@ -152,13 +151,16 @@ extern "C" fn on_sync(file: &File, _: usize, _: usize) -> isize {
     file.after_barrier(SYNC.call(file, 0, 0))
 }
 
+/// Stdio asks this before it makes a buffer.
+extern "C" fn on_stat(file: &File, answer: usize, _: usize) -> isize {
+    // SAFETY: it has room for the answer.
+    let is_known = unsafe { Stat::fill_if_stream(answer as *mut Stat, file.word(NUMBER) as i32) };
+    if is_known { 0 } else { STAT.call(file, answer, 0) }
+}
+
 pub extern "C" fn on_close(file: &File, _: usize, _: usize) -> isize {
     let (flushed, closed) = (file.after_barrier(0), CLOSE.call(file, 0, 0));
     if flushed == 0 { closed } else { flushed }
-}
-
-fn is_confined() -> bool {
-    CONFINEMENT.1.load(SeqCst) != 0
 }
 
 fn control(command: u32) -> isize {

@@ -2,6 +2,10 @@
 
 use core::arch::asm;
 use core::ffi::{CStr, c_char};
+use core::sync::atomic::{AtomicU64, Ordering};
+
+use crate::layout::Mark;
+use crate::layout::ring::CONFINED_MARK;
 
 pub const EINTR: i32 = 4;
 pub const EINVAL: i32 = 22;
@@ -17,6 +21,17 @@ pub type Time = [i64; 2];
 unsafe extern "C" {
     safe fn __errno_location() -> *mut i32;
     fn getenv(name: *const c_char) -> *const c_char;
+}
+
+#[repr(C)]
+struct Confinement(Mark, AtomicU64);
+
+/// The warden sets this before the process enters a sandbox, which may kill it for any call that it does not make itself.
+#[used]
+static CONFINEMENT: Confinement = Confinement(CONFINED_MARK, AtomicU64::new(0));
+
+pub fn is_confined() -> bool {
+    CONFINEMENT.1.load(Ordering::SeqCst) != 0
 }
 
 pub fn errno() -> i32 {

@@ -51,9 +51,8 @@ pub enum Command {
     Streams(streams::Args),
     Page(page::Args),
     Events(events::Args),
-    Run(run::Args),
-    Sh(run::sh::Args),
-    Exec(run::exec::Args),
+    #[command(flatten)]
+    Frequent(Frequent),
     Jobs(jobs::Args),
     Attach(attach::Attach),
     Wait(attach::Wait),
@@ -86,15 +85,23 @@ pub enum Command {
     Config(config::Args),
     Completions(manual::Completions),
     Manual(manual::Pages),
-    /// What a node starts as the parent of each unmodified program
-    #[command(name = driftline_stage::WARDEN_ARGUMENT, hide = true)]
-    Warden,
     /// What a node starts to become a user's program
     #[command(name = driftline_node::clients::USHER_ARGUMENT, hide = true)]
     Usher,
     /// What a node leaves behind to hold its doors' sockets until it is started again
     #[command(name = driftline_service::door::HOLDER_ARGUMENT, hide = true)]
     SocketHolder,
+}
+
+// Every start of a stage runs two of these, so they are parsed without building the other commands' flags.
+#[derive(Subcommand)]
+pub enum Frequent {
+    Run(run::Args),
+    Sh(run::sh::Args),
+    Exec(run::exec::Args),
+    /// What a node starts as the parent of each unmodified program
+    #[command(name = driftline_stage::WARDEN_ARGUMENT, hide = true)]
+    Warden,
 }
 
 impl Command {
@@ -111,9 +118,9 @@ impl Command {
             Self::Streams(args) => args.run(&dir()?),
             Self::Page(args) => args.run(&dir()?),
             Self::Events(args) => args.run(&dir()?),
-            Self::Run(args) => args.run(&dir()?),
-            Self::Sh(args) => args.run(cluster),
-            Self::Exec(args) => args.run(cluster),
+            Self::Frequent(Frequent::Run(args)) => args.run(&dir()?),
+            Self::Frequent(Frequent::Sh(args)) => args.run(cluster),
+            Self::Frequent(Frequent::Exec(args)) => args.run(cluster),
             Self::Jobs(args) => args.run(&dir()?),
             Self::Attach(args) => args.run(&dir()?),
             Self::Wait(args) => args.run(&dir()?),
@@ -141,7 +148,7 @@ impl Command {
             Self::Manual(args) => args.run(),
             Self::SocketHolder => Ok(driftline_service::door::hold()?),
             Self::Usher => Ok(driftline_node::clients::usher()?),
-            Self::Warden => Ok(driftline_stage::attend()?),
+            Self::Frequent(Frequent::Warden) => Ok(driftline_stage::attend()?),
         }
     }
 }

@@ -181,13 +181,19 @@ impl Cell {
     /// pipeline it leads neither that nor its session, so it may start either of its own.
     pub fn found_group(&self) -> io::Result<Founder> {
         self.set_last_pid(GROUP - 1);
-        // SAFETY: without a stack this is `fork`, and the process has one thread. A child that ends
+        extern "C" fn end_at_once(_: *mut libc::c_void) -> i32 {
+            0
+        }
+        // There is room for a signal's handler too.
+        let mut stack = Vec::<u128>::with_capacity(4096);
+        let top = stack.spare_capacity_mut().as_mut_ptr_range().end.cast();
+        // It shares our memory, since to copy that and free it again would take most of a millisecond.
+        let flags = libc::CLONE_VM | libc::CLONE_VFORK | libc::CLONE_FILES;
+        // SAFETY: the child touches only that stack, and has ended when this returns. A child that ends
         // without a signal is left alone by the warden's own `wait`.
-        let founder = match unsafe { libc::syscall(libc::SYS_clone, 0, 0, 0, 0, 0) } {
+        let founder = match unsafe { libc::clone(end_at_once, top, flags, std::ptr::null_mut()) } {
             -1 => return Err(io::Error::last_os_error()),
-            // SAFETY: the call takes a number.
-            0 => unsafe { libc::_exit(0) },
-            pid => Founder(Pid::from_raw(pid as i32).expect("it is positive")),
+            pid => Founder(Pid::from_raw(pid).expect("it is positive")),
         };
         rustix::process::setpgid(Some(founder.0), Some(founder.0))?;
         Ok(founder)

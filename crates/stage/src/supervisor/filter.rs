@@ -30,6 +30,8 @@ use driftline_twin::trace::Thread;
 
 const ARCHITECTURE: u32 = if cfg!(target_arch = "aarch64") { 0xc000_00b7 } else { 0xc000_003e };
 
+const SYNC_WAKE_UP: libc::c_ulong = 1;
+
 /// How many filters a program has that has added none, once it has ours.
 static FILTERS: OnceLock<u32> = OnceLock::new();
 
@@ -234,6 +236,12 @@ impl Promise {
         let Some(listener) = self.0.await_message::<u8>()?.1.pop() else { return Ok(None) };
         let ours = std::fs::read_to_string("/proc/self/status")?;
         FILTERS.get_or_init(|| count_in(&ours) + 1);
+        // The caller waits for the warden, so each can take over the other's core, which is faster than to wake
+        // an idle one. Kernels before 6.6 refuse this.
+        // SAFETY: the request takes a number.
+        unsafe {
+            libc::ioctl(listener.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SET_FLAGS, SYNC_WAKE_UP)
+        };
         Ok(Some(Listener(listener)))
     }
 }

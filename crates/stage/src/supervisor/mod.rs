@@ -360,6 +360,11 @@ impl Warden {
 
     /// Returns the program's ends.
     pub(crate) fn plumb(&mut self, plan: &Plan) -> io::Result<Vec<OwnedFd>> {
+        self.plumb_and_keep_roots(plan).inspect(|_| self.plumbing.roots.clear())
+    }
+
+    /// See `Plumbing::roots`.
+    fn plumb_and_keep_roots(&mut self, plan: &Plan) -> io::Result<Vec<OwnedFd>> {
         let hand_over = |ends: &[BorrowedFd]| {
             // If these closed with the node, a read would fail before the program could be killed.
             let inputs =

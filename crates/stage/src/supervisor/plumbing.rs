@@ -39,6 +39,9 @@ pub(crate) struct Plumbing {
     /// A second writer of the input, so that the node's death does not look like its end.
     input_writer: Option<OwnedFd>,
     pub covers: Vec<Cover>,
+    /// Of the file systems that are attached nowhere. Each keeps its stream from ending, but to close one waits for
+    /// every processor, so that is put off until the program has begun.
+    pub roots: Vec<OwnedFd>,
 }
 
 impl Plumbing {
@@ -86,8 +89,9 @@ impl Plumbing {
         {
             let access = if ports[stream].is_input { OFlags::RDONLY } else { OFlags::WRONLY };
             if !is_attached(ports[stream].number) {
-                *program =
+                let file =
                     openat(&program, STREAM_PATH, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+                self.roots.push(std::mem::replace(program, file));
             }
             if ports[stream].is_input {
                 probe_splice(program)?;

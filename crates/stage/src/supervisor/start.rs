@@ -21,7 +21,7 @@ use crate::{Plan, StdinFile};
 
 impl Warden {
     pub(crate) fn start(&mut self, plan: &Plan) -> io::Result<()> {
-        let streams = self.plumb(plan)?;
+        let streams = self.plumb_and_keep_roots(plan)?;
         let founder = self.cell.found_group()?;
         let shared = self.paths.shared().iter().map(PathBuf::as_path);
         self.devices = Devices::of(shared.chain(self.scratch.iter().map(Scratch::path)));
@@ -29,6 +29,7 @@ impl Warden {
         let (ours, theirs) =
             socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let pid = self.spawn_program(plan, founder.0, streams, theirs)?;
+        self.plumbing.roots.clear();
         self.pids.given.last = pid.as_raw_pid();
         self.root = Some(Root { pid, group: founder.0, exited: false });
         if plan.stdin_file.as_ref().is_some_and(|it| it.path != StdinFile::NOTHING) {
