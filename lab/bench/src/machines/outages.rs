@@ -203,15 +203,20 @@ fn take_partitions(
 
 /// In order of time.
 fn lapses(machines: usize, silences: &[(usize, Silence)]) -> Vec<Lapse> {
-    let (mut lapses, most) = (Vec::new(), (machines as i32 - 1) / 2 + 1);
+    let mut lapses = Vec::new();
     for (machine, deaf) in (0..machines).flat_map(|machine| [(machine, false), (machine, true)]) {
-        let own = silences.iter().filter(|it| machine == if deaf { it.0 } else { it.1.peer });
-        let mut steps: Vec<_> = own.flat_map(|(_, it)| [(it.from, 1), (it.to, -1)]).collect();
+        let mut steps = Vec::new();
+        for &(hearer, Silence { peer, from, to }) in silences {
+            let (own, other) = if deaf { (hearer, peer) } else { (peer, hearer) };
+            steps
+                .extend([(from, 1, other), (to, -1, other)].into_iter().filter(|_| own == machine));
+        }
         steps.sort_unstable();
-        let (mut silent, mut since) = (0, None);
-        for (at, step) in steps {
-            silent += step;
-            if silent >= most {
+        // Probes that come late make several silences of one path, which overlap.
+        let (mut silent, mut since) = (vec![0; machines], None);
+        for (at, step, other) in steps {
+            silent[other] += step;
+            if 2 * silent.iter().filter(|&&count| count > 0).count() >= machines {
                 since.get_or_insert(at);
             } else if let Some(from) = since.take() {
                 lapses.push(Lapse { machine, deaf, from, to: at });
@@ -245,7 +250,7 @@ mod tests {
     #[test]
     fn a_machine_that_most_others_do_not_hear_is_named() {
         let silence = |hearer, peer, from, to| (hearer, Silence { peer, from, to });
-        let one_path = [silence(0, 3, 10, 20), silence(3, 0, 10, 20)];
+        let one_path = [silence(0, 3, 10, 20), silence(0, 3, 11, 20), silence(3, 0, 10, 20)];
         assert_eq!(lapses(4, &one_path), []);
         let more = [silence(1, 3, 11, 22), silence(2, 3, 12, 21), silence(3, 2, 15, 30)];
         let unheard = Lapse { machine: 3, deaf: false, from: 11, to: 21 };

@@ -97,12 +97,12 @@ fn given_up(Run { ledger, timeline, .. }: &Run) -> GivenUp {
             figures.unnamed += 1;
             continue;
         };
-        let parted = |it: &&Outage| it.silenced.contains(&node) != it.silenced.contains(&peer);
+        let parted = |it: &Outage| it.silenced.contains(&node) != it.silenced.contains(&peer);
         let begun = ledger.outages.iter().filter(|outage| outage.from <= at);
         // A peer is known only by name, and a run that was killed may be given up at any later time.
         let is_dead = |it: &Outage| it.killed && it.silenced.contains(&peer);
         let end = |it: &Outage| if is_dead(it) { at } else { it.to };
-        let count = match begun.filter(parted).map(end).max() {
+        let count = match begun.filter(|it| parted(it) || is_dead(it)).map(end).max() {
             None => &mut figures.living,
             Some(healed) if healed + CALM_MIN < at => &mut figures.after_healing,
             Some(_) => continue,
