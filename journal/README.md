@@ -43,6 +43,7 @@ Each kind of bug has a file `bug-*.md`. See [the bugs](bugs.md), and [those that
 - [Two verdicts in the core and in the checkers](two-verdicts-in-the-core.md)
 - [The cost of the mesh: resting peers, fewer wake-ups, and its own part in an overload](the-cost-of-the-mesh.md)
 - [Faults on overloaded cores](faults-on-overloaded-cores.md)
+- [The collapse on one machine, with real processes](the-collapse-on-one-machine.md)
 - [The mesh](mesh.md)
 - [Signs of life, sessions and the 4.4-second deadline](signs-of-life.md)
 - [Making the five seconds true](late-errors.md)
