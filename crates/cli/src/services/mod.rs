@@ -78,7 +78,17 @@ pub fn survey_all(dir: &ClusterDir, only: Option<&Key>) -> Result<Survey> {
     unheard.extend(survey::names(&departed));
     let (registered, doubt) =
         match ask_register(dir, here.first(), Request::Registered(only.cloned())) {
-            Ok(registered) => (registered, None),
+            Ok(mut registered) => {
+                let (listed, mut doubt) = (BTreeMap::from_iter(registered.clone()), None);
+                for (key, copies) in replicas.iter().filter(|it| !listed.contains_key(it.0)) {
+                    match put_back(dir, key, copies) {
+                        Ok(desired) => registered.extend(desired.map(|it| (key.clone(), it))),
+                        Err(error) => doubt = Some(error),
+                    }
+                }
+                registered.sort_by(|a, b| a.0.cmp(&b.0));
+                (registered, doubt)
+            }
             Err(error) => {
                 let confirmed = |(key, all): (&Key, &Vec<(String, Replica)>)| {
                     let desired = all.iter().filter(|it| it.1.is_confirmed).map(|it| it.1.desired);
@@ -93,6 +103,18 @@ pub fn survey_all(dir: &ClusterDir, only: Option<&Key>) -> Result<Survey> {
         desired,
     };
     Ok(Survey { services: registered.into_iter().map(service).collect(), unheard, doubt })
+}
+
+/// A register that was lost lacks a service until a node with a copy has put it back. Such a node judges
+/// its copy before it answers, so only its word that there is none counts.
+fn put_back(dir: &ClusterDir, key: &Key, copies: &[(String, Replica)]) -> Result<Option<Desired>> {
+    let living = copies.iter().filter(|(_, it)| it.has_copy && !it.desired.is_removed);
+    let holders = Vec::from_iter(living.map(|it| it.0.clone()));
+    if holders.is_empty() {
+        return Ok(None);
+    }
+    let request = Request::Registered(Some(key.clone()));
+    Ok(call_register_through(dir, || Ok(holders.clone()), request)?.pop().map(|it| it.1))
 }
 
 pub fn find(dir: &ClusterDir, key: &Key) -> Result<Service> {
@@ -117,9 +139,17 @@ pub fn remove(dir: &ClusterDir, key: &Key) -> Result<()> {
 
 /// Makes the request of the register through this machine's nodes in turn, until it has an answer.
 pub fn call_register(dir: &ClusterDir, request: Request) -> Result<Vec<(Key, Desired)>> {
+    call_register_through(dir, || Ok(dir.live_here(ANSWER_WITHIN)?), request)
+}
+
+fn call_register_through(
+    dir: &ClusterDir,
+    nodes: impl Fn() -> Result<Vec<String>>,
+    request: Request,
+) -> Result<Vec<(Key, Desired)>> {
     let (began, mut may_have_changed) = (Instant::now(), false);
     for turn in 0.. {
-        let live = dir.live_here(ANSWER_WITHIN).map_err(anyhow::Error::from);
+        let live = nodes();
         let was_sent = live.is_ok();
         let answer =
             live.and_then(|it| ask_register(dir, it.get(turn % it.len()), request.clone()));
@@ -158,8 +188,11 @@ fn ask_register(
 }
 
 fn change(dir: &ClusterDir, key: &Key, change: impl FnOnce(Desired) -> Desired) -> Result<()> {
-    let registered = call_register(dir, Request::Registered(Some(key.clone())))?.pop();
-    let desired = change(registered.with_context(|| missing(key))?.1);
+    let registered = match call_register(dir, Request::Registered(Some(key.clone())))?.pop() {
+        Some((_, desired)) => Some(desired),
+        None => put_back(dir, key, &replicas(dir, listed_nodes(dir)?, key)?)?,
+    };
+    let desired = change(registered.with_context(|| missing(key))?);
     if key.owner != rustix::process::geteuid().as_raw() {
         check_may_change_anothers(dir).context(UNCHANGED)?;
     }
