@@ -80,3 +80,17 @@ It now has the machine to itself, which lengthens the whole run. That moves wait
 
 `programs` took 835 s and `clients` 636, while the other twelve cores had nothing left to do after about 500. A fifth of the tests of `programs` are named `sockets::`, and those now run on the cores that come free.
 Each test still has a core. More threads than cores might gain more, but starved cores give false failures.
+
+## Three failures by chance, at 223b1314 and f63de307
+
+Each test failed in one or two of about ten whole runs. Only the end of one run's output was kept, so the summary now gives each failed test's reason.
+
+**A service that ran was said not to exist.** That was a wrong answer of the product's. After every member of the arbiter had lost its disk, `service scale` asked the empty register through a node without a copy, before the nodes with one had put the service back.
+A command that finds no such service now asks again through a node that has a copy, if there is one. That node judges its copy before it answers, so no wait is needed. `list` and `show` do the same.
+
+**The recovery after a partition took 11 and 16 s.** Both of those runs were on overloaded cores; the figure of a third failure is lost. In 66 other runs it passed, and the 48 of those that were measured took 0.4 to 2.0 s.
+The figure counts any write that waits half a second as trouble, so one stall near the end fails it. Such stalls cross lanes. While nodes were starved on some cores, daemons on others waited in `kernfs_dop_revalidate`, for the one lock of sysfs and cgroups, and `unshare --net` took over a second.
+The test now runs in the lane that has the machine to itself, with the same workload, seed and limit.
+
+**A large write and a move on a narrow link** failed once, and the reason is lost. **Its cause was not found.** It passed 61 runs of 61: alone, beside the other tests of networks, 30 at once on nine cores, and with all its processes stopped for up to 2 s every few seconds.
+What remains is whatever else runs in its process and on its cores, so it has a lane of its own. That is a guess.

@@ -9,13 +9,12 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import replace
 
 from . import lints
-from .lanes import CORES, Lane, lane_of
+from .lanes import APART, CORES, Lane, lane_of
 from .steps import ROOT, Runner, Step
 from .workspace import Suite, Workspace, built_suite
 
 PARTS = ["lints", "clippy", "untimed", "seeds", *CORES]
 _WHOLE = ["--workspace", "--locked"]
-_SOCKETS = "sockets::"
 _WHEELS = lints.TOOLS / "wheels"
 
 
@@ -110,9 +109,10 @@ def _steps_of_lanes(workspace: Workspace, built: dict[Suite, Step]) -> dict[str,
     for suite, step in sorted(built.items(), key=lambda it: it[0].name):
         if suite.has_deadlines:
             steps[lane_of(suite.target)].append(replace(step, environment=step.environment | offline))
-    whole = steps["programs"]
-    steps["programs"] = [replace(it, command=[*it.command, "--skip", _SOCKETS]) for it in whole]
-    steps["sockets"] = [replace(it, name=f"{it.name} {_SOCKETS}", command=[*it.command, _SOCKETS]) for it in whole]
+    for origin, tests, lane in APART:
+        whole = steps[origin]
+        steps[origin] = [replace(it, command=[*it.command, "--skip", tests]) for it in whole]
+        steps[lane] += [replace(it, name=f"{it.name} {tests}", command=[*it.command, tests]) for it in whole]
     binary = {"DRIFTLINE": str(workspace.target / "debug/driftline")}
     plots = ["mid-move-crash", "partition", "drain-bystander"]
     steps["audit"].append(Step("audit", ["scripts/audit", "--plots", *plots], binary))

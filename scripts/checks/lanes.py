@@ -17,11 +17,22 @@ CORES = {
     "rehearsal": 4,
     "daemons": 4,
     "rest": 4,
-    # Those tests of `programs` have a lane of their own, to use the cores that shorter lanes leave.
     "sockets": 8,
+    "narrow": 2,
     # It times every move and call of a whole cluster under faults, so on up to 32 cores it runs alone.
     "audit": 32,
 }
+
+# Tests that leave their binary's lane for another: the lane that they leave, what their names contain, and
+# the lane that they join.
+APART = [
+    # They use the cores that shorter lanes leave.
+    ("programs", "sockets::", "sockets"),
+    # For two minutes its wire is a thread of the test's own process.
+    ("clients", "networks::a_large_write_and_a_move_share_a_narrow_link", "narrow"),
+    # One stall of half a second fails it, and lanes share the kernel's locks.
+    ("benches", "campaigns::service_is_back_within_five_seconds_of_healing", "audit"),
+]
 
 
 @dataclass(frozen=True)

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shlex
 import signal
 import subprocess
@@ -32,6 +33,7 @@ class Result:
     began: float
     ended: float
     failed_tests: list[str]
+    reasons: list[str]
 
 
 class Runner:
@@ -66,7 +68,7 @@ class Runner:
 
     def record(self, name: str, passed: bool, began: float, output: str) -> bool:
         failed = [line.split()[1] for line in output.splitlines() if _is_failed_test(line)]
-        result = Result(name, passed, began, time.monotonic(), failed)
+        result = Result(name, passed, began, time.monotonic(), failed, _reasons(output))
         with self._lock:
             self.results.append(result)
             heading = f"==> {name}: {_verdict(result)} after {result.ended - began:.0f} s"
@@ -89,6 +91,8 @@ class Runner:
             print(f"{it.began - start:5.0f} s {it.ended - it.began:5.0f} s  {_verdict(it):6}  {it.name}")
             for test in it.failed_tests if not it.passed else ():
                 print(f"{'':29}{test}")
+            for reason in it.reasons if not it.passed else ():
+                print(f"{'':29}panicked {reason}")
         failed = sum(not it.passed for it in self.results)
         print(f"{failed} of {len(self.results)} steps failed, in {time.monotonic() - start:.0f} s")
         return not failed
@@ -119,6 +123,13 @@ class Runner:
 
 def _is_failed_test(line: str) -> bool:
     return line.startswith("test ") and line.endswith("... FAILED")
+
+
+def _reasons(output: str) -> list[str]:
+    """Why each test failed, for the summary, since a log's end is often all that is kept."""
+    reports = re.findall(r"^---- .+? ----$(.*?)(?=^---- |^failures:)", output, re.MULTILINE | re.DOTALL)
+    said = (it.split("stack backtrace:")[0].rpartition("panicked")[2] for it in reports)
+    return [" ".join(it.split())[:900] for it in said]
 
 
 def _verdict(result: Result) -> str:

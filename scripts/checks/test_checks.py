@@ -20,6 +20,16 @@ class Steps(unittest.TestCase):
         self.assertEqual([(it.passed, it.failed_tests) for it in runner.results], [(False, ["a::b"]), (True, [])])
         self.assertFalse(runner.summarize())
 
+    def test_the_summary_has_why_a_test_failed_and_no_panic_that_was_meant(self):
+        output = (
+            "thread 'a' panicked at a.rs:1:1:\nmeant\n\nfailures:\n\n"
+            "---- b stdout ----\nnoise\nthread 'b' panicked at b.rs:2:2:\nit hangs\nstack backtrace:\n 0: b\n\n"
+            "failures:\n    b\n"
+        )
+        runner = Runner()
+        runner.record("bad", False, 0, output)
+        self.assertEqual(runner.results[0].reasons, ["at b.rs:2:2: it hangs"])
+
     def test_a_step_that_is_killed_or_cannot_start_fails(self):
         self.assertFalse(Runner().run(Step("killed", ["sh", "-c", "kill -9 $$"])))
         self.assertFalse(Runner().run(Step("missing", ["/no/such/program"])))
