@@ -8,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::sandbox::{Sandbox, eventually, text};
 
@@ -165,6 +165,16 @@ fn config_check_finds_two_listeners_at_one_port() {
     sandbox.fails("config check wrong.toml", 1, &["listen", "same port as metrics"]);
 }
 
+fn queries_as_rules(dashboard: &str) -> String {
+    let dashboard: Value =
+        serde_json::from_str(&dashboard.replace("$__rate_interval", "1m")).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap();
+    let queries = panels.iter().flat_map(|it| it["targets"].as_array().unwrap());
+    let rule = |(at, it): (_, &Value)| json!({ "record": format!("q{at}"), "expr": it["expr"] });
+    let rules = Vec::from_iter(queries.enumerate().map(rule));
+    json!({ "groups": [{ "name": "dashboard", "rules": rules }] }).to_string()
+}
+
 #[test]
 fn promtool_accepts_the_metrics_and_they_count() {
     let service = Service::start("", &[]);
@@ -183,13 +193,18 @@ fn promtool_accepts_the_metrics_and_they_count() {
     let metrics = service.get("/metrics").1;
     accepts("promtool check metrics", &metrics);
     accepts("promtool check rules ../../deploy/alerts.yml", "");
+    let dashboard = include_str!("../../../../deploy/dashboard.json");
+    service.sandbox.write("queries.yml", &queries_as_rules(dashboard));
+    accepts(&format!("promtool check rules {}/queries.yml", service.sandbox.path().display()), "");
     let told = [
+        dashboard,
         include_str!("../../../../deploy/alerts.yml"),
         include_str!("../../../../docs/monitoring.md"),
     ]
     .concat();
     let words = told.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
     for name in words.filter(|word| word.starts_with("driftline_")) {
+        let name = name.strip_suffix("_bucket").unwrap_or(name);
         let of_a_member = include_str!("../../src/monitor/arbiter.rs")
             .contains(&format!("\"{}\",", &name["driftline_".len()..]));
         assert!(of_a_member || metrics.contains(&format!("# TYPE {name} ")), "there is no {name}");
