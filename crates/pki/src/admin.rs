@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use rustls::crypto::ring::sign::any_supported_type;
+use rustls::crypto::aws_lc_rs::sign::any_supported_type;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
@@ -60,7 +60,7 @@ impl AdminProof {
         let chain = [CertificateDer::from(&self.certificate[..])];
         let is_signed = |it: EndEntityCert| {
             let statement = statement(node, self.made_at);
-            it.verify_signature(webpki::ring::ED25519, &statement, &self.signature).is_ok()
+            it.verify_signature(webpki::aws_lc_rs::ED25519, &statement, &self.signature).is_ok()
         };
         if !certifies(&chain[0], ADMINISTRATOR) {
             Err("its certificate is not an administrator's")

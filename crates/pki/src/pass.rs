@@ -5,8 +5,7 @@
 
 use std::sync::Arc;
 
-use ring::rand::SystemRandom;
-use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
 use rustls::client::Resumption;
 use rustls::pki_types::{CertificateDer, UnixTime};
 use rustls::server::NoServerSessionStorage;
@@ -50,8 +49,7 @@ pub struct IssuedPass {
 
 impl HolderKey {
     pub fn generate() -> Result<Self, Error> {
-        let document = Ed25519KeyPair::generate_pkcs8(&SystemRandom::new()).map_err(unusable)?;
-        Ed25519KeyPair::from_pkcs8(document.as_ref()).map(Self).map_err(unusable)
+        Ed25519KeyPair::generate().map(Self).map_err(unusable)
     }
 
     pub fn public_key(&self) -> PublicKey {

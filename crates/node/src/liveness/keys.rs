@@ -13,17 +13,17 @@ use std::collections::hash_map;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use aws_lc_rs::hkdf;
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
 use driftline_mesh::{Datagram, Statement};
-use ring::hkdf;
 use rustc_hash::FxHashMap;
 use siphasher::sip128::SipHasher24;
 use subtle::ConstantTimeEq;
-use x25519_dalek::{PublicKey, StaticSecret};
 
 use super::datagrams::Batch;
 use super::from_mesh;
+use crate::crypto::KeyPair;
 
 /// Three sockets share the port, and the kernel chooses one by the first byte. Channels have that with its top bit
 /// set, and each kind here is the number of its socket.
@@ -40,7 +40,7 @@ const TCP_NUMBERS_KEPT: usize = 64;
 
 pub(crate) struct Keys {
     pub(super) me: NodeId,
-    secret: StaticSecret,
+    secret: KeyPair,
     nodes: FxHashMap<NodeId, Arc<Entry>>,
     /// A key takes tens of microseconds to derive, so that waits until it is needed.
     pairs: FxHashMap<NodeId, Pair>,
@@ -92,11 +92,11 @@ impl Pair {
 impl Keys {
     pub fn new(me: NodeId, secret: [u8; 32]) -> Self {
         let (nodes, pairs) = Default::default();
-        Self { me, secret: secret.into(), nodes, pairs, sent: 0 }
+        Self { me, secret: KeyPair::new(secret), nodes, pairs, sent: 0 }
     }
 
     pub fn public_key(&self) -> [u8; 32] {
-        PublicKey::from(&self.secret).to_bytes()
+        self.secret.public
     }
 
     /// Learns of a node, or forgets it.
@@ -187,8 +187,8 @@ impl Keys {
             hash_map::Entry::Occupied(known) => known.into_mut(),
             hash_map::Entry::Vacant(vacant) => {
                 let entry = self.nodes.get(&node)?.clone();
-                let shared = self.secret.diffie_hellman(&entry.sign_key.into());
-                let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(shared.as_bytes());
+                let shared = self.secret.agree(&entry.sign_key)?;
+                let secret = hkdf::Salt::new(hkdf::HKDF_SHA256, &[]).extract(&shared);
                 let mut key = [0; 32];
                 let expanded = secret.expand(&[b"driftline heartbeats"], hkdf::HKDF_SHA256);
                 expanded.ok()?.fill(&mut key).ok()?;

@@ -11,7 +11,6 @@ use std::time::{Duration, Instant};
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
 use driftline_transport::PACKET_BYTES_MIN;
-use ring::rand::{self, SystemRandom};
 use rustc_hash::FxHashMap;
 
 use super::header::{ChannelId, Header, Kind, Preface, read_words};
@@ -135,7 +134,5 @@ impl Dials {
 }
 
 fn draw_id() -> io::Result<ChannelId> {
-    let drawn = rand::generate(&SystemRandom::new());
-    let drawn = drawn.map_err(|_| io::Error::other("no source of random numbers"))?;
-    Ok(ChannelId(u64::from_le_bytes(drawn.expose())))
+    Ok(ChannelId(u64::from_le_bytes(crate::crypto::random()?)))
 }

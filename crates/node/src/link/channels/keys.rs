@@ -7,17 +7,17 @@
 //! Noise leaves two replays to its user. The transport rejects a packet that has come before, and
 //! `Keyring` rejects a hello unless its serial number is above any that has opened a channel.
 //!
-//! Packets are Noise's transport messages. `snow` would copy each one, so `ring` seals them in place.
+//! Packets are Noise's transport messages. `snow` would copy each one, so AWS-LC seals them in place.
 
 pub(super) mod fuzzing;
 
 use std::cell::RefCell;
 
+use aws_lc_rs::aead::{Aad, LessSafeKey};
 use driftline_arbiter::Entry;
 use driftline_core::NodeId;
 use driftline_mesh::Epoch;
 use driftline_pki::Endorsement;
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use rustc_hash::FxHashMap;
 use rustls::pki_types::CertificateDer;
 use serde::de::DeserializeOwned;
@@ -26,6 +26,7 @@ use snow::{Builder, HandshakeState};
 use subtle::ConstantTimeEq;
 
 use super::header::{ChannelId, Header, Kind, Preface};
+use super::primitives::{Primitives, expand, nonce};
 use crate::link::fault::Fault;
 use crate::link::handshake::Introduction;
 
@@ -148,7 +149,9 @@ impl Keyring {
     }
 
     fn builder<'a>(&'a self, prologue: &'a [u8]) -> Result<Builder<'a>, snow::Error> {
-        Builder::new(PATTERN.parse()?).local_private_key(&self.secret)?.prologue(prologue)
+        Builder::with_resolver(PATTERN.parse()?, Box::new(Primitives))
+            .local_private_key(&self.secret)?
+            .prologue(prologue)
     }
 
     fn terms(&self, us: &Introduction, packet_bytes: usize) -> Terms {
@@ -231,10 +234,7 @@ impl Key {
         }
         LAST.with_borrow_mut(|last| match last {
             Some((key, expanded)) if key.halves().ct_eq(&self.halves()).into() => work(expanded),
-            _ => {
-                let key = UnboundKey::new(&AES_256_GCM, &self.0).expect("it has 256 bits");
-                work(&last.insert((Self(self.0), LessSafeKey::new(key))).1)
-            }
+            _ => work(&last.insert((Self(self.0), expand(&self.0))).1),
         })
     }
 
@@ -242,12 +242,6 @@ impl Key {
     fn halves(&self) -> [u128; 2] {
         [0, 1].map(|half| u128::from_ne_bytes(self.0.as_chunks().0[half]))
     }
-}
-
-fn nonce(number: u64) -> Nonce {
-    let mut bytes = [0; NONCE_LEN];
-    bytes[NONCE_LEN - size_of::<u64>()..].copy_from_slice(&number.to_be_bytes());
-    Nonce::assume_unique_for_key(bytes)
 }
 
 fn prologue(channel: ChannelId, preface: Preface) -> Vec<u8> {
@@ -290,9 +284,11 @@ mod tests {
 
     /// The dialler's side and the answerer's.
     fn finished_handshake() -> [HandshakeState; 2] {
-        let builder = || Builder::new("Noise_NN_25519_AESGCM_SHA256".parse().unwrap());
-        let mut dialler = builder().build_initiator().unwrap();
-        let mut answerer = builder().build_responder().unwrap();
+        let pattern = || "Noise_NN_25519_AESGCM_SHA256".parse().unwrap();
+        let mut dialler =
+            Builder::with_resolver(pattern(), Box::new(Primitives)).build_initiator().unwrap();
+        // This side has `snow`'s own primitives, which share no code with ours.
+        let mut answerer = Builder::new(pattern()).build_responder().unwrap();
         read::<()>(&mut answerer, &write(&mut dialler, &()).unwrap()).unwrap();
         read::<()>(&mut dialler, &write(&mut answerer, &()).unwrap()).unwrap();
         [dialler, answerer]

@@ -9,6 +9,7 @@ mod goodbyes;
 mod header;
 mod keys;
 mod port;
+mod primitives;
 
 use std::io;
 use std::net::SocketAddr;
