@@ -1,5 +1,6 @@
 //! The system calls that no safe wrapper among our dependencies offers. All `unsafe` is here.
 
+mod cache;
 mod heap;
 mod last_datagrams;
 mod stack;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use rustix::process::Pid;
 use socket2::SockAddr;
 
+pub(crate) use self::cache::{prefetch, prefetch_bytes};
 pub(crate) use self::heap::{keep_freed_memory, return_freed_memory};
 pub(crate) use self::last_datagrams::LastDatagrams;
 pub(crate) use self::stack::last_stack_of;

@@ -29,4 +29,4 @@ mod window;
 
 pub use driver::{Backlog, Event, Limits, Opening, Priority, Rejected, Source, Stats, Transmit};
 pub use limits::{PACKET_BYTES_MAX, PACKET_BYTES_MIN};
-pub use transport::Transport;
+pub use transport::{Slot, Transport};

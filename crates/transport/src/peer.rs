@@ -9,9 +9,13 @@ use crate::driver::{Event, Priority};
 use crate::retry::Retry;
 use crate::schedule::Urgency;
 
+#[allow(
+    clippy::large_enum_variant,
+    reason = "nearly all are open, and a box would be another cache miss"
+)]
 pub(crate) enum Peer {
     Dialling(Dial),
-    Open(Box<Channel>),
+    Open(Channel),
     /// A goodbye waits for the budget.
     Leaving,
 }

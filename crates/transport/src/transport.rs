@@ -3,8 +3,7 @@
 use std::collections::VecDeque;
 
 use driftline_mesh::{NodeId, Time};
-use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::FxHashMap;
 
 use crate::budget::{Budget, Class};
 use crate::channel::{Channel, Permit, Shared};
@@ -18,8 +17,10 @@ use crate::share::RUN_PACKETS;
 /// A channel that has sent this much goes to the back. It is what the kernel takes in one call.
 const TURN_BYTES: usize = 64 << 10;
 
-pub struct Transport {
-    peers: IndexMap<NodeId, (Peer, Booking), FxBuildHasher>,
+/// `T` is what the driver attaches to each channel, such as its keys.
+pub struct Transport<T = ()> {
+    /// Nothing goes through it in its order, so a seed replays.
+    peers: FxHashMap<NodeId, Box<Slot<T>>>,
     shared: Shared,
     timers: Schedule,
     /// For each class, the peers that wait for its part of the budget.
@@ -33,6 +34,14 @@ pub struct Transport {
     crossed: VecDeque<NodeId>,
     events: VecDeque<Event>,
     overrun_told: Time,
+}
+
+/// All that is kept for one peer. It is one piece of memory, since a packet finds it in no cache.
+pub struct Slot<T> {
+    state: Peer,
+    booking: Booking,
+    /// Set while the channel is open.
+    pub attached: Option<T>,
 }
 
 /// Where a peer stands in the budget and in the schedules.
@@ -56,10 +65,17 @@ impl Booking {
 }
 
 impl Transport {
+    /// As `open_with`, for a driver that attaches nothing.
+    pub fn open(&mut self, now: Time, peer: NodeId, opening: Opening) {
+        self.open_with(now, peer, opening, ());
+    }
+}
+
+impl<T> Transport<T> {
     pub fn new(limits: Limits) -> Self {
         let (budget, pool) = (Budget::new(limits.members), Pool::new(limits));
         Self {
-            peers: IndexMap::default(),
+            peers: FxHashMap::default(),
             shared: Shared { budget, pool, stats: Stats::default() },
             timers: Schedule::default(),
             lines: Default::default(),
@@ -79,7 +95,7 @@ impl Transport {
 
     /// Asks for hellos to be sent until `open` or `close`, in place of any channel to the peer.
     pub fn dial(&mut self, now: Time, peer: NodeId) {
-        self.replace(now, peer, Peer::Dialling(Dial::default()));
+        self.replace(now, peer, Peer::Dialling(Dial::default()), None);
     }
 
     /// The peer's hello has been refused, because this node's dial is the one that stands. If that is
@@ -89,25 +105,33 @@ impl Transport {
     }
 
     /// Begins a channel, in place of any dial or other channel to the peer.
-    pub fn open(&mut self, now: Time, peer: NodeId, opening: Opening) {
+    pub fn open_with(&mut self, now: Time, peer: NodeId, opening: Opening, attached: T) {
         let mut channel = Channel::new(now, peer, opening, &self.shared);
         if let Some(sent) = opening.hello_sent {
-            let lost = match self.peers.get(&peer) {
-                Some((Peer::Dialling(dial), _)) => dial.lost(sent),
+            let lost = match self.peers.get(&peer).map(|slot| &slot.state) {
+                Some(Peer::Dialling(dial)) => dial.lost(sent),
                 _ => 0,
             };
             channel.on_welcome(now, sent, opening.hello_held, lost, &mut self.shared.budget);
         }
-        self.replace(now, peer, Peer::Open(Box::new(channel)));
+        self.replace(now, peer, Peer::Open(channel), Some(attached));
+    }
+
+    pub fn slot(&mut self, peer: NodeId) -> Option<&mut Slot<T>> {
+        self.peers.get_mut(&peer).map(Box::as_mut)
+    }
+
+    pub fn attached(&self, peer: NodeId) -> Option<&T> {
+        self.peers.get(&peer)?.attached.as_ref()
     }
 
     /// Forgets the peer, and the events about it that have not been polled.
     pub fn close(&mut self, peer: NodeId) {
-        let Some((state, booking)) = self.peers.swap_remove(&peer) else { return };
-        if let Peer::Open(mut channel) = state {
+        let Some(mut slot) = self.peers.remove(&peer) else { return };
+        if let Peer::Open(channel) = &mut slot.state {
             channel.close(&mut self.shared.pool);
         }
-        self.rebook(peer, booking, Booking::NONE);
+        self.rebook(peer, slot.booking, Booking::NONE);
         self.events.retain(|event| match *event {
             Event::Stalled { peer: it, .. } | Event::Flowing(it) | Event::Unanswered(it) => {
                 it != peer
@@ -118,12 +142,12 @@ impl Transport {
 
     /// Closes, and asks for one goodbye to be sent, unless the peer is dialled or opened before that.
     pub fn say_goodbye(&mut self, now: Time, peer: NodeId) {
-        self.replace(now, peer, Peer::Leaving);
+        self.replace(now, peer, Peer::Leaving, None);
     }
 
     /// The driver has this much for the peer in all. It is ignored unless the channel is open.
     pub fn offer(&mut self, now: Time, peer: NodeId, backlog: Backlog) {
-        if let Some((Peer::Open(channel), _)) = self.peers.get_mut(&peer) {
+        if let Some(Slot { state: Peer::Open(channel), .. }) = self.slot(peer) {
             channel.offer(backlog);
             self.settle(now, peer);
         }
@@ -138,8 +162,8 @@ impl Transport {
         packet: &[u8],
         deliver: impl FnMut(&[u8]),
     ) -> Result<(), Rejected> {
-        let outcome = match self.peers.get_mut(&peer) {
-            Some((Peer::Open(channel), _)) => {
+        let outcome = match self.peers.get_mut(&peer).map(|slot| &mut slot.state) {
+            Some(Peer::Open(channel)) => {
                 channel.on_packet((now, arrived.min(now)), packet, &mut self.shared, deliver)
             }
             _ => Err(Rejected::NoChannel),
@@ -197,8 +221,8 @@ impl Transport {
     /// How many bytes the channel has pulled, and does not know to have arrived. A reply stays among
     /// them until the peer next sends anything.
     pub fn unacknowledged_bytes(&self, peer: NodeId) -> usize {
-        match self.peers.get(&peer) {
-            Some((Peer::Open(channel), _)) => channel.unacknowledged_bytes(),
+        match self.peers.get(&peer).map(|slot| &slot.state) {
+            Some(Peer::Open(channel)) => channel.unacknowledged_bytes(),
             _ => 0,
         }
     }
@@ -214,7 +238,8 @@ impl Transport {
     fn on_time(&mut self, now: Time) {
         self.shared.budget.debit(now, 0);
         while let Some((_, peer)) = self.timers.first().filter(|&(due, _)| due <= now) {
-            let (state, booking) = &mut self.peers[&peer];
+            let Slot { state, booking, .. } =
+                &mut **self.peers.get_mut(&peer).expect("a timer ends with its peer");
             if state.on_time(now) {
                 self.shared.stats.timeouts += 1;
                 self.shared.budget.on_timeout(booking.class);
@@ -226,7 +251,7 @@ impl Transport {
     /// The peer that may send now, and how many packets it may send after that one.
     fn next_turn(&mut self, now: Time) -> Option<(NodeId, u32)> {
         if let Some((peer, left @ 1..)) = self.run.take()
-            && self.peers.get(&peer).is_some_and(|(_, booking)| booking.turn.is_some())
+            && self.peers.get(&peer).is_some_and(|slot| slot.booking.turn.is_some())
         {
             return Some((peer, left - 1));
         }
@@ -242,7 +267,8 @@ impl Transport {
         let line = Some(&self.lines[class as usize]).filter(|line| !line.is_empty())?;
         let budget = &self.shared.budget;
         budget.opens_at(class, 0)?;
-        let opens_at = |peer| Some((budget.opens_at(class, self.peers[&peer].1.places)?, peer));
+        let opens_at =
+            |peer| Some((budget.opens_at(class, self.peers[&peer].booking.places)?, peer));
         line.peers().find_map(opens_at)
     }
 
@@ -254,7 +280,8 @@ impl Transport {
         source: &mut impl Source,
         into: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        let (state, Booking { class, turn, .. }) = &mut self.peers[&peer];
+        let Slot { state, booking: Booking { class, turn, .. }, .. } =
+            &mut **self.peers.get_mut(&peer)?;
         let (class, turn) =
             (*class, turn.as_mut().expect("only a peer that waits is given a turn"));
         let transmit = match state {
@@ -306,7 +333,7 @@ impl Transport {
         source: &mut impl Source,
         into: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        let (Peer::Open(channel), _) = self.peers.get_mut(&peer)? else { return None };
+        let Peer::Open(channel) = &mut self.peers.get_mut(&peer)?.state else { return None };
         if channel.may_reply() {
             channel.pull(now, source);
         }
@@ -318,22 +345,24 @@ impl Transport {
     }
 
     fn answer_hello(&mut self, now: Time, peer: NodeId) -> Option<Transmit> {
-        let (Peer::Dialling(dial), _) = self.peers.get_mut(&peer)? else { return None };
+        let Peer::Dialling(dial) = &mut self.peers.get_mut(&peer)?.state else { return None };
         dial.on_crossed().then(|| {
             dial.on_sent(now, &self.shared.budget);
             Transmit::Hello(peer)
         })
     }
 
-    fn replace(&mut self, now: Time, peer: NodeId, state: Peer) {
+    fn replace(&mut self, now: Time, peer: NodeId, state: Peer, attached: Option<T>) {
         self.close(peer);
-        self.peers.insert(peer, (state, Booking::NONE));
+        self.peers.insert(peer, Box::new(Slot { state, booking: Booking::NONE, attached }));
         self.settle(now, peer);
     }
 
     /// Brings the budget, the schedules and the events up to date with whatever has changed for the peer.
     fn settle(&mut self, now: Time, peer: NodeId) {
-        let Some((state, booking)) = self.peers.get_mut(&peer) else { return };
+        let Some(Slot { state, booking, .. }) = self.peers.get_mut(&peer).map(Box::as_mut) else {
+            return;
+        };
         self.events.extend(state.poll_event(now, peer));
         if let Peer::Open(channel) = state {
             if channel.may_reply() && self.replies.back() != Some(&peer) {

@@ -11,6 +11,7 @@ use tracing::debug;
 use super::channels::{Call, Greeted, Heard};
 use super::fault::Fault;
 use super::handshake::{Errand, Offer};
+use super::pieces::Reassembly;
 use super::session::TURN_BYTES;
 use super::{Candidate, Carrier, Link, Links, Open, decode};
 use crate::liveness::{from_mesh, to_mesh};
@@ -18,8 +19,6 @@ use crate::peers::Peers;
 
 /// About what TCP's and TLS's handshakes and the greetings take, in both directions.
 const PACKETS_OF_A_TCP_DIAL: u64 = 10;
-/// AES-GCM's margin of safety shrinks as one key seals more, so a link starts afresh after this much.
-const SEALED_BYTES_MAX: u64 = 1 << 38;
 
 struct Queues<'a>(&'a mut FxHashMap<NodeId, Link>);
 
@@ -54,10 +53,15 @@ impl Links {
                 if let Some(Open { carrier: Carrier::Channel(reassembly), .. }) = open
                     && ended.iter().all(|&(peer, _)| peer != from)
                 {
-                    let fed = reassembly.feed(bytes, &mut |frame| {
-                        self.inputs.push_back(decode(from, frame)?);
-                        Ok(())
-                    });
+                    let mut fresh = Reassembly::default();
+                    let fed =
+                        reassembly.as_deref_mut().unwrap_or(&mut fresh).feed(bytes, &mut |frame| {
+                            self.inputs.push_back(decode(from, frame)?);
+                            Ok(())
+                        });
+                    if !fresh.is_empty() {
+                        *reassembly = Some(Box::new(fresh));
+                    }
                     ended.extend(fed.err().map(|fault| (from, fault)));
                     senders.extend((senders.last() != Some(&from)).then_some(from));
                 }
@@ -118,7 +122,7 @@ impl Links {
     }
 
     pub fn retire_worn_keys(&mut self) {
-        for peer in self.channels.worn(SEALED_BYTES_MAX) {
+        for peer in self.channels.worn() {
             self.on_broken(peer, &Fault::Stale);
         }
     }

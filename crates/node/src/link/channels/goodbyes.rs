@@ -23,7 +23,6 @@ type Goodbye = (SocketAddr, Box<[u8]>);
 
 pub(super) struct Goodbyes {
     wills: LastDatagrams,
-    open: FxHashMap<u64, Goodbye>,
     /// The newer and the older.
     closed: [FxHashMap<u64, Goodbye>; 2],
 }
@@ -31,24 +30,19 @@ pub(super) struct Goodbyes {
 impl Goodbyes {
     /// The wills of the open channels are sent from `ip` when this is dropped, or the daemon dies.
     pub fn start(ip: IpAddr) -> io::Result<Self> {
-        Ok(Self {
-            wills: LastDatagrams::start(ip)?,
-            open: Default::default(),
-            closed: Default::default(),
-        })
+        Ok(Self { wills: LastDatagrams::start(ip)?, closed: Default::default() })
     }
 
-    pub fn on_opened(&mut self, channel: ChannelId, [goodbye, will]: [Goodbye; 2]) {
-        self.open.insert(channel.0, goodbye);
+    pub fn on_opened(&mut self, channel: ChannelId, will: Goodbye) {
         self.wills.table().insert(channel.0, will);
     }
 
-    pub fn on_closed(&mut self, channel: ChannelId) {
+    pub fn on_closed(&mut self, channel: ChannelId, goodbye: Goodbye) {
         if self.closed[0].len() >= CLOSED_MAX {
             self.closed[1] = std::mem::take(&mut self.closed[0]);
         }
         self.wills.table().remove(&channel.0);
-        self.closed[0].extend(self.open.remove_entry(&channel.0));
+        self.closed[0].insert(channel.0, goodbye);
     }
 
     pub fn of_closed(&self, channel: ChannelId) -> Option<&Goodbye> {
@@ -71,9 +65,9 @@ mod tests {
     fn two_channels(to: SocketAddr) -> Goodbyes {
         let mut goodbyes = Goodbyes::start(to.ip()).unwrap();
         for id in [1, 2] {
-            goodbyes.on_opened(ChannelId(id.into()), [0, id].map(|it| (to, [it].into())));
+            goodbyes.on_opened(ChannelId(id.into()), (to, [id].into()));
         }
-        goodbyes.on_closed(ChannelId(1));
+        goodbyes.on_closed(ChannelId(1), (to, [0].into()));
         goodbyes
     }
 

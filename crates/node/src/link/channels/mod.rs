@@ -22,7 +22,7 @@ use driftline_transport::{
     Backlog, Event, Limits, Opening, PACKET_BYTES_MAX, PACKET_BYTES_MIN, Rejected, Source,
     Transmit, Transport,
 };
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustls::pki_types::CertificateDer;
 use tracing::debug;
 
@@ -40,24 +40,29 @@ use super::handshake::Introduction;
 use crate::control::ChannelUsage;
 use crate::liveness::{from_mesh, to_mesh};
 use crate::peers::Peers;
+use crate::sys;
 
 /// After this much the loop does its other work, and then comes back to send more.
 const TURN_BYTES: usize = 256 << 10;
 /// A small packet costs about as much time as this many bytes.
 const PACKET_COST_BYTES: usize = 1 << 10;
+/// AES-GCM's margin of safety shrinks as one key seals more, so a link starts afresh after this much.
+const SEALED_BYTES_MAX: u64 = 1 << 38;
 
 pub(super) struct Channels {
     /// `None` only while its datagrams are being taken in.
     intake: Option<Intake>,
     port: Port,
-    transport: Transport,
+    transport: Transport<Channel>,
     /// When the mesh's clock began, which the transport shares.
     origin: Instant,
     keyring: Keyring,
     dials: Dials,
     callers: Callers,
-    open: FxHashMap<NodeId, Box<Channel>>,
+    /// Of the open channels.
     owners: FxHashMap<ChannelId, NodeId>,
+    /// The peers whose channels have sealed `SEALED_BYTES_MAX`.
+    worn: FxHashSet<NodeId>,
     goodbyes: Goodbyes,
     /// The channels whose goodbyes wait for the budget.
     leaving: FxHashMap<NodeId, ChannelId>,
@@ -105,6 +110,15 @@ pub(super) enum Heard<'a> {
     Welcome(Box<Greeted>),
 }
 
+impl Channel {
+    /// A datagram that is sent when the channel is gone, and its receiver.
+    fn seal_goodbye(&mut self, packet: &[u8]) -> (SocketAddr, Box<[u8]>) {
+        let mut sealed = Vec::with_capacity(SEAL_BYTES + packet.len());
+        self.keys.seal(packet, &mut sealed);
+        (self.address, sealed.into())
+    }
+}
+
 impl Candidate {
     pub fn chain(&self) -> &[CertificateDer<'static>] {
         &self.channel.keys.chain
@@ -123,8 +137,8 @@ impl Channels {
             keyring: Keyring::new(secret),
             dials: Dials::default(),
             callers: Callers::default(),
-            open: FxHashMap::default(),
             owners: FxHashMap::default(),
+            worn: FxHashSet::default(),
             goodbyes,
             leaving: FxHashMap::default(),
             has_more_to_send: false,
@@ -175,28 +189,22 @@ impl Channels {
         self.forget(peer);
         self.keyring.spend(peer, &channel.keys);
         let packet_bytes = channel.keys.packet_bytes.clamp(PACKET_BYTES_MIN, PACKET_BYTES_MAX);
-        let goodbyes = [&[], WILL].map(|packet| {
-            let mut sealed = Vec::new();
-            channel.keys.seal(packet, &mut sealed);
-            (channel.address, sealed.into())
-        });
-        self.goodbyes.on_opened(channel.keys.channel, goodbyes);
+        self.goodbyes.on_opened(channel.keys.channel, channel.seal_goodbye(WILL));
         self.owners.insert(channel.keys.channel, peer);
-        self.open.insert(peer, Box::new(channel));
         let (hello_sent, hello_held) = match side {
             Side::Dialler { hello_sent, hello_held } => (Some(self.time(hello_sent)), hello_held),
-            Side::Answerer { hello, arrived } => {
-                self.welcome(hello, arrived);
-                (None, Duration::ZERO)
-            }
+            Side::Answerer { .. } => (None, Duration::ZERO),
         };
         let opening = Opening { packet_bytes, hello_sent, hello_held, is_stalled };
-        self.transport.open(self.now(), to_mesh(peer), opening);
+        self.transport.open_with(self.now(), to_mesh(peer), opening, channel);
+        if let Side::Answerer { hello, arrived } = side {
+            self.welcome(hello, arrived);
+        }
     }
 
     /// Ends the peer's channel, if it has one, and tells it so.
     pub fn hang_up(&mut self, peer: NodeId) {
-        let Some(id) = self.open.get(&peer).map(|channel| channel.keys.channel) else { return };
+        let Some(id) = self.channel(peer).map(|channel| channel.keys.channel) else { return };
         self.forget(peer);
         self.leaving.insert(peer, id);
         self.transport.say_goodbye(self.now(), to_mesh(peer));
@@ -204,21 +212,21 @@ impl Channels {
 
     /// Of the peer's open channel.
     pub fn chain(&self, peer: NodeId) -> &[CertificateDer<'static>] {
-        self.open.get(&peer).map_or(&[], |channel| &channel.keys.chain)
+        self.channel(peer).map_or(&[], |channel| &channel.keys.chain)
     }
 
     /// Whether the peer has been welcomed, and nothing shows that it knows.
     pub fn is_unconfirmed(&self, peer: NodeId) -> bool {
-        self.open.get(&peer).is_some_and(|channel| channel.welcome.is_some())
+        self.channel(peer).is_some_and(|channel| channel.welcome.is_some())
     }
 
-    /// The peers whose channels have sealed more than this under one key.
-    pub fn worn(&self, sealed_bytes_max: u64) -> Vec<NodeId> {
-        let worn = self.open.iter().filter(|(_, it)| it.keys.sealed_bytes > sealed_bytes_max);
-        worn.map(|(&peer, _)| peer).collect()
+    /// The peers whose channels have sealed too much under one key.
+    pub fn worn(&self) -> Vec<NodeId> {
+        self.worn.iter().copied().collect()
     }
 
     pub fn offer(&mut self, peer: NodeId, backlog: Backlog) {
+        self.fetch_slot(peer);
         self.transport.offer(self.now(), to_mesh(peer), backlog);
     }
 
@@ -315,7 +323,7 @@ impl Channels {
     pub fn usage(&self) -> ChannelUsage {
         let stats = self.transport.stats();
         ChannelUsage {
-            open: self.open.len() as u64,
+            open: self.owners.len() as u64,
             sent_packets: stats.sent_packets,
             lost_packets: stats.lost_packets,
             timeouts: stats.timeouts,
@@ -335,8 +343,12 @@ impl Channels {
             let transmit = self.transport.poll_transmit(now, source, output)?;
             polled = Some((transmit, output.len() - start - Header::BYTES));
             let Transmit::Packet(peer) = transmit else { return None };
-            let channel = self.open.get_mut(&from_mesh(peer)).expect("it was opened here");
+            let channel = self.transport.slot(peer).and_then(|slot| slot.attached.as_mut());
+            let channel = channel.expect("it was opened here");
             channel.keys.seal_in_place(output, start);
+            if channel.keys.sealed_bytes > SEALED_BYTES_MAX {
+                self.worn.insert(from_mesh(peer));
+            }
             Some(channel.address)
         });
         polled
@@ -403,7 +415,7 @@ impl Channels {
             }
             return Err(Fault::Stale);
         };
-        let channel = self.open.get_mut(&peer).ok_or(Fault::Stale)?;
+        let channel = self.fetch_slot(peer).and_then(Option::as_mut).ok_or(Fault::Stale)?;
         let packet = channel.keys.open(header, body)?;
         channel.welcome = None;
         if packet == WILL {
@@ -447,7 +459,7 @@ impl Channels {
 
     /// Answers the hello of an open channel, unless its dialler is known to have had the answer.
     fn welcome(&mut self, hello: Header, arrived: Instant) -> Option<()> {
-        let channel = self.open.get(self.owners.get(&hello.channel)?)?;
+        let channel = self.transport.attached(to_mesh(*self.owners.get(&hello.channel)?))?;
         let held = (arrived.elapsed().as_micros() as u64).to_le_bytes();
         let body = [&held, &channel.welcome.as_ref()?[..]].concat();
         self.port.send(channel.address, &Header { kind: Kind::Welcome, ..hello }.with_body(&body));
@@ -463,13 +475,25 @@ impl Channels {
 
     /// Drops the peer's channel, dial or goodbye without a word.
     fn forget(&mut self, peer: NodeId) {
-        if let Some(channel) = self.open.remove(&peer) {
+        if let Some(mut channel) = self.fetch_slot(peer).and_then(Option::take) {
             self.owners.remove(&channel.keys.channel);
-            self.goodbyes.on_closed(channel.keys.channel);
+            self.goodbyes.on_closed(channel.keys.channel, channel.seal_goodbye(&[]));
+            self.worn.remove(&peer);
         }
         self.dials.end(peer);
         self.leaving.remove(&peer);
         self.transport.close(to_mesh(peer));
+    }
+
+    fn channel(&self, peer: NodeId) -> Option<&Channel> {
+        self.transport.attached(to_mesh(peer))
+    }
+
+    /// The place of the peer's channel. The rest of its slot is then on its way to the cache.
+    fn fetch_slot(&mut self, peer: NodeId) -> Option<&mut Option<Channel>> {
+        let slot = self.transport.slot(to_mesh(peer))?;
+        sys::prefetch(slot);
+        Some(&mut slot.attached)
     }
 
     fn now(&self) -> Time {
