@@ -38,6 +38,10 @@ impl<T: Copy + Eq + Hash> Rota<T> {
         self.order.front().map(|&(_, since)| since)
     }
 
+    pub fn prefetch(&self) {
+        crate::sys::prefetch_front(&self.order);
+    }
+
     pub fn len(&self) -> usize {
         self.order.len()
     }

@@ -18,6 +18,12 @@ pub(super) struct Registrar {
     reopenings: Vec<(Asker, Pending)>,
 }
 
+impl Registrar {
+    pub fn awaits_cordon(&self) -> bool {
+        self.is_cordoned.is_none()
+    }
+}
+
 #[derive(Default)]
 enum Saving {
     #[default]
@@ -59,7 +65,7 @@ impl Daemon {
         self.registrar.reopenings.push((asker, self.arbiter.register().call(Operation::Reopen)));
     }
 
-    /// Due in each turn, before any request is heard.
+    /// Due after a wake-up, and in each turn while it `awaits_cordon`, before any request is heard.
     pub(super) fn attend_register(&mut self) {
         let Registrar { saving, reopenings, .. } = &mut self.registrar;
         if let Saving::UnderWay(pending) = saving

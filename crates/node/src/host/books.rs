@@ -1,7 +1,7 @@
 //! What the host counts for operators: each process's load, and the node's.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::time::Instant;
 
 use driftline_core::{Call, CallError, CallId, MoveOutcome, ProcessId, Reply, Request};
@@ -31,7 +31,7 @@ pub(super) struct Books {
 pub(super) struct Entry {
     meter: Meter,
     /// The sizes of its writes in progress, which count once they are saved.
-    writes: BTreeMap<CallId, u64>,
+    writes: VecDeque<(CallId, u64)>,
     timed_write: Option<(CallId, Instant)>,
     frozen_at: Option<Instant>,
 }
@@ -49,7 +49,8 @@ impl Books {
 
     pub fn on_call(&mut self, entry: &mut Entry, call: &Call) {
         let Request::Write { data, .. } = &call.request else { return };
-        entry.writes.insert(call.id, data.len() as u64);
+        let place = entry.writes.partition_point(|it| it.0 < call.id);
+        entry.writes.insert(place, (call.id, data.len() as u64));
         self.usage.writes += 1;
         if self.usage.writes.is_multiple_of(WRITES_A_SAMPLE) {
             entry.timed_write.get_or_insert_with(|| (call.id, Instant::now()));
@@ -65,7 +66,10 @@ impl Books {
         if let Some((_, began)) = entry.timed_write.take_if(|timed| timed.0 == call) {
             self.usage.write_time.record(began.elapsed());
         }
-        if let (Some(bytes), Ok(_)) = (entry.writes.remove(&call), result) {
+        let place = entry.writes.binary_search_by_key(&call, |it| it.0);
+        if let (Some((_, bytes)), Ok(_)) =
+            (place.ok().and_then(|at| entry.writes.remove(at)), result)
+        {
             for meter in [&mut self.meter, &mut entry.meter] {
                 meter.written.add(&self.window, bytes);
             }
@@ -104,7 +108,7 @@ impl Books {
 
 impl Entry {
     pub fn new() -> Self {
-        Self { meter: Meter::new(), writes: BTreeMap::new(), timed_write: None, frozen_at: None }
+        Self { meter: Meter::new(), writes: VecDeque::new(), timed_write: None, frozen_at: None }
     }
 
     pub fn on_frozen(&mut self) {

@@ -35,6 +35,7 @@ pub use self::keys::datagram;
 pub(crate) use self::streams::MARK;
 pub(crate) use self::watchdog::MainLoop;
 use crate::peers::Peers;
+use crate::sys;
 
 /// If the heartbeat thread is this late, the whole process has probably been paused.
 const OVERDUE: Duration = Duration::from_millis(200);
@@ -143,6 +144,16 @@ impl Liveness {
 
     pub fn on_turn(&self, now: Instant, waiting_since: Option<Instant>) {
         self.shared.main_loop.on_turn(self.time(waiting_since.map_or(now, |since| since.min(now))));
+    }
+
+    /// What each turn of the main loop reads or writes without the lock.
+    pub fn prefetch(&self) {
+        let Shared { origin, has_orders, deadline, datagrams_sent, main_loop, .. } = &*self.shared;
+        sys::prefetch(origin);
+        sys::prefetch(has_orders);
+        sys::prefetch(deadline);
+        sys::prefetch(datagrams_sent);
+        sys::prefetch(main_loop);
     }
 
     pub fn on_sleep(&self) {

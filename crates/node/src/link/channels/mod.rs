@@ -235,6 +235,11 @@ impl Channels {
         self.transport.debit(self.now(), packets);
     }
 
+    pub fn prefetch(&self) {
+        self.intake.iter().for_each(Intake::prefetch);
+        self.port.prefetch();
+    }
+
     pub fn on_readable(&mut self) {
         self.intake.iter_mut().for_each(Intake::on_readable);
     }

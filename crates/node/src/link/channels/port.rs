@@ -24,6 +24,8 @@ use crate::token::Source;
 
 /// The most that the kernel passes as one piece.
 const RUN_BYTES_MAX: usize = 65_487;
+/// A receipt, or a small write.
+const USUAL_DATAGRAM_BYTES: usize = 256;
 const BUFFER_BYTES: usize = 1 << 16;
 /// So many runs are read in one call. Only a busy node ever touches the later buffers.
 const BUFFERS: usize = 8;
@@ -84,6 +86,10 @@ impl Port {
         registry.register(source, Source::Channels.into(), Interest::READABLE)?;
         let (output, run, run_datagrams_max) = (Vec::new(), (address, 0), state.max_gso_segments());
         Ok(Self { socket: socket.into(), state, address, output, run, run_datagrams_max })
+    }
+
+    pub(super) fn prefetch(&self) {
+        sys::prefetch_bytes(self.output.as_ptr(), USUAL_DATAGRAM_BYTES);
     }
 
     pub(super) fn ip(&self) -> IpAddr {
@@ -175,6 +181,11 @@ impl Default for Intake {
 }
 
 impl Intake {
+    pub fn prefetch(&self) {
+        sys::prefetch_front(&self.runs);
+        sys::prefetch_bytes(self.bytes.as_ptr(), USUAL_DATAGRAM_BYTES);
+    }
+
     pub fn on_readable(&mut self) {
         self.ready_since.get_or_insert_with(Instant::now);
     }
