@@ -28,9 +28,19 @@ pub use self::target::Twin;
 pub use self::trace::Thread;
 
 /// What `getrusage` can be asked about.
-pub const USERS: [i32; 3] = [libc::RUSAGE_THREAD, libc::RUSAGE_SELF, libc::RUSAGE_CHILDREN];
-/// A thread's `struct rusage` for each of the `USERS`.
+const USERS: [i32; 3] = [libc::RUSAGE_THREAD, libc::RUSAGE_SELF, libc::RUSAGE_CHILDREN];
+/// A thread's `struct rusage` for itself, its process and its children.
 pub type Usages = [[u64; 18]; 3];
+
+/// Those of the thread that runs the script.
+pub fn ask_usages(script: &mut Script) -> impl Fn(&Outcome) -> Usages + use<> {
+    let places = USERS.map(|whose| {
+        let usage = script.room(size_of::<libc::rusage>());
+        script.call(libc::SYS_getrusage, args![whose, usage]);
+        usage
+    });
+    move |done| places.map(|it| done.words(it))
+}
 
 /// The program that is to be copied, as its tracer has it. Reads and writes go through the tunnel to the target.
 pub trait Original: Read + Write {
@@ -57,12 +67,20 @@ pub trait Original: Read + Write {
         Err(io::Error::other("it has a pair of sockets"))
     }
 
-    /// Has a held thread make the calls of `work`.
+    /// Has these held threads make the calls of `work`.
+    fn inject_all<T>(
+        &mut self,
+        threads: &[Thread],
+        work: impl FnOnce(&[Injector]) -> io::Result<T>,
+    ) -> io::Result<T>;
+
     fn inject<T>(
         &mut self,
         thread: Thread,
         work: impl FnOnce(&Injector) -> io::Result<T>,
-    ) -> io::Result<T>;
+    ) -> io::Result<T> {
+        self.inject_all(&[thread], |all| work(&all[0]))
+    }
 
     /// Makes the caller's own checks ahead of the last stop. After each change to the program this is
     /// called once while it is held, and once more when it runs again.

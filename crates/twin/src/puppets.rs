@@ -15,7 +15,7 @@ use rustix::process::{Pid, WaitId, WaitIdOptions, WaitOptions, waitid, waitpid};
 
 use crate::injection::Injector;
 use crate::procfs::duplicate;
-use crate::script::{self, Outcome, Script};
+use crate::script::{self, Argument, Data, Outcome, Running, Script};
 use crate::trace::{CALL_STOP, Registers, Thread};
 use crate::{Site, args};
 
@@ -28,6 +28,8 @@ const PLACE: u64 = ROOM.end - 8;
 const SYSCALL: u64 = 0x050f;
 /// The kernel's limit for one message.
 const PASSED_MAX: usize = 253;
+const HEAD_BYTES: usize = size_of::<libc::cmsghdr>();
+const CACHE_LINE_BYTES: u64 = 64;
 const ANSWER_EVERY: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 100_000 };
 /// A script waits for nothing but a processor and the files that it opens.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -37,9 +39,22 @@ pub struct Puppets {
     threads: BTreeMap<Thread, Thread>,
     /// The processes that have been made since `take_newborn` was last called.
     newborn: Vec<Thread>,
+    /// The pair of sockets through which each process is given descriptors, by its numbers there.
+    channels: BTreeMap<Thread, [i32; 2]>,
     /// Those with which a program begins.
     registers: Registers,
 }
+
+/// Scripts that run at the same time, each in another thread.
+#[derive(Default)]
+pub(crate) struct Wave {
+    scripts: Vec<(Script, Running)>,
+    /// How much of each process's room they take.
+    taken: BTreeMap<Thread, u64>,
+}
+
+/// Descriptors that a script receives: the control data of each message, and how many are in that.
+pub(crate) struct Parcel(Vec<(Data, usize)>);
 
 impl Puppets {
     /// The command's program is stopped before its first instruction. The caller must have one thread.
@@ -66,16 +81,25 @@ impl Puppets {
             first.send(libc::SIGKILL);
             io::Error::other("its twin could not be started")
         })?;
-        Ok(Self { threads: [(first, first)].into(), newborn: vec![first], registers })
+        Ok(Self {
+            threads: [(first, first)].into(),
+            newborn: vec![first],
+            channels: BTreeMap::new(),
+            registers,
+        })
     }
 
     pub fn run(&self, thread: Thread, script: &Script, site: &mut dyn Site) -> io::Result<Outcome> {
-        if !self.threads.contains_key(&thread) {
-            return Err(Errno::SRCH.into());
-        } else if script.size() > PLACE - SCRIPT {
-            return Err(io::Error::other("it has too much state in the kernel"));
-        }
-        script.run(thread, self.registers, SCRIPT, || attend(thread, site))
+        script.await_end(self.start_at(thread, script, SCRIPT)?, || attend(thread, site))
+    }
+
+    /// Nothing else may be run until the wave has ended.
+    pub(crate) fn start(&self, wave: &mut Wave, thread: Thread, script: Script) -> io::Result<()> {
+        let taken = wave.taken.entry(*self.threads.get(&thread).ok_or(Errno::SRCH)?).or_default();
+        let running = self.start_at(thread, &script, SCRIPT + *taken)?;
+        *taken += script.size().next_multiple_of(CACHE_LINE_BYTES);
+        wave.scripts.push((script, running));
+        Ok(())
     }
 
     /// The child has its parent's descriptors and handlers. Its memory is replaced later.
@@ -86,7 +110,7 @@ impl Puppets {
         exit_signal: i32,
         site: &mut dyn Site,
     ) -> io::Result<()> {
-        self.start(parent, clone_arguments(libc::CLONE_PTRACE, exit_signal, 0), pid, site)?;
+        self.make_task(parent, clone_arguments(libc::CLONE_PTRACE, exit_signal, 0), pid, site)?;
         self.threads.insert(Thread(pid), Thread(pid));
         self.newborn.push(Thread(pid));
         Ok(())
@@ -95,7 +119,7 @@ impl Puppets {
     pub fn add_thread(&mut self, process: Thread, tid: i32, site: &mut dyn Site) -> io::Result<()> {
         let shared = libc::CLONE_VM | libc::CLONE_FS | libc::CLONE_FILES | libc::CLONE_SIGHAND;
         let flags = shared | libc::CLONE_SYSVSEM | libc::CLONE_THREAD | libc::CLONE_PTRACE;
-        self.start(process, clone_arguments(flags, 0, 0), tid, site)?;
+        self.make_task(process, clone_arguments(flags, 0, 0), tid, site)?;
         self.threads.insert(Thread(tid), self.threads[&process]);
         Ok(())
     }
@@ -105,6 +129,7 @@ impl Puppets {
     pub fn end(&mut self, thread: Thread, number: i64, given: &[u64]) -> io::Result<()> {
         self.threads.remove(&thread).ok_or(Errno::SRCH)?;
         self.newborn.retain(|&it| it != thread);
+        self.channels.remove(&thread);
         while let Some((&other, _)) = self.threads.iter().find(|(_, first)| **first == thread) {
             self.end(other, libc::SYS_exit, &[0])?;
         }
@@ -122,15 +147,55 @@ impl Puppets {
         Ok(())
     }
 
-    /// Gives the thread's process these descriptors, and returns their numbers there.
-    pub fn pass(
+    /// Gives each process that lacks one the means by which it is sent descriptors.
+    pub(crate) fn open_channels(&mut self, site: &mut dyn Site) -> io::Result<()> {
+        let new = Vec::from_iter(self.processes().filter(|it| !self.channels.contains_key(it)));
+        let (mut wave, mut script) = (Wave::default(), Script::default());
+        let pair = script.room(8);
+        script.call(libc::SYS_socketpair, args![libc::AF_UNIX, libc::SOCK_DGRAM, 0, pair]);
+        new.iter().try_for_each(|&it| self.start(&mut wave, it, script.clone()))?;
+        for (process, done) in new.into_iter().zip(wave.await_end(site)?) {
+            self.channels.insert(process, [0, 4].map(|at| done.integer(pair.at(at))));
+        }
+        Ok(())
+    }
+
+    /// Returns the one number that the process still has then.
+    pub(crate) fn close_all_but_channel(
         &self,
-        thread: Thread,
+        process: Thread,
+        script: &mut Script,
+    ) -> io::Result<i32> {
+        // The other end has a lower number, so this one is not zero.
+        let &[_, end] = self.channels.get(&process).ok_or(Errno::SRCH)?;
+        script.call(libc::SYS_close_range, args![0, end - 1, 0]);
+        script.call(libc::SYS_close_range, args![end + 1, i32::MAX, 0]);
+        Ok(end)
+    }
+
+    /// Sends the process these descriptors, and has the script receive them. That must be the next which it runs.
+    pub(crate) fn send(
+        &self,
+        process: Thread,
         files: &[BorrowedFd],
-        site: &mut dyn Site,
-    ) -> io::Result<Vec<i32>> {
-        let parts = files.chunks(PASSED_MAX).map(|files| self.pass_few(thread, files, site));
-        Ok(parts.collect::<io::Result<Vec<_>>>()?.concat())
+        script: &mut Script,
+    ) -> io::Result<Parcel> {
+        let &[near, far] = self.channels.get(&process).ok_or(Errno::SRCH)?;
+        let sender = duplicate(process.0, near)?;
+        let send = |files: &[BorrowedFd]| {
+            let mut space =
+                vec![MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(files.len()))];
+            let mut control = SendAncillaryBuffer::new(&mut space);
+            control.push(SendAncillaryMessage::ScmRights(files));
+            sendmsg(&sender, &[IoSlice::new(&[])], &mut control, SendFlags::DONTWAIT)?;
+            let size = HEAD_BYTES + size_of_val(files);
+            let (control, message) =
+                (script.room(size), script.words(&[0, 0, 0, 0, 0, size as u64, 0]));
+            script.point(message.at(std::mem::offset_of!(libc::msghdr, msg_control)), control);
+            script.call(libc::SYS_recvmsg, args![far, message, libc::MSG_DONTWAIT]);
+            Ok((control, files.len()))
+        };
+        files.chunks(PASSED_MAX).map(send).collect::<io::Result<_>>().map(Parcel)
     }
 
     pub(crate) fn processes(&self) -> impl Iterator<Item = Thread> {
@@ -160,7 +225,16 @@ impl Puppets {
         Ok(())
     }
 
-    fn start(
+    fn start_at(&self, thread: Thread, script: &Script, room: u64) -> io::Result<Running> {
+        if !self.threads.contains_key(&thread) {
+            return Err(Errno::SRCH.into());
+        } else if room + script.size() > PLACE {
+            return Err(io::Error::other("it has too much state in the kernel"));
+        }
+        script.start(thread, self.registers, room)
+    }
+
+    fn make_task(
         &self,
         maker: Thread,
         arguments: [u64; 10],
@@ -174,38 +248,35 @@ impl Puppets {
         self.run(maker, &script, site)?;
         Ok(Thread(id).await_stop().map(drop).ok_or(Errno::SRCH)?)
     }
+}
 
-    fn pass_few(
-        &self,
-        thread: Thread,
-        files: &[BorrowedFd],
-        site: &mut dyn Site,
-    ) -> io::Result<Vec<i32>> {
-        let integers = |bytes: &[u8]| -> Vec<_> {
-            bytes.as_chunks().0.iter().copied().map(i32::from_ne_bytes).collect()
+impl Wave {
+    /// The outcomes are in the order in which the scripts were started.
+    pub fn await_end(self, site: &mut dyn Site) -> io::Result<Vec<Outcome>> {
+        let end = |(script, running): (Script, Running)| {
+            let thread = running.thread;
+            script.await_end(running, || attend(thread, site))
         };
-        let mut script = Script::default();
-        let pair = script.room(8);
-        script.call(libc::SYS_socketpair, args![libc::AF_UNIX, libc::SOCK_DGRAM, 0, pair]);
-        let ends = integers(self.run(thread, &script, site)?.bytes(pair, 8));
-        let mut space = vec![MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(files.len()))];
-        let mut control = SendAncillaryBuffer::new(&mut space);
-        control.push(SendAncillaryMessage::ScmRights(files));
-        let sender = duplicate(self.threads[&thread].0, ends[0])?;
-        sendmsg(sender, &[IoSlice::new(&[])], &mut control, SendFlags::DONTWAIT)?;
+        self.scripts.into_iter().map(end).collect()
+    }
+}
 
-        let mut script = Script::default();
-        let (head, body) = (size_of::<libc::cmsghdr>(), size_of_val(files));
-        let (control, message) =
-            (script.room(head + body), script.words(&[0, 0, 0, 0, 0, (head + body) as u64, 0]));
-        script.point(message.at(std::mem::offset_of!(libc::msghdr, msg_control)), control);
-        script.call(libc::SYS_recvmsg, args![ends[1], message, libc::MSG_DONTWAIT]);
-        ends.iter().for_each(|&end| _ = script.call(libc::SYS_close, args![end]));
-        let done = self.run(thread, &script, site)?;
-        if done.words(control) != [(head + body) as u64] {
+impl Parcel {
+    /// Their numbers, for later calls of the same script.
+    pub fn arguments(&self) -> Vec<Argument> {
+        self.places().map(Data::load).collect()
+    }
+
+    /// Fails unless all have come.
+    pub fn numbers(&self, done: &Outcome) -> io::Result<Vec<i32>> {
+        if self.0.iter().any(|&(it, count)| done.words(it) != [(HEAD_BYTES + 4 * count) as u64]) {
             return Err(Errno::MFILE.into());
         }
-        Ok(integers(done.bytes(control.at(head), body)))
+        Ok(self.places().map(|it| done.integer(it)).collect())
+    }
+
+    fn places(&self) -> impl Iterator<Item = Data> {
+        self.0.iter().flat_map(|&(it, count)| (0..count).map(move |at| it.at(HEAD_BYTES + 4 * at)))
     }
 }
 

@@ -54,6 +54,13 @@ pub enum Argument {
     Result(Call),
 }
 
+/// A script that a thread has begun, and whose end must be awaited.
+pub(crate) struct Running {
+    pub thread: Thread,
+    room: u64,
+    image: Vec<u8>,
+}
+
 /// The room after a run.
 pub struct Outcome {
     image: Vec<u8>,
@@ -113,21 +120,28 @@ impl Script {
         self.entry_at(self.steps.len() + 2) as u64
     }
 
-    /// The thread is left in a stop, with every signal blocked. `await_stop` is like `Thread::await_stop`.
-    pub(crate) fn run(
+    /// Sets the thread going. No other script may be using those bytes of its process's memory.
+    pub(crate) fn start(
         &self,
         thread: Thread,
         registers: Registers,
         room: u64,
-        mut await_stop: impl FnMut() -> Option<(i32, i32)>,
-    ) -> io::Result<Outcome> {
-        let mut image = self.image(thread, room);
-        let whole = || std::iter::once(room..room + self.size());
-        thread.scatter(whole(), &image)?;
+    ) -> io::Result<Running> {
+        let image = self.image(thread, room);
+        thread.scatter(std::iter::once(room..room + self.size()), &image)?;
         let [first, last] = [0, self.steps.len()].map(|it| room + self.entry_at(it) as u64);
         thread.set_registers(registers.calling(room, 0, [first, last, 0, 0, 0, 0]));
         thread.set_mask(!(1 << (END - 1)));
         thread.go_on(0);
+        Ok(Running { thread, room, image })
+    }
+
+    /// The thread is left in a stop, with every signal blocked. `await_stop` is like `Thread::await_stop`.
+    pub(crate) fn await_end(
+        &self,
+        Running { thread, room, mut image }: Running,
+        mut await_stop: impl FnMut() -> Option<(i32, i32)>,
+    ) -> io::Result<Outcome> {
         let signal = loop {
             match await_stop().ok_or_else(|| io::Error::other("one of its threads has ended"))? {
                 (libc::SIGSTOP, 0) => thread.go_on(libc::SIGSTOP),
@@ -145,7 +159,7 @@ impl Script {
             await_stop();
             return Err(io::Error::other(format!("it got signal {signal} while it was held")));
         }
-        thread.gather(whole(), &mut image)?;
+        thread.gather(std::iter::once(room..room + self.size()), &mut image)?;
         self.judge(image)
     }
 
@@ -286,6 +300,10 @@ impl Outcome {
 
     pub fn words<const COUNT: usize>(&self, place: Data) -> [u64; COUNT] {
         std::array::from_fn(|index| self.word(CODE_BYTES + place.0 + 8 * index))
+    }
+
+    pub fn integer(&self, place: Data) -> i32 {
+        self.word(CODE_BYTES + place.0) as i32
     }
 
     fn word(&self, at: usize) -> u64 {

@@ -1,6 +1,5 @@
 //! The source's side of a move: rounds of copying while the program runs, and a last stop that is kept short.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::{Duration, Instant};
@@ -270,6 +269,7 @@ impl Source {
         self.memories.retain(|&pid, memory| is_living(pid) && !memory.is_gone());
         let (mut has_new_state, mut has_new_flags) =
             (threads != self.threads || self.memories.len() != known, false);
+        let mut newborn = Vec::new();
         for process in threads.chunk_by(|one, next| one.0 == next.0).filter(|it| is_living(it[0].0))
         {
             let has_same_threads =
@@ -280,16 +280,16 @@ impl Source {
                 process.iter().for_each(|it| witness.hear(Thread(it.1), &mut heard));
             }
             has_new_state |= heard.is_anything_possible || heard.has_changed_state;
-            match self.memories.entry(process[0].0) {
-                Entry::Occupied(mut memory) => {
-                    memory.get_mut().hear(original, &heard)?;
-                    has_new_flags |= !memory.get().knows_flags();
+            match self.memories.get_mut(&process[0].0) {
+                Some(memory) => {
+                    memory.hear(original, &heard)?;
+                    has_new_flags |= !memory.knows_flags();
                 }
-                Entry::Vacant(place) => {
-                    place.insert(Sender::new(original, Thread(process[0].0), self.can_track)?);
-                }
+                None => newborn.push(Thread(process[0].0)),
             }
         }
+        let memories = original.inject_all(&newborn, |all| Sender::new_all(all, self.can_track))?;
+        self.memories.extend(newborn.iter().map(|it| it.0).zip(memories));
         if self.state.is_none() {
             self.outbox.post(&Order::Vdso(memory::vdso_digest()?))?;
         }

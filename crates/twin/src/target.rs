@@ -44,8 +44,12 @@ impl Twin {
     ) -> io::Result<BTreeMap<Thread, Usages>> {
         let is_filled = self.puppets.processes().eq(self.memories.keys().copied());
         let moment = self.moment.filter(|_| is_filled).ok_or(io::ErrorKind::InvalidData)?;
-        self.memories.into_values().try_for_each(|it| it.complete(&self.puppets, site))?;
-        let threads = self.builder.finish(moment, more, &mut self.puppets, site)?;
+        self.memories.values_mut().try_for_each(|it| it.complete(&self.puppets, site))?;
+        let give_landmarks = |process, script: &mut _, next_file| {
+            let memory = self.memories.get(&process).ok_or(io::ErrorKind::InvalidData)?;
+            memory.give_landmarks(script, next_file)
+        };
+        let threads = self.builder.finish(moment, more, give_landmarks, &mut self.puppets, site)?;
         self.puppets.cut_strings().map(|()| threads)
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use driftline_twin::Portrait;
+use driftline_twin::{Portrait, procfs};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{FileType, OFlags};
 use serde::{Deserialize, Serialize};
@@ -76,8 +76,10 @@ impl Clerk<'_> {
             let number = entry?.file_name().to_string_lossy().parse().map_err(io::Error::other)?;
             self.list_descriptor(pid, number, &mut items)?;
         }
-        let maps = fs::read(process.join("maps"))?;
-        for mapping in Mapping::all_in(&maps).filter(|it| !it.is_deleted) {
+        let maps = procfs::read(process.join("maps"))?;
+        let mut mappings = Vec::from_iter(Mapping::all_in(&maps).filter(|it| !it.is_deleted));
+        mappings.dedup_by_key(|it| (it.path.as_os_str(), it.inode));
+        for mapping in mappings {
             let inode = self.inode(mapping.path, mapping.inode);
             items.insert(format!("{}{inode} mapped", mapping.path.display()));
         }

@@ -21,7 +21,7 @@ use rustix::thread::{
 use super::holdings::field;
 use super::threads::Threads;
 use crate::supervisor::user::User;
-use driftline_twin::trace::Thread;
+use driftline_twin::{Injector, Thread};
 
 /// It has ended and has not been reaped, so it has nothing left but its credentials.
 struct Witness(Child);
@@ -29,16 +29,16 @@ struct Witness(Child);
 /// The threads must be held.
 pub(crate) fn check(threads: &mut Threads, user: &User) -> io::Result<()> {
     let mut witnesses = BTreeMap::new();
-    for thread in threads.all_held() {
+    // Only a thread with this flag or with a capability can enter a sandbox.
+    let mut suspects = threads.all_held();
+    suspects.retain(|it| {
+        user.is_root()
+            || field(&it.text("status"), "NoNewPrivs:") != Some("0")
+            || !user.has_in_namespace(it.0)
+    });
+    let answers = ask_about(threads, &suspects, std::process::id())?;
+    for (thread, _) in suspects.into_iter().zip(answers).filter(|it| it.1 != Err(Errno::FAULT)) {
         let status = thread.text("status");
-        // Only a thread with this flag or with a capability can enter a sandbox.
-        if !user.is_root()
-            && field(&status, "NoNewPrivs:") == Some("0")
-            && user.has_in_namespace(thread.0)
-            || ask_about(threads, thread, std::process::id())? == Err(Errno::FAULT)
-        {
-            continue;
-        }
         let id = |name| field(&status, name).and_then(|it| it.parse().ok()).ok_or(Errno::SRCH);
         let witness = match witnesses.entry((id("Uid:")?, id("Gid:")?)) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -47,7 +47,7 @@ pub(crate) fn check(threads: &mut Threads, user: &User) -> io::Result<()> {
                 entry.insert(witness)
             }
         };
-        match ask_about(threads, thread, witness.0.id())? {
+        match ask_about(threads, &[thread], witness.0.id())?[0] {
             Err(Errno::FAULT) => {}
             Err(Errno::PERM | Errno::ACCESS) => {
                 return Err(io::Error::other(format!(
@@ -63,8 +63,14 @@ pub(crate) fn check(threads: &mut Threads, user: &User) -> io::Result<()> {
 }
 
 /// The call has nowhere to put its answer, which it finds out only if it may give one.
-fn ask_about(threads: &mut Threads, thread: Thread, pid: u32) -> io::Result<Result<u64, Errno>> {
-    threads.inject(thread, |it| Ok(it.call(libc::SYS_get_robust_list, &[pid.into()])))
+fn ask_about(
+    threads: &mut Threads,
+    askers: &[Thread],
+    pid: u32,
+) -> io::Result<Vec<Result<u64, Errno>>> {
+    threads.inject_all(askers, |all| {
+        Ok(Injector::call_all(all.iter().map(|it| (it, libc::SYS_get_robust_list, [pid.into()]))))
+    })
 }
 
 impl Witness {

@@ -37,9 +37,13 @@ impl<'a> Mapping<'a> {
     }
 
     fn parse(line: &'a [u8]) -> Option<Self> {
-        let (head, name) = line.split_at(line.iter().position(|&byte| byte == b'/')?);
-        let words: Vec<_> = str::from_utf8(head).ok()?.split_whitespace().collect();
-        let [range, access, offset, device, inode] = words[..] else { return None };
+        let (head, name) = line.split_at(memchr::memchr(b'/', line)?);
+        let mut words = str::from_utf8(head).ok()?.split_ascii_whitespace();
+        let [Some(range), Some(access), Some(offset), Some(device), Some(inode), None] =
+            [(); 6].map(|()| words.next())
+        else {
+            return None;
+        };
         let ((start, end), old_name) = (range.split_once('-')?, name.strip_suffix(b" (deleted)"));
         Some(Self {
             range: hexadecimal(start)..hexadecimal(end),

@@ -27,9 +27,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use driftline_twin::{USERS, Usages};
+use driftline_twin::{Script, ask_usages};
 use rustix::fs::{AtFlags, CWD, Statx, StatxFlags, StatxTimestamp, makedev, statx};
-use rustix::io::Errno;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
@@ -40,7 +39,6 @@ use crate::files::attributes::following;
 use crate::files::scratch::Scratch;
 use crate::protocol::leash::Tree;
 use crate::supervisor::user::User;
-use driftline_twin::injection::Injector;
 use driftline_twin::trace::Thread;
 
 /// The unit of times in `/proc`. No kernel's clock ticks more slowly.
@@ -254,8 +252,11 @@ impl Process {
 impl ProcessorTime {
     /// By the kernel's count. `/proc` would round it to ticks, which would add up over many moves.
     fn measure(threads: &mut Threads) -> io::Result<Self> {
-        let mut time = Self::default();
-        for thread in threads.all_held() {
+        let (mut time, mut script, held) = (Self::default(), Script::default(), threads.all_held());
+        let unknown = held.iter().copied().filter(|&it| threads.usages_of_twin(it).is_none());
+        let (unknown, usages) = (Vec::from_iter(unknown), ask_usages(&mut script));
+        let mut answers = threads.ask_all(&unknown, &script)?.into_iter();
+        for thread in held {
             let children = thread.text("children");
             let children = children.split_whitespace().flat_map(str::parse);
             time.processes
@@ -263,13 +264,8 @@ impl ProcessorTime {
             let status = thread.text("status");
             let number = |name| field(&status, name).and_then(|it| it.parse().ok()).unwrap_or(0);
             let is_first = number("Tgid:") == thread.0;
-            let [its, own, children] = match threads.usages_of_twin(thread) {
-                Some(known) => known,
-                None => {
-                    threads.inject_with_room(thread, |it, room| ask_usages(it, is_first, room))?
-                }
-            }
-            .map(usage);
+            let known = threads.usages_of_twin(thread).or_else(|| Some(usages(&answers.next()?)));
+            let [its, own, children] = known.expect("each other thread has answered").map(usage);
             time.threads.insert(thread.0, its);
             if is_first {
                 time.processes.insert(thread.0, Process { parent: number("PPid:"), own, children });
@@ -337,16 +333,6 @@ fn has_fine_times(scratch: &Scratch) -> bool {
     };
     let tick = clock_gettime(ClockId::RealtimeCoarse);
     change() != change() && clock_gettime(ClockId::RealtimeCoarse) == tick
-}
-
-/// Only a first thread is asked about its process.
-fn ask_usages(injector: &Injector, is_first: bool, answer: u64) -> io::Result<Usages> {
-    let mut usages = Usages::default();
-    for (whose, usage) in USERS.into_iter().zip(&mut usages).take(if is_first { 3 } else { 1 }) {
-        injector.call(libc::SYS_getrusage, &[i64::from(whose) as u64, answer])?;
-        *usage = injector.thread.words(answer).ok_or(Errno::SRCH)?;
-    }
-    Ok(usages)
 }
 
 fn usage(words: [u64; 18]) -> Usage {

@@ -379,12 +379,12 @@ impl Original for Sitter<'_> {
         crate::sockets::peer_of(socket)
     }
 
-    fn inject<T>(
+    fn inject_all<T>(
         &mut self,
-        thread: Thread,
-        work: impl FnOnce(&Injector) -> io::Result<T>,
+        threads: &[Thread],
+        work: impl FnOnce(&[Injector]) -> io::Result<T>,
     ) -> io::Result<T> {
-        self.duty.attempt.0.threads.inject(thread, work)
+        self.duty.attempt.0.threads.inject_all(threads, work)
     }
 
     /// What fails while it runs is tried again in the last stop, which knows whether that was by chance.

@@ -52,8 +52,8 @@ impl Settings {
         // SAFETY: the questions write only into the script.
         let inherited = unsafe { script.run_here() }?;
         let mut settings = Self::default();
-        for thread in threads.all_held() {
-            let done = threads.ask(thread, &script)?;
+        let held = threads.all_held();
+        for (&thread, done) in held.iter().zip(threads.ask_all(&held, &script)?) {
             if has_keys(&done, &inherited) {
                 let why = "has keys in a keyring of its own, which cannot move";
                 return Err(io::Error::other(format!(

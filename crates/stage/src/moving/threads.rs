@@ -33,7 +33,7 @@ use crate::supervisor::{disguise, size_limit};
 use driftline_twin::injection::Injector;
 use driftline_twin::trace::{CALL_STOP, Registers, Thread};
 
-const ROOM_BYTES: usize = size_of::<libc::rusage>();
+const ROOM_BYTES: usize = size_of::<libc::siginfo_t>();
 /// A copy that keeps a handler waiting is then interrupted, as by that signal. If that is too soon, it begins again.
 const COPY_HEAD_START: Duration = Duration::from_millis(10);
 const WRITES: [i64; 3] = [libc::SYS_write, libc::SYS_writev, libc::SYS_pwritev2];
@@ -247,21 +247,39 @@ impl Threads {
         thread: Thread,
         work: impl FnOnce(&Injector) -> io::Result<T>,
     ) -> io::Result<T> {
+        self.inject_all(&[thread], |all| work(&all[0]))
+    }
+
+    /// The same for several, each of which may be named only once.
+    pub fn inject_all<T>(
+        &mut self,
+        threads: &[Thread],
+        work: impl FnOnce(&[Injector]) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let mut all = Vec::new();
+        let begun = threads.iter().try_for_each(|&it| self.injector(it).map(|it| all.push(it)));
+        let result = begun.and_then(|()| work(&all));
+        for (thread, is_paused) in threads.iter().zip(Injector::finish_all(all)) {
+            if let Some(Traced::Held(held)) = self.traced.get_mut(thread) {
+                held.is_paused = is_paused;
+            }
+        }
+        result
+    }
+
+    fn injector(&mut self, thread: Thread) -> io::Result<Injector> {
         let may_steer = self.may_steer_held(thread);
-        let Some(Traced::Held(Held { context: Some(context), is_paused, known, .. })) =
+        let Some(Traced::Held(Held { context: Some(context), known, .. })) =
             self.traced.get_mut(&thread).filter(|_| may_steer)
         else {
             return Err(io::Error::other("one of its threads ended while it was held"));
         };
         let aim @ (place, is_sandboxed) = known.aim.map_or_else(|| context.aim(thread), Ok)?;
         known.aim = Some(aim);
-        let injector = Injector::begin(thread, context.registers, place, is_sandboxed)?;
-        let result = work(&injector);
-        *is_paused = injector.finish();
-        result
+        Injector::begin(thread, context.registers, place, is_sandboxed)
     }
 
-    /// The same, with the address of `ROOM_BYTES` for those calls to use. They are borrowed from the thread's
+    /// As `inject`, with the address of `ROOM_BYTES` for those calls to use. They are borrowed from the thread's
     /// stack, so its whole process must be held.
     pub fn inject_with_room<T>(
         &mut self,
@@ -293,7 +311,12 @@ impl Threads {
 
     /// Has a held thread make the calls of a script.
     pub fn ask(&mut self, thread: Thread, script: &Script) -> io::Result<Outcome> {
-        self.inject(thread, |it| it.ask(script))
+        self.ask_all(&[thread], script).map(|mut outcomes| outcomes.remove(0))
+    }
+
+    /// Has each of these held threads make them.
+    pub fn ask_all(&mut self, threads: &[Thread], script: &Script) -> io::Result<Vec<Outcome>> {
+        self.inject_all(threads, |all| Injector::ask_all(all, &vec![script; all.len()]))
     }
 
     pub fn park(&mut self, lot: Lot) {

@@ -6,7 +6,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 
 use crate::script::Script;
-use crate::{Injector, args, procfs};
+use crate::{Injector, Thread, args, procfs};
 
 /// The fields of `stat` in the order of a `prctl_mm_map`. The break is not among them.
 const IN_STAT: [usize; 11] = [26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51];
@@ -21,13 +21,17 @@ pub(super) struct Landmarks {
 }
 
 impl Landmarks {
-    pub fn read(injector: &Injector) -> io::Result<Self> {
-        let process = injector.thread;
+    pub fn read_all(processes: &[Injector]) -> io::Result<Vec<Self>> {
+        let breaks = Injector::call_all(processes.iter().map(|it| (it, libc::SYS_brk, [0])));
+        processes.iter().zip(breaks).map(|(it, its)| Self::read(it.thread, its?)).collect()
+    }
+
+    fn read(process: Thread, its_break: u64) -> io::Result<Self> {
         let stat = process.text("stat");
         let fields = Vec::from_iter(stat.rsplit(')').take(1).flat_map(str::split_ascii_whitespace));
         let field = |number: usize| fields.get(number - FIRST_FIELD_AFTER_NAME)?.parse().ok();
         let mut addresses = IN_STAT.map(|it| field(it).unwrap_or(0));
-        addresses[BREAK] = injector.call(libc::SYS_brk, &[0])?;
+        addresses[BREAK] = its_break;
         let executable = fs::read_link(format!("/proc/{}/exe", process.0))?.into_os_string();
         if executable.as_encoded_bytes().ends_with(b" (deleted)") {
             return Err(io::Error::other(format!("it runs {}", executable.display())));

@@ -20,7 +20,7 @@ pub(crate) struct Receiver {
     process: Thread,
     memory: File,
     map: Map,
-    /// These two wait for `complete`.
+    /// These two wait until the original has stopped for good.
     landmarks: Landmarks,
     writing: Vec<Area>,
 }
@@ -58,7 +58,7 @@ impl Receiver {
     }
 
     /// The original must have stopped for good.
-    pub fn complete(mut self, puppets: &Puppets, site: &mut dyn Site) -> io::Result<()> {
+    pub fn complete(&mut self, puppets: &Puppets, site: &mut dyn Site) -> io::Result<()> {
         if !self.writing.is_empty() {
             let (mut map, kept, none) =
                 (self.map.clone(), self.map.ranges(|_| true), Ranges::default());
@@ -66,18 +66,22 @@ impl Receiver {
             map.areas.sort_by_key(|it| it.range.start);
             self.lay_out(map, [&kept, &none, &none], puppets, site)?;
         }
-        let (executable, mut file) = (&self.landmarks.executable, None);
+        Ok(())
+    }
+
+    /// This comes after `complete`. `next_file` is the number that the script's next opening will get.
+    pub fn give_landmarks(&self, script: &mut Script, next_file: u32) -> io::Result<()> {
+        let executable = &self.landmarks.executable;
         // The kernel replaces no executable that is mapped, not even by itself.
-        if fs::read_link(format!("/proc/{}/exe", self.process.0))? != *executable {
-            let mut script = Script::default();
-            let path = script.text(executable);
-            let call = script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, libc::O_NONBLOCK]);
-            file = Some(puppets.run(self.process, &script, site)?.result(call) as u32);
+        if fs::read_link(format!("/proc/{}/exe", self.process.0))? == *executable {
+            self.landmarks.set(script, None);
+            return Ok(());
         }
-        let mut script = Script::default();
-        self.landmarks.set(&mut script, file);
-        file.inspect(|&it| _ = script.call(libc::SYS_close, args![it]));
-        puppets.run(self.process, &script, site).map(drop)
+        let path = script.text(executable);
+        let file = script.call(libc::SYS_openat, args![libc::AT_FDCWD, path, libc::O_NONBLOCK]);
+        self.landmarks.set(script, Some(next_file));
+        script.call(libc::SYS_close, args![file]);
+        Ok(())
     }
 
     pub fn write(&self, pages: &Ranges, mut bytes: &[u8]) -> io::Result<()> {

@@ -10,9 +10,9 @@ use super::landmarks::Landmarks;
 use super::pagemap::{Pagemap, Pages};
 use super::tracker::Tracker;
 use super::{Layout, PAGE, Ranges, runs, size};
-use crate::Original;
 use crate::trace::Thread;
 use crate::witness::Heard;
+use crate::{Injector, Original};
 
 pub(crate) struct Sender {
     process: Thread,
@@ -46,19 +46,21 @@ struct Copy {
 }
 
 impl Sender {
-    /// The process must be held.
-    pub fn new(original: &mut impl Original, process: Thread, tracks: bool) -> io::Result<Self> {
-        original.inject(process, |injector| {
+    /// The processes must be held.
+    pub fn new_all(processes: &[Injector], tracks: bool) -> io::Result<Vec<Self>> {
+        let mut trackers = Tracker::attach_all(if tracks { processes } else { &[] })?.into_iter();
+        let new = |(&Injector { thread: process, .. }, landmarks)| {
             Ok(Self {
                 process,
                 memory: File::open(format!("/proc/{}/mem", process.0))?,
                 pagemap: Pagemap::open(process)?,
-                tracker: tracks.then(|| Tracker::attach(injector)).transpose()?,
-                landmarks: Landmarks::read(injector)?,
+                tracker: trackers.next(),
+                landmarks,
                 flags: Flags::Unknown,
                 twin: Copy::default(),
             })
-        })
+        };
+        processes.iter().zip(Landmarks::read_all(processes)?).map(new).collect()
     }
 
     /// Whether the process has ended, or begun another program.
@@ -81,7 +83,7 @@ impl Sender {
         }
         let heap = self.landmarks.heap();
         if heard.is_anything_possible || heard.has_moved_break {
-            self.landmarks = original.inject(self.process, Landmarks::read)?;
+            self.landmarks = original.inject_all(&[self.process], Landmarks::read_all)?.remove(0);
         }
         let is_untouched = |unusual: &Ranges| {
             let mut touched = heard.unmapped.iter().chain(heard.has_moved_break.then_some(&heap));

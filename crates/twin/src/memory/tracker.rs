@@ -65,12 +65,16 @@ impl Tracker {
         }
     }
 
-    /// The process has the descriptor only during this call.
-    pub(super) fn attach(injector: &Injector) -> io::Result<Self> {
-        let theirs = injector.call(libc::SYS_userfaultfd, &[FLAGS.into()])?;
-        let ours = duplicate(injector.thread.0, theirs as i32);
-        injector.call(libc::SYS_close, &[theirs])?;
-        Self::new(ours?)
+    /// Each process has the descriptor only during this call.
+    pub(super) fn attach_all(processes: &[Injector]) -> io::Result<Vec<Self>> {
+        let openings = processes.iter().map(|it| (it, libc::SYS_userfaultfd, [FLAGS.into()]));
+        let theirs = Vec::from_iter(processes.iter().zip(Injector::call_all(openings)));
+        let ours = theirs.iter().map(|&(it, number)| duplicate(it.thread.0, number? as i32));
+        let ours = ours.collect::<io::Result<Vec<_>>>();
+        let closings =
+            theirs.iter().filter_map(|&(it, number)| Some((it, libc::SYS_close, [number.ok()?])));
+        Injector::call_all(closings).into_iter().try_for_each(|it| it.map(drop))?;
+        ours?.into_iter().map(Self::new).collect()
     }
 
     /// The areas that `cover` would register. At first that is all, as a helper of an earlier move may still have

@@ -10,7 +10,7 @@ use super::task::Rights;
 use super::{Moment, State, malformed, signals};
 use crate::args;
 use crate::procfs::duplicate;
-use crate::puppets::Puppets;
+use crate::puppets::{Puppets, Wave};
 use crate::script::Script;
 use crate::trace::Thread;
 use crate::{Site, Usages};
@@ -66,15 +66,18 @@ impl Builder {
                 twin.run(first, &script, site)?;
             }
         }
+        twin.open_channels(site)?;
         self.state = Some(state);
         self.pass_given(root, twin, site)
     }
 
-    /// The twin must have all its memory.
+    /// The twin must have all its memory. `give_landmarks` adds those of a process to its last script, and is told
+    /// the number of the next file that this will open.
     pub fn finish(
         mut self,
         moment: Moment,
         more: Vec<(String, OwnedFd)>,
+        give_landmarks: impl Fn(Thread, &mut Script, u32) -> io::Result<()>,
         twin: &mut Puppets,
         site: &mut dyn Site,
     ) -> io::Result<BTreeMap<Thread, Usages>> {
@@ -87,24 +90,47 @@ impl Builder {
         }
         self.pass_given(root, twin, site)?;
         let made = moment.openings.make(root, &self.passed, twin, site)?;
-        let mut threads = BTreeMap::new();
+        let (mut firsts, mut endings) = (Wave::default(), Vec::new());
         // The first process comes last, as the others get their files from it.
         for (process, now) in processes.iter().zip(&moment.processes).rev() {
-            let openings = tables.openings_of(process.first);
+            let (first, mut script) = (process.first, Script::default());
+            let openings = tables.openings_of(first);
             let numbers = openings.iter().map(|&it| made.get(it).copied());
-            let mut numbers: Vec<_> = numbers.collect::<Option<_>>().ok_or_else(malformed)?;
-            if process.first != root {
+            let numbers: Vec<_> = numbers.collect::<Option<_>>().ok_or_else(malformed)?;
+            let mut highest = numbers.iter().copied().max().unwrap_or(0);
+            let (mut held, mut parcel) =
+                (Vec::from_iter(numbers.iter().map(|&it| it.into())), None);
+            if first != root {
                 let files = numbers.iter().map(|&it| duplicate(root.0, it));
                 let files = files.collect::<io::Result<Vec<_>>>()?;
-                numbers = pass(process.first, files.iter(), twin, site)?;
+                highest = twin.close_all_but_channel(first, &mut script)?.max(files.len() as i32);
+                let files = Vec::from_iter(files.iter().map(AsFd::as_fd));
+                held = parcel.insert(twin.send(first, &files, &mut script)?).arguments();
             }
-            let (held, mut script) =
-                (BTreeMap::from_iter(openings.into_iter().zip(numbers)), Script::default());
-            tables.give(&mut script, process.first, &held)?;
-            moment.openings.complete(&mut script, process.first, &tables);
-            threads.extend(process.give(now, script, twin, site)?);
+            let held = BTreeMap::from_iter(openings.into_iter().zip(held));
+            tables.give(&mut script, first, (&held, highest))?;
+            give_landmarks(first, &mut script, tables.lowest_free(first))?;
+            moment.openings.complete(&mut script, first, &tables);
+            let check = process.give(now, &mut script)?;
+            endings.push((parcel, check, process.tasks[0].give(&mut script, first, &now.tasks[0])));
+            twin.start(&mut firsts, first, script)?;
         }
-        Ok(threads)
+        let mut threads = Vec::new();
+        for ((parcel, check, complete), done) in endings.into_iter().zip(firsts.await_end(site)?) {
+            parcel.iter().try_for_each(|it| it.numbers(&done).map(drop))?;
+            threads.push(check(&done).and_then(|()| complete(&done))?);
+        }
+        // Giving a process its handlers would have dropped some of the signals that wait for these.
+        let (mut others, mut endings) = (Wave::default(), Vec::new());
+        for (process, now) in processes.iter().zip(&moment.processes) {
+            for (task, now) in process.tasks.iter().zip(&now.tasks).skip(1) {
+                let mut script = Script::default();
+                endings.push(task.give(&mut script, process.first, now));
+                twin.start(&mut others, task.thread, script)?;
+            }
+        }
+        let others = endings.into_iter().zip(others.await_end(site)?).map(|(end, done)| end(&done));
+        threads.into_iter().map(Ok).chain(others).collect()
     }
 
     fn pass_given(
@@ -113,7 +139,13 @@ impl Builder {
         twin: &mut Puppets,
         site: &mut dyn Site,
     ) -> io::Result<()> {
-        let numbers = pass(root, self.given.iter().map(|it| &it.1), twin, site)?;
+        if self.given.is_empty() {
+            return Ok(());
+        }
+        let (files, mut script) =
+            (Vec::from_iter(self.given.iter().map(|it| it.1.as_fd())), Script::default());
+        let parcel = twin.send(root, &files, &mut script)?;
+        let numbers = parcel.numbers(&twin.run(root, &script, site)?)?;
         self.passed.extend(self.given.drain(..).zip(numbers));
         Ok(())
     }
@@ -135,14 +167,4 @@ fn begin(state: &State, twin: &mut Puppets, site: &mut dyn Site) -> io::Result<F
     script.call(libc::SYS_close, args![any]);
     twin.run(root, &script, site)?;
     Family::read(root.0, &[(root.0, root.0)], &mut |it, script| twin.run(it, script, site))
-}
-
-fn pass<'a>(
-    to: Thread,
-    files: impl Iterator<Item = &'a OwnedFd>,
-    twin: &mut Puppets,
-    site: &mut dyn Site,
-) -> io::Result<Vec<i32>> {
-    let files: Vec<_> = files.map(AsFd::as_fd).collect();
-    if files.is_empty() { Ok(Vec::new()) } else { twin.pass(to, &files, site) }
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::sharing::{self, KCMP_FILE};
 use super::{malformed, number, refusal, require};
 use crate::args;
-use crate::script::{Outcome, Script};
+use crate::script::{Argument, Outcome, Script};
 use crate::trace::Thread;
 
 const F_GETSIG: i32 = 11;
@@ -103,17 +103,22 @@ impl Tables {
         i64::from(self.of(process).last().map_or(0, |it| it.number)) + 4 * count as i64
     }
 
-    /// The process has each of its openings under the number in `held`. Afterwards it has its table, and
-    /// nothing else.
+    /// The number that the process gets for its next file, once it has its table.
+    pub fn lowest_free(&self, process: Thread) -> u32 {
+        let taken = BTreeSet::from_iter(self.numbers_of(process));
+        (0..).find(|it| !taken.contains(it)).expect("a table is finite") as u32
+    }
+
+    /// The process has each of its openings under the number in `held`, and none above `highest`. Afterwards it
+    /// has its table, and nothing else.
     pub fn give(
         &self,
         script: &mut Script,
         process: Thread,
-        held: &BTreeMap<usize, i32>,
+        (held, highest): (&BTreeMap<usize, Argument>, i32),
     ) -> io::Result<()> {
         let table = self.of(process);
-        let highest = table.iter().map(|it| it.number).chain(held.values().copied()).max();
-        let aside = i64::from(highest.unwrap_or(0)) + 1;
+        let aside = i64::from(self.numbers_of(process).fold(highest, i32::max)) + 1;
         let places: BTreeMap<_, _> = held.keys().zip(aside..).collect();
         for (opening, &number) in held {
             script.call(libc::SYS_dup3, args![number, places[opening], 0]);

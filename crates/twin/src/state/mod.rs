@@ -78,8 +78,7 @@ impl State {
         let tables = Tables::read(family.living().map(|it| it.first), external)?;
         // This spares the rounds of a move that would be refused in the end.
         Openings::read(original, &tables, None)?;
-        let processes = family.living().map(|it| Process::read(original, it, &tables));
-        let processes = processes.collect::<io::Result<_>>()?;
+        let processes = Process::read_all(original, family.living(), &tables)?;
         Ok(Self { processor: Processor::here(), family, tables, processes })
     }
 }

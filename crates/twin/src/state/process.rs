@@ -13,10 +13,9 @@ use super::task::{Task, TaskMoment};
 use super::timers::{READINGS_MAX, Readings, Timers};
 use super::{is_deleted, keys, malformed, number, oddities, refusal, require};
 use crate::args;
-use crate::puppets::Puppets;
 use crate::script::{Outcome, Script};
 use crate::trace::Thread;
-use crate::{Original, Site, USERS, Usages};
+use crate::{Injector, Original};
 
 const MEMBARRIER_GET_REGISTRATIONS: i32 = 1 << 9;
 /// The barriers that fail unless the process has registered for them, which the next command does.
@@ -39,7 +38,7 @@ pub(super) struct Process {
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ProcessMoment {
-    tasks: Vec<TaskMoment>,
+    pub tasks: Vec<TaskMoment>,
     /// Only if they may have changed.
     handlers: Option<Handlers>,
     readings: Option<Readings>,
@@ -51,18 +50,35 @@ pub(super) struct ProcessMoment {
 }
 
 impl Process {
-    pub fn read(
+    pub fn read_all<'a>(
         original: &mut impl Original,
+        members: impl Iterator<Item = &'a Member>,
+        tables: &Tables,
+    ) -> io::Result<Vec<Self>> {
+        let (mut threads, mut scripts, mut readers) = (Vec::new(), Vec::new(), Vec::new());
+        for member in members {
+            require(!original.is_paused(member.first), member.first, "is stopped by a signal")?;
+            threads.extend(&member.threads);
+            readers.push(Self::ask(&mut scripts, member, tables)?);
+        }
+        let run = |all: &[_]| Ok(Injector::run_all(all, &Vec::from_iter(&scripts)));
+        let outcomes = original.inject_all(&threads, run)?;
+        let mut outcomes = outcomes.into_iter().collect::<io::Result<Vec<_>>>()?.into_iter();
+        readers.into_iter().map(|read| read(&mut outcomes)).collect()
+    }
+
+    /// Adds a script for each of its threads. The result takes their outcomes.
+    fn ask(
+        scripts: &mut Vec<Script>,
         member: &Member,
         tables: &Tables,
-    ) -> io::Result<Self> {
+    ) -> io::Result<impl FnOnce(&mut std::vec::IntoIter<Outcome>) -> io::Result<Self> + use<>> {
         let (first, mut script) = (member.first, Script::default());
-        require(!original.is_paused(first), first, "is stopped by a signal")?;
         let place = |path: &str| fs::metadata(path).map(|it| (it.dev(), it.ino()));
         let has_our_root = place(&format!("/proc/{}/root", first.0))? == place("/")?;
         require(has_our_root, first, "has changed its root directory")?;
         let status = first.text("status");
-        let task = Task::ask(&mut script, first, &status)?;
+        let mut tasks = vec![Task::ask(&mut script, first, &status)?];
         let (handlers, timers) = (Handlers::ask(&mut script), Timers::ask(&mut script, first)?);
         let (barriers, oddities) = (ask_barriers(&mut script), oddities::ask_process(&mut script));
         let (owners, keys) = (tables.ask_owners(&mut script, first), keys::ask(&mut script));
@@ -70,60 +86,51 @@ impl Process {
             .map(|what| script.call(libc::SYS_prctl, args![what, 0, 0, 0, 0]));
         let adopts = script.words(&[0]);
         script.call(libc::SYS_prctl, args![libc::PR_GET_CHILD_SUBREAPER, adopts]);
-        let done = original.inject(first, |it| it.run(&script))?;
-        oddities::refuse(first, &oddities(&done)).and(owners(&done))?;
-        require(keys(&done).is_empty(), first, "has protection keys")?;
-        let mut tasks = vec![task(&done)?];
+        scripts.push(script);
         for &thread in &member.threads[1..] {
             let mut script = Script::default();
-            let task = Task::ask(&mut script, thread, &thread.text("status"))?;
-            tasks.push(task(&original.inject(thread, |it| it.run(&script))?)?);
+            tasks.push(Task::ask(&mut script, thread, &thread.text("status"))?);
+            scripts.push(script);
         }
-        Ok(Self {
-            first,
-            tasks,
-            adopts_orphans: done.words(adopts) != [0],
-            handlers: handlers(&done),
-            timers: timers(&done),
-            umask: number(&status, "Umask:", 8)?,
-            is_dumpable: done.result(dumpable) == 1,
-            huge_page_ban: done.result(huge_page_ban),
-            barriers: barriers(&done),
+        Ok(move |outcomes: &mut std::vec::IntoIter<Outcome>| {
+            let all = Vec::from_iter(outcomes.take(tasks.len()));
+            let done = &all[0];
+            oddities::refuse(first, &oddities(done)).and(owners(done))?;
+            require(keys(done).is_empty(), first, "has protection keys")?;
+            let tasks = tasks.into_iter().zip(&all).map(|(task, its)| task(its));
+            Ok(Self {
+                first,
+                tasks: tasks.collect::<io::Result<_>>()?,
+                adopts_orphans: done.words(adopts) != [0],
+                handlers: handlers(done),
+                timers: timers(done),
+                umask: number(&status, "Umask:", 8)?,
+                is_dumpable: done.result(dumpable) == 1,
+                huge_page_ban: done.result(huge_page_ban),
+                barriers: barriers(done),
+            })
         })
     }
 
-    /// Runs the last script of each of the twin's threads. That of the first begins with `script`.
+    /// Adds what the threads have in common to the last script of the twin's first thread. The result checks that.
     pub fn give(
         &self,
         moment: &ProcessMoment,
-        mut script: Script,
-        twin: &mut Puppets,
-        site: &mut dyn Site,
-    ) -> io::Result<Vec<(Thread, Usages)>> {
-        let fits = self.tasks.len() == moment.tasks.len()
-            && self.tasks.first().is_some_and(|it| it.thread == self.first);
+        script: &mut Script,
+    ) -> io::Result<impl FnOnce(&Outcome) -> io::Result<()> + use<>> {
+        let (first, fits) = (self.first, self.tasks.len() == moment.tasks.len());
+        let fits = fits && self.tasks.first().is_some_and(|it| it.thread == first);
         fits.then_some(()).ok_or_else(malformed)?;
         // The children that the twin has lost on the way have left this signal behind.
-        signals::reset(&mut script, libc::SIGCHLD);
-        moment.handlers.as_ref().unwrap_or(&self.handlers).give(&mut script);
-        moment.pending.give(&mut script, self.first, None);
-        let mut has_ids = moment.readings.as_ref().map(|it| self.timers.give(&mut script, it));
-        self.give_settings(moment, &mut script);
-        let mut threads = Vec::new();
-        for (task, now) in self.tasks.iter().zip(&moment.tasks) {
-            task.give(&mut script, self.first, now);
-            let usages = USERS.map(|whose| {
-                let usage = script.room(size_of::<libc::rusage>());
-                script.call(libc::SYS_getrusage, args![whose, usage]);
-                usage
-            });
-            let done = twin.run(task.thread, &std::mem::take(&mut script), site)?;
-            let has_ids = has_ids.take().is_none_or(|test| test(&done));
-            require(has_ids, self.first, "has timers whose ids the target's kernel cannot give")?;
-            now.give_registers(task.thread)?;
-            threads.push((task.thread, usages.map(|it| done.words(it))));
-        }
-        Ok(threads)
+        signals::reset(script, libc::SIGCHLD);
+        moment.handlers.as_ref().unwrap_or(&self.handlers).give(script);
+        moment.pending.give(script, first, None);
+        let has_ids = moment.readings.as_ref().map(|it| self.timers.give(script, it));
+        self.give_settings(moment, script);
+        Ok(move |done: &Outcome| {
+            let has_ids = has_ids.is_none_or(|test| test(done));
+            require(has_ids, first, "has timers whose ids the target's kernel cannot give")
+        })
     }
 
     fn give_settings(&self, moment: &ProcessMoment, script: &mut Script) {

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::signals::Queue;
 use super::{line, number, oddities, require};
-use crate::args;
 use crate::script::{Outcome, Script};
 use crate::trace::Thread;
+use crate::{Usages, args, ask_usages};
 
 const CAPABILITY_VERSION: u64 = 0x2008_0522;
 const IOPRIO_WHO_PROCESS: i32 = 1;
@@ -107,7 +107,13 @@ impl Task {
     }
 
     /// This ends the thread's last script, as it lets the kernel write into the twin's memory.
-    pub fn give(&self, script: &mut Script, first: Thread, moment: &TaskMoment) {
+    /// The result completes the thread once that has run, and tells what building it has used.
+    pub fn give<'a>(
+        &self,
+        script: &mut Script,
+        first: Thread,
+        moment: &'a TaskMoment,
+    ) -> impl FnOnce(&Outcome) -> io::Result<(Thread, Usages)> + use<'a> {
         moment.pending.give(script, first, Some(self.thread));
         if !self.rights.is_root {
             let (header, none) = (script.words(&[CAPABILITY_VERSION]), script.words(&[0; 3]));
@@ -127,6 +133,8 @@ impl Task {
         }
         let priority = script.words(&[0]);
         script.call(libc::SYS_sched_setscheduler, args![0, self.scheduling.policy, priority]);
+        let (thread, usages) = (self.thread, ask_usages(script));
+        move |done| moment.give_registers(thread).map(|()| (thread, usages(done)))
     }
 }
 
@@ -144,7 +152,7 @@ impl TaskMoment {
         Ok(Self { vector_registers: (registers, size), pending })
     }
 
-    pub fn give_registers(&self, thread: Thread) -> io::Result<()> {
+    fn give_registers(&self, thread: Thread) -> io::Result<()> {
         let (mut registers, size) = self.vector_registers.clone();
         registers.resize(size.into(), 0);
         let is_set = thread.set_vector_registers(&mut registers);

@@ -144,17 +144,18 @@ impl Original for Node {
         false
     }
 
-    fn inject<T>(
+    fn inject_all<T>(
         &mut self,
-        thread: Thread,
-        work: impl FnOnce(&Injector) -> io::Result<T>,
+        threads: &[Thread],
+        work: impl FnOnce(&[Injector]) -> io::Result<T>,
     ) -> io::Result<T> {
+        let &[thread] = threads else { return work(&[]) };
         let vdso = thread.auxiliary(libc::AT_SYSINFO_EHDR).unwrap();
         let code = thread.read(vdso, 2 * PAGE).unwrap();
         let place = vdso + code.windows(2).position(|it| it == [0x0f, 0x05]).unwrap() as u64;
-        let injector = Injector::begin(thread, self.registers, place, false)?;
-        let result = work(&injector);
-        injector.finish();
+        let all = vec![Injector::begin(thread, self.registers, place, false)?];
+        let result = work(&all);
+        Injector::finish_all(all);
         result
     }
 
