@@ -93,11 +93,11 @@ impl Warden {
                     attempt.send_files(&stopped.files, packer, tunnel)?;
                     tunnel.send(&Part::End(Ok(())), attempt)
                 });
-                let result = self.take_readings().map(|readings| {
-                    self.tell_twin(|attempt, _, tunnel| tunnel.send_value(&readings, attempt));
-                });
-                let result = result.map_err(|error| error.to_string());
-                return self.tell(&FromWarden::Dumped { attempt, result });
+                // The state crosses meanwhile. The target restores nothing without the readings.
+                self.tell(&FromWarden::Dumped { attempt, result: Ok(()) })?;
+                let readings = self.take_readings();
+                self.tell_twin(|attempt, _, tunnel| tunnel.send_value(&readings?, attempt));
+                return Ok(());
             }
             Ok(Some(stopped)) => self.begin_dump(stopped).map(|(image, dump)| (image, Some(dump))),
             Ok(None) => (self.await_piped())
