@@ -35,7 +35,7 @@ impl Pagemap {
         File::open(format!("/proc/{}/pagemap", process.0)).map(Self)
     }
 
-    /// Adds the pages of a private area. If it `protects`, that is done as each page is looked at, and the kernel
+    /// Adds the pages of some private areas. If it `protects`, that is done as each page is looked at, and the kernel
     /// leaves out any area that is not registered.
     pub fn scan(
         &self,

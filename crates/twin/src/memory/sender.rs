@@ -206,12 +206,15 @@ impl Sender {
             return Err(io::Error::other("it has no vDSO"));
         }
         let mut pages = Pages::default();
-        for area in map.areas.iter().filter(|it| !it.is_shared()) {
+        let are_alike = |one: &Area, next: &Area| {
+            one.range.end == next.range.start
+                && (one.file.is_some(), one.is_shared()) == (next.file.is_some(), next.is_shared())
+        };
+        for areas in map.areas.chunk_by(are_alike).filter(|it| !it[0].is_shared()) {
+            let (range, has_file) = (runs::span(areas), areas[0].file.is_some());
             match self.tracker {
-                Some(_) => {
-                    self.pagemap.scan(&area.range, area.file.is_some(), protects, &mut pages)
-                }
-                None => self.pagemap.list(&area.range, &mut pages),
+                Some(_) => self.pagemap.scan(&range, has_file, protects, &mut pages),
+                None => self.pagemap.list(&range, &mut pages),
             }?;
         }
         Ok((map, pages))
