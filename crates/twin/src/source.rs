@@ -99,6 +99,12 @@ impl Source {
         }
     }
 
+    /// The first `new` on a machine waits for every processor, which takes tens of milliseconds. None does while
+    /// some process has the result of this.
+    pub fn prepare_machine() -> Option<std::fs::File> {
+        Witness::new().ok().map(|it| it.first)
+    }
+
     /// Whoever closes this last may wait for every processor, which takes about 0.1 s.
     pub fn slow_to_close(&self) -> Option<&std::fs::File> {
         self.witness.as_ref().map(|it| &it.first)

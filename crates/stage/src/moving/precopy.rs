@@ -6,7 +6,7 @@
 use std::ffi::OsString;
 use std::fs;
 use std::io::{self, Read, Write};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -30,6 +30,7 @@ use crate::files::scratch_copy::Packer;
 use crate::protocol::leash::{FromWarden, ToWarden};
 use crate::sockets::socket_calls::readiness;
 use crate::supervisor::Warden;
+use crate::supervisor::cell::Cell;
 use driftline_twin::trace::Thread;
 
 const FILE_ROUNDS_MAX: usize = 4;
@@ -212,6 +213,7 @@ impl Precopy {
             self.lock_reader = Some(warden.nodes_proc.keep_locks_at_hand(&mut warden.cell)?);
         }
         drop(holdings);
+        let preparer = prepare_machine(&mut warden.cell)?;
         let stays_held = warden.threads.is_holding();
         let mut duty = Duty { attempt: Attempt(warden, self.attempt), is_frozen: false };
         let tunnel = self.tunnel.insert(loop {
@@ -229,17 +231,28 @@ impl Precopy {
         // See `resume_clocks`.
         tunnel.receive_value::<()>(&mut duty)?;
         tunnel.send_value(&duty.attempt.0.threads.clocks.reading(), &mut duty)?;
-        while let Some(reader) =
-            self.lock_reader.as_ref().filter(|it| !readiness(it).contains(PollFlags::IN))
-        {
-            duty.until(reader.as_fd(), PollFlags::IN)?;
+        for helper in self.lock_reader.iter().chain([&preparer]) {
+            while !readiness(helper).contains(PollFlags::IN) {
+                duty.until(helper.as_fd(), PollFlags::IN)?;
+            }
         }
         let mut source = Source::new(outline.root, outline.stream_names);
+        drop(preparer);
         let Self { findings, packer, .. } = self;
         Sitter { duty, tunnel, findings, packer, stays_held }.copy_ahead(&mut source)?;
         self.source = Some(source);
         Ok(())
     }
+}
+
+/// Has a child do the waiting, as the program may need its warden meanwhile. The result is readable once that is over.
+fn prepare_machine(cell: &mut Cell) -> io::Result<UnixStream> {
+    let (ours, mut its) = UnixStream::pair()?;
+    cell.fork_helper(vec![its.as_raw_fd()], || {
+        let _kept = Source::prepare_machine();
+        its.write_all(&[0]).and_then(|()| its.read_exact(&mut [0])).ok();
+    })?;
+    Ok(ours)
 }
 
 impl Sitter<'_> {
