@@ -60,3 +60,53 @@ was lost only with the node that had it.
 
 - A stage that has made a connection on its node is frozen once to find that out, and its second try builds a new twin while it is held.
 - A stage with sockets that lead to itself goes by CRIU, since those are made by a child that borrows the program's pid.
+
+## Where the last stop went, and fewer waits in it
+
+Marks in the code timed each step of 24 moves of `scripts/bench-meeting`'s writer, on three cores of a machine with a load of about 70. The stage has two processes, as the adopter counts.
+
+| step | ms |
+| --- | --: |
+| Holding the threads | 0.8 |
+| Listing, scanning and sending pages | 0.7 |
+| The warden's checks, and the twin's last reading | 0.9 |
+| Finishing the twin. Beside it: the source's readings (2.7), and then the state's crossing (0.6) | 3.6 |
+| Inventory, notes and start times on the target | 1.4 |
+| From "restored" until the warden hears of the commit | 1.2 |
+| Release | 0.3 |
+
+A `ptrace` stop took 35 µs at the median, and 8 with both sides on one core, so most of it is the waking of two processors. The twin took about 10 of them one after another, and the readings 17.
+
+The later runs had a load of 190 to 380, and their medians were mostly waits for a core. So the table has each step's *least* time in 9 to 24 moves.
+
+| change | step | before | after |
+| --- | --- | --: | --: |
+| Threads take each step of a call or a script together | The source's readings | 1.70 | 0.88 |
+| | Attaching to memory, in the first stop | 0.45 to 0.58 | 0.50 |
+| | Reading the state, in the first stop | 1.23 to 1.31 | 1.13 to 1.36 |
+| One last script for each process, and all at once | From the mappings to the handlers | 1.3 | 0.9 |
+| The state crosses while the readings are taken | The target's wait for it | none: it came 0.2 before the twin was done | none |
+| Neighbouring areas are scanned by one request | The scan | 0.21 | 0.27 |
+| A child opens the machine's first perf event | The warden's longest deafness | 39 at the median of one run | 1.5 |
+| The new copy waits for the old one's processes, and not for their namespaces | From `move`'s return until that end, in two moves of `sleep` | 27 and 16 | 8 and 6 |
+
+The third and the fourth row gained nothing that could be seen here. The third keeps the state off the path now that the twin is done sooner.
+Two runs of each build by turns, of 27 moves each, gave writes that meet a move a p99 of 53 and 57 ms before, and 31 and 22 after. Other writes had 6 to 8. **The median freeze did not differ:** 11 to 16 ms before, and 12 to 15 after.
+Neither target of 5 ms has been shown. The least times of the steps add up to about 5.6 ms.
+
+**Not tried.** Spinning for a stop halved its median in a small model, but without `sched_yield` it tripled the mean on busy cores. A twin could share its warden's core until its last script.
+The commit's three hops are the core's. A stage that writes a shared file still waits, on one machine, until its old copy has freed its memory: 67 ms or more for `g++` under that load.
+
+## Why a copy was slow on an idle link
+
+600 MiB had once taken 62 s between two machines. A tunnel [sends packets of 1,024 bytes](bug-tcp-did-not-cross-a-wrong-mtu.md), which costs little only while the kernel or the card cuts them from larger ones.
+That was turned off on loopback by `ip link set lo gso_max_segs 1`. Each figure is from one run, on three busy cores.
+
+| MiB/s | with segmentation | without |
+| --- | --: | --: |
+| Plain TCP at the route's MTU | 2,354 | 1,852 |
+| Plain TCP in packets of 1,024 bytes | 1,522 | 31 |
+| A move of 600 MiB | 303 and 335 | 31 |
+
+So the copy runs at the speed that such packets allow, and they are the likely cause. That has not been confirmed between machines, and **it is not fixed.** A move's forerunner has just crossed from the source in datagrams.
+The target could dial its tunnel with the size of the largest that it has received from there, which needs no guess and no second try. With segmentation, the time is spread over two sockets, TLS and the copies in and out of the program; no function had over 3% of the samples.
