@@ -5,7 +5,7 @@
 
 use super::health::Health;
 use super::holder::Holder;
-use super::replication::Member;
+use super::replication::{Member, Replication};
 use crate::arbiter::Question;
 use crate::context::Context;
 use crate::id::NodeId;
@@ -59,12 +59,28 @@ impl Holder {
     /// Every standby is overdue, no node has taken a new copy in time, and it may not go on without one.
     pub(super) fn waits_for_an_heir(&self, cx: &Context) -> bool {
         let standbys = || self.replication.standbys();
-        let may_accept = |&node: &NodeId| cx.peers.is_answering(node) && !cx.misses(node);
         standbys().all(|it| it.overdue.is_some())
-            && !self.replication.offers.nodes().iter().any(may_accept)
+            && !self.replication.offers.nodes().iter().any(|&node| is_in_touch(cx, node))
             && standbys().filter_map(|it| it.overdue).any(|it| cx.now.since(it) >= HEIR_PATIENCE)
             && !self.may_go_alone(cx)
             && !self.has_spare_copy(cx)
+            && self.heir_in_touch(cx).is_none()
+    }
+
+    /// A node of one of its ends that could take a copy, if every standby is overdue. The better candidates
+    /// may all be behind the same cut, and the stream must not wait while they are tried one by one.
+    pub(super) fn heir_in_touch(&self, cx: &Context) -> Option<NodeId> {
+        let Replication { offers, .. } = &self.replication;
+        let standbys = || self.replication.standbys();
+        if standbys().next().is_none() || standbys().any(|it| it.overdue.is_none()) {
+            return None;
+        }
+        self.ledger.seats.values().map(|seat| seat.node).find(|&node| {
+            node != cx.id
+                && is_in_touch(cx, node)
+                && offers.is_untried(node)
+                && standbys().all(|it| it.node != node)
+        })
     }
 
     /// Whether a win with no heir could cost no saved byte, or the cluster has no node to be one.
@@ -134,4 +150,8 @@ impl Holder {
             cx.send(member.node, Message::ToHolder { inbox: self.id, ticket: Ticket::NONE, body });
         }
     }
+}
+
+fn is_in_touch(cx: &Context, node: NodeId) -> bool {
+    cx.peers.is_answering(node) && !cx.misses(node)
 }

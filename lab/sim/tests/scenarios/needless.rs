@@ -59,3 +59,18 @@ fn an_opener_that_has_moved_is_answered_only_once_the_standby_knows_where() {
     s.opened(opener, opening);
     s.finish();
 }
+
+/// The standby fails along with the nodes that the holder would ask first to replace it. The writer's node
+/// could take the copy all along, so the stream has no reason to say that it waits.
+#[test]
+fn a_sent_write_outlasts_the_loss_of_the_standby_and_of_the_first_candidates() {
+    for machines in [8, 24, 40] {
+        let mut s = Scenario::new(machines);
+        let pipe = s.shared_pipe();
+        s.write(pipe.writer, 24).unwrap();
+        (2..machines).for_each(|machine| _ = s.strike(Fault::PowerLoss(machine)));
+        let write = s.start_write(pipe.writer, 8);
+        s.within(PROMISED, write).unwrap();
+        assert_eq!(s.read(pipe.at_holder, 64), Ok(32));
+    }
+}
